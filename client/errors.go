@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Errors of the operations of [Client]. Match them with [errors.Is].
+var (
+	// ErrNotFound reports that the path was never written, or is deleted.
+	ErrNotFound = errors.New("secret not found")
+	// ErrConflict reports that the current version differs from the expected one.
+	ErrConflict = errors.New("check-and-set conflict")
+	// ErrUnavailable reports a refusal. A refused write never takes effect.
+	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrIndeterminate reports a write that may or may not take effect.
+	ErrIndeterminate = errors.New("write outcome indeterminate")
+	// ErrInvalidPath reports a path that [ValidatePath] rejects.
+	ErrInvalidPath = errors.New("invalid path")
+	// ErrInvalidSize reports a secret that is empty or exceeds [MaxSecretSize].
+	ErrInvalidSize = errors.New("invalid secret size")
+)
+
+// ConflictError is the [ErrConflict] of a failed check-and-set.
+type ConflictError struct {
+	ExpectedVersion, CurrentVersion uint64
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("%v: expected version %d, current version is %d", ErrConflict, e.ExpectedVersion, e.CurrentVersion)
+}
+
+func (e *ConflictError) Unwrap() error { return ErrConflict }
+
+// DeletedError is the [ErrNotFound] of a path whose latest version is deleted.
+type DeletedError struct {
+	Metadata
+	DeletedAt time.Time
+}
+
+func (e *DeletedError) Error() string {
+	return fmt.Sprintf("%v: version %d is deleted", ErrNotFound, e.Version)
+}
+
+func (e *DeletedError) Unwrap() error { return ErrNotFound }

@@ -1,0 +1,11 @@
+// Command sharevault runs the nodes, gateways, client and operator commands of
+// a grouped secret-share vault.
+package main
+
+import (
+	"os"
+
+	"sharevault/internal/cli"
+)
+
+func main() { os.Exit(cli.Run(os.Args[1:])) }

@@ -1,0 +1,93 @@
+// Package cli defines the commands of the sharevault binary.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/client"
+)
+
+// Exit codes of the binary.
+const (
+	exitFailure       = 1
+	exitNotFound      = 2
+	exitConflict      = 3
+	exitUnavailable   = 4
+	exitIndeterminate = 5
+)
+
+// Run executes the command in arguments and returns its exit code.
+func Run(arguments []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "sharevault:", err)
+	return getExitCode(err)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "sharevault",
+		Short:         "Store small secrets split 8-of-16 across machines and sites",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	return root
+}
+
+func getExitCode(err error) int {
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		return exitNotFound
+	case errors.Is(err, client.ErrConflict):
+		return exitConflict
+	case errors.Is(err, client.ErrUnavailable):
+		return exitUnavailable
+	case errors.Is(err, client.ErrIndeterminate):
+		return exitIndeterminate
+	default:
+		return exitFailure
+	}
+}
+
+// addDirectoryFlag adds --dir, the directory of a local cluster, to command and
+// its subcommands.
+func addDirectoryFlag(command *cobra.Command, directory *string) {
+	command.PersistentFlags().StringVar(directory, "dir", cmp.Or(os.Getenv("SHAREVAULT_DIR"), ".sharevault"),
+		"directory of a local cluster (environment: SHAREVAULT_DIR)")
+}
+
+// clientFlags selects the client configuration of a command.
+type clientFlags struct {
+	directory  string
+	configFile string
+}
+
+func (f *clientFlags) addFlags(command *cobra.Command) {
+	addDirectoryFlag(command, &f.directory)
+	command.Flags().StringVar(&f.configFile, "config", "", "client configuration file; overrides --dir")
+}
+
+// getClientConfigFile returns the configuration with the client role.
+func (f *clientFlags) getClientConfigFile() string {
+	return cmp.Or(f.configFile, filepath.Join(f.directory, "client.toml"))
+}
+
+// getOperatorConfigFile returns the configuration with the operator role.
+func (f *clientFlags) getOperatorConfigFile() string {
+	return cmp.Or(f.configFile, filepath.Join(f.directory, "operator.toml"))
+}

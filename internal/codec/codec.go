@@ -1,0 +1,163 @@
+// Package codec reads and writes the binary layout shared by wire messages and
+// disk records. A type describes its fields once, in a Code method that serves
+// both directions, so its encoder and decoder cannot diverge.
+//
+// Integers are unsigned LEB128 varints, arrays are raw bytes, and byte strings
+// and lists have a varint length prefix.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that is truncated, has trailing bytes, or has a
+// field outside its range.
+var ErrMalformed = errors.New("malformed binary encoding")
+
+// Message is a value with a binary layout.
+type Message interface {
+	// Code passes each field to c, in order.
+	Code(c *Codec)
+}
+
+// Codec is the cursor of one encoding or decoding. After a decoding error, all
+// further fields keep their values.
+type Codec struct {
+	buffer     []byte
+	isDecoding bool
+	hasFailed  bool
+}
+
+// Append appends the encoding of message to buffer. It does not modify message.
+func Append(buffer []byte, message Message) []byte {
+	c := Codec{buffer: buffer}
+	message.Code(&c)
+	return c.buffer
+}
+
+// Encode returns the encoding of message.
+func Encode(message Message) []byte { return Append(make([]byte, 0, 256), message) }
+
+// Decode fills the zero value message from data. Byte strings alias data.
+func Decode(data []byte, message Message) error {
+	c := Codec{buffer: data, isDecoding: true}
+	message.Code(&c)
+	if c.hasFailed || len(c.buffer) != 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Require fails the decoding unless isValid is true.
+func (c *Codec) Require(isValid bool) {
+	if c.isDecoding && !isValid {
+		c.hasFailed, c.buffer = true, nil
+	}
+}
+
+// Uint codes an unsigned integer.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, value *T) {
+	if !c.isDecoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		return
+	}
+	decoded, size := binary.Uvarint(c.buffer)
+	c.Require(size > 0 && uint64(T(decoded)) == decoded)
+	if !c.hasFailed {
+		*value, c.buffer = T(decoded), c.buffer[size:]
+	}
+}
+
+// Index codes an unsigned integer below limit.
+func Index[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, value *T, limit T) {
+	Uint(c, value)
+	c.Require(*value < limit)
+}
+
+// Bool codes a boolean as 0 or 1.
+func (c *Codec) Bool(value *bool) {
+	var number uint8
+	if *value {
+		number = 1
+	}
+	Index(c, &number, 2)
+	if c.isDecoding {
+		*value = number == 1
+	}
+}
+
+// Array codes len(value) bytes without a length prefix.
+func (c *Codec) Array(value []byte) {
+	if c.isDecoding {
+		copy(value, c.consumeBytes(uint64(len(value))))
+	} else {
+		c.buffer = append(c.buffer, value...)
+	}
+}
+
+// Bytes codes a byte string. The decoded value aliases the input.
+func (c *Codec) Bytes(value *[]byte) {
+	length := uint64(len(*value))
+	Uint(c, &length)
+	if !c.isDecoding {
+		c.buffer = append(c.buffer, *value...)
+	} else if length > 0 {
+		*value = c.consumeBytes(length)
+	}
+}
+
+// String codes a string.
+func (c *Codec) String(value *string) {
+	length := uint64(len(*value))
+	Uint(c, &length)
+	if c.isDecoding {
+		*value = string(c.consumeBytes(length))
+	} else {
+		c.buffer = append(c.buffer, *value...)
+	}
+}
+
+func (c *Codec) consumeBytes(length uint64) []byte {
+	c.Require(length <= uint64(len(c.buffer)))
+	if c.hasFailed {
+		return nil
+	}
+	consumed := c.buffer[:length:length]
+	c.buffer = c.buffer[length:]
+	return consumed
+}
+
+// List codes a slice with codeElement, which must code at least one byte.
+func List[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
+	length := uint64(len(*list))
+	Uint(c, &length)
+	if !c.isDecoding {
+		for index := range *list {
+			codeElement(&(*list)[index], c)
+		}
+		return
+	}
+	// The slice grows with the decoded input, so a false length allocates little.
+	const maxInitialCapacity = 256
+	if length > 0 {
+		*list = make([]T, 0, min(length, maxInitialCapacity))
+	}
+	for index := uint64(0); index < length && !c.hasFailed; index++ {
+		*list = append(*list, *new(T))
+		codeElement(&(*list)[index], c)
+	}
+}
+
+// Optional codes a pointer that may be nil.
+func Optional[T any](c *Codec, pointer **T, codeValue func(*T, *Codec)) {
+	isPresent := *pointer != nil
+	c.Bool(&isPresent)
+	if !isPresent {
+		return
+	}
+	if c.isDecoding {
+		*pointer = new(T)
+	}
+	codeValue(*pointer, c)
+}

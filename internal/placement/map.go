@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// MapFormatVersion is the version of the serialized [Map].
+const MapFormatVersion = 1
+
+// RangeCount is the number of key ranges.
+const RangeCount = 1 << rangeBitCount
+
+const (
+	rangeBitCount         = 10
+	maxPrimariesPerRegion = 2
+)
+
+// Site is a failure domain with its own network.
+type Site struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+}
+
+// Group is a repair group: one node in each rack of one site.
+type Group struct {
+	// Site is an index into [Map.Sites].
+	Site int `json:"site"`
+	// Addresses holds the host:port of each member.
+	Addresses [GroupSize]string `json:"addresses"`
+}
+
+// Map is the cluster map. It is immutable after [NewMap] or [Map.Validate].
+type Map struct {
+	FormatVersion int `json:"format_version"`
+	// Salt keys the hash from paths to key identifiers.
+	Salt   []byte  `json:"salt"`
+	Sites  []Site  `json:"sites"`
+	Groups []Group `json:"groups"`
+	// Ranges holds the primary group of each stripe for each key range.
+	Ranges [][StripeCount]GroupID `json:"ranges"`
+}
+
+// SaltSize is the length of [Map.Salt] in bytes.
+const SaltSize = 32
+
+// NewMap assigns each key range to 4 groups in 4 sites with even load. At most
+// 2 of them are in one region if the regions of sites permit that. The result
+// is a deterministic function of the arguments.
+func NewMap(salt []byte, sites []Site, groups []Group) (*Map, error) {
+	m := &Map{FormatVersion: MapFormatVersion, Salt: salt, Sites: sites, Groups: groups}
+	if err := m.validateTopology(); err != nil {
+		return nil, err
+	}
+	m.Ranges = assignRanges(m)
+	return m, m.Validate()
+}
+
+// Validate returns an error that names the first inconsistency in m.
+func (m *Map) Validate() error {
+	if m.FormatVersion != MapFormatVersion {
+		return fmt.Errorf("cluster map has format version %d, expected %d", m.FormatVersion, MapFormatVersion)
+	}
+	if err := m.validateTopology(); err != nil {
+		return err
+	}
+	if len(m.Ranges) != RangeCount {
+		return fmt.Errorf("cluster map has %d key ranges, expected %d", len(m.Ranges), RangeCount)
+	}
+	for rangeIndex, primaries := range m.Ranges {
+		usedSites := map[int]bool{}
+		for _, group := range primaries {
+			if !m.HasGroup(group) {
+				return fmt.Errorf("key range %d names group %d, but the map has %d groups", rangeIndex, group, len(m.Groups))
+			}
+			usedSites[m.GetSite(group)] = true
+		}
+		if len(usedSites) != StripeCount {
+			return fmt.Errorf("key range %d has two primary groups in one site", rangeIndex)
+		}
+	}
+	return nil
+}
+
+func (m *Map) validateTopology() error {
+	if len(m.Salt) != SaltSize {
+		return fmt.Errorf("cluster map salt has %d bytes, expected %d", len(m.Salt), SaltSize)
+	}
+	if len(m.Groups) >= math.MaxUint16 {
+		return errors.New("cluster map has more than 65534 groups")
+	}
+	usedSites := map[int]bool{}
+	for index, group := range m.Groups {
+		if group.Site < 0 || group.Site >= len(m.Sites) {
+			return fmt.Errorf("group %d names site %d, but the map has %d sites", index, group.Site, len(m.Sites))
+		}
+		usedSites[group.Site] = true
+	}
+	if len(usedSites) < StripeCount {
+		return fmt.Errorf("cluster map has groups in %d sites, expected at least %d", len(usedSites), StripeCount)
+	}
+	return nil
+}
+
+// HasGroup reports whether group is an index into m.Groups.
+func (m *Map) HasGroup(group GroupID) bool { return int(group) < len(m.Groups) }
+
+// GetSite returns the site index of group.
+func (m *Map) GetSite(group GroupID) int { return m.Groups[group].Site }
+
+// GetAddress returns the host:port of node.
+func (m *Map) GetAddress(node NodeID) string { return m.Groups[node.Group].Addresses[node.Member] }
+
+// ListSiteGroups returns the groups of site in ascending order.
+func (m *Map) ListSiteGroups(site int) []GroupID {
+	var groups []GroupID
+	for index, group := range m.Groups {
+		if group.Site == site {
+			groups = append(groups, GroupID(index))
+		}
+	}
+	return groups
+}
