@@ -1,0 +1,42 @@
+// Package atomicfile writes small private files so that a crash leaves either
+// the previous content or the complete new content.
+package atomicfile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Write durably creates or replaces file with mode 0600. It creates missing
+// parent directories with mode 0700.
+func Write(file string, data []byte) error { return publishFile(file, data, os.Rename) }
+
+// Create is like [Write], but returns an error that matches [os.ErrExist] if
+// file exists.
+func Create(file string, data []byte) error { return publishFile(file, data, os.Link) }
+
+// publishFile syncs data to a temporary file and gives it the name file with assignName.
+func publishFile(file string, data []byte, assignName func(oldName, newName string) error) error {
+	directory := filepath.Dir(file)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	temporary, err := os.CreateTemp(directory, "."+filepath.Base(file)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = temporary.Write(data)
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = assignName(temporary.Name(), file)
+	}
+	_ = os.Remove(temporary.Name()) // Absent after a successful rename.
+	if err != nil {
+		return err
+	}
+	parent, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

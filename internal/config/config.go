@@ -1,0 +1,113 @@
+// Package config reads and writes the configuration files of nodes, clients
+// and gateways (TOML) and the cluster map (JSON).
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"sharevault/internal/identity"
+)
+
+// TLS names the PEM files of one peer.
+type TLS struct {
+	AuthorityFile   string `toml:"authority_file"`
+	CertificateFile string `toml:"certificate_file"`
+	KeyFile         string `toml:"key_file"`
+}
+
+// LoadCredentials reads and verifies the three files.
+func (t TLS) LoadCredentials() (*identity.Credentials, error) {
+	return identity.LoadCredentials(t.AuthorityFile, t.CertificateFile, t.KeyFile)
+}
+
+func (t *TLS) resolveFields(directory, keyPrefix string) error {
+	return errors.Join(
+		resolvePath(directory, keyPrefix+"authority_file", &t.AuthorityFile),
+		resolvePath(directory, keyPrefix+"certificate_file", &t.CertificateFile),
+		resolvePath(directory, keyPrefix+"key_file", &t.KeyFile),
+	)
+}
+
+// Node configures a storage node. Its certificate determines its identifier.
+type Node struct {
+	MapFile       string `toml:"map_file"`
+	ListenAddress string `toml:"listen_address"`
+	DataDirectory string `toml:"data_directory"`
+	NodeKeyFile   string `toml:"node_key_file"`
+	// RepairBytesPerSecond limits the repair traffic of the site. 0 selects the default.
+	RepairBytesPerSecond int64 `toml:"repair_bytes_per_second,omitempty"`
+	// RepairDelay is the time from a member's failure to the repair of its
+	// items. 0 selects the default. The file holds it as a duration string.
+	RepairDelay time.Duration `toml:"-"`
+	TLS         TLS           `toml:"tls"`
+}
+
+func (n *Node) resolveFields(directory string) error {
+	err := errors.Join(
+		resolvePath(directory, "map_file", &n.MapFile),
+		validateAddress("listen_address", n.ListenAddress),
+		resolvePath(directory, "data_directory", &n.DataDirectory),
+		resolvePath(directory, "node_key_file", &n.NodeKeyFile),
+		n.TLS.resolveFields(directory, "tls."),
+	)
+	if n.RepairBytesPerSecond < 0 {
+		err = errors.Join(err, fmt.Errorf("repair_bytes_per_second is %d, expected at least 0", n.RepairBytesPerSecond))
+	}
+	return err
+}
+
+// Client configures a client or an operator.
+type Client struct {
+	MapFile string `toml:"map_file"`
+	// SourceAddress is the local IP address of outgoing connections. If it is
+	// empty, the kernel selects one.
+	SourceAddress string `toml:"source_address,omitempty"`
+	TLS           TLS    `toml:"tls"`
+}
+
+func (c *Client) resolveFields(directory, keyPrefix string) error {
+	err := errors.Join(
+		resolvePath(directory, keyPrefix+"map_file", &c.MapFile),
+		c.TLS.resolveFields(directory, keyPrefix+"tls."),
+	)
+	if _, parseErr := netip.ParseAddr(c.SourceAddress); c.SourceAddress != "" && parseErr != nil {
+		err = errors.Join(err, fmt.Errorf("%ssource_address is %q, expected an IP address", keyPrefix, c.SourceAddress))
+	}
+	return err
+}
+
+// Gateway configures an HTTPS gateway.
+type Gateway struct {
+	ListenAddress        string `toml:"listen_address"`
+	HTTPSCertificateFile string `toml:"https_certificate_file"`
+	HTTPSKeyFile         string `toml:"https_key_file"`
+	// TokenFile holds the hexadecimal SHA-256 digest of one token on each line.
+	TokenFile string `toml:"token_file"`
+	Client    Client `toml:"client"`
+}
+
+func (g *Gateway) resolveFields(directory string) error {
+	return errors.Join(
+		validateAddress("listen_address", g.ListenAddress),
+		resolvePath(directory, "https_certificate_file", &g.HTTPSCertificateFile),
+		resolvePath(directory, "https_key_file", &g.HTTPSKeyFile),
+		resolvePath(directory, "token_file", &g.TokenFile),
+		g.Client.resolveFields(directory, "client."),
+	)
+}
+
+func validateAddress(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected host:port", key, address)
+	}
+	return nil
+}

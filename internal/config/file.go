@@ -1,0 +1,163 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"sharevault/internal/atomicfile"
+)
+
+// FormatVersion is the required value of format_version.
+const FormatVersion = 1
+
+// header starts every document.
+type header struct {
+	FormatVersion int `toml:"format_version"`
+}
+
+type nodeDocument struct {
+	header
+	Node
+	RepairDelayText string `toml:"repair_delay,omitempty"`
+}
+
+type clientDocument struct {
+	header
+	Client
+}
+
+type gatewayDocument struct {
+	header
+	Gateway
+}
+
+// LoadNode reads and validates a node's file. All paths in the result are absolute.
+func LoadNode(file string) (*Node, error) {
+	var document nodeDocument
+	err := loadDocument(file, &document, func(directory string) (err error) {
+		if text := document.RepairDelayText; text != "" {
+			if document.RepairDelay, err = time.ParseDuration(text); err != nil || document.RepairDelay < 0 {
+				err = fmt.Errorf("repair_delay is %q, expected a non-negative duration such as \"30s\"", text)
+			}
+		}
+		return errors.Join(err, document.resolveFields(directory))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &document.Node, nil
+}
+
+// LoadClient reads and validates a client's file. All paths in the result are absolute.
+func LoadClient(file string) (*Client, error) {
+	var document clientDocument
+	if err := loadDocument(file, &document, func(directory string) error { return document.resolveFields(directory, "") }); err != nil {
+		return nil, err
+	}
+	return &document.Client, nil
+}
+
+// LoadGateway reads and validates a gateway's file. All paths in the result are absolute.
+func LoadGateway(file string) (*Gateway, error) {
+	var document gatewayDocument
+	if err := loadDocument(file, &document, document.resolveFields); err != nil {
+		return nil, err
+	}
+	return &document.Gateway, nil
+}
+
+// Save atomically writes settings to file with mode 0600. Paths are written
+// unchanged, so a relative path is relative to the directory of file.
+func Save[T Node | Client | Gateway | *Node | *Client | *Gateway](file string, settings T) error {
+	data, err := toml.Marshal(newDocument(settings))
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(file, data)
+}
+
+func newDocument(settings any) any {
+	current := header{FormatVersion}
+	switch settings := reflect.Indirect(reflect.ValueOf(settings)).Interface().(type) {
+	case Node:
+		document := nodeDocument{header: current, Node: settings}
+		if settings.RepairDelay != 0 {
+			document.RepairDelayText = settings.RepairDelay.String()
+		}
+		return document
+	case Client:
+		return clientDocument{current, settings}
+	case Gateway:
+		return gatewayDocument{current, settings}
+	default:
+		panic(fmt.Sprintf("settings has unsupported type %T", settings))
+	}
+}
+
+// loadDocument decodes file into document, then calls resolveFields with the
+// absolute directory of file.
+func loadDocument(file string, document any, resolveFields func(directory string) error) error {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	if err = decodeDocument(data, document); err == nil {
+		err = resolveFields(directory)
+	}
+	if err != nil {
+		return fmt.Errorf("configuration %s: %w", file, err)
+	}
+	return nil
+}
+
+// decodeDocument checks the version first, because another version has other keys.
+func decodeDocument(data []byte, document any) error {
+	var actual header
+	if err := toml.Unmarshal(data, &actual); err != nil {
+		return describeDecodeError(err)
+	}
+	if actual.FormatVersion != FormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", actual.FormatVersion, FormatVersion)
+	}
+	return describeDecodeError(toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(document))
+}
+
+// describeDecodeError adds line numbers and key names to err, which may be nil.
+func describeDecodeError(err error) error {
+	if unknownKeys, isMatch := errors.AsType[*toml.StrictMissingError](err); isMatch {
+		var errs []error
+		for _, unknownKey := range unknownKeys.Errors {
+			line, _ := unknownKey.Position()
+			errs = append(errs, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknownKey.Key(), ".")))
+		}
+		return errors.Join(errs...)
+	}
+	if decodeErr, isMatch := errors.AsType[*toml.DecodeError](err); isMatch {
+		line, _ := decodeErr.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// resolvePath makes the required *path absolute, relative to directory.
+func resolvePath(directory, key string, path *string) error {
+	if *path == "" {
+		return fmt.Errorf("%s is required", key)
+	}
+	if !filepath.IsAbs(*path) {
+		*path = filepath.Join(directory, *path)
+	}
+	return nil
+}

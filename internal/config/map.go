@@ -1,0 +1,54 @@
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/placement"
+)
+
+// LoadMap reads and validates a cluster map.
+func LoadMap(file string) (*placement.Map, error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster map: %w", err)
+	}
+	clusterMap, err := decodeMap(data)
+	if err != nil {
+		return nil, fmt.Errorf("load cluster map %s: %w", file, err)
+	}
+	return clusterMap, nil
+}
+
+func decodeMap(data []byte) (*placement.Map, error) {
+	var clusterMap placement.Map
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&clusterMap); err != nil {
+		return nil, err
+	}
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) != 0 {
+		return nil, errors.New("unexpected data after the JSON object")
+	}
+	for groupIndex, group := range clusterMap.Groups {
+		for memberIndex, address := range group.Addresses {
+			if err := validateAddress(fmt.Sprintf("groups[%d].addresses[%d]", groupIndex, memberIndex), address); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &clusterMap, clusterMap.Validate()
+}
+
+// SaveMap atomically writes clusterMap to file with mode 0600.
+func SaveMap(file string, clusterMap *placement.Map) error {
+	data, err := json.MarshalIndent(clusterMap, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(file, append(data, '\n'))
+}

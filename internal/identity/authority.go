@@ -1,0 +1,136 @@
+package identity
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"time"
+)
+
+const (
+	authorityLifetime = 20 * 365 * 24 * time.Hour
+	peerLifetime      = 10 * 365 * 24 * time.Hour
+	// httpsLifetime is below the limit of 825 days that Apple's verifier enforces.
+	httpsLifetime = 2 * 365 * 24 * time.Hour
+	// maxClockSkew is subtracted from the start of each validity period.
+	maxClockSkew = 24 * time.Hour
+)
+
+// Authority signs the certificates of one cluster. Its key is ECDSA P-256,
+// because not all HTTPS clients accept Ed25519 signatures.
+type Authority struct {
+	certificate *x509.Certificate
+	key         crypto.Signer
+}
+
+// NewAuthority generates a self-signed authority.
+func NewAuthority() (*Authority, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	template := newTemplate("sharevault cluster authority", authorityLifetime)
+	template.IsCA, template.MaxPathLenZero = true, true
+	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
+	certificate, err := (&Authority{certificate: template, key: key}).signCertificate(template, key.Public())
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{certificate: certificate, key: key}, nil
+}
+
+// LoadAuthority reads the PEM files written by [Authority.Save].
+func LoadAuthority(certificateFile, keyFile string) (*Authority, error) {
+	certificate, key, err := loadKeyPair(certificateFile, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	if !certificate.IsCA {
+		return nil, fmt.Errorf("certificate %s is not a certificate authority", certificateFile)
+	}
+	return &Authority{certificate: certificate, key: key}, nil
+}
+
+// Save writes the certificate and the private key as PEM files with mode 0600.
+func (a *Authority) Save(certificateFile, keyFile string) error {
+	return saveKeyPair(certificateFile, keyFile, a.certificate, a.key)
+}
+
+// Issue generates a key and a certificate that names peer. Only a node's
+// certificate is valid for a TLS server.
+func (a *Authority) Issue(peer Peer) (*Credentials, error) {
+	if err := peer.validateFields(); err != nil {
+		return nil, err
+	}
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	// The common name has a space, so no HTTPS client can match it to a host name.
+	template := newTemplate("sharevault "+peer.Role.String(), peerLifetime)
+	template.URIs = []*url.URL{peer.formatURI()}
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if peer.Role == RoleNode {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	certificate, err := a.signCertificate(template, publicKey)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	authorities.AddCert(a.certificate)
+	return &Credentials{peer: peer, certificate: certificate, key: key, authorities: authorities}, nil
+}
+
+// IssueHTTPS generates an ECDSA P-256 key and a server certificate for hosts,
+// which are DNS names or IP addresses. The certificate names no [Peer].
+func (a *Authority) IssueHTTPS(hosts []string) (certificatePEM, keyPEM []byte, err error) {
+	if len(hosts) == 0 {
+		return nil, nil, errors.New("HTTPS certificate requires at least one host")
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	template := newTemplate("sharevault gateway", httpsLifetime)
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, err := a.signCertificate(template, key.Public())
+	if err != nil {
+		return nil, nil, err
+	}
+	return encodeKeyPair(certificate, key)
+}
+
+func newTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: commonName},
+		NotBefore:             now.Add(-maxClockSkew),
+		NotAfter:              now.Add(lifetime),
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		BasicConstraintsValid: true,
+	}
+}
+
+func (a *Authority) signCertificate(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
+	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
+	if err != nil {
+		return nil, fmt.Errorf("sign certificate: %w", err)
+	}
+	return x509.ParseCertificate(encoded)
+}
