@@ -1,0 +1,87 @@
+// Package clienttest provides an in-memory substitute for client.Client. Only
+// tests import it.
+package clienttest
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"sharevault/client"
+)
+
+type record struct {
+	secret    client.Secret
+	deletedAt time.Time
+}
+
+// MemoryStore has the operations and errors of client.Client, and is
+// linearizable. The zero value is an empty store.
+type MemoryStore struct {
+	mutex   sync.Mutex
+	records map[string]record
+}
+
+// Get returns the latest version of path.
+func (s *MemoryStore) Get(_ context.Context, path string) (client.Secret, error) {
+	if err := client.ValidatePath(path); err != nil {
+		return client.Secret{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current, exists := s.records[path]
+	switch {
+	case !exists:
+		return client.Secret{}, client.ErrNotFound
+	case !current.deletedAt.IsZero():
+		return client.Secret{}, &client.DeletedError{Metadata: current.secret.Metadata, DeletedAt: current.deletedAt}
+	default:
+		return client.Secret{Metadata: current.secret.Metadata, Value: bytes.Clone(current.secret.Value)}, nil
+	}
+}
+
+// Put stores value as the next version of path.
+func (s *MemoryStore) Put(_ context.Context, path string, value []byte) (client.Metadata, error) {
+	return s.storeValue(path, value, nil)
+}
+
+// CheckAndSet is Put if the current version of path is expectedVersion.
+func (s *MemoryStore) CheckAndSet(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
+	return s.storeValue(path, value, &expectedVersion)
+}
+
+// Delete marks the latest version of path as deleted, if there is one.
+func (s *MemoryStore) Delete(_ context.Context, path string) error {
+	if err := client.ValidatePath(path); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current, exists := s.records[path]; exists {
+		current.deletedAt = time.Now()
+		s.records[path] = current
+	}
+	return nil
+}
+
+func (s *MemoryStore) storeValue(path string, value []byte, expectedVersion *uint64) (client.Metadata, error) {
+	if err := client.ValidatePath(path); err != nil {
+		return client.Metadata{}, err
+	}
+	if len(value) == 0 || len(value) > client.MaxSecretSize {
+		return client.Metadata{}, client.ErrInvalidSize
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	currentVersion := s.records[path].secret.Version
+	if expectedVersion != nil && *expectedVersion != currentVersion {
+		return client.Metadata{}, &client.ConflictError{ExpectedVersion: *expectedVersion, CurrentVersion: currentVersion}
+	}
+	if s.records == nil {
+		s.records = map[string]record{}
+	}
+	metadata := client.Metadata{Version: currentVersion + 1, CreatedAt: time.Now()}
+	s.records[path] = record{secret: client.Secret{Metadata: metadata, Value: bytes.Clone(value)}}
+	return metadata, nil
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"sharevault/client"
+)
+
+// StatusIndeterminate answers a write that may or may not take effect. Vault's
+// Go clients resend a write after 412, 429 and 5xx, which could apply it twice,
+// so this status is none of those.
+const StatusIndeterminate = http.StatusFailedDependency
+
+// errorClassHeader carries the errorClass of every error response.
+const errorClassHeader = "X-Sharevault-Error"
+
+type errorClass string
+
+const (
+	classInvalid       errorClass = "invalid"
+	classDenied        errorClass = "denied"
+	classUnsupported   errorClass = "unsupported"
+	classNotFound      errorClass = "not-found"
+	classConflict      errorClass = "conflict"
+	classOverloaded    errorClass = "overloaded"
+	classUnavailable   errorClass = "unavailable"
+	classIndeterminate errorClass = "indeterminate"
+)
+
+// responseError is an error with its HTTP representation.
+type responseError struct {
+	status  int
+	class   errorClass
+	message string
+}
+
+func (e *responseError) Error() string { return e.message }
+
+var (
+	errDenied     = &responseError{http.StatusForbidden, classDenied, "permission denied"}
+	errOverloaded = &responseError{http.StatusTooManyRequests, classOverloaded, "gateway is at its limit of concurrent requests"}
+)
+
+func newInvalidError(format string, arguments ...any) error {
+	return &responseError{http.StatusBadRequest, classInvalid, fmt.Sprintf(format, arguments...)}
+}
+
+func newUnsupportedError(request *http.Request) error {
+	return &responseError{http.StatusMethodNotAllowed, classUnsupported,
+		fmt.Sprintf("unsupported operation: sharevault does not implement %s %.100q", request.Method, request.URL.Path)}
+}
+
+// classifyError maps err to a response. An unknown error of a write is
+// indeterminate, since nothing proves that the write failed.
+func classifyError(err error, isWrite bool) *responseError {
+	if response, isResponse := errors.AsType[*responseError](err); isResponse {
+		return response
+	}
+	switch {
+	case errors.Is(err, client.ErrIndeterminate):
+		return &responseError{StatusIndeterminate, classIndeterminate, err.Error()}
+	case errors.Is(err, client.ErrNotFound):
+		return &responseError{http.StatusNotFound, classNotFound, ""}
+	case errors.Is(err, client.ErrConflict):
+		message := "check-and-set parameter did not match the current version"
+		if conflict, hasVersion := errors.AsType[*client.ConflictError](err); hasVersion {
+			message += fmt.Sprintf(" (current version is %d)", conflict.CurrentVersion)
+		}
+		return &responseError{http.StatusBadRequest, classConflict, message}
+	case errors.Is(err, client.ErrInvalidPath), errors.Is(err, client.ErrInvalidSize):
+		return &responseError{http.StatusBadRequest, classInvalid, err.Error()}
+	case errors.Is(err, client.ErrUnavailable), !isWrite:
+		return &responseError{http.StatusServiceUnavailable, classUnavailable, err.Error()}
+	default:
+		return &responseError{StatusIndeterminate, classIndeterminate, fmt.Sprintf("%v: %v", client.ErrIndeterminate, err)}
+	}
+}
+
+func writeError(writer http.ResponseWriter, response *responseError) {
+	messages := []string{}
+	if response.message != "" {
+		messages = append(messages, response.message)
+	}
+	writer.Header().Set(errorClassHeader, string(response.class))
+	writeBody(writer, response.status, appendJSON(nil, object{"errors": messages}))
+}

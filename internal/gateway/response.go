@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"sharevault/client"
+)
+
+// object is a JSON object of a response outside the data path. Data responses
+// are appended directly, without reflection.
+type object map[string]any
+
+var (
+	contentTypeJSON = []string{"application/json"}
+	cacheControl    = []string{"no-store"}
+	bufferPool      = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+func writeBody(writer http.ResponseWriter, status int, body []byte) {
+	header := writer.Header()
+	header["Content-Type"] = contentTypeJSON
+	header["Cache-Control"] = cacheControl
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	writer.WriteHeader(status)
+	// A write error means that the caller disconnected, so no one can receive it.
+	_, _ = writer.Write(body)
+}
+
+// writeWrapped writes Vault's response wrapper around the output of appendContent.
+func writeWrapped(writer http.ResponseWriter, status int, appendContent func([]byte) []byte) {
+	buffer := bufferPool.Get().(*[]byte)
+	body := append((*buffer)[:0], `{"request_id":"`...)
+	body = appendRequestID(body)
+	body = append(body, `","lease_id":"","renewable":false,"lease_duration":0,"data":`...)
+	body = appendContent(body)
+	body = append(body, `,"wrap_info":null,"warnings":null,"auth":null}`+"\n"...)
+	writeBody(writer, status, body)
+	clear(body)
+	*buffer = body
+	bufferPool.Put(buffer)
+}
+
+func writeWrappedObject(writer http.ResponseWriter, content object) {
+	writeWrapped(writer, http.StatusOK, func(body []byte) []byte { return appendJSON(body, content) })
+}
+
+func appendJSON(output []byte, content object) []byte {
+	text, err := json.Marshal(content)
+	if err != nil {
+		panic("gateway: response has a value without a JSON encoding: " + err.Error())
+	}
+	return append(output, text...)
+}
+
+// appendRequestID appends a random identifier in UUID layout.
+func appendRequestID(output []byte) []byte {
+	var id [16]byte
+	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], rand.Uint64())
+	for _, field := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
+		output = append(hex.AppendEncode(output, field), '-')
+	}
+	return hex.AppendEncode(output, id[10:])
+}
+
+// versionState is the latest version of a path.
+type versionState struct {
+	client.Metadata
+	isDeleted bool
+	deletedAt time.Time
+}
+
+func (s versionState) formatDeletionTime() string {
+	if !s.isDeleted {
+		return ""
+	}
+	return s.deletedAt.UTC().Format(time.RFC3339Nano)
+}
+
+func (s versionState) appendMetadata(output []byte) []byte {
+	output = append(output, `{"created_time":"`...)
+	output = s.CreatedAt.UTC().AppendFormat(output, time.RFC3339Nano)
+	output = append(output, `","custom_metadata":null,"deletion_time":"`...)
+	output = append(output, s.formatDeletionTime()...)
+	output = append(output, `","destroyed":false,"version":`...)
+	output = strconv.AppendUint(output, s.Version, 10)
+	return append(output, '}')
+}

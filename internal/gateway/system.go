@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+	"time"
+)
+
+// compatibleVersion is the Vault version in status responses. Clients parse it
+// to enable features; 1.9 introduced PATCH, the newest call that is implemented.
+const compatibleVersion = "1.9.0+sharevault"
+
+// getPublicStatus returns the response of an endpoint that needs no token, or nil.
+func getPublicStatus(urlPath string) object {
+	switch urlPath {
+	case "/v1/sys/health":
+		return object{
+			"initialized": true, "sealed": false, "standby": false, "performance_standby": false,
+			"version": compatibleVersion, "server_time_utc": time.Now().Unix(),
+		}
+	case "/v1/sys/seal-status":
+		return object{
+			"type": "shamir", "initialized": true, "sealed": false, "t": 8, "n": 16,
+			"version": compatibleVersion, "storage_type": "sharevault",
+		}
+	case "/v1/sys/leader":
+		return object{"ha_enabled": false}
+	default:
+		return nil
+	}
+}
+
+// serveSystem answers the authenticated calls that clients make before KV calls.
+func serveSystem(writer http.ResponseWriter, request *http.Request) error {
+	if request.Method != http.MethodGet {
+		return newUnsupportedError(request)
+	}
+	if mountPath, isPreflight := strings.CutPrefix(request.URL.Path, "/v1/sys/internal/ui/mounts/"); isPreflight {
+		if mount, _, _ := strings.Cut(mountPath, "/"); mount != "secret" {
+			return newInvalidError(`mount %.40q does not exist: the only mount is "secret"`, mount)
+		}
+		writeWrappedObject(writer, object{"path": "secret/", "type": "kv", "options": object{"version": "2"}})
+		return nil
+	}
+	if request.URL.Path != "/v1/auth/token/lookup-self" {
+		return newUnsupportedError(request)
+	}
+	writeWrappedObject(writer, object{
+		"id": getRequestToken(request), "accessor": "", "policies": []string{"default"}, "ttl": 0,
+		"renewable": false, "display_name": "token", "meta": nil, "type": "service",
+	})
+	return nil
+}

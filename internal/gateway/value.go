@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// A secret is a byte string, and KV data is a JSON object. parseData and
+// appendData are inverse functions between the two, so each interface reads back
+// exactly what it wrote, and a copy through either interface is exact:
+//
+//   - The envelope {"value_base64":"..."} corresponds to the bytes that it encodes.
+//   - Any other object corresponds to its compact text followed by objectSuffix.
+//   - An envelope around bytes that already correspond to an object is itself
+//     stored as an object. This keeps the correspondence one-to-one.
+const (
+	envelopePrefix = `{"value_base64":"`
+	envelopeSuffix = `"}`
+	// objectSuffix is JSON whitespace, so a stored object is still valid JSON. It
+	// distinguishes a stored object from an ordinary JSON file stored as bytes.
+	objectSuffix = " \t\n"
+	maxJSONDepth = 64
+)
+
+var strictBase64 = base64.StdEncoding.Strict()
+
+// parseData returns the secret that corresponds to the JSON object data.
+func parseData(data []byte) ([]byte, error) {
+	// A compact envelope, the common case, needs no JSON scan.
+	if value, isEnvelope := decodeRawEnvelope(data); isEnvelope {
+		return value, nil
+	}
+	text, err := compactObject(data)
+	if err != nil {
+		return nil, err
+	}
+	if value, isEnvelope := decodeRawEnvelope(text); isEnvelope {
+		return value, nil
+	}
+	return append(text, objectSuffix...), nil
+}
+
+// appendData appends the JSON object that corresponds to value.
+func appendData(output, value []byte) []byte {
+	if text, isObject := getObjectText(value); isObject {
+		return append(output, text...)
+	}
+	output = append(output, envelopePrefix...)
+	output = strictBase64.AppendEncode(output, value)
+	return append(output, envelopeSuffix...)
+}
+
+// getObjectText returns the JSON text in value if parseData stores an object as
+// value.
+func getObjectText(value []byte) (text []byte, isObject bool) {
+	text, hasSuffix := bytes.CutSuffix(value, []byte(objectSuffix))
+	if !hasSuffix {
+		return nil, false
+	}
+	if compactText, err := compactObject(text); err != nil || !bytes.Equal(compactText, text) {
+		return nil, false
+	}
+	// The mutual recursion ends because each level decodes to a shorter value.
+	_, isEnvelope := decodeRawEnvelope(text)
+	return text, !isEnvelope
+}
+
+// decodeRawEnvelope returns the bytes in text if text is a compact envelope in
+// canonical base64 and those bytes do not correspond to an object.
+func decodeRawEnvelope(text []byte) (value []byte, isEnvelope bool) {
+	encoded, hasPrefix := bytes.CutPrefix(text, []byte(envelopePrefix))
+	encoded, hasSuffix := bytes.CutSuffix(encoded, []byte(envelopeSuffix))
+	if !hasPrefix || !hasSuffix {
+		return nil, false
+	}
+	if bytes.IndexByte(encoded, '\\') >= 0 {
+		// Some JSON encoders escape "/" or "+".
+		var unescaped string
+		if json.Unmarshal(text[len(envelopePrefix)-1:len(text)-1], &unescaped) != nil {
+			return nil, false
+		}
+		encoded = []byte(unescaped)
+	}
+	value, err := strictBase64.AppendDecode(nil, encoded)
+	// The length comparison rejects line breaks, which the decoder skips.
+	if err != nil || strictBase64.EncodedLen(len(value)) != len(encoded) {
+		return nil, false
+	}
+	_, isObject := getObjectText(value)
+	return value, !isObject
+}
+
+// compactObject validates the JSON object data and removes its whitespace. Its
+// errors never quote data.
+func compactObject(data []byte) ([]byte, error) {
+	if !utf8.Valid(data) {
+		return nil, errors.New("data is not valid UTF-8")
+	}
+	if depth := measureJSONDepth(data); depth > maxJSONDepth {
+		return nil, fmt.Errorf("data has nesting depth %d, the limit is %d", depth, maxJSONDepth)
+	}
+	text := bytes.NewBuffer(make([]byte, 0, len(data)+len(objectSuffix)))
+	if json.Compact(text, data) != nil || !bytes.HasPrefix(text.Bytes(), []byte("{")) {
+		return nil, errors.New("data is not a JSON object")
+	}
+	return text.Bytes(), nil
+}
+
+func measureJSONDepth(text []byte) int {
+	depth, maxDepth, isInString := 0, 0, false
+	for index := 0; index < len(text); index++ {
+		switch character := text[index]; {
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+			if character == '\\' {
+				index++
+			}
+		case character == '{' || character == '[':
+			depth++
+			maxDepth = max(maxDepth, depth)
+		case character == '}' || character == ']':
+			depth--
+		}
+	}
+	return maxDepth
+}
+
+// applyMergePatch returns target after the JSON merge patch (RFC 7396) patch.
+func applyMergePatch(target, patch json.RawMessage) (json.RawMessage, error) {
+	if !bytes.HasPrefix(patch, []byte("{")) {
+		return patch, nil
+	}
+	var patchMembers map[string]json.RawMessage
+	if json.Unmarshal(patch, &patchMembers) != nil {
+		return nil, errors.New("patch is not a JSON object")
+	}
+	members := map[string]json.RawMessage{}
+	if bytes.HasPrefix(target, []byte("{")) && json.Unmarshal(target, &members) != nil {
+		return nil, errors.New("patch target is not a JSON object")
+	}
+	for name, memberPatch := range patchMembers {
+		if isJSONNull(memberPatch) {
+			delete(members, name)
+			continue
+		}
+		member, err := applyMergePatch(members[name], memberPatch)
+		if err != nil {
+			return nil, err
+		}
+		members[name] = member
+	}
+	var output bytes.Buffer
+	encoder := json.NewEncoder(&output)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(members)
+	return output.Bytes(), err
+}
+
+func isJSONNull(text json.RawMessage) bool { return string(text) == "null" }
