@@ -1,0 +1,81 @@
+package epochs
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"sharevault/internal/membership"
+	"sharevault/internal/placement"
+)
+
+const diskFullRetryInterval = 250 * time.Millisecond
+
+// stateStore is the durable storage of the saver.
+type stateStore interface {
+	save(state *membership.State, keys *dataKeys) error
+	erasePrevious() error
+	close() error
+}
+
+// runSaver writes states in its own goroutine, so that a slow fsync delays no
+// heartbeat. keys are the data keys that are already durable, or nil.
+func (s *Service) runSaver(store stateStore, keys *dataKeys) {
+	defer func() {
+		if err := store.close(); err != nil {
+			s.options.Logger.Warn("closing the epoch state file failed", "error", err)
+		}
+	}()
+	// erasedEpoch is the installed epoch whose predecessors have left the disk.
+	var erasedEpoch placement.Epoch
+	for {
+		var state *membership.State
+		select {
+		case <-s.done:
+			return
+		case state = <-s.unsavedStates:
+		}
+		if keys == nil && !state.Installed.IsZero() {
+			keys = generateDataKeys()
+		}
+		if !s.retryWhileDiskFull(func() error { return store.save(state, keys) }) {
+			return
+		}
+		if keys != nil && s.pieceKeys.Load() == nil {
+			s.pieceKeys.Store(keys.newKeyRing())
+		}
+		s.savedSequence.Store(state.Sequence)
+		s.wakeMachine()
+		if state.Installed != erasedEpoch {
+			if !s.retryWhileDiskFull(store.erasePrevious) {
+				return
+			}
+			erasedEpoch = state.Installed
+		}
+		clear(state.WrapKey[:])
+	}
+}
+
+// retryWhileDiskFull reports whether write succeeded. Each attempt rewrites a
+// whole slot, so a retry cannot mistake dropped pages for durable ones.
+func (s *Service) retryWhileDiskFull(write func() error) bool {
+	for attempt := 0; ; attempt++ {
+		err := write()
+		if err == nil {
+			return true
+		}
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			s.fail(fmt.Errorf("save epoch state: %w", err))
+			return false
+		}
+		if attempt == 0 {
+			s.options.Logger.Warn("disk is full; retrying to save the epoch state", "error", err)
+		}
+		select {
+		case <-s.done:
+			return false
+		case <-time.After(diskFullRetryInterval):
+		}
+	}
+}
