@@ -1,0 +1,213 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// maxQueuedBytes bounds the memory of writes that are not yet durable.
+	maxQueuedBytes = 32 << 20
+	// maxBatchSize is the size from which a batch accepts no further record.
+	maxBatchSize = 4 << 20
+	// lazySyncDelay bounds the wait of a write for which no sync is requested.
+	lazySyncDelay = time.Second
+)
+
+// batch is a run of encoded records that one write and one fsync commit.
+type batch struct {
+	segment   *segment
+	offset    int64
+	data      []byte
+	callbacks []func()
+	// isDue is true once a sync is requested. Only the last batch may be not due.
+	isDue bool
+	// isStarted is true once the writer has taken the batch; data is then constant.
+	isStarted bool
+	// isFinal marks the last batch of its segment.
+	isFinal bool
+}
+
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
+
+// OnDurable requests a sync and calls callback once all earlier writes are
+// durable, before it returns if they already are. The callback must not block.
+// It is never called after a fatal error, and is delayed while earlier writes
+// wait for disk space.
+func (s *Store) OnDurable(callback func()) {
+	s.mutex.Lock()
+	isDurable := len(s.queue) == 0 && s.fatalError == nil
+	if len(s.queue) > 0 && s.fatalError == nil {
+		last := s.queue[len(s.queue)-1]
+		last.callbacks = append(last.callbacks, callback)
+		s.requestSync()
+	}
+	s.mutex.Unlock()
+	if isDurable {
+		callback()
+	}
+}
+
+// Sync waits until all earlier writes are durable.
+func (s *Store) Sync(ctx context.Context) error {
+	durable := make(chan struct{})
+	s.OnDurable(func() { close(durable) })
+	select {
+	case <-durable:
+	case <-ctx.Done():
+	case <-s.lifetime.Done():
+	}
+	select {
+	case <-durable:
+		return nil
+	default:
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.lifetime.Err() != nil {
+		return s.checkWritable()
+	}
+	return ctx.Err()
+}
+
+// The caller of each function below holds mutex.
+
+// appendRecord encrypts a record into the write queue and updates the index.
+func (s *Store) appendRecord(header recordHeader, value []byte) error {
+	if err := s.checkAdmission(&header); err != nil {
+		return err
+	}
+	if s.activeSegment == nil {
+		if err := s.startSegment(); err != nil {
+			return err
+		}
+	}
+	active, open := s.activeSegment, s.getOpenBatch()
+	if header.isTombstone && header.deletionSegment == 0 {
+		header.deletionSegment = active.number
+	}
+	header.isBatchStart = len(open.data) == 0
+	appended := record{header, uint32(active.size)}
+	open.data = active.cipher.sealRecord(open.data, &appended, value)
+	s.queuedBytes += int(header.getEncodedSize())
+	active.records = append(active.records, appended)
+	s.applyRecord(active, &appended)
+
+	// Segments grow with the store: a small store reclaims space in small steps,
+	// and a large one needs few file descriptors.
+	if active.size >= min(max(s.statistics.LiveBytes/16, s.options.minSegmentSize), maxSegmentSize) {
+		s.sealActiveSegment()
+	} else if len(open.data) >= maxBatchSize {
+		s.requestSync()
+	}
+	return nil
+}
+
+func (s *Store) checkAdmission(header *recordHeader) error {
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	if s.queuedBytes >= maxQueuedBytes {
+		return ErrFull
+	}
+	if s.statistics.IsDiskFull {
+		// A tombstone can free space, so it may use the preallocated remainder.
+		active := s.activeSegment
+		if !header.isTombstone || active == nil || active.size+int64(headerSize) > active.fileSize {
+			return ErrFull
+		}
+	}
+	return nil
+}
+
+// applyRecord updates the index and space accounting for the next record of the
+// log, which is in owner.
+func (s *Store) applyRecord(owner *segment, applied *record) {
+	s.logBytes += applied.getEndOffset() - owner.size
+	owner.size = applied.getEndOffset()
+	size := int64(applied.getEncodedSize())
+	var previous location
+	var existed bool
+	if applied.isTombstone {
+		previous, existed = s.tables[applied.table].removeLocation(applied.id)
+		owner.tombstoneBytes += size
+		owner.maxDeletionSegment = max(owner.maxDeletionSegment, applied.deletionSegment)
+	} else {
+		previous, existed = s.tables[applied.table].setLocation(applied.id, applied.getLocation(owner.number))
+		owner.liveBytes += size
+		s.statistics.LiveBytes += size
+	}
+	if !existed {
+		return
+	}
+	previousOwner := s.segments[previous.segment]
+	previousOwner.liveBytes -= int64(previous.size)
+	s.statistics.LiveBytes -= int64(previous.size)
+	if previousOwner.rewriteTime.IsZero() {
+		previousOwner.rewriteTime = time.Now().Add(s.options.ErasureDelay)
+		sendSignal(s.compactorSignal)
+	} else if s.hasExcessGarbage(targetGarbagePercent) {
+		sendSignal(s.compactorSignal)
+	}
+}
+
+// startSegment never continues an existing segment: after a torn tail or a disk
+// rollback, that would reuse nonces.
+func (s *Store) startSegment() error {
+	if s.lastSegmentNumber == math.MaxUint32 {
+		return errors.New("segment numbers are exhausted")
+	}
+	var salt [16]byte
+	if _, err := rand.Read(salt[:]); err != nil {
+		return err
+	}
+	started, err := newSegment(&s.options, s.lastSegmentNumber+1, salt)
+	if err != nil {
+		return err
+	}
+	s.segments[started.number], s.activeSegment, s.lastSegmentNumber = started, started, started.number
+	return nil
+}
+
+func (s *Store) sealActiveSegment() {
+	if s.activeSegment != nil {
+		s.getOpenBatch().isFinal = true
+		s.activeSegment = nil
+		s.requestSync()
+	}
+}
+
+// getOpenBatch returns the batch for the next record of the active segment.
+func (s *Store) getOpenBatch() *batch {
+	if len(s.queue) > 0 {
+		if last := s.queue[len(s.queue)-1]; !last.isStarted && !last.isFinal && len(last.data) < maxBatchSize {
+			return last
+		}
+	}
+	open, _ := batchPool.Get().(*batch)
+	*open = batch{segment: s.activeSegment, offset: s.activeSegment.size, data: open.data[:0], callbacks: open.callbacks[:0]}
+	s.queue = append(s.queue, open)
+	if s.lazySyncTimer == nil {
+		s.lazySyncTimer = time.AfterFunc(lazySyncDelay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.lazySyncTimer = nil
+			s.requestSync()
+		})
+	}
+	return open
+}
+
+func (s *Store) requestSync() {
+	if len(s.queue) == 0 {
+		return
+	}
+	if last := s.queue[len(s.queue)-1]; !last.isDue {
+		last.isDue = true
+		sendSignal(s.writerSignal)
+	}
+}

@@ -1,0 +1,238 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"time"
+)
+
+const (
+	// Compaction starts when garbage exceeds targetGarbagePercent of the live
+	// bytes, and stops yielding to other writes above urgentGarbagePercent.
+	targetGarbagePercent = 30
+	urgentGarbagePercent = 35
+
+	// Compaction waits for a sync after each step, so a step is the most that it
+	// adds to the group commit of other writes.
+	compactionStepSize       = 512 << 10
+	urgentCompactionStepSize = 8 << 20
+
+	// maxSmallSegmentCount bounds the small segments that restarts leave.
+	maxSmallSegmentCount = 16
+)
+
+// runCompactor sleeps until a segment is due for compaction.
+func (s *Store) runCompactor() {
+	for s.lifetime.Err() == nil {
+		s.mutex.Lock()
+		victim, nextRewriteTime := s.chooseVictim(time.Now())
+		if victim != nil && victim == s.activeSegment && !s.statistics.IsDiskFull {
+			s.sealActiveSegment()
+		}
+		isSealed := victim != nil && victim.isSealed
+		s.mutex.Unlock()
+
+		var timeout <-chan time.Time
+		switch {
+		case isSealed:
+			err := s.compactSegment(victim)
+			if errors.Is(err, ErrFull) {
+				s.sleepFor(spaceRetryInterval)
+			} else if err != nil && s.lifetime.Err() == nil && !errors.Is(err, ErrClosed) {
+				s.stopWithError(err)
+			}
+			continue
+		case victim != nil:
+			timeout = time.After(spaceRetryInterval)
+		case !nextRewriteTime.IsZero():
+			timeout = time.After(time.Until(nextRewriteTime))
+		}
+		select {
+		case <-s.compactorSignal:
+		case <-timeout:
+		case <-s.lifetime.Done():
+		}
+	}
+}
+
+func (s *Store) sleepFor(duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-s.lifetime.Done():
+	}
+}
+
+// hasExcessGarbage reports whether the bytes of obsolete values and tombstones
+// exceed percent of the live bytes plus one small segment. The caller holds mutex.
+func (s *Store) hasExcessGarbage(percent int64) bool {
+	liveBytes := s.statistics.LiveBytes
+	return s.logBytes-liveBytes > liveBytes*percent/100+s.options.minSegmentSize
+}
+
+// findTombstoneHorizon returns the number of the oldest segment, other than
+// excluded, that may hold an obsolete value. A tombstone whose deletionSegment is
+// at most that number hides nothing that a replay could resurrect: the values in
+// its deletionSegment precede the original tombstone in the same file. The caller
+// holds mutex.
+func (s *Store) findTombstoneHorizon(excluded *segment) segmentNumber {
+	horizon := segmentNumber(math.MaxUint32)
+	for _, candidate := range s.segments {
+		if candidate != excluded && !candidate.rewriteTime.IsZero() {
+			horizon = min(horizon, candidate.number)
+		}
+	}
+	return horizon
+}
+
+// chooseVictim returns the segment to compact now, or else the time at which the
+// next one is due, if any. The caller holds mutex.
+func (s *Store) chooseVictim(now time.Time) (victim *segment, nextRewriteTime time.Time) {
+	var (
+		horizon                       = s.findTombstoneHorizon(nil)
+		sparsest, earliest, smallest  *segment
+		maxGarbageRatio               float64
+		retainedBytes, smallFileCount int64
+	)
+	for _, candidate := range s.segments {
+		copiedBytes := candidate.liveBytes
+		if candidate.maxDeletionSegment > horizon {
+			copiedBytes += candidate.tombstoneBytes
+			retainedBytes += candidate.tombstoneBytes
+		}
+		if copiedBytes == 0 && candidate.isSealed {
+			return candidate, time.Time{} // needs no space, so it works on a full disk
+		}
+		if ratio := 1 - float64(copiedBytes)/float64(candidate.size); ratio > maxGarbageRatio {
+			sparsest, maxGarbageRatio = candidate, ratio
+		}
+		if !candidate.rewriteTime.IsZero() && (earliest == nil || candidate.rewriteTime.Before(earliest.rewriteTime)) {
+			earliest = candidate
+		}
+		if candidate.isSealed && candidate.size < s.options.minSegmentSize/2 {
+			smallFileCount++
+			if smallest == nil || candidate.size < smallest.size {
+				smallest = candidate
+			}
+		}
+	}
+	hasExcess := s.hasExcessGarbage(targetGarbagePercent)
+	switch {
+	case earliest != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentGarbagePercent):
+		return earliest, time.Time{}
+	case hasExcess && retainedBytes > (s.logBytes-s.statistics.LiveBytes)/2:
+		return s.segments[horizon], time.Time{} // makes the retained tombstones removable
+	case hasExcess:
+		return sparsest, time.Time{}
+	case smallFileCount > maxSmallSegmentCount:
+		return smallest, time.Time{}
+	case earliest != nil:
+		return nil, earliest.rewriteTime
+	}
+	return nil, time.Time{}
+}
+
+// compactSegment appends the records of victim that are still needed to the log,
+// and removes its files.
+func (s *Store) compactSegment(victim *segment) error {
+	records, err := s.listRecords(victim)
+	if err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	horizon := s.findTombstoneHorizon(victim)
+	s.mutex.RUnlock()
+	reader := segmentReader{file: victim.file}
+	stepBytes, stepStart := 0, time.Now()
+	for i := range records {
+		if records[i].isTombstone && records[i].deletionSegment <= horizon {
+			continue
+		}
+		size, err := s.copyRecord(victim, &reader, &records[i])
+		if err != nil {
+			return err
+		}
+		if stepBytes += size; stepBytes < compactionStepSize {
+			continue
+		}
+		s.mutex.RLock()
+		isUrgent := s.hasExcessGarbage(urgentGarbagePercent)
+		s.mutex.RUnlock()
+		if isUrgent && stepBytes < urgentCompactionStepSize {
+			continue
+		}
+		if err := s.Sync(s.lifetime); err != nil {
+			return err
+		}
+		if !isUrgent {
+			s.sleepFor(min(time.Since(stepStart), spaceRetryInterval))
+		}
+		stepBytes, stepStart = 0, time.Now()
+	}
+	// The copies must be durable, and so must the writes that made the other
+	// records obsolete.
+	if err := s.Sync(s.lifetime); err != nil {
+		return err
+	}
+	return s.removeSegment(victim)
+}
+
+// copyRecord appends original to the log if it is still current, and returns the
+// number of appended bytes.
+func (s *Store) copyRecord(victim *segment, reader *segmentReader, original *record) (int, error) {
+	header := original.recordHeader
+	var value []byte
+	if !original.isTombstone {
+		s.mutex.RLock()
+		isCurrent := s.isRecordCurrent(victim, original)
+		s.mutex.RUnlock()
+		if !isCurrent {
+			return 0, nil
+		}
+		var isAuthentic bool
+		var err error
+		if value, isAuthentic, err = reader.readValue(victim.cipher, original); err != nil {
+			return 0, err
+		}
+		if header.isCorrupt = !isAuthentic; header.isCorrupt {
+			header.valueSize = 0
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isRecordCurrent(victim, original) {
+		return 0, nil
+	}
+	if err := s.appendRecord(header, value); err != nil {
+		return 0, err
+	}
+	s.statistics.CompactedBytes += int64(header.getEncodedSize())
+	return int(header.getEncodedSize()), nil
+}
+
+// isRecordCurrent reports whether the index agrees with a record of owner. The
+// caller holds mutex.
+func (s *Store) isRecordCurrent(owner *segment, candidate *record) bool {
+	current, exists := s.tables[candidate.table].findLocation(candidate.id)
+	if candidate.isTombstone {
+		return !exists
+	}
+	return current == candidate.getLocation(owner.number)
+}
+
+func (s *Store) removeSegment(victim *segment) error {
+	if err := s.options.FS.RemoveFile(victim.logPath); err != nil {
+		return err
+	}
+	if err := s.removeFileIfExists(victim.summaryPath); err != nil {
+		return err
+	}
+	// The segment holds back the tombstone horizon until its removal is durable.
+	if err := s.options.FS.SyncDirectory(s.options.Directory); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	delete(s.segments, victim.number)
+	s.logBytes -= victim.size
+	s.mutex.Unlock()
+	return victim.file.Close()
+}

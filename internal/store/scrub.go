@@ -1,0 +1,144 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Scrub authenticates every current value that was written before the call, and
+// every summary. It deletes each corrupt record and then calls onCorrupt, which
+// may use the store. bytesPerSecond limits the read rate; 0 means no limit.
+func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(Table, ID)) error {
+	limiter := rate.NewLimiter(rate.Inf, readAheadSize+maxRecordSize)
+	if bytesPerSecond > 0 {
+		limiter.SetLimit(rate.Limit(bytesPerSecond))
+	}
+	s.mutex.RLock()
+	segments := slices.Collect(maps.Values(s.segments))
+	err := s.checkWritable()
+	s.mutex.RUnlock()
+	if err != nil {
+		return err
+	}
+	for _, current := range segments {
+		if err := s.scrubSegment(ctx, current, limiter, onCorrupt); err != nil {
+			s.mutex.RLock()
+			isRemoved := s.segments[current.number] == nil
+			s.mutex.RUnlock()
+			// Compaction has authenticated the values of a segment that it removed.
+			if !isRemoved || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {
+	// The reader must not buffer a range of the file before it is written.
+	s.mutex.RLock()
+	reader := segmentReader{file: source.file}
+	durableSize := source.size
+	if i := slices.IndexFunc(s.queue, func(queued *batch) bool { return queued.segment == source }); i >= 0 {
+		durableSize = s.queue[i].offset
+	}
+	s.mutex.RUnlock()
+	records, err := s.listRecords(source)
+	if err != nil {
+		return err
+	}
+	for i := range records {
+		current := &records[i]
+		if current.getEndOffset() > durableSize {
+			break
+		}
+		s.mutex.RLock()
+		isLive := !current.isTombstone && s.isRecordCurrent(source, current)
+		s.mutex.RUnlock()
+		if !isLive {
+			continue
+		}
+		if current.getEndOffset() > reader.bufferOffset+int64(len(reader.buffer)) {
+			if err := limiter.WaitN(ctx, max(readAheadSize, int(current.getEncodedSize()))); err != nil {
+				return err
+			}
+		}
+		_, isAuthentic, err := reader.readValue(source.cipher, current)
+		if err == nil && !isAuthentic {
+			err = s.deleteCorruptRecord(source, current, onCorrupt)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteCorruptRecord appends a tombstone, so that no older value reappears.
+func (s *Store) deleteCorruptRecord(owner *segment, corrupt *record, onCorrupt func(Table, ID)) (err error) {
+	s.mutex.Lock()
+	isCurrent := s.isRecordCurrent(owner, corrupt)
+	if isCurrent {
+		err = s.appendRecord(recordHeader{table: corrupt.table, id: corrupt.id, isTombstone: true}, nil)
+	}
+	s.mutex.Unlock()
+	if isCurrent && err == nil {
+		s.options.Logger.Warn("deleted a corrupt record", "segment", owner.number, "offset", corrupt.offset)
+		if onCorrupt != nil {
+			onCorrupt(corrupt.table, corrupt.id)
+		}
+	}
+	return err
+}
+
+// listRecords returns, by ascending offset, at least the tombstones and current
+// values of source. If the summary is corrupt, it makes compaction of source due.
+func (s *Store) listRecords(source *segment) ([]record, error) {
+	s.mutex.RLock()
+	records, hasSummary := source.records, source.summarySize > 0
+	s.mutex.RUnlock()
+	if !hasSummary {
+		return records, nil
+	}
+	records, summaryError := s.loadSummary(source)
+	if summaryError == nil {
+		return records, nil
+	}
+	result, err := scanSegment(source.file, source.cipher, source.size)
+	if err != nil {
+		return nil, err
+	}
+	s.options.Logger.Warn("summary is unreadable", "segment", source.number, "error", summaryError)
+	// The scan misses values with a damaged header, so the index supplies them all.
+	records = slices.DeleteFunc(result.records, func(r record) bool { return !r.isTombstone })
+	records = append(records, s.listIndexedRecords(source)...)
+	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.offset, b.offset) })
+	s.mutex.Lock()
+	source.rewriteTime = time.Now()
+	s.mutex.Unlock()
+	sendSignal(s.compactorSignal)
+	return records, nil
+}
+
+// listIndexedRecords searches the whole index for the current values of source.
+func (s *Store) listIndexedRecords(source *segment) (records []record) {
+	for table := range Table(TableCount) {
+		for prefix := range math.MaxUint16 + 1 {
+			s.mutex.RLock()
+			for _, id := range s.tables[table].listIDs(uint16(prefix)) {
+				if at, _ := s.tables[table].findLocation(id); at.segment == source.number {
+					header := recordHeader{table: table, id: id, valueSize: at.size - uint32(headerSize) - tagSize}
+					records = append(records, record{header, at.offset})
+				}
+			}
+			s.mutex.RUnlock()
+		}
+	}
+	return records
+}

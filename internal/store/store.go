@@ -1,0 +1,316 @@
+// Package store keeps a node's records in an encrypted append-only log with an
+// in-memory index and group commit. docs/storage.md specifies the format.
+//
+// [Store.Put] and [Store.Delete] are visible to [Store.Get] at once and become
+// durable in call order. A caller must wait for [Store.OnDurable] or
+// [Store.Sync] before it acknowledges a write. All methods are safe for
+// concurrent use.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// Table is a namespace of IDs, below [TableCount]. Its meaning is the caller's.
+type Table uint8
+
+// ID identifies a record within a table.
+type ID [16]byte
+
+const (
+	// TableCount is the number of tables.
+	TableCount = 8
+	// MaxValueSize is the size limit of a value, in bytes.
+	MaxValueSize = 1 << 20
+	// DefaultErasureDelay is the default of [Options.ErasureDelay].
+	DefaultErasureDelay = time.Hour
+)
+
+var (
+	// ErrNotFound reports that the table has no record with the ID.
+	ErrNotFound = errors.New("record not found")
+	// ErrCorrupt reports a record that is unreadable or fails authentication.
+	ErrCorrupt = errors.New("record is corrupt")
+	// ErrFull reports a write that was rejected without effect and may be retried.
+	ErrFull = errors.New("disk or write queue is full")
+	// ErrWrongKey reports a segment that was written under another node key.
+	ErrWrongKey = errors.New("node key does not match the data directory")
+	// ErrLocked reports a directory that another store has open.
+	ErrLocked = errors.New("data directory is locked by another store")
+	// ErrReadOnly reports a write to a store from [OpenReadOnly].
+	ErrReadOnly = errors.New("store is read-only")
+	// ErrClosed reports a call after [Store.Close].
+	ErrClosed = errors.New("store is closed")
+	// ErrFailed wraps the I/O error that stopped the store.
+	ErrFailed = errors.New("store stopped after an I/O error")
+)
+
+// Options configures [Open] and [OpenReadOnly].
+type Options struct {
+	// Directory holds the segments. Files of other packages are left unchanged.
+	Directory string
+	// NodeKey is the root of all segment keys.
+	NodeKey [32]byte
+	// FS is the file system; nil selects the operating system's.
+	FS FS
+	// OnFatal, if set, is called once when an I/O error stops the store. It must
+	// not wait for [Store.Close].
+	OnFatal func(error)
+	// Logger receives damage and disk-full reports; nil discards them.
+	Logger *slog.Logger
+	// ErasureDelay is the running time after which compaction starts to remove a
+	// deleted or overwritten value; 0 selects [DefaultErasureDelay].
+	ErasureDelay time.Duration
+
+	minSegmentSize int64 // 0 selects defaultMinSegmentSize
+}
+
+// Statistics is a snapshot of a store's counters.
+type Statistics struct {
+	// LiveBytes is the encoded size of all current records.
+	LiveBytes int64
+	// DiskBytes is the size of all segment and summary files.
+	DiskBytes int64
+	// SyncCount is the number of group commits since Open.
+	SyncCount int64
+	// DamagedRecordCount is a lower bound on the damaged records that Open found.
+	// Open verifies only segments without a summary; Scrub verifies all.
+	DamagedRecordCount int64
+	// CompactedBytes is the size of the records that compaction copied since Open.
+	CompactedBytes int64
+	// IsDiskFull is true while Put fails for lack of disk space.
+	IsDiskFull bool
+}
+
+// Store is an open log.
+type Store struct {
+	options       Options
+	directoryLock io.Closer
+
+	writerSignal    chan struct{}
+	compactorSignal chan struct{}
+	// lifetime is canceled by Close and by a fatal error.
+	lifetime       context.Context
+	cancelLifetime context.CancelFunc
+	workers        sync.WaitGroup
+	closeOnce      func() error
+
+	// mutex guards the fields below and the mutable fields of segments and
+	// batches. It is never held during I/O.
+	mutex             sync.RWMutex
+	tables            [TableCount]index
+	segments          map[segmentNumber]*segment
+	activeSegment     *segment // nil until the next append
+	lastSegmentNumber segmentNumber
+	queue             []*batch // not yet durable, in log order
+	queuedBytes       int
+	logBytes          int64 // sum of the segments' sizes
+	lazySyncTimer     *time.Timer
+	statistics        Statistics // DiskBytes is computed on demand
+	isReadOnly        bool
+	isClosed          bool
+	fatalError        error
+}
+
+// Put sets the record's value. It copies value and does not wait for the disk.
+func (s *Store) Put(table Table, id ID, value []byte) error {
+	if len(value) > MaxValueSize {
+		return fmt.Errorf("value size %d exceeds the limit of %d bytes", len(value), MaxValueSize)
+	}
+	if err := checkTable(table); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.appendRecord(recordHeader{table: table, id: id, valueSize: uint32(len(value))}, value)
+}
+
+// Delete removes the record, if it exists. It does not wait for the disk.
+func (s *Store) Delete(table Table, id ID) error {
+	if err := checkTable(table); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, exists := s.tables[table].findLocation(id); !exists {
+		return s.checkWritable()
+	}
+	return s.appendRecord(recordHeader{table: table, id: id, isTombstone: true}, nil)
+}
+
+// Get returns the record's authenticated value, which the caller owns.
+func (s *Store) Get(table Table, id ID) ([]byte, error) {
+	if err := checkTable(table); err != nil {
+		return nil, err
+	}
+	var failedLocation location
+	var readError error
+	for {
+		s.mutex.RLock()
+		current, exists := s.tables[table].findLocation(id)
+		source, file, encoded := s.findRecord(current)
+		isClosed := s.isClosed
+		s.mutex.RUnlock()
+		switch {
+		case isClosed:
+			return nil, ErrClosed
+		case !exists:
+			return nil, ErrNotFound
+		case current == failedLocation:
+			return nil, fmt.Errorf("%w: segment %d, offset %d: %w", ErrCorrupt, current.segment, current.offset, readError)
+		}
+		readError = nil
+		if encoded == nil {
+			encoded = make([]byte, current.size)
+			_, readError = file.ReadAt(encoded, int64(current.offset))
+		}
+		if readError == nil {
+			var value []byte
+			if value, readError = source.cipher.openValue(encoded, current.offset); readError == nil {
+				return value, nil
+			}
+		}
+		// Compaction may have moved the record and closed the file, so only a
+		// failure at the record's current location is corruption.
+		failedLocation = current
+	}
+}
+
+// findRecord returns the segment at a location and either its file or, if the
+// record is still queued, a copy of the record. The caller holds mutex.
+func (s *Store) findRecord(at location) (*segment, File, []byte) {
+	source := s.segments[at.segment]
+	if source == nil {
+		return nil, nil, nil
+	}
+	for _, queued := range s.queue {
+		start := int64(at.offset) - queued.offset
+		if queued.segment == source && start >= 0 && start < int64(len(queued.data)) {
+			return source, nil, append([]byte(nil), queued.data[start:start+int64(at.size)]...)
+		}
+	}
+	return source, source.file, nil
+}
+
+// Has reports whether the index contains the record. It does not read the disk.
+func (s *Store) Has(table Table, id ID) bool {
+	if table >= TableCount {
+		return false
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, exists := s.tables[table].findLocation(id)
+	return exists
+}
+
+// Count returns the number of records in table.
+func (s *Store) Count(table Table) int {
+	if table >= TableCount {
+		return 0
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tables[table].count
+}
+
+// ListIDs returns, in no defined order, the IDs in table whose first two bytes
+// are prefix in big-endian order.
+func (s *Store) ListIDs(table Table, prefix uint16) []ID {
+	if table >= TableCount {
+		return nil
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tables[table].listIDs(prefix)
+}
+
+// GetStatistics returns the current counters.
+func (s *Store) GetStatistics() Statistics {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	statistics := s.statistics
+	for _, current := range s.segments {
+		statistics.DiskBytes += current.fileSize + current.summarySize
+	}
+	return statistics
+}
+
+// Close makes all writes durable and releases the directory. It returns an
+// error if an accepted write is not durable.
+func (s *Store) Close() error { return s.closeOnce() }
+
+func (s *Store) shutDown() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.sealActiveSegment()
+	if s.lazySyncTimer != nil {
+		s.lazySyncTimer.Stop()
+	}
+	s.mutex.Unlock()
+	s.cancelLifetime()
+	s.workers.Wait()
+
+	s.mutex.Lock()
+	err := s.fatalError
+	if err == nil && s.queuedBytes > 0 {
+		err = fmt.Errorf("%w: %d queued bytes were not written", ErrFull, s.queuedBytes)
+	}
+	s.mutex.Unlock()
+	for _, current := range s.segments {
+		if current.file != nil {
+			err = errors.Join(err, current.file.Close())
+		}
+	}
+	return errors.Join(err, s.directoryLock.Close())
+}
+
+// stopWithError stops the store permanently. A failed fsync may have discarded
+// the dirty pages, so a retry that succeeds would prove nothing.
+func (s *Store) stopWithError(cause error) {
+	err := fmt.Errorf("%w: %w", ErrFailed, cause)
+	s.mutex.Lock()
+	isFirst := s.fatalError == nil
+	if isFirst {
+		s.fatalError = err
+	}
+	s.mutex.Unlock()
+	s.cancelLifetime()
+	if isFirst && s.options.OnFatal != nil {
+		s.options.OnFatal(err)
+	}
+}
+
+// checkWritable returns the permanent reason, if any, for which the store
+// rejects writes. The caller holds mutex.
+func (s *Store) checkWritable() error {
+	switch {
+	case s.fatalError != nil:
+		return s.fatalError
+	case s.isClosed:
+		return ErrClosed
+	case s.isReadOnly:
+		return ErrReadOnly
+	}
+	return nil
+}
+
+func checkTable(table Table) error {
+	if table >= TableCount {
+		return fmt.Errorf("table %d is outside the range 0 to %d", table, TableCount-1)
+	}
+	return nil
+}
+
+// sendSignal wakes the goroutine that receives from signal, without blocking.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,199 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// An fsync that only overwrites allocated blocks needs no file system journal
+	// commit. When fewer than minPreallocatedSize zeros follow the last record,
+	// the writer extends them to preallocationSize. The remainder also lets queued
+	// writes commit after the disk has become full.
+	preallocationSize   = 512 << 10
+	minPreallocatedSize = 128 << 10
+
+	spaceRetryInterval = 250 * time.Millisecond
+)
+
+var zeros [preallocationSize]byte
+
+// errNoSpace reports an operation that had no effect on durability and that the
+// writer retries.
+var errNoSpace = errors.New("no disk space")
+
+// runWriter commits the due batches in order. It alone writes segment files.
+func (s *Store) runWriter() {
+	for {
+		// Close makes the last batch due before it cancels lifetime.
+		isStopping := s.lifetime.Err() != nil
+		err := s.commitDueBatches()
+		if err != nil && !errors.Is(err, errNoSpace) {
+			s.stopWithError(err)
+			return
+		}
+		if isStopping {
+			return
+		}
+		var retry <-chan time.Time
+		if s.isDiskFull() {
+			retry = time.After(spaceRetryInterval)
+		}
+		select {
+		case <-s.writerSignal:
+		case <-s.lifetime.Done():
+		case <-retry:
+			if err == nil {
+				if err := s.probeDiskSpace(); err != nil && !errors.Is(err, errNoSpace) {
+					s.stopWithError(err)
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *Store) commitDueBatches() error {
+	for {
+		s.mutex.Lock()
+		if len(s.queue) == 0 || !s.queue[0].isDue || s.fatalError != nil {
+			s.mutex.Unlock()
+			return nil
+		}
+		current := s.queue[0]
+		current.isStarted = true
+		s.mutex.Unlock()
+
+		if len(current.data) > 0 {
+			if err := s.writeBatch(current); err != nil {
+				return err
+			}
+		}
+		s.completeBatch(current)
+	}
+}
+
+// writeBatch makes current durable. A retry after errNoSpace writes the same
+// ciphertext at the same offset.
+func (s *Store) writeBatch(current *batch) error {
+	target := current.segment
+	if target.file == nil {
+		file, err := s.options.FS.CreateFile(target.logPath)
+		if err != nil {
+			return s.classifyWriteError(err)
+		}
+		s.mutex.Lock()
+		target.file = file
+		s.mutex.Unlock()
+		if err := s.options.FS.SyncDirectory(s.options.Directory); err != nil {
+			return err
+		}
+	}
+	if err := s.writeBytes(target, current.data, current.offset); err != nil {
+		return err
+	}
+	endOffset := current.offset + int64(len(current.data))
+	if current.isFinal {
+		// The next segment's first batch tests for space again.
+		s.setDiskFull(false)
+	} else if err := s.preallocateSpace(target, endOffset); err != nil && !errors.Is(err, errNoSpace) {
+		return err
+	}
+	return target.file.Sync()
+}
+
+// preallocateSpace extends the zeros after endOffset if too few remain.
+func (s *Store) preallocateSpace(target *segment, endOffset int64) error {
+	scale := max(1, defaultMinSegmentSize/s.options.minSegmentSize)
+	if remainder := target.fileSize - endOffset; remainder < minPreallocatedSize/scale {
+		if err := s.writeBytes(target, zeros[remainder:preallocationSize/scale], target.fileSize); err != nil {
+			return err
+		}
+	}
+	s.setDiskFull(false)
+	return nil
+}
+
+// probeDiskSpace retries the preallocation that found the disk full.
+func (s *Store) probeDiskSpace() error {
+	s.mutex.RLock()
+	active := s.activeSegment
+	var endOffset int64
+	if active != nil {
+		endOffset = active.size
+	}
+	isIdle := len(s.queue) == 0
+	s.mutex.RUnlock()
+	if !isIdle {
+		return nil // the queued batch preallocates
+	}
+	if active == nil {
+		s.setDiskFull(false)
+		return nil
+	}
+	return s.preallocateSpace(active, endOffset)
+}
+
+func (s *Store) writeBytes(target *segment, data []byte, offset int64) error {
+	count, err := target.file.WriteAt(data, offset)
+	if endOffset := offset + int64(count); endOffset > target.fileSize {
+		s.mutex.Lock()
+		target.fileSize = endOffset
+		s.mutex.Unlock()
+	}
+	return s.classifyWriteError(err)
+}
+
+func (s *Store) classifyWriteError(err error) error {
+	if !isSpaceError(err) {
+		return err
+	}
+	s.setDiskFull(true)
+	return fmt.Errorf("%w: %w", errNoSpace, err)
+}
+
+func (s *Store) isDiskFull() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.statistics.IsDiskFull
+}
+
+func (s *Store) setDiskFull(isFull bool) {
+	if s.isDiskFull() == isFull {
+		return
+	}
+	s.mutex.Lock()
+	s.statistics.IsDiskFull = isFull
+	s.mutex.Unlock()
+	if isFull {
+		s.options.Logger.Error("disk is full; writes are rejected", "directory", s.options.Directory)
+	} else {
+		s.options.Logger.Info("disk space is available; writes are accepted", "directory", s.options.Directory)
+	}
+}
+
+// completeBatch dequeues the durable batch current and runs its callbacks.
+func (s *Store) completeBatch(current *batch) {
+	s.mutex.Lock()
+	s.queue = slices.Delete(s.queue, 0, 1)
+	s.queuedBytes -= len(current.data)
+	if len(current.data) > 0 {
+		s.statistics.SyncCount++
+	}
+	hasFailed := s.fatalError != nil
+	s.mutex.Unlock()
+	if hasFailed {
+		return
+	}
+	for _, callback := range current.callbacks {
+		callback()
+	}
+	if current.isFinal {
+		s.finishSegment(current.segment)
+	}
+	clear(current.callbacks)
+	current.segment = nil
+	batchPool.Put(current)
+}
