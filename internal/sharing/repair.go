@@ -1,0 +1,106 @@
+package sharing
+
+import (
+	"fmt"
+	"slices"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+)
+
+const repairLabel = "sharevault repair mask v1"
+
+// Participant is one incarnation of a member of the repairing group.
+type Participant struct {
+	Member      placement.MemberIndex
+	Incarnation placement.Incarnation
+}
+
+// Code implements [codec.Message].
+func (p *Participant) Code(c *codec.Codec) {
+	codec.Index(c, &p.Member, placement.GroupSize)
+	codec.Uint(c, &p.Incarnation)
+}
+
+// Helper is a participant that contributes the item at Slot.
+type Helper struct {
+	Participant
+	Slot Slot
+}
+
+// Code implements [codec.Message].
+func (h *Helper) Code(c *codec.Codec) {
+	h.Participant.Code(c)
+	codec.Index(c, &h.Slot, slotsPerStripe)
+}
+
+// RepairSpec describes the repair of one item inside one group. All helpers must
+// use equal specs, including the order of Helpers.
+type RepairSpec struct {
+	Epoch      placement.Epoch
+	RepairID   [16]byte
+	WriteID    WriteID
+	Stripe     int
+	TargetSlot Slot
+	Target     Participant
+	Helpers    []Helper
+}
+
+// Code implements [codec.Message]. A decoded spec still needs [RepairSpec.Validate].
+func (s *RepairSpec) Code(c *codec.Codec) {
+	s.Epoch.Code(c)
+	c.Array(s.RepairID[:])
+	c.Array(s.WriteID[:])
+	codePosition(c, &s.Stripe, &s.TargetSlot)
+	s.Target.Code(c)
+	codec.List(c, &s.Helpers, (*Helper).Code)
+}
+
+// Validate returns an error unless the target and the helpers are distinct
+// members and the helper slots are a minimal set that determines the target slot.
+func (s *RepairSpec) Validate() error {
+	_, err := s.findEquation()
+	return err
+}
+
+func (s *RepairSpec) findEquation() (*repairEquation, error) {
+	target := position{s.Stripe, s.TargetSlot}
+	if !target.isValid() || s.Target.Member >= placement.GroupSize {
+		return nil, fmt.Errorf("repair target (member %d, %v) is out of range", s.Target.Member, target)
+	}
+	members := placement.MemberSet(0).Add(s.Target.Member)
+	slots := SlotSet(0).Add(s.TargetSlot)
+	for _, helper := range s.Helpers {
+		if helper.Member >= placement.GroupSize || helper.Slot >= slotsPerStripe {
+			return nil, fmt.Errorf("repair helper (member %d, slot %d) is out of range", helper.Member, helper.Slot)
+		}
+		if members.Contains(helper.Member) || slots.Contains(helper.Slot) {
+			return nil, fmt.Errorf("repair helper (member %d, slot %d) repeats the member or slot of another participant", helper.Member, helper.Slot)
+		}
+		members, slots = members.Add(helper.Member), slots.Add(helper.Slot)
+	}
+	helperSlots := slots.Remove(s.TargetSlot)
+	equation := findRepairEquation(target, helperSlots)
+	if equation == nil {
+		return nil, fmt.Errorf("helper slots %v are not a minimal set that determines %v", slices.Collect(helperSlots.All()), target)
+	}
+	return equation, nil
+}
+
+// ComputeContribution validates spec and returns what the helper self sends to
+// the target: its item times its coefficient, plus masks bound to all of spec.
+// getPairwiseKey returns the key that only self and the given member know in
+// spec.Epoch. The caller must check that item is at self's slot in spec, and that
+// placement assigns spec.TargetSlot to spec.Target.
+func ComputeContribution(spec *RepairSpec, self placement.MemberIndex, item []byte, getPairwiseKey func(placement.MemberIndex) [32]byte) ([]byte, error) {
+	equation, err := spec.findEquation()
+	if err != nil {
+		return nil, err
+	}
+	sum := maskedSum{label: repairLabel, spec: spec, coefficients: make([]element, len(spec.Helpers))}
+	for index, helper := range spec.Helpers {
+		sum.coefficients[index] = equation.coefficients[helper.Slot]
+	}
+	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Helper) bool { return helper.Member == self })
+	return sum.computeContribution(selfIndex, item, func(index int) [keySize]byte { return getPairwiseKey(spec.Helpers[index].Member) })
+}
