@@ -86,3 +86,10 @@ func writeError(writer http.ResponseWriter, response *responseError) {
 	writer.Header().Set(errorClassHeader, string(response.class))
 	writeBody(writer, response.status, appendJSON(nil, object{"errors": messages}))
 }
+
+// IsRefusal reports whether response is a gateway's statement that it could not
+// serve the request, and that the request has no effect.
+func IsRefusal(response *http.Response) bool {
+	class := errorClass(response.Header.Get(errorClassHeader))
+	return class == classUnavailable || class == classOverloaded
+}

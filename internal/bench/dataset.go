@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/client"
+	"sharevault/internal/workload"
+)
+
+const (
+	maxAttemptCount = 8
+	retryDelay      = 50 * time.Millisecond
+)
+
+// retryOnEndpoints calls attempt with successive endpoints, from firstEndpoint,
+// until it returns true. It reports whether one did.
+func (r *runner) retryOnEndpoints(ctx context.Context, firstEndpoint int, attempt func(Endpoint) bool) bool {
+	for attemptIndex := range maxAttemptCount {
+		if workload.Sleep(ctx, time.Duration(attemptIndex)*retryDelay) != nil {
+			return false
+		}
+		if attempt(r.endpoints[(firstEndpoint+attemptIndex)%len(r.endpoints)]) {
+			return true
+		}
+	}
+	return false
+}
+
+// accessManifest runs access with retries and the request timeout.
+func (r *runner) accessManifest(ctx context.Context, access func(context.Context, Store, string) error) error {
+	var err error
+	if r.retryOnEndpoints(ctx, 0, func(endpoint Endpoint) bool {
+		requestContext, cancel := context.WithTimeout(ctx, r.options.Timeout)
+		defer cancel()
+		err = access(requestContext, endpoint.Store, r.options.getManifestPath())
+		return err == nil
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", r.options.getManifestPath(), errors.Join(err, ctx.Err()))
+}
+
+func (r *runner) readPreloadedCount(ctx context.Context) (int, error) {
+	var count uint64
+	err := r.accessManifest(ctx, func(ctx context.Context, store Store, path string) error {
+		secret, err := store.Get(ctx, path)
+		if errors.Is(err, client.ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if count, err = strconv.ParseUint(string(secret.Value), 10, 31); err != nil {
+			return errors.New("value is not a secret count")
+		}
+		return nil
+	})
+	return int(count), err
+}
+
+// preloadSecrets writes the secrets from preloadedCount on, then the manifest. It
+// never rewrites an earlier secret, which would hide the loss of that secret.
+func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
+	err := r.visitSecrets(ctx, "preload", preloadedCount, func(ctx context.Context, index int) error {
+		size := r.options.Sizes.DrawSize(rand.New(rand.NewPCG(r.options.Seed, uint64(index))))
+		if r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
+			return r.executeRequest(ctx, request{endpoint, index, size}, time.Now()).outcome == outcomeSucceeded
+		}) {
+			return nil
+		}
+		return fmt.Errorf("preload of %s failed %d times; first error: %s", r.getPath(index), maxAttemptCount, r.failures.getFirstError())
+	})
+	if err != nil {
+		return err
+	}
+	return r.accessManifest(ctx, func(ctx context.Context, store Store, path string) error {
+		_, err := store.Put(ctx, path, []byte(strconv.Itoa(r.options.SecretCount)))
+		return err
+	})
+}
+
+// readAllSecrets records every attempt, and returns the number of secrets for
+// which all attempts were refused.
+func (r *runner) readAllSecrets(ctx context.Context, samples *recorder) (int, error) {
+	var unreadableCount atomic.Int64
+	err := r.visitSecrets(ctx, "read all", 0, func(ctx context.Context, index int) error {
+		if !r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
+			startedAt := time.Now()
+			result := r.executeRequest(ctx, request{endpoint: endpoint, index: index}, startedAt)
+			samples.addSample(startedAt, result)
+			return result.outcome != outcomeRefused
+		}) {
+			unreadableCount.Add(1)
+		}
+		return nil
+	})
+	return int(unreadableCount.Load()), err
+}
+
+// visitSecrets calls visit concurrently for each index from firstIndex on.
+func (r *runner) visitSecrets(ctx context.Context, phaseName string, firstIndex int, visit func(context.Context, int) error) error {
+	bar := startProgressBar(r.options.ProgressOutput, phaseName, r.options.SecretCount-firstIndex)
+	defer bar.stopBar()
+	workers, workerContext := errgroup.WithContext(ctx)
+	workers.SetLimit(r.options.Concurrency)
+	for index := firstIndex; index < r.options.SecretCount && workerContext.Err() == nil; index++ {
+		workers.Go(func() error {
+			defer bar.incrementCount()
+			return visit(workerContext, index)
+		})
+	}
+	err := workers.Wait()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"sharevault/internal/workload"
+)
+
+// RepairState is one observation of the cluster.
+type RepairState struct {
+	IsHealthy           bool
+	AwaitingRepairCount int
+	RebuiltItemCount    int
+}
+
+// Fault is a failure injected under load. The load continues past
+// Options.Duration until the repair ends or RepairTimeout passes.
+type Fault struct {
+	Description string
+	// After is the time of the injection, from the start of the measurement.
+	After          time.Duration
+	RepairTimeout  time.Duration
+	PollInterval   time.Duration
+	Inject         func() error
+	GetRepairState func(context.Context) (RepairState, error)
+}
+
+// FaultReport compares the latencies before a fault with those during its repair.
+type FaultReport struct {
+	Description string `json:"description"`
+	IsRepaired  bool   `json:"repaired"`
+	// RepairSeconds runs from the injection to the first healthy state that
+	// follows evidence of damage, or to the end of the polling.
+	RepairSeconds          float64 `json:"repair_seconds"`
+	MaxAwaitingRepairCount int     `json:"max_items_awaiting_repair"`
+	RebuiltItemCount       int     `json:"rebuilt_items"`
+	Before                 Window  `json:"before"`
+	DuringRepair           Window  `json:"during_repair"`
+
+	injectedAt, endedAt time.Time
+}
+
+// runFault injects the fault at its time and polls until the repair ends.
+func (f *Fault) runFault(ctx context.Context, startedAt time.Time) (*FaultReport, error) {
+	initialState, err := f.GetRepairState(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("get status before the fault: %w", err)
+	}
+	if err := workload.Sleep(ctx, time.Until(startedAt.Add(f.After))); err != nil {
+		return nil, err
+	}
+	report := &FaultReport{Description: f.Description, injectedAt: time.Now()}
+	if err := f.Inject(); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Description, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.RepairTimeout)
+	defer cancel()
+	// The total drops when nodes die with their counters, so its minimum is the base.
+	baseCount, isDamaged := initialState.RebuiltItemCount, false
+	for !report.IsRepaired && workload.Sleep(ctx, f.PollInterval) == nil {
+		state, err := f.GetRepairState(ctx)
+		if err != nil {
+			continue
+		}
+		baseCount = min(baseCount, state.RebuiltItemCount)
+		report.RebuiltItemCount = state.RebuiltItemCount - baseCount
+		report.MaxAwaitingRepairCount = max(report.MaxAwaitingRepairCount, state.AwaitingRepairCount)
+		// A healthy state before any evidence of damage precedes failure detection.
+		isDamaged = isDamaged || !state.IsHealthy || report.RebuiltItemCount > 0
+		report.IsRepaired = isDamaged && state.IsHealthy
+	}
+	report.endedAt = time.Now()
+	report.RepairSeconds = report.endedAt.Sub(report.injectedAt).Seconds()
+	return report, nil
+}
+
+func (r *FaultReport) addWindows(samples *recorder) {
+	injectionOffset := r.injectedAt.Sub(samples.startedAt)
+	r.Before = samples.summarizeWindow(0, injectionOffset)
+	r.DuringRepair = samples.summarizeWindow(injectionOffset, r.endedAt.Sub(samples.startedAt))
+}

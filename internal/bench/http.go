@@ -1,0 +1,127 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+
+	"sharevault/client"
+	"sharevault/internal/gateway"
+)
+
+const (
+	maxResponseSize        = 1 << 20
+	maxIdleConnectionCount = 4096
+)
+
+// HTTPOptions locates a Vault KV version 2 mount.
+type HTTPOptions struct {
+	Address string
+	Mount   string
+	Token   string
+	// AuthorityFile holds the trusted certificates; empty means the system's.
+	AuthorityFile string
+}
+
+// HTTPStore is a [Store] on a gateway or any other KV version 2 server. It never
+// resends a write.
+type HTTPStore struct {
+	transport *http.Transport
+	dataURL   *url.URL
+	token     string
+}
+
+// NewHTTPStore returns a store that uses one HTTP/1.1 connection per request in flight.
+func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
+	address, err := url.Parse(options.Address)
+	if err != nil || (address.Scheme != "https" && address.Scheme != "http") || address.Host == "" {
+		return nil, fmt.Errorf("address %q is not an http or https URL", options.Address)
+	}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+	if options.AuthorityFile != "" {
+		certificates, err := os.ReadFile(options.AuthorityFile)
+		if err != nil {
+			return nil, err
+		}
+		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("authority file %s has no PEM certificate", options.AuthorityFile)
+		}
+	}
+	return &HTTPStore{
+		transport: &http.Transport{
+			TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnectionCount, DisableCompression: true,
+			ReadBufferSize: 8 << 10, WriteBufferSize: 8 << 10,
+		},
+		dataURL: address.JoinPath("v1", options.Mount, "data"),
+		token:   options.Token,
+	}, nil
+}
+
+// Close closes the idle connections.
+func (s *HTTPStore) Close() error {
+	s.transport.CloseIdleConnections()
+	return nil
+}
+
+type versionResponse struct {
+	Version uint64 `json:"version"`
+}
+
+// Get reads a secret that was written as bytes.
+func (s *HTTPStore) Get(ctx context.Context, path string) (client.Secret, error) {
+	var response struct {
+		Data struct {
+			Data struct {
+				Value []byte `json:"value_base64"`
+			} `json:"data"`
+			Metadata versionResponse `json:"metadata"`
+		} `json:"data"`
+	}
+	err := s.sendRequest(ctx, http.MethodGet, path, nil, &response)
+	return client.Secret{Metadata: client.Metadata{Version: response.Data.Metadata.Version}, Value: response.Data.Data.Value}, err
+}
+
+// Put writes value as bytes.
+func (s *HTTPStore) Put(ctx context.Context, path string, value []byte) (client.Metadata, error) {
+	body := append(base64.StdEncoding.AppendEncode([]byte(`{"data":{"value_base64":"`), value), `"}}`...)
+	var response struct {
+		Data versionResponse `json:"data"`
+	}
+	err := s.sendRequest(ctx, http.MethodPost, path, body, &response)
+	return client.Metadata{Version: response.Data.Version}, err
+}
+
+func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, s.dataURL.JoinPath(path).String(), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("X-Vault-Token", s.token)
+	response, err := s.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	content := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseSize)+bytes.MinRead))
+	if _, err := content.ReadFrom(io.LimitReader(response.Body, maxResponseSize)); err != nil {
+		return err
+	}
+	switch {
+	case response.StatusCode == http.StatusOK:
+		return json.Unmarshal(content.Bytes(), result)
+	case response.StatusCode == http.StatusNotFound:
+		return client.ErrNotFound
+	case gateway.IsRefusal(response):
+		return fmt.Errorf("%w: HTTP %d: %.200s", client.ErrUnavailable, response.StatusCode, content)
+	default:
+		return fmt.Errorf("HTTP %d: %.200s", response.StatusCode, content)
+	}
+}

@@ -1,0 +1,95 @@
+// Package bench measures the latency and throughput of a secret store, and
+// verifies every answer.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/workload"
+)
+
+// Store is the part of [client.Client] that the benchmark uses.
+type Store interface {
+	Get(ctx context.Context, path string) (client.Secret, error)
+	Put(ctx context.Context, path string, value []byte) (client.Metadata, error)
+}
+
+// Endpoint is a client in one site.
+type Endpoint struct {
+	Store Store
+	// Floor is nil when the delays from the endpoint's site are unknown.
+	Floor *Floor
+}
+
+// DefaultSecretCount is the size of a new data set when Options.SecretCount is 0.
+const DefaultSecretCount = 1000
+
+// Options describes one benchmark run.
+type Options struct {
+	// Prefix is the parent path of the data set.
+	Prefix string `json:"prefix"`
+	// SecretCount is the number of secrets in use; 0 means all that are preloaded.
+	SecretCount int `json:"secrets"`
+	// Rate is the open-loop arrival rate per second; 0 selects a closed loop.
+	Rate float64 `json:"rate"`
+	// Concurrency is the worker count of a closed loop, a preload and a read of all.
+	Concurrency  int                `json:"concurrency"`
+	ReadWeight   int                `json:"read_weight"`
+	WriteWeight  int                `json:"write_weight"`
+	ZipfExponent float64            `json:"zipf_exponent"`
+	Sizes        workload.SizeRange `json:"sizes"`
+	Seed         uint64             `json:"seed"`
+	// ReadAll reads each secret once, instead of the preload and the timed load.
+	ReadAll bool `json:"read_all"`
+
+	// Warmup is load before Duration that is verified but not measured.
+	Warmup time.Duration `json:"-"`
+	// Duration is the length of the measured load; 0 only preloads.
+	Duration time.Duration `json:"-"`
+	// Timeout bounds each request, from its scheduled start.
+	Timeout time.Duration `json:"-"`
+	// VersionsFile, if set, carries the highest known version of each secret from
+	// one run to the next, so that a later run detects a lost write.
+	VersionsFile string `json:"-"`
+	// Fault, if set, is injected during the load.
+	Fault *Fault `json:"-"`
+	// ProgressOutput, if set, receives progress bars.
+	ProgressOutput io.Writer `json:"-"`
+}
+
+// Validate returns an error that names the first invalid option.
+func (o *Options) Validate() error {
+	switch {
+	case o.SecretCount < 0:
+		return fmt.Errorf("secret count is %d, expected 0 or more", o.SecretCount)
+	case !isFiniteNonNegative(o.Rate):
+		return fmt.Errorf("rate is %g, expected 0 or more", o.Rate)
+	case o.Concurrency < 1:
+		return fmt.Errorf("concurrency is %d, expected 1 or more", o.Concurrency)
+	case o.ReadWeight < 0 || o.WriteWeight < 0 || o.ReadWeight+o.WriteWeight <= 0:
+		return fmt.Errorf("mix is %d reads to %d writes, expected non-negative weights with a positive sum", o.ReadWeight, o.WriteWeight)
+	case !isFiniteNonNegative(o.ZipfExponent):
+		return fmt.Errorf("zipf exponent is %g, expected 0 or more", o.ZipfExponent)
+	case o.Warmup < 0 || o.Duration < 0 || o.Timeout <= 0:
+		return fmt.Errorf("warmup is %v, duration %v and timeout %v; expected none negative and a positive timeout", o.Warmup, o.Duration, o.Timeout)
+	case o.Fault != nil && o.ReadAll:
+		return errors.New("a fault needs a timed load, not a read of all secrets")
+	case o.Fault != nil && (o.Fault.After < 0 || o.Fault.After >= o.Duration):
+		return fmt.Errorf("fault is scheduled at %v, expected a time within the duration %v", o.Fault.After, o.Duration)
+	}
+	if err := client.ValidatePath(o.getManifestPath()); err != nil {
+		return fmt.Errorf("prefix: %w", err)
+	}
+	return o.Sizes.Validate()
+}
+
+func isFiniteNonNegative(number float64) bool { return number >= 0 && !math.IsInf(number, 1) }
+
+// getManifestPath returns the path of the secret that holds the preloaded count.
+func (o *Options) getManifestPath() string { return o.Prefix + "/preloaded-count-v1" }

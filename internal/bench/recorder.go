@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"sync"
+	"time"
+)
+
+const maxExampleCount = 5
+
+type sample struct {
+	// offset is the scheduled start, from the start of the measurement.
+	offset time.Duration
+	// startDelay is the load generator's lateness, which latency includes.
+	startDelay time.Duration
+	latency    time.Duration
+	floor      time.Duration
+	outcome    outcome
+	isWrite    bool
+}
+
+// recorder keeps every sample, by second, so that percentiles are exact over
+// windows that are known only after the run.
+type recorder struct {
+	startedAt time.Time
+	mutex     sync.Mutex
+	seconds   [][]sample
+}
+
+// addSample drops a sample that was scheduled before r.startedAt.
+func (r *recorder) addSample(scheduledAt time.Time, result sample) {
+	if result.offset = scheduledAt.Sub(r.startedAt); result.offset < 0 {
+		return
+	}
+	second := int(result.offset / time.Second)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(r.seconds) <= second {
+		r.seconds = append(r.seconds, nil)
+	}
+	r.seconds[second] = append(r.seconds[second], result)
+}
+
+// summarizeWindow covers the requests scheduled from start to before end.
+func (r *recorder) summarizeWindow(start, end time.Duration) Window {
+	var reads, writes summaryBuilder
+	for second := int(start / time.Second); second < len(r.seconds) && time.Duration(second)*time.Second < end; second++ {
+		for _, result := range r.seconds[second] {
+			switch {
+			case result.offset < start || result.offset >= end:
+			case result.isWrite:
+				writes.addSample(result)
+			default:
+				reads.addSample(result)
+			}
+		}
+	}
+	return Window{
+		StartSeconds: start.Seconds(), EndSeconds: end.Seconds(),
+		Reads: reads.buildSummary(end - start), Writes: writes.buildSummary(end - start),
+	}
+}
+
+// failureLog counts wrong answers in all phases, and keeps the first messages.
+type failureLog struct {
+	mutex                sync.Mutex
+	wrongAnswerCount     int
+	wrongAnswers, errors []string
+}
+
+func (l *failureLog) addFailure(result outcome, message string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	examples := &l.errors
+	if result == outcomeWrong {
+		l.wrongAnswerCount++
+		examples = &l.wrongAnswers
+	}
+	if len(*examples) < maxExampleCount {
+		*examples = append(*examples, message)
+	}
+}
+
+func (l *failureLog) getFirstError() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.errors) == 0 {
+		return ""
+	}
+	return l.errors[0]
+}

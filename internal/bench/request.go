@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/workload"
+)
+
+type outcome uint8
+
+const (
+	outcomeSucceeded outcome = iota
+	outcomeRefused
+	outcomeIndeterminate
+	outcomeWrong
+)
+
+type request struct {
+	endpoint Endpoint
+	index    int
+	// valueSize is 0 for a read.
+	valueSize int
+}
+
+func (r request) isWrite() bool { return r.valueSize > 0 }
+
+func (r *runner) getPath(index int) string { return r.options.Prefix + "/" + strconv.Itoa(index) }
+
+func (r *runner) drawRequest(random *rand.Rand, keys *workload.Zipf) request {
+	drawn := request{endpoint: r.endpoints[random.IntN(len(r.endpoints))], index: keys.DrawIndex(random)}
+	if random.IntN(r.options.ReadWeight+r.options.WriteWeight) < r.options.WriteWeight {
+		drawn.valueSize = r.options.Sizes.DrawSize(random)
+	}
+	return drawn
+}
+
+// executeRequest sends and verifies one request. The end of the load does not
+// cancel it, so that slow requests are not dropped from the statistics.
+func (r *runner) executeRequest(ctx context.Context, request request, scheduledAt time.Time) sample {
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), scheduledAt.Add(r.options.Timeout))
+	defer cancel()
+	path := r.getPath(request.index)
+	result := sample{isWrite: request.isWrite(), startDelay: time.Since(scheduledAt)}
+	var completedAt time.Time
+	var err error
+	if request.isWrite() {
+		completedAt, result.outcome, err = r.executeWrite(ctx, request, path)
+	} else {
+		completedAt, result.outcome, err = r.executeRead(ctx, request, path)
+	}
+	result.latency = completedAt.Sub(scheduledAt)
+	result.floor = request.endpoint.Floor.getLatency(path, request.isWrite())
+	if err != nil {
+		result.latency = max(result.latency, r.options.Timeout)
+		r.failures.addFailure(result.outcome, fmt.Sprintf("%s: %v", path, err))
+	}
+	return result
+}
+
+func (r *runner) executeRead(ctx context.Context, request request, path string) (time.Time, outcome, error) {
+	knownVersion := r.verifier.getKnownVersion(request.index)
+	secret, err := request.endpoint.Store.Get(ctx, path)
+	completedAt := time.Now()
+	switch {
+	case err == nil:
+		err = r.verifier.verifyRead(request.index, path, knownVersion, secret)
+	case !errors.Is(err, client.ErrNotFound):
+		return completedAt, outcomeRefused, err
+	}
+	// Every secret in use is preloaded and never deleted, so "not found" is wrong.
+	if err != nil {
+		return completedAt, outcomeWrong, err
+	}
+	return completedAt, outcomeSucceeded, nil
+}
+
+func (r *runner) executeWrite(ctx context.Context, request request, path string) (time.Time, outcome, error) {
+	id := workload.ValueID{Run: r.runID, Sequence: r.writeCount.Add(1)}
+	knownVersion := r.verifier.getKnownVersion(request.index)
+	metadata, err := request.endpoint.Store.Put(ctx, path, workload.EncodeValue(path, id, request.valueSize))
+	completedAt := time.Now()
+	var violation error
+	result := outcomeIndeterminate
+	switch {
+	case err == nil:
+		result, violation = outcomeSucceeded, r.verifier.verifyWrite(request.index, knownVersion, id, metadata.Version)
+	case errors.Is(err, client.ErrUnavailable):
+		result, violation = outcomeRefused, r.verifier.verifyRefusal(request.index, id)
+	}
+	if violation != nil {
+		return completedAt, outcomeWrong, violation
+	}
+	return completedAt, result, err
+}
