@@ -74,7 +74,38 @@ func (s *Store) Sync(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// handleLazySyncTimeout syncs writes for which no sync was requested. Once the
+// store is idle, it appends a commit marker and stops the timer. Without the
+// marker, bit rot in the last batch would be indistinguishable from a torn write.
+func (s *Store) handleLazySyncTimeout() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.checkWritable() != nil {
+		return
+	}
+	if s.hasRecentAppend || len(s.queue) > 0 {
+		s.hasRecentAppend = false
+		s.lazySyncTimer.Reset(lazySyncDelay)
+	} else {
+		if s.activeSegment != nil {
+			if err := s.appendRecord(recordHeader{isTombstone: true}, nil); err != nil {
+				s.options.Logger.Debug("commit marker is omitted", "error", err)
+			}
+		}
+		s.lazySyncTimer = nil
+	}
+	s.requestSync()
+}
+
 // The caller of each function below holds mutex.
+
+func (s *Store) appendTombstone(table Table, id ID) error {
+	deletionSegment := s.lastSegmentNumber
+	if s.activeSegment == nil {
+		deletionSegment++
+	}
+	return s.appendRecord(recordHeader{table: table, id: id, isTombstone: true, deletionSegment: deletionSegment}, nil)
+}
 
 // appendRecord encrypts a record into the write queue and updates the index.
 func (s *Store) appendRecord(header recordHeader, value []byte) error {
@@ -87,15 +118,16 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 		}
 	}
 	active, open := s.activeSegment, s.getOpenBatch()
-	if header.isTombstone && header.deletionSegment == 0 {
-		header.deletionSegment = active.number
-	}
 	header.isBatchStart = len(open.data) == 0
 	appended := record{header, uint32(active.size)}
 	open.data = active.cipher.sealRecord(open.data, &appended, value)
 	s.queuedBytes += int(header.getEncodedSize())
 	active.records = append(active.records, appended)
 	s.applyRecord(active, &appended)
+	s.hasRecentAppend = true
+	if s.lazySyncTimer == nil {
+		s.lazySyncTimer = time.AfterFunc(lazySyncDelay, s.handleLazySyncTimeout)
+	}
 
 	// Segments grow with the store: a small store reclaims space in small steps,
 	// and a large one needs few file descriptors.
@@ -127,13 +159,17 @@ func (s *Store) checkAdmission(header *recordHeader) error {
 // applyRecord updates the index and space accounting for the next record of the
 // log, which is in owner.
 func (s *Store) applyRecord(owner *segment, applied *record) {
-	s.logBytes += applied.getEndOffset() - owner.size
+	addedBytes := getDiskUse(uint32(applied.getEndOffset() - owner.size))
+	s.usedBytes += addedBytes
+	owner.usedBytes += addedBytes
 	owner.size = applied.getEndOffset()
-	size := int64(applied.getEncodedSize())
+	size := getDiskUse(applied.getEncodedSize())
 	var previous location
 	var existed bool
 	if applied.isTombstone {
-		previous, existed = s.tables[applied.table].removeLocation(applied.id)
+		if !applied.isCommitMarker() {
+			previous, existed = s.tables[applied.table].removeLocation(applied.id)
+		}
 		owner.tombstoneBytes += size
 		owner.maxDeletionSegment = max(owner.maxDeletionSegment, applied.deletionSegment)
 	} else {
@@ -145,8 +181,8 @@ func (s *Store) applyRecord(owner *segment, applied *record) {
 		return
 	}
 	previousOwner := s.segments[previous.segment]
-	previousOwner.liveBytes -= int64(previous.size)
-	s.statistics.LiveBytes -= int64(previous.size)
+	previousOwner.liveBytes -= getDiskUse(previous.size)
+	s.statistics.LiveBytes -= getDiskUse(previous.size)
 	if previousOwner.rewriteTime.IsZero() {
 		previousOwner.rewriteTime = time.Now().Add(s.options.ErasureDelay)
 		sendSignal(s.compactorSignal)
@@ -191,14 +227,6 @@ func (s *Store) getOpenBatch() *batch {
 	open, _ := batchPool.Get().(*batch)
 	*open = batch{segment: s.activeSegment, offset: s.activeSegment.size, data: open.data[:0], callbacks: open.callbacks[:0]}
 	s.queue = append(s.queue, open)
-	if s.lazySyncTimer == nil {
-		s.lazySyncTimer = time.AfterFunc(lazySyncDelay, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.lazySyncTimer = nil
-			s.requestSync()
-		})
-	}
 	return open
 }
 

@@ -66,7 +66,7 @@ func (s *Store) sleepFor(duration time.Duration) {
 // exceed percent of the live bytes plus one small segment. The caller holds mutex.
 func (s *Store) hasExcessGarbage(percent int64) bool {
 	liveBytes := s.statistics.LiveBytes
-	return s.logBytes-liveBytes > liveBytes*percent/100+s.options.minSegmentSize
+	return s.usedBytes-liveBytes > liveBytes*percent/100+s.options.minSegmentSize
 }
 
 // findTombstoneHorizon returns the number of the oldest segment, other than
@@ -102,7 +102,7 @@ func (s *Store) chooseVictim(now time.Time) (victim *segment, nextRewriteTime ti
 		if copiedBytes == 0 && candidate.isSealed {
 			return candidate, time.Time{} // needs no space, so it works on a full disk
 		}
-		if ratio := 1 - float64(copiedBytes)/float64(candidate.size); ratio > maxGarbageRatio {
+		if ratio := 1 - float64(copiedBytes)/float64(candidate.usedBytes); ratio > maxGarbageRatio {
 			sparsest, maxGarbageRatio = candidate, ratio
 		}
 		if !candidate.rewriteTime.IsZero() && (earliest == nil || candidate.rewriteTime.Before(earliest.rewriteTime)) {
@@ -119,7 +119,7 @@ func (s *Store) chooseVictim(now time.Time) (victim *segment, nextRewriteTime ti
 	switch {
 	case earliest != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentGarbagePercent):
 		return earliest, time.Time{}
-	case hasExcess && retainedBytes > (s.logBytes-s.statistics.LiveBytes)/2:
+	case hasExcess && retainedBytes > (s.usedBytes-s.statistics.LiveBytes)/2:
 		return s.segments[horizon], time.Time{} // makes the retained tombstones removable
 	case hasExcess:
 		return sparsest, time.Time{}
@@ -141,7 +141,7 @@ func (s *Store) compactSegment(victim *segment) error {
 	s.mutex.RLock()
 	horizon := s.findTombstoneHorizon(victim)
 	s.mutex.RUnlock()
-	reader := segmentReader{file: victim.file}
+	reader := segmentReader{file: victim.file, size: victim.size}
 	stepBytes, stepStart := 0, time.Now()
 	for i := range records {
 		if records[i].isTombstone && records[i].deletionSegment <= horizon {
@@ -232,7 +232,7 @@ func (s *Store) removeSegment(victim *segment) error {
 	}
 	s.mutex.Lock()
 	delete(s.segments, victim.number)
-	s.logBytes -= victim.size
+	s.usedBytes -= victim.usedBytes
 	s.mutex.Unlock()
 	return victim.file.Close()
 }

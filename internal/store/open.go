@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Open locks the directory, creating it if needed, and rebuilds the index. It
@@ -171,6 +172,10 @@ func (s *Store) recoverRecords(source *segment) ([]record, error) {
 		return nil, err
 	}
 	s.statistics.DamagedRecordCount += result.damagedCount
+	if result.damagedCount > 0 {
+		// A value with a damaged header is not indexed, but must still be erased.
+		source.rewriteTime = time.Now().Add(s.options.ErasureDelay)
+	}
 	if tornCount := len(result.records) - result.committedCount; result.damagedCount > 0 || tornCount > 0 {
 		s.options.Logger.Warn("segment has damaged records or a torn tail",
 			"segment", source.number, "damaged_records", result.damagedCount, "torn_records", tornCount)

@@ -15,6 +15,7 @@ const (
 	tableMask      = TableCount - 1
 	tombstoneFlag  = 1 << 3
 	batchStartFlag = 1 << 4
+	corruptFlag    = 1 << 5
 )
 
 // recordHeader describes a value or a tombstone.
@@ -29,8 +30,8 @@ type recordHeader struct {
 	// isBatchStart asserts that all earlier bytes of the segment were durable
 	// before this record was written.
 	isBatchStart bool
-	// isCorrupt makes sealRecord write an invalid value tag. Compaction uses it
-	// to carry a corrupt record forward until Scrub reports it. It is not encoded.
+	// isCorrupt marks an empty value with an invalid tag. Compaction uses it to
+	// carry a corrupt record forward until Scrub reports it.
 	isCorrupt bool
 }
 
@@ -39,6 +40,10 @@ type record struct {
 	recordHeader
 	offset uint32
 }
+
+// isCommitMarker reports whether h is a tombstone that deletes nothing. It starts
+// a batch, which proves that the previous batch is durable.
+func (h *recordHeader) isCommitMarker() bool { return h.isTombstone && h.deletionSegment == 0 }
 
 func (h *recordHeader) getEncodedSize() uint32 {
 	if h.isTombstone {
@@ -63,6 +68,9 @@ func appendHeader(buffer []byte, h *recordHeader) []byte {
 	if h.isBatchStart {
 		flags |= batchStartFlag
 	}
+	if h.isCorrupt {
+		flags |= corruptFlag
+	}
 	buffer = append(append(buffer, flags), h.id[:]...)
 	return binary.LittleEndian.AppendUint32(buffer, argument)
 }
@@ -74,13 +82,14 @@ func parseHeader(plaintext *[headerPlaintextSize]byte) (recordHeader, bool) {
 		table:        Table(flags & tableMask),
 		isTombstone:  flags&tombstoneFlag != 0,
 		isBatchStart: flags&batchStartFlag != 0,
+		isCorrupt:    flags&corruptFlag != 0,
 	}
 	if h.isTombstone {
 		h.deletionSegment = segmentNumber(argument)
 	} else {
 		h.valueSize = argument
 	}
-	return h, flags < batchStartFlag<<1 && h.valueSize <= MaxValueSize
+	return h, flags < corruptFlag<<1 && h.valueSize <= MaxValueSize
 }
 
 // recordCipher encrypts the records of one segment. The nonce of a ciphertext is

@@ -15,6 +15,7 @@ const (
 // Unreadable and missing bytes read as zeros, which fail authentication.
 type segmentReader struct {
 	file         File
+	size         int64 // limits the read-ahead
 	buffer       []byte
 	bufferOffset int64
 }
@@ -22,7 +23,7 @@ type segmentReader struct {
 // readBytes returns a slice that is valid until the next call.
 func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 	if offset < r.bufferOffset || offset+int64(size) > r.bufferOffset+int64(len(r.buffer)) {
-		r.buffer = append(r.buffer[:0], make([]byte, max(size, readAheadSize))...)
+		r.buffer = append(r.buffer[:0], make([]byte, max(size, int(min(readAheadSize, r.size-offset))))...)
 		r.bufferOffset = offset
 		if err := r.fillBuffer(); err != nil {
 			r.buffer = nil
@@ -78,7 +79,7 @@ func scanSegment(file File, c recordCipher, size int64) (scanResult, error) {
 	var (
 		result       scanResult
 		scratch      headerScratch
-		reader       = segmentReader{file: file}
+		reader       = segmentReader{file: file, size: size}
 		previousEnd  int64
 		batchDamages int64 // since the last batch start
 	)
@@ -105,7 +106,7 @@ func scanSegment(file File, c recordCipher, size int64) (scanResult, error) {
 			result.damagedCount += batchDamages
 			result.committedCount, batchDamages = len(result.records), 0
 		}
-		if !current.isTombstone {
+		if !current.isTombstone && !current.isCorrupt {
 			if _, isAuthentic, err = reader.readValue(c, &current); err != nil {
 				return result, err
 			} else if !isAuthentic {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Scrub authenticates every current value that was written before the call, and
+// Scrub authenticates every current value that was durable before the call, and
 // every summary. It deletes each corrupt record and then calls onCorrupt, which
 // may use the store. bytesPerSecond limits the read rate; 0 means no limit.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(Table, ID)) error {
@@ -41,12 +41,10 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(
 }
 
 func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {
-	// The reader must not buffer a range of the file before it is written.
 	s.mutex.RLock()
-	reader := segmentReader{file: source.file}
-	durableSize := source.size
+	reader := segmentReader{file: source.file, size: source.size}
 	if i := slices.IndexFunc(s.queue, func(queued *batch) bool { return queued.segment == source }); i >= 0 {
-		durableSize = s.queue[i].offset
+		reader.size = s.queue[i].offset // excludes the records that are not yet durable
 	}
 	s.mutex.RUnlock()
 	records, err := s.listRecords(source)
@@ -55,7 +53,7 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 	}
 	for i := range records {
 		current := &records[i]
-		if current.getEndOffset() > durableSize {
+		if current.getEndOffset() > reader.size {
 			break
 		}
 		s.mutex.RLock()
@@ -85,7 +83,7 @@ func (s *Store) deleteCorruptRecord(owner *segment, corrupt *record, onCorrupt f
 	s.mutex.Lock()
 	isCurrent := s.isRecordCurrent(owner, corrupt)
 	if isCurrent {
-		err = s.appendRecord(recordHeader{table: corrupt.table, id: corrupt.id, isTombstone: true}, nil)
+		err = s.appendTombstone(corrupt.table, corrupt.id)
 	}
 	s.mutex.Unlock()
 	if isCurrent && err == nil {
@@ -129,6 +127,9 @@ func (s *Store) listRecords(source *segment) ([]record, error) {
 // listIndexedRecords searches the whole index for the current values of source.
 func (s *Store) listIndexedRecords(source *segment) (records []record) {
 	for table := range Table(TableCount) {
+		if s.Count(table) == 0 {
+			continue
+		}
 		for prefix := range math.MaxUint16 + 1 {
 			s.mutex.RLock()
 			for _, id := range s.tables[table].listIDs(uint16(prefix)) {

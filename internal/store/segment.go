@@ -79,6 +79,8 @@ type segment struct {
 	// isSealed is true once the segment is durable and the writer is done with it.
 	isSealed bool
 
+	// The byte counts are sums of getDiskUse.
+	usedBytes          int64
 	liveBytes          int64
 	tombstoneBytes     int64
 	maxDeletionSegment segmentNumber

@@ -73,7 +73,7 @@ type Options struct {
 
 // Statistics is a snapshot of a store's counters.
 type Statistics struct {
-	// LiveBytes is the encoded size of all current records.
+	// LiveBytes is the disk use of all current records: 78 bytes plus the value each.
 	LiveBytes int64
 	// DiskBytes is the size of all segment and summary files.
 	DiskBytes int64
@@ -110,9 +110,10 @@ type Store struct {
 	lastSegmentNumber segmentNumber
 	queue             []*batch // not yet durable, in log order
 	queuedBytes       int
-	logBytes          int64 // sum of the segments' sizes
-	lazySyncTimer     *time.Timer
-	statistics        Statistics // DiskBytes is computed on demand
+	usedBytes         int64       // sum over segments
+	lazySyncTimer     *time.Timer // nil while the store is idle
+	hasRecentAppend   bool        // since lazySyncTimer last expired
+	statistics        Statistics  // DiskBytes is computed on demand
 	isReadOnly        bool
 	isClosed          bool
 	fatalError        error
@@ -141,7 +142,7 @@ func (s *Store) Delete(table Table, id ID) error {
 	if _, exists := s.tables[table].findLocation(id); !exists {
 		return s.checkWritable()
 	}
-	return s.appendRecord(recordHeader{table: table, id: id, isTombstone: true}, nil)
+	return s.appendTombstone(table, id)
 }
 
 // Get returns the record's authenticated value, which the caller owns.

@@ -82,6 +82,9 @@ func (s *Store) saveSummary(target *segment, records []record) error {
 	return errors.Join(err, file.Close())
 }
 
+// getDiskUse returns the bytes that a record occupies in the log and the summary.
+func getDiskUse(encodedSize uint32) int64 { return int64(encodedSize) + int64(summaryEntrySize) }
+
 func getSummarySize(records []record) int64 {
 	return int64(len(records)*summaryEntrySize + summaryOverhead)
 }

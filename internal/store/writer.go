@@ -9,11 +9,10 @@ import (
 
 const (
 	// An fsync that only overwrites allocated blocks needs no file system journal
-	// commit. When fewer than minPreallocatedSize zeros follow the last record,
-	// the writer extends them to preallocationSize. The remainder also lets queued
-	// writes commit after the disk has become full.
-	preallocationSize   = 512 << 10
-	minPreallocatedSize = 128 << 10
+	// commit. The writer keeps between a quarter and all of preallocationSize as
+	// zeros after the last record. The remainder also lets queued writes commit
+	// after the disk has become full.
+	preallocationSize = 512 << 10
 
 	spaceRetryInterval = 250 * time.Millisecond
 )
@@ -106,9 +105,9 @@ func (s *Store) writeBatch(current *batch) error {
 
 // preallocateSpace extends the zeros after endOffset if too few remain.
 func (s *Store) preallocateSpace(target *segment, endOffset int64) error {
-	scale := max(1, defaultMinSegmentSize/s.options.minSegmentSize)
-	if remainder := target.fileSize - endOffset; remainder < minPreallocatedSize/scale {
-		if err := s.writeBytes(target, zeros[remainder:preallocationSize/scale], target.fileSize); err != nil {
+	size := min(preallocationSize, s.options.minSegmentSize)
+	if remainder := target.fileSize - endOffset; remainder < size/4 {
+		if err := s.writeBytes(target, zeros[remainder:size], target.fileSize); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,112 @@
+package store_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sharevault/internal/store"
+	"sharevault/internal/store/storetest"
+)
+
+func TestDiskUseIsBounded(t *testing.T) {
+	const recordCount, valueSize = 2000, 200
+	workloads := map[string]func(s *store.Store, step int) error{
+		"uniform overwrites": func(s *store.Store, step int) error {
+			return s.Put(0, makeID(rand.New(rand.NewPCG(uint64(step), 0)).IntN(recordCount)), makeValue(step, valueSize))
+		},
+		// Old segments have one obsolete value each, which retains the tombstones.
+		"short-lived records": func(s *store.Store, step int) error {
+			id := makeID(recordCount + step)
+			if step < 20 {
+				id = makeID(step * 100)
+			} else if err := s.Put(0, id, nil); err != nil {
+				return err
+			}
+			return s.Delete(0, id)
+		},
+	}
+	for name, runStep := range workloads {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := openStore(t, makeOptions(storetest.NewFS()))
+				for number := range recordCount {
+					requireNoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
+				}
+				for step := range 20_000 {
+					requireNoError(t, runStep(s, step))
+					if step%100 != 0 {
+						continue
+					}
+					requireNoError(t, s.Sync(t.Context()))
+					time.Sleep(time.Second)
+					synctest.Wait()
+					if statistics := s.GetStatistics(); statistics.DiskBytes > statistics.LiveBytes*3/2+4*testSegmentSize {
+						t.Fatalf("step %d: %+v exceeds 1.5 times the live bytes", step, statistics)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestObsoleteValuesAreErased(t *testing.T) {
+	for name, makeObsolete := range map[string]func(*store.Store) error{
+		"deleted":     func(s *store.Store) error { return s.Delete(0, makeID(0)) },
+		"overwritten": func(s *store.Store) error { return s.Put(0, makeID(0), nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fs := storetest.NewFS()
+				s := openStore(t, makeOptions(fs))
+				putDurably(t, s, 0, makeValue(0, 1000))
+				putDurably(t, s, 1, []byte("live"))
+				requireNoError(t, makeObsolete(s))
+				time.Sleep(store.DefaultErasureDelay + time.Second)
+				requireValue(t, s, 1, []byte("live"))
+				requireNoError(t, s.Close())
+				for path, content := range fs.ReadFiles() {
+					if len(content) >= 1000 {
+						t.Errorf("%s has %d bytes, so it may hold the obsolete value", path, len(content))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTombstoneOutlivesOlderValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := storetest.NewFS()
+		s := openStore(t, makeOptions(fs))
+		putDurably(t, s, 0, []byte("deleted"))
+		putDurably(t, s, 1, makeValue(1, 10*testSegmentSize))
+		requireNoError(t, s.Delete(0, makeID(0)))
+		putDurably(t, s, 2, makeValue(2, 10*testSegmentSize))
+		paths := listPaths(fs, ".log")
+		putDurably(t, s, 2, nil)
+		time.Sleep(time.Minute)
+		if remaining := listPaths(fs, ".log"); !slices.Contains(remaining, paths[0]) || slices.Contains(remaining, paths[1]) {
+			t.Fatal("expected compaction of the tombstone's segment and not of the value's")
+		}
+		requireGetError(t, openStore(t, makeOptions(fs.LosePower(nil))), 0, store.ErrNotFound)
+	})
+}
+
+func TestRestartsLeaveFewSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := storetest.NewFS()
+		for number := range 60 {
+			s := openStore(t, makeOptions(fs))
+			putDurably(t, s, number, []byte("value"))
+			time.Sleep(time.Second)
+			requireValue(t, s, number/2, []byte("value"))
+			requireNoError(t, s.Close())
+		}
+		if count := len(listPaths(fs, ".log")); count > 17 {
+			t.Errorf("%d segments after 60 restarts, expected at most 17", count)
+		}
+	})
+}
