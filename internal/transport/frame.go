@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+)
+
+type frameKind uint8
+
+const (
+	kindRequest frameKind = iota + 1
+	kindNotification
+	kindPing
+	kindReply
+	kindFailure
+	kindPong
+	// kindProgress shows that a server receives data while a ping is still
+	// behind that data in the byte stream.
+	kindProgress
+)
+
+// hasMessage reports whether frames of kind k have a message type and a body.
+func (k frameKind) hasMessage() bool { return k != kindPing && k != kindPong && k != kindProgress }
+
+// headerSize is fixed, so that a reader validates a frame before it allocates
+// the body and needs no buffer to look ahead.
+const headerSize = 11
+
+type frame struct {
+	kind        frameKind
+	messageType uint8
+	priority    Priority
+	callID      uint32
+	body        []byte
+}
+
+func appendFrame(buffer []byte, f frame) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(f.body)))
+	buffer = binary.BigEndian.AppendUint32(buffer, f.callID)
+	buffer = append(buffer, byte(f.kind), f.messageType, byte(f.priority))
+	return append(buffer, f.body...)
+}
+
+// readFrame uses header as scratch space. The body is a new allocation.
+func readFrame(reader io.Reader, header *[headerSize]byte) (frame, error) {
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return frame{}, err
+	}
+	bodySize := binary.BigEndian.Uint32(header[0:])
+	f := frame{
+		callID:      binary.BigEndian.Uint32(header[4:]),
+		kind:        frameKind(header[8]),
+		messageType: header[9],
+		priority:    Priority(header[10]),
+	}
+	switch {
+	case bodySize > MaxBodySize:
+		return frame{}, fmt.Errorf("frame declares %d body bytes, expected at most %d", bodySize, MaxBodySize)
+	case f.kind < kindRequest || f.kind > kindProgress || f.priority > PriorityBackground:
+		return frame{}, fmt.Errorf("frame has unknown kind %d or priority %d", f.kind, f.priority)
+	case bodySize == 0:
+		return f, nil
+	case !f.kind.hasMessage():
+		return frame{}, fmt.Errorf("frame of kind %d declares %d body bytes, expected 0", f.kind, bodySize)
+	}
+	f.body = make([]byte, bodySize)
+	_, err := io.ReadFull(reader, f.body)
+	return f, err
+}

@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"sharevault/internal/identity"
+)
+
+const (
+	// protocolName is the ALPN name of the wire format. It includes the version.
+	protocolName = "sharevault/1"
+	// dialTimeout is short, so that the kernel's SYN backoff does not delay
+	// the reconnection after a partition.
+	dialTimeout = time.Second
+	// handshakeTimeout is long, so that an overloaded node does not repeat handshakes.
+	handshakeTimeout = 10 * time.Second
+	// keepAliveIdleTime bounds the lifetime of a half-open idle connection.
+	keepAliveIdleTime = 5 * time.Minute
+)
+
+var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}
+
+// A secureConn is a connection after its handshake.
+type secureConn struct {
+	tlsConn     *tls.Conn
+	socket      *socket
+	peer        identity.Peer
+	certificate *x509.Certificate
+}
+
+// newTLSConfig returns the settings common to both sides. CurvePreferences is
+// unset, so the key exchange is the standard library's X25519MLKEM768.
+func newTLSConfig(credentials *identity.Credentials) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{credentials.GetTLSCertificate()},
+		NextProtos:                  []string{protocolName},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func newServerTLSConfig(credentials *identity.Credentials) *tls.Config {
+	config := newTLSConfig(credentials)
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, credentials.GetAuthorities()
+	return config
+}
+
+// newClientTLSConfig replaces the host name check, because a node's certificate
+// names no host. The dialer compares the certificate's identity after the handshake.
+func newClientTLSConfig(credentials *identity.Credentials) *tls.Config {
+	config := newTLSConfig(credentials)
+	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection verifies the chain.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := credentials.VerifyPeer(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
+		return err
+	}
+	return config
+}
+
+// dialTCP connects from sourceAddress, unless that is empty.
+func dialTCP(ctx context.Context, sourceAddress, address string) (*net.TCPConn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAliveConfig}
+	if sourceAddress != "" {
+		ip, err := netip.ParseAddr(sourceAddress)
+		if err != nil {
+			return nil, fmt.Errorf("invalid source address: %w", err)
+		}
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(ip, 0))
+		dialer.Control = func(_, _ string, conn syscall.RawConn) error { return conn.Control(deferPortSelection) }
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	tcpConn, _ := conn.(*net.TCPConn)
+	return tcpConn, err
+}
+
+// performHandshake secures conn with newTLSConn, which is tls.Client or
+// tls.Server. It closes conn on error.
+func performHandshake(
+	ctx context.Context, conn *net.TCPConn, newTLSConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+) (*secureConn, error) {
+	socket, err := newSocket(conn)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	secure := &secureConn{tlsConn: newTLSConn(socket, config), socket: socket}
+	if err = secure.tlsConn.HandshakeContext(ctx); err == nil {
+		state := secure.tlsConn.ConnectionState()
+		secure.certificate = state.PeerCertificates[0]
+		secure.peer, err = identity.ParsePeer(secure.certificate)
+		if state.NegotiatedProtocol != protocolName {
+			err = errors.Join(err, fmt.Errorf("peer negotiated protocol %q, expected %q", state.NegotiatedProtocol, protocolName))
+		}
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", conn.RemoteAddr(), err)
+	}
+	socket.isBuffered = true
+	return secure, nil
+}

@@ -1,0 +1,189 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// maxOutstandingCallCount is the limit for one connection.
+const maxOutstandingCallCount = 1 << 16
+
+type replyCallback = func(body []byte, err error)
+
+type outstandingCall struct {
+	onReply replyCallback
+	sentAt  time.Duration
+}
+
+// An outboundSession is the dialer's side of one connection, from the start of
+// the dial. The stream's mutex guards all fields.
+type outboundSession struct {
+	stream
+	link *link
+	// calls is nil once the session has ended. The goroutine that removes a
+	// call runs its callback, without the mutex.
+	calls      map[uint32]outstandingCall
+	lastCallID uint32
+	// isEstablished is true once a frame shows that the server accepted the certificate.
+	isEstablished bool
+	liveness      liveness
+}
+
+func newOutboundSession(link *link) *outboundSession {
+	now := readClock()
+	s := &outboundSession{link: link, calls: map[uint32]outstandingCall{}}
+	s.liveness.silentSince, s.liveness.lastUsedAt = now, now
+	s.initializeStream(link.pool.flusher, &link.peer.traffic)
+	return s
+}
+
+// sendMessage queues f. onReply is nil for a notification. If the result is an
+// error, the session never calls onReply.
+func (s *outboundSession) sendMessage(f frame, isLazy bool, onReply replyCallback) error {
+	now := readClock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if onReply != nil && len(s.calls) >= maxOutstandingCallCount {
+		return ErrQueueFull
+	}
+	if onReply != nil {
+		// A call expires long before its identifier repeats.
+		s.lastCallID++
+		f.callID = s.lastCallID
+	}
+	if err := s.enqueueLocked(f, isLazy); err != nil {
+		return err
+	}
+	s.recordSendLocked(now, onReply != nil)
+	if onReply != nil {
+		s.calls[f.callID] = outstandingCall{onReply, now}
+	}
+	return nil
+}
+
+// attachConnection starts sending on conn. It returns false if the session has ended.
+func (s *outboundSession) attachConnection(conn *secureConn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.calls == nil {
+		return false
+	}
+	s.conn = conn
+	s.link.isSuspected.Store(false)
+	s.sendPingLocked(readClock())
+	s.link.pool.monitor.requestChecks()
+	return true
+}
+
+// readReplies returns the error that ends the connection.
+func (s *outboundSession) readReplies() error {
+	var header [headerSize]byte
+	for {
+		f, err := readFrame(s.conn.tlsConn, &header)
+		if err != nil {
+			return err
+		}
+		if f.kind < kindReply {
+			return fmt.Errorf("server sent a frame of kind %d, expected a reply", f.kind)
+		}
+		s.traffic.countReceived(f)
+		switch onReply := s.acceptFrame(f); {
+		case onReply == nil:
+		case f.kind == kindFailure:
+			onReply(nil, &RemoteError{Message: string(f.body)})
+		default:
+			onReply(f.body, nil)
+		}
+	}
+}
+
+// acceptFrame returns the callback of the call that f answers, or nil.
+func (s *outboundSession) acceptFrame(f frame) replyCallback {
+	now := readClock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.calls == nil {
+		return nil
+	}
+	if !s.isEstablished {
+		s.isEstablished = true
+		s.link.failure.Store(nil)
+	}
+	if s.link.isSuspected.Load() {
+		s.link.isSuspected.Store(false)
+	}
+	if f.kind == kindPong {
+		s.recordPongLocked(now)
+	}
+	call, isOutstanding := s.calls[f.callID]
+	if !isOutstanding || !f.kind.hasMessage() {
+		return nil
+	}
+	delete(s.calls, f.callID)
+	s.link.recordRoundTrip(now - call.sentAt)
+	return call.onReply
+}
+
+// errIdle ends an unused background session. It is not a failure of the node.
+var errIdle = errors.New("connection is idle")
+
+// endSession closes the connection and fails the outstanding calls. Only the
+// first call has an effect. Unless cause is errIdle, the link fails too.
+func (s *outboundSession) endSession(cause error) {
+	s.mutex.Lock()
+	calls, conn, wasEstablished := s.calls, s.conn, s.isEstablished
+	isIdleClose := errors.Is(cause, errIdle)
+	if calls == nil || isIdleClose && !s.isIdleLocked(readClock()) {
+		s.mutex.Unlock()
+		return
+	}
+	node, isPoolClosed := s.link.peer.node, errors.Is(cause, ErrClosed)
+	sendErr := s.link.newUnreachableError(cause)
+	callErr := sendErr
+	switch {
+	case isIdleClose || isPoolClosed:
+		sendErr, callErr = cause, cause
+	case conn != nil:
+		callErr = fmt.Errorf("%w: node %s: %w", ErrConnectionLost, node, cause)
+	}
+	s.calls = nil
+	s.closeQueuesLocked(sendErr)
+	if isIdleClose {
+		s.link.session.CompareAndSwap(s, nil)
+	} else {
+		s.link.failure.Store(&sendErr)
+	}
+	s.link.isSuspected.Store(false)
+	s.mutex.Unlock()
+
+	if conn != nil {
+		if !isPoolClosed && !isIdleClose {
+			// A reset discards unsent requests, so the kernel does not deliver them after a partition.
+			_ = conn.socket.SetLinger(0)
+		}
+		_ = conn.socket.Close()
+	}
+	for _, call := range calls {
+		call.onReply(nil, callErr)
+	}
+	if onDisconnect := s.link.pool.options.OnDisconnect; onDisconnect != nil && wasEstablished && !isPoolClosed && !s.link.isBackground {
+		onDisconnect(node)
+	}
+}
+
+// requestFinalFlush flushes lazy frames. It returns true if nothing remains to
+// transmit or the node is not expected to receive it.
+func (s *outboundSession) requestFinalFlush() (isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.closeErr != nil || !s.link.isReachable():
+		return true
+	case s.getQueuedSizeLocked() > 0:
+		s.requestFlushLocked()
+		return false
+	default:
+		return s.conn == nil || !s.isFlushing && !s.conn.socket.hasUnsentBytes()
+	}
+}

@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"sync/atomic"
+
+	"sharevault/internal/identity"
+)
+
+// Traffic counts the bytes exchanged with one peer for one message type since
+// the Pool or Server was created. A reply has the type of its request. The
+// counts include frame headers and exclude pings, TLS and TCP. Bytes count as
+// sent when they are queued.
+type Traffic struct {
+	// Peer has only Role and Node in the results of a Pool.
+	Peer                     identity.Peer
+	Type                     uint8
+	SentBytes, ReceivedBytes uint64
+}
+
+const countersPerPage = 16
+
+type counterPair struct{ sent, received atomic.Uint64 }
+
+// trafficCounters allocates pages on first use, because a process has thousands
+// of peers and each uses few message types.
+type trafficCounters [256 / countersPerPage]atomic.Pointer[[countersPerPage]counterPair]
+
+func (t *trafficCounters) getPair(messageType uint8) *counterPair {
+	page := &t[messageType/countersPerPage]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new([countersPerPage]counterPair))
+	}
+	return &page.Load()[messageType%countersPerPage]
+}
+
+func (t *trafficCounters) countSent(f frame) {
+	if f.kind.hasMessage() {
+		t.getPair(f.messageType).sent.Add(uint64(headerSize + len(f.body)))
+	}
+}
+
+func (t *trafficCounters) countReceived(f frame) {
+	if f.kind.hasMessage() {
+		t.getPair(f.messageType).received.Add(uint64(headerSize + len(f.body)))
+	}
+}
+
+// appendTraffic appends the nonzero counters.
+func (t *trafficCounters) appendTraffic(list []Traffic, peer identity.Peer) []Traffic {
+	for pageIndex := range t {
+		page := t[pageIndex].Load()
+		for index := 0; page != nil && index < countersPerPage; index++ {
+			if sent, received := page[index].sent.Load(), page[index].received.Load(); sent+received > 0 {
+				list = append(list, Traffic{peer, uint8(pageIndex*countersPerPage + index), sent, received})
+			}
+		}
+	}
+	return list
+}

@@ -1,0 +1,73 @@
+// Package transport carries requests, replies and notifications over mutual
+// TLS 1.3. A [Pool] dials nodes and sends; a [Server] receives and replies.
+//
+// Delivery is at most once. Messages of one priority from one Pool to one node
+// arrive in order while their connection lasts. The package never retries a
+// message, and it does not authorize: the handler checks [Request.Peer].
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Priority selects the connection and the queue of a message. A reply has the
+// priority of its request.
+type Priority uint8
+
+const (
+	// PriorityControl is for heartbeats. It precedes queued PriorityClient messages.
+	PriorityControl Priority = iota
+	// PriorityClient is for client operations.
+	PriorityClient
+	// PriorityBackground is for repair and catch-up. It has its own connection.
+	PriorityBackground
+)
+
+// MaxBodySize is the largest message body in bytes.
+const MaxBodySize = 8 << 20
+
+// Errors of calls that were not sent.
+var (
+	ErrUnreachable  = errors.New("node is unreachable")
+	ErrQueueFull    = errors.New("send queue is full")
+	ErrBodyTooLarge = fmt.Errorf("message body exceeds %d bytes", MaxBodySize)
+)
+
+// Errors of calls that the node may have executed.
+var (
+	ErrConnectionLost = errors.New("connection was lost")
+	ErrCallExpired    = errors.New("call expired without a reply")
+	ErrClosed         = errors.New("transport is closed")
+)
+
+// RemoteError is the result of a call that the server ended with [Request.Fail].
+type RemoteError struct{ Message string }
+
+func (e *RemoteError) Error() string { return "remote error: " + e.Message }
+
+// timeouts holds the long intervals of a Pool, which tests shorten.
+type timeouts struct {
+	// silence limits the time without a byte after a ping, and the time that
+	// messages wait for a dial.
+	silence time.Duration
+	// call limits the time from a request to its reply.
+	call time.Duration
+	// backgroundIdle is the lifetime of an unused background connection.
+	backgroundIdle time.Duration
+	// redialIdle ends the redialing of a node that has no sends or state queries.
+	redialIdle time.Duration
+}
+
+var defaultTimeouts = timeouts{
+	silence:        3 * time.Second,
+	call:           30 * time.Second,
+	backgroundIdle: time.Minute,
+	redialIdle:     30 * time.Second,
+}
+
+var clockOrigin = time.Now()
+
+// readClock returns monotonic time. It reads one clock; time.Now reads two.
+func readClock() time.Duration { return time.Since(clockOrigin) }
