@@ -44,7 +44,10 @@ type Node struct {
 	// RepairDelay is the time from a member's failure to the repair of its
 	// items. 0 selects the default. The file holds it as a duration string.
 	RepairDelay time.Duration `toml:"-"`
-	TLS         TLS           `toml:"tls"`
+	// SourceAddress and PartitionFile have the same meaning as in [Client].
+	SourceAddress string `toml:"source_address,omitempty"`
+	PartitionFile string `toml:"partition_file,omitempty"`
+	TLS           TLS    `toml:"tls"`
 }
 
 func (n *Node) resolveFields(directory string) error {
@@ -53,6 +56,8 @@ func (n *Node) resolveFields(directory string) error {
 		validateAddress("listen_address", n.ListenAddress),
 		resolvePath(directory, "data_directory", &n.DataDirectory),
 		resolvePath(directory, "node_key_file", &n.NodeKeyFile),
+		validateSourceAddress("source_address", n.SourceAddress),
+		resolveOptionalPath(directory, "partition_file", &n.PartitionFile),
 		n.TLS.resolveFields(directory, "tls."),
 	)
 	if n.RepairBytesPerSecond < 0 {
@@ -67,18 +72,19 @@ type Client struct {
 	// SourceAddress is the local IP address of outgoing connections. If it is
 	// empty, the kernel selects one.
 	SourceAddress string `toml:"source_address,omitempty"`
+	// PartitionFile lists emulated network partitions. Only a local cluster
+	// without network namespaces sets it.
+	PartitionFile string `toml:"partition_file,omitempty"`
 	TLS           TLS    `toml:"tls"`
 }
 
 func (c *Client) resolveFields(directory, keyPrefix string) error {
-	err := errors.Join(
+	return errors.Join(
 		resolvePath(directory, keyPrefix+"map_file", &c.MapFile),
+		validateSourceAddress(keyPrefix+"source_address", c.SourceAddress),
+		resolveOptionalPath(directory, keyPrefix+"partition_file", &c.PartitionFile),
 		c.TLS.resolveFields(directory, keyPrefix+"tls."),
 	)
-	if _, parseErr := netip.ParseAddr(c.SourceAddress); c.SourceAddress != "" && parseErr != nil {
-		err = errors.Join(err, fmt.Errorf("%ssource_address is %q, expected an IP address", keyPrefix, c.SourceAddress))
-	}
-	return err
 }
 
 // Gateway configures an HTTPS gateway.
@@ -110,4 +116,18 @@ func validateAddress(key, address string) error {
 		return fmt.Errorf("%s is %q, expected host:port", key, address)
 	}
 	return nil
+}
+
+func validateSourceAddress(key, address string) error {
+	if _, err := netip.ParseAddr(address); address != "" && err != nil {
+		return fmt.Errorf("%s is %q, expected an IP address", key, address)
+	}
+	return nil
+}
+
+func resolveOptionalPath(directory, key string, path *string) error {
+	if *path == "" {
+		return nil
+	}
+	return resolvePath(directory, key, path)
 }
