@@ -1,0 +1,119 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/devcluster/process"
+)
+
+const (
+	// maxParallelism bounds the servers on which one operation works at a time.
+	maxParallelism = 64
+	// nodeProcessorCount is GOMAXPROCS of a node. Hundreds of nodes share the
+	// machine, and each idle processor adds threads and scheduler spinning.
+	nodeProcessorCount = 2
+	// terminationTimeout is the time from SIGTERM to SIGKILL.
+	terminationTimeout = 5 * time.Second
+	listenTimeout      = 2 * time.Minute
+	pollInterval       = 50 * time.Millisecond
+)
+
+// runInParallel calls operation for every server, also after an error, and
+// returns the first error.
+func runInParallel(servers []server, operation func(server) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelism)
+	for _, s := range servers {
+		group.Go(func() error {
+			if err := operation(s); err != nil {
+				return fmt.Errorf("%s: %w", s.getName(), err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) getHandle(name string) process.Handle {
+	return process.Handle{PIDFile: c.getPath(runDirectory, name+".pid"), LogFile: c.getPath(logDirectory, name+".log")}
+}
+
+func (c *Cluster) getProcess(s server) process.Handle { return c.getHandle(s.getName()) }
+
+func (c *Cluster) newCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command(c.settings.Executable, arguments...)
+	command.Dir = c.directory
+	command.Env = os.Environ()
+	return command
+}
+
+// startServer starts s if it has exited, and resumes it if it is paused.
+func (c *Cluster) startServer(s server) error {
+	handle := c.getProcess(s)
+	state, _, err := handle.GetState()
+	if err != nil {
+		return err
+	}
+	if state != process.Exited {
+		return handle.Resume()
+	}
+	command := c.newCommand("gateway", "--config", c.getConfigFile(s))
+	if !s.isGateway {
+		command = c.newCommand("node", "--config", c.getConfigFile(s))
+		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", nodeProcessorCount))
+	}
+	return c.runInSite(s.Site, func() error { return handle.Start(command) })
+}
+
+// checkProcess returns an error with the end of the log if handle has exited.
+func checkProcess(handle process.Handle) error {
+	state, _, err := handle.GetState()
+	if err == nil && state == process.Exited {
+		return fmt.Errorf("process exited; %s ends with %q", handle.LogFile, handle.ReadLastLogLine())
+	}
+	return err
+}
+
+// waitUntilListening waits until each of servers accepts connections.
+func (c *Cluster) waitUntilListening(ctx context.Context, servers []server) error {
+	ctx, cancel := context.WithTimeout(ctx, listenTimeout)
+	defer cancel()
+	return runInParallel(servers, func(s server) error {
+		// A connection from the server's own address crosses no partition.
+		address := c.getListenAddress(s)
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: address.Addr().AsSlice()}}
+		probe := func() error {
+			connection, err := dialer.DialContext(ctx, "tcp", address.String())
+			if err != nil {
+				return err
+			}
+			return connection.Close()
+		}
+		return waitUntilReady(ctx, pollInterval,
+			func() error { return checkProcess(c.getProcess(s)) },
+			func() error { return c.runInSite(s.Site, probe) })
+	})
+}
+
+// waitUntilReady calls probe until it succeeds, checkFailure returns an error,
+// or ctx ends.
+func waitUntilReady(ctx context.Context, interval time.Duration, checkFailure, probe func() error) error {
+	for {
+		probeErr := probe()
+		if err := checkFailure(); err != nil || probeErr == nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), probeErr)
+		case <-time.After(interval):
+		}
+	}
+}

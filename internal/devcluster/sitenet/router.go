@@ -1,0 +1,142 @@
+package sitenet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sharevault/internal/topology"
+)
+
+const (
+	// firstInheritedDescriptor is the descriptor of exec.Cmd.ExtraFiles[0].
+	firstInheritedDescriptor = 3
+	// maxReadBatch bounds the time for which reading postpones due packets.
+	maxReadBatch   = 32
+	routerNiceness = -15
+)
+
+// RouterOptions configures [RunRouter].
+type RouterOptions struct {
+	Block    Block
+	Topology *topology.Topology
+	// LinkMegabitsPerSecond caps the traffic that leaves each site; 0 means no cap.
+	LinkMegabitsPerSecond float64
+	// CounterFile receives the counters that [ReadTraffic] returns.
+	CounterFile string
+}
+
+// RunRouter forwards packets between the sites with the delays of the topology
+// until ctx ends. The process must have inherited the result of
+// [Network.CreateDevices] as exec.Cmd.ExtraFiles, and must exit afterwards.
+func RunRouter(ctx context.Context, options RouterOptions) error {
+	siteCount := len(options.Topology.Sites)
+	for descriptor := firstInheritedDescriptor; descriptor < firstInheritedDescriptor+2*siteCount; descriptor++ {
+		if err := unix.IoctlIfreq(descriptor, unix.TUNGETIFF, &unix.Ifreq{}); err != nil {
+			return fmt.Errorf("file descriptor %d is not an inherited TUN queue: %w", descriptor, err)
+		}
+		if err := unix.SetNonblock(descriptor, true); err != nil {
+			return err
+		}
+	}
+	mapped, _, err := mapCounters(options.CounterFile)
+	if err != nil {
+		return err
+	}
+	shared := &scheduler{block: options.Block, topology: options.Topology, counters: mapped}
+	if options.LinkMegabitsPerSecond > 0 {
+		shared.nanosecondsPerByte = 8e3 / options.LinkMegabitsPerSecond
+	}
+	// A worker that returns from a system call always finds an idle processor.
+	runtime.GOMAXPROCS(siteCount + 2)
+	// The kernel schedules sessions before threads where autogroups are enabled.
+	// Priorities only reduce the delay error on a busy machine, so errors are ignored.
+	_ = os.WriteFile("/proc/self/autogroup", fmt.Append(nil, routerNiceness), 0)
+
+	startTime := time.Now()
+	failures := make(chan error, siteCount)
+	for site := range siteCount {
+		worker := &routerWorker{scheduler: shared, startTime: startTime}
+		worker.outputs[hostSubnet] = firstInheritedDescriptor + site
+		for destination := range siteCount {
+			worker.outputs[destination] = firstInheritedDescriptor + siteCount + destination
+		}
+		go func() { failures <- worker.forwardPackets(worker.outputs[site], worker.outputs[hostSubnet]) }()
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-failures:
+		return err
+	}
+}
+
+// routerWorker forwards the packets that leave one site, and those of one queue
+// of the host device. The kernel steers a flow to the queue on which it last
+// received a packet, so that queue carries the host's traffic to the same site.
+type routerWorker struct {
+	scheduler *scheduler
+	startTime time.Time
+	outputs   [subnetsPerBlock]int // file descriptor of each subnet
+	queue     delayQueue
+	buffer    [deviceMTU]byte
+}
+
+// forwardPackets returns only on failure. It waits in ppoll on its own thread,
+// because the timers of the Go runtime have a resolution of 1 ms.
+func (w *routerWorker) forwardPackets(inputs ...int) error {
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), routerNiceness)
+	var descriptors []unix.PollFd
+	for _, input := range inputs {
+		descriptors = append(descriptors, unix.PollFd{Fd: int32(input), Events: unix.POLLIN})
+	}
+	var remainingTime unix.Timespec
+	for {
+		var timeout *unix.Timespec
+		if deliveryTime, ok := w.queue.getNextDeliveryTime(); ok {
+			remainingTime = unix.NsecToTimespec(int64(max(deliveryTime-w.getTime(), 0)))
+			timeout = &remainingTime
+		}
+		if _, err := unix.Ppoll(descriptors, timeout, nil); err != nil && !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("poll TUN queues: %w", err)
+		}
+		for _, descriptor := range descriptors {
+			if descriptor.Revents == 0 {
+				continue
+			}
+			if err := w.readPackets(int(descriptor.Fd)); err != nil {
+				return fmt.Errorf("read TUN queue: %w", err)
+			}
+		}
+		now := w.getTime()
+		for packet := w.queue.popDuePacket(now); packet != nil; packet = w.queue.popDuePacket(now) {
+			// A failed write is a packet loss, which TCP repairs.
+			_, _ = unix.Write(w.outputs[packet.subnet], packet.content)
+		}
+	}
+}
+
+func (w *routerWorker) readPackets(input int) error {
+	for range maxReadBatch {
+		byteCount, err := unix.Read(input, w.buffer[:])
+		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		packet := w.buffer[:byteCount]
+		if subnet, deliveryTime, ok := w.scheduler.schedulePacket(packet, w.getTime()); ok {
+			w.queue.pushPacket(packet, subnet, deliveryTime)
+		}
+	}
+	return nil
+}
+
+func (w *routerWorker) getTime() time.Duration { return time.Since(w.startTime) }

@@ -1,0 +1,135 @@
+package devcluster
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"sharevault/internal/placement"
+)
+
+// Node names a storage node. Group counts within the site, and Member is also
+// the index of the node's rack.
+type Node struct{ Site, Group, Member int }
+
+// Target is a site, a rack or a node. A site includes its gateway.
+type Target struct {
+	site int
+	// group and member are anyIndex if the target spans all of them.
+	group, member int
+}
+
+const anyIndex = -1
+
+// NewSiteTarget returns the target site:S.
+func NewSiteTarget(site int) Target { return Target{site, anyIndex, anyIndex} }
+
+// NewRackTarget returns the target rack:S/R, which is member R of each group in site S.
+func NewRackTarget(site, rack int) Target { return Target{site, anyIndex, rack} }
+
+// NewNodeTarget returns the target node:S/G/M.
+func NewNodeTarget(node Node) Target { return Target{node.Site, node.Group, node.Member} }
+
+// ParseTarget parses site:S, rack:S/R or node:S/G/M.
+func ParseTarget(text string) (Target, error) {
+	syntaxErr := fmt.Errorf("target is %q, expected site:S, rack:S/R or node:S/G/M with indexes from 0", text)
+	kind, list, _ := strings.Cut(text, ":")
+	var indexes []int
+	for field := range strings.SplitSeq(list, "/") {
+		index, err := strconv.ParseUint(field, 10, 16)
+		if err != nil {
+			return Target{}, syntaxErr
+		}
+		indexes = append(indexes, int(index))
+	}
+	switch {
+	case kind == "site" && len(indexes) == 1:
+		return NewSiteTarget(indexes[0]), nil
+	case kind == "rack" && len(indexes) == 2:
+		return NewRackTarget(indexes[0], indexes[1]), nil
+	case kind == "node" && len(indexes) == 3:
+		return NewNodeTarget(Node{indexes[0], indexes[1], indexes[2]}), nil
+	default:
+		return Target{}, syntaxErr
+	}
+}
+
+func (t Target) String() string {
+	switch {
+	case t.isSite():
+		return fmt.Sprintf("site:%d", t.site)
+	case t.group == anyIndex:
+		return fmt.Sprintf("rack:%d/%d", t.site, t.member)
+	default:
+		return fmt.Sprintf("node:%d/%d/%d", t.site, t.group, t.member)
+	}
+}
+
+func (t Target) isSite() bool { return t.group == anyIndex && t.member == anyIndex }
+
+// server is a node, or the gateway of Site.
+type server struct {
+	Node
+	isGateway bool
+}
+
+func newNode(node Node) server   { return server{Node: node} }
+func newGateway(site int) server { return server{Node: Node{Site: site}, isGateway: true} }
+
+// getName returns the base name of the server's files.
+func (s server) getName() string {
+	if s.isGateway {
+		return fmt.Sprintf("gateway-%d", s.Site)
+	}
+	return fmt.Sprintf("node-%d-%d-%d", s.Site, s.Group, s.Member)
+}
+
+// listServers returns the servers of target, or an error if it does not exist.
+func (c *Cluster) listServers(target Target) ([]server, error) {
+	var servers []server
+	for _, candidate := range c.listAllServers() {
+		isSelectedNode := !candidate.isGateway &&
+			(target.group == anyIndex || target.group == candidate.Group) && target.member == candidate.Member
+		if candidate.Site == target.site && (target.isSite() || isSelectedNode) {
+			servers = append(servers, candidate)
+		}
+	}
+	if len(servers) == 0 {
+		return nil, fmt.Errorf("%s does not exist: the cluster has sites 0 to %d, groups 0 to %d in each site, and racks or members 0 to %d",
+			target, c.settings.SiteCount-1, c.settings.GroupsPerSite-1, placement.GroupSize-1)
+	}
+	return servers, nil
+}
+
+// listAllServers returns all nodes, then all gateways.
+func (c *Cluster) listAllServers() []server {
+	var servers []server
+	for _, node := range c.ListNodes() {
+		servers = append(servers, newNode(node))
+	}
+	for site := range c.settings.SiteCount {
+		servers = append(servers, newGateway(site))
+	}
+	return servers
+}
+
+// ListNodes returns all nodes in the order of the cluster map.
+func (c *Cluster) ListNodes() []Node {
+	var nodes []Node
+	for site := range c.settings.SiteCount {
+		for group := range c.settings.GroupsPerSite {
+			for member := range placement.GroupSize {
+				nodes = append(nodes, Node{site, group, member})
+			}
+		}
+	}
+	return nodes
+}
+
+// GetNodeID returns the identifier of node in the cluster map.
+func (c *Cluster) GetNodeID(node Node) placement.NodeID {
+	return placement.NodeID{
+		Group:  placement.GroupID(node.Site*c.settings.GroupsPerSite + node.Group),
+		Member: placement.MemberIndex(node.Member),
+	}
+}
