@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(newNodeCommand(), newStatusCommand())
 	return root
 }
 

@@ -7,8 +7,10 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"sync"
 )
 
 // ErrMalformed reports input that is truncated, has trailing bytes, or has a
@@ -37,7 +39,23 @@ func Append(buffer []byte, message Message) []byte {
 }
 
 // Encode returns the encoding of message.
-func Encode(message Message) []byte { return Append(make([]byte, 0, 256), message) }
+func Encode(message Message) (data []byte) {
+	UseEncoding(message, func(encoding []byte) { data = bytes.Clone(encoding) })
+	return data
+}
+
+var encoderPool = sync.Pool{New: func() any { return &Codec{buffer: make([]byte, 0, 4096)} }}
+
+// UseEncoding passes the encoding of message to use, which must not retain it.
+// The buffer is zeroed afterwards, because it may hold a share.
+func UseEncoding(message Message, use func(encoding []byte)) {
+	c, _ := encoderPool.Get().(*Codec)
+	message.Code(c)
+	use(c.buffer)
+	clear(c.buffer)
+	c.buffer = c.buffer[:0]
+	encoderPool.Put(c)
+}
 
 // Decode fills the zero value message from data. Byte strings alias data.
 func Decode(data []byte, message Message) error {

@@ -3,6 +3,7 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 )
 
@@ -121,4 +122,17 @@ func (m *Map) ListSiteGroups(site int) []GroupID {
 		}
 	}
 	return groups
+}
+
+// AllNodes iterates over every node, by group and then by member.
+func (m *Map) AllNodes() iter.Seq[NodeID] {
+	return func(yield func(NodeID) bool) {
+		for group := range m.Groups {
+			for member := range AllMembers.All() {
+				if !yield(NodeID{Group: GroupID(group), Member: member}) {
+					return
+				}
+			}
+		}
+	}
 }

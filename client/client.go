@@ -1,0 +1,195 @@
+// Package client reads and writes secrets in a sharevault cluster. It splits and
+// combines secrets in the calling process and talks to each node directly, so no
+// other machine sees a secret.
+//
+// Every operation is linearizable. An operation whose context has no deadline
+// ends after [DefaultTimeout].
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+	"sharevault/internal/transport"
+)
+
+// DefaultTimeout bounds an operation whose context has no deadline.
+const DefaultTimeout = 5 * time.Second
+
+// Client is safe for concurrent use. It caches no secret.
+type Client struct {
+	clusterMap                      *placement.Map
+	pool                            *transport.Pool
+	coordinator                     *coordinator.Coordinator
+	readContention, writeContention *contentionTable
+}
+
+// Open returns a client for the cluster that the TOML file configFile describes.
+// It connects to each node on first use.
+func Open(configFile string) (*Client, error) {
+	settings, err := config.LoadClient(configFile)
+	if err != nil {
+		return nil, err
+	}
+	return OpenConfig(settings)
+}
+
+// OpenConfig is [Open] for a configuration that is already loaded.
+func OpenConfig(settings *config.Client) (*Client, error) {
+	clusterMap, pool, err := coordinator.OpenPool(settings)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{
+		clusterMap: clusterMap, pool: pool, coordinator: coordinator.New(clusterMap, pool),
+		readContention: newContentionTable(), writeContention: newContentionTable(),
+	}, nil
+}
+
+// Close sends pending commit notices and closes all connections.
+func (c *Client) Close() error {
+	c.pool.Close()
+	return nil
+}
+
+// Connect dials every node, and returns once each has a measured round trip or
+// is unreachable, or when ctx ends. Calling it keeps handshakes out of the
+// latency of the first operations.
+func (c *Client) Connect(ctx context.Context) {
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	for node := range c.clusterMap.AllNodes() {
+		c.pool.Connect(node)
+	}
+	ticker := time.NewTicker(5 * time.Millisecond)
+	defer ticker.Stop()
+	for node := range c.clusterMap.AllNodes() {
+		for state := c.pool.GetPeerState(node); state.IsReachable && state.RoundTripTime == 0; state = c.pool.GetPeerState(node) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+		}
+	}
+}
+
+// Get returns the latest version of path. It fails with [ErrNotFound], or with
+// [ErrUnavailable] if it cannot prove which version is the latest or cannot
+// collect 8 of its shares.
+func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
+	if err := ValidatePath(path); err != nil {
+		return Secret{}, err
+	}
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	entry := c.readContention.getEntry(path)
+	result := c.coordinator.Read(ctx, path, entry.isContended())
+	entry.recordResult(result.IsContended)
+	metadata := Metadata{Version: result.Value.Version, CreatedAt: convertTimestamp(result.Value.CreatedAt)}
+	switch {
+	case !result.IsAnswered:
+		return Secret{}, fmt.Errorf("%w: no read quorum with 8 shares of %q answered: %w", ErrUnavailable, path, context.Cause(ctx))
+	case result.Value.Version == 0:
+		return Secret{}, ErrNotFound
+	case !result.Value.HasSecret():
+		return Secret{}, &DeletedError{Metadata: metadata, DeletedAt: convertTimestamp(result.Value.DeletedAt)}
+	}
+	return Secret{Metadata: metadata, Value: result.Secret}, nil
+}
+
+// Put stores value as the next version of path. It returns after 16 shares and
+// 12 repair pieces are durable on 28 nodes and a write quorum has recorded the
+// version. It fails with [ErrUnavailable] or [ErrIndeterminate].
+func (c *Client) Put(ctx context.Context, path string, value []byte) (Metadata, error) {
+	return c.write(ctx, path, register.Command{Kind: register.CommandPut}, value)
+}
+
+// CheckAndSet is [Client.Put] if the current version is expectedVersion, which is
+// 0 for a path that was never written. Otherwise it returns a [*ConflictError].
+func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
+	return c.write(ctx, path, register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion}, value)
+}
+
+// Delete removes the secret of path and keeps its version number. Deleting a path
+// without a secret succeeds.
+func (c *Client) Delete(ctx context.Context, path string) error {
+	_, err := c.write(ctx, path, register.Command{Kind: register.CommandDelete}, nil)
+	return err
+}
+
+func (c *Client) write(ctx context.Context, path string, command register.Command, value []byte) (Metadata, error) {
+	if err := ValidatePath(path); err != nil {
+		return Metadata{}, err
+	}
+	if command.Kind == register.CommandPut {
+		if err := validateValue(value); err != nil {
+			return Metadata{}, err
+		}
+	}
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	var fence register.Timestamp
+	for ctx.Err() == nil {
+		command.IssuedAt, command.Birth = register.Timestamp(time.Now().UnixMicro()), c.coordinator.NewTimestamp(fence)
+		result, err := c.attemptWrite(ctx, path, command, value)
+		if err != nil {
+			return Metadata{}, err
+		}
+		switch result.Status {
+		case register.StatusApplied:
+			return Metadata{Version: result.Version, CreatedAt: convertTimestamp(command.IssuedAt)}, nil
+		case register.StatusConflict:
+			return Metadata{}, &ConflictError{ExpectedVersion: command.ExpectedVersion, CurrentVersion: result.Version}
+		case register.StatusIndeterminate:
+			return Metadata{}, fmt.Errorf("%w: read %q to learn whether the write took effect", ErrIndeterminate, path)
+		case register.StatusFenced:
+			fence = result.Fence + fenceMargin
+		default:
+			return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)
+		}
+	}
+	return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(ctx))
+}
+
+// fenceMargin, in microseconds, keeps the retry of a client with a slow clock
+// ahead of the fence of a hot key, which advances while the retry runs.
+const fenceMargin = 1_000_000
+
+// attemptWrite splits value under a new write ID and runs one writer.
+func (c *Client) attemptWrite(ctx context.Context, path string, command register.Command, value []byte) (register.WriterResult, error) {
+	_, _ = rand.Read(command.WriteID[:]) // crypto/rand.Read never returns an error.
+	var split *sharing.Split
+	if command.Kind == register.CommandPut {
+		var err error
+		if split, err = sharing.SplitSecret(rand.Reader, path, command.WriteID, value); err != nil {
+			return register.WriterResult{}, err
+		}
+		defer split.Clear()
+	}
+	entry := c.writeContention.getEntry(path)
+	isContended := entry.isContended()
+	result := c.coordinator.Write(ctx, func(environment register.Environment) *register.Writer {
+		return register.NewWriter(environment, c.clusterMap, path, command, split, isContended)
+	})
+	entry.recordResult(result.IsContended)
+	return result, nil
+}
+
+func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, DefaultTimeout)
+}
+
+func convertTimestamp(timestamp register.Timestamp) time.Time {
+	return time.UnixMicro(int64(timestamp)).UTC()
+}

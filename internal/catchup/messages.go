@@ -1,0 +1,141 @@
+package catchup
+
+import (
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+// RangeDigest is the requester's digest of one key range.
+type RangeDigest struct {
+	Index  placement.RangeIndex
+	Digest replica.Digest
+}
+
+// Code implements [codec.Message].
+func (d *RangeDigest) Code(c *codec.Codec) {
+	codec.Index(c, &d.Index, placement.RangeCount)
+	codec.Uint(c, &d.Digest)
+}
+
+// CompareRequest asks which of the requester's ranges differ from the donor's.
+type CompareRequest struct {
+	// Life identifies the requester's process.
+	Life  uint64
+	Scope replica.Scope
+	// Generations are merged durably before the donor computes a digest.
+	Generations []uint64
+	Ranges      []RangeDigest
+}
+
+// GetType implements [protocol.Request].
+func (*CompareRequest) GetType() protocol.Type { return protocol.TypeCompareRanges }
+
+// Code implements [codec.Message].
+func (m *CompareRequest) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Life)
+	codec.Index(c, &m.Scope, replica.ScopeCount)
+	codec.List(c, &m.Generations, codeUint[uint64])
+	codec.List(c, &m.Ranges, (*RangeDigest).Code)
+}
+
+func codeUint[T ~uint64](value *T, c *codec.Codec) { codec.Uint(c, value) }
+
+// DonorStatus describes a donor at the time when it compared its ranges.
+type DonorStatus struct {
+	// Life identifies the donor's process. It must not change during a pull.
+	Life uint64
+	// IsReady is true if the donor has caught up in this life.
+	IsReady bool
+	// IsComplete is true if the donor's disk is neither new nor damaged.
+	IsComplete bool
+	// SharesEpoch is true if the donor's installed epoch contains the requester's
+	// life. The donor then casts no more votes in an epoch of an earlier life.
+	SharesEpoch bool
+	// HasRecoveredGroup is true if the donor has merged the other primary groups
+	// since it shared an epoch with the requester's life.
+	HasRecoveredGroup bool
+}
+
+// RangeBuckets holds the donor's bucket digests of one range.
+type RangeBuckets struct {
+	Index   placement.RangeIndex
+	Digests replica.BucketDigests
+}
+
+// Code implements [codec.Message].
+func (b *RangeBuckets) Code(c *codec.Codec) {
+	codec.Index(c, &b.Index, placement.RangeCount)
+	for index := range b.Digests {
+		codec.Uint(c, &b.Digests[index])
+	}
+}
+
+// CompareReply lists the ranges that differ.
+type CompareReply struct {
+	DonorStatus
+	// Generations are the donor's after it merged the requester's.
+	Generations []uint64
+	Ranges      []RangeBuckets
+}
+
+// Code implements [codec.Message].
+func (m *CompareReply) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Life)
+	c.Bool(&m.IsReady)
+	c.Bool(&m.IsComplete)
+	c.Bool(&m.SharesEpoch)
+	c.Bool(&m.HasRecoveredGroup)
+	codec.List(c, &m.Generations, codeUint[uint64])
+	codec.List(c, &m.Ranges, (*RangeBuckets).Code)
+}
+
+// KnownRecords holds the digests of the requester's records in one bucket.
+type KnownRecords struct {
+	Bucket  replica.Bucket
+	Digests []replica.Digest
+}
+
+// Code implements [codec.Message].
+func (k *KnownRecords) Code(c *codec.Codec) {
+	codec.Uint(c, &k.Bucket)
+	codec.List(c, &k.Digests, codeUint[replica.Digest])
+}
+
+// FetchRequest asks for the records in Buckets that the requester lacks.
+type FetchRequest struct {
+	Scope   replica.Scope
+	Buckets []KnownRecords
+}
+
+// GetType implements [protocol.Request].
+func (*FetchRequest) GetType() protocol.Type { return protocol.TypeFetchRecords }
+
+// Code implements [codec.Message].
+func (m *FetchRequest) Code(c *codec.Codec) {
+	codec.Index(c, &m.Scope, replica.ScopeCount)
+	codec.List(c, &m.Buckets, (*KnownRecords).Code)
+}
+
+// FetchReply holds the records of the first BucketCount requested buckets.
+type FetchReply struct {
+	Life        uint64
+	BucketCount uint32
+	Records     []register.Record
+}
+
+// Code implements [codec.Message].
+func (m *FetchReply) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Life)
+	codec.Uint(c, &m.BucketCount)
+	codec.List(c, &m.Records, (*register.Record).Code)
+}
+
+// RecoverRequest asks a member to merge the other primary groups on behalf of
+// its epoch. The reply is empty and does not wait for the result.
+type RecoverRequest struct{ protocol.Empty }
+
+// GetType implements [protocol.Request].
+func (*RecoverRequest) GetType() protocol.Type { return protocol.TypeRecoverGroup }

@@ -1,0 +1,167 @@
+// Package catchup restores a node's register records after a start, and keeps the
+// committed records of running nodes equal. It transfers metadata only.
+//
+// Every start counts as a possible rollback of the disk. The node joins a new
+// epoch, and merges records, promises included, from 7 caught-up members of that
+// epoch. Any 4 votes that included its earlier life intersect them. If fewer are
+// caught up, one member merges the disks of the whole epoch and of the other
+// primary groups, and the others merge from it.
+package catchup
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/replica"
+)
+
+// View is an installed epoch of the node's group.
+type View struct {
+	Members placement.MemberSet
+	// Lives identifies the process of each member.
+	Lives [placement.GroupSize]uint64
+}
+
+func (v *View) containsLife(member placement.MemberIndex, life uint64) bool {
+	return v != nil && v.Members.Contains(member) && v.Lives[member] == life
+}
+
+// Options are the dependencies of a [Service].
+type Options struct {
+	Map     *placement.Map
+	Self    placement.NodeID
+	Replica *replica.Replica
+	// Life identifies this process, and differs at every start.
+	Life uint64
+	// GetView returns the installed epoch, or nil between epochs.
+	GetView func() *View
+	// Call sends request to node and decodes its answer into reply.
+	Call func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+	// Sync returns once the replica's earlier changes are durable.
+	Sync func(ctx context.Context) error
+	// RunAll calls task for each index below count, possibly concurrently, and waits.
+	RunAll func(count int, task func(index int))
+	// GetGenerationHint returns a number that tends to grow over time, such as the clock.
+	GetGenerationHint func() uint64
+	Logger            *slog.Logger
+}
+
+// Service has no goroutine or timer of its own. Its owner calls
+// [Service.AttemptCatchUp] until the replica is ready, and the other Attempt and
+// Synchronize methods periodically.
+type Service struct {
+	Options
+	allRanges []placement.RangeIndex
+	// sharedRanges holds the ranges that each other group has in common with this one.
+	sharedRanges [][]placement.RangeIndex
+	partners     []placement.GroupID
+	// donors holds the caught-up members that this life has merged.
+	donors placement.MemberSet
+	// isRecoveryRequested is set by a member that lacks 7 caught-up donors.
+	isRecoveryRequested atomic.Bool
+	// recoveredView is the latest epoch for which this node recovered the group.
+	recoveredView atomic.Pointer[View]
+}
+
+// New returns the service of one life of a node.
+func New(options Options) *Service {
+	s := &Service{Options: options, sharedRanges: make([][]placement.RangeIndex, len(options.Map.Groups))}
+	for index, primaries := range s.Map.Ranges {
+		s.allRanges = append(s.allRanges, placement.RangeIndex(index))
+		for _, group := range primaries {
+			if group != s.Self.Group && slices.Contains(primaries[:], s.Self.Group) {
+				s.sharedRanges[group] = append(s.sharedRanges[group], placement.RangeIndex(index))
+			}
+		}
+	}
+	for group, ranges := range s.sharedRanges {
+		if len(ranges) > 0 {
+			s.partners = append(s.partners, placement.GroupID(group))
+		}
+	}
+	return s
+}
+
+func (s *Service) getMember(member placement.MemberIndex) placement.NodeID {
+	return placement.NodeID{Group: s.Self.Group, Member: member}
+}
+
+// AttemptCatchUp makes one attempt to merge enough donors, and marks the replica
+// ready if it succeeds. Calls must not be concurrent.
+func (s *Service) AttemptCatchUp(ctx context.Context) error {
+	view := s.GetView()
+	if view == nil || view.Members.Count() < placement.MinActiveMemberCount {
+		return nil
+	}
+	isDonor := func(status DonorStatus) bool { return status.IsReady && status.SharesEpoch || status.HasRecoveredGroup }
+	isCaughtUp := s.recoveredView.Load().containsLife(s.Self.Member, s.Life)
+	candidates := view.Members.Remove(s.Self.Member) | s.donors
+	for member := range (candidates &^ s.donors).All() {
+		if isCaughtUp {
+			break
+		}
+		status, err := s.pullRecords(ctx, s.getMember(member), s.allRanges, replica.ScopeAll, isDonor)
+		switch {
+		case err != nil:
+			s.Logger.Debug("pull from member failed", "member", member, "error", err)
+		case isDonor(status):
+			s.donors = s.donors.Add(member)
+			isCaughtUp = status.HasRecoveredGroup || s.donors.Count() >= placement.MinActiveMemberCount
+		case !status.IsReady:
+			candidates = candidates.Remove(member)
+		}
+	}
+	if isCaughtUp {
+		return s.CompleteCatchUp(ctx)
+	}
+	if candidates.Count() >= placement.MinActiveMemberCount {
+		return nil
+	}
+	for leader := range view.Members.All() {
+		return s.Call(ctx, s.getMember(leader), new(RecoverRequest), new(protocol.Empty))
+	}
+	return nil
+}
+
+// CompleteCatchUp makes the merged records durable and marks the replica ready.
+// A node of a new cluster, which has never voted, calls it directly.
+func (s *Service) CompleteCatchUp(ctx context.Context) error {
+	if err := s.Replica.SetComplete(true); err != nil {
+		return err
+	}
+	if err := s.Sync(ctx); err != nil {
+		return err
+	}
+	s.Replica.MarkReady()
+	return nil
+}
+
+// SynchronizeMember merges the committed records of a random member of the epoch.
+func (s *Service) SynchronizeMember(ctx context.Context, random *rand.Rand) error {
+	view := s.GetView()
+	if view == nil || view.Members.Count() < 2 {
+		return nil
+	}
+	members := slices.Collect(view.Members.Remove(s.Self.Member).All())
+	return s.pullCommitted(ctx, s.getMember(members[random.IntN(len(members))]), s.allRanges)
+}
+
+// SynchronizePartner merges the committed records of a random other primary group.
+func (s *Service) SynchronizePartner(ctx context.Context, random *rand.Rand) error {
+	if len(s.partners) == 0 {
+		return nil
+	}
+	group := s.partners[random.IntN(len(s.partners))]
+	return s.pullCommitted(ctx, placement.NodeID{Group: group, Member: s.Self.Member}, s.sharedRanges[group])
+}
+
+func (s *Service) pullCommitted(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex) error {
+	_, err := s.pullRecords(ctx, donor, ranges, replica.ScopeCommitted, func(status DonorStatus) bool { return status.IsReady })
+	return err
+}

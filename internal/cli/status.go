@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/config"
+	"sharevault/internal/status"
+)
+
+func newStatusCommand() *cobra.Command {
+	var flags clientFlags
+	var isJSON bool
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show members, epochs and items awaiting repair",
+		Long:  "Show the state of every repair group. The exit code is 0 only if every stripe is whole.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.LoadClient(flags.getOperatorConfigFile())
+			if err != nil {
+				return err
+			}
+			collector, err := status.OpenCollector(settings)
+			if err != nil {
+				return err
+			}
+			defer collector.Close()
+			report, err := collector.WaitUntil(command.Context(), timeout, func(report *status.Report) bool { return report.IsHealthy })
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				err = printStatus(command.OutOrStdout(), report)
+			}
+			if err == nil && !report.IsHealthy {
+				return errors.New("the cluster is not healthy")
+			}
+			return err
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print the report, with every node, as JSON")
+	command.Flags().DurationVar(&timeout, "wait-healthy", 0, "wait up to this long for every stripe to be whole")
+	return command
+}
+
+func printStatus(output io.Writer, report *status.Report) error {
+	var text strings.Builder
+	text.WriteString("GROUP\tSITE\tMEMBERS\tEPOCH\tAWAITING REPAIR\tREBUILT\tSTATE\n")
+	for _, group := range report.Groups {
+		members := []byte(strings.Repeat("-", len(group.Nodes)))
+		for _, member := range group.Members {
+			members[member] = '0' + byte(member)
+		}
+		fmt.Fprintf(&text, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n", group.ID, group.Site, members, cmp.Or(group.Epoch, "none"),
+			group.AwaitingRepairCount, group.RebuiltItemCount, cmp.Or(group.Problem, "whole"))
+	}
+	fmt.Fprintf(&text, "\n%d of %d nodes reachable, %d items awaiting repair, %d stripes handed off\n",
+		report.ReachableNodeCount, report.NodeCount, report.AwaitingRepairCount, report.HandedOffStripeCount)
+	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",
+		report.RebuiltItemCount, report.RebuiltFromThreeCount, report.RepairBytesInSite, report.RepairBytesBetweenSites)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	_, err := io.WriteString(table, text.String())
+	return errors.Join(err, table.Flush())
+}

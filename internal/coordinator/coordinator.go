@@ -1,0 +1,131 @@
+// Package coordinator runs the register's client-side state machines over the
+// real transport and clock.
+package coordinator
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/transport"
+)
+
+const (
+	// refusalBackoff is how long a node that refused a vote is avoided.
+	refusalBackoff = 250 * time.Millisecond
+	// probeInterval is the least time between checks of a node that is catching up.
+	probeInterval = 100 * time.Millisecond
+)
+
+// Coordinator is safe for concurrent use.
+type Coordinator struct {
+	clusterMap *placement.Map
+	pool       *transport.Pool
+	startedAt  time.Time
+	nodes      [][placement.GroupSize]nodeHint
+	// lastTimestamp is the state of the hybrid logical clock.
+	lastTimestamp         atomic.Uint64
+	readDelay, writeDelay delayEstimator
+}
+
+// nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
+type nodeHint struct {
+	refusesVotesUntil atomic.Int64
+	// nextProbeAt is nonzero while the node is known to be catching up.
+	nextProbeAt atomic.Int64
+}
+
+// New returns a coordinator that sends through pool.
+func New(clusterMap *placement.Map, pool *transport.Pool) *Coordinator {
+	return &Coordinator{
+		clusterMap: clusterMap, pool: pool, startedAt: time.Now(),
+		nodes: make([][placement.GroupSize]nodeHint, len(clusterMap.Groups)),
+	}
+}
+
+// NewTimestamp returns a timestamp above floor, the wall clock and all earlier results.
+func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp {
+	lowest := max(uint64(time.Now().UnixMicro()), uint64(floor)+1)
+	for {
+		last := c.lastTimestamp.Load()
+		if next := max(lowest, last+1); c.lastTimestamp.CompareAndSwap(last, next) {
+			return register.Timestamp(next)
+		}
+	}
+}
+
+// Read runs a [register.Reader] until it finishes or ctx ends.
+func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *register.ReaderResult {
+	execution := c.newExecution(true)
+	reader := register.NewReader(execution, c.clusterMap, path, isContended)
+	execution.run(ctx, reader)
+	return reader.GetResult()
+}
+
+// Write runs the [register.Writer] that newWriter returns until it finishes or ctx ends.
+func (c *Coordinator) Write(ctx context.Context, newWriter func(register.Environment) *register.Writer) register.WriterResult {
+	execution := c.newExecution(false)
+	writer := newWriter(execution)
+	execution.run(ctx, writer)
+	return writer.GetResult()
+}
+
+// Propose runs a [register.Proposer] until it finishes or ctx ends.
+func (c *Coordinator) Propose(ctx context.Context, path string, floor register.Timestamp, getCommands func() []register.Command) *register.ProposerResult {
+	execution := c.newExecution(false)
+	proposer := register.NewProposer(execution, c.clusterMap, path, floor, getCommands)
+	execution.run(ctx, proposer)
+	return proposer.GetResult()
+}
+
+func (c *Coordinator) newBallot(floor register.Timestamp) register.Ballot {
+	return register.Ballot{Time: c.NewTimestamp(floor), Proposer: rand.Uint64()}
+}
+
+func (c *Coordinator) getUptime() int64 { return int64(time.Since(c.startedAt)) }
+
+// recordRefusal notes a reply that shows that node cannot serve at present.
+func (c *Coordinator) recordRefusal(node placement.NodeID, reply codec.Message) {
+	hint := &c.nodes[node.Group][node.Member]
+	switch reply := reply.(type) {
+	case *register.ReadReply:
+		if !reply.IsReady {
+			hint.nextProbeAt.Store(c.getUptime() + int64(probeInterval))
+		}
+	case *register.Vote:
+		if !reply.IsReady {
+			hint.refusesVotesUntil.Store(c.getUptime() + int64(refusalBackoff))
+		}
+	}
+}
+
+// isRefusing reports whether node is expected to refuse a call. It may send a
+// probe, which tests a node that is catching up without delaying a read.
+func (c *Coordinator) isRefusing(node placement.NodeID, isRead bool) bool {
+	hint := &c.nodes[node.Group][node.Member]
+	if probeAt := hint.nextProbeAt.Load(); probeAt != 0 {
+		if now := c.getUptime(); now >= probeAt && hint.nextProbeAt.CompareAndSwap(probeAt, now+int64(probeInterval)) {
+			c.probeNode(node, hint)
+		}
+		return true
+	}
+	until := hint.refusesVotesUntil.Load()
+	if isRead || until == 0 {
+		return false
+	}
+	return c.getUptime() < until || !hint.refusesVotesUntil.CompareAndSwap(until, 0)
+}
+
+func (c *Coordinator) probeNode(node placement.NodeID, hint *nodeHint) {
+	c.pool.Send(node, uint8(protocol.TypeRead), transport.PriorityClient, codec.Encode(new(register.ReadRequest)), func(body []byte, err error) {
+		var reply register.ReadReply
+		if err != nil || codec.Decode(body, &reply) != nil || reply.IsReady {
+			hint.nextProbeAt.Store(0)
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package coordinator
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"sharevault/internal/register"
+)
+
+const (
+	// maxQueuedCommandCount bounds the commands that wait for one path.
+	maxQueuedCommandCount = 512
+	// maxActivePathCount bounds the paths with a ballot in progress.
+	maxActivePathCount = 4096
+	maxBallotCount     = 6
+	ballotTimeout      = 3 * time.Second
+	// preemptionBackoff is the mean wait after the first preemption by another
+	// delegate. It doubles with each further one.
+	preemptionBackoff = 20 * time.Millisecond
+)
+
+// Delegate orders the commands that contend for a path. One ballot applies all
+// the commands that arrived before its prepare phase ended.
+type Delegate struct {
+	coordinator *Coordinator
+	// getFloor returns the time of the highest ballot known for path.
+	getFloor func(path string) register.Timestamp
+	// onChosen receives each chosen proposal before its commands are answered.
+	onChosen func(path string, proposal *register.Proposal)
+
+	mutex sync.Mutex
+	// queues has an entry for each path that has a goroutine.
+	queues map[string][]queuedCommand
+}
+
+type queuedCommand struct {
+	command register.Command
+	reply   func(*register.SubmitReply)
+}
+
+// NewDelegate returns a delegate that proposes through c.
+func (c *Coordinator) NewDelegate(getFloor func(path string) register.Timestamp, onChosen func(string, *register.Proposal)) *Delegate {
+	return &Delegate{coordinator: c, getFloor: getFloor, onChosen: onChosen, queues: map[string][]queuedCommand{}}
+}
+
+// Submit queues command without blocking, and calls reply once with its outcome.
+// ctx must be the same for all calls.
+func (d *Delegate) Submit(ctx context.Context, path string, command register.Command, reply func(*register.SubmitReply)) {
+	d.mutex.Lock()
+	queue, isActive := d.queues[path]
+	isFull := len(queue) >= maxQueuedCommandCount || !isActive && len(d.queues) >= maxActivePathCount
+	if !isFull {
+		d.queues[path] = append(queue, queuedCommand{command: command, reply: reply})
+	}
+	d.mutex.Unlock()
+	if isFull {
+		reply(new(register.SubmitReply))
+	} else if !isActive {
+		go func() {
+			for d.keepActive(path) {
+				d.decideBatch(ctx, path)
+			}
+		}()
+	}
+}
+
+// keepActive reports whether path has queued commands, and removes its entry if not.
+func (d *Delegate) keepActive(path string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.queues[path]) == 0 {
+		delete(d.queues, path)
+		return false
+	}
+	return true
+}
+
+func (d *Delegate) takeCommands(path string) []queuedCommand {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	queue := d.queues[path]
+	d.queues[path] = nil
+	return queue
+}
+
+// decideBatch runs ballots until one is chosen or the batch is given up.
+func (d *Delegate) decideBatch(ctx context.Context, path string) {
+	var batch []queuedCommand
+	getCommands := func() []register.Command {
+		batch = append(batch, d.takeCommands(path)...)
+		commands := make([]register.Command, len(batch))
+		for index := range batch {
+			commands[index] = batch[index].command
+		}
+		return commands
+	}
+	floor := d.getFloor(path)
+	for attempt := range maxBallotCount {
+		ballotContext, cancel := context.WithTimeout(ctx, ballotTimeout)
+		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
+		cancel()
+		if result.IsChosen {
+			d.onChosen(path, &result.Proposal)
+			for index := range batch {
+				batch[index].reply(result.GetReply(index))
+			}
+			return
+		}
+		if !result.IsPreempted || ctx.Err() != nil {
+			break
+		}
+		if floor = result.HighestFloor.Time; attempt > 0 {
+			time.Sleep(rand.N(preemptionBackoff << attempt))
+		}
+	}
+	// batch holds exactly the commands that were part of an accept.
+	for _, queued := range batch {
+		queued.reply(&register.SubmitReply{Outcome: register.Outcome{Status: register.StatusIndeterminate}})
+	}
+	for _, queued := range d.takeCommands(path) {
+		queued.reply(new(register.SubmitReply))
+	}
+}

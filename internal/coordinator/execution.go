@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/transport"
+)
+
+// execution is the [register.Environment] of one operation. Replies step the
+// operation on the transport's goroutines, so the caller wakes only once.
+type execution struct {
+	coordinator *Coordinator
+	isRead      bool
+	startedAt   time.Time
+	done        chan struct{}
+
+	mutex     sync.Mutex
+	operation register.Operation
+	timer     *time.Timer
+	timerAt   time.Duration
+	// outbox holds the messages of the current step. They leave after the mutex
+	// is released, because the transport may report a failure synchronously.
+	outbox []outgoingMessage
+}
+
+type outgoingMessage struct {
+	node    placement.NodeID
+	request protocol.Request
+	body    []byte
+}
+
+func (c *Coordinator) newExecution(isRead bool) *execution {
+	return &execution{coordinator: c, isRead: isRead, startedAt: time.Now(), done: make(chan struct{})}
+}
+
+func (e *execution) run(ctx context.Context, operation register.Operation) {
+	e.operation = operation
+	e.stepOperation(operation.Start)
+	select {
+	case <-e.done:
+	case <-ctx.Done():
+		e.stepOperation(operation.Abort)
+		<-e.done
+	}
+}
+
+func (e *execution) stepOperation(step func()) {
+	e.mutex.Lock()
+	if e.operation.IsDone() {
+		e.mutex.Unlock()
+		return
+	}
+	step()
+	outbox, isDone := e.outbox, e.operation.IsDone()
+	e.outbox = nil
+	if isDone && e.timer != nil {
+		e.timer.Stop()
+	}
+	e.mutex.Unlock()
+	for _, message := range outbox {
+		e.sendMessage(message)
+	}
+	if isDone {
+		close(e.done)
+	}
+}
+
+func (e *execution) sendMessage(message outgoingMessage) {
+	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
+	call, isCall := message.request.(register.Call)
+	if !isCall {
+		pool.NotifyLazily(node, uint8(messageType), message.body)
+		return
+	}
+	sentAt := e.GetElapsedTime()
+	pool.Send(node, uint8(messageType), transport.PriorityClient, message.body, func(body []byte, err error) {
+		reply := call.NewReply()
+		if err != nil || codec.Decode(body, reply) != nil {
+			reply = nil
+		} else if messageType != protocol.TypeSubmit {
+			e.coordinator.recordRefusal(node, reply)
+			e.getEstimator().addSample(e.GetElapsedTime() - sentAt - pool.GetPeerState(node).RoundTripTime)
+		}
+		e.stepOperation(func() { e.operation.HandleReply(node, call, reply) })
+	})
+}
+
+func (e *execution) getEstimator() *delayEstimator {
+	if e.isRead {
+		return &e.coordinator.readDelay
+	}
+	return &e.coordinator.writeDelay
+}
+
+func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
+	state := e.coordinator.pool.GetPeerState(node)
+	return register.PeerState{
+		IsAvailable:   state.IsReachable && !e.coordinator.isRefusing(node, e.isRead),
+		RoundTripTime: state.RoundTripTime,
+	}
+}
+
+func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().getEstimate() }
+
+func (e *execution) GetElapsedTime() time.Duration { return time.Since(e.startedAt) }
+
+func (e *execution) NewBallot(floor register.Timestamp) register.Ballot {
+	return e.coordinator.newBallot(floor)
+}
+
+func (e *execution) Send(node placement.NodeID, call register.Call) { e.Notify(node, call) }
+
+// Notify queues request. Consecutive sends of one request share its encoding.
+func (e *execution) Notify(node placement.NodeID, request protocol.Request) {
+	message := outgoingMessage{node: node, request: request}
+	if count := len(e.outbox); count > 0 && e.outbox[count-1].request == request {
+		message.body = e.outbox[count-1].body
+	} else {
+		message.body = codec.Encode(request)
+	}
+	if e.outbox == nil {
+		e.outbox = make([]outgoingMessage, 0, placement.ShareThreshold)
+	}
+	e.outbox = append(e.outbox, message)
+}
+
+func (e *execution) SetTimer(delay time.Duration) {
+	e.timerAt = e.GetElapsedTime() + delay
+	if e.timer != nil {
+		e.timer.Reset(delay)
+		return
+	}
+	e.timer = time.AfterFunc(delay, func() {
+		e.stepOperation(func() {
+			// A callback can already be running when the timer is reset.
+			if e.GetElapsedTime() >= e.timerAt {
+				e.operation.HandleTimer()
+			}
+		})
+	})
+}

@@ -1,0 +1,279 @@
+// Package node wires storage, epochs, catch-up, repair and the transport into
+// one running member of a repair group.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"sharevault/internal/catchup"
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/epochs"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/repair"
+	"sharevault/internal/replica"
+	"sharevault/internal/store"
+	"sharevault/internal/transport"
+)
+
+// errRecordLoss ends a life whose votes may be lost. The next life catches up.
+var errRecordLoss = errors.New("a register record is unreadable")
+
+// node is one life of a member: from a start to the next stop or restart.
+type node struct {
+	clusterMap *placement.Map
+	self       identity.Peer
+	logger     *slog.Logger
+	// ctx ends with the life, and stop ends it with a cause.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// started is closed once the fields below are set.
+	started chan struct{}
+
+	store     *store.Store
+	pool      *transport.Pool
+	server    *transport.Server
+	epochs    *epochs.Service
+	replica   *replica.Replica
+	catchUp   *catchup.Service
+	agent     *repair.Agent
+	scheduler *repair.Scheduler
+	delegate  *coordinator.Delegate
+
+	parked   parkedRequests
+	progress maintenanceProgress
+	// taskSlots bounds the goroutines that serve repair and catch-up requests.
+	taskSlots chan struct{}
+	// viewChanged wakes the catch-up loop.
+	viewChanged chan struct{}
+}
+
+// Run serves as the node that settings describes until ctx ends or the disk fails.
+func Run(ctx context.Context, settings *config.Node, logger *slog.Logger) error {
+	return RunWithFS(ctx, settings, nil, logger)
+}
+
+// RunWithFS is [Run] with the store on fileSystem; nil selects the operating system's.
+func RunWithFS(ctx context.Context, settings *config.Node, fileSystem store.FS, logger *slog.Logger) error {
+	for {
+		err := runLife(ctx, settings, fileSystem, logger)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, errRecordLoss) {
+			return err
+		}
+		logger.Error("restarting to catch up", "cause", err)
+	}
+}
+
+func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, logger *slog.Logger) error {
+	clusterMap, err := config.LoadMap(settings.MapFile)
+	if err != nil {
+		return err
+	}
+	credentials, err := settings.TLS.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	self := credentials.GetPeer()
+	if self.Role != identity.RoleNode || !clusterMap.HasGroup(self.Node.Group) {
+		return fmt.Errorf("certificate %s names %v, which is not a node of the cluster map", settings.TLS.CertificateFile, self)
+	}
+	nodeKey, err := identity.LoadNodeKey(settings.NodeKeyFile)
+	if err != nil {
+		return err
+	}
+	n := &node{
+		clusterMap: clusterMap, self: self, logger: logger, started: make(chan struct{}),
+		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1),
+	}
+	n.ctx, n.stop = context.WithCancelCause(ctx)
+	defer n.stop(nil)
+
+	n.store, err = store.Open(store.Options{Directory: settings.DataDirectory, NodeKey: nodeKey, FS: fileSystem, OnFatal: n.stop, Logger: logger})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := n.store.Close(); err != nil {
+			logger.Error("closing the store failed", "error", err)
+		}
+	}()
+	isNewCluster, err := takeNewClusterMarker(settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if err := n.openReplica(); err != nil {
+		return err
+	}
+	n.pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
+		OnDisconnect: n.handleDisconnect, SourceAddress: settings.SourceAddress,
+	})
+	defer n.pool.Close()
+	if n.server, err = transport.Listen(settings.ListenAddress, credentials, n.handleRequest); err != nil {
+		return err
+	}
+	defer n.server.Close()
+	n.epochs, err = epochs.Start(epochs.Options{
+		Credentials: credentials, DataDirectory: settings.DataDirectory, NodeKey: nodeKey,
+		Send: n.sendMembership, OnChange: n.handleViewChange, OnFatal: n.stop, Logger: logger,
+	})
+	if err != nil {
+		n.stop(err) // Releases the handlers that wait for started.
+		return err
+	}
+	defer n.epochs.Close()
+	n.replica.Pieces = n.epochs
+	n.createServices(settings)
+	if isNewCluster {
+		if err := n.catchUp.CompleteCatchUp(n.ctx); err != nil {
+			n.stop(err)
+			return err
+		}
+	}
+	close(n.started)
+	logger.Info("node started", "node", self, "address", n.server.GetAddress())
+
+	var loops sync.WaitGroup
+	n.startLoops(&loops)
+	loops.Wait()
+	return context.Cause(n.ctx)
+}
+
+func (n *node) openReplica() error {
+	startedAt := time.Now()
+	var err error
+	n.replica, err = replica.Open(replica.Options{
+		Map: n.clusterMap, Self: n.self.Node, Storage: n.store,
+		GetTime: func() time.Duration { return time.Since(startedAt) },
+		GetEpoch: func() (placement.Epoch, bool) {
+			if view := n.epochs.GetView(); view != nil {
+				return view.Epoch, view.IsActive
+			}
+			return placement.Epoch{}, false
+		},
+		OnCommit: func(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
+			if n.agent.NeedsInspection(key, stripe, isNotice) {
+				n.scheduler.AddKey(key)
+			}
+		},
+		OnItemLoss:   func(key placement.KeyID) { n.scheduler.AddKey(key) },
+		OnRecordLoss: func(cause error) { n.stop(fmt.Errorf("%w: %w", errRecordLoss, cause)) },
+	})
+	if err == nil && n.store.GetStatistics().DamagedRecordCount > 0 {
+		err = n.replica.SetComplete(false)
+	}
+	return err
+}
+
+func (n *node) createServices(settings *config.Node) {
+	n.delegate = coordinator.New(n.clusterMap, n.pool).NewDelegate(n.getBallotFloor, n.learnProposal)
+	n.catchUp = catchup.New(catchup.Options{
+		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
+		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Logger: n.logger,
+		GetGenerationHint: func() uint64 { return uint64(time.Now().Unix()) },
+	})
+	n.agent = repair.NewAgent(repair.Options{
+		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
+		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader,
+		IsReachable: func(peer placement.NodeID) bool { return n.pool.GetPeerState(peer).IsReachable },
+	})
+	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)
+	if settings.RepairBytesPerSecond > 0 {
+		groupCount := len(n.clusterMap.ListSiteGroups(n.clusterMap.GetSite(n.self.Node.Group)))
+		groupBytesPerSecond = float64(settings.RepairBytesPerSecond) / float64(groupCount)
+	}
+	delay := settings.RepairDelay
+	if delay == 0 {
+		delay = repair.DefaultDelay
+	}
+	n.scheduler = repair.NewScheduler(n.agent, groupBytesPerSecond, delay)
+}
+
+func (n *node) hasStarted() bool {
+	select {
+	case <-n.started:
+		return true
+	default:
+		return false
+	}
+}
+
+func (n *node) sendMembership(member placement.MemberIndex, payload []byte) {
+	n.pool.Notify(placement.NodeID{Group: n.self.Node.Group, Member: member}, uint8(protocol.TypeMembership), transport.PriorityControl, payload)
+}
+
+func (n *node) handleDisconnect(peer placement.NodeID) {
+	if n.hasStarted() && peer.Group == n.self.Node.Group {
+		n.epochs.ReportDisconnect(peer.Member)
+	}
+}
+
+func (n *node) handleViewChange() {
+	select {
+	case n.viewChanged <- struct{}{}:
+	default:
+	}
+	if n.hasStarted() && n.epochs.GetView() != nil {
+		go n.parked.releaseRequests()
+	}
+}
+
+func (n *node) getCatchUpView() *catchup.View {
+	installed := n.epochs.GetView()
+	if installed == nil {
+		return nil
+	}
+	view := &catchup.View{Members: installed.Members}
+	for member, life := range installed.Lives {
+		view.Lives[member] = uint64(life)
+	}
+	return view
+}
+
+func (n *node) getRepairView() *repair.View {
+	installed := n.epochs.GetView()
+	if installed == nil || !installed.IsActive {
+		return nil
+	}
+	return &repair.View{Epoch: installed.Epoch, Members: installed.Members, Incarnations: installed.Incarnations, Keys: installed}
+}
+
+func (n *node) getBallotFloor(path string) register.Timestamp {
+	record, _ := n.replica.GetRecord(n.clusterMap.HashPath(path)) // The floor is a hint.
+	return record.GetFloor().Time
+}
+
+// learnProposal records what this node's delegate chose. The commit notice does
+// not reach a node that holds only an abandoned handoff item.
+func (n *node) learnProposal(path string, proposal *register.Proposal) {
+	n.logFailure("learn a proposal", n.replica.HandleCommit(&register.CommitNotice{Path: path, Ballot: proposal.Ballot, State: &proposal.State}))
+}
+
+func (n *node) submitCommand(ctx context.Context, path string, command register.Command) bool {
+	isApplied := make(chan bool, 1)
+	n.delegate.Submit(n.ctx, path, command, func(reply *register.SubmitReply) { isApplied <- reply.Status == register.StatusApplied })
+	select {
+	case result := <-isApplied:
+		return result
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// logFailure records a failure that a later retry or synchronization repairs.
+func (n *node) logFailure(action string, err error) {
+	if err != nil && n.ctx.Err() == nil {
+		n.logger.Debug("action failed", "action", action, "error", err)
+	}
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// maxParkingTime is how long a request waits for the next epoch. A rekey
+	// usually takes a few milliseconds; refusing would send writes to spares.
+	maxParkingTime = 500 * time.Millisecond
+	maxParkedCount = 4096
+)
+
+// parkedRequests delays votes, in order, while the node is between epochs.
+type parkedRequests struct {
+	mutex    sync.Mutex
+	requests []func()
+	timer    *time.Timer
+	// isExpired is true from a timeout until the next epoch, so that a long
+	// outage causes quick refusals.
+	isExpired bool
+}
+
+// serveOrPark calls serve now if canServe is true and nothing is parked, and
+// otherwise when the next epoch is installed or maxParkingTime has passed.
+func (p *parkedRequests) serveOrPark(canServe func() bool, serve func()) {
+	p.mutex.Lock()
+	if len(p.requests) == 0 && canServe() || p.isExpired || len(p.requests) >= maxParkedCount {
+		p.mutex.Unlock()
+		serve()
+		return
+	}
+	if p.requests = append(p.requests, serve); len(p.requests) == 1 {
+		p.timer = time.AfterFunc(maxParkingTime, func() { p.serveRequests(true) })
+	}
+	p.mutex.Unlock()
+}
+
+// releaseRequests serves the parked requests after an epoch was installed.
+func (p *parkedRequests) releaseRequests() { p.serveRequests(false) }
+
+func (p *parkedRequests) serveRequests(isExpired bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	for _, serve := range p.requests {
+		serve()
+	}
+	p.isExpired, p.requests = isExpired && len(p.requests) > 0, nil
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"sharevault/internal/identity"
+	"sharevault/internal/protocol"
+	"sharevault/internal/replica"
+	"sharevault/internal/status"
+)
+
+func (n *node) getStatus() *status.Node {
+	hasScannedItems := n.progress.hasScannedItems.Load()
+	repairs, disk := n.scheduler.GetStatistics(), n.store.GetStatistics()
+	report := &status.Node{
+		Incarnation: n.self.Incarnation, IsCaughtUp: n.replica.IsReady(), IsScanComplete: repairs.IsScanComplete && hasScannedItems,
+		RecordCount: uint64(n.store.Count(replica.TableRecords)), ItemCount: uint64(n.store.Count(replica.TableItems)),
+		LiveBytes: uint64(disk.LiveBytes), DiskBytes: uint64(disk.DiskBytes), SyncCount: uint64(disk.SyncCount), IsDiskFull: disk.IsDiskFull,
+		Counters: status.Counters{
+			OverdueKeyCount: n.progress.overdueKeyCount.Load(), IncompleteStripeCount: uint64(repairs.StripeCount),
+			AwaitingRepairCount: uint64(repairs.ItemCount), UndecodableStripeCount: uint64(repairs.UndecodableCount),
+			HandedOffStripeCount: uint64(repairs.ReturnCount), DigestMismatchCount: repairs.DigestMismatchCount,
+			RebuiltItemCount: repairs.RebuiltFromThreeCount + repairs.RebuiltFromFourCount, RebuiltFromThreeCount: repairs.RebuiltFromThreeCount,
+		},
+	}
+	if view := n.epochs.GetView(); view != nil {
+		report.Epoch, report.Members, report.KeyFingerprint = view.Epoch, view.Members, view.KeyFingerprint
+	}
+	// The requester's side of each exchange, as the transport counted it.
+	for _, traffic := range n.pool.ListTraffic() {
+		if traffic.Peer.Role != identity.RoleNode {
+			continue
+		}
+		byteCount, messageType := traffic.SentBytes+traffic.ReceivedBytes, protocol.Type(traffic.Type)
+		isInSite := n.clusterMap.GetSite(traffic.Peer.Node.Group) == n.clusterMap.GetSite(n.self.Node.Group)
+		switch {
+		case messageType.IsRepair() && isInSite:
+			report.RepairBytesInSite += byteCount
+		case messageType.IsRepair():
+			report.RepairBytesBetweenSites += byteCount
+		case messageType == protocol.TypeStore:
+			report.HandoffReturnBytes += byteCount
+		}
+	}
+	return report
+}

@@ -1,0 +1,132 @@
+package register
+
+import (
+	"slices"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// Bounds on [State.Decisions]. They trade the size of a hot key's state against
+// the time for which a retry can learn its outcome; safety holds for any values.
+const (
+	minDecisionCount            = 4
+	maxDecisionCount            = 2048
+	decisionRetention Timestamp = 3_000_000
+)
+
+// CommandKind selects the effect of a [Command].
+type CommandKind uint8
+
+const (
+	// CommandFence prevents every command born at or before Birth from applying.
+	// With a zero Birth it changes nothing and only resolves older ballots.
+	CommandFence CommandKind = iota
+	// CommandPut makes WriteID the next version. Its 28 items must be durable.
+	CommandPut
+	// CommandDelete turns the current version into a tombstone.
+	CommandDelete
+	// CommandEndHandoff records that Stripe of WriteID is durable in its primary group.
+	CommandEndHandoff
+	commandKindCount
+)
+
+// Command is a request to change a register. It contains no item.
+type Command struct {
+	Kind CommandKind
+	// WriteID is random and also identifies a delete.
+	WriteID sharing.WriteID
+	Birth   Timestamp
+	// IssuedAt is the client's wall clock, which users see in metadata.
+	IssuedAt        Timestamp
+	HasCondition    bool
+	ExpectedVersion uint64
+	Locations       Locations
+	Stripe          uint8
+}
+
+// Code implements [codec.Message].
+func (m *Command) Code(c *codec.Codec) {
+	codec.Index(c, &m.Kind, commandKindCount)
+	c.Array(m.WriteID[:])
+	codec.Uint(c, &m.Birth)
+	codec.Uint(c, &m.IssuedAt)
+	c.Bool(&m.HasCondition)
+	codec.Uint(c, &m.ExpectedVersion)
+	m.Locations.Code(c)
+	codec.Index(c, &m.Stripe, placement.StripeCount)
+}
+
+// Status is the result of a command.
+type Status uint8
+
+const (
+	// StatusUnavailable means that the command did not and will not take effect.
+	StatusUnavailable Status = iota
+	// StatusIndeterminate means that the command may take effect.
+	StatusIndeterminate
+	// StatusApplied means that the command took effect.
+	StatusApplied
+	// StatusConflict means that the command's condition failed.
+	StatusConflict
+	// StatusFenced means that the command can no longer apply. An earlier attempt
+	// may have applied it.
+	StatusFenced
+	statusCount
+)
+
+// Outcome is the result of a command with the version at its linearization point.
+type Outcome struct {
+	Status  Status
+	Version uint64
+}
+
+// Apply changes s by command and returns the outcome that holds once s is chosen.
+func (s *State) Apply(command *Command) Outcome {
+	switch command.Kind {
+	case CommandFence:
+		s.Fence = max(s.Fence, command.Birth)
+	case CommandEndHandoff:
+		if s.WriteID == command.WriteID {
+			location := &s.Locations[command.Stripe]
+			*location = StripeLocation{PrimarySpares: location.PrimarySpares}
+		}
+	default:
+		return s.applyOnce(command)
+	}
+	return Outcome{Status: StatusApplied, Version: s.Version}
+}
+
+func (s *State) applyOnce(command *Command) Outcome {
+	decision, isDecided := s.findDecision(command.WriteID)
+	if !isDecided {
+		if command.Birth <= s.Fence {
+			return Outcome{Status: StatusFenced}
+		}
+		isConflict := command.HasCondition && command.ExpectedVersion != s.Version
+		switch {
+		case isConflict:
+		case command.Kind == CommandPut:
+			s.Value = Value{Version: s.Version + 1, WriteID: command.WriteID, CreatedAt: command.IssuedAt, Locations: command.Locations}
+		case s.HasSecret():
+			s.DeletedAt = max(command.IssuedAt, 1)
+		}
+		decision = Decision{Tag: getTag(command.WriteID), Birth: command.Birth, Version: s.Version, IsConflict: isConflict}
+		s.recordDecision(decision)
+	}
+	if decision.IsConflict {
+		return Outcome{Status: StatusConflict, Version: decision.Version}
+	}
+	return Outcome{Status: StatusApplied, Version: decision.Version}
+}
+
+// recordDecision appends decision, and moves old decisions behind the fence.
+func (s *State) recordDecision(decision Decision) {
+	kept := s.Decisions
+	for len(kept) >= maxDecisionCount || len(kept) >= minDecisionCount && kept[0].Birth+decisionRetention < decision.Birth {
+		s.Fence = max(s.Fence, kept[0].Birth)
+		kept = kept[1:]
+	}
+	s.Decisions = append(slices.Clip(kept), decision)
+}

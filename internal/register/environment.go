@@ -1,0 +1,68 @@
+package register
+
+import (
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+)
+
+// PeerState is a failure detector's estimate for one node. A wrong estimate
+// costs time only.
+type PeerState struct {
+	IsAvailable bool
+	// RoundTripTime is zero if unknown.
+	RoundTripTime time.Duration
+}
+
+// Environment is the network, clock and random source of one [Operation]. Its
+// methods never call back into the operation.
+type Environment interface {
+	GetPeerState(node placement.NodeID) PeerState
+	// GetQueueingDelay returns a high percentile of recent reply times, less
+	// their network round trips.
+	GetQueueingDelay() time.Duration
+	// GetElapsedTime returns the monotonic time since the operation started.
+	GetElapsedTime() time.Duration
+	// NewBallot returns an unused ballot with a time above floor.
+	NewBallot(floor Timestamp) Ballot
+	// Send causes at most one later HandleReply for call.
+	Send(node placement.NodeID, call Call)
+	// Notify sends notice, without a reply, in order with other messages to node.
+	Notify(node placement.NodeID, notice protocol.Request)
+	// SetTimer causes one HandleTimer after delay, and cancels the previous timer.
+	SetTimer(delay time.Duration)
+}
+
+// Operation is a client-side state machine. Calls must not be concurrent, and
+// none follows once IsDone is true.
+type Operation interface {
+	Start()
+	// HandleReply delivers the reply to call, or nil if the call failed.
+	HandleReply(node placement.NodeID, call Call, reply codec.Message)
+	HandleTimer()
+	// Abort ends the operation at its caller's deadline.
+	Abort()
+	IsDone() bool
+}
+
+// getAvailableMembers returns the members of group that seem available.
+func getAvailableMembers(environment Environment, group placement.GroupID) placement.MemberSet {
+	var members placement.MemberSet
+	for member := range placement.AllMembers.All() {
+		if environment.GetPeerState(placement.NodeID{Group: group, Member: member}).IsAvailable {
+			members = members.Add(member)
+		}
+	}
+	return members
+}
+
+// getAvailableVoters returns the voters of layout that seem available.
+func getAvailableVoters(environment Environment, layout *placement.Layout) placement.VoterSet {
+	var voters placement.VoterSet
+	for stripe, group := range layout.Primaries {
+		voters[stripe] = getAvailableMembers(environment, group)
+	}
+	return voters
+}

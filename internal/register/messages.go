@@ -1,0 +1,280 @@
+package register
+
+import (
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/sharing"
+)
+
+// Call is a request that has a reply.
+type Call interface {
+	protocol.Request
+	// NewReply returns the zero value of the reply type.
+	NewReply() codec.Message
+}
+
+// Generations holds, by stripe, how often each primary group of a key is known
+// to have recovered from the other groups. A vote from an earlier generation of
+// its group may be lost, so it does not count.
+type Generations [placement.StripeCount]uint64
+
+// Voter identifies the life of the group in which a vote was cast.
+type Voter struct {
+	// Epoch is zero if the reply carries no vote.
+	Epoch       placement.Epoch
+	Generations Generations
+}
+
+// Code implements [codec.Message].
+func (v *Voter) Code(c *codec.Codec) {
+	v.Epoch.Code(c)
+	for stripe := range v.Generations {
+		codec.Uint(c, &v.Generations[stripe])
+	}
+}
+
+// Vote is the reply to a store, prepare or accept.
+type Vote struct {
+	Voter
+	// IsReady is false if the node is catching up, has no usable epoch or cannot
+	// write. If it is true in the reply to a store, the item is durable.
+	IsReady   bool
+	IsGranted bool
+	Floor     Ballot
+	// Latest is set in a granted promise.
+	Latest *Proposal
+}
+
+// Code implements [codec.Message].
+func (v *Vote) Code(c *codec.Codec) {
+	v.Voter.Code(c)
+	c.Bool(&v.IsReady)
+	c.Bool(&v.IsGranted)
+	v.Floor.Code(c)
+	codec.Optional(c, &v.Latest, (*Proposal).Code)
+}
+
+// PrepareRequest asks for a promise.
+type PrepareRequest struct {
+	Path   string
+	Ballot Ballot
+	// IsDeferential makes the acceptor reject the request while another proposer
+	// is at work, so that contending writers do not preempt each other.
+	IsDeferential bool
+}
+
+// GetType implements [protocol.Request].
+func (*PrepareRequest) GetType() protocol.Type { return protocol.TypePrepare }
+
+// NewReply implements [Call].
+func (*PrepareRequest) NewReply() codec.Message { return new(Vote) }
+
+// Code implements [codec.Message].
+func (m *PrepareRequest) Code(c *codec.Codec) {
+	c.String(&m.Path)
+	m.Ballot.Code(c)
+	c.Bool(&m.IsDeferential)
+}
+
+// StoreRequest stores an item. Unless its ballot is zero, it is also a prepare.
+type StoreRequest struct {
+	PrepareRequest
+	Item Item
+}
+
+// GetType implements [protocol.Request].
+func (*StoreRequest) GetType() protocol.Type { return protocol.TypeStore }
+
+// Code implements [codec.Message].
+func (m *StoreRequest) Code(c *codec.Codec) {
+	m.PrepareRequest.Code(c)
+	m.Item.Code(c)
+}
+
+// AcceptRequest asks for a vote for Proposal.
+type AcceptRequest struct {
+	Path     string
+	Proposal Proposal
+}
+
+// GetType implements [protocol.Request].
+func (*AcceptRequest) GetType() protocol.Type { return protocol.TypeAccept }
+
+// NewReply implements [Call].
+func (*AcceptRequest) NewReply() codec.Message { return new(Vote) }
+
+// Code implements [codec.Message].
+func (m *AcceptRequest) Code(c *codec.Codec) {
+	c.String(&m.Path)
+	m.Proposal.Code(c)
+}
+
+// CommitNotice announces that the proposal of Ballot is chosen.
+type CommitNotice struct {
+	Path   string
+	Ballot Ballot
+	// State is nil for a node that accepted the proposal.
+	State *State
+}
+
+// GetType implements [protocol.Request].
+func (*CommitNotice) GetType() protocol.Type { return protocol.TypeCommit }
+
+// Code implements [codec.Message].
+func (m *CommitNotice) Code(c *codec.Codec) {
+	c.String(&m.Path)
+	m.Ballot.Code(c)
+	codec.Optional(c, &m.State, (*State).Code)
+}
+
+// WithdrawNotice announces that no accept is ever sent for Ballot.
+type WithdrawNotice struct {
+	Path   string
+	Ballot Ballot
+}
+
+// GetType implements [protocol.Request].
+func (*WithdrawNotice) GetType() protocol.Type { return protocol.TypeWithdraw }
+
+// Code implements [codec.Message].
+func (m *WithdrawNotice) Code(c *codec.Codec) {
+	c.String(&m.Path)
+	m.Ballot.Code(c)
+}
+
+// SubmitRequest passes a command to the delegate, the node that orders the
+// contending commands of a key.
+type SubmitRequest struct {
+	Path    string
+	Command Command
+}
+
+// GetType implements [protocol.Request].
+func (*SubmitRequest) GetType() protocol.Type { return protocol.TypeSubmit }
+
+// NewReply implements [Call].
+func (*SubmitRequest) NewReply() codec.Message { return new(SubmitReply) }
+
+// Code implements [codec.Message].
+func (m *SubmitRequest) Code(c *codec.Codec) {
+	c.String(&m.Path)
+	m.Command.Code(c)
+}
+
+// SubmitReply is the outcome of a submitted command.
+type SubmitReply struct {
+	Outcome
+	// Ballot, Value and Fence are from the proposal that decided the command.
+	Ballot Ballot
+	Value  Value
+	Fence  Timestamp
+}
+
+// Code implements [codec.Message].
+func (m *SubmitReply) Code(c *codec.Codec) {
+	codec.Index(c, &m.Status, statusCount)
+	codec.Uint(c, &m.Version)
+	m.Ballot.Code(c)
+	m.Value.Code(c)
+	codec.Uint(c, &m.Fence)
+}
+
+// ReadRequest asks for a node's record and shares.
+type ReadRequest struct {
+	Key placement.KeyID
+	// WriteID selects the share to return. If it is zero, the node returns its
+	// shares of the committed and the accepted proposal.
+	WriteID sharing.WriteID
+	// MissingSlots names share slots whose home is unavailable. The spare that
+	// is responsible for one of them rebuilds it before it replies.
+	MissingSlots sharing.SlotSet
+	// NeedsState asks for the whole state of the accepted proposal.
+	NeedsState bool
+}
+
+// GetType implements [protocol.Request].
+func (*ReadRequest) GetType() protocol.Type { return protocol.TypeRead }
+
+// NewReply implements [Call].
+func (*ReadRequest) NewReply() codec.Message { return new(ReadReply) }
+
+// Code implements [codec.Message].
+func (m *ReadRequest) Code(c *codec.Codec) {
+	m.Key.Code(c)
+	c.Array(m.WriteID[:])
+	codec.Index(c, &m.MissingSlots, 1<<placement.SharesPerStripe)
+	c.Bool(&m.NeedsState)
+}
+
+// Share is one share of one write.
+type Share struct {
+	WriteID sharing.WriteID
+	Stripe  uint8
+	Slot    sharing.Slot
+	Data    []byte
+}
+
+// Code implements [codec.Message].
+func (s *Share) Code(c *codec.Codec) {
+	c.Array(s.WriteID[:])
+	codec.Index(c, &s.Stripe, placement.StripeCount)
+	codec.Index(c, &s.Slot, placement.SharesPerStripe)
+	c.Bytes(&s.Data)
+}
+
+// ReadReply is a node's record and shares.
+type ReadReply struct {
+	// Voter has a nonzero epoch only if Accepted is the node's own durable vote.
+	Voter
+	// IsReady is false while the node is catching up. All else is then zero.
+	IsReady         bool
+	Floor           Ballot
+	CommittedBallot Ballot
+	Committed       Value
+	// Accepted holds only the value of its state, unless the request needs more.
+	Accepted *Proposal
+	Shares   []Share
+}
+
+// NewReadReply returns the reply of record to request, without shares. voter
+// must be zero unless the record is durable.
+func NewReadReply(record *Record, request *ReadRequest, voter Voter) *ReadReply {
+	reply := &ReadReply{
+		IsReady: true, Floor: record.GetFloor(), Accepted: record.Accepted,
+		CommittedBallot: record.Committed.Ballot, Committed: record.Committed.State.Value,
+	}
+	if record.Accepted != nil && !record.IsInherited {
+		reply.Voter = voter
+	}
+	if record.Accepted != nil && !request.NeedsState {
+		reply.Accepted = &Proposal{Ballot: record.Accepted.Ballot, State: State{Value: record.Accepted.State.Value}}
+	}
+	return reply
+}
+
+// ListWriteIDs returns the writes whose shares answer request.
+func (m *ReadReply) ListWriteIDs(request *ReadRequest) []sharing.WriteID {
+	writeIDs := make([]sharing.WriteID, 0, 2)
+	if request.WriteID != (sharing.WriteID{}) {
+		return append(writeIDs, request.WriteID)
+	}
+	if m.Committed.HasSecret() {
+		writeIDs = append(writeIDs, m.Committed.WriteID)
+	}
+	if m.Accepted != nil && m.Accepted.State.HasSecret() && !m.Committed.IsCurrent(m.Accepted.State.WriteID) {
+		writeIDs = append(writeIDs, m.Accepted.State.WriteID)
+	}
+	return writeIDs
+}
+
+// Code implements [codec.Message].
+func (m *ReadReply) Code(c *codec.Codec) {
+	m.Voter.Code(c)
+	c.Bool(&m.IsReady)
+	m.Floor.Code(c)
+	m.CommittedBallot.Code(c)
+	m.Committed.Code(c)
+	codec.Optional(c, &m.Accepted, (*Proposal).Code)
+	codec.List(c, &m.Shares, (*Share).Code)
+}

@@ -1,0 +1,179 @@
+package register
+
+import (
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+)
+
+// Proposer runs one Paxos ballot that applies a list of commands in order.
+type Proposer struct {
+	environment Environment
+	clusterMap  *placement.Map
+	layout      *placement.Layout
+	prepare     PrepareRequest
+	// getCommands is called once, when a write quorum has promised.
+	getCommands func() []Command
+	// isHeld delays the accept until a writer's items are durable.
+	isHeld bool
+
+	promises, accepts *round
+	previous          Proposal
+	result            ProposerResult
+	isDone            bool
+}
+
+// ProposerResult is the result of a finished [Proposer].
+type ProposerResult struct {
+	// IsChosen is true if a write quorum accepted Proposal.
+	IsChosen bool
+	// HasSentAccept is true if the commands may take effect although IsChosen is false.
+	HasSentAccept bool
+	// IsPreempted is true if another proposer caused the failure.
+	IsPreempted bool
+	// HighestFloor is the highest ballot that an acceptor reported in a rejection.
+	HighestFloor Ballot
+	Proposal     Proposal
+	// Outcomes holds the outcome of each command if IsChosen is true.
+	Outcomes []Outcome
+}
+
+// GetReply returns the reply for the command at index. r.IsChosen must be true.
+func (r *ProposerResult) GetReply(index int) *SubmitReply {
+	state := &r.Proposal.State
+	return &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
+}
+
+// NewProposer returns a proposer for path with a ballot above floor. It calls
+// getCommands after the prepare phase, so that commands which arrive during
+// that phase join the same ballot.
+func NewProposer(environment Environment, clusterMap *placement.Map, path string, floor Timestamp, getCommands func() []Command) *Proposer {
+	layout := clusterMap.GetLayout(clusterMap.HashPath(path))
+	p := &Proposer{
+		environment: environment, clusterMap: clusterMap, layout: &layout, getCommands: getCommands,
+		prepare: PrepareRequest{Path: path, Ballot: environment.NewBallot(floor)},
+	}
+	p.promises = newRound(environment, p.layout, &p.prepare)
+	return p
+}
+
+// GetResult returns the result once IsDone is true.
+func (p *Proposer) GetResult() *ProposerResult { return &p.result }
+
+// IsDone implements [Operation].
+func (p *Proposer) IsDone() bool { return p.isDone }
+
+// Start implements [Operation]. Without an available write quorum it sends
+// nothing, because an unresolved promise would block reads.
+func (p *Proposer) Start() {
+	p.environment.SetTimer(tickInterval)
+	p.advance(true)
+}
+
+// HandleReply implements [Operation].
+func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
+	vote, _ := reply.(*Vote)
+	if _, isAccept := call.(*AcceptRequest); isAccept {
+		p.accepts.handleVote(node, vote)
+	} else if p.accepts == nil {
+		if vote != nil && vote.IsGranted {
+			if vote.Latest == nil {
+				vote = nil
+			} else if vote.Latest.Ballot.IsAbove(p.previous.Ballot) {
+				p.previous = *vote.Latest
+			}
+		}
+		p.promises.handleVote(node, vote)
+	}
+	p.advance(vote == nil || !vote.IsGranted)
+}
+
+// HandleTimer implements [Operation].
+func (p *Proposer) HandleTimer() {
+	p.environment.SetTimer(tickInterval)
+	if current := p.getRound(); !p.isHeld {
+		current.handleTick()
+	}
+	p.advance(true)
+}
+
+// Abort implements [Operation].
+func (p *Proposer) Abort() {
+	current := p.getRound()
+	p.isDone, p.result.IsPreempted, p.result.HighestFloor = true, current.isRejected(), current.highestFloor
+	if p.accepts == nil {
+		p.notifyVoters(p.promises.asked, &WithdrawNotice{Path: p.prepare.Path, Ballot: p.prepare.Ballot})
+	}
+}
+
+func (p *Proposer) getRound() *round {
+	if p.accepts != nil {
+		return p.accepts
+	}
+	return p.promises
+}
+
+// advance takes the next step. mayHaveFailed is false if the last event cannot
+// have made a quorum impossible.
+func (p *Proposer) advance(mayHaveFailed bool) {
+	current := p.getRound()
+	switch hasQuorum := current.hasQuorum(); {
+	case hasQuorum && current == p.accepts:
+		p.isDone, p.result.IsChosen = true, true
+		p.announceCommit()
+	case !hasQuorum && mayHaveFailed && !current.canReachQuorum():
+		p.Abort()
+	case p.isHeld:
+	case hasQuorum:
+		p.sendAccept()
+	default:
+		current.askVoters(placement.MinActiveMemberCount)
+		if current.pending == (placement.VoterSet{}) {
+			// 7 votes in 3 groups can lack share positions that only a retry reaches.
+			current.askVoters(placement.GroupSize)
+		}
+	}
+}
+
+func (p *Proposer) sendAccept() {
+	proposal := Proposal{Ballot: p.prepare.Ballot, State: p.previous.State}
+	commands := p.getCommands()
+	for index := range commands {
+		p.result.Outcomes = append(p.result.Outcomes, proposal.State.Apply(&commands[index]))
+	}
+	p.result.Proposal, p.result.HasSentAccept = proposal, true
+	p.accepts = newRound(p.environment, p.layout, &AcceptRequest{Path: p.prepare.Path, Proposal: proposal})
+	p.accepts.askVoters(placement.MinActiveMemberCount)
+}
+
+// announceCommit informs all voters, and the handoff groups of the previous and
+// the new state.
+func (p *Proposer) announceCommit() {
+	proposal := &p.result.Proposal
+	withState := &CommitNotice{Path: p.prepare.Path, Ballot: proposal.Ballot, State: &proposal.State}
+	p.notifyVoters(p.accepts.tally.granted, &CommitNotice{Path: p.prepare.Path, Ballot: proposal.Ballot})
+	var others placement.VoterSet
+	for stripe, granted := range p.accepts.tally.granted {
+		others[stripe] = placement.AllMembers &^ granted
+	}
+	p.notifyVoters(others, withState)
+	for _, state := range []*State{&p.previous.State, &proposal.State} {
+		for _, location := range state.Locations {
+			if location.IsHandedOff && p.clusterMap.HasGroup(location.HandoffGroup) {
+				p.notifyMembers(location.HandoffGroup, placement.AllMembers, withState)
+			}
+		}
+	}
+}
+
+func (p *Proposer) notifyVoters(voters placement.VoterSet, notice protocol.Request) {
+	for stripe, members := range voters {
+		p.notifyMembers(p.layout.Primaries[stripe], members, notice)
+	}
+}
+
+func (p *Proposer) notifyMembers(group placement.GroupID, members placement.MemberSet, notice protocol.Request) {
+	for member := range members.All() {
+		p.environment.Notify(placement.NodeID{Group: group, Member: member}, notice)
+	}
+}

@@ -1,0 +1,258 @@
+package register
+
+import (
+	"errors"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+const (
+	// minHedgeDelay is the least wait beyond the round trip before a read asks more nodes.
+	minHedgeDelay = 8 * time.Millisecond
+	// pollInterval is the least time between polls of every node.
+	pollInterval = 50 * time.Millisecond
+	// maxPollInterval bounds the backoff of those polls.
+	maxPollInterval = 500 * time.Millisecond
+	// maxQuickPollCount is the number of times that the nearest share holders are
+	// asked again, without delay, whether a proposal in progress is chosen.
+	maxQuickPollCount = 2
+	// resolvePollCount is the poll from which a read has a delegate resolve ballots.
+	resolvePollCount = 3
+)
+
+// Reader performs one linearizable read. Without faults or concurrent writes it
+// takes one round trip to the 8 nearest share holders.
+type Reader struct {
+	environment Environment
+	path        string
+	layout      placement.Layout
+	evidence    evidence
+	sources     shareSources
+	shares      []Share
+	// failedShareCount is the number of shares at the last failed combination.
+	failedShareCount int
+
+	hasAskedWriteQuorum         bool
+	quickPollCount, timerCount  int
+	writtenBack                 *candidate
+	resolution                  *submission
+	result                      ReaderResult
+	isDone, expectsContendedKey bool
+}
+
+// ReaderResult is the result of a finished [Reader].
+type ReaderResult struct {
+	// IsAnswered is false if the read was refused.
+	IsAnswered bool
+	Value      Value
+	// Secret is set if Value has one.
+	Secret []byte
+	// IsContended is true if a write was in progress on the key.
+	IsContended bool
+}
+
+// NewReader returns a reader of path. isContended is a hint that a write is in
+// progress, which makes it ask a write quorum at once.
+func NewReader(environment Environment, clusterMap *placement.Map, path string, isContended bool) *Reader {
+	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
+	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
+	r.evidence.layout = &r.layout
+	r.sources.initialize(environment, clusterMap, &r.layout)
+	r.shares = make([]Share, 0, placement.ShareThreshold)
+	return r
+}
+
+// GetResult returns the result once IsDone is true.
+func (r *Reader) GetResult() *ReaderResult { return &r.result }
+
+// IsDone implements [Operation].
+func (r *Reader) IsDone() bool { return r.isDone }
+
+// Abort implements [Operation]. It also zeroes the received shares.
+func (r *Reader) Abort() {
+	r.isDone = true
+	for _, share := range r.shares {
+		clear(share.Data)
+	}
+}
+
+// Start implements [Operation].
+func (r *Reader) Start() {
+	r.sources.askShareHolders(nil, nil)
+	if r.expectsContendedKey {
+		r.askWriteQuorum()
+	}
+	r.resetTimer()
+}
+
+// resetTimer schedules the next escalation for when all replies are overdue.
+func (r *Reader) resetTimer() {
+	delay := r.sources.takeLongestRoundTrip() + minHedgeDelay + r.environment.GetQueueingDelay()
+	if r.timerCount > 0 {
+		delay += min(pollInterval<<min(r.timerCount-1, 8), maxPollInterval)
+	}
+	r.environment.SetTimer(delay)
+}
+
+func (r *Reader) askWriteQuorum() {
+	r.hasAskedWriteQuorum = true
+	r.sources.askWriteQuorum(r.evidence.answered)
+}
+
+// HandleReply implements [Operation].
+func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
+	hasFailed := false
+	switch request := call.(type) {
+	case *ReadRequest:
+		answer, _ := reply.(*ReadReply)
+		if hasFailed = answer == nil || !answer.IsReady; hasFailed {
+			r.sources.handleFailure(node)
+			break
+		}
+		r.sources.handleReply(node, request, answer)
+		r.evidence.addReply(node, request, answer)
+		r.addShares(answer.Shares)
+		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot
+		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) && !r.hasAskedWriteQuorum {
+			r.askWriteQuorum()
+		}
+	case *AcceptRequest:
+		if vote, _ := reply.(*Vote); vote != nil && vote.IsGranted {
+			r.evidence.addVote(r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value), node, &vote.Voter)
+		}
+	case *SubmitRequest:
+		decision, _ := reply.(*SubmitReply)
+		if r.resolution.handleReply(decision); decision != nil && decision.Status == StatusApplied {
+			// The delegate may have prepared before the read began, but a write quorum
+			// accepted after that, so no higher ballot was chosen before it.
+			resolved := r.evidence.addCandidate(decision.Ballot, &decision.Value)
+			resolved.isChosen, resolved.isFresh = true, true
+		}
+	}
+	r.advance(hasFailed)
+}
+
+func (r *Reader) addShares(shares []Share) {
+	for _, share := range shares {
+		if !containsShare(r.shares, &share) {
+			r.shares = append(r.shares, share)
+		}
+	}
+}
+
+// advance finishes the read if it can, and otherwise asks for what is missing.
+func (r *Reader) advance(hasFailed bool) {
+	target := r.finishOrFindTarget()
+	switch {
+	case r.isDone:
+		return
+	case target != nil:
+		r.sources.askShareHolders(&target.value, r.shares)
+	case hasFailed && r.hasAskedWriteQuorum:
+		r.askWriteQuorum()
+	case hasFailed:
+		r.sources.askShareHolders(nil, r.shares)
+	}
+	if target == nil && !r.sources.hasPendingCall() {
+		if !r.hasAskedWriteQuorum {
+			r.askWriteQuorum()
+		} else if r.quickPollCount < maxQuickPollCount {
+			r.quickPollCount++
+			r.sources.askShareHoldersAgain()
+		}
+	}
+	if r.sources.hasNewCall() {
+		r.resetTimer()
+	}
+}
+
+// finishOrFindTarget finishes the read if some returnable value has no secret or
+// has enough shares. Otherwise it returns the highest returnable value, if any.
+func (r *Reader) finishOrFindTarget() (target *candidate) {
+	for _, c := range r.evidence.candidates {
+		if !r.evidence.isReturnable(c) {
+			continue
+		}
+		if !c.value.HasSecret() || r.combineShares(c.value.WriteID) {
+			r.result.IsAnswered, r.result.Value = true, c.value
+			r.Abort()
+			return nil
+		}
+		if target == nil {
+			target = c
+		}
+	}
+	return target
+}
+
+func (r *Reader) combineShares(writeID sharing.WriteID) bool {
+	if len(r.shares) < placement.ShareThreshold || len(r.shares) == r.failedShareCount {
+		return false
+	}
+	shares := make([]sharing.Share, 0, len(r.shares))
+	for _, share := range r.shares {
+		if share.WriteID == writeID {
+			shares = append(shares, sharing.Share{Stripe: int(share.Stripe), Slot: share.Slot, Data: share.Data})
+		}
+	}
+	if len(shares) < placement.ShareThreshold {
+		return false
+	}
+	secret, err := sharing.CombineShares(r.path, writeID, shares)
+	if err != nil && !errors.Is(err, sharing.ErrTooFewShares) {
+		r.failedShareCount = len(r.shares)
+		r.sources.addStripe()
+	}
+	r.result.Secret = secret
+	return err == nil
+}
+
+// HandleTimer implements [Operation]. The first timer hedges to one more group.
+// Later ones poll every node and help an unfinished ballot.
+func (r *Reader) HandleTimer() {
+	r.timerCount++
+	r.failedShareCount = 0
+	target := r.finishOrFindTarget()
+	if r.isDone {
+		return
+	}
+	var value *Value
+	if target != nil {
+		value = &target.value
+	}
+	if r.timerCount == 1 {
+		r.sources.addStripe()
+		r.sources.askShareHolders(value, r.shares)
+		if target == nil && r.hasAskedWriteQuorum {
+			r.sources.askRemainingVoters(r.evidence.answered)
+		}
+	} else {
+		r.sources.askAllNodes(value)
+		if target == nil {
+			r.resolveBallots()
+		}
+	}
+	r.resetTimer()
+}
+
+// resolveBallots writes the highest proposal back, which needs two groups only.
+// If a higher promise prevents that, a delegate must run a new ballot.
+func (r *Reader) resolveBallots() {
+	if len(r.evidence.candidates) == 0 {
+		return
+	}
+	if highest := r.evidence.candidates[0]; !highest.isChosen && highest.proposal != nil && highest != r.writtenBack {
+		r.writtenBack = highest
+		newRound(r.environment, &r.layout, &AcceptRequest{Path: r.path, Proposal: *highest.proposal}).askVoters(placement.GroupSize)
+	}
+	if r.timerCount <= resolvePollCount {
+		return
+	}
+	if r.resolution == nil {
+		r.resolution = &submission{environment: r.environment, layout: &r.layout, request: SubmitRequest{Path: r.path}}
+	}
+	r.resolution.handleTick()
+}

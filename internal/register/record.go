@@ -1,0 +1,146 @@
+package register
+
+import (
+	"slices"
+
+	"sharevault/internal/codec"
+)
+
+// maxPromiseCount bounds [Record.Promises].
+const maxPromiseCount = 8
+
+// Record is one acceptor's state for one path. Copies share their slices and
+// Accepted, which the methods replace and never modify in place.
+type Record struct {
+	Path string
+	// Committed is the highest proposal known to be chosen.
+	Committed Proposal
+	// Accepted is nil, or a proposal above Committed.
+	Accepted *Proposal
+	// IsInherited is true if Accepted came from a donor during catch-up. It is
+	// then reported to proposers but is no vote: this acceptor may have promised
+	// a higher ballot before it received the proposal.
+	IsInherited bool
+	// Promises holds the unresolved ballots above the latest proposal, ascending.
+	Promises []Ballot
+	// PinnedPromise is the highest ballot that overflowed Promises. It cannot be
+	// withdrawn.
+	PinnedPromise Ballot
+}
+
+// Code implements [codec.Message].
+func (r *Record) Code(c *codec.Codec) {
+	c.String(&r.Path)
+	r.Committed.Code(c)
+	codec.Optional(c, &r.Accepted, (*Proposal).Code)
+	c.Bool(&r.IsInherited)
+	codec.List(c, &r.Promises, (*Ballot).Code)
+	r.PinnedPromise.Code(c)
+}
+
+// GetLatest returns the proposal with the highest ballot.
+func (r *Record) GetLatest() *Proposal {
+	if r.Accepted != nil {
+		return r.Accepted
+	}
+	return &r.Committed
+}
+
+// GetFloor returns the lowest ballot that r may accept.
+func (r *Record) GetFloor() Ballot {
+	floor := getMaxBallot(r.GetLatest().Ballot, r.PinnedPromise)
+	if count := len(r.Promises); count > 0 {
+		floor = getMaxBallot(floor, r.Promises[count-1])
+	}
+	return floor
+}
+
+// HasUnresolvedPromise reports whether a promise is above the latest proposal.
+func (r *Record) HasUnresolvedPromise() bool { return r.GetFloor() != r.GetLatest().Ballot }
+
+// IsSettled reports whether r holds nothing above its committed proposal.
+func (r *Record) IsSettled() bool { return r.GetFloor() == r.Committed.Ballot }
+
+// Prepare promises to accept nothing below ballot, unless r has promised or
+// accepted a higher one. It is idempotent.
+func (r *Record) Prepare(ballot Ballot) (isGranted bool) {
+	if r.GetFloor().IsAbove(ballot) || !ballot.IsAbove(r.GetLatest().Ballot) {
+		return false
+	}
+	r.addPromise(ballot)
+	return true
+}
+
+// Withdraw removes the promise for ballot. The proposer must never have sent,
+// and must never send, an accept for it.
+func (r *Record) Withdraw(ballot Ballot) (isChanged bool) {
+	index := slices.Index(r.Promises, ballot)
+	if index >= 0 {
+		r.Promises = slices.Delete(slices.Clone(r.Promises), index, index+1)
+	}
+	return index >= 0
+}
+
+// Accept votes for proposal, unless r has promised a higher ballot. It is idempotent.
+func (r *Record) Accept(proposal *Proposal) (isGranted bool) {
+	if proposal.Ballot == r.Committed.Ballot || proposal.Ballot == r.GetLatest().Ballot && !r.IsInherited {
+		return true
+	}
+	if r.GetFloor().IsAbove(proposal.Ballot) {
+		return false
+	}
+	r.Accepted, r.IsInherited = proposal, false
+	r.removeResolvedPromises()
+	return true
+}
+
+// Learn records that proposal is chosen.
+func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
+	if !proposal.Ballot.IsAbove(r.Committed.Ballot) {
+		return false
+	}
+	r.Committed = *proposal
+	if r.Accepted != nil && !r.Accepted.Ballot.IsAbove(proposal.Ballot) {
+		r.Accepted, r.IsInherited = nil, false
+	}
+	r.removeResolvedPromises()
+	return true
+}
+
+// Merge adds the proposals and promises of donor to r.
+func (r *Record) Merge(donor *Record) (isChanged bool) {
+	isChanged = r.Learn(&donor.Committed)
+	if donor.Accepted != nil && donor.Accepted.Ballot.IsAbove(r.GetLatest().Ballot) {
+		r.Accepted, r.IsInherited, isChanged = donor.Accepted, true, true
+		r.removeResolvedPromises()
+	}
+	for _, ballot := range donor.Promises {
+		isChanged = r.addPromise(ballot) || isChanged
+	}
+	if donor.PinnedPromise.IsAbove(getMaxBallot(r.PinnedPromise, r.GetLatest().Ballot)) {
+		r.PinnedPromise, isChanged = donor.PinnedPromise, true
+	}
+	return isChanged
+}
+
+func (r *Record) addPromise(ballot Ballot) (isChanged bool) {
+	index, isPresent := slices.BinarySearchFunc(r.Promises, ballot, Ballot.Compare)
+	if isPresent || !ballot.IsAbove(r.GetLatest().Ballot) {
+		return false
+	}
+	r.Promises = slices.Insert(slices.Clip(r.Promises), index, ballot)
+	if len(r.Promises) > maxPromiseCount {
+		r.PinnedPromise, r.Promises = getMaxBallot(r.PinnedPromise, r.Promises[0]), r.Promises[1:]
+	}
+	return true
+}
+
+func (r *Record) removeResolvedPromises() {
+	latest := r.GetLatest().Ballot
+	for len(r.Promises) > 0 && !r.Promises[0].IsAbove(latest) {
+		r.Promises = r.Promises[1:]
+	}
+	if !r.PinnedPromise.IsAbove(latest) {
+		r.PinnedPromise = Ballot{}
+	}
+}

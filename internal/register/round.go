@@ -1,0 +1,128 @@
+package register
+
+import (
+	"time"
+
+	"sharevault/internal/placement"
+)
+
+const (
+	// tickInterval is the period at which a write re-examines its pending calls.
+	tickInterval = 100 * time.Millisecond
+	// minVoteTimeout is the least wait for a vote before other members are asked.
+	minVoteTimeout = 300 * time.Millisecond
+)
+
+// round collects a write quorum of votes for one prepare or accept.
+type round struct {
+	environment Environment
+	layout      *placement.Layout
+	call        Call
+	tally       tally
+	// asked holds every voter that was sent the call, and pending those of them
+	// whose reply is outstanding.
+	asked, pending placement.VoterSet
+	// rejected voters are at a higher ballot; failed ones cannot vote at present.
+	rejected, failed placement.VoterSet
+	highestFloor     Ballot
+	// askedAllAt is the elapsed time at which every voter was last asked.
+	askedAllAt time.Duration
+}
+
+func newRound(environment Environment, layout *placement.Layout, call Call) *round {
+	return &round{environment: environment, layout: layout, call: call, askedAllAt: environment.GetElapsedTime()}
+}
+
+// markAsked records that a message containing the call was sent to a voter.
+func (r *round) markAsked(stripe int, member placement.MemberIndex) {
+	r.asked[stripe] = r.asked[stripe].Add(member)
+	r.pending[stripe] = r.pending[stripe].Add(member)
+}
+
+// askVoters sends the call to further voters, in position order, until each
+// group has memberCount votes that count or are pending. A voter whose vote is
+// from another epoch than the rest is asked again.
+func (r *round) askVoters(memberCount int) {
+	counted := r.tally.getVoters()
+	for stripe := range r.layout.Primaries {
+		expected := counted[stripe] | r.pending[stripe]
+		excluded := expected | r.rejected[stripe] | r.failed[stripe]
+		missingCount := memberCount - expected.Count()
+		for position := 0; position < placement.GroupSize && missingCount > 0; position++ {
+			node := r.layout.GetNode(stripe, position)
+			if !excluded.Contains(node.Member) && r.environment.GetPeerState(node).IsAvailable {
+				r.markAsked(stripe, node.Member)
+				r.environment.Send(node, r.call)
+				missingCount--
+			}
+		}
+	}
+}
+
+// handleVote records the reply of node, which is nil if the call failed.
+func (r *round) handleVote(node placement.NodeID, vote *Vote) {
+	stripe, isPrimary := r.layout.FindStripe(node.Group)
+	if !isPrimary {
+		return
+	}
+	r.pending[stripe] = r.pending[stripe].Remove(node.Member)
+	switch {
+	case vote == nil || !vote.IsReady:
+		r.failed[stripe] = r.failed[stripe].Add(node.Member)
+	case vote.IsGranted:
+		r.tally.addVote(stripe, node.Member, &vote.Voter)
+		if r.pending[stripe] == 0 {
+			r.discardOlderVotes(stripe)
+		}
+	default:
+		r.rejected[stripe] = r.rejected[stripe].Add(node.Member)
+		r.highestFloor = getMaxBallot(r.highestFloor, vote.Floor)
+	}
+}
+
+// discardOlderVotes handles a group whose votes span epochs without a quorum.
+// It discards all but the votes of the newest epoch, so that askVoters repeats
+// the calls that were answered before the epoch changed.
+func (r *round) discardOlderVotes(stripe int) {
+	if r.tally.getVoters()[stripe].Count() >= placement.MinActiveMemberCount {
+		return
+	}
+	var newest uint64
+	for member := range r.tally.granted[stripe].All() {
+		newest = max(newest, r.tally.votes[stripe][member].epoch.Number)
+	}
+	for member := range r.tally.granted[stripe].All() {
+		if r.tally.votes[stripe][member].epoch.Number < newest {
+			r.tally.granted[stripe] = r.tally.granted[stripe].Remove(member)
+		}
+	}
+}
+
+// handleTick asks all remaining voters if the round is overdue or a pending
+// voter has become unavailable.
+func (r *round) handleTick() {
+	available := getAvailableVoters(r.environment, r.layout)
+	now := r.environment.GetElapsedTime()
+	isOverdue := now-r.askedAllAt > minVoteTimeout+2*r.environment.GetQueueingDelay()
+	for stripe, pending := range r.pending {
+		isOverdue = isOverdue || pending&^available[stripe] != 0
+	}
+	if isOverdue {
+		r.askedAllAt, r.failed = now, placement.VoterSet{}
+		r.askVoters(placement.GroupSize)
+	}
+}
+
+func (r *round) hasQuorum() bool { return r.layout.IsWriteQuorum(r.tally.getVoters()) }
+
+func (r *round) isRejected() bool { return r.rejected != placement.VoterSet{} }
+
+// canReachQuorum reports whether the votes so far and the available voters that
+// have neither rejected nor failed form a write quorum.
+func (r *round) canReachQuorum() bool {
+	candidates, counted := getAvailableVoters(r.environment, r.layout), r.tally.getVoters()
+	for stripe := range candidates {
+		candidates[stripe] = counted[stripe] | candidates[stripe]&^r.rejected[stripe]&^r.failed[stripe]
+	}
+	return r.layout.IsWriteQuorum(candidates)
+}

@@ -1,0 +1,196 @@
+package register
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// Timestamp is a hybrid logical clock value in microseconds since 1970. A wrong
+// clock causes retries, never a wrong result.
+type Timestamp uint64
+
+// Ballot orders proposals. Proposer is random, so each ballot has one user.
+type Ballot struct {
+	Time     Timestamp
+	Proposer uint64
+}
+
+// Compare returns -1, 0 or 1 if b is below, equal to or above other.
+func (b Ballot) Compare(other Ballot) int {
+	return cmp.Or(cmp.Compare(b.Time, other.Time), cmp.Compare(b.Proposer, other.Proposer))
+}
+
+// IsAbove reports whether b is higher than other.
+func (b Ballot) IsAbove(other Ballot) bool {
+	return b.Time > other.Time || b.Time == other.Time && b.Proposer > other.Proposer
+}
+
+func getMaxBallot(a, b Ballot) Ballot {
+	if a.IsAbove(b) {
+		return a
+	}
+	return b
+}
+
+// Code implements [codec.Message].
+func (b *Ballot) Code(c *codec.Codec) {
+	codec.Uint(c, &b.Time)
+	codec.Uint(c, &b.Proposer)
+}
+
+// SpareSlots holds, for each spare position, the slots of one write that were
+// ever sent to that spare.
+type SpareSlots [placement.SpareCount]sharing.SlotSet
+
+// Code implements [codec.Message].
+func (s *SpareSlots) Code(c *codec.Codec) {
+	for index := range s {
+		codec.Index(c, &s[index], 1<<placement.SlotsPerStripe)
+	}
+}
+
+// StripeLocation records where the writer sent one stripe.
+type StripeLocation struct {
+	// IsHandedOff is true while HandoffGroup holds the stripe for its primary group.
+	IsHandedOff   bool
+	HandoffGroup  placement.GroupID
+	PrimarySpares SpareSlots
+	HandoffSpares SpareSlots
+}
+
+// Code implements [codec.Message].
+func (l *StripeLocation) Code(c *codec.Codec) {
+	l.PrimarySpares.Code(c)
+	c.Bool(&l.IsHandedOff)
+	if l.IsHandedOff {
+		codec.Uint(c, &l.HandoffGroup)
+		l.HandoffSpares.Code(c)
+	}
+}
+
+// Locations holds the location of each stripe of one write.
+type Locations [placement.StripeCount]StripeLocation
+
+// Code implements [codec.Message].
+func (l *Locations) Code(c *codec.Codec) {
+	for stripe := range l {
+		l[stripe].Code(c)
+	}
+}
+
+// Value is the part of a register's state that a reader needs.
+type Value struct {
+	// Version is 0 if the path was never written.
+	Version   uint64
+	WriteID   sharing.WriteID
+	CreatedAt Timestamp
+	// DeletedAt is nonzero in a tombstone.
+	DeletedAt Timestamp
+	Locations Locations
+}
+
+// HasSecret reports whether v names a write that is not deleted.
+func (v *Value) HasSecret() bool { return v.Version != 0 && v.DeletedAt == 0 }
+
+// IsCurrent reports whether writeID holds the secret of v.
+func (v *Value) IsCurrent(writeID sharing.WriteID) bool { return v.HasSecret() && v.WriteID == writeID }
+
+// Code implements [codec.Message].
+func (v *Value) Code(c *codec.Codec) {
+	codec.Uint(c, &v.Version)
+	c.Array(v.WriteID[:])
+	codec.Uint(c, &v.CreatedAt)
+	codec.Uint(c, &v.DeletedAt)
+	v.Locations.Code(c)
+}
+
+// Decision records the result of one command, so that a retry applies once.
+type Decision struct {
+	// Tag is the first 8 bytes of the command's write ID.
+	Tag        uint64
+	Birth      Timestamp
+	Version    uint64
+	IsConflict bool
+}
+
+// Code implements [codec.Message].
+func (d *Decision) Code(c *codec.Codec) {
+	codec.Uint(c, &d.Tag)
+	codec.Uint(c, &d.Birth)
+	codec.Uint(c, &d.Version)
+	c.Bool(&d.IsConflict)
+}
+
+func getTag(writeID sharing.WriteID) uint64 { return binary.BigEndian.Uint64(writeID[:]) }
+
+// State is the replicated state of a register. Copies share Decisions, which is
+// never modified in place.
+//
+// Invariant: every command that was ever applied is in Decisions or has a birth
+// of at most Fence. No command with such a birth applies later.
+type State struct {
+	Value
+	Fence     Timestamp
+	Decisions []Decision
+}
+
+// Code implements [codec.Message].
+func (s *State) Code(c *codec.Codec) {
+	s.Value.Code(c)
+	codec.Uint(c, &s.Fence)
+	codec.List(c, &s.Decisions, (*Decision).Code)
+}
+
+func (s *State) findDecision(writeID sharing.WriteID) (Decision, bool) {
+	tag := getTag(writeID)
+	for _, decision := range slices.Backward(s.Decisions) {
+		if decision.Tag == tag {
+			return decision, true
+		}
+	}
+	return Decision{}, false
+}
+
+// ItemFate is what a chosen state proves about a stored item.
+type ItemFate uint8
+
+const (
+	// FateUndecided means that the item's write may still commit.
+	FateUndecided ItemFate = iota
+	// FateCurrent means that the item belongs to the current version.
+	FateCurrent
+	// FateObsolete means that no later state needs the item.
+	FateObsolete
+)
+
+// GetItemFate classifies an item that group holds. s must be chosen.
+func (s *State) GetItemFate(item *ItemHeader, group placement.GroupID, isPrimary bool) ItemFate {
+	if s.IsCurrent(item.WriteID) {
+		location := &s.Locations[item.Stripe]
+		if isPrimary || location.IsHandedOff && location.HandoffGroup == group {
+			return FateCurrent
+		}
+		return FateObsolete
+	}
+	if _, isDecided := s.findDecision(item.WriteID); isDecided || item.Birth <= s.Fence {
+		return FateObsolete
+	}
+	return FateUndecided
+}
+
+// Proposal is a state under a ballot. The zero value is the chosen initial state.
+type Proposal struct {
+	Ballot Ballot
+	State  State
+}
+
+// Code implements [codec.Message].
+func (p *Proposal) Code(c *codec.Codec) {
+	p.Ballot.Code(c)
+	p.State.Code(c)
+}

@@ -1,0 +1,169 @@
+package register
+
+import (
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// Writer performs one put or delete. It stores the items with a prepare
+// attached, then sends the accept. If another proposer interferes, it passes the
+// command to the key's delegate.
+type Writer struct {
+	environment Environment
+	path        string
+	command     Command
+	split       *sharing.Split
+	layout      *placement.Layout
+	proposer    *Proposer
+	// dispersal is nil for a delete and once all items are durable.
+	dispersal  *dispersal
+	submission *submission
+	// isContended skips the writer's own ballot.
+	isContended bool
+	result      WriterResult
+	isDone      bool
+}
+
+// WriterResult is the result of a finished [Writer]. StatusFenced means that the
+// command did not take effect, and that a new one born after Fence may.
+type WriterResult struct {
+	Outcome
+	Fence Timestamp
+	// IsContended is true if other writers were at work on the key.
+	IsContended bool
+}
+
+// NewWriter returns a writer of command. split holds the items of a put and is
+// nil for a delete. isContended is a hint that other writers are at work.
+func NewWriter(environment Environment, clusterMap *placement.Map, path string, command Command, split *sharing.Split, isContended bool) *Writer {
+	w := &Writer{environment: environment, path: path, command: command, split: split, isContended: isContended}
+	w.proposer = NewProposer(environment, clusterMap, path, 0, func() []Command { return []Command{w.command} })
+	w.proposer.prepare.IsDeferential = true
+	w.layout = w.proposer.layout
+	if split != nil {
+		w.dispersal = &dispersal{environment: environment, clusterMap: clusterMap, layout: w.layout, sendItem: w.sendItem}
+		w.proposer.isHeld = true
+	}
+	return w
+}
+
+// GetResult returns the result once IsDone is true.
+func (w *Writer) GetResult() WriterResult { return w.result }
+
+// IsDone implements [Operation].
+func (w *Writer) IsDone() bool { return w.isDone }
+
+// Start implements [Operation].
+func (w *Writer) Start() {
+	if !w.layout.IsWriteQuorum(getAvailableVoters(w.environment, w.layout)) {
+		w.isDone = true
+		return
+	}
+	w.environment.SetTimer(tickInterval)
+	if w.isContended {
+		w.proposer.Abort()
+	}
+	if w.dispersal != nil {
+		w.dispersal.start()
+	} else if !w.proposer.isDone {
+		w.proposer.Start()
+	}
+	w.advance()
+}
+
+func (w *Writer) sendItem(node placement.NodeID, stripe int, slot sharing.Slot) {
+	request := &StoreRequest{PrepareRequest: PrepareRequest{Path: w.path}, Item: Item{
+		ItemHeader: ItemHeader{Key: w.layout.Key, WriteID: w.command.WriteID, Birth: w.command.Birth, Stripe: uint8(stripe), Slot: slot},
+		Digests:    w.split.Digests[stripe], Data: w.split.Items[stripe][slot],
+	}}
+	if node.Group == w.layout.Primaries[stripe] && !w.proposer.isDone {
+		request.PrepareRequest = w.proposer.prepare
+		w.proposer.promises.markAsked(stripe, node.Member)
+	}
+	w.environment.Send(node, request)
+}
+
+// HandleReply implements [Operation].
+func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
+	if _, isSubmit := call.(*SubmitRequest); isSubmit {
+		decision, _ := reply.(*SubmitReply)
+		w.submission.handleReply(decision)
+		w.advance()
+		return
+	}
+	store, isStore := call.(*StoreRequest)
+	if !w.proposer.isDone && (!isStore || store.Ballot != Ballot{}) {
+		w.proposer.HandleReply(node, call, reply)
+	}
+	if isStore && w.dispersal != nil {
+		vote, _ := reply.(*Vote)
+		w.dispersal.handleStoreReply(node, store.Item.Slot, vote != nil && vote.IsReady)
+	}
+	w.advance()
+}
+
+// HandleTimer implements [Operation].
+func (w *Writer) HandleTimer() {
+	w.environment.SetTimer(tickInterval)
+	if !w.proposer.isDone {
+		w.proposer.HandleTimer()
+	}
+	if w.dispersal != nil {
+		w.dispersal.handleTick()
+	}
+	if w.submission != nil {
+		w.submission.handleTick()
+	}
+	w.advance()
+}
+
+// Abort implements [Operation].
+func (w *Writer) Abort() {
+	if !w.proposer.isDone {
+		w.proposer.Abort()
+	}
+	w.isDone, w.result.Status = true, StatusUnavailable
+	if w.mayHaveApplied() {
+		w.result.Status = StatusIndeterminate
+	}
+}
+
+func (w *Writer) mayHaveApplied() bool {
+	return w.proposer.result.HasSentAccept && !w.proposer.result.IsChosen || w.submission != nil && w.submission.mayHaveApplied()
+}
+
+func (w *Writer) advance() {
+	if w.dispersal != nil {
+		if !w.dispersal.isComplete() {
+			if w.dispersal.hasFailed() {
+				w.Abort()
+			}
+			return
+		}
+		w.command.Locations, w.dispersal, w.proposer.isHeld = w.dispersal.getLocations(), nil, false
+		if !w.proposer.isDone {
+			w.proposer.advance(true)
+		}
+	}
+	switch {
+	case !w.proposer.isDone:
+	case w.proposer.result.IsChosen:
+		w.finish(w.proposer.result.GetReply(0))
+	case w.submission == nil:
+		w.result.IsContended = w.proposer.result.IsPreempted
+		w.submission = &submission{environment: w.environment, layout: w.layout, request: SubmitRequest{Path: w.path, Command: w.command}}
+		w.submission.sendToNextDelegate()
+	case w.submission.decision != nil:
+		w.finish(w.submission.decision)
+	case w.submission.isRefused() && !w.mayHaveApplied():
+		w.Abort()
+	}
+}
+
+func (w *Writer) finish(decision *SubmitReply) {
+	w.isDone, w.result.Outcome, w.result.Fence = true, decision.Outcome, decision.Fence
+	if decision.Status == StatusFenced && w.mayHaveApplied() {
+		w.result.Status = StatusIndeterminate
+	}
+}

@@ -1,0 +1,204 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+// EpochKeys are the keys of one epoch.
+type EpochKeys interface {
+	SealRepair(associatedData, plaintext []byte) []byte
+	OpenRepair(associatedData, ciphertext []byte) ([]byte, error)
+	GetPairwiseKey(member placement.MemberIndex) [32]byte
+}
+
+// View is an active epoch: all its members have confirmed the same key.
+type View struct {
+	Epoch        placement.Epoch
+	Members      placement.MemberSet
+	Incarnations [placement.GroupSize]placement.Incarnation
+	Keys         EpochKeys
+}
+
+// Options are the dependencies of an [Agent].
+type Options struct {
+	Map     *placement.Map
+	Self    placement.NodeID
+	Replica *replica.Replica
+	// GetView returns the active epoch, or nil if there is none or the node has
+	// promised a later one.
+	GetView func() *View
+	// Call sends request to node and decodes its answer into reply.
+	Call func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+	// IsReachable is the failure detector's estimate for node.
+	IsReachable func(node placement.NodeID) bool
+	// Sync returns once the replica's earlier changes are durable.
+	Sync func(ctx context.Context) error
+	// RunAll calls task for each index below count, possibly concurrently, and waits.
+	RunAll func(count int, task func(index int))
+	// Submit applies command to the register of path and reports success.
+	Submit func(ctx context.Context, path string, command register.Command) bool
+	// Random must be cryptographically secure.
+	Random io.Reader
+}
+
+// Agent is one member's part in repair: owner, target and helper. It is safe
+// for concurrent use.
+type Agent struct {
+	Options
+	// rebuiltCounts counts the items that this node rebuilt, by number of helpers.
+	rebuiltCounts [placement.SharesPerStripe + 1]atomic.Uint64
+	// digestMismatchCount counts the sums that failed the writer's digest.
+	digestMismatchCount atomic.Uint64
+}
+
+// NewAgent returns the agent of one life of a node.
+func NewAgent(options Options) *Agent { return &Agent{Options: options} }
+
+// ErrEpochMismatch reports a message from outside the receiver's active epoch.
+var ErrEpochMismatch = errors.New("repair message is not from the active epoch")
+
+var errNotReady = errors.New("member is catching up")
+
+// session is the context of the exchanges of one step.
+type session struct {
+	*Agent
+	view     *View
+	isUrgent bool
+}
+
+func (s session) isCurrent() bool {
+	view := s.GetView()
+	return view != nil && view.Epoch == s.view.Epoch
+}
+
+func getAssociatedData(messageType protocol.Type, requester, responder placement.MemberIndex, isReply bool) []byte {
+	data := []byte{byte(messageType), byte(requester), byte(responder), 0}
+	if isReply {
+		data[3] = 1
+	}
+	return data
+}
+
+func (s session) sealMessage(messageType protocol.Type, associatedData []byte, message codec.Message) *Envelope {
+	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch, IsUrgent: s.isUrgent}
+	codec.UseEncoding(message, func(plaintext []byte) { envelope.Sealed = s.view.Keys.SealRepair(associatedData, plaintext) })
+	return envelope
+}
+
+func (s session) openMessage(envelope *Envelope, associatedData []byte, message codec.Message) error {
+	if envelope.Epoch != s.view.Epoch || !s.isCurrent() {
+		return ErrEpochMismatch
+	}
+	plaintext, err := s.view.Keys.OpenRepair(associatedData, envelope.Sealed)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(plaintext, message)
+}
+
+// callMembers sends each of members its batch, and returns the replies of those
+// that answered within the session's epoch.
+func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
+	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
+) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
+	var targets []placement.MemberIndex
+	for member := range (members & s.view.Members).All() {
+		if s.isCurrent() && s.IsReachable(placement.NodeID{Group: s.Self.Group, Member: member}) {
+			targets = append(targets, member)
+		}
+	}
+	var hasAnswered [placement.GroupSize]bool
+	s.RunAll(len(targets), func(index int) {
+		member := targets[index]
+		request := &batch[Request, RequestPointer]{elements: getBatch(member)}
+		sealed := s.sealMessage(messageType, getAssociatedData(messageType, s.Self.Member, member, false), request)
+		var envelope Envelope
+		var reply batch[Reply, ReplyPointer]
+		if s.Call(ctx, placement.NodeID{Group: s.Self.Group, Member: member}, sealed, &envelope) == nil &&
+			s.openMessage(&envelope, getAssociatedData(messageType, s.Self.Member, member, true), &reply) == nil &&
+			len(reply.elements) == len(request.elements) {
+			replies[member], hasAnswered[member] = reply.elements, true
+		}
+	})
+	for _, member := range targets {
+		if hasAnswered[member] {
+			answered = answered.Add(member)
+		}
+	}
+	return replies, answered
+}
+
+// memberBatches holds one batch for each member.
+type memberBatches[T any] struct {
+	batches [placement.GroupSize][]T
+	members placement.MemberSet
+}
+
+// addElement appends value to the batch of member and returns its index there.
+func (b *memberBatches[T]) addElement(member placement.MemberIndex, value T) int {
+	b.batches[member], b.members = append(b.batches[member], value), b.members.Add(member)
+	return len(b.batches[member]) - 1
+}
+
+func (b *memberBatches[T]) getBatch(member placement.MemberIndex) []T { return b.batches[member] }
+
+// serveBatch opens a request, passes it to handle and seals the reply.
+func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPointer element[Reply]](
+	s session, requester placement.MemberIndex, envelope *Envelope, handle func([]Request) ([]Reply, error),
+) (*Envelope, error) {
+	var request batch[Request, RequestPointer]
+	if err := s.openMessage(envelope, getAssociatedData(envelope.Type, requester, s.Self.Member, false), &request); err != nil {
+		return nil, err
+	}
+	if len(request.elements) > maxBatchSize*placement.SlotsPerStripe {
+		return nil, fmt.Errorf("repair batch has %d elements, the limit is %d", len(request.elements), maxBatchSize*placement.SlotsPerStripe)
+	}
+	replies, err := handle(request.elements)
+	if err != nil {
+		return nil, err
+	}
+	if !s.isCurrent() {
+		return nil, ErrEpochMismatch
+	}
+	reply := &batch[Reply, ReplyPointer]{elements: replies}
+	return s.sealMessage(envelope.Type, getAssociatedData(envelope.Type, requester, s.Self.Member, true), reply), nil
+}
+
+// HandleEnvelope serves one request of a member of this group.
+func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIndex, incarnation placement.Incarnation, envelope *Envelope) (*Envelope, error) {
+	s := session{Agent: a, view: a.GetView(), isUrgent: envelope.IsUrgent}
+	if s.view == nil || !s.view.Members.Contains(requester) || s.view.Incarnations[requester] != incarnation {
+		return nil, ErrEpochMismatch
+	}
+	if !a.Replica.IsReady() {
+		return nil, errNotReady
+	}
+	switch envelope.Type {
+	case protocol.TypeInventory:
+		return serveBatch(s, requester, envelope, s.serveInventory)
+	case protocol.TypeBind:
+		return serveBatch(s, requester, envelope, func(requests []bindRequest) ([]result, error) { return s.serveBind(ctx, requests) })
+	case protocol.TypeRebuild:
+		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, orders) })
+	case protocol.TypeContribute:
+		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(requester, orders), nil })
+	case protocol.TypeConfirm:
+		return serveBatch(s, requester, envelope, func([]result) ([]result, error) { return nil, nil })
+	case protocol.TypeRelease:
+		return serveBatch(s, requester, envelope, s.serveRelease)
+	case protocol.TypeReturn:
+		return serveBatch(s, requester, envelope, func(names []WriteName) ([]result, error) { return s.serveReturn(ctx, names), nil })
+	default:
+		return nil, fmt.Errorf("message type %d is not a repair message", envelope.Type)
+	}
+}

@@ -1,0 +1,77 @@
+package repair
+
+import (
+	"context"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+)
+
+// CanReturn reports whether the stripe of key is not handed off, or each of its
+// homes in the primary group seems reachable.
+func (a *Agent) CanReturn(key placement.KeyID) bool {
+	stripe, isHeld := a.Replica.GetStripe(key)
+	if !isHeld || !stripe.IsHandoff {
+		return true
+	}
+	layout := a.Map.GetLayout(key)
+	for slot := range placement.SlotsPerStripe {
+		if !a.IsReachable(layout.GetNode(int(stripe.Index), slot)) {
+			return false
+		}
+	}
+	return true
+}
+
+// returnStripes has each holder copy its item to the slot's home in the primary
+// group, and ends the handoff of each stripe whose 7 copies are durable. This is
+// the one exchange of the package that sends items to another site.
+func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCount int) {
+	var requests memberBatches[WriteName]
+	var requestTasks memberBatches[*stripeTask]
+	var returning []*stripeTask
+	for _, task := range tasks {
+		if !s.CanReturn(task.status.Key) {
+			continue
+		}
+		returning = append(returning, task)
+		for _, holder := range task.plan.Holders {
+			requests.addElement(holder, task.getWriteName())
+			requestTasks.addElement(holder, task)
+		}
+	}
+	results, answered := callMembers[result](ctx, s, protocol.TypeReturn, requests.members, requests.getBatch)
+	copyCounts := map[*Finding]int{}
+	byteCount = applyResults(&requestTasks, &results, answered, func(finding *Finding) { copyCounts[finding]++ })
+	s.RunAll(len(returning), func(index int) {
+		task := returning[index]
+		task.finding.HasProgressed = false
+		record, err := s.Replica.GetRecord(task.status.Key)
+		if err == nil && copyCounts[task.finding] == placement.SlotsPerStripe {
+			task.finding.IsComplete = s.Submit(ctx, record.Path, register.Command{
+				Kind: register.CommandEndHandoff, WriteID: task.status.Stripe.WriteID, Stripe: task.status.Stripe.Index,
+			})
+		}
+	})
+	return byteCount
+}
+
+func (s session) serveReturn(ctx context.Context, names []WriteName) []result {
+	results := make([]result, len(names))
+	s.RunAll(len(names), func(index int) {
+		name := names[index]
+		item, isPresent := s.Replica.GetItem(name.Key, name.WriteID)
+		record, err := s.Replica.GetRecord(name.Key)
+		if !isPresent || err != nil || record.Path == "" {
+			return
+		}
+		defer clear(item.Data)
+		layout := s.Map.GetLayout(name.Key)
+		request := &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}
+		var vote register.Vote
+		err = s.Call(ctx, layout.GetNode(int(item.Stripe), int(item.Slot)), request, &vote)
+		results[index] = result{isSuccess: err == nil && vote.IsReady, byteCount: uint32(len(item.Data))}
+	})
+	return results
+}

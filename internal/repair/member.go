@@ -1,0 +1,111 @@
+package repair
+
+import (
+	"context"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// maxContributionBytes bounds one reply. The target repeats the refused orders.
+const maxContributionBytes = 4 << 20
+
+func (s session) getPosition(key placement.KeyID) int {
+	return placement.GetPositions(key, s.Self.Group).FindPosition(s.Self.Member)
+}
+
+func (s session) serveInventory(names []WriteName) ([]Holding, error) {
+	holdings := make([]Holding, len(names))
+	for index, name := range names {
+		holding := &holdings[index]
+		holding.Bindings = s.Replica.GetBindings(name.WriteID)
+		if !s.Replica.HasItem(name.WriteID) {
+			continue
+		}
+		// A home stores no slot but its own, so only a spare reads the disk.
+		if position := s.getPosition(name.Key); position < placement.SlotsPerStripe {
+			holding.HasItem, holding.Slot = true, sharing.Slot(position)
+		} else if item, isPresent := s.Replica.GetItem(name.Key, name.WriteID); isPresent {
+			holding.HasItem, holding.Slot = true, item.Slot
+		}
+	}
+	return holdings, nil
+}
+
+// serveBind succeeds for each request whose bindings cover all that this member
+// knew. Its reply also proves that the member's items are durable.
+func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]result, error) {
+	results := make([]result, len(requests))
+	for index, request := range requests {
+		merged, err := s.Replica.MergeBindings(request.Key, request.WriteID, request.bindings)
+		results[index].isSuccess = err == nil && merged == request.bindings
+	}
+	return results, s.Sync(ctx)
+}
+
+func (s session) serveRelease(names []WriteName) ([]result, error) {
+	results := make([]result, len(names))
+	for index, name := range names {
+		results[index].isSuccess = s.getPosition(name.Key) >= placement.SlotsPerStripe && s.Replica.RemoveItem(name.WriteID) == nil
+	}
+	return results, nil
+}
+
+// getSpareHistory returns this member's own record of the spares of key.
+func (s session) getSpareHistory(key placement.KeyID, stripe *replica.Stripe) spareHistory {
+	positions, bindings := placement.GetPositions(key, s.Self.Group), s.Replica.GetBindings(stripe.WriteID)
+	return spareHistory{stripe: stripe, positions: &positions, incarnations: &s.view.Incarnations, bindings: &bindings}
+}
+
+// isOrderValid reports whether order rebuilds a slot of the current write on the
+// one member that may receive it.
+func (s session) isOrderValid(order *Order) bool {
+	stripe, isHeld := s.Replica.GetStripe(order.Key)
+	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
+		s.getSpareHistory(order.Key, &stripe).mayReceive(order.Target)
+}
+
+func (s session) getSpec(order *Order) *sharing.RepairSpec {
+	getParticipant := func(holder Holder) sharing.Participant {
+		return sharing.Participant{Member: holder.Member, Incarnation: s.view.Incarnations[holder.Member]}
+	}
+	spec := &sharing.RepairSpec{
+		Epoch: s.view.Epoch, RepairID: order.RepairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
+		TargetSlot: order.Target.Slot, Target: getParticipant(order.Target),
+	}
+	for _, helper := range order.Helpers {
+		spec.Helpers = append(spec.Helpers, sharing.Helper{Participant: getParticipant(helper), Slot: helper.Slot})
+	}
+	return spec
+}
+
+func (s session) serveContribute(requester placement.MemberIndex, orders []Order) []contribution {
+	contributions, byteCount := make([]contribution, len(orders)), 0
+	for index := range orders {
+		if order := &orders[index]; byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
+			contributions[index] = s.computeContribution(order)
+			byteCount += len(contributions[index].data)
+		}
+	}
+	return contributions
+}
+
+func (s session) computeContribution(order *Order) contribution {
+	item, isPresent := s.Replica.GetItem(order.Key, order.WriteID)
+	if !isPresent {
+		return contribution{}
+	}
+	defer clear(item.Data)
+	for _, helper := range order.Helpers {
+		// A helper outside the epoch has no pairwise key, so its mask would be known.
+		if !s.view.Members.Contains(helper.Member) || helper.Member == s.Self.Member && helper.Slot != item.Slot {
+			return contribution{}
+		}
+	}
+	data, err := sharing.ComputeContribution(s.getSpec(order), s.Self.Member, item.Data, s.view.Keys.GetPairwiseKey)
+	if err != nil {
+		return contribution{}
+	}
+	return contribution{birth: item.Birth, digests: item.Digests, data: data}
+}

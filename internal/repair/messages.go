@@ -1,0 +1,142 @@
+package repair
+
+import (
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// Envelope carries a request or reply sealed under the key of Epoch.
+type Envelope struct {
+	// Type is the transport's message type, and is not part of the encoding.
+	Type  protocol.Type
+	Epoch placement.Epoch
+	// IsUrgent gives the exchange the priority of the read that waits for it.
+	IsUrgent bool
+	Sealed   []byte
+}
+
+// GetType implements [protocol.Request].
+func (m *Envelope) GetType() protocol.Type { return m.Type }
+
+// Code implements [codec.Message].
+func (m *Envelope) Code(c *codec.Codec) {
+	m.Epoch.Code(c)
+	c.Bool(&m.IsUrgent)
+	c.Bytes(&m.Sealed)
+}
+
+// element is a pointer to an element of a batch.
+type element[T any] interface {
+	*T
+	codec.Message
+}
+
+// batch is the body of every request and reply. A reply has one element for each
+// element of its request.
+type batch[T any, P element[T]] struct{ elements []T }
+
+func (b *batch[T, P]) Code(c *codec.Codec) {
+	codec.List(c, &b.elements, func(value *T, c *codec.Codec) { P(value).Code(c) })
+}
+
+// WriteName names one write of one key.
+type WriteName struct {
+	Key     placement.KeyID
+	WriteID sharing.WriteID
+}
+
+// Code implements [codec.Message].
+func (n *WriteName) Code(c *codec.Codec) {
+	n.Key.Code(c)
+	c.Array(n.WriteID[:])
+}
+
+// Holding is one member's answer to an inventory of one write.
+type Holding struct {
+	HasItem  bool
+	Slot     sharing.Slot
+	Bindings replica.Bindings
+}
+
+// Code implements [codec.Message].
+func (h *Holding) Code(c *codec.Codec) {
+	c.Bool(&h.HasItem)
+	codec.Index(c, &h.Slot, placement.SlotsPerStripe)
+	h.Bindings.Code(c)
+}
+
+// bindRequest asks a member to merge the bindings of one write.
+type bindRequest struct {
+	WriteName
+	bindings replica.Bindings
+}
+
+func (r *bindRequest) Code(c *codec.Codec) {
+	r.WriteName.Code(c)
+	r.bindings.Code(c)
+}
+
+// result reports whether one element of a request succeeded.
+type result struct {
+	isSuccess bool
+	// byteCount is the size of the contributions or the item that moved.
+	byteCount uint32
+}
+
+func (r *result) Code(c *codec.Codec) {
+	c.Bool(&r.isSuccess)
+	codec.Uint(c, &r.byteCount)
+}
+
+// Holder is a member with one slot.
+type Holder struct {
+	Member placement.MemberIndex
+	Slot   sharing.Slot
+}
+
+// Code implements [codec.Message].
+func (h *Holder) Code(c *codec.Codec) {
+	codec.Index(c, &h.Member, placement.GroupSize)
+	codec.Index(c, &h.Slot, placement.SlotsPerStripe)
+}
+
+// Order tells a target to rebuild one item, or a helper to contribute to it.
+type Order struct {
+	// RepairID is random, and is set by the target.
+	RepairID [16]byte
+	Key      placement.KeyID
+	WriteID  sharing.WriteID
+	Stripe   uint8
+	Target   Holder
+	Helpers  []Holder
+}
+
+// Code implements [codec.Message].
+func (o *Order) Code(c *codec.Codec) {
+	c.Array(o.RepairID[:])
+	o.Key.Code(c)
+	c.Array(o.WriteID[:])
+	codec.Index(c, &o.Stripe, placement.StripeCount)
+	o.Target.Code(c)
+	codec.List(c, &o.Helpers, (*Holder).Code)
+}
+
+// contribution is a helper's masked term of one item. Data is empty if the
+// helper refuses.
+type contribution struct {
+	birth   register.Timestamp
+	digests sharing.StripeDigests
+	data    []byte
+}
+
+func (m *contribution) Code(c *codec.Codec) {
+	codec.Uint(c, &m.birth)
+	for slot := range m.digests {
+		c.Array(m.digests[slot][:])
+	}
+	c.Bytes(&m.data)
+}

@@ -1,0 +1,249 @@
+package repair
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// maxBatchSize is the number of keys in one step.
+const maxBatchSize = 128
+
+// Finding is the state of one key's stripe after a step.
+type Finding struct {
+	Key placement.KeyID
+	// IsComplete is true if nothing remains to do.
+	IsComplete bool
+	// HasProgressed is true if the step changed the stripe, so that another step
+	// is likely to as well.
+	HasProgressed bool
+	// MissingCount counts the slots that no member holds, and AwaitingCount also
+	// those that await the move back to their home.
+	MissingCount, AwaitingCount int
+	IsUndecodable               bool
+	// AwaitsReturn is true for a whole stripe in a handoff group.
+	AwaitsReturn bool
+}
+
+// stripeTask is the work for one key in one step.
+type stripeTask struct {
+	status  StripeStatus
+	plan    Plan
+	finding *Finding
+}
+
+func (t *stripeTask) getWriteName() WriteName {
+	return WriteName{Key: t.status.Key, WriteID: t.status.Stripe.WriteID}
+}
+
+// ListOwnedKeys returns the keys in bucket that this member reconciles in view.
+func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.KeyID {
+	keys := a.Replica.ListKeys(bucket)
+	owned := keys[:0]
+	for _, key := range keys {
+		if positions := placement.GetPositions(key, a.Self.Group); getOwner(&positions, view.Members) == a.Self.Member {
+			owned = append(owned, key)
+		}
+	}
+	return owned
+}
+
+// NeedsInspection reports whether this member should inspect a stripe whose
+// commit it just learned. It does not call the replica's locked methods.
+func (a *Agent) NeedsInspection(key placement.KeyID, stripe replica.Stripe, isNotice bool) bool {
+	positions := placement.GetPositions(key, a.Self.Group)
+	if positions.FindPosition(a.Self.Member) < placement.SlotsPerStripe && !a.Replica.HasItem(stripe.WriteID) {
+		return true
+	}
+	view := a.GetView()
+	if view == nil || getOwner(&positions, view.Members) != a.Self.Member {
+		return false
+	}
+	var absentSlots, spareSlots sharing.SlotSet
+	for slot := range sharing.Slot(placement.SlotsPerStripe) {
+		if !view.Members.Contains(positions[slot]) {
+			absentSlots = absentSlots.Add(slot)
+		}
+	}
+	for spare, slots := range stripe.WriterSpares {
+		if view.Members.Contains(positions[placement.SlotsPerStripe+spare]) {
+			spareSlots |= slots
+		}
+	}
+	return !isNotice || stripe.IsHandoff || absentSlots != spareSlots
+}
+
+// IsResponsible reports whether this member should hold a share of key that it
+// lacks: as its home, or as the spare for one of missingSlots.
+func (a *Agent) IsResponsible(key placement.KeyID, missingSlots sharing.SlotSet) bool {
+	s := session{Agent: a, view: a.GetView()}
+	stripe, isHeld := a.Replica.GetStripe(key)
+	if s.view == nil || !isHeld || a.Replica.HasItem(stripe.WriteID) {
+		return false
+	}
+	position := s.getPosition(key)
+	if position < placement.SlotsPerStripe {
+		return position < placement.SharesPerStripe
+	}
+	history := s.getSpareHistory(key, &stripe)
+	candidates := s.view.Members
+	for slot := range sharing.Slot(placement.SharesPerStripe) {
+		if !missingSlots.Contains(slot) {
+			continue
+		}
+		spare, isFound := history.chooseSpare(slot, candidates)
+		if isFound && spare == position-placement.SlotsPerStripe {
+			return true
+		}
+		candidates = candidates.Remove(history.positions[placement.SlotsPerStripe+spare])
+	}
+	return false
+}
+
+// IsGroupReady reports whether every member of view has caught up.
+func (a *Agent) IsGroupReady(ctx context.Context, view *View) bool {
+	_, answered := session{Agent: a, view: view}.takeInventory(ctx, nil)
+	return answered == view.Members
+}
+
+func (s session) takeInventory(ctx context.Context, names []WriteName) ([placement.GroupSize][]Holding, placement.MemberSet) {
+	return callMembers[Holding](ctx, s, protocol.TypeInventory, s.view.Members, func(placement.MemberIndex) []WriteName { return names })
+}
+
+// InspectStripes returns a finding for each of keys, and changes nothing.
+func (a *Agent) InspectStripes(ctx context.Context, view *View, keys []placement.KeyID) []Finding {
+	findings, _ := session{Agent: a, view: view}.planStripes(ctx, keys)
+	return findings
+}
+
+// planStripes returns a finding for each key, and a task for each that has work.
+func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findings []Finding, tasks []*stripeTask) {
+	findings = make([]Finding, len(keys))
+	var names []WriteName
+	var held []*stripeTask
+	for index, key := range keys {
+		stripe, isHeld := s.Replica.GetStripe(key)
+		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
+			task := &stripeTask{finding: &findings[index], status: StripeStatus{
+				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group), Incarnations: s.view.Incarnations,
+			}}
+			held, names = append(held, task), append(names, task.getWriteName())
+		}
+	}
+	var preference [4]byte
+	if _, err := io.ReadFull(s.Random, preference[:]); err != nil || len(held) == 0 {
+		return findings, nil
+	}
+	holdings, answered := s.takeInventory(ctx, names)
+	if answered.Count() < placement.MinActiveMemberCount {
+		return findings, nil
+	}
+	for index, task := range held {
+		task.status.Answered = answered
+		if !s.isUrgent {
+			task.status.Awaited = s.view.Members &^ answered
+		}
+		for member := range answered.All() {
+			task.status.Holdings[member] = holdings[member][index]
+		}
+		task.plan = PlanRepair(&task.status, binary.BigEndian.Uint32(preference[:])+uint32(index))
+		plan, finding := &task.plan, task.finding
+		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
+		finding.AwaitsReturn = task.status.Stripe.IsHandoff && finding.MissingCount == 0
+		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {
+			tasks = append(tasks, task)
+		}
+	}
+	return findings, tasks
+}
+
+// RepairStripes performs one step for each of keys. It returns their findings,
+// and the number of item bytes that moved. isUrgent means that a read is waiting.
+func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.KeyID, isUrgent bool) (findings []Finding, byteCount int) {
+	s := session{Agent: a, view: view, isUrgent: isUrgent}
+	findings, tasks := s.planStripes(ctx, keys)
+	tasks = s.bindSpares(ctx, tasks)
+
+	var orders memberBatches[Order]
+	var releases memberBatches[WriteName]
+	var orderTasks, releaseTasks memberBatches[*stripeTask]
+	var returns []*stripeTask
+	for _, task := range tasks {
+		task.finding.IsComplete = task.plan.IsFinal && !task.status.Stripe.IsHandoff
+		for _, order := range task.plan.Orders {
+			orders.addElement(order.Target.Member, order)
+			orderTasks.addElement(order.Target.Member, task)
+		}
+		for _, spare := range task.plan.Releases {
+			releases.addElement(spare.Member, task.getWriteName())
+			releaseTasks.addElement(spare.Member, task)
+		}
+		if task.finding.AwaitsReturn && !isUrgent {
+			returns = append(returns, task)
+		}
+	}
+	results, answered := callMembers[result](ctx, s, protocol.TypeRebuild, orders.members, orders.getBatch)
+	byteCount = applyResults(&orderTasks, &results, answered, func(finding *Finding) { finding.AwaitingCount-- })
+	results, answered = callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
+	applyResults(&releaseTasks, &results, answered, func(*Finding) {})
+	return findings, byteCount + s.returnStripes(ctx, returns)
+}
+
+// applyResults updates the finding of each task from its result, and returns the
+// sum of their byte counts.
+func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSize][]result, answered placement.MemberSet, onSuccess func(*Finding)) (byteCount int) {
+	for member := range tasks.members.All() {
+		for index, task := range tasks.batches[member] {
+			if answered.Contains(member) {
+				byteCount += int(results[member][index].byteCount)
+			}
+			if answered.Contains(member) && results[member][index].isSuccess {
+				task.finding.HasProgressed = true
+				onSuccess(task.finding)
+			} else {
+				task.finding.IsComplete = false
+			}
+		}
+	}
+	return byteCount
+}
+
+// bindSpares makes the bindings of tasks durable, and returns the tasks that may
+// proceed. Two conflicting bindings cannot both reach 7 members. A release needs
+// the step too, as proof that the home's copy is durable.
+func (s session) bindSpares(ctx context.Context, tasks []*stripeTask) (proceeding []*stripeTask) {
+	var requests []bindRequest
+	var binding []*stripeTask
+	for _, task := range tasks {
+		if task.plan.NeedsBind || len(task.plan.Releases) > 0 {
+			binding, requests = append(binding, task), append(requests, bindRequest{WriteName: task.getWriteName(), bindings: task.plan.Bindings})
+		} else {
+			proceeding = append(proceeding, task)
+		}
+	}
+	if len(binding) == 0 {
+		return proceeding
+	}
+	results, answered := callMembers[result](ctx, s, protocol.TypeBind, binding[0].status.Answered, func(placement.MemberIndex) []bindRequest { return requests })
+	for index, task := range binding {
+		var bound placement.MemberSet
+		for member := range answered.All() {
+			if results[member][index].isSuccess {
+				bound = bound.Add(member)
+			}
+		}
+		mayProceed := bound.Count() >= placement.MinActiveMemberCount
+		for _, spare := range task.plan.Releases {
+			mayProceed = mayProceed && answered.Contains(task.status.Positions[spare.Slot])
+		}
+		if mayProceed {
+			proceeding = append(proceeding, task)
+		}
+	}
+	return proceeding
+}

@@ -1,0 +1,177 @@
+// Package repair restores the stripes of a group from inside the group.
+//
+// For each key one member, the owner, compares what the stripe should have with
+// what it has ([PlanRepair]), and orders the targets to rebuild their items from
+// masked contributions of 3 helpers. Every message is sealed under the key of
+// the active epoch and goes to a member of the same group.
+//
+// [Agent] performs single steps and has no goroutine or timer. [Scheduler]
+// decides when they run.
+package repair
+
+import (
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// StripeStatus is what the members of one epoch reported about one stripe.
+type StripeStatus struct {
+	Key          placement.KeyID
+	Stripe       replica.Stripe
+	Positions    placement.Positions
+	Incarnations [placement.GroupSize]placement.Incarnation
+	// Answered holds the members whose Holdings are valid: at least 7.
+	Answered placement.MemberSet
+	// Awaited holds the members that did not answer but are expected back soon.
+	// Their slots do not move to spares.
+	Awaited  placement.MemberSet
+	Holdings [placement.GroupSize]Holding
+}
+
+// Plan is the next step for one stripe.
+type Plan struct {
+	// Bindings must be durable on 7 members before any order or release.
+	Bindings  replica.Bindings
+	NeedsBind bool
+	Orders    []Order
+	// Releases names the spares whose item its home also holds.
+	Releases []Holder
+	// Holders holds a member that stores each slot of Available.
+	Holders   [placement.SlotsPerStripe]placement.MemberIndex
+	Available sharing.SlotSet
+	// AwaitingCount counts the items that are missing, or that await the move
+	// from a spare back to their home.
+	AwaitingCount int
+	// IsFinal is true if nothing remains to do once the orders and releases succeed.
+	IsFinal bool
+	// IsUndecodable is true if items are missing and the rest determine none of them.
+	IsUndecodable bool
+}
+
+// GetMissingCount returns the number of slots that no member holds.
+func (p *Plan) GetMissingCount() int { return placement.SlotsPerStripe - p.Available.Count() }
+
+// HasWork reports whether the stripe differs from its intended state.
+func (p *Plan) HasWork() bool { return p.AwaitingCount > 0 || len(p.Releases) > 0 || p.NeedsBind }
+
+// PlanRepair returns the next step for status. preference selects among equally
+// good sets of helpers.
+func PlanRepair(status *StripeStatus, preference uint32) Plan {
+	plan := Plan{IsFinal: true}
+	// Spares come first, so that a slot's home replaces its spare as the holder.
+	for position := placement.GroupSize - 1; position >= 0; position-- {
+		member := status.Positions[position]
+		if !status.Answered.Contains(member) {
+			continue
+		}
+		holding := &status.Holdings[member]
+		plan.Bindings = plan.Bindings.Merge(holding.Bindings)
+		if holding.HasItem {
+			plan.Holders[holding.Slot], plan.Available = member, plan.Available.Add(holding.Slot)
+		}
+	}
+	canDecode := false
+	for slot := range sharing.Slot(placement.SlotsPerStripe) {
+		canDecode = plan.addSlot(status, slot, preference) || canDecode
+	}
+	plan.IsUndecodable = plan.GetMissingCount() > 0 && !canDecode
+	for member := range status.Answered.All() {
+		plan.NeedsBind = plan.NeedsBind || status.Holdings[member].Bindings != plan.Bindings
+	}
+	return plan
+}
+
+// addSlot plans one slot, and reports whether it is missing but decodable.
+func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint32) (canDecode bool) {
+	home, isAvailable := status.Positions[slot], p.Available.Contains(slot)
+	switch {
+	case isAvailable && p.Holders[slot] == home:
+		for _, spare := range status.Positions[placement.SlotsPerStripe:] {
+			if holding := &status.Holdings[spare]; status.Answered.Contains(spare) && holding.HasItem && holding.Slot == slot {
+				p.Releases = append(p.Releases, Holder{Member: spare, Slot: slot})
+			}
+		}
+		return false
+	case isAvailable && !status.Answered.Contains(home):
+		p.IsFinal = p.IsFinal && !status.Awaited.Contains(home)
+		return false
+	}
+	p.AwaitingCount++
+	helperSlots, canDecode := sharing.ChooseHelpers(int(status.Stripe.Index), slot, p.Available&^sharing.SlotSet(0).Add(slot), preference)
+	target, hasTarget := home, status.Answered.Contains(home)
+	if canDecode && !hasTarget && !status.Awaited.Contains(home) {
+		target, hasTarget = p.bindSpare(status, slot)
+	}
+	if canDecode && hasTarget {
+		order := Order{Key: status.Key, WriteID: status.Stripe.WriteID, Stripe: status.Stripe.Index, Target: Holder{Member: target, Slot: slot}}
+		for helperSlot := range sharing.Slot(placement.SlotsPerStripe) {
+			if helperSlots.Contains(helperSlot) {
+				order.Helpers = append(order.Helpers, Holder{Member: p.Holders[helperSlot], Slot: helperSlot})
+			}
+		}
+		p.Orders = append(p.Orders, order)
+	}
+	p.IsFinal = p.IsFinal && canDecode && hasTarget && !isAvailable
+	return canDecode && !isAvailable
+}
+
+func (p *Plan) bindSpare(status *StripeStatus, slot sharing.Slot) (placement.MemberIndex, bool) {
+	history := spareHistory{stripe: &status.Stripe, positions: &status.Positions, incarnations: &status.Incarnations, bindings: &p.Bindings}
+	spare, isFound := history.chooseSpare(slot, status.Answered)
+	if !isFound {
+		return 0, false
+	}
+	member := status.Positions[placement.SlotsPerStripe+spare]
+	p.Bindings[spare] = replica.Binding{Incarnation: status.Incarnations[member], Slots: sharing.SlotSet(0).Add(slot)}
+	return member, true
+}
+
+// spareHistory tells which slots of one write each spare was ever assigned.
+type spareHistory struct {
+	stripe       *replica.Stripe
+	positions    *placement.Positions
+	incarnations *[placement.GroupSize]placement.Incarnation
+	bindings     *replica.Bindings
+}
+
+func (h spareHistory) getSlots(spare int) sharing.SlotSet {
+	slots := h.stripe.WriterSpares[spare]
+	if binding := h.bindings[spare]; binding.Incarnation >= h.incarnations[h.positions[placement.SlotsPerStripe+spare]] {
+		slots |= binding.Slots
+	}
+	return slots
+}
+
+// chooseSpare returns the spare among candidates that had slot before, or else
+// the first that never had any.
+func (h spareHistory) chooseSpare(slot sharing.Slot, candidates placement.MemberSet) (spare int, isFound bool) {
+	for _, expected := range []sharing.SlotSet{sharing.SlotSet(0).Add(slot), 0} {
+		for spare, member := range h.positions[placement.SlotsPerStripe:] {
+			if candidates.Contains(member) && h.getSlots(spare) == expected {
+				return spare, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// mayReceive reports whether target is the home of its slot, or a spare that is
+// bound to that slot and no other.
+func (h spareHistory) mayReceive(target Holder) bool {
+	position := h.positions.FindPosition(target.Member)
+	if position < placement.SlotsPerStripe {
+		return position == int(target.Slot)
+	}
+	return h.getSlots(position-placement.SlotsPerStripe) == sharing.SlotSet(0).Add(target.Slot)
+}
+
+// getOwner returns the member that reconciles a key: the last of members in
+// position order, which is usually a spare.
+func getOwner(positions *placement.Positions, members placement.MemberSet) placement.MemberIndex {
+	position := placement.GroupSize - 1
+	for position > 0 && !members.Contains(positions[position]) {
+		position--
+	}
+	return positions[position]
+}

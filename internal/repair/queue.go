@@ -1,0 +1,145 @@
+package repair
+
+import (
+	"sync"
+	"time"
+
+	"sharevault/internal/placement"
+)
+
+const (
+	// urgencyCount is the number of priorities: up to 1, 2, and 3 or more missing items.
+	urgencyCount = 3
+	// minRetryDelay doubles with each failed step, up to maxRetryShift times.
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryShift = 4
+)
+
+// queue holds the keys with incomplete stripes, most endangered first. It is safe
+// for concurrent use.
+type queue struct {
+	mutex   sync.Mutex
+	entries map[placement.KeyID]queueEntry
+	ready   [urgencyCount][]placement.KeyID
+	// delayed holds the keys to retry, by backoff; each list is in order of time.
+	delayed [maxRetryShift + 1][]delayedKey
+	totals  Backlog
+}
+
+type queueEntry struct {
+	missingCount, awaitingCount, failureCount uint8
+	isUndecodable, awaitsReturn               bool
+	// isRequeued is true if the key was added again, perhaps during its step.
+	isRequeued bool
+}
+
+type delayedKey struct {
+	key     placement.KeyID
+	retryAt time.Time
+}
+
+// Backlog summarizes the stripes that a node has yet to complete.
+type Backlog struct {
+	// StripeCount counts the stripes that are, or may be, incomplete, other than
+	// those in ReturnCount.
+	StripeCount int
+	// ItemCount counts the items that await repair.
+	ItemCount int
+	// UndecodableCount counts the stripes that local repair cannot restore.
+	UndecodableCount int
+	// ReturnCount counts the whole stripes that await the move to their primary group.
+	ReturnCount int
+}
+
+func (b *Backlog) addEntry(entry queueEntry, sign int) {
+	b.ItemCount += sign * int(entry.awaitingCount)
+	if entry.isUndecodable {
+		b.UndecodableCount += sign
+	}
+	if entry.awaitsReturn {
+		b.ReturnCount += sign
+	} else {
+		b.StripeCount += sign
+	}
+}
+
+// updateEntry stores finding in entry.
+func (q *queue) updateEntry(entry queueEntry, finding *Finding) queueEntry {
+	entry.missingCount, entry.awaitingCount = uint8(finding.MissingCount), uint8(finding.AwaitingCount)
+	entry.isUndecodable, entry.awaitsReturn = finding.IsUndecodable, finding.AwaitsReturn
+	if previous, isPresent := q.entries[finding.Key]; isPresent {
+		q.totals.addEntry(previous, -1)
+	} else if q.entries == nil {
+		q.entries = map[placement.KeyID]queueEntry{}
+	}
+	q.totals.addEntry(entry, 1)
+	q.entries[finding.Key] = entry
+	return entry
+}
+
+func (q *queue) markReady(key placement.KeyID, entry queueEntry) {
+	urgency := min(max(int(entry.missingCount), 1), urgencyCount) - 1
+	q.ready[urgency] = append(q.ready[urgency], key)
+}
+
+// addKey queues the key of finding, or updates its entry.
+func (q *queue) addKey(finding *Finding) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	_, isPresent := q.entries[finding.Key]
+	if entry := q.updateEntry(queueEntry{isRequeued: isPresent}, finding); !isPresent {
+		q.markReady(finding.Key, entry)
+	}
+}
+
+// takeKeys returns up to maxBatchSize keys, each of which must be passed to
+// finishStep, and for each whether it only awaits its return.
+func (q *queue) takeKeys(now time.Time) (keys []placement.KeyID, awaitsReturn []bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for shift, delayed := range q.delayed {
+		for ; len(delayed) > 0 && !delayed[0].retryAt.After(now); delayed = delayed[1:] {
+			q.markReady(delayed[0].key, q.entries[delayed[0].key])
+		}
+		q.delayed[shift] = delayed
+	}
+	for urgency := urgencyCount - 1; urgency >= 0; urgency-- {
+		count := min(len(q.ready[urgency]), maxBatchSize-len(keys))
+		keys, q.ready[urgency] = append(keys, q.ready[urgency][:count]...), q.ready[urgency][count:]
+	}
+	for _, key := range keys {
+		entry := q.entries[key]
+		awaitsReturn = append(awaitsReturn, entry.awaitsReturn && !entry.isRequeued)
+		entry.isRequeued = false
+		q.entries[key] = entry
+	}
+	return keys, awaitsReturn
+}
+
+// finishStep removes a taken key, or schedules its next step.
+func (q *queue) finishStep(finding *Finding, now time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	entry := q.entries[finding.Key]
+	switch {
+	case entry.isRequeued:
+		q.markReady(finding.Key, entry)
+	case finding.IsComplete:
+		q.totals.addEntry(entry, -1)
+		if delete(q.entries, finding.Key); len(q.entries) == 0 {
+			q.entries, q.ready = nil, [urgencyCount][]placement.KeyID{} // A map does not shrink.
+		}
+	case finding.HasProgressed:
+		q.markReady(finding.Key, q.updateEntry(queueEntry{}, finding))
+	default:
+		shift := entry.failureCount
+		q.updateEntry(queueEntry{failureCount: min(shift+1, maxRetryShift)}, finding)
+		q.delayed[shift] = append(q.delayed[shift], delayedKey{key: finding.Key, retryAt: now.Add(minRetryDelay << shift)})
+	}
+}
+
+func (q *queue) getBacklog() Backlog {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.totals
+}

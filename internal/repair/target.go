@@ -1,0 +1,85 @@
+package repair
+
+import (
+	"context"
+	"io"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+// serveRebuild rebuilds the items of orders on this member.
+func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, error) {
+	var repairID [16]byte
+	if _, err := io.ReadFull(s.Random, repairID[:]); err != nil {
+		return nil, err
+	}
+	results := make([]result, len(orders))
+	var requests memberBatches[Order]
+	// batchIndexes holds the index of each order in the batch of each of its helpers.
+	batchIndexes := make([][]int, len(orders))
+	for index := range orders {
+		order := &orders[index]
+		order.RepairID = repairID
+		if order.Target.Member != s.Self.Member || !s.isOrderValid(order) || s.getSpec(order).Validate() != nil {
+			continue
+		}
+		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); results[index].isSuccess {
+			continue
+		}
+		for _, helper := range order.Helpers {
+			batchIndexes[index] = append(batchIndexes[index], requests.addElement(helper.Member, *order))
+		}
+	}
+	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
+
+	// The commit point. The target and 3 helpers are 4 members that had promised no
+	// later epoch after the contributions arrived, so no later epoch was active.
+	_, confirmed := callMembers[result](ctx, s, protocol.TypeConfirm, answered, func(placement.MemberIndex) []result { return nil })
+	if !s.isCurrent() {
+		return nil, ErrEpochMismatch
+	}
+	for index := range orders {
+		var terms []contribution
+		for helperIndex, batchIndex := range batchIndexes[index] {
+			if member := orders[index].Helpers[helperIndex].Member; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
+				terms = append(terms, replies[member][batchIndex])
+				results[index].byteCount += uint32(len(replies[member][batchIndex].data))
+			}
+		}
+		if len(terms) > 0 && len(terms) == len(orders[index].Helpers) {
+			results[index].isSuccess = s.storeSum(&orders[index], terms)
+		}
+	}
+	if s.isUrgent {
+		// A read is waiting, and the item can be rebuilt again if it is lost.
+		return results, nil
+	}
+	return results, s.Sync(ctx)
+}
+
+// storeSum stores the sum of terms if it matches the writer's digest.
+func (s session) storeSum(order *Order, terms []contribution) bool {
+	item := &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
+		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
+	}}
+	summands, isConsistent := make([][]byte, len(terms)), true
+	for index, term := range terms {
+		summands[index] = term.data
+		isConsistent = isConsistent && term.digests == item.Digests && term.birth == item.Birth
+	}
+	var err error
+	item.Data, err = sharing.SumContributions(summands)
+	defer clear(item.Data)
+	if err != nil || !isConsistent || !item.MatchesDigest() {
+		s.digestMismatchCount.Add(1)
+		return false
+	}
+	if s.Replica.AddRebuiltItem(item) != nil {
+		return false
+	}
+	s.rebuiltCounts[len(terms)].Add(1)
+	return true
+}

@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+	"sharevault/internal/store"
+)
+
+// retirementDelay keeps an obsolete item for reads that chose its version just
+// before it was superseded.
+const retirementDelay = 2 * time.Second
+
+var (
+	errMisplacedItem = errors.New("item does not belong to this node's position")
+	errSecondSlot    = errors.New("node holds another slot of the write")
+	errWrongDigest   = errors.New("item differs from the writer's digest")
+)
+
+// Stripe describes the stripe of a key's current value that this group holds.
+type Stripe struct {
+	Index   uint8
+	WriteID sharing.WriteID
+	// WriterSpares holds the slots that the writer sent to this group's spares.
+	WriterSpares register.SpareSlots
+	// IsHandoff is true if this group holds the stripe for its primary group.
+	IsHandoff bool
+}
+
+func (r *Replica) findStripe(key placement.KeyID, value *register.Value) (Stripe, bool) {
+	for index, primary := range r.Map.GetPrimaries(key) {
+		location, stripe := &value.Locations[index], Stripe{Index: uint8(index), WriteID: value.WriteID}
+		holder := primary
+		if stripe.WriterSpares = location.PrimarySpares; location.IsHandedOff {
+			holder, stripe.WriterSpares, stripe.IsHandoff = location.HandoffGroup, location.HandoffSpares, true
+		}
+		if holder == r.Self.Group {
+			return stripe, value.HasSecret()
+		}
+	}
+	return Stripe{}, false
+}
+
+// GetStripe returns the stripe of key's committed value that this group holds.
+func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
+	record, err := r.GetRecord(key)
+	if err != nil {
+		return Stripe{}, false
+	}
+	return r.findStripe(key, &record.Committed.State.Value)
+}
+
+// HasItem reports whether the node stores an item of writeID.
+func (r *Replica) HasItem(writeID sharing.WriteID) bool {
+	return r.Storage.Has(TableItems, store.ID(writeID))
+}
+
+// GetItem returns the node's item of writeID. It removes an unreadable item, so
+// that repair replaces it.
+func (r *Replica) GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool) {
+	item, err := r.loadItem(writeID)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		_ = r.Storage.Delete(TableItems, store.ID(writeID)) // The next read retries.
+		r.OnItemLoss(key)
+	}
+	return item, err == nil && item.Key == key
+}
+
+func (r *Replica) loadItem(writeID sharing.WriteID) (*register.Item, error) {
+	data, err := r.Storage.Get(TableItems, store.ID(writeID))
+	if err != nil {
+		return nil, err
+	}
+	item := new(register.Item)
+	if err = codec.Decode(data, item); err == nil && !item.IsShare() {
+		item.Data, err = r.Pieces.OpenPiece(writeID[:], item.Data)
+	}
+	return item, err
+}
+
+// addItem stores item unless the node already has it.
+func (r *Replica) addItem(state *keyState, item *register.Item) error {
+	position := placement.GetPositions(state.key, r.Self.Group).FindPosition(r.Self.Member)
+	stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group)
+	if item.Key != state.key || position < placement.SlotsPerStripe && position != int(item.Slot) || isPrimary && stripe != int(item.Stripe) {
+		return errMisplacedItem
+	}
+	if !item.MatchesDigest() {
+		return errWrongDigest
+	}
+	if stored, err := r.loadItem(item.WriteID); err == nil {
+		if stored.ItemHeader != item.ItemHeader {
+			return errSecondSlot
+		}
+		return nil
+	}
+	stored := *item
+	var err error
+	if !item.IsShare() {
+		if stored.Data, err = r.Pieces.SealPiece(item.WriteID[:], item.Data); err != nil {
+			return err
+		}
+	}
+	codec.UseEncoding(&stored, func(data []byte) { err = r.Storage.Put(TableItems, store.ID(item.WriteID), data) })
+	if err == nil {
+		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
+	}
+	return err
+}
+
+// classifyItem retires item if it is obsolete, and tracks it if it is undecided.
+func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
+	switch state.record.Committed.State.GetItemFate(&item.header, r.Self.Group, r.isVoter(state.key)) {
+	case register.FateUndecided:
+		state.undecided = append(state.undecided, item)
+	case register.FateObsolete:
+		r.retired.addWrite(item.header.WriteID, r.GetTime())
+	case register.FateCurrent:
+	}
+}
+
+// trackItem calls change with the locked state of key, and keeps that state in
+// memory if it has undecided items.
+func (r *Replica) trackItem(key placement.KeyID, change func(*keyState) error) error {
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	state, err := r.loadKey(keys, key)
+	if err != nil {
+		return err
+	}
+	if err = change(state); len(state.undecided) > 0 {
+		r.activateKey(keys, state)
+	}
+	return err
+}
+
+// AddRebuiltItem stores an item that repair computed. It never changes which
+// version is current: an item of a superseded write is retired like any other.
+func (r *Replica) AddRebuiltItem(item *register.Item) error {
+	return r.trackItem(item.Key, func(state *keyState) error { return r.addItem(state, item) })
+}
+
+// RemoveItem erases a spare's copy of an item that its home holds.
+func (r *Replica) RemoveItem(writeID sharing.WriteID) error {
+	return r.Storage.Delete(TableItems, store.ID(writeID))
+}
+
+// ScanItems classifies the stored items whose write IDs start with prefix. Over
+// all prefixes, it finds what was undecided or retired before a restart, and
+// removes unreadable items.
+func (r *Replica) ScanItems(prefix uint16) (removedCount int) {
+	for _, id := range r.Storage.ListIDs(TableItems, prefix) {
+		item, err := r.loadItem(sharing.WriteID(id))
+		if err == nil {
+			// A record that cannot be read has already stopped the replica.
+			_ = r.trackItem(item.Key, func(state *keyState) error {
+				r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
+				return nil
+			})
+		} else if !errors.Is(err, store.ErrNotFound) && r.Storage.Delete(TableItems, id) == nil {
+			removedCount++
+		}
+	}
+	return removedCount
+}
+
+// retireItems applies the newly committed state of a key to its items.
+func (r *Replica) retireItems(state *keyState, previous *register.Value) {
+	current := &state.record.Committed.State.Value
+	_, isHeld := r.findStripe(state.key, current)
+	if previous.HasSecret() && (!current.IsCurrent(previous.WriteID) || !isHeld && !r.isVoter(state.key)) {
+		r.retired.addWrite(previous.WriteID, r.GetTime())
+	}
+	undecided := state.undecided
+	state.undecided = undecided[:0]
+	for _, item := range undecided {
+		r.classifyItem(state, item)
+	}
+}
+
+// retirementQueue holds obsolete writes in order of retirement.
+type retirementQueue struct {
+	mutex  sync.Mutex
+	writes []retiredWrite
+}
+
+type retiredWrite struct {
+	writeID   sharing.WriteID
+	retiredAt time.Duration
+}
+
+func (q *retirementQueue) addWrite(writeID sharing.WriteID, now time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.writes = append(q.writes, retiredWrite{writeID: writeID, retiredAt: now})
+}
+
+func (q *retirementQueue) takeWritesBefore(limit time.Duration) []retiredWrite {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for count < len(q.writes) && q.writes[count].retiredAt < limit {
+		count++
+	}
+	taken := q.writes[:count:count]
+	q.writes = q.writes[count:]
+	return taken
+}
+
+func (r *Replica) eraseRetiredItems(now time.Duration) {
+	for _, write := range r.retired.takeWritesBefore(now - retirementDelay) {
+		for _, table := range []store.Table{TableItems, TableBindings} {
+			if id := store.ID(write.writeID); r.Storage.Has(table, id) && r.Storage.Delete(table, id) != nil {
+				r.retired.addWrite(write.writeID, now)
+			}
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/store"
+)
+
+// FormatVersion is the version of the record layouts in the store's tables.
+const FormatVersion = 1
+
+// metadataRecord is the one record of [TableMetadata].
+type metadataRecord struct {
+	formatVersion uint64
+	owner         placement.NodeID
+	// isComplete is true if the replica has caught up at least once on this disk
+	// and no damage was found since.
+	isComplete bool
+	// generations holds the recovery generation of each group.
+	generations []uint64
+}
+
+func (m *metadataRecord) Code(c *codec.Codec) {
+	codec.Uint(c, &m.formatVersion)
+	codec.Uint(c, &m.owner.Group)
+	codec.Uint(c, &m.owner.Member)
+	c.Bool(&m.isComplete)
+	codec.List(c, &m.generations, func(generation *uint64, c *codec.Codec) { codec.Uint(c, generation) })
+}
+
+// metadata holds an immutable record; mutex serializes its replacement.
+type metadata struct {
+	mutex  sync.Mutex
+	record atomic.Pointer[metadataRecord]
+}
+
+func (r *Replica) loadMetadata() error {
+	record := &metadataRecord{formatVersion: FormatVersion, owner: r.Self}
+	data, err := r.Storage.Get(TableMetadata, store.ID{})
+	if err == nil {
+		err = codec.Decode(data, record)
+	}
+	switch {
+	case record.formatVersion != FormatVersion:
+		return fmt.Errorf("data directory has record format version %d, expected %d", record.formatVersion, FormatVersion)
+	case err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt):
+		return fmt.Errorf("read node metadata: %w", err)
+	case record.owner != r.Self:
+		return fmt.Errorf("data directory belongs to node %v, but the certificate names node %v", record.owner, r.Self)
+	}
+	record.generations = append(record.generations, make([]uint64, max(0, len(r.Map.Groups)-len(record.generations)))...)
+	r.metadata.record.Store(record)
+	return nil
+}
+
+func (r *Replica) updateMetadata(update func(*metadataRecord)) error {
+	r.metadata.mutex.Lock()
+	defer r.metadata.mutex.Unlock()
+	previous := r.metadata.record.Load()
+	record := *previous
+	record.generations = slices.Clone(previous.generations)
+	update(&record)
+	if record.isComplete == previous.isComplete && slices.Equal(record.generations, previous.generations) {
+		return nil
+	}
+	if err := r.Storage.Put(TableMetadata, store.ID{}, codec.Encode(&record)); err != nil {
+		return err
+	}
+	r.metadata.record.Store(&record)
+	return nil
+}
+
+// IsComplete reports whether the disk held a caught-up replica at some time and
+// has no known damage. It may still have been rolled back.
+func (r *Replica) IsComplete() bool { return r.metadata.record.Load().isComplete }
+
+// SetComplete records whether the disk holds a caught-up replica.
+func (r *Replica) SetComplete(isComplete bool) error {
+	return r.updateMetadata(func(record *metadataRecord) { record.isComplete = isComplete })
+}
+
+// MarkReady lets the replica vote and answer reads. The merged records must be durable.
+func (r *Replica) MarkReady() { r.isReady.Store(true) }
+
+// GetGenerations returns the recovery generation of each group. The caller must
+// not modify the result.
+func (r *Replica) GetGenerations() []uint64 { return r.metadata.record.Load().generations }
+
+// MergeGenerations raises each group's generation to at least that in generations.
+func (r *Replica) MergeGenerations(generations []uint64) error {
+	return r.updateMetadata(func(record *metadataRecord) {
+		for group := range min(len(generations), len(record.generations)) {
+			record.generations[group] = max(record.generations[group], generations[group])
+		}
+	})
+}
+
+// getVoter must be called with the key's range locked. A donor enters the new
+// epoch and generation before it locks a range, so a vote under the old ones is
+// part of what it donates.
+func (r *Replica) getVoter(key placement.KeyID) (voter register.Voter, isActive bool) {
+	voter.Epoch, isActive = r.GetEpoch()
+	generations := r.GetGenerations()
+	for stripe, group := range r.Map.GetPrimaries(key) {
+		voter.Generations[stripe] = generations[group]
+	}
+	return voter, isActive
+}

@@ -1,0 +1,231 @@
+// Package replica is one node's copy of registers and items. It applies the
+// register's acceptor rules to durable storage, and erases items that a chosen
+// state proves obsolete. It starts no goroutine and has no network access.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/store"
+)
+
+// Tables of the store. The numbers and the record layouts are part of disk format 1.
+const (
+	TableRecords  store.Table = 0
+	TableItems    store.Table = 1
+	TableBindings store.Table = 2
+	TableMetadata store.Table = 3
+)
+
+// Storage is the part of [store.Store] that a replica uses.
+type Storage interface {
+	Get(table store.Table, id store.ID) ([]byte, error)
+	Has(table store.Table, id store.ID) bool
+	Put(table store.Table, id store.ID, value []byte) error
+	Delete(table store.Table, id store.ID) error
+	ListIDs(table store.Table, prefix uint16) []store.ID
+	OnDurable(callback func())
+}
+
+// PieceCipher encrypts repair pieces at rest under keys that the group key wraps.
+type PieceCipher interface {
+	SealPiece(associatedData, plaintext []byte) ([]byte, error)
+	OpenPiece(associatedData, ciphertext []byte) ([]byte, error)
+}
+
+// Options are the dependencies of a [Replica]. The callbacks must not block or
+// call the replica.
+type Options struct {
+	Map     *placement.Map
+	Self    placement.NodeID
+	Storage Storage
+	Pieces  PieceCipher
+	// GetEpoch returns the installed epoch, or zero between epochs.
+	GetEpoch func() (epoch placement.Epoch, isActive bool)
+	// GetTime returns a monotonic time.
+	GetTime func() time.Duration
+	// OnCommit reports a newly learned value whose stripe this group holds.
+	// isNotice is false if the value came from a peer's records.
+	OnCommit func(key placement.KeyID, stripe Stripe, isNotice bool)
+	// OnItemLoss reports that a stored item of key was unreadable and is removed.
+	OnItemLoss func(key placement.KeyID)
+	// OnRecordLoss reports an unreadable record. The replica has stopped serving,
+	// and the node must restart, because it may have lost a vote.
+	OnRecordLoss func(error)
+}
+
+// Replica is safe for concurrent use.
+type Replica struct {
+	Options
+	isReady atomic.Bool
+	// hasLostRecord keeps a replica with an unreadable record from becoming ready.
+	hasLostRecord atomic.Bool
+	ranges        [placement.RangeCount]keyRange
+	metadata      metadata
+	retired       retirementQueue
+}
+
+// keyRange guards the records of one key range.
+type keyRange struct {
+	mutex sync.Mutex
+	// bucketDigests is the XOR of the committed digests in each bucket, or nil if
+	// the range has no record.
+	bucketDigests *BucketDigests
+	active        map[placement.KeyID]*keyState
+}
+
+// keyState is the decoded record of a key. It stays in memory while the key is
+// unsettled or was changed recently.
+type keyState struct {
+	key    placement.KeyID
+	record register.Record
+	// undecided holds the stored items whose write may still commit.
+	undecided []undecidedItem
+	// unsyncedCount counts the accepts that are not durable yet.
+	unsyncedCount atomic.Int32
+	changedAt     time.Duration
+	// reservedUntil ends the period in which deferential prepares are rejected.
+	reservedUntil time.Duration
+	// resolveAt is the earliest time of the next attempt to resolve the key.
+	resolveAt time.Duration
+}
+
+type undecidedItem struct {
+	header   register.ItemHeader
+	storedAt time.Duration
+}
+
+// Open indexes the records in options.Storage. The replica does not vote or
+// answer reads until [Replica.MarkReady].
+func Open(options Options) (*Replica, error) {
+	r := &Replica{Options: options}
+	if err := r.loadMetadata(); err != nil {
+		return nil, err
+	}
+	for bucket := range BucketCount {
+		for _, key := range r.ListKeys(Bucket(bucket)) {
+			if err := r.indexRecord(key); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return r, nil
+}
+
+// indexRecord adds the record of key to the digests. It removes an unreadable
+// record, which catch-up then restores.
+func (r *Replica) indexRecord(key placement.KeyID) error {
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	state, err := r.decodeKey(key)
+	if errors.Is(err, store.ErrCorrupt) {
+		return errors.Join(r.SetComplete(false), r.Storage.Delete(TableRecords, store.ID(key)))
+	}
+	if err != nil {
+		return err
+	}
+	keys.toggleDigest(key, state.record.Committed.Ballot)
+	if !state.record.IsSettled() {
+		r.activateKey(keys, state)
+	}
+	return nil
+}
+
+// IsReady reports whether the replica has caught up since it was opened.
+func (r *Replica) IsReady() bool { return r.isReady.Load() && !r.hasLostRecord.Load() }
+
+// HasLostRecord reports whether a record became unreadable since [Open].
+func (r *Replica) HasLostRecord() bool { return r.hasLostRecord.Load() }
+
+// ReportRecordLoss stops the replica from serving.
+func (r *Replica) ReportRecordLoss(cause error) {
+	if !r.hasLostRecord.Swap(true) {
+		r.OnRecordLoss(cause)
+	}
+}
+
+// ListKeys returns the keys in bucket that have a record.
+func (r *Replica) ListKeys(bucket Bucket) []placement.KeyID {
+	ids := r.Storage.ListIDs(TableRecords, uint16(bucket))
+	keys := make([]placement.KeyID, len(ids))
+	for index, id := range ids {
+		keys[index] = placement.KeyID(id)
+	}
+	return keys
+}
+
+// GetRecord returns the record of key, which is empty for an unknown key.
+func (r *Replica) GetRecord(key placement.KeyID) (register.Record, error) {
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	state, err := r.loadKey(keys, key)
+	if err != nil {
+		return register.Record{}, err
+	}
+	return state.record, nil
+}
+
+func (r *Replica) lockRange(key placement.KeyID) *keyRange {
+	keys := &r.ranges[key.GetRange()]
+	keys.mutex.Lock()
+	return keys
+}
+
+// loadKey returns the active state of key, or decodes a temporary one.
+func (r *Replica) loadKey(keys *keyRange, key placement.KeyID) (*keyState, error) {
+	if state := keys.active[key]; state != nil {
+		return state, nil
+	}
+	state, err := r.decodeKey(key)
+	if err != nil {
+		r.ReportRecordLoss(err)
+	}
+	return state, err
+}
+
+func (r *Replica) decodeKey(key placement.KeyID) (*keyState, error) {
+	state := &keyState{key: key}
+	data, err := r.Storage.Get(TableRecords, store.ID(key))
+	if err == nil {
+		err = codec.Decode(data, &state.record)
+	}
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return nil, fmt.Errorf("read register record: %w", err)
+	}
+	return state, nil
+}
+
+func (r *Replica) activateKey(keys *keyRange, state *keyState) {
+	if keys.active == nil {
+		keys.active = map[placement.KeyID]*keyState{}
+	}
+	keys.active[state.key], state.changedAt = state, r.GetTime()
+}
+
+// saveRecord replaces the record of state. On error, nothing changes.
+func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.Record) error {
+	var err error
+	codec.UseEncoding(record, func(data []byte) { err = r.Storage.Put(TableRecords, store.ID(state.key), data) })
+	if err != nil {
+		return err
+	}
+	previous := state.record.Committed
+	state.record = *record
+	if previous.Ballot != record.Committed.Ballot {
+		keys.toggleDigest(state.key, previous.Ballot)
+		keys.toggleDigest(state.key, record.Committed.Ballot)
+		r.retireItems(state, &previous.State.Value)
+	}
+	// Catch-up merges millions of settled records, which must not stay in memory.
+	if !record.IsSettled() || keys.active[state.key] != nil {
+		r.activateKey(keys, state)
+	}
+	return nil
+}

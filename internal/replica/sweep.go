@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+)
+
+// These timers decide only when a node asks for a new ballot. What that ballot
+// chooses decides whether an item is erased.
+const (
+	// cacheTime is how long a settled key stays decoded in memory.
+	cacheTime = 500 * time.Millisecond
+	// ballotTimeout is the age at which an unresolved ballot counts as abandoned.
+	ballotTimeout = 2 * time.Second
+	// itemTimeout is the age at which an undecided item counts as abandoned.
+	itemTimeout = 15 * time.Second
+	// resolverStagger separates the attempts of a key's voters.
+	resolverStagger = 100 * time.Millisecond
+	// resolveInterval is the least time between one node's attempts for a key.
+	resolveInterval = 3 * time.Second
+)
+
+// Resolution asks for a ballot that settles a key whose writer seems dead.
+type Resolution struct {
+	Path    string
+	Command register.Command
+}
+
+// Sweep erases retired items and drops settled keys from memory. It returns up to
+// limit resolutions to run now, and the number of keys that are overdue.
+func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) {
+	now := r.GetTime()
+	r.eraseRetiredItems(now)
+	for index := range r.ranges {
+		keys := &r.ranges[index]
+		keys.mutex.Lock()
+		var due []*keyState
+		for key, state := range keys.active {
+			if state.record.IsSettled() && len(state.undecided) == 0 {
+				if now-state.changedAt > cacheTime {
+					delete(keys.active, key)
+				}
+			} else if _, isOverdue := r.getResolution(state, now); isOverdue {
+				due = append(due, state)
+			}
+		}
+		// Map order is random; a seeded simulation needs a fixed one.
+		slices.SortFunc(due, func(a, b *keyState) int { return bytes.Compare(a.key[:], b.key[:]) })
+		overdueCount += len(due)
+		for _, state := range due {
+			if now >= state.resolveAt && len(resolutions) < limit && r.IsReady() {
+				resolution, _ := r.getResolution(state, now)
+				resolutions, state.resolveAt = append(resolutions, resolution), now+resolveInterval
+			}
+		}
+		keys.mutex.Unlock()
+	}
+	return resolutions, overdueCount
+}
+
+func (r *Replica) getResolution(state *keyState, now time.Duration) (resolution Resolution, isOverdue bool) {
+	stripe, _ := r.Map.FindStripe(state.key, r.Self.Group)
+	rank := (int(r.Self.Member)*placement.StripeCount + stripe + 1 + int(state.key[5])) % (placement.GroupSize * placement.StripeCount)
+	now -= time.Duration(rank) * resolverStagger
+	isOverdue = !state.record.IsSettled() && now-state.changedAt > ballotTimeout
+	resolution = Resolution{Path: state.record.Path, Command: register.Command{Kind: register.CommandFence}}
+	for _, item := range state.undecided {
+		if now-item.storedAt > itemTimeout {
+			resolution.Command.Birth, isOverdue = max(resolution.Command.Birth, item.header.Birth), true
+		}
+	}
+	// An item without a record has no known path until a peer's record arrives.
+	return resolution, isOverdue && resolution.Path != ""
+}

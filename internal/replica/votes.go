@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+)
+
+// reservationTime is how long a delegate's prepare keeps deferential prepares out.
+const reservationTime = 400 * time.Millisecond
+
+var (
+	errNotVoter = errors.New("node is not in a primary group of the path")
+	errNotReady = errors.New("node is catching up or has no usable epoch")
+)
+
+// voteFunc changes record and fills vote. It runs with the key's range locked.
+type voteFunc func(state *keyState, record *register.Record, vote *register.Vote) (isChanged bool, err error)
+
+// castVote applies apply and passes the vote to reply once it is durable.
+func (r *Replica) castVote(key placement.KeyID, path string, needsActiveEpoch bool, apply voteFunc, reply func(*register.Vote)) {
+	keys := r.lockRange(key)
+	vote, err := r.applyVote(keys, key, path, needsActiveEpoch, apply)
+	keys.mutex.Unlock()
+	if err != nil {
+		reply(new(register.Vote))
+		return
+	}
+	r.Storage.OnDurable(func() { reply(vote) })
+}
+
+func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, needsActiveEpoch bool, apply voteFunc) (*register.Vote, error) {
+	voter, isActive := r.getVoter(key)
+	if !r.IsReady() || voter.Epoch.IsZero() || needsActiveEpoch && !isActive {
+		return nil, errNotReady
+	}
+	state, err := r.loadKey(keys, key)
+	if err != nil {
+		return nil, err
+	}
+	r.activateKey(keys, state)
+	record, vote := state.record, &register.Vote{Voter: voter, IsReady: true}
+	record.Path = path
+	isChanged, err := apply(state, &record, vote)
+	if err == nil && (isChanged || state.record.Path == "") {
+		err = r.saveRecord(keys, state, &record)
+	}
+	if err != nil {
+		return nil, err
+	}
+	vote.Floor = record.GetFloor()
+	return vote, nil
+}
+
+func (r *Replica) isVoter(key placement.KeyID) bool {
+	_, isPrimary := r.Map.FindStripe(key, r.Self.Group)
+	return isPrimary
+}
+
+func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
+	if !r.isVoter(state.key) {
+		return false, errNotVoter
+	}
+	now, isRepeated := r.GetTime(), record.GetFloor() == request.Ballot
+	if !request.IsDeferential {
+		state.reservedUntil = now + reservationTime
+	} else if !isRepeated && (record.HasUnresolvedPromise() || now < state.reservedUntil) {
+		return false, nil
+	}
+	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
+		vote.Latest = record.GetLatest()
+	}
+	return vote.IsGranted && !isRepeated, nil
+}
+
+// HandlePrepare answers request through reply.
+func (r *Replica) HandlePrepare(request *register.PrepareRequest, reply func(*register.Vote)) {
+	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
+		return r.applyPrepare(request, state, record, vote)
+	}, reply)
+}
+
+// HandleStore stores the item of request, and answers through reply once it is durable.
+func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*register.Vote)) {
+	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
+		if err := r.addItem(state, &request.Item); err != nil || request.Ballot == (register.Ballot{}) {
+			return false, err
+		}
+		return r.applyPrepare(&request.PrepareRequest, state, record, vote)
+	}, reply)
+}
+
+// HandleAccept answers request through reply. It needs no active epoch, so that
+// a reader can write a proposal back to a group with fewer than 7 members.
+func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*register.Vote)) {
+	var unsynced *keyState
+	r.castVote(r.Map.HashPath(request.Path), request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
+		if !r.isVoter(state.key) {
+			return false, errNotVoter
+		}
+		previous := record.Accepted
+		vote.IsGranted = record.Accept(&request.Proposal)
+		if record.Accepted == previous {
+			return false, nil
+		}
+		unsynced = state
+		state.unsyncedCount.Add(1)
+		return true, nil
+	}, func(vote *register.Vote) {
+		if unsynced != nil {
+			unsynced.unsyncedCount.Add(-1)
+		}
+		reply(vote)
+	})
+}
+
+// HandleCommit learns a chosen proposal. The record becomes durable later: a lost
+// commit is recovered from peers or by a new ballot.
+func (r *Replica) HandleCommit(notice *register.CommitNotice) error {
+	return r.updateRecord(notice.Path, true, func(record *register.Record) bool {
+		if notice.State != nil {
+			return record.Learn(&register.Proposal{Ballot: notice.Ballot, State: *notice.State})
+		}
+		return record.GetLatest().Ballot == notice.Ballot && record.Learn(record.GetLatest())
+	})
+}
+
+// HandleWithdraw removes a promise that its proposer will never use.
+func (r *Replica) HandleWithdraw(notice *register.WithdrawNotice) error {
+	return r.updateRecord(notice.Path, true, func(record *register.Record) bool { return record.Withdraw(notice.Ballot) })
+}
+
+// updateRecord applies a change that needs no reply.
+func (r *Replica) updateRecord(path string, isNotice bool, update func(*register.Record) (isChanged bool)) error {
+	key := r.Map.HashPath(path)
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	state, err := r.loadKey(keys, key)
+	if err != nil {
+		return err
+	}
+	record, previous := state.record, state.record.Committed.State.Value
+	record.Path = path
+	if !update(&record) {
+		return nil
+	}
+	if err := r.saveRecord(keys, state, &record); err != nil {
+		return err
+	}
+	if value := &record.Committed.State.Value; *value != previous && (isNotice || r.IsReady()) {
+		if stripe, isHeld := r.findStripe(key, value); isHeld {
+			r.OnCommit(key, stripe, isNotice)
+		}
+	}
+	return nil
+}
+
+// HandleRead returns the record and shares that request asks for.
+func (r *Replica) HandleRead(request *register.ReadRequest) *register.ReadReply {
+	reply := r.readRecord(request)
+	for _, writeID := range reply.ListWriteIDs(request) {
+		if item, isPresent := r.GetItem(request.Key, writeID); reply.IsReady && isPresent && item.IsShare() {
+			reply.Shares = append(reply.Shares, register.Share{WriteID: writeID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data})
+		}
+	}
+	return reply
+}
+
+func (r *Replica) readRecord(request *register.ReadRequest) *register.ReadReply {
+	keys := r.lockRange(request.Key)
+	defer keys.mutex.Unlock()
+	state, err := r.loadKey(keys, request.Key)
+	if err != nil || !r.IsReady() {
+		return new(register.ReadReply)
+	}
+	var voter register.Voter
+	if state.record.Accepted != nil && state.unsyncedCount.Load() == 0 {
+		voter, _ = r.getVoter(request.Key)
+	}
+	return register.NewReadReply(&state.record, request, voter)
+}

@@ -1,0 +1,91 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/transport"
+)
+
+const (
+	// replyTimeout is the time after which a node counts as unreachable.
+	replyTimeout = 3 * time.Second
+	pollInterval = 200 * time.Millisecond
+)
+
+// Collector keeps its connections between reports.
+type Collector struct {
+	clusterMap *placement.Map
+	pool       *transport.Pool
+}
+
+// OpenCollector returns a collector. settings must name an operator certificate.
+func OpenCollector(settings *config.Client) (*Collector, error) {
+	clusterMap, pool, err := coordinator.OpenPool(settings)
+	if err != nil {
+		return nil, err
+	}
+	return &Collector{clusterMap: clusterMap, pool: pool}, nil
+}
+
+// Close closes the collector's connections.
+func (c *Collector) Close() { c.pool.Close() }
+
+// Collect returns one report through a temporary [Collector].
+func Collect(ctx context.Context, settings *config.Client) (*Report, error) {
+	collector, err := OpenCollector(settings)
+	if err != nil {
+		return nil, err
+	}
+	defer collector.Close()
+	return collector.Collect(ctx)
+}
+
+// Collect asks every node once. It fails only if a node refuses the request.
+func (c *Collector) Collect(ctx context.Context) (*Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	nodes := make([][placement.GroupSize]*Node, len(c.clusterMap.Groups))
+	var calls errgroup.Group
+	for id := range c.clusterMap.AllNodes() {
+		calls.Go(func() error {
+			body, err := c.pool.Call(ctx, id, uint8(protocol.TypeStatus), transport.PriorityClient, nil)
+			if _, isRefused := errors.AsType[*transport.RemoteError](err); isRefused {
+				return fmt.Errorf("status of node %v: %w", id, err)
+			}
+			if node := new(Node); err == nil && codec.Decode(body, node) == nil {
+				nodes[id.Group][id.Member] = node
+			}
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return NewReport(c.clusterMap, nodes), nil
+}
+
+// WaitUntil collects reports until one satisfies isDone or timeout has passed,
+// and returns the last.
+func (c *Collector) WaitUntil(ctx context.Context, timeout time.Duration, isDone func(*Report) bool) (*Report, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		report, err := c.Collect(ctx)
+		if err != nil || isDone(report) || !time.Now().Before(deadline) {
+			return report, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(pollInterval):
+		}
+	}
+}

@@ -1,0 +1,77 @@
+// Package status collects the state of every node and judges the cluster's health.
+package status
+
+import (
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+)
+
+// Counters are the figures that add up over nodes. Totals restart from zero with
+// the node's process.
+type Counters struct {
+	// AwaitingRepairCount counts the items that are missing or not on their home.
+	AwaitingRepairCount uint64 `json:"items_awaiting_repair"`
+	// IncompleteStripeCount counts the stripes that are, or may be, incomplete.
+	IncompleteStripeCount uint64 `json:"incomplete_stripes"`
+	// UndecodableStripeCount counts the stripes that local repair cannot restore.
+	UndecodableStripeCount uint64 `json:"undecodable_stripes"`
+	// HandedOffStripeCount counts the whole stripes outside their primary group.
+	HandedOffStripeCount uint64 `json:"handed_off_stripes"`
+	// OverdueKeyCount counts, per node, the keys with an abandoned ballot or item.
+	OverdueKeyCount       uint64 `json:"overdue_keys"`
+	RebuiltItemCount      uint64 `json:"rebuilt_items"`
+	RebuiltFromThreeCount uint64 `json:"rebuilt_from_3_helpers"`
+	// DigestMismatchCount counts the rebuilt items that were discarded.
+	DigestMismatchCount     uint64 `json:"digest_mismatches"`
+	RepairBytesInSite       uint64 `json:"repair_bytes_in_site"`
+	RepairBytesBetweenSites uint64 `json:"repair_bytes_between_sites"`
+	HandoffReturnBytes      uint64 `json:"handoff_return_bytes"`
+}
+
+func (c *Counters) listFields() []*uint64 {
+	return []*uint64{
+		&c.AwaitingRepairCount, &c.IncompleteStripeCount, &c.UndecodableStripeCount, &c.HandedOffStripeCount, &c.OverdueKeyCount,
+		&c.RebuiltItemCount, &c.RebuiltFromThreeCount, &c.DigestMismatchCount,
+		&c.RepairBytesInSite, &c.RepairBytesBetweenSites, &c.HandoffReturnBytes,
+	}
+}
+
+func (c *Counters) addCounters(other *Counters) {
+	addends := other.listFields()
+	for index, field := range c.listFields() {
+		*field += *addends[index]
+	}
+}
+
+// Node is one node's reply to a status request.
+type Node struct {
+	Incarnation placement.Incarnation `json:"incarnation"`
+	IsCaughtUp  bool                  `json:"is_caught_up"`
+	// Epoch, Members and KeyFingerprint are zero between epochs.
+	Epoch          placement.Epoch     `json:"-"`
+	Members        placement.MemberSet `json:"-"`
+	KeyFingerprint [8]byte             `json:"-"`
+	// IsScanComplete is true if the counters cover all the node's keys in Epoch.
+	IsScanComplete bool   `json:"is_scan_complete"`
+	RecordCount    uint64 `json:"records"`
+	ItemCount      uint64 `json:"items"`
+	LiveBytes      uint64 `json:"live_bytes"`
+	DiskBytes      uint64 `json:"disk_bytes"`
+	SyncCount      uint64 `json:"syncs"`
+	IsDiskFull     bool   `json:"is_disk_full"`
+	Counters
+}
+
+// Code implements [codec.Message].
+func (n *Node) Code(c *codec.Codec) {
+	codec.Uint(c, &n.Incarnation)
+	n.Epoch.Code(c)
+	codec.Index(c, &n.Members, placement.AllMembers+1)
+	c.Array(n.KeyFingerprint[:])
+	for _, flag := range []*bool{&n.IsCaughtUp, &n.IsScanComplete, &n.IsDiskFull} {
+		c.Bool(flag)
+	}
+	for _, field := range append(n.listFields(), &n.RecordCount, &n.ItemCount, &n.LiveBytes, &n.DiskBytes, &n.SyncCount) {
+		codec.Uint(c, field)
+	}
+}

@@ -1,0 +1,111 @@
+package status
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"sharevault/internal/placement"
+)
+
+// Report is the state of a cluster.
+type Report struct {
+	// IsServing is true if every group has an active epoch of exactly its
+	// reachable nodes, and all of them have caught up.
+	IsServing bool `json:"is_serving"`
+	// IsHealthy is true if, in addition, every stripe is whole.
+	IsHealthy          bool `json:"is_healthy"`
+	NodeCount          int  `json:"nodes"`
+	ReachableNodeCount int  `json:"reachable_nodes"`
+	Counters
+	Groups []Group `json:"groups"`
+}
+
+// Group is the state of one repair group.
+type Group struct {
+	ID   placement.GroupID `json:"id"`
+	Site string            `json:"site"`
+	// Epoch, KeyFingerprint and Members describe the installed epoch with the most members.
+	Epoch          string `json:"epoch"`
+	KeyFingerprint string `json:"key_fingerprint"`
+	Members        []int  `json:"members"`
+	IsServing      bool   `json:"is_serving"`
+	// Problem is empty if every stripe of the group is whole.
+	Problem string `json:"problem,omitempty"`
+	Counters
+	// Nodes is nil at each unreachable member.
+	Nodes [placement.GroupSize]*Node `json:"nodes"`
+}
+
+// NewReport judges the replies of the nodes, by group and member.
+func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *Report {
+	report := &Report{IsServing: true, IsHealthy: true, NodeCount: len(nodes) * placement.GroupSize}
+	for index := range nodes {
+		id := placement.GroupID(index)
+		group := Group{ID: id, Site: clusterMap.Sites[clusterMap.GetSite(id)].Name, Members: []int{}, Nodes: nodes[index]}
+		report.ReachableNodeCount += group.judgeNodes()
+		report.addCounters(&group.Counters)
+		report.IsServing, report.IsHealthy = report.IsServing && group.IsServing, report.IsHealthy && group.Problem == ""
+		report.Groups = append(report.Groups, group)
+	}
+	// A handed-off stripe is whole. It can return only if all its homes are up.
+	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
+	return report
+}
+
+// judgeNodes fills g from g.Nodes, and returns the number of reachable nodes.
+func (g *Group) judgeNodes() int {
+	largest := new(Node)
+	var reachable, agreeing, caughtUp, scanned placement.MemberSet
+	for member, node := range g.Nodes {
+		if node == nil {
+			continue
+		}
+		reachable = reachable.Add(placement.MemberIndex(member))
+		g.addCounters(&node.Counters)
+		if node.Members.Count() > largest.Members.Count() {
+			largest = node
+		}
+	}
+	for member := range reachable.All() {
+		node := g.Nodes[member]
+		if node.Epoch == largest.Epoch && node.KeyFingerprint == largest.KeyFingerprint {
+			agreeing = agreeing.Add(member)
+		}
+		if node.IsCaughtUp {
+			caughtUp = caughtUp.Add(member)
+		}
+		if node.IsScanComplete {
+			scanned = scanned.Add(member)
+		}
+	}
+	if !largest.Epoch.IsZero() {
+		g.Epoch, g.KeyFingerprint = largest.Epoch.String(), hex.EncodeToString(largest.KeyFingerprint[:])
+	}
+	for member := range largest.Members.All() {
+		g.Members = append(g.Members, int(member))
+	}
+	switch {
+	case reachable.Count() < placement.MinActiveMemberCount:
+		g.Problem = fmt.Sprintf("%d of %d nodes are reachable; an active epoch needs %d", reachable.Count(), placement.GroupSize, placement.MinActiveMemberCount)
+	case agreeing != reachable || largest.Members != reachable:
+		g.Problem = "the reachable nodes are not the members of one epoch"
+	case caughtUp != reachable:
+		g.Problem = fmt.Sprintf("%d nodes are catching up", (reachable &^ caughtUp).Count())
+	default:
+		g.IsServing, g.Problem = true, g.describeRepair((reachable &^ scanned).Count())
+	}
+	return reachable.Count()
+}
+
+func (g *Group) describeRepair(scanningCount int) string {
+	switch {
+	case g.UndecodableStripeCount > 0:
+		return fmt.Sprintf("%d stripes are beyond local repair", g.UndecodableStripeCount)
+	case scanningCount > 0:
+		return fmt.Sprintf("%d nodes are checking their stripes", scanningCount)
+	case g.IncompleteStripeCount > 0:
+		return fmt.Sprintf("%d stripes await repair", g.IncompleteStripeCount)
+	default:
+		return ""
+	}
+}
