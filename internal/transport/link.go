@@ -179,7 +179,12 @@ func (l *link) dialNode() (conn *secureConn, err error) {
 }
 
 func (l *link) openConnection() (*secureConn, error) {
-	tcpConn, err := dialTCP(l.pool.ctx, l.pool.options.SourceAddress, l.pool.getAddress(l.peer.node))
+	address := l.pool.getAddress(l.peer.node)
+	gate, err := l.pool.openPartitionGate(address)
+	if err != nil {
+		return nil, err
+	}
+	tcpConn, err := dialTCP(l.pool.ctx, l.pool.options.SourceAddress, address)
 	if err != nil {
 		return nil, err
 	}
@@ -187,6 +192,7 @@ func (l *link) openConnection() (*secureConn, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn.socket.gate = gate
 	// The handshake is complete, so the server has proved that it holds the certificate's key.
 	if conn.peer.Role != identity.RoleNode || conn.peer.Node != l.peer.node {
 		err = fmt.Errorf("server at %s is %s, expected node %s", tcpConn.RemoteAddr(), conn.peer, l.peer.node)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/partition"
 	"sharevault/internal/placement"
 )
 
@@ -26,6 +27,8 @@ type PoolOptions struct {
 	// SourceAddress is the local IP address to dial from. If it is empty, the
 	// kernel selects one.
 	SourceAddress string
+	// PartitionFile lists emulated partitions. It is empty outside local clusters.
+	PartitionFile string
 }
 
 // PeerState is a Pool's knowledge of one node.
@@ -43,6 +46,7 @@ type Pool struct {
 	tlsConfig  *tls.Config
 	getAddress func(placement.NodeID) string
 	options    PoolOptions
+	partitions *partition.Filter // nil without PartitionFile
 	timeouts   timeouts
 	flusher    *flusher
 	monitor    monitor
@@ -66,6 +70,7 @@ func NewPool(credentials *identity.Credentials, getAddress func(placement.NodeID
 
 func newPoolWithTimeouts(credentials *identity.Credentials, getAddress func(placement.NodeID) string, options PoolOptions, timeouts timeouts) *Pool {
 	p := &Pool{tlsConfig: newClientTLSConfig(credentials), getAddress: getAddress, options: options, timeouts: timeouts, flusher: newFlusher()}
+	p.partitions = newPartitionFilter(options)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.groups.Store(new([]*groupPeers))
 	p.monitor.wakeups = make(chan struct{}, 1)

@@ -21,6 +21,7 @@ type socket struct {
 	// These fields are set before the reader and the writer start.
 	isBuffered bool
 	beforeRead func()
+	gate       *partitionGate // nil unless partitions are emulated
 
 	// The reader owns these fields. readCallback is bound once, because a
 	// closure for each read would allocate.
@@ -58,6 +59,9 @@ func (s *socket) Read(data []byte) (int, error) {
 	s.readBuffer = data
 	err := s.rawConn.Read(s.readCallback)
 	s.readBuffer = nil
+	if s.gate != nil && err == nil {
+		err = s.gate.waitUntilConnected(s.rawConn)
+	}
 	switch {
 	case err != nil:
 		return 0, err
@@ -90,6 +94,11 @@ func (s *socket) Write(data []byte) (int, error) {
 // sendRecords passes the collected records to the kernel. If mayBlock is false
 // and the kernel's buffer fills, isComplete is false and the next call continues.
 func (s *socket) sendRecords(mayBlock bool) (isComplete bool, err error) {
+	if s.gate != nil {
+		if isAllowed, err := s.gate.admitWrite(s.rawConn, mayBlock); !isAllowed {
+			return false, err
+		}
+	}
 	if s.writeBuffer == nil {
 		s.recordsMutex.Lock()
 		s.writeBuffer, s.writeOffset, s.records = s.records, 0, nil
