@@ -117,10 +117,6 @@ type position struct {
 	slot   Slot
 }
 
-func getSharePosition(shareIndex int) position {
-	return position{shareIndex / sharesPerStripe, Slot(shareIndex % sharesPerStripe)}
-}
-
 // getShareIndex returns the index, from 0 to 15, of the share at p.
 func (p position) getShareIndex() int { return p.stripe*sharesPerStripe + int(p.slot) }
 
