@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"sharevault/internal/clienttest"
+)
+
+func TestServeHTTPSRejectsPlainHTTP(t *testing.T) {
+	// The test server only provides a certificate and a client that trusts it.
+	certificateSource := httptest.NewTLSServer(nil)
+	defer certificateSource.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	serveErrors := make(chan error, 1)
+	go func(certificate tls.Certificate) {
+		serveErrors <- ServeHTTPS(ctx, listener, certificate, NewHandler(&clienttest.MemoryStore{}, testTokens, 1), slog.New(slog.DiscardHandler))
+	}(certificateSource.TLS.Certificates[0])
+	for scheme, expectedStatus := range map[string]int{"https": http.StatusOK, "http": http.StatusBadRequest} {
+		response, err := certificateSource.Client().Get(scheme + "://" + listener.Addr().String() + "/v1/sys/health")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := response.Body.Close(); err != nil || response.StatusCode != expectedStatus {
+			t.Errorf("%s: status = %d, error %v; expected %d", scheme, response.StatusCode, err, expectedStatus)
+		}
+	}
+	cancel()
+	if err := <-serveErrors; err != nil {
+		t.Errorf("ServeHTTPS = %v, expected nil after cancellation", err)
+	}
+}
