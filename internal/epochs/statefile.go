@@ -83,21 +83,30 @@ func (f *stateFile) load() (state membership.State, keys *dataKeys, err error) {
 }
 
 func (f *stateFile) decodeSlot(slot []byte) (membership.State, *dataKeys, error) {
-	body, hasMagic := bytes.CutPrefix(slot, []byte(slotMagic))
-	if !hasMagic || len(body) < lengthSize || int(binary.BigEndian.Uint16(body)) > len(body)-lengthSize {
-		return membership.State{}, nil, errCorruptState
-	}
-	plaintext, err := f.aead.Open(nil, nil, body[lengthSize:][:binary.BigEndian.Uint16(body)], []byte(slotMagic))
-	defer clear(plaintext)
-	var r record
-	if err != nil || codec.Decode(plaintext, &r) != nil {
-		return membership.State{}, nil, errCorruptState
+	r, err := f.decodeRecord(slot)
+	if err != nil {
+		return membership.State{}, nil, err
 	}
 	if r.state.Installed.IsZero() {
 		return r.state, nil, nil
 	}
 	keys, err := unwrapDataKeys(&r.state, r.wrappedDataKeys)
 	return r.state, keys, err
+}
+
+func (f *stateFile) decodeRecord(slot []byte) (*record, error) {
+	body, hasMagic := bytes.CutPrefix(slot, []byte(slotMagic))
+	if !hasMagic || len(body) < lengthSize || int(binary.BigEndian.Uint16(body)) > len(body)-lengthSize {
+		return nil, errCorruptState
+	}
+	plaintext, err := f.aead.Open(nil, nil, body[lengthSize:][:binary.BigEndian.Uint16(body)], []byte(slotMagic))
+	defer clear(plaintext)
+	var r record
+	if err != nil || codec.Decode(plaintext, &r) != nil {
+		return nil, errCorruptState
+	}
+	r.wrappedDataKeys = bytes.Clone(r.wrappedDataKeys)
+	return &r, nil
 }
 
 // allocate opens the file, extends it to both slots and syncs its directory.

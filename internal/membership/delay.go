@@ -13,23 +13,12 @@ const (
 // delayEstimate is a decaying peak of scheduling and message delays. A sample
 // can at most double it, so that sustained overload lengthens the timeouts and a
 // single pause does not.
-type delayEstimate struct {
-	value time.Duration
-	// nextPeerSampleAt makes the peers that one fault delays count once.
-	nextPeerSampleAt time.Duration
-}
+type delayEstimate struct{ value time.Duration }
 
 func (e *delayEstimate) addSample(sample time.Duration) {
 	e.value = max(e.value, min(sample, 2*e.value+delayIncrement, maxDelay))
 }
 
-func (e *delayEstimate) addPeerSample(now, sample time.Duration) {
-	if sample > e.value && now >= e.nextPeerSampleAt {
-		e.addSample(sample)
-		e.nextPeerSampleAt = now + frequentInterval
-	}
-}
-
 func (e *delayEstimate) decay(elapsed time.Duration) {
-	e.value -= e.value * min(elapsed, time.Second) / delayDecayTime
+	e.value = time.Duration(float64(e.value) * (1 - min(elapsed.Seconds()/delayDecayTime.Seconds(), 1)))
 }

@@ -33,12 +33,16 @@ type peer struct {
 	heartbeat   heartbeat // the latest
 	heardAt     time.Duration
 	isReachable bool
+	// delay is of this peer's heartbeats, so one slow peer affects no other.
+	delay delayEstimate
 
 	isProbed      bool
 	probedAt      time.Duration
 	probeDeadline time.Duration
 	// isOverdue is true if a missing heartbeat started the probe.
 	isOverdue bool
+	// isDisconnected is true from a connection reset until the next heartbeat.
+	isDisconnected bool
 
 	failureCount  int
 	excludedUntil time.Duration
@@ -49,7 +53,7 @@ type peer struct {
 type detector struct {
 	self  placement.MemberIndex
 	now   time.Duration
-	delay delayEstimate
+	delay delayEstimate // of this process's timers
 	peers [placement.GroupSize]peer
 }
 
@@ -65,6 +69,21 @@ func (d *detector) selectPeers(isSelected func(*peer) bool) (members placement.M
 
 func (d *detector) getProbeInterval() time.Duration { return probeInterval + d.delay.value/2 }
 
+// getDelay returns how late the heartbeats of p may be without a fault.
+func (d *detector) getDelay(p *peer) time.Duration {
+	return max(d.delay.value, p.delay.value, time.Duration(p.heartbeat.delayMilliseconds)*time.Millisecond)
+}
+
+// advance moves the clock. lateness is omitted from it.
+func (d *detector) advance(elapsed, lateness time.Duration) {
+	d.now += elapsed
+	d.delay.decay(elapsed)
+	d.delay.addSample(lateness)
+	for member := range d.peers {
+		d.peers[member].delay.decay(elapsed)
+	}
+}
+
 // recordHeartbeat reports false for a duplicate or reordered heartbeat, and for
 // a predecessor of a reachable incarnation.
 func (d *detector) recordHeartbeat(member placement.MemberIndex, incarnation placement.Incarnation, h *heartbeat) bool {
@@ -73,27 +92,37 @@ func (d *detector) recordHeartbeat(member placement.MemberIndex, incarnation pla
 	if isSameLife && h.sequence <= p.heartbeat.sequence || p.isReachable && incarnation < p.incarnation {
 		return false
 	}
-	if silence := d.now - p.heardAt; isSameLife && (p.isReachable || silence < maxDelay) {
-		if p.heartbeat.isFrequent {
-			d.delay.addPeerSample(d.now, silence-frequentInterval)
-		} else if p.isProbed {
-			d.delay.addPeerSample(d.now, d.now-p.probedAt)
-		}
+	if isSameLife && p.isReachable && p.heartbeat.isFrequent {
+		p.delay.addSample(d.now - p.heardAt - frequentInterval)
+	} else if isSameLife && p.isProbed {
+		p.delay.addSample(d.now - p.probedAt)
 	}
 	if h.isSaveOverdue && !p.heartbeat.isSaveOverdue {
 		d.recordFailure(p)
 	}
 	p.incarnation, p.heartbeat, p.heardAt = incarnation, *h, d.now
 	p.isReachable, p.isProbed, p.isOverdue = true, false, false
+	if p.isDisconnected && isSameLife {
+		// This heartbeat may have been sent before the crash, so probe again.
+		d.startProbes(placement.MemberSet(0).Add(member), disconnectTimeout)
+	}
+	p.isDisconnected = false
 	d.startProbes(h.suspects, probeTimeout)
 	return true
 }
 
+func (d *detector) recordDisconnects(members placement.MemberSet) {
+	for member := range members.All() {
+		d.peers[member].isDisconnected = d.peers[member].isReachable
+	}
+	d.startProbes(members, disconnectTimeout)
+}
+
 // startProbes declares members unreachable unless they are heard within timeout.
 func (d *detector) startProbes(members placement.MemberSet, timeout time.Duration) {
-	deadline := d.now + timeout + 3*d.delay.value
 	for member := range members.All() {
-		switch p := &d.peers[member]; {
+		p := &d.peers[member]
+		switch deadline := d.now + timeout + 3*d.getDelay(p); {
 		case p.isProbed:
 			p.probeDeadline = min(p.probeDeadline, deadline)
 		case p.isReachable:
@@ -108,9 +137,9 @@ func (d *detector) getDeadline(p *peer) time.Duration {
 	case p.isProbed:
 		return p.probeDeadline
 	case p.heartbeat.isFrequent:
-		return p.heardAt + 2*frequentInterval + d.delay.value
+		return p.heardAt + 2*frequentInterval + d.getDelay(p)
 	default:
-		return p.heardAt + backgroundInterval + 2*frequentInterval + d.delay.value
+		return p.heardAt + backgroundInterval + 2*frequentInterval + d.getDelay(p)
 	}
 }
 
@@ -123,7 +152,7 @@ func (d *detector) expirePeers(floors *Incarnations) {
 			*p = peer{}
 		case !p.isReachable || d.now < d.getDeadline(p):
 		case p.isProbed:
-			p.isReachable, p.isProbed, p.isOverdue = false, false, false
+			p.isReachable, p.isProbed, p.isOverdue, p.isDisconnected = false, false, false, false
 			if p.heartbeat.accepted.Contains(d.self) {
 				d.recordFailure(p)
 			}

@@ -82,7 +82,8 @@ func (m *Machine) sendHeartbeats(accepted placement.MemberSet) {
 		m.sentAt[member] = m.now
 		h := heartbeat{
 			status: m.sentStatus, life: m.life, sequence: m.sequence, suspects: suspects,
-			isProbe: probed.Contains(member), isFrequent: frequent.Contains(member),
+			delayMilliseconds: uint16(m.delay.value.Milliseconds()),
+			isProbe:           probed.Contains(member), isFrequent: frequent.Contains(member),
 		}
 		const heartbeatCapacity = 48
 		payload := codec.Append(append(make([]byte, 0, heartbeatCapacity), formatHeartbeat), &h)

@@ -160,7 +160,7 @@ func (m *Machine) Step(input Input) (Output, error) {
 	for _, packet := range input.Packets {
 		m.receiveHeartbeat(packet)
 	}
-	m.startProbes(input.Disconnected&placement.AllMembers, disconnectTimeout)
+	m.recordDisconnects(input.Disconnected & placement.AllMembers)
 	m.expirePeers(&m.state.Floors)
 	accepted := m.getAccepted()
 	if component := m.chooseComponent(accepted); component != m.component {
@@ -186,10 +186,7 @@ func (m *Machine) Step(input Input) (Output, error) {
 func (m *Machine) advanceClock(now time.Duration) {
 	if m.hasStepped {
 		lateness := max(now-m.deadline, 0)
-		elapsed := max(now-m.lastStepAt-lateness, 0)
-		m.now += elapsed
-		m.delay.decay(elapsed)
-		m.delay.addSample(lateness)
+		m.advance(max(now-m.lastStepAt-lateness, 0), lateness)
 	}
 	m.hasStepped, m.lastStepAt = true, now
 }

@@ -89,6 +89,8 @@ type heartbeat struct {
 	status
 	life     LifeID
 	sequence uint64
+	// delayMilliseconds is the sender's estimate of its own scheduling delay.
+	delayMilliseconds uint16
 	// suspects have left a probe of the sender unanswered.
 	suspects placement.MemberSet
 	// isProbe asks for an immediate heartbeat.
@@ -101,6 +103,7 @@ type heartbeat struct {
 func (h *heartbeat) Code(c *codec.Codec) {
 	codec.Uint(c, &h.life)
 	codec.Uint(c, &h.sequence)
+	codec.Index(c, &h.delayMilliseconds, uint16(maxDelay.Milliseconds())+1)
 	codeEpoch(c, &h.promised)
 	for _, members := range []*placement.MemberSet{&h.accepted, &h.component, &h.suspects} {
 		codeMemberSet(c, members)

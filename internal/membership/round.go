@@ -55,11 +55,12 @@ func (m *Machine) isRoundCurrent() bool {
 }
 
 func (m *Machine) getProposalTime() time.Duration {
-	isGrowing := m.round == nil || m.component&^m.round.proposal.Members != 0
+	// A member that is heard but not in the component is usually about to join.
+	mayGrow := m.round == nil || m.component&^m.round.proposal.Members != 0 || m.getAccepted() != m.component
 	proposalTime := m.componentChangedAt
 	if m.component.Count() < placement.MinActiveMemberCount {
 		proposalTime += inactiveDelay
-	} else if isGrowing && m.component != placement.AllMembers {
+	} else if mayGrow && m.component != placement.AllMembers {
 		proposalTime += growthDelay
 	}
 	if m.round != nil && (m.round.hasFailed || m.selectPeers(func(p *peer) bool { return p.heartbeat.hasFailed })&m.component != 0) {

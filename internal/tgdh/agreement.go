@@ -227,10 +227,12 @@ func (a *Agreement) deriveGroupSecret() bool {
 		transcript = codec.Append(transcript, &a.contributions[member].Announcement)
 	}
 	transcriptDigest := sha256.Sum256(transcript)
-	a.groupSecret = new(DeriveKey(a.pathSecrets[len(a.pathSecrets)-1].Bytes(), transcriptDigest[:], "group secret"))
+	a.groupSecret = new(DeriveKey(a.getRootSecret(), transcriptDigest[:], "group secret"))
 	a.GetContribution().Confirmation = new(a.computeConfirmation(a.self))
 	return true
 }
+
+func (a *Agreement) getRootSecret() []byte { return a.pathSecrets[len(a.pathSecrets)-1].Bytes() }
 
 func (a *Agreement) computeConfirmation(member placement.MemberIndex) Key {
 	return DeriveKey(a.groupSecret[:], []byte{byte(member)}, "confirmation")
