@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newNodeCommand(), newStatusCommand())
+	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }
 

@@ -18,6 +18,6 @@ func OpenPool(settings *config.Client) (*placement.Map, *transport.Pool, error) 
 		return nil, nil, err
 	}
 	return clusterMap, transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
-		SourceAddress: settings.SourceAddress,
+		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
 	}), nil
 }

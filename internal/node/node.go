@@ -117,7 +117,7 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 		return err
 	}
 	n.pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
-		OnDisconnect: n.handleDisconnect, SourceAddress: settings.SourceAddress,
+		OnDisconnect: n.handleDisconnect, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
 	})
 	defer n.pool.Close()
 	if n.server, err = transport.Listen(settings.ListenAddress, credentials, n.handleRequest); err != nil {

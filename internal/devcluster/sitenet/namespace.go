@@ -168,7 +168,7 @@ func (n Network) createDevice(localSubnet int, defaultSource netip.Addr, queueCo
 	device := &netlink.Tuntap{
 		LinkAttrs:  netlink.LinkAttrs{Name: name},
 		Mode:       netlink.TUNTAP_MODE_TUN,
-		Flags:      netlink.TUNTAP_MULTI_QUEUE_DEFAULTS | netlink.TUNTAP_TUN_EXCL,
+		Flags:      netlink.TUNTAP_MULTI_QUEUE_DEFAULTS,
 		Queues:     queueCount,
 		NonPersist: true,
 	}

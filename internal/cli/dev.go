@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/devcluster"
+)
+
+const targetHelp = `TARGET is site:S, rack:S/R or node:S/G/M (site, group in the site, member),
+all counted from 0. Rack R holds member R of each group. A site includes its gateway.`
+
+// devFlags holds the flags that all dev commands share.
+type devFlags struct {
+	directory string
+}
+
+func newDevCommand() *cobra.Command {
+	var flags devFlags
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster and inject faults into it",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	addDirectoryFlag(command, &flags.directory)
+	router := flags.newClusterCommand("router", "Forward packets between sites; started by `dev up --netns`",
+		func(command *cobra.Command, cluster *devcluster.Cluster) error {
+			return cluster.RunRouter(command.Context())
+		})
+	router.Hidden = true
+	command.AddCommand(
+		newDevUpCommand(&flags),
+		flags.newClusterCommand("env", "Print shell commands that export the gateway addresses and the token", printEnvironment),
+		newDevKillCommand(&flags),
+		flags.newTargetCommand("restart", "Stop TARGET if it runs, and start it with its data", (*devcluster.Cluster).Restart),
+		flags.newTargetCommand("pause", "Suspend TARGET with SIGSTOP", (*devcluster.Cluster).Pause),
+		flags.newTargetCommand("resume", "Continue a paused TARGET", (*devcluster.Cluster).Resume),
+		flags.newTargetCommand("replace", "Replace the nodes of TARGET with new, empty ones", (*devcluster.Cluster).Replace),
+		flags.newTargetCommand("partition", "Isolate TARGET from everything else until `dev heal`",
+			func(cluster *devcluster.Cluster, target devcluster.Target) error { return cluster.Partition(target) }),
+		flags.newClusterCommand("heal", "End all partitions",
+			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Heal() }),
+		newDevTrafficCommand(&flags),
+		flags.newClusterCommand("down", "Stop all processes and remove the network; keep the data",
+			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Down() }),
+		router,
+	)
+	return command
+}
+
+func (f *devFlags) openCluster() (*devcluster.Cluster, error) {
+	cluster, err := devcluster.Open(f.directory)
+	if err != nil {
+		return nil, err
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cluster.SetExecutable(executable)
+	return cluster, nil
+}
+
+func (f *devFlags) newClusterCommand(name, summary string, run func(*cobra.Command, *devcluster.Cluster) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := f.openCluster()
+			if err != nil {
+				return err
+			}
+			return run(command, cluster)
+		},
+	}
+}
+
+func (f *devFlags) newTargetCommand(name, summary string, run func(*devcluster.Cluster, devcluster.Target) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   name + " TARGET",
+		Short: summary,
+		Long:  summary + ".\n\n" + targetHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			target, err := devcluster.ParseTarget(arguments[0])
+			if err != nil {
+				return err
+			}
+			cluster, err := f.openCluster()
+			if err != nil {
+				return err
+			}
+			return run(cluster, target)
+		},
+	}
+}
+
+func newDevKillCommand(flags *devFlags) *cobra.Command {
+	var wipe bool
+	command := flags.newTargetCommand("kill", "Stop TARGET with SIGKILL",
+		func(cluster *devcluster.Cluster, target devcluster.Target) error { return cluster.Kill(target, wipe) })
+	command.Flags().BoolVar(&wipe, "wipe", false, "also delete the data directories")
+	return command
+}
+
+func printEnvironment(command *cobra.Command, cluster *devcluster.Cluster) error {
+	urls := cluster.GetGatewayURLs()
+	_, err := fmt.Fprintf(command.OutOrStdout(),
+		"export VAULT_ADDR=%s\nexport VAULT_TOKEN=%s\nexport VAULT_CACERT=%s\nexport SHAREVAULT_GATEWAYS=%s\n",
+		quoteShellWord(urls[0]), quoteShellWord(cluster.GetToken()),
+		quoteShellWord(cluster.GetAuthorityFile()), quoteShellWord(strings.Join(urls, ",")))
+	return err
+}
+
+var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// quoteShellWord quotes word for a POSIX shell if that is necessary.
+func quoteShellWord(word string) string {
+	if plainShellWord.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
+func newDevTrafficCommand(flags *devFlags) *cobra.Command {
+	var isJSON bool
+	command := flags.newClusterCommand("traffic", "Print the bytes sent between each pair of sites (--netns only)",
+		func(command *cobra.Command, cluster *devcluster.Cluster) error {
+			traffic, err := cluster.ReadTraffic()
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return json.NewEncoder(command.OutOrStdout()).Encode(traffic)
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', tabwriter.AlignRight)
+			printByteMatrix(table, "Bytes between nodes", traffic.NodeBytes)
+			printByteMatrix(table, "\nBytes from or to clients and gateways", traffic.ClientBytes)
+			return table.Flush()
+		})
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+func printByteMatrix(table io.Writer, title string, matrix [][]uint64) {
+	fmt.Fprintf(table, "%s\nfrom\\to\t", title)
+	for to := range matrix {
+		fmt.Fprintf(table, "%d\t", to)
+	}
+	for from, row := range matrix {
+		fmt.Fprintf(table, "\n%d\t", from)
+		for _, byteCount := range row {
+			fmt.Fprintf(table, "%d\t", byteCount)
+		}
+	}
+	fmt.Fprintln(table)
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/devcluster"
+	"sharevault/internal/topology"
+)
+
+const defaultStartTimeout = 5 * time.Minute
+
+func newDevUpCommand(shared *devFlags) *cobra.Command {
+	var (
+		options      devcluster.Options
+		topologyFile string
+		timeout      time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start a local cluster and wait until it serves",
+		Long: `Start a local cluster and wait until it serves.
+
+If --dir holds a cluster, it keeps its data and settings: processes that have
+exited are started, paused ones continue, and partitions heal.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			for name, value := range map[string]int{"sites": options.SiteCount, "groups-per-site": options.GroupsPerSite} {
+				if value <= 0 && command.Flags().Changed(name) {
+					return fmt.Errorf("--%s is %d, expected a positive number", name, value)
+				}
+			}
+			if topologyFile != "" {
+				if options.Topology, err = topology.Load(topologyFile); err != nil {
+					return err
+				}
+			}
+			options.Directory = shared.directory
+			return runDevUp(command, options, timeout)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.SiteCount, "sites", 0,
+		fmt.Sprintf("number of sites (default: all sites of --topology, else %d)", devcluster.DefaultSiteCount))
+	flags.IntVar(&options.GroupsPerSite, "groups-per-site", 0, "number of 10-node repair groups in each site (default 1)")
+	flags.StringVar(&topologyFile, "topology", "",
+		"JSON `FILE` with the sites and their round-trip times (default with --netns: the reference topology)")
+	flags.BoolVar(&options.UseNamespaces, "netns", false, "give each site a network namespace, with the delays of the topology; needs root")
+	flags.Float64Var(&options.LinkMegabitsPerSecond, "link-mbit", 0, "with --netns, cap the traffic that leaves each site, in Mbit/s")
+	flags.DurationVar(&timeout, "timeout", defaultStartTimeout, "maximum time to wait until the cluster serves")
+	return command
+}
+
+func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	startTime := time.Now()
+	cluster, err := devcluster.Up(ctx, options)
+	if err != nil {
+		return err
+	}
+	if options.Topology != nil && cluster.GetTopology() == nil {
+		command.PrintErrln("Without --netns, --topology sets only the names and regions of the sites, and adds no delay.")
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(),
+		"%d nodes in %d sites are serving after %.1f s. Logs are in %s.\nFor Vault clients, run: eval \"$(sharevault dev env --dir %s)\"\n",
+		len(cluster.ListNodes()), cluster.GetSiteCount(), time.Since(startTime).Seconds(),
+		cluster.GetLogDirectory(), quoteShellWord(options.Directory))
+	return err
+}
