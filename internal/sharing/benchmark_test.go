@@ -69,51 +69,50 @@ func BenchmarkComputeRebuildContribution(b *testing.B) {
 	})
 }
 
-// BenchmarkTimingLeakage reports the magnitude of Welch's t statistic between the
-// durations for a zero secret and for random secrets, interleaved at random. A
-// value above 4.5 indicates a leak. The seeded leak branches on each secret byte.
+// BenchmarkTimingLeakage reports a rank statistic z that compares the duration of
+// the arithmetic of split and combine for zero and for random operands, interleaved
+// at random. A value above 4.5 indicates a leak. It excludes hashing and allocation,
+// whose noise would hide the seeded leak: a table lookup for each payload byte.
 func BenchmarkTimingLeakage(b *testing.B) {
 	for _, hasSeededLeak := range []bool{false, true} {
 		b.Run(fmt.Sprintf("seeded_leak=%t", hasSeededLeak), func(b *testing.B) {
-			random := newRandom(21)
-			var durations [2][]float64
+			random, payload := newRandom(21), make([]byte, GetItemSize(256))
+			split, shareBytes := allocateSplit(len(payload))
+			shares := [threshold]Share(listShares(split)[threshold:])
+			var durations [2][]time.Duration
 			for b.Loop() {
-				class, secret := byte(random.Uint64()&1), generateBytes(random, 256)
-				for index := range secret {
-					secret[index] *= class
+				class := byte(random.Uint64() & 1)
+				for _, operand := range [][]byte{payload, shareBytes[:randomShareCount*len(payload)]} {
+					_, _ = random.Read(operand)
+					for index := range operand {
+						operand[index] *= class
+					}
 				}
 				start := time.Now()
 				if hasSeededLeak {
-					for index, value := range secret {
-						secret[index] = multiplyBytes(value, 3)
+					for index, value := range payload {
+						payload[index] = multiplyBytes(value, 3)
 					}
 				}
-				split, err := SplitSecret(random, testPath, testWriteID, secret)
-				if err != nil || combineLastShares(split) != nil {
-					b.Fatal("split or combine failed")
-				}
-				durations[class] = append(durations[class], float64(time.Since(start)))
+				getEncoder().encodeItems(payload, split)
+				interpolatePayload(payload, &shares)
+				durations[class] = append(durations[class], time.Since(start))
 			}
-			b.ReportMetric(computeWelchStatistic(durations), "t")
+			b.ReportMetric(computeRankStatistic(durations[0], durations[1]), "z")
 		})
 	}
 }
 
-// computeWelchStatistic discards samples above the joint median, which contain
-// most scheduling and garbage collection noise.
-func computeWelchStatistic(classes [2][]float64) float64 {
-	all := slices.Sorted(slices.Values(slices.Concat(classes[:]...)))
-	var means [2]float64
-	var squaredError float64
-	for class, samples := range classes {
-		samples = slices.DeleteFunc(samples, func(sample float64) bool { return sample > all[len(all)/2] })
-		count := float64(len(samples))
-		for _, sample := range samples {
-			means[class] += sample / count
-		}
-		for _, sample := range samples {
-			squaredError += (sample - means[class]) * (sample - means[class]) / (count - 1) / count
-		}
+// computeRankStatistic returns the magnitude of the Mann-Whitney z score. Ranks
+// are insensitive to the outliers from scheduling and garbage collection.
+func computeRankStatistic(first, second []time.Duration) float64 {
+	slices.Sort(second)
+	var rankSum float64
+	for _, sample := range first {
+		lowerCount, _ := slices.BinarySearch(second, sample)
+		lowerOrEqualCount, _ := slices.BinarySearch(second, sample+1)
+		rankSum += float64(lowerCount+lowerOrEqualCount) / 2
 	}
-	return math.Abs(means[0]-means[1]) / math.Sqrt(squaredError)
+	pairCount := float64(len(first)) * float64(len(second))
+	return math.Abs(rankSum-pairCount/2) / math.Sqrt(pairCount*float64(len(first)+len(second)+1)/12)
 }
