@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"sharevault/client"
+	"sharevault/internal/bench"
+	"sharevault/internal/config"
+	"sharevault/internal/devcluster"
+	"sharevault/internal/status"
+	"sharevault/internal/workload"
+)
+
+const repairPollInterval = 250 * time.Millisecond
+
+type benchFlags struct {
+	endpointFlags
+	options             bench.Options
+	fault               bench.Fault
+	killTarget          string
+	wipe                bool
+	isJSON, hasTimeline bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var flags benchFlags
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure latency and throughput, verifying every answer",
+		Long: "Preload the secrets that are missing, then apply load. The defaults are the reference workload:\n" +
+			"5 reads to 1 write, Zipf 0.99, 256 B to 4 KB, clients in all sites.\n" +
+			"The exit code is 1 after a wrong answer, an unreadable secret or an unfinished repair.",
+		Example: "  sharevault bench --secrets 10000 --rate 2000 --duration 30s\n" +
+			"  sharevault bench --rate 2000 --kill rack:0/3 --wipe --kill-after 5s\n" +
+			"  sharevault bench --read-all",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return flags.runBenchmark(command) },
+	}
+	flags.addFlags(command)
+	set, options := command.Flags(), &flags.options
+	set.IntVar(&options.SecretCount, "secrets", 0, fmt.Sprintf("number of secrets (default: all preloaded, or %d)", bench.DefaultSecretCount))
+	set.StringVar(&options.Prefix, "prefix", "bench", "parent path of the secrets")
+	set.Float64Var(&options.Rate, "rate", 0, "open-loop requests per second; 0 selects a closed loop")
+	set.IntVar(&options.Concurrency, "concurrency", 64, "workers of a closed loop, the preload and --read-all")
+	set.DurationVar(&options.Duration, "duration", 10*time.Second, "length of the measurement; 0 only preloads")
+	set.DurationVar(&options.Warmup, "warmup", time.Second, "unmeasured load before the measurement")
+	set.DurationVar(&options.Timeout, "timeout", client.DefaultTimeout, "request timeout, and the latency of a failed request")
+	set.IntVar(&options.ReadWeight, "reads", 5, "weight of reads in the mix")
+	set.IntVar(&options.WriteWeight, "writes", 1, "weight of writes in the mix")
+	set.Float64Var(&options.ZipfExponent, "zipf", 0.99, "exponent of the key distribution; 0 is uniform")
+	set.IntVar(&options.Sizes.Min, "min-size", workload.ReferenceSizes.Min, "smallest value in bytes")
+	set.IntVar(&options.Sizes.Max, "max-size", workload.ReferenceSizes.Max, "largest value in bytes")
+	set.Uint64Var(&options.Seed, "seed", 0, "seed of the request sequence (default: random)")
+	set.BoolVar(&options.ReadAll, "read-all", false, "read and verify every secret once, and write nothing")
+	set.StringVar(&options.VersionsFile, "versions-file", "", "file that carries the known versions between runs, to detect lost writes")
+	set.StringVar(&flags.killTarget, "kill", "", "kill site:S, rack:S/R or node:S/G/M under load, and time the repair")
+	set.BoolVar(&flags.wipe, "wipe", false, "with --kill, also destroy the disks")
+	set.DurationVar(&flags.fault.After, "kill-after", 5*time.Second, "time of --kill in the measurement")
+	set.DurationVar(&flags.fault.RepairTimeout, "repair-timeout", 5*time.Minute, "longest wait for the repair after --kill")
+	set.BoolVar(&flags.hasTimeline, "timeline", false, "print one row per second")
+	set.BoolVar(&flags.isJSON, "json", false, "print the report, with the timeline, as JSON")
+	command.MarkFlagsMutuallyExclusive("kill", "address")
+	command.MarkFlagsMutuallyExclusive("kill", "config")
+	return command
+}
+
+func (f *benchFlags) runBenchmark(command *cobra.Command) error {
+	f.options.Seed = getSeed(command, f.options.Seed)
+	if _, err := unix.IoctlGetWinsize(int(os.Stderr.Fd()), unix.TIOCGWINSZ); err == nil {
+		f.options.ProgressOutput = os.Stderr
+	}
+	if f.killTarget != "" {
+		collector, err := f.configureFault()
+		if err != nil {
+			return err
+		}
+		defer collector.Close()
+	} else if f.wipe {
+		return errors.New("--wipe needs --kill")
+	}
+	if err := f.options.Validate(); err != nil {
+		return err
+	}
+	endpoints, err := f.openEndpoints(command.Context())
+	defer closeEndpoints(endpoints)
+	if err != nil {
+		return err
+	}
+	report, err := bench.Run(command.Context(), endpoints, f.options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(printReport(command.OutOrStdout(), f.isJSON, report, report.FormatText(f.hasTimeline)), report.GetFailure())
+}
+
+// configureFault sets f.options.Fault, which uses the returned collector.
+func (f *benchFlags) configureFault() (*status.Collector, error) {
+	target, err := devcluster.ParseTarget(f.killTarget)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := devcluster.Open(f.directory)
+	if err != nil {
+		return nil, err
+	}
+	collector, err := openClusterCollector(cluster)
+	if err != nil {
+		return nil, err
+	}
+	f.fault.Description, f.fault.PollInterval = "kill of "+target.String(), repairPollInterval
+	f.fault.Inject = func() error { return cluster.Kill(target, f.wipe) }
+	f.fault.GetRepairState = func(ctx context.Context) (bench.RepairState, error) {
+		report, err := collector.Collect(ctx)
+		if err != nil {
+			return bench.RepairState{}, err
+		}
+		return bench.RepairState{
+			IsHealthy: report.IsHealthy, AwaitingRepairCount: int(report.AwaitingRepairCount), RebuiltItemCount: int(report.RebuiltItemCount),
+		}, nil
+	}
+	f.options.Fault = &f.fault
+	return collector, nil
+}
+
+func openClusterCollector(cluster *devcluster.Cluster) (*status.Collector, error) {
+	settings, err := config.LoadClient(cluster.GetOperatorConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	return status.OpenCollector(settings)
+}
+
+// getSeed returns seed if --seed is set, and otherwise a random one that is short
+// enough to be exact as a JSON number.
+func getSeed(command *cobra.Command, seed uint64) uint64 {
+	if command.Flags().Changed("seed") {
+		return seed
+	}
+	return uint64(rand.Uint32())
+}
+
+func printReport(output io.Writer, isJSON bool, report any, text string) error {
+	if isJSON {
+		return json.NewEncoder(output).Encode(report)
+	}
+	_, err := io.WriteString(output, text)
+	return err
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/client"
+	"sharevault/internal/bench"
+	"sharevault/internal/config"
+	"sharevault/internal/devcluster"
+	"sharevault/internal/placement"
+)
+
+// endpointFlags selects the clients of a benchmark.
+type endpointFlags struct {
+	clientFlags
+	useHTTP   bool
+	sites     []int
+	addresses []string
+	mount     string
+}
+
+func (f *endpointFlags) addFlags(command *cobra.Command) {
+	f.clientFlags.addFlags(command)
+	set := command.Flags()
+	set.BoolVar(&f.useHTTP, "http", false, "use the local cluster's gateways instead of the library")
+	set.IntSliceVar(&f.sites, "sites", nil, "sites of the local cluster that have clients (default: all)")
+	set.StringSliceVar(&f.addresses, "address", nil, "URLs of KV v2 servers to use instead (environment: VAULT_TOKEN, VAULT_CACERT)")
+	set.StringVar(&f.mount, "mount", "secret", "KV v2 mount, for --address")
+	command.MarkFlagsMutuallyExclusive("config", "address", "sites")
+	command.MarkFlagsMutuallyExclusive("config", "http")
+}
+
+// openEndpoints also returns, with an error, the endpoints that it opened.
+func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
+	if f.configFile != "" {
+		vault, err := openConnectedClient(ctx, f.configFile)
+		if err != nil {
+			return nil, err
+		}
+		return []bench.Endpoint{{Store: vault}}, nil
+	}
+	if len(f.addresses) == 0 {
+		return f.openSiteEndpoints(ctx)
+	}
+	token := os.Getenv("VAULT_TOKEN")
+	if token == "" {
+		return nil, errors.New("--address needs the environment variable VAULT_TOKEN")
+	}
+	for _, address := range f.addresses {
+		store, err := bench.NewHTTPStore(bench.HTTPOptions{Address: address, Mount: f.mount, Token: token, AuthorityFile: os.Getenv("VAULT_CACERT")})
+		if err != nil {
+			return endpoints, err
+		}
+		endpoints = append(endpoints, bench.Endpoint{Store: store})
+	}
+	return endpoints, nil
+}
+
+func (f *endpointFlags) openSiteEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
+	cluster, clusterMap, err := openClusterAndMap(f.directory)
+	if err != nil {
+		return nil, err
+	}
+	sites := f.sites
+	if len(sites) == 0 {
+		for site := range cluster.GetSiteCount() {
+			sites = append(sites, site)
+		}
+	}
+	for _, site := range sites {
+		if site < 0 || site >= cluster.GetSiteCount() {
+			return endpoints, fmt.Errorf("--sites has %d, expected 0 to %d", site, cluster.GetSiteCount()-1)
+		}
+		var endpoint bench.Endpoint
+		if f.useHTTP {
+			endpoint.Store, err = bench.NewHTTPStore(bench.HTTPOptions{
+				Address: cluster.GetGatewayURLs()[site], Mount: "secret", Token: cluster.GetToken(), AuthorityFile: cluster.GetAuthorityFile(),
+			})
+		} else {
+			endpoint.Store, err = openConnectedClient(ctx, cluster.GetSiteClientConfigFile(site))
+		}
+		if err != nil {
+			return endpoints, err
+		}
+		if delays := cluster.GetTopology(); delays != nil {
+			endpoint.Floor = bench.NewFloor(clusterMap, delays.RoundTripMilliseconds[site])
+		}
+		endpoints = append(endpoints, endpoint)
+	}
+	return endpoints, nil
+}
+
+func closeEndpoints(endpoints []bench.Endpoint) {
+	for _, endpoint := range endpoints {
+		if closer, isCloser := endpoint.Store.(io.Closer); isCloser {
+			_ = closer.Close() // Neither kind of store fails to close.
+		}
+	}
+}
+
+func openConnectedClient(ctx context.Context, configFile string) (*client.Client, error) {
+	vault, err := client.Open(configFile)
+	if err == nil {
+		vault.Connect(ctx)
+	}
+	return vault, err
+}
+
+func openClusterAndMap(directory string) (*devcluster.Cluster, *placement.Map, error) {
+	cluster, err := devcluster.Open(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	settings, err := config.LoadClient(cluster.GetClientConfigFile())
+	if err != nil {
+		return nil, nil, err
+	}
+	clusterMap, err := config.LoadMap(settings.MapFile)
+	return cluster, clusterMap, err
+}

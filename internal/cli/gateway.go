@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/client"
+	"sharevault/internal/config"
+	"sharevault/internal/gateway"
+)
+
+// gatewayConnectTimeout bounds the delay that unresponsive nodes add to a start.
+const gatewayConnectTimeout = 2 * time.Second
+
+func newGatewayCommand() *cobra.Command {
+	var configFile string
+	var maxInFlightCount int
+	command := &cobra.Command{
+		Use:   "gateway --config FILE",
+		Short: "Serve the Vault KV v2 API over HTTPS",
+		Long:  "Serve the Vault KV v2 API over HTTPS until SIGTERM.\nThe gateway splits and combines secrets, so run it on a trusted host.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if maxInFlightCount < 1 {
+				return fmt.Errorf("--max-in-flight is %d, expected 1 or more", maxInFlightCount)
+			}
+			settings, err := config.LoadGateway(configFile)
+			if err != nil {
+				return err
+			}
+			return runGateway(command.Context(), settings, maxInFlightCount, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		},
+	}
+	command.Flags().StringVar(&configFile, "config", "", "gateway configuration file")
+	command.Flags().IntVar(&maxInFlightCount, "max-in-flight", gateway.DefaultMaxInFlightCount, "concurrent operations above which requests get HTTP 429")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return command
+}
+
+func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount int, logger *slog.Logger) error {
+	tokens, err := gateway.LoadTokenSet(settings.TokenFile)
+	if err != nil {
+		return err
+	}
+	certificate, err := tls.LoadX509KeyPair(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
+	if err != nil {
+		return fmt.Errorf("load HTTPS certificate: %w", err)
+	}
+	vault, err := client.OpenConfig(&settings.Client)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	connectContext, cancel := context.WithTimeout(ctx, gatewayConnectTimeout)
+	defer cancel()
+	vault.Connect(connectContext)
+	listener, err := net.Listen("tcp", settings.ListenAddress)
+	if err != nil {
+		return err
+	}
+	logger.Info("gateway is serving", "address", listener.Addr().String())
+	return gateway.ServeHTTPS(ctx, listener, certificate, gateway.NewHandler(vault, tokens, maxInFlightCount), logger)
+}

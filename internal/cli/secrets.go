@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/client"
+)
+
+const exitCodeHelp = "\n\nExit codes: 0 success, 1 invalid input or other failure, 2 not found, 3 check-and-set\n" +
+	"conflict, 4 unavailable (no effect), 5 indeterminate (the write may take effect)."
+
+// operationFlags are the flags of a command that makes one client operation.
+type operationFlags struct {
+	clientFlags
+	timeout time.Duration
+}
+
+func (f *operationFlags) addFlags(command *cobra.Command) {
+	f.clientFlags.addFlags(command)
+	command.Flags().DurationVar(&f.timeout, "timeout", client.DefaultTimeout, "timeout of the operation")
+}
+
+func (f *operationFlags) runOperation(ctx context.Context, operation func(context.Context, *client.Client) error) error {
+	if f.timeout <= 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+	}
+	vault, err := client.Open(f.getClientConfigFile())
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	return operation(ctx, vault)
+}
+
+// printSecretJSON omits an empty value.
+func printSecretJSON(output io.Writer, path string, secret client.Secret) error {
+	return json.NewEncoder(output).Encode(struct {
+		Path        string    `json:"path"`
+		Version     uint64    `json:"version"`
+		CreatedTime time.Time `json:"created_time"`
+		Value       []byte    `json:"value_base64,omitempty"`
+	}{path, secret.Version, secret.CreatedAt, secret.Value})
+}
+
+func newPutCommand() *cobra.Command {
+	var flags operationFlags
+	var file string
+	var expectedVersion uint64
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "put PATH",
+		Short:   "Store a secret from standard input or a file",
+		Long:    "Store 1 byte to 64 KiB, exactly as given, as the next version of PATH." + exitCodeHelp,
+		Example: "  head -c 32 /dev/urandom | sharevault put accounts/42\n  sharevault put accounts/42 --file key.bin --cas 1",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path := arguments[0]
+			if err := client.ValidatePath(path); err != nil {
+				return err
+			}
+			value, err := readSecretInput(command, file)
+			if err != nil {
+				return err
+			}
+			defer clear(value)
+			var metadata client.Metadata
+			err = flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) (err error) {
+				if command.Flags().Changed("cas") {
+					metadata, err = vault.CheckAndSet(ctx, path, value, expectedVersion)
+				} else {
+					metadata, err = vault.Put(ctx, path, value)
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return printSecretJSON(command.OutOrStdout(), path, client.Secret{Metadata: metadata})
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "stored %s, version %d\n", path, metadata.Version)
+			return err
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().StringVar(&file, "file", "-", `file that holds the secret; "-" is standard input`)
+	command.Flags().Uint64Var(&expectedVersion, "cas", 0, "store only if this is the current version; 0 means never written")
+	command.Flags().BoolVar(&isJSON, "json", false, "print the metadata as JSON")
+	return command
+}
+
+// readSecretInput returns early if the command is interrupted: the process
+// handles SIGINT, so a blocked read would otherwise ignore it.
+func readSecretInput(command *cobra.Command, file string) ([]byte, error) {
+	input := command.InOrStdin()
+	if file != "-" {
+		opened, err := os.Open(file)
+		if err != nil {
+			return nil, err
+		}
+		defer opened.Close()
+		input = opened
+	}
+	var value []byte
+	readErrors := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = io.ReadAll(io.LimitReader(input, client.MaxSecretSize+1))
+		readErrors <- err
+	}()
+	select {
+	case <-command.Context().Done():
+		return nil, context.Cause(command.Context())
+	case err := <-readErrors:
+		if len(value) > client.MaxSecretSize {
+			return nil, fmt.Errorf("%w: input exceeds %d bytes", client.ErrInvalidSize, client.MaxSecretSize)
+		}
+		return value, err
+	}
+}
+
+func newGetCommand() *cobra.Command {
+	var flags operationFlags
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "get PATH",
+		Short: "Write a secret to standard output",
+		Long:  "Write the exact bytes of the latest version of PATH to standard output." + exitCodeHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
+				secret, err := vault.Get(ctx, arguments[0])
+				if err != nil {
+					return err
+				}
+				defer clear(secret.Value)
+				if isJSON {
+					return printSecretJSON(command.OutOrStdout(), arguments[0], secret)
+				}
+				_, err = command.OutOrStdout().Write(secret.Value)
+				return err
+			})
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print the metadata and the base64 value as JSON")
+	return command
+}
+
+func newDeleteCommand() *cobra.Command {
+	var flags operationFlags
+	command := &cobra.Command{
+		Use:   "delete PATH",
+		Short: "Delete a secret",
+		Long:  "Delete the secret of PATH irreversibly. The path keeps its version number.\nDeleting an absent secret succeeds." + exitCodeHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
+				return vault.Delete(ctx, arguments[0])
+			})
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
