@@ -49,6 +49,7 @@ func newDevCommand() *cobra.Command {
 		flags.newClusterCommand("heal", "End all partitions",
 			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Heal() }),
 		newDevTrafficCommand(&flags),
+		newDevCampaignCommand(&flags.directory),
 		flags.newClusterCommand("down", "Stop all processes and remove the network; keep the data",
 			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Down() }),
 		router,

@@ -1,0 +1,184 @@
+// Package campaign injects seeded random faults into a running cluster under
+// load, and checks that the history of every path is linearizable.
+package campaign
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/workload"
+)
+
+// Each user of Options.Seed has its own random stream.
+const (
+	planStream = iota
+	loadStream
+	diskStream
+)
+
+const healthPollInterval = 250 * time.Millisecond
+
+// Options describes one campaign.
+type Options struct {
+	// Seed determines the sequence of faults and of requests, not their interleaving.
+	Seed     uint64
+	Duration time.Duration
+	// Rate is the open-loop arrival rate per second.
+	Rate     float64
+	KeyCount int
+	// Timeout bounds each operation.
+	Timeout    time.Duration
+	FaultKinds []FaultKind
+	// RoundInterval is the mean time from one round of faults to the next.
+	RoundInterval time.Duration
+	// CheckHealth returns nil if every node is caught up and every stripe is whole.
+	CheckHealth func(context.Context) error
+	// HealthTimeout bounds each wait for a healthy cluster.
+	HealthTimeout   time.Duration
+	MinSuccessRatio float64
+	// OutputDirectory receives the histories that fail the check.
+	OutputDirectory string
+	Logger          *slog.Logger
+}
+
+// Validate returns an error that names the first invalid option.
+func (o *Options) Validate() error {
+	switch {
+	case min(o.Duration, o.Timeout, o.RoundInterval, o.HealthTimeout) <= 0:
+		return fmt.Errorf("duration is %v, timeout %v, round interval %v and health timeout %v; expected all positive",
+			o.Duration, o.Timeout, o.RoundInterval, o.HealthTimeout)
+	case !(o.Rate > 0) || math.IsInf(o.Rate, 1):
+		return fmt.Errorf("rate is %g, expected a positive number", o.Rate)
+	case o.KeyCount < 1:
+		return fmt.Errorf("key count is %d, expected 1 or more", o.KeyCount)
+	case len(o.FaultKinds) == 0:
+		return fmt.Errorf("no fault kind is selected, expected some of %v", AllFaultKinds)
+	}
+	for _, kind := range o.FaultKinds {
+		if !slices.Contains(AllFaultKinds, kind) {
+			return fmt.Errorf("unknown fault kind %q, expected one of %v", kind, AllFaultKinds)
+		}
+	}
+	return nil
+}
+
+type runner struct {
+	options    *Options
+	clusterMap *placement.Map
+	injector   injector
+	load       *load
+	report     *Report
+}
+
+// Run executes a campaign with one store per site of clusterMap. It reverts its
+// faults before it returns, also when ctx ends. Broken promises are in the report,
+// not in the error: see [Report.GetFailure].
+func Run(ctx context.Context, cluster Cluster, clusterMap *placement.Map, siteStores []Store, options Options) (*Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	r := &runner{
+		options: &options, clusterMap: clusterMap,
+		injector: injector{cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, diskStream))},
+		report:   &Report{FormatVersion: reportFormatVersion, Seed: options.Seed, KeyCount: options.KeyCount, MinSuccessRatio: options.MinSuccessRatio},
+	}
+	if err := r.waitUntilHealthy(ctx); err != nil {
+		return nil, fmt.Errorf("before the campaign: %w", err)
+	}
+	r.load = newLoad(siteStores, &options)
+	clusterError := r.runFaultsUnderLoad(ctx)
+	if clusterError == nil {
+		clusterError = r.waitUntilHealthy(ctx)
+	}
+	if clusterError != nil {
+		r.report.ClusterError = clusterError.Error()
+	}
+	options.Logger.Info("reading every key and checking histories")
+	r.report.UnreadableCount = r.load.readAllKeys(ctx)
+	checkStartedAt := time.Now()
+	var err error
+	if r.report.Violations, err = r.load.checkHistories(ctx); err != nil {
+		return nil, err
+	}
+	r.report.CheckSeconds = time.Since(checkStartedAt).Seconds()
+	return r.report, nil
+}
+
+func (r *runner) runFaultsUnderLoad(ctx context.Context) error {
+	r.load.availability.Store(newAvailability(r.clusterMap, nil))
+	loadContext, stopLoad := context.WithTimeout(ctx, r.options.Duration)
+	var loadTask sync.WaitGroup
+	loadTask.Go(func() { r.load.generateLoad(loadContext) })
+	plan := newPlanner(r.clusterMap, r.options)
+	var err error
+	for next := plan.drawRound(); err == nil && workload.Sleep(loadContext, next.recoveryDuration) == nil; next = plan.drawRound() {
+		err = r.runRound(loadContext, next)
+	}
+	stopLoad()
+	r.report.LoadSeconds = min(time.Since(r.load.startedAt), r.options.Duration).Seconds()
+	loadTask.Wait()
+	r.report.Counts = r.load.counters.getCounts()
+	r.report.SuccessRatio = r.report.GetSuccessRatio()
+	return err
+}
+
+// runRound returns early, without an error, if ctx ends.
+func (r *runner) runRound(ctx context.Context, next round) error {
+	if next.requiresHealth {
+		if err := r.waitUntilHealthy(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	startSeconds, counts := time.Since(r.load.startedAt).Seconds(), r.load.counters.getCounts()
+	r.options.Logger.Info("injecting", "second", math.Round(startSeconds), "faults", fmt.Sprint(next.faults),
+		"hold", next.holdDuration.Round(time.Millisecond), "operations", counts.OperationCount,
+		"failed_with_quorum", counts.QuorumCount-counts.QuorumAnsweredCount)
+	r.load.availability.Store(newAvailability(r.clusterMap, next.faults))
+	var injected []Fault
+	var err error
+	for _, fault := range next.faults {
+		if err = r.injector.injectFault(fault); err != nil {
+			err = fmt.Errorf("inject %v: %w", fault, err)
+			break
+		}
+		injected = append(injected, fault)
+	}
+	if err == nil {
+		// A restart has ended as soon as it is injected.
+		r.load.availability.Store(newAvailability(r.clusterMap, slices.DeleteFunc(slices.Clone(injected), func(fault Fault) bool { return fault.Kind == Restart })))
+		// The end of ctx only shortens the round.
+		_ = workload.Sleep(ctx, next.holdDuration)
+	}
+	err = errors.Join(err, r.injector.revertFaults(injected))
+	r.load.availability.Store(newAvailability(r.clusterMap, nil))
+	r.report.FaultCount += len(injected)
+	r.report.Rounds = append(r.report.Rounds, RoundReport{StartSeconds: startSeconds, EndSeconds: time.Since(r.load.startedAt).Seconds(), Faults: injected})
+	return err
+}
+
+func (r *runner) waitUntilHealthy(ctx context.Context) error {
+	r.options.Logger.Info("waiting for a healthy cluster")
+	for deadline := time.Now().Add(r.options.HealthTimeout); ; {
+		err := r.options.CheckHealth(ctx)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("cluster is not healthy after %v: %w", r.options.HealthTimeout, err)
+		}
+		if err := workload.Sleep(ctx, healthPollInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package campaign
+
+import (
+	"sharevault/internal/placement"
+)
+
+const (
+	readQuorumGroupCount  = 2
+	writeQuorumGroupCount = 3
+)
+
+// availability tells which requests have their quorums under a set of faults. It
+// counts only groups that can hold an active epoch.
+type availability struct {
+	clusterMap      *placement.Map
+	isGroupActive   []bool
+	isSiteIsolated  []bool
+	activeSiteCount int
+}
+
+func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
+	a := &availability{
+		clusterMap:     clusterMap,
+		isGroupActive:  make([]bool, len(clusterMap.Groups)),
+		isSiteIsolated: make([]bool, len(clusterMap.Sites)),
+	}
+	unavailable := memberSets{}
+	for _, fault := range faults {
+		// These nodes run until the end of the round.
+		if fault.Kind != Rollback && fault.Kind != Corrupt {
+			unavailable.addNodes(fault.nodes)
+		}
+		if fault.Kind == Partition && fault.isSite {
+			a.isSiteIsolated[clusterMap.GetSite(fault.nodes[0].Group)] = true
+		}
+	}
+	activeSites := map[int]bool{}
+	for index, group := range clusterMap.Groups {
+		if placement.GroupSize-unavailable[placement.GroupID(index)].Count() >= placement.MinActiveMemberCount {
+			a.isGroupActive[index], activeSites[group.Site] = true, true
+		}
+	}
+	a.activeSiteCount = len(activeSites)
+	return a
+}
+
+func (a *availability) hasQuorum(clientSite int, path string, isWrite bool) bool {
+	activeCount := 0
+	for _, group := range a.clusterMap.GetPrimaries(a.clusterMap.HashPath(path)) {
+		if a.isGroupActive[group] {
+			activeCount++
+		}
+	}
+	switch {
+	case a.isSiteIsolated[clientSite]:
+		return false
+	case isWrite:
+		return activeCount >= writeQuorumGroupCount && a.activeSiteCount >= placement.StripeCount
+	default:
+		return activeCount >= readQuorumGroupCount
+	}
+}
