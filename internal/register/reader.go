@@ -32,6 +32,8 @@ type Reader struct {
 	evidence    evidence
 	sources     shareSources
 	shares      []Share
+	// senders holds the node that sent each of shares.
+	senders []placement.NodeID
 	// failedShareCount is the number of shares at the last failed combination.
 	failedShareCount int
 
@@ -61,7 +63,7 @@ func NewReader(environment Environment, clusterMap *placement.Map, path string, 
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
 	r.evidence.layout = &r.layout
 	r.sources.initialize(environment, clusterMap, &r.layout)
-	r.shares = make([]Share, 0, placement.ShareThreshold)
+	r.shares, r.senders = make([]Share, 0, placement.ShareThreshold), make([]placement.NodeID, 0, placement.ShareThreshold)
 	return r
 }
 
@@ -114,7 +116,7 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 		}
 		r.sources.handleReply(node, request, answer)
 		r.evidence.addReply(node, request, answer)
-		r.addShares(answer.Shares)
+		r.addShares(node, answer.Shares)
 		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot
 		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) && !r.hasAskedWriteQuorum {
 			r.askWriteQuorum()
@@ -135,10 +137,16 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	r.advance(hasFailed)
 }
 
-func (r *Reader) addShares(shares []Share) {
+// addShares keeps one share of a write from each node. A node that could supply 8
+// could forge a whole payload, with a matching HMAC.
+func (r *Reader) addShares(node placement.NodeID, shares []Share) {
 	for _, share := range shares {
-		if !containsShare(r.shares, &share) {
-			r.shares = append(r.shares, share)
+		isRepeated := false
+		for index, sender := range r.senders {
+			isRepeated = isRepeated || sender == node && r.shares[index].WriteID == share.WriteID
+		}
+		if !isRepeated {
+			r.shares, r.senders = append(r.shares, share), append(r.senders, node)
 		}
 	}
 }

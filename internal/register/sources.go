@@ -2,7 +2,6 @@ package register
 
 import (
 	"cmp"
-	"crypto/subtle"
 	"slices"
 	"time"
 
@@ -268,13 +267,4 @@ func (s *shareSources) takeLongestRoundTrip() time.Duration {
 	roundTrip := s.longestRoundTrip
 	s.longestRoundTrip = 0
 	return roundTrip
-}
-
-// containsShare reports whether shares has an identical copy of share. Two
-// differing copies of one slot are both kept, because either may be the wrong one.
-func containsShare(shares []Share, share *Share) bool {
-	return slices.ContainsFunc(shares, func(other Share) bool {
-		return other.Slot == share.Slot && other.Stripe == share.Stripe && other.WriteID == share.WriteID &&
-			subtle.ConstantTimeCompare(other.Data, share.Data) == 1
-	})
 }
