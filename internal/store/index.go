@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 )
 
 // location is the position of an encoded record. Its zero value means none.
@@ -114,6 +115,26 @@ func (x *index) listIDs(prefix uint16) []ID {
 		}
 	}
 	return ids
+}
+
+const prefetchCount = 64
+
+// prefetchEntries loads the initial slots of at most prefetchCount records into
+// the CPU cache. The loads are independent, so their cache misses overlap.
+func prefetchEntries(tables *[TableCount]index, records []record) {
+	entries := make([]*indexEntry, 0, prefetchCount)
+	for i := range records {
+		id := &records[i].id
+		if page := tables[records[i].table].buckets[id[0]]; page != nil && page[id[1]].count > 0 {
+			b := &page[id[1]]
+			entries = append(entries, &b.entries[b.getInitialSlot((*idSuffix)(id[2:]))])
+		}
+	}
+	var sum segmentNumber
+	for _, entry := range entries {
+		sum += entry.segment
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (b *bucket) getInitialSlot(suffix *idSuffix) int {

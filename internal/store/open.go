@@ -140,8 +140,11 @@ func (s *Store) replaySegment(current *segment) (err error) {
 			return err
 		}
 	}
-	for i := range records {
-		s.applyRecord(current, &records[i])
+	for chunk := range slices.Chunk(records, prefetchCount) {
+		prefetchEntries(&s.tables, chunk)
+		for i := range chunk {
+			s.applyRecord(current, &chunk[i])
+		}
 	}
 	if hasSummary {
 		current.summarySize, current.isSealed = getSummarySize(records), true
