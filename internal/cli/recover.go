@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/client"
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/config"
+	"sharevault/internal/placement"
+	"sharevault/internal/recovery"
+	"sharevault/internal/sharing"
+)
+
+type recoverFlags struct {
+	keyPaths                       []string
+	mapFile, path, writeID, output string
+	recoversAll                    bool
+}
+
+func newRecoverCommand() *cobra.Command {
+	var flags recoverFlags
+	command := &cobra.Command{
+		Use:   "recover --key FILE_OR_DIRECTORY (--path PATH | --all --output DIRECTORY) DATA_DIRECTORY...",
+		Short: "Recover secrets offline from the disks of stopped nodes",
+		Long: "Combine any 8 shares from the data directories, without a running cluster and without changing them.\n" +
+			"The result is the latest version that these disks show. Its freshness is unverified.",
+		Example: "  sharevault recover --key .sharevault/keys --map .sharevault/cluster.json --path db/password .sharevault/data/*",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, directories []string) error {
+			return flags.runRecovery(command.Context(), directories, command.OutOrStdout(), command.ErrOrStderr())
+		},
+	}
+	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "node key file, or directory of them; repeatable")
+	command.Flags().StringVar(&flags.mapFile, "map", "", "cluster map file; lets errors name the nodes that hold missing shares")
+	command.Flags().StringVar(&flags.path, "path", "", "path of the secret to recover")
+	command.Flags().StringVar(&flags.writeID, "write-id", "", "with --path: recover this write, even if it is superseded, deleted or uncommitted")
+	command.Flags().BoolVar(&flags.recoversAll, "all", false, "recover every secret, and print one JSON line for each path")
+	command.Flags().StringVar(&flags.output, "output", "", "new file for --path (default: standard output), or new directory for --all")
+	command.MarkFlagsOneRequired("path", "all")
+	command.MarkFlagsMutuallyExclusive("path", "all")
+	command.MarkFlagsMutuallyExclusive("write-id", "all")
+	cobra.CheckErr(command.MarkFlagRequired("key"))
+	return command
+}
+
+// parseSelection validates the flags that select secrets, and returns --write-id.
+func (f *recoverFlags) parseSelection() (writeID sharing.WriteID, err error) {
+	if f.recoversAll {
+		if f.output == "" {
+			err = errors.New("--all needs --output DIRECTORY")
+		}
+		return writeID, err
+	}
+	decoded, err := hex.DecodeString(f.writeID)
+	if copy(writeID[:], decoded); f.writeID != "" && (err != nil || len(decoded) != len(writeID) || writeID == sharing.WriteID{}) {
+		return writeID, fmt.Errorf("--write-id is %q, expected a nonzero ID of %d hexadecimal digits", f.writeID, 2*len(writeID))
+	}
+	return writeID, client.ValidatePath(f.path)
+}
+
+func (f *recoverFlags) runRecovery(ctx context.Context, directories []string, stdout, stderr io.Writer) (err error) {
+	writeID, err := f.parseSelection()
+	if err != nil {
+		return err
+	}
+	keys, err := recovery.LoadKeys(f.keyPaths)
+	if err != nil {
+		return err
+	}
+	var clusterMap *placement.Map
+	if f.mapFile != "" {
+		if clusterMap, err = config.LoadMap(f.mapFile); err != nil {
+			return err
+		}
+	}
+	disks := recovery.OpenDisks(directories, keys, clusterMap)
+	defer func() { err = errors.Join(err, disks.Close()) }()
+	printRecoveryDisks(stderr, disks)
+	if disks.CountUsable() == 0 {
+		return fmt.Errorf("none of the %d data directories is usable", len(directories))
+	}
+	fmt.Fprintln(stderr, "freshness is unverified: disks that were not read may hold a later version or a delete")
+	if !f.recoversAll {
+		return f.recoverPath(ctx, disks, writeID, stdout, stderr)
+	}
+	summary, err := disks.ExportAll(ctx, f.output, stdout)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(stderr, "%d recovered, %d deleted, %d failed, %d with warnings\n",
+		summary.RecoveredCount, summary.DeletedCount, summary.FailedCount, summary.WarningCount)
+	if summary.FailedCount > 0 {
+		return fmt.Errorf("%d paths were not recovered; their JSON lines give the reasons", summary.FailedCount)
+	}
+	return nil
+}
+
+func printRecoveryDisks(stderr io.Writer, disks *recovery.DiskSet) {
+	for _, disk := range disks.Disks {
+		switch {
+		case disk.Err != nil:
+			fmt.Fprintf(stderr, "skipped %s: %v\n", disk.Directory, disk.Err)
+		case disk.Owner != nil:
+			fmt.Fprintf(stderr, "opened %s (node %v) with node key %s\n", disk.Directory, disk.Owner, disk.KeyFile)
+		default:
+			fmt.Fprintf(stderr, "opened %s with node key %s\n", disk.Directory, disk.KeyFile)
+		}
+		if disk.DamagedRecordCount > 0 {
+			fmt.Fprintf(stderr, "warning: %s has lost at least %d records to damage\n", disk.Directory, disk.DamagedRecordCount)
+		}
+	}
+}
+
+func (f *recoverFlags) recoverPath(ctx context.Context, disks *recovery.DiskSet, writeID sharing.WriteID, stdout, stderr io.Writer) error {
+	if f.output != "" {
+		if err := disks.CheckOutputPath(f.output); err != nil {
+			return err
+		}
+	}
+	result := disks.RecoverSecret(ctx, f.path, writeID)
+	defer clear(result.Secret)
+	for _, warning := range result.Warnings {
+		fmt.Fprintln(stderr, "warning:", warning)
+	}
+	switch {
+	case errors.Is(result.Err, recovery.ErrDeleted) || errors.Is(result.Err, recovery.ErrNoRecord):
+		return fmt.Errorf("%w: %q: %w", client.ErrNotFound, f.path, result.Err)
+	case result.Err != nil:
+		return fmt.Errorf("recover %q: %w", f.path, result.Err)
+	case f.writeID != "":
+		fmt.Fprintf(stderr, "recovered write %x of %q, which may be superseded, deleted or uncommitted\n", writeID, f.path)
+	case result.IsCommitted:
+		fmt.Fprintf(stderr, "recovered version %d of %q (committed)\n", result.Version, f.path)
+	default:
+		fmt.Fprintf(stderr, "recovered version %d of %q (accepted; no disk shows it committed)\n", result.Version, f.path)
+	}
+	if f.output != "" {
+		return atomicfile.Create(f.output, result.Secret)
+	}
+	_, err := stdout.Write(result.Secret)
+	return err
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"sharevault/internal/recovery/recoverytest"
+	"sharevault/internal/register"
+)
+
+func TestRecoverCommand(t *testing.T) {
+	const secret = "recovered\x00value"
+	cluster := recoverytest.NewCluster(t)
+	cluster.Put("live", register.State{}, []byte(secret))
+	cluster.Commit("deleted", cluster.Put("deleted", register.State{}, []byte(secret)),
+		cluster.NewCommand(register.CommandDelete), cluster.ListShareHolders("deleted"))
+	cluster.Stop()
+	directories := cluster.ListDirectories(slices.Collect(cluster.Map.AllNodes())...)
+	outputFile := filepath.Join(t.TempDir(), "secret")
+	testCases := []struct {
+		flags                          []string
+		expectedExitCode               int
+		expectedStdout, expectedStderr string
+	}{
+		{[]string{"--path", "live"}, 0, secret, "freshness is unverified"},
+		{[]string{"--path", "live", "--output", outputFile}, 0, "", `recovered version 1 of "live" (committed)`},
+		{[]string{"--path", "live", "--output", outputFile}, exitFailure, "", "file exists"},
+		{[]string{"--path", "deleted"}, exitNotFound, "", "is deleted"},
+		{[]string{"--path", "absent"}, exitNotFound, "", "no version"},
+		{[]string{"--path", "live", "--write-id", "12"}, exitFailure, "", "32 hexadecimal digits"},
+		{[]string{"--all"}, exitFailure, "", "--all needs --output"},
+	}
+	for _, testCase := range testCases {
+		var stdout, stderr strings.Builder
+		root := newRootCommand()
+		root.SetOut(&stdout)
+		root.SetErr(&stderr)
+		root.SetArgs(slices.Concat([]string{"recover", "--key", cluster.KeyDirectory}, testCase.flags, directories))
+		exitCode := 0
+		if err := root.ExecuteContext(t.Context()); err != nil {
+			exitCode = getExitCode(err)
+			stderr.WriteString(err.Error())
+		}
+		if exitCode != testCase.expectedExitCode || stdout.String() != testCase.expectedStdout ||
+			!strings.Contains(stderr.String(), testCase.expectedStderr) || strings.Contains(stderr.String(), secret) {
+			t.Errorf("recover %v: exit code %d, stdout %q, stderr %q, expected %+v", testCase.flags, exitCode, &stdout, &stderr, testCase)
+		}
+	}
+	if content, err := os.ReadFile(outputFile); string(content) != secret {
+		t.Errorf("output file holds %q, %v, expected %q", content, err, secret)
+	}
+}

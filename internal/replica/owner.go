@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"fmt"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/store"
+)
+
+// ReadOwner returns the node that wrote storage, without opening a replica. It
+// fails with [store.ErrNotFound] if that node never caught up, and with
+// [store.ErrCorrupt] if the metadata record is damaged.
+func ReadOwner(storage Storage) (placement.NodeID, error) {
+	data, err := storage.Get(TableMetadata, store.ID{})
+	if err != nil {
+		return placement.NodeID{}, err
+	}
+	record := metadataRecord{formatVersion: FormatVersion}
+	err = codec.Decode(data, &record)
+	if record.formatVersion != FormatVersion {
+		err = fmt.Errorf("data directory has record format version %d, expected %d", record.formatVersion, FormatVersion)
+	}
+	return record.owner, err
+}
