@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -52,11 +53,9 @@ func RunRouter(ctx context.Context, options RouterOptions) error {
 	if options.LinkMegabitsPerSecond > 0 {
 		shared.nanosecondsPerByte = 8e3 / options.LinkMegabitsPerSecond
 	}
-	// A worker that returns from a system call always finds an idle processor.
+	// Each worker occupies a processor, also while it waits.
 	runtime.GOMAXPROCS(siteCount + 2)
-	// The kernel schedules sessions before threads where autogroups are enabled.
-	// Priorities only reduce the delay error on a busy machine, so errors are ignored.
-	_ = os.WriteFile("/proc/self/autogroup", fmt.Append(nil, routerNiceness), 0)
+	raisePriority()
 
 	startTime := time.Now()
 	failures := make(chan error, siteCount)
@@ -76,6 +75,15 @@ func RunRouter(ctx context.Context, options RouterOptions) error {
 	}
 }
 
+// raisePriority reduces the delay error on a busy machine. The router works
+// without it, so errors are ignored.
+func raisePriority() {
+	// Where autogroups are enabled, the kernel schedules sessions before threads.
+	_ = os.WriteFile("/proc/self/autogroup", fmt.Append(nil, routerNiceness), 0)
+	// The router leads its process group, and new threads inherit the priority.
+	_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), routerNiceness)
+}
+
 // routerWorker forwards the packets that leave one site, and those of one queue
 // of the host device. The kernel steers a flow to the queue on which it last
 // received a packet, so that queue carries the host's traffic to the same site.
@@ -87,11 +95,9 @@ type routerWorker struct {
 	buffer    [deviceMTU]byte
 }
 
-// forwardPackets returns only on failure. It waits in ppoll on its own thread,
-// because the timers of the Go runtime have a resolution of 1 ms.
+// forwardPackets returns only on failure. It waits in ppoll, because the timers
+// of the Go runtime have a resolution of 1 ms.
 func (w *routerWorker) forwardPackets(inputs ...int) error {
-	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), routerNiceness)
 	var descriptors []unix.PollFd
 	for _, input := range inputs {
 		descriptors = append(descriptors, unix.PollFd{Fd: int32(input), Events: unix.POLLIN})
@@ -103,7 +109,7 @@ func (w *routerWorker) forwardPackets(inputs ...int) error {
 			remainingTime = unix.NsecToTimespec(int64(max(deliveryTime-w.getTime(), 0)))
 			timeout = &remainingTime
 		}
-		if _, err := unix.Ppoll(descriptors, timeout, nil); err != nil && !errors.Is(err, unix.EINTR) {
+		if err := pollDescriptors(descriptors, timeout); err != nil {
 			return fmt.Errorf("poll TUN queues: %w", err)
 		}
 		for _, descriptor := range descriptors {
@@ -117,14 +123,14 @@ func (w *routerWorker) forwardPackets(inputs ...int) error {
 		now := w.getTime()
 		for packet := w.queue.popDuePacket(now); packet != nil; packet = w.queue.popDuePacket(now) {
 			// A failed write is a packet loss, which TCP repairs.
-			_, _ = unix.Write(w.outputs[packet.subnet], packet.content)
+			_, _ = transferPacket(unix.SYS_WRITE, w.outputs[packet.subnet], packet.content)
 		}
 	}
 }
 
 func (w *routerWorker) readPackets(input int) error {
 	for range maxReadBatch {
-		byteCount, err := unix.Read(input, w.buffer[:])
+		byteCount, err := transferPacket(unix.SYS_READ, input, w.buffer[:])
 		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
 			return nil
 		}
@@ -140,3 +146,25 @@ func (w *routerWorker) readPackets(input int) error {
 }
 
 func (w *routerWorker) getTime() time.Duration { return time.Since(w.startTime) }
+
+// The workers use raw system calls. With ordinary ones, the runtime's monitor
+// thread keeps reassigning their processors; see journal/site-emulation.md. The
+// runtime's preemption signal interrupts ppoll, so garbage collection proceeds.
+
+func pollDescriptors(descriptors []unix.PollFd, timeout *unix.Timespec) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
+		uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(timeout)), 0, 0, 0)
+	if errno != 0 && errno != unix.EINTR {
+		return errno
+	}
+	return nil
+}
+
+// transferPacket performs a read or a write on a non-blocking descriptor.
+func transferPacket(systemCall uintptr, descriptor int, packet []byte) (byteCount int, err error) {
+	result, _, errno := unix.RawSyscall(systemCall, uintptr(descriptor), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(result), nil
+}
