@@ -13,7 +13,7 @@ type delayEstimator struct {
 
 const (
 	minDelayEstimate = time.Millisecond
-	maxDelayEstimate = 250 * time.Millisecond
+	maxDelayEstimate = time.Second
 	upwardDivisor    = 20
 	downwardDivisor  = 4000
 )

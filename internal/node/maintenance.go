@@ -17,7 +17,8 @@ const (
 	catchUpInterval = 200 * time.Millisecond
 	sweepInterval   = 500 * time.Millisecond
 	// maxResolutionCount bounds the abandoned ballots that a node resolves at once.
-	maxResolutionCount  = 256
+	// Overload abandons ballots, so resolving them must add little load.
+	maxResolutionCount  = 4
 	memberSyncInterval  = 3 * time.Second
 	partnerSyncInterval = 10 * time.Second
 	// scrubInterval separates scrubs. At scrubBytesPerSecond, one takes about 15

@@ -15,13 +15,14 @@ const (
 	// cacheTime is how long a settled key stays decoded in memory.
 	cacheTime = 500 * time.Millisecond
 	// ballotTimeout is the age at which an unresolved ballot counts as abandoned.
-	ballotTimeout = 2 * time.Second
+	ballotTimeout = 4 * time.Second
 	// itemTimeout is the age at which an undecided item counts as abandoned.
 	itemTimeout = 15 * time.Second
-	// resolverStagger separates the attempts of a key's voters.
-	resolverStagger = 100 * time.Millisecond
+	// resolverStagger separates the attempts of a key's 40 voters. It exceeds the
+	// time of a ballot, so that one attempt usually settles the key for all.
+	resolverStagger = 500 * time.Millisecond
 	// resolveInterval is the least time between one node's attempts for a key.
-	resolveInterval = 3 * time.Second
+	resolveInterval = 10 * time.Second
 )
 
 // Resolution asks for a ballot that settles a key whose writer seems dead.

@@ -8,7 +8,7 @@ import (
 const (
 	// A session with an outstanding call sends a ping after max(minPingDelay,
 	// 1.5 RTT) of silence and suspects the node after another
-	// max(minPingTimeout, 2.5 RTT).
+	// max(minPingTimeout, 2.5 RTT), or later if all nodes are slow.
 	minPingDelay   = 75 * time.Millisecond
 	minPingTimeout = 150 * time.Millisecond
 	// notificationPingDelay replaces minPingDelay if only notifications were
@@ -74,6 +74,7 @@ func (s *outboundSession) recordPongLocked(now time.Duration) {
 		return
 	}
 	s.link.recordRoundTrip(now - state.pingSentAt)
+	s.link.pool.overload.addSample(now, now-state.pingSentAt-time.Duration(s.link.roundTripTime.Load()))
 }
 
 func (s *outboundSession) isIdleLocked(now time.Duration) bool {
@@ -122,7 +123,7 @@ func (s *outboundSession) detectFailureLocked(now time.Duration) error {
 	}
 	switch silence := now - state.silentSince; {
 	case state.isPingOutstanding:
-		return s.advanceWaitTimeLocked(max(minPingTimeout, roundTripTime*5/2))
+		return s.advanceWaitTimeLocked(max(minPingTimeout, roundTripTime*5/2) + s.link.pool.overload.getExtraTimeout(now))
 	case len(s.calls) > 0 && silence >= max(minPingDelay, roundTripTime*3/2),
 		state.hasUnconfirmedSend && silence >= notificationPingDelay,
 		!s.link.isBackground && state.pongCount < probeCount && now-state.pingSentAt >= probeInterval:

@@ -50,6 +50,7 @@ type Pool struct {
 	timeouts   timeouts
 	flusher    *flusher
 	monitor    monitor
+	overload   overloadEstimator
 	// ctx ends when the Pool closes.
 	ctx        context.Context
 	cancel     context.CancelFunc
