@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"sharevault/internal/history"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+	"sharevault/internal/store"
+)
+
+// The classes of violation.
+var (
+	errNotLinearizable  = errors.New("history is not linearizable")
+	errDivergentState   = errors.New("chosen states diverge")
+	errWrongSecret      = errors.New("read returned bytes other than those of its version")
+	errNotDurable       = errors.New("write was proposed or acknowledged without 28 durable items")
+	errWrongItem        = errors.New("stored item differs from the writer's")
+	errErasedCurrent    = errors.New("home erased an item of the current version")
+	errSecondSlot       = errors.New("node received two slots of one write")
+	errSecondStripe     = errors.New("site received two stripes of one write")
+	errRepairLeftSite   = errors.New("repair message left its site")
+	errSupersededEpoch  = errors.New("repair committed in a superseded epoch")
+	errUnconfirmedEpoch = errors.New("repair committed in an unconfirmed epoch")
+	errDivergentKey     = errors.New("members of one epoch hold different keys")
+	errNotConverged     = errors.New("cluster did not converge after the faults ended")
+	errUnavailable      = errors.New("operation failed after the faults ended")
+	errPanic            = errors.New("panic")
+)
+
+const allSlots sharing.SlotSet = 1<<placement.SlotsPerStripe - 1
+
+// pathRecord is what the checker knows about one path.
+type pathRecord struct {
+	name       string
+	key        placement.KeyID
+	operations []*history.Operation
+	// knownVersion is the highest version that a client has seen.
+	knownVersion uint64
+	// chosen is the highest proposal whose commit was announced.
+	chosen   register.Proposal
+	versions map[uint64]sharing.WriteID
+}
+
+// recipient is one incarnation of a node.
+type recipient struct {
+	node        placement.NodeID
+	incarnation placement.Incarnation
+}
+
+// writeRecord is what the checker knows about one split.
+type writeRecord struct {
+	id     sharing.WriteID
+	path   *pathRecord
+	value  uint64
+	secret []byte
+	split  *sharing.Split
+	// version is 0 until a proposal of the write is announced as chosen.
+	version uint64
+	slots   map[recipient]sharing.Slot
+	groups  [maxSiteCount]stripeRecord
+	// erasedBy is a home in a primary group that erased its item, or nil.
+	erasedBy *machine
+}
+
+// stripeRecord is the history of one write in one group.
+type stripeRecord struct {
+	hasReceived bool
+	stripe      uint8
+	// durable holds the slots that were ever durable, and destroyed those of which a
+	// fault destroyed a copy and no later copy has become durable.
+	durable, destroyed sharing.SlotSet
+	// isBeyondRepair is true once faults destroyed more than local repair restores.
+	isBeyondRepair bool
+}
+
+func (r *writeRecord) isSuperseded() bool {
+	state := &r.path.chosen.State
+	return r.version != 0 && r.version <= state.Version && !state.IsCurrent(r.id)
+}
+
+// checker observes the messages, disks and epochs of a run. It keeps the first violation.
+type checker struct {
+	world     *world
+	violation error
+	writes    map[sharing.WriteID]*writeRecord
+	epochs    [maxSiteCount][]*epochRecord
+}
+
+func (c *checker) reportViolation(class error, format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = fmt.Errorf("%w at %v: %s", class, c.world.now, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *checker) addWrite(write *writeRecord) {
+	write.slots = map[recipient]sharing.Slot{}
+	c.writes[write.id] = write
+}
+
+// checkRequest inspects each request as it is sent.
+func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, request protocol.Request) {
+	switch request := request.(type) {
+	case *register.StoreRequest:
+		c.checkReceipt(c.world.getMachine(target), &request.Item)
+	case *register.AcceptRequest:
+		if request.Proposal.State.HasSecret() {
+			c.checkDispersal(request.Proposal.State.WriteID)
+		}
+	case *register.CommitNotice:
+		if request.State != nil {
+			c.checkChosenState(c.world.findPath(request.Path), request.Ballot, request.State)
+		}
+	}
+	if request.GetType().IsRepair() && target.Group != sender.identity.Group {
+		c.reportViolation(errRepairLeftSite, "message type %d from %v to %v", request.GetType(), sender.identity, target)
+	}
+}
+
+func (c *checker) checkReceipt(m *machine, item *register.Item) {
+	write, receiver := c.writes[item.WriteID], recipient{node: m.id, incarnation: m.incarnation}
+	if slot, hasSlot := write.slots[receiver]; hasSlot && slot != item.Slot {
+		c.reportViolation(errSecondSlot, "node %v, write %x, slots %d and %d", m.id, write.id[:4], slot, item.Slot)
+	}
+	group := &write.groups[m.id.Group]
+	if group.hasReceived && group.stripe != item.Stripe {
+		c.reportViolation(errSecondStripe, "site %d, write %x, stripes %d and %d", m.id.Group, write.id[:4], group.stripe, item.Stripe)
+	}
+	write.slots[receiver], group.hasReceived, group.stripe = item.Slot, true, item.Stripe
+}
+
+// checkDispersal requires that each stripe has been durable in full in some group.
+// The 28 nodes are distinct, because checkReceipt allows each one slot.
+func (c *checker) checkDispersal(writeID sharing.WriteID) {
+	var isDurable [placement.StripeCount]bool
+	for _, group := range c.writes[writeID].groups {
+		isDurable[group.stripe] = isDurable[group.stripe] || group.durable == allSlots
+	}
+	if isDurable != [...]bool{true, true, true, true} {
+		c.reportViolation(errNotDurable, "write %x, durable stripes %v", writeID[:4], isDurable)
+	}
+}
+
+func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, state *register.State) {
+	if writeID, isKnown := path.versions[state.Version]; isKnown && writeID != state.WriteID {
+		c.reportViolation(errDivergentState, "version %d of %s is write %x and write %x", state.Version, path.name, writeID[:4], state.WriteID[:4])
+	}
+	path.versions[state.Version] = state.WriteID
+	write := c.writes[state.WriteID]
+	if write != nil {
+		write.version = state.Version
+	}
+	if !ballot.IsAbove(path.chosen.Ballot) {
+		return
+	}
+	c.world.logEvent("chosen %s: ballot %v, version %d, write %x, deleted %t, locations %v",
+		path.name, ballot, state.Version, state.WriteID[:4], state.DeletedAt != 0, state.Locations)
+	if previous := &path.chosen.State; state.Version < previous.Version || state.Version == previous.Version && state.HasSecret() && !previous.HasSecret() {
+		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
+	}
+	path.chosen = register.Proposal{Ballot: ballot, State: *state}
+	if write != nil {
+		c.checkErasure(write)
+	}
+}
+
+func (c *checker) checkStoredItem(m *machine, data []byte) {
+	var item register.Item
+	decodeMessage(data, &item)
+	write := c.writes[item.WriteID]
+	if !bytes.Equal(item.Data, write.split.Items[item.Stripe][item.Slot]) || item.Digests != write.split.Digests[item.Stripe] {
+		c.reportViolation(errWrongItem, "node %v, write %x, stripe %d, slot %d", m.id, write.id[:4], item.Stripe, item.Slot)
+	}
+	c.checkReceipt(m, &item)
+	if t := c.world.currentTask; t != nil && t.request != nil {
+		c.world.logEvent("rebuilt on %v: write %x, slot %d", m.id, write.id[:4], item.Slot)
+		c.world.counters[counterRebuiltItems]++
+		c.checkRepairCommit(m, t.request)
+	}
+}
+
+func (c *checker) recordDurableItem(m *machine, id store.ID) {
+	write := c.writes[sharing.WriteID(id)]
+	group, slot := &write.groups[m.id.Group], write.slots[recipient{node: m.id, incarnation: m.incarnation}]
+	group.durable, group.destroyed = group.durable.Add(slot), group.destroyed&^sharing.SlotSet(0).Add(slot)
+}
+
+func (c *checker) checkErasedItem(m *machine, id store.ID) {
+	write := c.writes[sharing.WriteID(id)]
+	c.world.logEvent("erased on %v: write %x", m.id, write.id[:4])
+	_, isPrimary := c.world.clusterMap.FindStripe(write.path.key, m.id.Group)
+	if isPrimary && placement.GetPositions(write.path.key, m.id.Group).FindPosition(m.id.Member) < placement.SlotsPerStripe {
+		write.erasedBy = m
+		c.checkErasure(write)
+	}
+}
+
+// checkErasure requires that a write that a home has erased is not current, then or later.
+func (c *checker) checkErasure(write *writeRecord) {
+	if write.erasedBy != nil && write.path.chosen.State.IsCurrent(write.id) {
+		c.reportViolation(errErasedCurrent, "node %v, write %x", write.erasedBy.id, write.id[:4])
+	}
+}
+
+// checkSecret compares the result of a read with its write, and returns the write's value.
+func (c *checker) checkSecret(path *pathRecord, result *register.ReaderResult) uint64 {
+	write := c.writes[result.Value.WriteID]
+	if write.path != path || !bytes.Equal(result.Secret, write.secret) {
+		c.reportViolation(errWrongSecret, "version %d of %s", result.Value.Version, path.name)
+	}
+	return write.value
+}
+
+func (c *checker) checkHistory(path *pathRecord) {
+	operations := make([]history.Operation, len(path.operations))
+	for index, operation := range path.operations {
+		operations[index] = *operation
+	}
+	if verdict := history.CheckHistory(operations, time.Minute); verdict != history.Linearizable {
+		c.reportViolation(errNotLinearizable, "verdict for %s is %q", path.name, verdict)
+	}
+}

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"sharevault/internal/history"
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// convergenceTimeout is far below the period of the repair scheduler's rescan.
+const convergenceTimeout = 3 * time.Minute
+
+// checkConvergence waits, without client traffic, until findDivergence finds nothing.
+func (w *world) checkConvergence() {
+	for end := w.now + convergenceTimeout; w.checker.violation == nil; w.runFor(time.Second) {
+		err := w.findDivergence()
+		if err == nil {
+			return
+		}
+		if w.now > end {
+			w.checker.reportViolation(errNotConverged, "%v", err)
+		}
+	}
+}
+
+// findDivergence returns an error unless every node serves in a full epoch, every
+// voter has settled on the chosen state, every current stripe is whole at its
+// homes, and no other item remains.
+func (w *world) findDivergence() error {
+	for _, m := range w.machines {
+		if n := m.life; n == nil || !n.replica.IsReady() || n.view == nil || n.view.repair.Members != placement.AllMembers {
+			return fmt.Errorf("node %v is not caught up in an epoch of all members", m.id)
+		}
+	}
+	for _, path := range w.paths {
+		if err := w.findPathDivergence(path); err != nil {
+			return fmt.Errorf("path %s: %w", path.name, err)
+		}
+	}
+	for _, m := range w.machines {
+		if err := w.findOrphan(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *world) findPathDivergence(path *pathRecord) error {
+	layout, state := w.clusterMap.GetLayout(path.key), &path.chosen.State
+	for stripe := range layout.Primaries {
+		mustBeWhole := state.HasSecret() && !w.checker.writes[state.WriteID].isStripeBeyondRepair(stripe)
+		if mustBeWhole && state.Locations[stripe].IsHandedOff {
+			return fmt.Errorf("stripe %d of write %x is still handed off", stripe, state.WriteID[:4])
+		}
+		for position := range placement.GroupSize {
+			n := w.getMachine(layout.GetNode(stripe, position)).life
+			record, err := n.replica.GetRecord(path.key)
+			requireNoError(err)
+			if !record.IsSettled() || record.Committed.Ballot != path.chosen.Ballot {
+				return fmt.Errorf("node %v has committed %v and floor %v, expected %v", n.identity, record.Committed.Ballot, record.GetFloor(), path.chosen.Ballot)
+			}
+			if isHome := position < placement.SlotsPerStripe; mustBeWhole && n.replica.HasItem(state.WriteID) != isHome {
+				return fmt.Errorf("node %v at position %d: has an item of write %x: %t, expected %t", n.identity, position, state.WriteID[:4], !isHome, isHome)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *writeRecord) isStripeBeyondRepair(stripe int) bool {
+	for _, group := range r.groups {
+		if group.isBeyondRepair && int(group.stripe) == stripe {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) findOrphan(m *machine) error {
+	for _, id := range m.disk.tables.listIDs(replica.TableItems) {
+		write := w.checker.writes[sharing.WriteID(id)]
+		state := &write.path.chosen.State
+		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
+		if !state.IsCurrent(write.id) || !isPrimary && !state.Locations[write.groups[m.id.Group].stripe].IsHandedOff {
+			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
+		}
+	}
+	return nil
+}
+
+// checkAvailability requires a read, a put and another read of each path to
+// succeed at the first attempt.
+func (w *world) checkAvailability() {
+	c := &client{endpoint: w.newEndpoint(hostIndex(len(w.machines)))}
+	for _, kind := range []history.Kind{history.Get, history.Put, history.Get} {
+		pendingCount := len(w.paths)
+		for _, path := range w.paths {
+			c.runRequest(path, kind, defaultTimeout, func(outcome history.Outcome) {
+				if pendingCount--; outcome != history.Succeeded && outcome != history.Deleted {
+					w.checker.reportViolation(errUnavailable, "%s of %s is %s", kind, path.name, outcome)
+				}
+			})
+		}
+		w.runUntil(2*defaultTimeout, func() bool { return pendingCount == 0 })
+	}
+}

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// The fault model for rollbacks and wipes.
+const (
+	// maxLostDiskCount members of each group may have lost data and not caught up.
+	// One group at a time may exceed it.
+	maxLostDiskCount = placement.GroupSize - placement.MinActiveMemberCount
+	// maxDestroyedGroupCount groups may lose stripes beyond local repair, which
+	// leaves the 8 shares of two stripes.
+	maxDestroyedGroupCount = 2
+)
+
+func (w *world) loseMemberDisks() {
+	w.loseDisks(w.drawMachines(maxLostDiskCount), w.drawFaultDuration())
+}
+
+func (w *world) loseSiteDisks() {
+	count := min(maxLostDiskCount+1+w.random.IntN(placement.GroupSize), placement.GroupSize)
+	w.loseDisks(w.listMachines(w.drawGroup(), w.drawMembers(count)), w.drawFaultDuration())
+}
+
+// loseDisks restarts machines, which are members of one group. If the fault model
+// permits, it also rolls back or wipes their disks, or replaces them.
+func (w *world) loseDisks(machines []*machine, downtime time.Duration) {
+	w.restartMachines(machines, downtime)
+	group, isWipe, keptCounts := machines[0].id.Group, w.drawEvent(0.4), make([]int, len(machines))
+	for index, m := range machines {
+		if !isWipe {
+			keptCounts[index] = max(len(m.disk.log)-1-w.random.IntN(drawElement(w, []int{4, 16, 256})), 0)
+		}
+	}
+	destroyed := w.listDestroyedSlots(machines, keptCounts)
+	if !w.admitLoss(machines, destroyed) {
+		return
+	}
+	for write, slots := range destroyed {
+		write.groups[group].destroyed = slots
+		write.groups[group].isBeyondRepair = write.groups[group].isBeyondRepair || !isDecodable(write.groups[group].stripe, slots)
+	}
+	for index, m := range machines {
+		w.logEvent("disk of %v keeps %d of %d writes", m.id, keptCounts[index], len(m.disk.log))
+		w.counters[counterLostDisks]++
+		m.disk.truncateLog(keptCounts[index])
+		if m.hasLostData = true; isWipe && w.drawEvent(0.3) {
+			m.incarnation++
+		}
+	}
+}
+
+// listDestroyedSlots returns, for each affected write that is not superseded, the
+// destroyed slots of the machines' group once their logs are cut to keptCounts.
+func (w *world) listDestroyedSlots(machines []*machine, keptCounts []int) map[*writeRecord]sharing.SlotSet {
+	destroyed := map[*writeRecord]sharing.SlotSet{}
+	for index, m := range machines {
+		kept := replayLog(m.disk.log[:keptCounts[index]])
+		for id := range m.disk.tables[replica.TableItems] {
+			if write := w.checker.writes[sharing.WriteID(id)]; kept[replica.TableItems][id] == nil && !write.isSuperseded() {
+				slot := write.slots[recipient{node: m.id, incarnation: m.incarnation}]
+				destroyed[write] |= write.groups[m.id.Group].destroyed.Add(slot)
+			}
+		}
+	}
+	return destroyed
+}
+
+// admitLoss reports whether the loss is within the fault model, and if so records it.
+func (w *world) admitLoss(machines []*machine, destroyed map[*writeRecord]sharing.SlotSet) bool {
+	var lostCounts [maxSiteCount]int
+	for _, m := range w.machines {
+		if m.hasLostData || slices.Contains(machines, m) {
+			lostCounts[m.id.Group]++
+		}
+	}
+	if slices.Sort(lostCounts[:]); lostCounts[maxSiteCount-2] > maxLostDiskCount {
+		return false
+	}
+	group, isBeyondRepair := machines[0].id.Group, false
+	for write, slots := range destroyed {
+		isBeyondRepair = isBeyondRepair || !isDecodable(write.groups[group].stripe, slots)
+	}
+	if !isBeyondRepair || slices.Contains(w.destroyedGroups, group) {
+		return true
+	}
+	if len(w.destroyedGroups) == maxDestroyedGroupCount {
+		return false
+	}
+	w.destroyedGroups = append(w.destroyedGroups, group)
+	return true
+}
+
+// isDecodable reports whether the other slots of stripe determine the missing ones.
+func isDecodable(stripe uint8, missing sharing.SlotSet) bool {
+	for slot := range sharing.Slot(placement.SlotsPerStripe) {
+		if _, isFound := sharing.ChooseHelpers(int(stripe), slot, allSlots&^missing, 0); missing.Contains(slot) && !isFound {
+			return false
+		}
+	}
+	return true
+}

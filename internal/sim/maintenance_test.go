@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+// The constants and loops of this file follow package node. A loop that would
+// poll without effect is started by an event instead.
+const (
+	catchUpInterval     = 200 * time.Millisecond
+	sweepInterval       = 500 * time.Millisecond
+	memberSyncInterval  = 3 * time.Second
+	partnerSyncInterval = 10 * time.Second
+	maxResolutionCount  = 256
+)
+
+type maintenanceState struct {
+	isCatchingUp, isRecovering, hasRecoveryRequest bool
+}
+
+func (n *node) startMaintenance(skipsCatchUp bool) {
+	if skipsCatchUp {
+		n.isCatchingUp = true
+		n.startTask(func() {
+			for n.catchUp.CompleteCatchUp(context.Background()) != nil {
+				n.sleepFor(catchUpInterval)
+			}
+			n.handleReadiness()
+		})
+	}
+	n.scheduleEvent(n.world.drawDuration(sweepInterval), n.sweepReplica)
+}
+
+func (n *node) wakeCatchUp(delay time.Duration) {
+	n.scheduleEvent(delay, func() {
+		if n.isCatchingUp || n.replica.IsReady() || n.view == nil || !n.view.isActive() {
+			return
+		}
+		n.isCatchingUp = true
+		n.startTask(func() {
+			_ = n.catchUp.AttemptCatchUp(context.Background()) // A failed attempt is repeated.
+			if n.isCatchingUp = false; n.replica.IsReady() {
+				n.world.counters[counterCatchUps]++
+				n.handleReadiness()
+			} else {
+				n.wakeCatchUp(catchUpInterval)
+			}
+		})
+	})
+}
+
+func (n *node) wakeGroupRecovery() {
+	if n.hasRecoveryRequest = true; n.isRecovering {
+		return
+	}
+	n.isRecovering = true
+	n.world.counters[counterGroupRecoveries]++
+	n.startTask(func() {
+		for n.hasRecoveryRequest {
+			n.sleepFor(n.world.drawDuration(catchUpInterval))
+			n.hasRecoveryRequest = false
+			err := n.catchUp.AttemptGroupRecovery(context.Background())
+			n.world.logEvent("group recovery on %v: error %v", n.identity, err)
+		}
+		n.isRecovering = false
+	})
+}
+
+func (n *node) handleReadiness() {
+	n.world.logEvent("ready %v", n.identity)
+	n.machine.hasLostData = false
+	n.scheduleSynchronization(memberSyncInterval, n.catchUp.SynchronizeMember)
+	n.scheduleSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner)
+	for _, id := range n.machine.disk.tables.listIDs(replica.TableItems) {
+		n.replica.ScanItems(binary.BigEndian.Uint16(id[:]))
+	}
+	n.wakeRepair()
+}
+
+func (n *node) scheduleSynchronization(meanInterval time.Duration, synchronize func(context.Context, *rand.Rand) error) {
+	n.scheduleEvent(meanInterval/2+n.world.drawDuration(meanInterval), func() {
+		n.startTask(func() {
+			_ = synchronize(context.Background(), n.world.random) // The next round repeats it.
+			n.scheduleSynchronization(meanInterval, synchronize)
+		})
+	})
+}
+
+func (n *node) sweepReplica() {
+	resolutions, _ := n.replica.Sweep(maxResolutionCount)
+	for _, resolution := range resolutions {
+		n.world.counters[counterResolutions]++
+		n.world.logEvent("resolve %s on %v: fence %d", resolution.Path, n.identity, resolution.Command.Birth)
+		n.submitCommand(resolution.Path, resolution.Command, func(*register.SubmitReply) {})
+	}
+	n.scheduleEvent(n.world.sweepInterval, n.sweepReplica)
+}
