@@ -36,7 +36,8 @@ func writeBody(writer http.ResponseWriter, status int, body []byte) {
 // writeWrapped writes Vault's response wrapper around the output of appendContent.
 func writeWrapped(writer http.ResponseWriter, status int, appendContent func([]byte) []byte) {
 	buffer := bufferPool.Get().(*[]byte)
-	body := append((*buffer)[:0], `{"request_id":"`...)
+	body := (*buffer)[:0]
+	body = append(body, `{"request_id":"`...)
 	body = appendRequestID(body)
 	body = append(body, `","lease_id":"","renewable":false,"lease_duration":0,"data":`...)
 	body = appendContent(body)

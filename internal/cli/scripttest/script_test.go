@@ -1,0 +1,60 @@
+// Package scripttest runs the client commands of the real binary against a local
+// cluster, from the scripts in testdata.
+package scripttest
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"sharevault/internal/cli"
+	"sharevault/internal/devcluster"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"sharevault": func() { os.Exit(cli.Run(os.Args[1:])) }})
+}
+
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Setup: func(environment *testscript.Env) error {
+			directory := filepath.Join(environment.WorkDir, "cluster")
+			environment.Setenv("SHAREVAULT_DIR", directory)
+			environment.Defer(func() { stopCluster(t, directory) })
+			return errors.Join(writeBinaryFile(environment.WorkDir, "largest", 64<<10), writeBinaryFile(environment.WorkDir, "too-large", 64<<10+1))
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"expect-exit": expectExitCode},
+	})
+}
+
+func stopCluster(t *testing.T, directory string) {
+	cluster, err := devcluster.Open(directory)
+	if err == nil {
+		err = cluster.Down()
+	}
+	if err != nil && !errors.Is(err, devcluster.ErrNoCluster) {
+		t.Errorf("stop cluster: %v", err)
+	}
+}
+
+func writeBinaryFile(directory, name string, size int) error {
+	content := make([]byte, size)
+	for index := range content {
+		content[index] = byte(index)
+	}
+	return os.WriteFile(filepath.Join(directory, name), content, 0o600)
+}
+
+// expectExitCode implements `expect-exit CODE COMMAND...` for a nonzero CODE.
+func expectExitCode(script *testscript.TestScript, _ bool, arguments []string) {
+	err := script.Exec(arguments[1], arguments[2:]...)
+	if exitError, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || strconv.Itoa(exitError.ExitCode()) != arguments[0] {
+		script.Fatalf("result = %v, expected exit code %s", err, arguments[0])
+	}
+}
