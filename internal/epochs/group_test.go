@@ -12,9 +12,9 @@ import (
 	"sharevault/internal/placement"
 )
 
-// testGroup connects services in memory. Its users run under synctest.
+// testGroup connects services in memory. Tests run it under synctest.
 type testGroup struct {
-	t         *testing.T
+	t         testing.TB
 	authority *identity.Authority
 	options   [placement.GroupSize]Options
 
@@ -23,14 +23,14 @@ type testGroup struct {
 	isolated placement.MemberSet
 }
 
-func newTestGroup(t *testing.T) *testGroup {
-	t.Helper()
+func newTestGroup(tb testing.TB) *testGroup {
+	tb.Helper()
 	authority, err := identity.NewAuthority()
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
-	g := &testGroup{t: t, authority: authority}
-	t.Cleanup(func() {
+	g := &testGroup{t: tb, authority: authority}
+	tb.Cleanup(func() {
 		for member := range placement.AllMembers.All() {
 			g.stop(member)
 		}
@@ -41,9 +41,9 @@ func newTestGroup(t *testing.T) *testGroup {
 	return g
 }
 
-func newStartedGroup(t *testing.T) *testGroup {
-	t.Helper()
-	g := newTestGroup(t)
+func newStartedGroup(tb testing.TB) *testGroup {
+	tb.Helper()
+	g := newTestGroup(tb)
 	for member := range placement.AllMembers.All() {
 		g.start(member)
 	}

@@ -1,0 +1,27 @@
+package epochs
+
+import (
+	"testing"
+
+	"sharevault/internal/placement"
+)
+
+// BenchmarkRekey measures the time from a restart until all 10 members have the
+// new view, with real cryptography and fsync and an in-memory network.
+func BenchmarkRekey(b *testing.B) {
+	g := newStartedGroup(b)
+	for b.Loop() {
+		g.stop(4)
+		g.start(4)
+		g.waitForView(placement.AllMembers)
+	}
+}
+
+func BenchmarkSealAndOpenPiece(b *testing.B) {
+	ring, piece := generateDataKeys().newKeyRing(), make([]byte, 1536)
+	for b.Loop() {
+		if _, err := ring.open(testAssociatedData, ring.seal(testAssociatedData, piece)); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
