@@ -124,6 +124,8 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 		return nil
 	}
 	for leader := range view.Members.All() {
+		// The leader reports its recovery in a pull, so an earlier pull must not count.
+		s.donors = s.donors.Remove(leader)
 		return s.Call(ctx, s.getMember(leader), new(RecoverRequest), new(protocol.Empty))
 	}
 	return nil
