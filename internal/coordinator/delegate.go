@@ -98,13 +98,14 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 	}
 	floor := d.getFloor(path)
 	for attempt := range maxBallotCount {
+		retriedCount := len(batch)
 		ballotContext, cancel := context.WithTimeout(ctx, ballotTimeout)
 		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
 		cancel()
 		if result.IsChosen {
 			d.onChosen(path, &result.Proposal)
 			for index := range batch {
-				batch[index].reply(result.GetReply(index))
+				batch[index].reply(result.GetRetryReply(index, retriedCount))
 			}
 			return
 		}

@@ -44,6 +44,17 @@ func (r *ProposerResult) GetReply(index int) *SubmitReply {
 	return &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
 }
 
+// GetRetryReply is [ProposerResult.GetReply] for a batch whose first retriedCount
+// commands were in an earlier accept. Another proposer may have completed that
+// accept and evicted their decisions, so a fence does not prove them unapplied.
+func (r *ProposerResult) GetRetryReply(index, retriedCount int) *SubmitReply {
+	reply := r.GetReply(index)
+	if reply.Status == StatusFenced && index < retriedCount {
+		reply.Status = StatusIndeterminate
+	}
+	return reply
+}
+
 // NewProposer returns a proposer for path with a ballot above floor. It calls
 // getCommands after the prepare phase, so that commands which arrive during
 // that phase join the same ballot.
