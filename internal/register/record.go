@@ -17,9 +17,9 @@ type Record struct {
 	Committed Proposal
 	// Accepted is nil, or a proposal above Committed.
 	Accepted *Proposal
-	// IsInherited is true if Accepted came from a donor during catch-up. It is
-	// then reported to proposers but is no vote: this acceptor may have promised
-	// a higher ballot before it received the proposal.
+	// IsInherited is true if Accepted came from a donor or from an earlier life.
+	// It is then reported to proposers but is no vote: this acceptor may have
+	// promised a higher ballot before it received the proposal.
 	IsInherited bool
 	// Promises holds the unresolved ballots above the latest proposal, ascending.
 	Promises []Ballot

@@ -132,6 +132,9 @@ func (r *Replica) indexRecord(key placement.KeyID) error {
 		return err
 	}
 	keys.toggleDigest(key, state.record.Committed.Ballot)
+	// The disk may be a snapshot from before a life that lacked this proposal and
+	// promised a higher ballot. The proposal is a vote only once it is accepted again.
+	state.record.IsInherited = state.record.Accepted != nil
 	if !state.record.IsSettled() {
 		r.activateKey(keys, state)
 	}
@@ -154,6 +157,9 @@ func (r *Replica) ReportRecordLoss(cause error) {
 // ListKeys returns the keys in bucket that have a record.
 func (r *Replica) ListKeys(bucket Bucket) []placement.KeyID {
 	ids := r.Storage.ListIDs(TableRecords, uint16(bucket))
+	if len(ids) == 0 {
+		return nil
+	}
 	keys := make([]placement.KeyID, len(ids))
 	for index, id := range ids {
 		keys[index] = placement.KeyID(id)
