@@ -115,7 +115,9 @@ func (s *Service) pullOwnGroup(ctx context.Context, view *View) (groupEvidence, 
 
 // pullPartner merges 7 caught-up members of group, or else all that answer.
 func (s *Service) pullPartner(ctx context.Context, group placement.GroupID) groupEvidence {
-	var answeredCount, completeCount, readyCount, failedCount int
+	var statuses [placement.GroupSize]DonorStatus
+	var answered placement.MemberSet
+	var readyCount, failedCount int
 	for member := range placement.AllMembers.All() {
 		if readyCount >= placement.MinActiveMemberCount || failedCount > placement.GroupSize-placement.MinActiveMemberCount {
 			break
@@ -126,13 +128,22 @@ func (s *Service) pullPartner(ctx context.Context, group placement.GroupID) grou
 			failedCount++
 			continue
 		}
-		answeredCount++
-		if status.IsComplete {
-			completeCount++
-		}
+		answered, statuses[member] = answered.Add(member), status
 		if status.IsReady {
 			readyCount++
 		}
 	}
-	return classifyGroup(answeredCount, completeCount)
+	// A donor that restarted during these pulls may have lost the new generation,
+	// and caught up from members that had not received it yet.
+	var completeCount int
+	for member := range answered.All() {
+		status, err := s.pullRecords(ctx, placement.NodeID{Group: group, Member: member}, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false })
+		if err != nil || status.Life != statuses[member].Life {
+			return evidenceNone
+		}
+		if statuses[member].IsComplete {
+			completeCount++
+		}
+	}
+	return classifyGroup(answered.Count(), completeCount)
 }
