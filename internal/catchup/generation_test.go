@@ -64,3 +64,12 @@ func TestRecoveryFailsIfADonorRestarts(t *testing.T) {
 		t.Error("the recovery counted a donor that restarted after its pull")
 	}
 }
+
+func TestGenerationsDifferWithAnEqualHint(t *testing.T) {
+	getLife := func(placement.NodeID) uint64 { return 1 }
+	first, firstError := recoverEmptyGroup(t, 1, getLife)
+	second, secondError := recoverEmptyGroup(t, 2, getLife)
+	if firstError != nil || secondError != nil || first == second {
+		t.Errorf("generations are %d (%v) and %d (%v), expected distinct ones", first, firstError, second, secondError)
+	}
+}

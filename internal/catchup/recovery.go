@@ -67,7 +67,7 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 	// Donors echo the new generation in their votes. A proposer then discards the
 	// votes that this group cast before, which may be on no disk any more.
 	generations := slices.Clone(s.Replica.GetGenerations())
-	generation := max(generations[s.Self.Group]+1, s.GetGenerationHint())
+	generation := s.selectGeneration(generations[s.Self.Group])
 	generations[s.Self.Group] = generation
 	if err := s.Replica.MergeGenerations(generations); err != nil {
 		return err
@@ -93,6 +93,14 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 	s.recoveredView.Store(view)
 	s.Logger.Info("recovered the group from the other primary groups", "generation", generation)
 	return nil
+}
+
+// selectGeneration returns a generation above known. Its low bits come from the
+// random life, so that it differs from any that a lost disk held, whatever the
+// hint is. A repeated generation would void no vote.
+func (s *Service) selectGeneration(known uint64) uint64 {
+	const lifeBitCount = 28
+	return max(known>>lifeBitCount+1, s.GetGenerationHint())<<lifeBitCount | s.Life&(1<<lifeBitCount-1)
 }
 
 // pullOwnGroup merges every member of view, caught up or not.
