@@ -71,7 +71,9 @@ func (r *Replica) getResolution(state *keyState, now time.Duration) (resolution 
 	resolution = Resolution{Path: state.record.Path, Command: register.Command{Kind: register.CommandFence}}
 	for _, item := range state.undecided {
 		if now-item.storedAt > itemTimeout {
-			resolution.Command.Birth, isOverdue = max(resolution.Command.Birth, item.header.Birth), true
+			// An item is no reason to preempt a ballot in progress: its 28 holders
+			// would preempt each other's ballots without end.
+			resolution.Command.Birth, isOverdue = max(resolution.Command.Birth, item.header.Birth), isOverdue || state.record.IsSettled()
 		}
 	}
 	// An item without a record has no known path until a peer's record arrives.
