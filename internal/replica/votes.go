@@ -85,10 +85,20 @@ func (r *Replica) HandlePrepare(request *register.PrepareRequest, reply func(*re
 // HandleStore stores the item of request, and answers through reply once it is durable.
 func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*register.Vote)) {
 	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
-		if err := r.addItem(state, &request.Item); err != nil || request.Ballot == (register.Ballot{}) {
+		var isChanged bool
+		var err error
+		if request.Ballot != (register.Ballot{}) {
+			isChanged, err = r.applyPrepare(&request.PrepareRequest, state, record, vote)
+		}
+		// The record precedes the item on disk. An item that survived a crash without
+		// its record would have no path, and so could never be resolved and erased.
+		if err == nil && (isChanged || state.record.Path == "") {
+			err = r.saveRecord(&r.ranges[state.key.GetRange()], state, record)
+		}
+		if err != nil {
 			return false, err
 		}
-		return r.applyPrepare(&request.PrepareRequest, state, record, vote)
+		return false, r.addItem(state, &request.Item)
 	}, reply)
 }
 
