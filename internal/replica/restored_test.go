@@ -38,14 +38,16 @@ func TestProposalFromAnEarlierLifeIsNoVote(t *testing.T) {
 		life.HandleAccept(accept, func(vote *register.Vote) { votes <- vote })
 		return (<-votes).IsGranted
 	}
-	if !isGranted(startLife()) || !isGranted(startLife()) {
-		t.Fatal("an accept without a higher promise was rejected")
+	for lifeIndex := range 2 {
+		if !isGranted(startLife()) {
+			t.Fatalf("life %d rejected an accept without a higher promise", lifeIndex)
+		}
 	}
 
 	life := startLife()
 	checkError(life.MergeRecord(&register.Record{Path: accept.Path, Promises: []register.Ballot{{Time: 2}}}))
 	reply := life.HandleRead(&register.ReadRequest{Key: clusterMap.HashPath(accept.Path)})
-	if reply.Accepted == nil || !reply.Voter.Epoch.IsZero() {
+	if reply.Accepted == nil || !reply.Epoch.IsZero() {
 		t.Errorf("read reply is %+v, expected the proposal without a vote", reply)
 	}
 	if isGranted(life) {
