@@ -92,9 +92,9 @@ func (q *queue) addKey(finding *Finding) {
 	}
 }
 
-// takeKeys returns up to maxBatchSize keys, each of which must be passed to
+// takeKeys returns up to limit keys, each of which must be passed to
 // finishStep, and for each whether it only awaits its return.
-func (q *queue) takeKeys(now time.Time) (keys []placement.KeyID, awaitsReturn []bool) {
+func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID, awaitsReturn []bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for shift, delayed := range q.delayed {
@@ -104,7 +104,7 @@ func (q *queue) takeKeys(now time.Time) (keys []placement.KeyID, awaitsReturn []
 		q.delayed[shift] = delayed
 	}
 	for urgency := urgencyCount - 1; urgency >= 0; urgency-- {
-		count := min(len(q.ready[urgency]), maxBatchSize-len(keys))
+		count := min(len(q.ready[urgency]), limit-len(keys))
 		keys, q.ready[urgency] = append(keys, q.ready[urgency][:count]...), q.ready[urgency][count:]
 	}
 	for _, key := range keys {

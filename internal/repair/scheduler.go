@@ -10,6 +10,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
 )
 
 const (
@@ -31,6 +32,11 @@ const (
 	inventoryBytesPerKey = 48 * placement.GroupSize
 	// budgetBurstBytes is the largest charge that the limiter takes at once.
 	budgetBurstBytes = 64 << 10
+	// stepBudgetTime is the part of the budget that one step aims to use. A step is
+	// charged after its bytes have moved, so its size is the burst at the helpers.
+	stepBudgetTime = 250 * time.Millisecond
+	// maxBytesPerKey is the traffic of rebuilding the largest item from 3 helpers.
+	maxBytesPerKey = 3 * sharing.MaxItemSize
 )
 
 // Scheduler runs an [Agent]: a scan of the owned keys in each new epoch, a
@@ -42,8 +48,10 @@ type Scheduler struct {
 	groupBytesPerSecond float64
 	delay               time.Duration
 	limiter             *rate.Limiter
-	queue               queue
-	urgent              urgentQueue
+	// bytesPerKey is a decaying peak of the item bytes that recent steps moved per key.
+	bytesPerKey int
+	queue       queue
+	urgent      urgentQueue
 	// scannedEpoch is the epoch of the last complete scan.
 	scannedEpoch    atomic.Pointer[placement.Epoch]
 	isScanRequested atomic.Bool
@@ -52,7 +60,7 @@ type Scheduler struct {
 // NewScheduler returns a scheduler that moves at most groupBytesPerSecond for the
 // whole group, and waits for delay after a member leaves the epoch.
 func NewScheduler(agent *Agent, groupBytesPerSecond float64, delay time.Duration) *Scheduler {
-	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, delay: delay}
+	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, delay: delay, bytesPerKey: maxBytesPerKey}
 	s.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
 	s.urgent.wakeup = make(chan struct{}, 1)
 	return s
@@ -166,7 +174,9 @@ func (s *Scheduler) inspectKeys(ctx context.Context, view *View, keys []placemen
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.
 func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
-	taken, awaitsReturn := s.queue.takeKeys(time.Now())
+	stepBytes := float64(s.limiter.Limit()) * stepBudgetTime.Seconds()
+	batchSize := int(min(max(stepBytes/float64(s.bytesPerKey), 1), maxBatchSize))
+	taken, awaitsReturn := s.queue.takeKeys(time.Now(), batchSize)
 	var keys []placement.KeyID
 	for index, key := range taken {
 		if awaitsReturn[index] && !s.agent.CanReturn(key) {
@@ -181,8 +191,11 @@ func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 	for index := range findings {
 		s.queue.finishStep(&findings[index], time.Now())
 	}
+	if byteCount > 0 {
+		s.bytesPerKey = max(byteCount/len(keys), s.bytesPerKey/2, 1)
+	}
 	s.chargeBudget(ctx, byteCount+len(keys)*inventoryBytesPerKey)
-	return len(taken) == maxBatchSize
+	return len(taken) == batchSize
 }
 
 // chargeBudget waits until the budget covers byteCount bytes that were just moved.
