@@ -1,0 +1,332 @@
+package integration
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/devcluster/sitenet"
+	"sharevault/internal/identity"
+	"sharevault/internal/node"
+	"sharevault/internal/placement"
+	"sharevault/internal/status"
+	"sharevault/internal/store/storetest"
+)
+
+const (
+	// waitTimeout bounds each wait. Only a failing test reaches it.
+	waitTimeout  = 2 * time.Minute
+	pollInterval = 100 * time.Millisecond
+	// publicPort is in the cluster map. A node behind a proxy listens on backendPort.
+	publicPort  = 17700
+	backendPort = 17701
+	// noRepair is a repair delay that no test outlasts.
+	noRepair = time.Hour
+	// clientName is in every client and operator certificate.
+	clientName = "test"
+)
+
+// clusterSlots bounds the clusters that run at the same time.
+var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 2), 6))
+
+// acquireClusterSlot makes t parallel, and waits until it may start a cluster.
+func acquireClusterSlot(t *testing.T) {
+	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+}
+
+type clusterOptions struct {
+	// hasHandoffSite adds a fifth site. Without it, every group holds a stripe of every path.
+	hasHandoffSite bool
+	// hasProxies puts the nodes of site 0 behind proxies.
+	hasProxies           bool
+	repairDelay          time.Duration
+	repairBytesPerSecond int64
+}
+
+// cluster runs one group in each site, so a group's identifier is its site's index.
+type cluster struct {
+	t          *testing.T
+	options    clusterOptions
+	directory  string
+	block      sitenet.Block
+	authority  *identity.Authority
+	clusterMap *placement.Map
+	nodes      map[placement.NodeID]*testNode
+	// credentials maps each identity.Peer to its latest *identity.Credentials.
+	credentials sync.Map
+	// client and collector are on no side of a partition, and reach every node.
+	client       *client.Client
+	collector    *status.Collector
+	coordinator  *coordinator.Coordinator
+	interception interception
+}
+
+// testNode is one member index. Its fields belong to the test's goroutine.
+type testNode struct {
+	id          placement.NodeID
+	incarnation placement.Incarnation
+	settings    *config.Node
+	nodeKey     identity.NodeKey
+	disk        *storetest.FS
+	log         lockedBuffer
+	proxy       *proxy
+	// cancel is nil while the node is stopped. exitError is valid once exited is closed.
+	cancel    context.CancelFunc
+	exited    chan struct{}
+	exitError error
+}
+
+type lockedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(data)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.String()
+}
+
+func checkError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// waitUntil calls check until it returns nil, and fails t with its last error after waitTimeout.
+func waitUntil(t *testing.T, description string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(waitTimeout)
+	for {
+		startTime := time.Now()
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v while waiting until %s: %v", waitTimeout, description, err)
+		}
+		// An expensive check must leave most of the CPU to the cluster.
+		time.Sleep(max(pollInterval, 2*time.Since(startTime)))
+	}
+}
+
+// startCluster returns a healthy cluster that stops at the end of t.
+func startCluster(t *testing.T, options clusterOptions) *cluster {
+	t.Helper()
+	acquireClusterSlot(t)
+	c := &cluster{t: t, options: options, directory: t.TempDir(), nodes: map[placement.NodeID]*testNode{}}
+	block, reservation, err := sitenet.AllocateBlock()
+	checkError(t, err)
+	t.Cleanup(func() { _ = reservation.Close() })
+	c.block = block
+	c.authority, err = identity.NewAuthority()
+	checkError(t, err)
+	checkError(t, c.authority.Save(c.getFile("ca.pem"), c.getFile("ca.key")))
+	c.createMap()
+	t.Cleanup(func() {
+		c.killNodes(c.listNodes()...)
+		if t.Failed() {
+			c.printWarnings()
+		}
+	})
+	for id := range c.clusterMap.AllNodes() {
+		c.nodes[id] = &testNode{id: id, disk: storetest.NewFS()}
+		c.renewIdentity(c.nodes[id])
+		checkError(t, node.InitializeDataDirectory(c.nodes[id].settings.DataDirectory))
+	}
+	c.startNodes(c.listNodes()...)
+	c.collector, err = status.OpenCollector(c.createClientConfig(identity.RoleOperator, ""))
+	checkError(t, err)
+	t.Cleanup(c.collector.Close)
+	c.waitUntilHealthy()
+	c.client = c.openClient("")
+	return c
+}
+
+func (c *cluster) getFile(name string) string { return filepath.Join(c.directory, name) }
+
+func (c *cluster) getNodeAddress(id placement.NodeID) netip.Addr {
+	return c.block.GetNodeAddress(int(id.Group), 0, int(id.Member))
+}
+
+func (c *cluster) createMap() {
+	siteCount := placement.StripeCount
+	if c.options.hasHandoffSite {
+		siteCount++
+	}
+	sites, groups := make([]placement.Site, siteCount), make([]placement.Group, siteCount)
+	for site := range siteCount {
+		sites[site] = placement.Site{Name: fmt.Sprintf("site%d", site), Region: fmt.Sprintf("region%d", site)}
+		groups[site].Site = site
+		for _, id := range listSiteNodes(site) {
+			groups[site].Addresses[id.Member] = netip.AddrPortFrom(c.getNodeAddress(id), publicPort).String()
+		}
+	}
+	// A fixed salt gives each path the same layout in every run.
+	var err error
+	c.clusterMap, err = placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
+	checkError(c.t, err)
+	checkError(c.t, config.SaveMap(c.getFile("cluster.json"), c.clusterMap))
+}
+
+func (c *cluster) createCertificate(peer identity.Peer) config.TLS {
+	credentials, err := c.authority.Issue(peer)
+	checkError(c.t, err)
+	c.credentials.Store(peer, credentials)
+	name := c.getFile(rand.Text())
+	files := config.TLS{AuthorityFile: c.getFile("ca.pem"), CertificateFile: name + ".pem", KeyFile: name + ".key"}
+	checkError(c.t, credentials.Save(files.CertificateFile, files.KeyFile))
+	return files
+}
+
+// renewIdentity gives n the certificate and node key of its next incarnation.
+func (c *cluster) renewIdentity(n *testNode) {
+	n.incarnation++
+	port := uint16(publicPort)
+	if c.hasProxy(n.id) {
+		port = backendPort
+	}
+	n.settings = &config.Node{
+		MapFile:       c.getFile("cluster.json"),
+		ListenAddress: netip.AddrPortFrom(c.getNodeAddress(n.id), port).String(),
+		DataDirectory: c.getFile(fmt.Sprintf("data-%d-%d", n.id.Group, n.id.Member)),
+		NodeKeyFile:   c.getFile(rand.Text() + ".nodekey"),
+		SourceAddress: c.getNodeAddress(n.id).String(),
+		PartitionFile: c.getFile(partitionFileName),
+		RepairDelay:   c.options.repairDelay, RepairBytesPerSecond: c.options.repairBytesPerSecond,
+		TLS: c.createCertificate(identity.Peer{Role: identity.RoleNode, Node: n.id, Incarnation: n.incarnation}),
+	}
+	var err error
+	n.nodeKey, err = identity.CreateNodeKey(n.settings.NodeKeyFile)
+	checkError(c.t, err)
+}
+
+// createClientConfig returns a configuration that ignores partitions if sourceAddress is empty.
+func (c *cluster) createClientConfig(role identity.Role, sourceAddress string) *config.Client {
+	settings := &config.Client{MapFile: c.getFile("cluster.json"), TLS: c.createCertificate(identity.Peer{Role: role, Name: clientName})}
+	if sourceAddress != "" {
+		settings.SourceAddress, settings.PartitionFile = sourceAddress, c.getFile(partitionFileName)
+	}
+	return settings
+}
+
+func (c *cluster) openClient(sourceAddress string) *client.Client {
+	vault, err := client.OpenConfig(c.createClientConfig(identity.RoleClient, sourceAddress))
+	checkError(c.t, err)
+	c.t.Cleanup(func() { _ = vault.Close() })
+	return vault
+}
+
+// openSiteClient returns a client that is on the side of site in a partition.
+func (c *cluster) openSiteClient(site int) *client.Client {
+	return c.openClient(c.block.GetSiteClientAddress(site).String())
+}
+
+func (c *cluster) listNodes() []placement.NodeID { return slices.Collect(c.clusterMap.AllNodes()) }
+
+func (c *cluster) listRunningNodes() []placement.NodeID {
+	return slices.DeleteFunc(c.listNodes(), func(id placement.NodeID) bool { return c.nodes[id].cancel == nil })
+}
+
+func listSiteNodes(site int) []placement.NodeID {
+	var ids []placement.NodeID
+	for member := range placement.AllMembers.All() {
+		ids = append(ids, placement.NodeID{Group: placement.GroupID(site), Member: member})
+	}
+	return ids
+}
+
+func (c *cluster) getLayout(path string) *placement.Layout {
+	return new(c.clusterMap.GetLayout(c.clusterMap.HashPath(path)))
+}
+
+func (c *cluster) startNodes(ids ...placement.NodeID) {
+	for _, id := range ids {
+		n := c.nodes[id]
+		checkError(c.t, os.MkdirAll(n.settings.DataDirectory, 0o700))
+		ctx, cancel := context.WithCancel(context.Background())
+		n.cancel, n.exited = cancel, make(chan struct{})
+		logger := slog.New(slog.NewTextHandler(&n.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		settings, disk := n.settings, n.disk
+		go func() {
+			defer close(n.exited)
+			n.exitError = node.RunWithFS(ctx, settings, disk, logger)
+		}()
+		if c.hasProxy(id) {
+			n.proxy = c.startProxy(n)
+		}
+	}
+}
+
+// waitForReport returns the first report that check accepts.
+func (c *cluster) waitForReport(description string, check func(*status.Report) bool) (report *status.Report) {
+	c.t.Helper()
+	waitUntil(c.t, description, func() (err error) {
+		if report, err = c.collector.Collect(c.t.Context()); err != nil {
+			return err
+		}
+		if report.ReachableNodeCount == len(c.listRunningNodes()) && check(report) {
+			return nil
+		}
+		summary := fmt.Sprintf("%d of %d running nodes are reachable", report.ReachableNodeCount, len(c.listRunningNodes()))
+		for _, group := range report.Groups {
+			summary += fmt.Sprintf("\ngroup %d: members %v, problem %q, %+v", group.ID, group.Members, group.Problem, group.Counters)
+		}
+		return errors.New(summary)
+	})
+	return report
+}
+
+func (c *cluster) getReport() *status.Report {
+	c.t.Helper()
+	return c.waitForReport("every running node answers", func(*status.Report) bool { return true })
+}
+
+func (c *cluster) waitUntilServing() *status.Report {
+	c.t.Helper()
+	return c.waitForReport("the cluster serves", func(report *status.Report) bool { return report.IsServing })
+}
+
+func (c *cluster) waitUntilHealthy() *status.Report {
+	c.t.Helper()
+	return c.waitForReport("the cluster is healthy", func(report *status.Report) bool { return report.IsHealthy })
+}
+
+func (c *cluster) printWarnings() {
+	const maxLineCount = 5
+	for _, id := range c.listNodes() {
+		// Every killed node reports EIO, because its disk is detached.
+		lines := slices.DeleteFunc(slices.Collect(strings.Lines(c.nodes[id].log.String())), func(line string) bool {
+			return !strings.Contains(line, "level=WARN") && !strings.Contains(line, "level=ERROR") || strings.Contains(line, syscall.EIO.Error())
+		})
+		if exitError := c.nodes[id].exitError; len(lines) > 0 || exitError != nil {
+			c.t.Logf("node %v: exit error %v\n%s", id, exitError, strings.Join(lines[max(0, len(lines)-maxLineCount):], ""))
+		}
+	}
+}
