@@ -47,7 +47,7 @@ func (b bug) wrapGetView(getView func() *repair.View) func() *repair.View {
 }
 
 // maxSearchSeedCount bounds the seeds in which a seeded bug must be caught.
-const maxSearchSeedCount = 5000
+const maxSearchSeedCount = 1500
 
 func TestSeededBugsAreCaught(t *testing.T) {
 	testCases := []struct {

@@ -89,6 +89,7 @@ type checker struct {
 	world     *world
 	violation error
 	writes    map[sharing.WriteID]*writeRecord
+	proposals map[register.Ballot]*register.State
 	epochs    [maxSiteCount][]*epochRecord
 }
 
@@ -109,13 +110,12 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 	case *register.StoreRequest:
 		c.checkReceipt(c.world.getMachine(target), &request.Item)
 	case *register.AcceptRequest:
+		c.proposals[request.Proposal.Ballot] = &request.Proposal.State
 		if request.Proposal.State.HasSecret() {
 			c.checkDispersal(request.Proposal.State.WriteID)
 		}
 	case *register.CommitNotice:
-		if request.State != nil {
-			c.checkChosenState(c.world.findPath(request.Path), request.Ballot, request.State)
-		}
+		c.checkChosenState(c.world.findPath(request.Path), request.Ballot, c.proposals[request.Ballot])
 	}
 	if request.GetType().IsRepair() && target.Group != sender.identity.Group {
 		c.reportViolation(errRepairLeftSite, "message type %d from %v to %v", request.GetType(), sender.identity, target)

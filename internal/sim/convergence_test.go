@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -13,10 +14,10 @@ import (
 // convergenceTimeout is far below the period of the repair scheduler's rescan.
 const convergenceTimeout = 3 * time.Minute
 
-// checkConvergence waits, without client traffic, until findDivergence finds nothing.
-func (w *world) checkConvergence() {
+// waitForConvergence waits, without client traffic, until findDivergence finds nothing.
+func (w *world) waitForConvergence(findDivergence func() error) {
 	for end := w.now + convergenceTimeout; w.checker.violation == nil; w.runFor(time.Second) {
-		err := w.findDivergence()
+		err := findDivergence()
 		if err == nil {
 			return
 		}
@@ -62,8 +63,8 @@ func (w *world) findPathDivergence(path *pathRecord) error {
 			if !record.IsSettled() || record.Committed.Ballot != path.chosen.Ballot {
 				return fmt.Errorf("node %v has committed %v and floor %v, expected %v", n.identity, record.Committed.Ballot, record.GetFloor(), path.chosen.Ballot)
 			}
-			if isHome := position < placement.SlotsPerStripe; mustBeWhole && n.replica.HasItem(state.WriteID) != isHome {
-				return fmt.Errorf("node %v at position %d: has an item of write %x: %t, expected %t", n.identity, position, state.WriteID[:4], !isHome, isHome)
+			if mustBeWhole && position < placement.SlotsPerStripe && !n.replica.HasItem(state.WriteID) {
+				return fmt.Errorf("node %v lacks slot %d of write %x", n.identity, position, state.WriteID[:4])
 			}
 		}
 	}
@@ -84,8 +85,43 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
+		if !isPrimary && write.groups[m.id.Group].isBeyondRepair {
+			// A handoff group that missed a commit learns it by returning its stripe,
+			// which needs the operator's rebuild first.
+			continue
+		}
 		if !state.IsCurrent(write.id) || !isPrimary && !state.Locations[write.groups[m.id.Group].stripe].IsHandedOff {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
+		}
+	}
+	return nil
+}
+
+// checkSpareRelease requires that spares give up their copies of whole stripes. A
+// store can reach a spare after the owner's inspection, so this may take the repair
+// scheduler's periodic rescan.
+func (w *world) checkSpareRelease() {
+	if w.checker.violation != nil || w.findSpareCopy() == nil {
+		return
+	}
+	w.counters[counterRescans]++
+	for _, m := range w.machines {
+		m.life.scannedEpoch = placement.Epoch{}
+		m.life.wakeRepair()
+	}
+	w.waitForConvergence(func() error { return cmp.Or(w.findSpareCopy(), w.findDivergence()) })
+}
+
+func (w *world) findSpareCopy() error {
+	for _, path := range w.paths {
+		layout, state := w.clusterMap.GetLayout(path.key), &path.chosen.State
+		for stripe := range layout.Primaries {
+			for position := placement.SlotsPerStripe; position < placement.GroupSize; position++ {
+				n := w.getMachine(layout.GetNode(stripe, position)).life
+				if n.replica.HasItem(state.WriteID) && !w.checker.writes[state.WriteID].isStripeBeyondRepair(stripe) {
+					return fmt.Errorf("spare %v keeps an item of write %x", n.identity, state.WriteID[:4])
+				}
+			}
 		}
 	}
 	return nil

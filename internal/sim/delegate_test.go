@@ -53,7 +53,7 @@ func (n *node) decideBatch(path string) {
 	requireNoError(err)
 	floor := record.GetFloor().Time
 	for attempt := range maxBallotCount {
-		execution := n.newExecution()
+		execution, retriedCount := n.newExecution(), len(batch)
 		proposer := register.NewProposer(execution, n.world.clusterMap, path, floor, getCommands)
 		n.awaitCallback(func(callback func()) { execution.runOperation(proposer, ballotTimeout, callback) })
 		result := proposer.GetResult()
@@ -61,7 +61,7 @@ func (n *node) decideBatch(path string) {
 			n.world.counters[counterDelegatedBallots]++
 			_ = n.replica.HandleCommit(&register.CommitNotice{Path: path, Ballot: result.Proposal.Ballot, State: &result.Proposal.State})
 			for index, queued := range batch {
-				queued.reply(result.GetReply(index))
+				queued.reply(result.GetRetryReply(index, retriedCount))
 			}
 			return
 		}

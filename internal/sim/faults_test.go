@@ -22,7 +22,7 @@ func (w *world) scheduleFaults() {
 	}
 	for range 1 + w.random.IntN(12) {
 		inject := drawElement(w, kinds)
-		w.scheduleEvent(w.drawDuration(faultPeriod), func() {
+		w.scheduleEvent(w.drawDuration(faultPeriod-w.now), func() {
 			w.counters[counterFaults]++
 			inject(w)
 		})

@@ -17,7 +17,7 @@ const (
 	sweepInterval       = 500 * time.Millisecond
 	memberSyncInterval  = 3 * time.Second
 	partnerSyncInterval = 10 * time.Second
-	maxResolutionCount  = 256
+	maxResolutionCount  = 4
 )
 
 type maintenanceState struct {

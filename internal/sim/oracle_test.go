@@ -27,7 +27,8 @@ type oracle struct {
 	world       *world
 	epochCount  uint64
 	isScheduled [maxSiteCount]bool
-	rounds      map[placement.Epoch]*oracleRound
+	// rounds holds the latest round of each life.
+	rounds map[*node]*oracleRound
 }
 
 type oracleRound struct {
@@ -55,7 +56,7 @@ func (o *oracle) forceEpoch(group placement.GroupID) {
 }
 
 // scheduleReview starts a round, after a detection delay, in each component whose
-// members have not all promised an epoch of exactly that component.
+// members are not all in a round of exactly that component.
 func (o *oracle) scheduleReview(group placement.GroupID) {
 	if o.isScheduled[group] {
 		return
@@ -64,9 +65,9 @@ func (o *oracle) scheduleReview(group placement.GroupID) {
 	o.world.scheduleEvent(o.world.drawLogDuration(time.Millisecond, 600*time.Millisecond), func() {
 		o.isScheduled[group] = false
 		for _, component := range o.listComponents(group) {
-			round := o.rounds[component[0].promised]
+			round := o.rounds[component[0]]
 			if round == nil || !slices.Equal(round.nodes, component) ||
-				slices.ContainsFunc(component, func(n *node) bool { return n.promised != component[0].promised }) {
+				slices.ContainsFunc(component, func(n *node) bool { return o.rounds[n] != round }) {
 				o.startRound(component)
 			}
 		}
@@ -98,10 +99,11 @@ func (o *oracle) startRound(nodes []*node) {
 	_, _ = w.entropy.Read(round.secret[:]) // ChaCha8 never fails.
 	for _, n := range nodes {
 		member := n.identity.Member
+		o.rounds[n] = round
 		round.view.repair.Members = round.view.repair.Members.Add(member)
 		round.view.repair.Incarnations[member], round.view.catchUp.Lives[member] = n.incarnation, n.lifeID
 	}
-	round.view.repair.Epoch, round.view.catchUp.Members, o.rounds[epoch] = epoch, round.view.repair.Members, round
+	round.view.repair.Epoch, round.view.catchUp.Members = epoch, round.view.repair.Members
 	o.runPhase(round, func(n *node) {
 		n.promiseEpoch(epoch)
 		if round.promised = round.promised.Add(n.identity.Member); round.promised == round.view.repair.Members {

@@ -84,12 +84,21 @@ func (n *node) listOwnedKeys(view *repair.View) (keys []placement.KeyID) {
 	return keys
 }
 
+// mayOwnKey reports whether n is the last member of view in the position order of
+// some path. The scan of any other node has no effect, and is omitted for speed.
+func (n *node) mayOwnKey(view *repair.View) bool {
+	return slices.ContainsFunc(n.world.paths, func(path *pathRecord) bool {
+		positions := placement.GetPositions(path.key, n.identity.Group)
+		return !slices.ContainsFunc(positions[positions.FindPosition(n.identity.Member)+1:], view.Members.Contains)
+	})
+}
+
 func (n *node) scanKeys(view *repair.View) {
 	isCurrent := func() bool {
 		current := n.agent.GetView()
 		return current != nil && current.Epoch == view.Epoch
 	}
-	if len(n.listOwnedKeys(view)) > 0 {
+	if n.mayOwnKey(view) {
 		for end := n.world.now + readinessTimeout; n.world.now < end && isCurrent() && !n.agent.IsGroupReady(context.Background(), view); {
 			n.sleepFor(idleInterval)
 		}

@@ -17,6 +17,7 @@ import (
 var (
 	seedsFlag       = flag.String("seeds", "0:200", "the seed to run, or the half-open range FIRST:END")
 	eventsFlag      = flag.Bool("events", false, "print the events of each run")
+	classFlag       = flag.String("class", "", "report only the violations whose text starts with this")
 	maxFailuresFlag = flag.Int("max-failures", 10, "the number of failed seeds after which no further seed starts")
 )
 
@@ -57,7 +58,7 @@ func TestSeeds(t *testing.T) {
 					options.eventLog = os.Stdout
 				}
 				result := runSeed(options)
-				if result.violation != nil {
+				if result.violation != nil && strings.HasPrefix(result.violation.Error(), *classFlag) {
 					failureCount.Add(1)
 					t.Errorf("seed %d: %v", seed, result.violation)
 				}

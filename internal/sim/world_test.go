@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/sharing"
 )
@@ -45,6 +46,7 @@ const (
 	counterReplays          counter = "replayed repair requests"
 	counterResolutions      counter = "resolutions"
 	counterDelegatedBallots counter = "delegated ballots"
+	counterRescans          counter = "seeds that needed the periodic rescan"
 	counterFencedWrites     counter = "fenced writes"
 )
 
@@ -141,15 +143,20 @@ func runSeed(options runOptions) (result runResult) {
 	for _, m := range w.machines {
 		m.startNode(true)
 	}
+	// The cluster exists once its disks are initialized.
+	w.runUntil(faultPeriod, func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
+	})
 	for index := range w.clientCount {
 		w.startClient(hostIndex(len(w.machines) + index))
 	}
 	w.scheduleFaults()
-	w.runFor(faultPeriod)
+	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
 	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 })
-	w.checkConvergence()
+	w.waitForConvergence(w.findDivergence)
+	w.checkSpareRelease()
 	if w.checker.violation == nil {
 		w.checkAvailability()
 	}
@@ -176,8 +183,8 @@ func newWorld(options runOptions) *world {
 	w := &world{runOptions: options, counters: map[counter]int{}}
 	w.entropy = rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, options.seed)))
 	w.random = rand.New(rand.NewPCG(w.entropy.Uint64(), w.entropy.Uint64()))
-	w.checker = checker{world: w, writes: map[sharing.WriteID]*writeRecord{}}
-	w.epochs = &oracle{world: w, rounds: map[placement.Epoch]*oracleRound{}}
+	w.checker = checker{world: w, writes: map[sharing.WriteID]*writeRecord{}, proposals: map[register.Ballot]*register.State{}}
+	w.epochs = &oracle{world: w, rounds: map[*node]*oracleRound{}}
 	if options.seed%membershipPeriod == membershipPeriod-1 {
 		w.epochs = agreement{world: w}
 	}
@@ -199,7 +206,7 @@ func newWorld(options runOptions) *world {
 func (w *world) drawParameters() {
 	drawRate := func(rates ...float64) float64 { return drawElement(w, rates) }
 	w.parameters = parameters{
-		clientCount: 2 + w.random.IntN(5), clockRate: drawElement(w, []time.Duration{1, 4, 8}),
+		clientCount: 2 + w.random.IntN(5), clockRate: drawElement(w, []time.Duration{1, 4, 4, 8, 8, 8}),
 		thinkTime: w.drawLogDuration(50*time.Millisecond, 2*time.Second), syncTime: w.drawLogDuration(time.Millisecond, 30*time.Millisecond),
 		queueingDelay: w.drawLogDuration(time.Millisecond, 100*time.Millisecond),
 		repairDelay:   drawElement(w, []time.Duration{0, 0, repair.DefaultDelay}), sweepInterval: drawElement(w, []time.Duration{1, 2, 3}) * sweepInterval,

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var mutationsFlag = flag.String("mutations", "^combine two writes$", "a regular expression that selects the source mutations to test")
+
+// replacement replaces the one occurrence of original in a file under internal.
+type replacement struct{ file, original, mutated string }
+
+// mutations are seeded bugs inside the production code. They exist only in the
+// overlay of a separate test binary.
+var mutations = []struct {
+	name         string
+	replacements []replacement
+	// expected is nil if a violation of any class counts.
+	expected error
+}{
+	{"combine two writes", []replacement{
+		{"register/reader.go", "if share.WriteID == writeID {", "if true {"},
+		{"sharing/payload.go", "hmac.Equal(", "(func(a, b []byte) bool { return hmac.Equal(a, a) })("},
+	}, errWrongSecret},
+	{"commit a repair without reconfirmation", []replacement{
+		{"repair/target.go", "confirmed.Contains(member) &&", "(confirmed | answered).Contains(member) &&"},
+	}, errSupersededEpoch},
+	{"read without proof of freshness", []replacement{{"register/evidence.go", "return c.isChosen && c.isFresh", "return c.isChosen"}}, errNotLinearizable},
+	{"read an unchosen proposal", []replacement{
+		{"register/evidence.go", "accepted.isChosen = e.layout.IsAcceptQuorum(accepted.votes.getVoters())", "accepted.isChosen = true"},
+	}, errNotLinearizable},
+	{"count votes across epochs", []replacement{{"register/tally.go", "if vote.epoch != epoch {", "if false {"}}, nil},
+	{"count votes of an old generation", []replacement{{"register/tally.go", "if vote.generation == t.generations[stripe] {", "if true {"}}, nil},
+	{"catch up without promises", []replacement{{"register/record.go", "range donor.Promises {", "range donor.Promises[:0] {"}}, nil},
+	{"catch up without accepted proposals", []replacement{{"register/record.go", "if donor.Accepted != nil &&", "if false &&"}}, nil},
+	{"recover a group from its own disks", []replacement{
+		{"catchup/recovery.go", "evidence[s.partners[index]] = s.pullPartner(ctx, s.partners[index])", "evidence[s.partners[index]] = evidenceComplete"},
+	}, nil},
+	{"apply a fenced command", []replacement{{"register/command.go", "if command.Birth <= s.Fence {", "if false {"}}, nil},
+	{"reuse a spare", []replacement{{"register/dispersal.go", "attempt.spares[spare] == 0 &&", "attempt.spares[spare].Count() < 2 &&"}}, errSecondSlot},
+	{"reuse a handoff site", []replacement{{"register/dispersal.go", "d.findAttempt(group) == nil &&", "exhausted.group != group &&"}}, errSecondStripe},
+	{"store a wrong sum", []replacement{
+		{"repair/target.go", "item.Data, err = sharing.SumContributions(summands)", "item.Data, err = sharing.SumContributions(summands[1:])"},
+		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
+	}, errWrongItem},
+}
+
+// writeOverlay returns the file for the -overlay flag that applies replacements.
+func writeOverlay(t *testing.T, replacements []replacement) string {
+	t.Helper()
+	directory, files := t.TempDir(), map[string]string{}
+	for index, r := range replacements {
+		sourceFile, err := filepath.Abs(filepath.Join("..", r.file))
+		requireNoError(err)
+		source, err := os.ReadFile(sourceFile)
+		requireNoError(err)
+		if count := strings.Count(string(source), r.original); count != 1 {
+			t.Fatalf("%s contains %q %d times, expected once; update the mutation", r.file, r.original, count)
+		}
+		files[sourceFile] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
+		requireNoError(os.WriteFile(files[sourceFile], []byte(strings.Replace(string(source), r.original, r.mutated, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": files})
+	requireNoError(err)
+	overlayFile := filepath.Join(directory, "overlay.json")
+	requireNoError(os.WriteFile(overlayFile, overlay, 0o600))
+	return overlayFile
+}
+
+func TestMutationsAreCaught(t *testing.T) {
+	selection, err := regexp.Compile(*mutationsFlag)
+	if err != nil {
+		t.Fatalf("-mutations: %v", err)
+	}
+	for _, mutation := range mutations {
+		if !selection.MatchString(mutation.name) {
+			continue
+		}
+		t.Run(mutation.name, func(t *testing.T) {
+			var class string
+			if mutation.expected != nil {
+				class = mutation.expected.Error()
+			}
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation.replacements), "-vet=off", "-run", "^TestSeeds$", ".",
+				"-seeds", fmt.Sprintf("0:%d", maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
+			if failure := regexp.MustCompile(`seed \d+: ` + class + ".*").Find(output); failure != nil {
+				t.Logf("%s", failure)
+			} else {
+				t.Errorf("no seed reported a violation of class %q:\n%s", class, output)
+			}
+		})
+	}
+}
