@@ -1,0 +1,162 @@
+package register
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/sharing"
+)
+
+const scenarioPath = "scenario"
+
+// scriptedCluster is an [Environment] of 40 acceptors that answer in order. It
+// holds one path.
+type scriptedCluster struct {
+	clusterMap *placement.Map
+	records    map[placement.NodeID]Record
+	items      map[placement.NodeID][]Item
+	// isCutOff selects the nodes that are unavailable, and drops the messages to them.
+	isCutOff func(node placement.NodeID) bool
+	// isLost selects further messages to drop, without a failure report.
+	isLost   func(node placement.NodeID, request protocol.Request) bool
+	messages []scriptedMessage
+	now      time.Duration
+	clock    Timestamp
+}
+
+type scriptedMessage struct {
+	node    placement.NodeID
+	request protocol.Request
+}
+
+func newScriptedCluster(t *testing.T) *scriptedCluster {
+	t.Helper()
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &scriptedCluster{clusterMap: clusterMap, records: map[placement.NodeID]Record{}, items: map[placement.NodeID][]Item{}}
+}
+
+func (c *scriptedCluster) GetPeerState(node placement.NodeID) PeerState {
+	return PeerState{IsAvailable: c.isCutOff == nil || !c.isCutOff(node)}
+}
+
+func (c *scriptedCluster) GetQueueingDelay() time.Duration       { return 0 }
+func (c *scriptedCluster) GetElapsedTime() time.Duration         { return c.now }
+func (c *scriptedCluster) SetTimer(time.Duration)                {}
+func (c *scriptedCluster) Send(node placement.NodeID, call Call) { c.Notify(node, call) }
+
+func (c *scriptedCluster) NewBallot(floor Timestamp) Ballot {
+	c.clock = max(c.clock, floor) + 1
+	return Ballot{Time: c.clock}
+}
+
+func (c *scriptedCluster) Notify(node placement.NodeID, request protocol.Request) {
+	if c.GetPeerState(node).IsAvailable && (c.isLost == nil || !c.isLost(node, request)) {
+		c.messages = append(c.messages, scriptedMessage{node, request})
+	}
+}
+
+// runOperation runs operation until it ends. After 10 timers its process dies.
+func (c *scriptedCluster) runOperation(operation Operation) {
+	operation.Start()
+	for timerCount := 0; ; timerCount++ {
+		for ; len(c.messages) > 0; c.messages = c.messages[1:] {
+			message := c.messages[0]
+			if reply := c.serveRequest(message.node, message.request); reply != nil && !operation.IsDone() {
+				operation.HandleReply(message.node, message.request.(Call), reply)
+			}
+		}
+		if operation.IsDone() || timerCount == 10 {
+			return
+		}
+		c.now += tickInterval
+		operation.HandleTimer()
+	}
+}
+
+func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.Request) codec.Message {
+	record, voter := c.records[node], Voter{Epoch: placement.Epoch{Number: 1}}
+	defer func() { c.records[node] = record }()
+	switch request := request.(type) {
+	case *StoreRequest:
+		c.items[node] = append(c.items[node], request.Item)
+		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest())}
+	case *PrepareRequest:
+		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest())}
+	case *AcceptRequest:
+		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Accept(&request.Proposal)}
+	case *CommitNotice:
+		if request.State != nil {
+			record.Learn(&Proposal{Ballot: request.Ballot, State: *request.State})
+		} else if record.GetLatest().Ballot == request.Ballot {
+			record.Learn(record.GetLatest())
+		}
+	case *ReadRequest:
+		reply := NewReadReply(&record, request, voter)
+		for _, item := range c.items[node] {
+			if item.IsShare() {
+				reply.Shares = append(reply.Shares, Share{WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Data: append([]byte(nil), item.Data...)})
+			}
+		}
+		return reply
+	}
+	return nil
+}
+
+func (c *scriptedCluster) writeSecret(t *testing.T, command Command, secret string) Outcome {
+	t.Helper()
+	split, err := sharing.SplitSecret(rand.NewChaCha8([32]byte{secret[0]}), scenarioPath, command.WriteID, []byte(secret))
+	if err != nil {
+		t.Fatal(err)
+	}
+	writer := NewWriter(c, c.clusterMap, scenarioPath, command, split, false)
+	c.runOperation(writer)
+	return writer.GetResult().Outcome
+}
+
+func (c *scriptedCluster) expectSecret(t *testing.T, step, expected string) {
+	t.Helper()
+	reader := NewReader(c, c.clusterMap, scenarioPath, true)
+	if c.runOperation(reader); !reader.GetResult().IsAnswered || string(reader.GetResult().Secret) != expected {
+		t.Fatalf("%s returned %+v, expected secret %q", step, reader.GetResult(), expected)
+	}
+}
+
+// TestMinorityAcceptDoesNotReappear is CASSANDRA-12126. A writer dies after one
+// voter has accepted. A read and a failed check-and-set exclude its write, so a
+// later operation that reaches the voter must not revive it.
+func TestMinorityAcceptDoesNotReappear(t *testing.T) {
+	for position := range placement.SlotsPerStripe {
+		c := newScriptedCluster(t)
+		layout := c.clusterMap.GetLayout(c.clusterMap.HashPath(scenarioPath))
+		voter := layout.GetNode(position%placement.StripeCount, position)
+		c.writeSecret(t, makePut(1, 10), "first")
+
+		c.isLost = func(node placement.NodeID, request protocol.Request) bool {
+			return request.GetType() != protocol.TypeStore && node != voter
+		}
+		c.writeSecret(t, makePut(2, 10), "second")
+		if accepted := c.records[voter].Accepted; accepted == nil || accepted.State.Version != 2 {
+			t.Fatalf("voter %v has accepted %+v, expected version 2", voter, accepted)
+		}
+
+		c.isLost, c.isCutOff = nil, func(node placement.NodeID) bool { return node == voter }
+		c.expectSecret(t, "the read without the voter", "first")
+		if outcome := c.writeSecret(t, makeCheckAndSet(3, 2), "third"); outcome != (Outcome{StatusConflict, 1}) {
+			t.Fatalf("check-and-set on version 2 gives %+v, expected a conflict with version 1", outcome)
+		}
+
+		c.isCutOff = nil
+		c.expectSecret(t, "the read with the voter", "first")
+		if outcome := c.writeSecret(t, makeCheckAndSet(4, 1), "fourth"); outcome != (Outcome{StatusApplied, 2}) {
+			t.Fatalf("check-and-set on version 1 gives %+v, expected version 2", outcome)
+		}
+		c.expectSecret(t, "the last read", "fourth")
+	}
+}

@@ -1,0 +1,101 @@
+package register
+
+import (
+	"reflect"
+	"testing"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// listSampleMessages returns each wire and disk type with every field set.
+func listSampleMessages() []codec.Message {
+	ballot, key, writeID := Ballot{Time: 1 << 50, Proposer: 1 << 63}, placement.KeyID{1, 15: 2}, sharing.WriteID{3, 15: 4}
+	locations := Locations{{PrimarySpares: SpareSlots{1, 2, 64}}, 3: {IsHandedOff: true, HandoffGroup: 300, HandoffSpares: SpareSlots{4, 8, 16}}}
+	value := Value{Version: 5, WriteID: writeID, CreatedAt: 6, DeletedAt: 7, Locations: locations}
+	proposal := Proposal{Ballot: ballot, State: State{Value: value, Fence: 8, Decisions: []Decision{{Tag: 9, Birth: 10, Version: 11, IsConflict: true}}}}
+	voter := Voter{Epoch: placement.Epoch{Number: 12, Nonce: 13}, Generations: Generations{14, 15, 16, 17}}
+	prepare := PrepareRequest{Path: "a/b", Ballot: ballot, IsDeferential: true}
+	item := Item{ItemHeader: ItemHeader{Key: key, WriteID: writeID, Birth: 18, Stripe: 3, Slot: 6}, Digests: sharing.StripeDigests{{19}, 6: {20}}, Data: []byte{21}}
+	command := Command{Kind: CommandEndHandoff, WriteID: writeID, Birth: 22, IssuedAt: 23, HasCondition: true, ExpectedVersion: 24, Locations: locations, Stripe: 3}
+	return []codec.Message{
+		&prepare, &item,
+		&StoreRequest{PrepareRequest: prepare, Item: item},
+		&AcceptRequest{Path: "a/b", Proposal: proposal},
+		&Vote{Voter: voter, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal},
+		&CommitNotice{Path: "a/b", Ballot: ballot, State: &proposal.State},
+		&WithdrawNotice{Path: "a/b", Ballot: ballot},
+		&SubmitRequest{Path: "a/b", Command: command},
+		&SubmitReply{Outcome: Outcome{Status: StatusFenced, Version: 25}, Ballot: ballot, Value: value, Fence: 26},
+		&ReadRequest{Key: key, WriteID: writeID, MissingSlots: 15, NeedsState: true},
+		&ReadReply{
+			Voter: voter, IsReady: true, Floor: ballot, CommittedBallot: Ballot{Time: 27, Proposer: 28}, Committed: value, Accepted: &proposal,
+			Shares: []Share{{WriteID: writeID, Stripe: 3, Slot: 3, Data: []byte{29}}},
+		},
+		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, IsInherited: true, Promises: []Ballot{ballot}, PinnedPromise: ballot},
+	}
+}
+
+func newZeroMessage(sample codec.Message) codec.Message {
+	return reflect.New(reflect.TypeOf(sample).Elem()).Interface().(codec.Message)
+}
+
+func checkRoundTrip(t *testing.T, message codec.Message) {
+	t.Helper()
+	decoded := newZeroMessage(message)
+	if err := codec.Decode(codec.Encode(message), decoded); err != nil || !reflect.DeepEqual(decoded, message) {
+		t.Errorf("round trip of %T %+v gives %+v and error %v", message, message, decoded, err)
+	}
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for _, message := range listSampleMessages() {
+		checkRoundTrip(t, message)
+		checkRoundTrip(t, newZeroMessage(message))
+		encoding := codec.Encode(message)
+		for length := range encoding {
+			if codec.Decode(encoding[:length], newZeroMessage(message)) == nil {
+				t.Errorf("%T decodes from %d of its %d bytes", message, length, len(encoding))
+			}
+		}
+	}
+}
+
+func TestIndexesOutOfRangeAreRejected(t *testing.T) {
+	for _, message := range []codec.Message{
+		&ItemHeader{Stripe: placement.StripeCount}, &ItemHeader{Slot: placement.SlotsPerStripe},
+		&Share{Stripe: placement.StripeCount}, &Share{Slot: placement.SharesPerStripe},
+		&Command{Kind: commandKindCount}, &Command{Stripe: placement.StripeCount},
+		&SubmitReply{Outcome: Outcome{Status: statusCount}}, &ReadRequest{MissingSlots: 1 << placement.SharesPerStripe},
+		&SpareSlots{1 << placement.SlotsPerStripe},
+	} {
+		if codec.Decode(codec.Encode(message), newZeroMessage(message)) == nil {
+			t.Errorf("%T %+v decodes, expected an error", message, message)
+		}
+	}
+}
+
+// FuzzDecodeMessage requires that every message that decodes survives a round
+// trip, and that its fields are safe to use as indexes.
+func FuzzDecodeMessage(f *testing.F) {
+	samples := listSampleMessages()
+	for index, sample := range samples {
+		f.Add(uint8(index), codec.Encode(sample))
+	}
+	f.Fuzz(func(t *testing.T, typeIndex uint8, data []byte) {
+		message := newZeroMessage(samples[int(typeIndex)%len(samples)])
+		if codec.Decode(data, message) != nil {
+			return
+		}
+		checkRoundTrip(t, message)
+		switch message := message.(type) {
+		case *StoreRequest:
+			message.Item.MatchesDigest()
+		case *SubmitRequest:
+			(&State{Value: Value{WriteID: message.Command.WriteID}}).Apply(&message.Command)
+		case *Record:
+			new(Record).Merge(message)
+		}
+	})
+}

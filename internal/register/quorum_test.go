@@ -1,0 +1,92 @@
+package register
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"sharevault/internal/placement"
+)
+
+func makeLayout(random *rand.Rand) *placement.Layout {
+	layout := &placement.Layout{Key: placement.KeyID{byte(random.Uint32()), byte(random.Uint32())}}
+	for stripe := range layout.Primaries {
+		layout.Primaries[stripe] = placement.GroupID(stripe)
+		layout.Positions[stripe] = placement.GetPositions(layout.Key, placement.GroupID(stripe))
+	}
+	return layout
+}
+
+// classifyNaively restates the quorums of the specification position by position.
+func classifyNaively(layout *placement.Layout, voters placement.VoterSet) (isWrite, isAccept, isRead bool) {
+	var groupsOfSeven, groupsOfFour, sharesInGroupsOfSeven, shareCount int
+	for stripe, positions := range layout.Positions {
+		var members, shares int
+		for position, member := range positions {
+			if voters[stripe].Contains(member) {
+				if members++; position < 4 {
+					shares++
+				}
+			}
+		}
+		if shareCount += shares; members >= 4 {
+			groupsOfFour++
+		}
+		if members >= 7 {
+			groupsOfSeven, sharesInGroupsOfSeven = groupsOfSeven+1, sharesInGroupsOfSeven+shares
+		}
+	}
+	return groupsOfSeven >= 3 && sharesInGroupsOfSeven >= 9, groupsOfFour >= 2, groupsOfFour >= 2 || shareCount >= 8
+}
+
+// TestQuorumsIntersect uses monotonicity: a write quorum intersects every read and
+// write quorum if and only if its complement is neither.
+func TestQuorumsIntersect(t *testing.T) {
+	random, writeQuorumCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 100_000 {
+		layout := makeLayout(random)
+		var voters, complement placement.VoterSet
+		for stripe := range voters {
+			count := []int{0, 3, 4, 6, 7, 7, 7, 7, 8, 10}[random.IntN(10)]
+			for _, member := range random.Perm(placement.GroupSize)[:count] {
+				voters[stripe] = voters[stripe].Add(placement.MemberIndex(member))
+			}
+			complement[stripe] = placement.AllMembers &^ voters[stripe]
+		}
+		for _, set := range []placement.VoterSet{voters, complement} {
+			isWrite, isAccept, isRead := classifyNaively(layout, set)
+			if isWrite != layout.IsWriteQuorum(set) || isAccept != layout.IsAcceptQuorum(set) || isRead != layout.IsReadQuorum(set) {
+				t.Fatalf("voters %b of %v: expected write %t, accept %t, read %t", set, layout, isWrite, isAccept, isRead)
+			}
+		}
+		if !layout.IsWriteQuorum(voters) {
+			continue
+		}
+		if writeQuorumCount++; layout.IsReadQuorum(complement) || layout.IsWriteQuorum(complement) {
+			t.Fatalf("write quorum %b of %v is disjoint from a quorum", voters, layout)
+		}
+	}
+	if writeQuorumCount < 10_000 {
+		t.Errorf("drew %d write quorums, expected at least 10000", writeQuorumCount)
+	}
+}
+
+func TestTallyCountsOneEpochAndGeneration(t *testing.T) {
+	var votes tally
+	addVotes := func(stripe int, members placement.MemberSet, voter Voter) {
+		for member := range members.All() {
+			votes.addVote(stripe, member, &voter)
+		}
+	}
+	first, second := placement.Epoch{Number: 1, Nonce: 1}, placement.Epoch{Number: 1, Nonce: 2}
+	addVotes(0, 0b0000111, Voter{Epoch: first})
+	addVotes(0, 0b1111000, Voter{Epoch: second})
+	addVotes(1, 0b1111111, Voter{Epoch: first})
+	addVotes(2, 0b1111111, Voter{})
+	if actual, expected := votes.getVoters(), (placement.VoterSet{0b1111000, 0b1111111}); actual != expected {
+		t.Errorf("voters are %b, expected %b", actual, expected)
+	}
+	addVotes(3, 0b1, Voter{Epoch: first, Generations: Generations{0, 1}})
+	if actual, expected := votes.getVoters(), (placement.VoterSet{0b1111000, 0, 0, 0b1}); actual != expected {
+		t.Errorf("voters after the recovery of stripe 1 are %b, expected %b", actual, expected)
+	}
+}
