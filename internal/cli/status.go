@@ -71,6 +71,9 @@ func printStatus(output io.Writer, report *status.Report) error {
 		report.ReachableNodeCount, report.NodeCount, report.AwaitingRepairCount, report.HandedOffStripeCount)
 	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",
 		report.RebuiltItemCount, report.RebuiltFromThreeCount, report.RepairBytesInSite, report.RepairBytesBetweenSites)
+	if report.OperatorRebuildBytes > 0 {
+		fmt.Fprintf(&text, "the rebuild command restored %d items with %d bytes between nodes\n", report.OperatorRebuildItemCount, report.OperatorRebuildBytes)
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	_, err := io.WriteString(table, text.String())
 	return errors.Join(err, table.Flush())

@@ -38,7 +38,8 @@ func (n *node) isAllowed(peer identity.Peer, messageType protocol.Type) bool {
 	case protocol.TypeStatus:
 		return peer.Role == identity.RoleOperator
 	default:
-		return isMember
+		// The rebuild service checks the role for each of its types.
+		return isMember || messageType.IsOperatorRebuild()
 	}
 }
 
@@ -92,6 +93,10 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeStatus:
 		request.Reply(codec.Encode(n.getStatus()))
 	default:
+		if messageType.IsOperatorRebuild() {
+			n.serveRebuild(request)
+			return
+		}
 		serveTask(n, request, func(ctx context.Context, envelope *repair.Envelope) (codec.Message, error) {
 			envelope.Type = messageType
 			return n.agent.HandleEnvelope(ctx, request.Peer.Node.Member, request.Peer.Incarnation, envelope)
@@ -126,6 +131,17 @@ func serveVote[T any, P messagePointer[T]](n *node, request *transport.Request, 
 }
 
 func serveTask[T any, P messagePointer[T]](n *node, request *transport.Request, handle func(context.Context, P) (codec.Message, error)) {
+	n.startTask(request, func(ctx context.Context) (codec.Message, error) {
+		message := P(new(T))
+		if err := codec.Decode(request.Body, message); err != nil {
+			return nil, fmt.Errorf("message type %d: %w", request.Type, err)
+		}
+		return handle(ctx, message)
+	})
+}
+
+// startTask answers request with the result of handle, on a goroutine of its own.
+func (n *node) startTask(request *transport.Request, handle func(context.Context) (codec.Message, error)) {
 	select {
 	case n.taskSlots <- struct{}{}:
 	default:
@@ -134,15 +150,13 @@ func serveTask[T any, P messagePointer[T]](n *node, request *transport.Request, 
 	}
 	go func() {
 		defer func() { <-n.taskSlots }()
-		decodeRequest(request, func(message P) {
-			ctx, cancel := context.WithTimeout(n.ctx, taskTimeout)
-			defer cancel()
-			if reply, err := handle(ctx, message); err != nil {
-				request.Fail(err.Error())
-			} else {
-				request.Reply(codec.Encode(reply))
-			}
-		})
+		ctx, cancel := context.WithTimeout(n.ctx, taskTimeout)
+		defer cancel()
+		if reply, err := handle(ctx); err != nil {
+			request.Fail(err.Error())
+		} else {
+			request.Reply(codec.Encode(reply))
+		}
 	}()
 }
 

@@ -18,6 +18,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/rebuild"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
@@ -47,6 +48,7 @@ type node struct {
 	catchUp   *catchup.Service
 	agent     *repair.Agent
 	scheduler *repair.Scheduler
+	rebuild   *rebuild.Service
 	delegate  *coordinator.Delegate
 
 	parked   parkedRequests
@@ -135,6 +137,7 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 	defer n.epochs.Close()
 	n.replica.Pieces = n.epochs
 	n.createServices(settings)
+	n.createRebuildService(credentials)
 	if isNewCluster {
 		if err := n.catchUp.CompleteCatchUp(n.ctx); err != nil {
 			n.stop(err)

@@ -19,6 +19,7 @@ func (n *node) getStatus() *status.Node {
 			AwaitingRepairCount: uint64(repairs.ItemCount), UndecodableStripeCount: uint64(repairs.UndecodableCount),
 			HandedOffStripeCount: uint64(repairs.ReturnCount), DigestMismatchCount: repairs.DigestMismatchCount,
 			RebuiltItemCount: repairs.RebuiltFromThreeCount + repairs.RebuiltFromFourCount, RebuiltFromThreeCount: repairs.RebuiltFromThreeCount,
+			OperatorRebuildItemCount: n.rebuild.GetStoredCount(),
 		},
 	}
 	if view := n.epochs.GetView(); view != nil {
@@ -36,6 +37,8 @@ func (n *node) getStatus() *status.Node {
 			report.RepairBytesInSite += byteCount
 		case messageType.IsRepair():
 			report.RepairBytesBetweenSites += byteCount
+		case messageType.IsOperatorRebuild():
+			report.OperatorRebuildBytes += byteCount
 		case messageType == protocol.TypeStore:
 			report.HandoffReturnBytes += byteCount
 		}

@@ -31,10 +31,23 @@ const (
 	TypeReturn     Type = 38
 
 	TypeStatus Type = 48
+
+	TypeRebuildList       Type = 56
+	TypeRebuildDescribe   Type = 57
+	TypeRebuildAnnounce   Type = 58
+	TypeRebuildOpen       Type = 59
+	TypeRebuildAuthorize  Type = 60
+	TypeRebuildSum        Type = 61
+	TypeRebuildContribute Type = 62
+	TypeRebuildClose      Type = 63
 )
 
 // IsRepair reports whether messages of type t belong to local repair.
 func (t Type) IsRepair() bool { return t >= TypeInventory && t <= TypeRelease }
+
+// IsOperatorRebuild reports whether messages of type t belong to the operator's
+// rebuild across sites. [TypeRebuild] belongs to local repair.
+func (t Type) IsOperatorRebuild() bool { return t >= TypeRebuildList && t <= TypeRebuildClose }
 
 // Request is a message that starts an exchange.
 type Request interface {

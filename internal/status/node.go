@@ -26,13 +26,17 @@ type Counters struct {
 	RepairBytesInSite       uint64 `json:"repair_bytes_in_site"`
 	RepairBytesBetweenSites uint64 `json:"repair_bytes_between_sites"`
 	HandoffReturnBytes      uint64 `json:"handoff_return_bytes"`
+	// OperatorRebuildItemCount and OperatorRebuildBytes count the items and the
+	// node-to-node traffic of the rebuild command. Neither is part of repair.
+	OperatorRebuildItemCount uint64 `json:"operator_rebuild_items"`
+	OperatorRebuildBytes     uint64 `json:"operator_rebuild_bytes"`
 }
 
 func (c *Counters) listFields() []*uint64 {
 	return []*uint64{
 		&c.AwaitingRepairCount, &c.IncompleteStripeCount, &c.UndecodableStripeCount, &c.HandedOffStripeCount, &c.OverdueKeyCount,
 		&c.RebuiltItemCount, &c.RebuiltFromThreeCount, &c.DigestMismatchCount,
-		&c.RepairBytesInSite, &c.RepairBytesBetweenSites, &c.HandoffReturnBytes,
+		&c.RepairBytesInSite, &c.RepairBytesBetweenSites, &c.HandoffReturnBytes, &c.OperatorRebuildItemCount, &c.OperatorRebuildBytes,
 	}
 }
 

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/config"
+	"sharevault/internal/rebuild"
+)
+
+// rebuildProgressInterval is the least time between two progress lines.
+const rebuildProgressInterval = time.Second
+
+var rebuildReasonTexts = map[rebuild.Reason]string{
+	rebuild.ReasonRebuilding:      "were being rebuilt",
+	rebuild.ReasonLocalRepair:     "await local repair",
+	rebuild.ReasonGroupDown:       "are in a group with fewer than 7 caught-up nodes",
+	rebuild.ReasonHomeDown:        "need a node that is down; restart or replace it",
+	rebuild.ReasonMissingRecord:   "are in a group that lacks their current record",
+	rebuild.ReasonTooFewShares:    "have fewer than 8 reachable shares",
+	rebuild.ReasonUnverifiable:    "have no digest and only 8 reachable shares; --allow-unverified rebuilds them",
+	rebuild.ReasonDigestsDisagree: "have surviving items with different digests",
+	rebuild.ReasonMismatch:        "received a wrong contribution, and nothing wrong was stored",
+	rebuild.ReasonInterrupted:     "had a participant that failed or refused",
+}
+
+func newRebuildCommand() *cobra.Command {
+	var flags clientFlags
+	var options rebuild.Options
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "rebuild",
+		Short: "Restore a replaced site, or stripes beyond local repair, from other sites",
+		Long: "Restore every stripe that local repair cannot, with masked sums over 8 shares. Neither this command\n" +
+			"nor any node sees a secret. Run it again to resume. The exit code is 0 only if every stripe is whole.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.LoadClient(flags.getOperatorConfigFile())
+			if err != nil {
+				return err
+			}
+			options.OnProgress = newRebuildProgressPrinter(command.ErrOrStderr())
+			report, err := rebuild.Run(command.Context(), settings, options)
+			if report == nil {
+				return err
+			}
+			if err == nil && !report.IsWhole {
+				err = fmt.Errorf("not every stripe is whole, and the rebuild made no progress for %v", options.StallTimeout)
+			}
+			if isJSON {
+				return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
+			}
+			return errors.Join(err, printRebuildReport(command.OutOrStdout(), report))
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
+	command.Flags().Int64Var(&options.BytesPerSecond, "bytes-per-second", rebuild.DefaultBytesPerSecond, "budget for the contributions of all helpers together")
+	command.Flags().DurationVar(&options.StallTimeout, "stall-timeout", rebuild.DefaultStallTimeout, "fail after this long without progress")
+	command.Flags().BoolVar(&options.AllowsUnverified, "allow-unverified", false, "rebuild a wholly lost stripe from exactly 8 shares, although a wrong contribution is then undetectable")
+	return command
+}
+
+func newRebuildProgressPrinter(output io.Writer) func(*rebuild.Report) {
+	printedAt := time.Now()
+	return func(report *rebuild.Report) {
+		if time.Since(printedAt) < rebuildProgressInterval || report.ScannedFraction == 0 {
+			return
+		}
+		printedAt = time.Now()
+		fmt.Fprintf(output, "pass %d: %.0f%% scanned, %d of %d stripes incomplete; %d rebuilt so far with %.1f MB\n", report.PassCount,
+			100*report.ScannedFraction, report.GetIncompleteCount(), report.StripeCount, report.RebuiltStripeCount, float64(report.ContributionBytes)/1e6)
+	}
+}
+
+func printRebuildReport(output io.Writer, report *rebuild.Report) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "rebuilt %d items of %d stripes with %d bytes of contributions in %.1f s\n",
+		report.RebuiltItemCount, report.RebuiltStripeCount, report.ContributionBytes, report.ElapsedSeconds)
+	if report.UnverifiedStripeCount > 0 {
+		fmt.Fprintf(&text, "%d stripes were rebuilt without verification\n", report.UnverifiedStripeCount)
+	}
+	if report.MismatchCount > 0 {
+		fmt.Fprintf(&text, "%d items were discarded because a helper sent a wrong contribution\n", report.MismatchCount)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(report.IncompleteStripeCounts)) {
+		fmt.Fprintf(&text, "%d stripes %s\n", report.IncompleteStripeCounts[reason], rebuildReasonTexts[reason])
+	}
+	if len(report.UnavailableGroups) > 0 {
+		fmt.Fprintf(&text, "groups %v have fewer than 7 caught-up nodes\n", report.UnavailableGroups)
+	}
+	if report.IsWhole {
+		fmt.Fprintf(&text, "all %d stripes are whole\n", report.StripeCount)
+	} else if report.LastError != "" {
+		fmt.Fprintf(&text, "last error: %s\n", report.LastError)
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}

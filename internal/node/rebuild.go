@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/rebuild"
+	"sharevault/internal/transport"
+)
+
+func (n *node) createRebuildService(credentials *identity.Credentials) {
+	n.rebuild = rebuild.NewService(rebuild.ServiceOptions{
+		Map: n.clusterMap, Credentials: credentials, Replica: n.replica, Call: n.callNode, Sync: n.store.Sync,
+		Notify: func(peer placement.NodeID, request protocol.Request) {
+			n.pool.Notify(peer, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
+		},
+		IsActive: func() bool { return n.getRepairView() != nil },
+		OnStore:  n.scheduler.AddKey, Logger: n.logger,
+	})
+}
+
+// serveRebuild passes request to the rebuild service, which checks the sender's role.
+func (n *node) serveRebuild(request *transport.Request) {
+	n.startTask(request, func(ctx context.Context) (codec.Message, error) {
+		return n.rebuild.HandleRequest(ctx, request.Peer, protocol.Type(request.Type), request.Body)
+	})
+}

@@ -1,0 +1,121 @@
+package rebuild
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"time"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/sharing"
+)
+
+// batch holds the tasks of one order.
+type batch struct {
+	order     Order
+	byteCount int
+}
+
+func (b *batch) getHome(task *Task, slot sharing.Slot) placement.NodeID {
+	return placement.NodeID{Group: b.order.TargetGroup, Member: placement.GetPositions(task.Key, b.order.TargetGroup)[slot]}
+}
+
+// listParticipants returns the set of helpers and targets, with true for a target.
+func (b *batch) listParticipants() map[placement.NodeID]bool {
+	helpers, targets := map[placement.NodeID]bool{}, map[placement.NodeID]bool{}
+	for index := range b.order.Tasks {
+		task := &b.order.Tasks[index]
+		for _, source := range task.Sources {
+			helpers[source.Node] = false
+		}
+		for slot := range task.Slots.All() {
+			targets[b.getHome(task, slot)] = true
+		}
+	}
+	maps.Copy(helpers, targets)
+	return helpers
+}
+
+// createRequests returns request for each key of nodes.
+func createRequests[T any](nodes map[placement.NodeID]T, request protocol.Request) map[placement.NodeID]protocol.Request {
+	requests := map[placement.NodeID]protocol.Request{}
+	for node := range nodes {
+		requests[node] = request
+	}
+	return requests
+}
+
+// runBatch executes one order. A participant that fails costs only its own tasks,
+// which the next pass plans again.
+func (r *runner) runBatch(ctx context.Context, b *batch) {
+	order, isTarget := &b.order, b.listParticipants()
+	_, _ = rand.Read(order.ID[:]) // It never fails.
+	open := OpenRequest{ID: order.ID}
+	keys, failures := callNodes[Signed](ctx, r.callNode, createRequests(isTarget, &open))
+	r.recordFailures(failures)
+	for node, key := range keys {
+		// One invalid key would make every participant refuse the order.
+		if signer, err := key.verifySigner(r.Credentials, getKeyPrefix(order.ID), identity.RoleNode); err == nil && signer.Node == node {
+			if order.Keys = append(order.Keys, *key); isTarget[node] {
+				order.Incarnations[node.Member] = signer.Incarnation
+			}
+		}
+	}
+	order.ExpiresAt = uint64(time.Now().Add(orderLifetime).Unix())
+	targets, failures := callNodes[protocol.Empty](ctx, r.callNode, createRequests(keys, SignOrder(r.Credentials, order)))
+	r.recordFailures(failures)
+	maps.DeleteFunc(targets, func(node placement.NodeID, _ *protocol.Empty) bool { return !isTarget[node] })
+	sums, failures := callNodes[Results](ctx, r.callNode, createRequests(targets, &SumRequest{open}))
+	r.recordFailures(failures)
+
+	commit := &CloseRequest{ID: order.ID}
+	for index := range order.Tasks {
+		commit.Digests = append(commit.Digests, b.collectDigests(index, sums))
+	}
+	requests := createRequests(keys, &CloseRequest{ID: order.ID})
+	maps.Copy(requests, createRequests(sums, commit))
+	// An interrupted run still erases the keys of its sessions.
+	stores, failures := callNodes[Results](context.WithoutCancel(ctx), r.callNode, requests)
+	r.recordFailures(failures)
+	r.updateReport(func(report *Report) {
+		report.ContributionBytes += int64(b.byteCount)
+		for index := range order.Tasks {
+			report.addTask(&order.Tasks[index], b.countOutcomes(index, sums, OutcomeMismatch), b.countOutcomes(index, stores, OutcomeStored))
+		}
+	})
+}
+
+func (b *batch) getResult(taskIndex int, slot sharing.Slot, replies map[placement.NodeID]*Results) Result {
+	if reply := replies[b.getHome(&b.order.Tasks[taskIndex], slot)]; reply != nil && taskIndex < len(reply.Tasks) {
+		return reply.Tasks[taskIndex]
+	}
+	return Result{}
+}
+
+func (b *batch) countOutcomes(taskIndex int, replies map[placement.NodeID]*Results, outcome Outcome) (count int) {
+	for slot := range b.order.Tasks[taskIndex].Slots.All() {
+		if b.getResult(taskIndex, slot, replies).Outcome == outcome {
+			count++
+		}
+	}
+	return count
+}
+
+// collectDigests returns the digests to store with the items of a task: those of
+// the survivors, or else those that all 7 homes computed, or else nil.
+func (b *batch) collectDigests(taskIndex int, sums map[placement.NodeID]*Results) *sharing.StripeDigests {
+	if digests := b.order.Tasks[taskIndex].Digests; digests != nil {
+		return digests
+	}
+	digests := new(sharing.StripeDigests)
+	for slot := range sharing.AllSlots.All() {
+		result := b.getResult(taskIndex, slot, sums)
+		if result.Outcome != OutcomeVerified {
+			return nil
+		}
+		digests[slot] = result.Digest
+	}
+	return digests
+}

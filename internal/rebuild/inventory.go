@@ -1,0 +1,102 @@
+package rebuild
+
+import (
+	"fmt"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+const (
+	// maxListEntryCount keeps a list below the transport's body limit.
+	maxListEntryCount = 50_000
+	// maxDescribeCount bounds the writes of a description and of an announcement.
+	maxDescribeCount = 1024
+)
+
+func (s *Service) getEntry(key placement.KeyID) (Entry, error) {
+	record, err := s.Replica.GetRecord(key)
+	return Entry{Key: key, Ballot: record.Committed.Ballot, Value: record.Committed.State.Value}, err
+}
+
+func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
+	inventory := &Inventory{Incarnation: s.self.Incarnation}
+	for offset := range request.BucketCount {
+		for _, key := range s.Replica.ListKeys(replica.Bucket(request.FirstBucket + offset)) {
+			entry, err := s.getEntry(key)
+			if err != nil {
+				return nil, err
+			}
+			// A home stores no slot but its own, so only a spare reads its item.
+			if s.Replica.HasItem(entry.Value.WriteID) {
+				if position := placement.GetPositions(key, s.self.Node.Group).FindPosition(s.self.Node.Member); position < placement.SlotsPerStripe {
+					entry.Slots = entry.Slots.Add(sharing.Slot(position))
+				} else {
+					entry.Slots, _ = s.summarizeItem(WriteName{Key: key, WriteID: entry.Value.WriteID})
+				}
+			}
+			inventory.Entries = append(inventory.Entries, entry)
+		}
+		if len(inventory.Entries) > maxListEntryCount {
+			return nil, fmt.Errorf("%d buckets have more than %d keys", request.BucketCount, maxListEntryCount)
+		}
+	}
+	return inventory, nil
+}
+
+// summarizeItem ignores an item that differs from its digest.
+func (s *Service) summarizeItem(name WriteName) (sharing.SlotSet, *ItemSummary) {
+	item, isPresent := s.Replica.GetItem(name.Key, name.WriteID)
+	if !isPresent {
+		return 0, nil
+	}
+	defer clear(item.Data)
+	if !item.MatchesDigest() {
+		return 0, nil
+	}
+	return sharing.SlotSet(0).Add(item.Slot), &ItemSummary{Birth: item.Birth, Size: uint32(len(item.Data)), Digests: item.Digests}
+}
+
+func (s *Service) describeWrites(request *DescribeRequest) (codec.Message, error) {
+	if len(request.Writes) > maxDescribeCount {
+		return nil, fmt.Errorf("request names %d writes, expected at most %d", len(request.Writes), maxDescribeCount)
+	}
+	inventory := &Inventory{Incarnation: s.self.Incarnation}
+	for _, name := range request.Writes {
+		// The item precedes the record: if a newer write erased it, the record shows that write.
+		slots, summary := s.summarizeItem(name)
+		entry, err := s.getEntry(name.Key)
+		if err != nil {
+			return nil, err
+		}
+		entry.Slots, entry.Item, entry.Bindings = slots, summary, new(s.Replica.GetBindings(name.WriteID))
+		inventory.Entries = append(inventory.Entries, entry)
+	}
+	return inventory, nil
+}
+
+func (s *Service) announceRecords(request *AnnounceRequest) (codec.Message, error) {
+	if len(request.Keys) > maxDescribeCount {
+		return nil, fmt.Errorf("request names %d keys, expected at most %d", len(request.Keys), maxDescribeCount)
+	}
+	for _, key := range request.Keys {
+		record, err := s.Replica.GetRecord(key)
+		if err != nil {
+			return nil, err
+		}
+		notice := &register.CommitNotice{Path: record.Path, Ballot: record.Committed.Ballot, State: &record.Committed.State}
+		for _, location := range notice.State.Locations {
+			if !location.IsHandedOff || !s.Map.HasGroup(location.HandoffGroup) {
+				continue
+			}
+			for member := range placement.AllMembers.All() {
+				s.Notify(placement.NodeID{Group: location.HandoffGroup, Member: member}, notice)
+			}
+		}
+	}
+	return &protocol.Empty{}, nil
+}

@@ -1,0 +1,196 @@
+package rebuild
+
+import (
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// ListRequest asks a node for an [Entry] of each key in a range of buckets.
+type ListRequest struct{ FirstBucket, BucketCount uint32 }
+
+// GetType implements [protocol.Request].
+func (*ListRequest) GetType() protocol.Type { return protocol.TypeRebuildList }
+
+// Code implements [codec.Message].
+func (m *ListRequest) Code(c *codec.Codec) {
+	codec.Index(c, &m.FirstBucket, replica.BucketCount)
+	codec.Index(c, &m.BucketCount, replica.BucketCount-m.FirstBucket+1)
+}
+
+// WriteName names one write of one key.
+type WriteName struct {
+	Key     placement.KeyID
+	WriteID sharing.WriteID
+}
+
+// Code implements [codec.Message].
+func (n *WriteName) Code(c *codec.Codec) {
+	n.Key.Code(c)
+	c.Array(n.WriteID[:])
+}
+
+// DescribeRequest asks a node for an [Entry] with details of each of Writes.
+type DescribeRequest struct{ Writes []WriteName }
+
+// GetType implements [protocol.Request].
+func (*DescribeRequest) GetType() protocol.Type { return protocol.TypeRebuildDescribe }
+
+// Code implements [codec.Message].
+func (m *DescribeRequest) Code(c *codec.Codec) { codec.List(c, &m.Writes, (*WriteName).Code) }
+
+// Entry is one node's committed value of a key, and the slot that it stores: of
+// that value in a list, and of the named write in a description.
+type Entry struct {
+	Key    placement.KeyID
+	Ballot register.Ballot
+	Value  register.Value
+	// Slots has at most one slot.
+	Slots sharing.SlotSet
+	// Item and Bindings are nil in a list. Item is also nil if Slots is empty.
+	Item     *ItemSummary
+	Bindings *replica.Bindings
+}
+
+// Code implements [codec.Message].
+func (e *Entry) Code(c *codec.Codec) {
+	e.Key.Code(c)
+	e.Ballot.Code(c)
+	e.Value.Code(c)
+	codec.Index(c, &e.Slots, sharing.AllSlots+1)
+	c.Require(e.Slots.Count() <= 1)
+	codec.Optional(c, &e.Item, (*ItemSummary).Code)
+	codec.Optional(c, &e.Bindings, (*replica.Bindings).Code)
+}
+
+// ItemSummary is the metadata of a stored item.
+type ItemSummary struct {
+	Birth   register.Timestamp
+	Size    uint32
+	Digests sharing.StripeDigests
+}
+
+// Code implements [codec.Message].
+func (s *ItemSummary) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Birth)
+	codec.Index(c, &s.Size, sharing.MaxItemSize+1)
+	codeDigests(&s.Digests, c)
+}
+
+func codeDigests(digests *sharing.StripeDigests, c *codec.Codec) {
+	for slot := range digests {
+		c.Array(digests[slot][:])
+	}
+}
+
+// Inventory is the reply to a [ListRequest] or a [DescribeRequest].
+type Inventory struct {
+	Incarnation placement.Incarnation
+	Entries     []Entry
+}
+
+// Code implements [codec.Message].
+func (m *Inventory) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Incarnation)
+	codec.List(c, &m.Entries, (*Entry).Code)
+}
+
+// AnnounceRequest asks a node to send its committed record of each of Keys to the
+// record's handoff groups. Catch-up restores records only to primary groups.
+type AnnounceRequest struct{ Keys []placement.KeyID }
+
+// GetType implements [protocol.Request].
+func (*AnnounceRequest) GetType() protocol.Type { return protocol.TypeRebuildAnnounce }
+
+// Code implements [codec.Message].
+func (m *AnnounceRequest) Code(c *codec.Codec) { codec.List(c, &m.Keys, (*placement.KeyID).Code) }
+
+// OpenRequest starts a session. The reply is a [Signed] ephemeral public key.
+type OpenRequest struct{ ID OrderID }
+
+// GetType implements [protocol.Request].
+func (*OpenRequest) GetType() protocol.Type { return protocol.TypeRebuildOpen }
+
+// Code implements [codec.Message].
+func (m *OpenRequest) Code(c *codec.Codec) { c.Array(m.ID[:]) }
+
+// AuthorizeRequest delivers a signed [Order] to a participant.
+type AuthorizeRequest struct{ Signed }
+
+// GetType implements [protocol.Request].
+func (*AuthorizeRequest) GetType() protocol.Type { return protocol.TypeRebuildAuthorize }
+
+// SumRequest tells a target to collect and verify its sums. The reply is [Results].
+type SumRequest struct{ OpenRequest }
+
+// GetType implements [protocol.Request].
+func (*SumRequest) GetType() protocol.Type { return protocol.TypeRebuildSum }
+
+// ContributeRequest asks a helper for its terms of the sender's sums. The reply
+// is [Contributions].
+type ContributeRequest struct{ OpenRequest }
+
+// GetType implements [protocol.Request].
+func (*ContributeRequest) GetType() protocol.Type { return protocol.TypeRebuildContribute }
+
+// Contributions holds, in the sequence of the order's tasks and of each task's
+// sums, one helper's terms for one target. A refused term is empty.
+type Contributions struct{ Terms [][]byte }
+
+// Code implements [codec.Message].
+func (m *Contributions) Code(c *codec.Codec) {
+	codec.List(c, &m.Terms, func(term *[]byte, c *codec.Codec) { c.Bytes(term) })
+}
+
+// CloseRequest ends a session. A target first stores each verified item for whose
+// task Digests has an element that is not nil. The reply is [Results].
+type CloseRequest struct {
+	ID      OrderID
+	Digests []*sharing.StripeDigests
+}
+
+// GetType implements [protocol.Request].
+func (*CloseRequest) GetType() protocol.Type { return protocol.TypeRebuildClose }
+
+// Code implements [codec.Message].
+func (m *CloseRequest) Code(c *codec.Codec) {
+	c.Array(m.ID[:])
+	codec.List(c, &m.Digests, func(digests **sharing.StripeDigests, c *codec.Codec) { codec.Optional(c, digests, codeDigests) })
+}
+
+// Outcome is what became of one task on one target.
+type Outcome uint8
+
+const (
+	// OutcomeNone means that the node is no target of the task, that a term was
+	// refused or lost, or that the item was not stored.
+	OutcomeNone Outcome = iota
+	// OutcomeMismatch means that the sum differs from the digest or from another sum.
+	OutcomeMismatch
+	// OutcomeVerified means that the item is in the target's memory.
+	OutcomeVerified
+	// OutcomeStored means that the item is durable.
+	OutcomeStored
+	outcomeCount
+)
+
+// Result is the outcome of one task. Digest is valid with [OutcomeVerified].
+type Result struct {
+	Outcome Outcome
+	Digest  sharing.Digest
+}
+
+// Results holds one result for each task of an order.
+type Results struct{ Tasks []Result }
+
+// Code implements [codec.Message].
+func (m *Results) Code(c *codec.Codec) {
+	codec.List(c, &m.Tasks, func(result *Result, c *codec.Codec) {
+		if codec.Index(c, &result.Outcome, outcomeCount); result.Outcome == OutcomeVerified {
+			c.Array(result.Digest[:])
+		}
+	})
+}

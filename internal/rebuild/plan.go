@@ -1,0 +1,264 @@
+package rebuild
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+// Reason tells why a stripe is not whole.
+type Reason string
+
+// The reasons are part of the JSON report.
+const (
+	ReasonRebuilding      Reason = "rebuild_in_progress"
+	ReasonLocalRepair     Reason = "awaiting_local_repair"
+	ReasonGroupDown       Reason = "group_unavailable"
+	ReasonHomeDown        Reason = "home_unavailable"
+	ReasonMissingRecord   Reason = "awaiting_record"
+	ReasonTooFewShares    Reason = "too_few_shares"
+	ReasonUnverifiable    Reason = "unverifiable"
+	ReasonDigestsDisagree Reason = "digests_disagree"
+	ReasonMismatch        Reason = "wrong_contribution"
+	ReasonInterrupted     Reason = "interrupted"
+)
+
+// minWitnessCount is the number of other members that must know a spare's slot.
+// A binding is durable on 7 members, of which 3 may be down.
+const minWitnessCount = 3
+
+// keyView is what the nodes reported about one key.
+type keyView struct {
+	clusterMap *placement.Map
+	key        placement.KeyID
+	entries    map[placement.NodeID]*Entry
+	// latest is the entry with the highest ballot, and came from latestNode.
+	latest     *Entry
+	latestNode placement.NodeID
+}
+
+// groupEntries returns a view of each key that a node of inventories reported.
+func groupEntries(clusterMap *placement.Map, inventories map[placement.NodeID]*Inventory) map[placement.KeyID]*keyView {
+	views := map[placement.KeyID]*keyView{}
+	for node, inventory := range inventories {
+		for index := range inventory.Entries {
+			entry := &inventory.Entries[index]
+			view := views[entry.Key]
+			if view == nil {
+				view = &keyView{clusterMap: clusterMap, key: entry.Key, entries: map[placement.NodeID]*Entry{}}
+				views[entry.Key] = view
+			}
+			if view.entries[node] = entry; view.latest == nil || entry.Ballot.IsAbove(view.latest.Ballot) {
+				view.latest, view.latestNode = entry, node
+			}
+		}
+	}
+	return views
+}
+
+func (v *keyView) getHolderGroup(stripe uint8) placement.GroupID {
+	return getHolderGroup(v.clusterMap, v.key, &v.latest.Value, stripe)
+}
+
+// isCurrent reports whether entry, which may be nil, has the latest write.
+func (v *keyView) isCurrent(entry *Entry) bool {
+	return entry != nil && entry.Value.IsCurrent(v.latest.Value.WriteID)
+}
+
+// isListedWhole reports whether lists show all 28 items of the latest write.
+func (v *keyView) isListedWhole() bool {
+	var slots [placement.StripeCount]sharing.SlotSet
+	for node, entry := range v.entries {
+		for stripe := range uint8(placement.StripeCount) {
+			if node.Group == v.getHolderGroup(stripe) && v.isCurrent(entry) {
+				slots[stripe] |= entry.Slots
+			}
+		}
+	}
+	return !slices.ContainsFunc(slots[:], func(stored sharing.SlotSet) bool { return stored != sharing.AllSlots })
+}
+
+// stripeView is what the members of the holder group described.
+type stripeView struct {
+	group placement.GroupID
+	// entries is indexed by position, and is nil for a member that did not answer.
+	entries   [placement.GroupSize]*Entry
+	positions placement.Positions
+	stored    sharing.SlotSet
+}
+
+func (v *keyView) getStripe(stripe uint8) *stripeView {
+	view := &stripeView{group: v.getHolderGroup(stripe)}
+	view.positions = placement.GetPositions(v.key, view.group)
+	for position := range view.entries {
+		if entry := v.entries[view.getNode(position)]; entry != nil {
+			view.entries[position] = entry
+			view.stored |= entry.Slots
+		}
+	}
+	return view
+}
+
+func (s *stripeView) getNode(position int) placement.NodeID {
+	return placement.NodeID{Group: s.group, Member: s.positions[position]}
+}
+
+// isSpareConfirmed reports whether other members know that the spare at position
+// was assigned exactly the slot that it reports. A spare that could name any slot
+// would, together with a target, learn that share from the other 7 terms.
+func (s *stripeView) isSpareConfirmed(position int, location *register.StripeLocation, incarnation placement.Incarnation) bool {
+	spare, writerSpares, witnessCount := position-placement.SlotsPerStripe, location.PrimarySpares, 0
+	if location.IsHandedOff {
+		writerSpares = location.HandoffSpares
+	}
+	for other, entry := range s.entries {
+		if other == position || entry == nil || entry.Bindings == nil {
+			continue
+		}
+		slots := writerSpares[spare]
+		if binding := entry.Bindings[spare]; binding.Incarnation >= incarnation {
+			slots |= binding.Slots
+		}
+		if slots == s.entries[position].Slots {
+			witnessCount++
+		}
+	}
+	return witnessCount >= minWitnessCount
+}
+
+// plannedTask is a task with its target group and the bytes of its terms.
+type plannedTask struct {
+	Task
+	group     placement.GroupID
+	byteCount int
+}
+
+// planner turns the descriptions of one key into tasks.
+type planner struct {
+	*keyView
+	inventories      map[placement.NodeID]*Inventory
+	allowsUnverified bool
+}
+
+// planStripe returns no reason for a whole stripe, and a task with [ReasonRebuilding].
+func (p planner) planStripe(stripe uint8) (*plannedTask, Reason) {
+	view := p.getStripe(stripe)
+	if view.stored == sharing.AllSlots {
+		return nil, ""
+	}
+	task := &plannedTask{group: view.group, Task: Task{WriteName: WriteName{Key: p.key, WriteID: p.latest.Value.WriteID}, Stripe: stripe}}
+	var homes sharing.SlotSet
+	answerCount, hasRecords, hasEqualDigests := 0, true, true
+	for position, entry := range view.entries {
+		if entry == nil {
+			continue
+		}
+		answerCount, hasRecords = answerCount+1, hasRecords && p.isCurrent(entry)
+		if position < placement.SlotsPerStripe {
+			homes = homes.Add(sharing.Slot(position))
+		}
+		if entry.Item != nil {
+			hasEqualDigests = hasEqualDigests && (task.Digests == nil || *task.Digests == entry.Item.Digests)
+			task.Digests = &entry.Item.Digests
+		}
+	}
+	switch {
+	case answerCount < placement.MinActiveMemberCount:
+		return nil, ReasonGroupDown
+	case !hasRecords:
+		return nil, ReasonMissingRecord
+	case !hasEqualDigests:
+		return nil, ReasonDigestsDisagree
+	case isDecodable(stripe, view.stored):
+		return nil, ReasonLocalRepair
+	case task.Digests != nil:
+		task.Slots = chooseSlots(stripe, view.stored, homes)
+	case homes == sharing.AllSlots:
+		// Only the home of a slot may see its item, so only it can compute the digest.
+		task.Slots = sharing.AllSlots
+	}
+	if task.Slots == 0 {
+		return nil, ReasonHomeDown
+	}
+	return p.addSources(task)
+}
+
+// isDecodable reports whether local repair restores all slots from stored.
+func isDecodable(stripe uint8, stored sharing.SlotSet) bool {
+	for slot := range (sharing.AllSlots &^ stored).All() {
+		if _, isFound := sharing.ChooseHelpers(int(stripe), slot, stored, 0); !isFound {
+			return false
+		}
+	}
+	return true
+}
+
+// chooseSlots returns a smallest subset of candidates that makes stored decodable.
+func chooseSlots(stripe uint8, stored, candidates sharing.SlotSet) (chosen sharing.SlotSet) {
+	for slots := range sharing.AllSlots + 1 {
+		isCandidate := slots&(stored|^candidates) == 0 && (stored|slots).Count() >= placement.SharesPerStripe
+		if isCandidate && (chosen == 0 || slots.Count() < chosen.Count()) && isDecodable(stripe, stored|slots) {
+			chosen = slots
+		}
+	}
+	return chosen
+}
+
+// listSources returns one usable holder of each share of stripe.
+func (p planner) listSources(stripe uint8) (sources []Source) {
+	view := p.getStripe(stripe)
+	for slot := range sharing.Slot(placement.SharesPerStripe) {
+		for position, entry := range view.entries {
+			if !p.isCurrent(entry) || entry.Item == nil || !entry.Slots.Contains(slot) {
+				continue
+			}
+			node := view.getNode(position)
+			if position == int(slot) || position >= placement.SlotsPerStripe && view.isSpareConfirmed(position, &p.latest.Value.Locations[stripe], p.inventories[node].Incarnation) {
+				sources = append(sources, Source{Node: node, Stripe: stripe, Slot: slot})
+				break
+			}
+		}
+	}
+	return sources
+}
+
+func (p planner) addSources(task *plannedTask) (*plannedTask, Reason) {
+	var sources []Source
+	for stripe := range uint8(placement.StripeCount) {
+		if stripe != task.Stripe {
+			sources = append(sources, p.listSources(stripe)...)
+		}
+	}
+	if task.Digests != nil {
+		// A random choice spreads the load, and lets a retry avoid a wrong helper.
+		rand.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
+		sources = append(sources, p.listSources(task.Stripe)...)
+	}
+	// Of at most 15 sources, only one birth and size can have 8.
+	type shape struct {
+		birth register.Timestamp
+		size  uint32
+	}
+	byShape := map[shape][]Source{}
+	for _, source := range sources {
+		item := p.entries[source.Node].Item
+		byShape[shape{item.Birth, item.Size}] = append(byShape[shape{item.Birth, item.Size}], source)
+	}
+	for common, matching := range byShape {
+		if len(matching) < placement.ShareThreshold {
+			continue
+		}
+		if task.Birth, task.Sources = common.birth, matching; task.Digests != nil {
+			task.Sources = matching[:placement.ShareThreshold]
+		}
+		if !task.isVerifiable() && !p.allowsUnverified {
+			return nil, ReasonUnverifiable
+		}
+		task.byteCount = task.Slots.Count() * len(task.listSums()) * placement.ShareThreshold * int(common.size)
+		return task, ReasonRebuilding
+	}
+	return nil, ReasonTooFewShares
+}

@@ -1,0 +1,310 @@
+package rebuild
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/replica"
+	"sharevault/internal/transport"
+)
+
+const (
+	// DefaultBytesPerSecond is the default budget for terms.
+	DefaultBytesPerSecond = 100_000_000
+	// DefaultStallTimeout is the default of [Options.StallTimeout].
+	DefaultStallTimeout = time.Minute
+
+	// maxBatchBytes bounds the terms of an order with several tasks. One helper sends
+	// one target at most an eighth of them, which fits in a reply.
+	maxBatchBytes           = 16 << 20
+	maxConcurrentBatchCount = 8
+	// pageEntryCount is the size of a list at which pages stop growing.
+	pageEntryCount = 512
+	callTimeout    = 25 * time.Second
+	passInterval   = 500 * time.Millisecond
+)
+
+// Options control a run.
+type Options struct {
+	// BytesPerSecond bounds the terms that all helpers send together.
+	BytesPerSecond int64
+	// StallTimeout ends a run whose passes have made no progress for this long.
+	StallTimeout time.Duration
+	// AllowsUnverified rebuilds a wholly lost stripe even from exactly 8 shares,
+	// which leaves a wrong term undetected. See journal/rebuild.md.
+	AllowsUnverified bool
+	// OnProgress, if not nil, receives the report after each change. It must not retain it.
+	OnProgress func(*Report)
+}
+
+type runner struct {
+	Options
+	Map         *placement.Map
+	Credentials *identity.Credentials
+	call        CallFunc
+	limiter     *rate.Limiter
+	startTime   time.Time
+
+	mutex  sync.Mutex
+	report Report
+}
+
+// Run rebuilds stripes until all are whole or the run stalls; [Report.IsWhole]
+// tells which. It keeps no state, so a later run resumes an interrupted one.
+// settings must name an operator certificate.
+func Run(ctx context.Context, settings *config.Client, options Options) (*Report, error) {
+	credentials, err := settings.TLS.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	if peer := credentials.GetPeer(); peer.Role != identity.RoleOperator {
+		return nil, fmt.Errorf("certificate %s names %v, expected the role %v", settings.TLS.CertificateFile, peer, identity.RoleOperator)
+	}
+	clusterMap, pool, err := coordinator.OpenPool(settings)
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	r := &runner{Options: options, Map: clusterMap, Credentials: credentials}
+	r.call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		body, err := pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
+		if err != nil {
+			return err
+		}
+		return codec.Decode(body, reply)
+	}
+	return r.runPasses(ctx)
+}
+
+func (r *runner) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return r.call(ctx, node, request, reply)
+}
+
+func (r *runner) updateReport(update func(*Report)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.report)
+	if r.report.ElapsedSeconds = time.Since(r.startTime).Seconds(); r.OnProgress != nil {
+		r.OnProgress(&r.report)
+	}
+}
+
+func (r *runner) recordFailures(failures map[placement.NodeID]error) {
+	for node, err := range failures {
+		r.updateReport(func(report *Report) { report.LastError = fmt.Sprintf("node %v: %v", node, err) })
+	}
+}
+
+func (r *runner) runPasses(ctx context.Context) (*Report, error) {
+	if r.BytesPerSecond <= 0 || r.StallTimeout < 0 {
+		return nil, fmt.Errorf("rebuild has a budget of %d bytes per second and a stall timeout of %v, expected a positive budget and no negative timeout", r.BytesPerSecond, r.StallTimeout)
+	}
+	r.startTime = time.Now()
+	r.limiter = rate.NewLimiter(rate.Limit(r.BytesPerSecond), int(min(r.BytesPerSecond, maxBatchBytes)))
+	progressTime, lowestCount := r.startTime, math.MaxInt
+	for report := &r.report; ; {
+		previousItemCount := report.RebuiltItemCount
+		r.runPass(ctx)
+		if ctx.Err() != nil {
+			return report, context.Cause(ctx)
+		}
+		incompleteCount := report.GetIncompleteCount()
+		if report.IsWhole = incompleteCount == 0 && len(report.UnavailableGroups) == 0; report.IsWhole {
+			return report, nil
+		}
+		if report.RebuiltItemCount > previousItemCount || incompleteCount < lowestCount {
+			progressTime, lowestCount = time.Now(), incompleteCount
+		} else if time.Since(progressTime) >= r.StallTimeout {
+			return report, nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(passInterval):
+		}
+	}
+}
+
+// runPass scans all keys page by page, and rebuilds what it can.
+func (r *runner) runPass(ctx context.Context) {
+	r.updateReport(func(report *Report) {
+		report.PassCount++
+		report.Pass = Pass{IncompleteStripeCounts: map[Reason]int{}, UnavailableGroups: []placement.GroupID{}}
+	})
+	var batches errgroup.Group
+	batches.SetLimit(maxConcurrentBatchCount)
+	pending := map[placement.GroupID]*batch{}
+	startBatch := func(group placement.GroupID) {
+		full := pending[group]
+		if delete(pending, group); r.waitForBudget(ctx, full.byteCount) == nil {
+			batches.Go(func() error {
+				r.runBatch(ctx, full)
+				return nil
+			})
+		}
+	}
+	// A node that fails once is left out of the pass, so it costs one timeout.
+	nodes := map[placement.NodeID]*Inventory{}
+	for node := range r.Map.AllNodes() {
+		nodes[node] = nil
+	}
+	for page := (ListRequest{BucketCount: replica.BucketsPerRange}); page.BucketCount > 0 && ctx.Err() == nil; {
+		nodes = r.collectInventories(ctx, nodes, &page)
+		for _, task := range r.planPage(ctx, nodes) {
+			if b := pending[task.group]; b != nil && (len(b.order.Tasks) == maxTaskCount || b.byteCount+task.byteCount > r.limiter.Burst()) {
+				startBatch(task.group)
+			}
+			if pending[task.group] == nil {
+				pending[task.group] = &batch{order: Order{TargetGroup: task.group, AllowsUnverified: r.AllowsUnverified}}
+			}
+			b := pending[task.group]
+			b.order.Tasks, b.byteCount = append(b.order.Tasks, task.Task), b.byteCount+task.byteCount
+		}
+		page = getNextPage(page, nodes)
+		r.updateReport(func(report *Report) { report.ScannedFraction = float64(page.FirstBucket) / replica.BucketCount })
+	}
+	for group := range pending {
+		startBatch(group)
+	}
+	_ = batches.Wait() // No batch returns an error.
+}
+
+func (r *runner) waitForBudget(ctx context.Context, byteCount int) error {
+	for ; byteCount > 0; byteCount -= r.limiter.Burst() {
+		if err := r.limiter.WaitN(ctx, min(byteCount, r.limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getNextPage doubles the pages while their lists are short.
+func getNextPage(page ListRequest, inventories map[placement.NodeID]*Inventory) ListRequest {
+	next, longestCount := ListRequest{FirstBucket: page.FirstBucket + page.BucketCount, BucketCount: page.BucketCount}, 0
+	for _, inventory := range inventories {
+		longestCount = max(longestCount, len(inventory.Entries))
+	}
+	if longestCount < pageEntryCount {
+		next.BucketCount *= 2
+	}
+	next.BucketCount = min(next.BucketCount, replica.BucketCount-next.FirstBucket)
+	return next
+}
+
+// collectInventories asks each of nodes, and records the groups with too few answers,
+// whose keys the lists may omit.
+func (r *runner) collectInventories(ctx context.Context, nodes map[placement.NodeID]*Inventory, page *ListRequest) map[placement.NodeID]*Inventory {
+	inventories, failures := callNodes[Inventory](ctx, r.callNode, createRequests(nodes, page))
+	r.recordFailures(failures)
+	answerCounts, unavailable := make([]int, len(r.Map.Groups)), []placement.GroupID{}
+	for node := range inventories {
+		answerCounts[node.Group]++
+	}
+	for group, count := range answerCounts {
+		if count < placement.MinActiveMemberCount {
+			unavailable = append(unavailable, placement.GroupID(group))
+		}
+	}
+	r.updateReport(func(report *Report) { report.UnavailableGroups = unavailable })
+	return inventories
+}
+
+// planPage returns the tasks for the keys of lists.
+func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inventory) (tasks []*plannedTask) {
+	var suspects []*keyView
+	stripeCount := 0
+	for _, view := range groupEntries(r.Map, lists) {
+		if view.latest.Value.HasSecret() {
+			if stripeCount += placement.StripeCount; !view.isListedWhole() {
+				suspects = append(suspects, view)
+			}
+		}
+	}
+	r.updateReport(func(report *Report) { report.StripeCount += stripeCount })
+	for chunk := range slices.Chunk(suspects, maxDescribeCount) {
+		tasks = append(tasks, r.planKeys(ctx, lists, chunk)...)
+	}
+	return tasks
+}
+
+// describeKeys asks the listing members of each key's holder groups about its latest write.
+func (r *runner) describeKeys(ctx context.Context, lists map[placement.NodeID]*Inventory, suspects []*keyView) map[placement.NodeID]*Inventory {
+	byGroup := map[placement.GroupID]*DescribeRequest{}
+	for _, view := range suspects {
+		for stripe := range uint8(placement.StripeCount) {
+			group := view.getHolderGroup(stripe)
+			if byGroup[group] == nil {
+				byGroup[group] = new(DescribeRequest)
+			}
+			byGroup[group].Writes = append(byGroup[group].Writes, WriteName{Key: view.key, WriteID: view.latest.Value.WriteID})
+		}
+	}
+	requests := map[placement.NodeID]protocol.Request{}
+	for node := range lists {
+		if request := byGroup[node.Group]; request != nil {
+			requests[node] = request
+		}
+	}
+	descriptions, failures := callNodes[Inventory](ctx, r.callNode, requests)
+	r.recordFailures(failures)
+	return descriptions
+}
+
+func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inventory, suspects []*keyView) (tasks []*plannedTask) {
+	descriptions := r.describeKeys(ctx, lists, suspects)
+	views, reasonCounts := groupEntries(r.Map, descriptions), map[Reason]int{}
+	announced := map[placement.NodeID][]placement.KeyID{}
+	for _, listed := range suspects {
+		view := views[listed.key]
+		if view == nil {
+			reasonCounts[ReasonGroupDown] += placement.StripeCount
+			continue
+		}
+		if listed.latest.Ballot.IsAbove(view.latest.Ballot) {
+			view.latest, view.latestNode = listed.latest, listed.latestNode
+		}
+		// A later write committed only after all its 28 items were durable.
+		if !listed.isCurrent(view.latest) {
+			continue
+		}
+		lacksRecord := false
+		for stripe := range uint8(placement.StripeCount) {
+			task, reason := planner{keyView: view, inventories: descriptions, allowsUnverified: r.AllowsUnverified}.planStripe(stripe)
+			if reasonCounts[reason]++; task != nil {
+				tasks = append(tasks, task)
+			}
+			lacksRecord = lacksRecord || reason == ReasonMissingRecord && view.latest.Value.Locations[stripe].IsHandedOff
+		}
+		if lacksRecord {
+			announced[view.latestNode] = append(announced[view.latestNode], view.key)
+		}
+	}
+	requests := map[placement.NodeID]protocol.Request{}
+	for node, keys := range announced {
+		requests[node] = &AnnounceRequest{Keys: keys}
+	}
+	_, failures := callNodes[protocol.Empty](ctx, r.callNode, requests)
+	r.recordFailures(failures)
+	maps.DeleteFunc(reasonCounts, func(reason Reason, _ int) bool { return reason == "" })
+	r.updateReport(func(report *Report) {
+		for reason, count := range reasonCounts {
+			report.IncompleteStripeCounts[reason] += count
+		}
+	})
+	return tasks
+}

@@ -1,0 +1,293 @@
+package rebuild
+
+import (
+	"context"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+const (
+	maxSessionCount  = 256
+	pairwiseKeyLabel = "sharevault rebuild pairwise key v1"
+)
+
+var (
+	errNotReady     = errors.New("node is catching up")
+	errMissingOrder = errors.New("node has no rebuild order with this identifier")
+)
+
+// Replica is the part of [replica.Replica] that a service uses.
+type Replica interface {
+	IsReady() bool
+	ListKeys(bucket replica.Bucket) []placement.KeyID
+	GetRecord(key placement.KeyID) (register.Record, error)
+	GetBindings(writeID sharing.WriteID) replica.Bindings
+	HasItem(writeID sharing.WriteID) bool
+	GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool)
+	AddRebuiltItem(item *register.Item) error
+}
+
+// CallFunc sends request to node and decodes its answer into reply.
+type CallFunc func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+
+// ServiceOptions are the dependencies of a [Service].
+type ServiceOptions struct {
+	Map         *placement.Map
+	Credentials *identity.Credentials
+	Replica     Replica
+	Call        CallFunc
+	// Notify sends a request that has no reply.
+	Notify func(node placement.NodeID, request protocol.Request)
+	// Sync returns once the replica's earlier changes are durable.
+	Sync func(ctx context.Context) error
+	// IsActive reports whether the node is in an active epoch.
+	IsActive func() bool
+	// OnStore reports a key whose stripe local repair can now complete.
+	OnStore func(key placement.KeyID)
+	Logger  *slog.Logger
+}
+
+// Service is one node's part in rebuilds: helper and target. It is safe for
+// concurrent use.
+type Service struct {
+	ServiceOptions
+	self        identity.Peer
+	storedCount atomic.Uint64
+
+	mutex    sync.Mutex
+	sessions map[OrderID]*session
+}
+
+// session is the state of one order. It exists in memory only.
+type session struct {
+	timer *time.Timer
+
+	mutex sync.Mutex
+	// privateKey is nil once order is set.
+	privateKey   *ecdh.PrivateKey
+	order        *Order
+	participants map[placement.NodeID]*participant
+	// verified holds a target's items by task index.
+	verified map[int][]byte
+}
+
+type participant struct {
+	incarnation placement.Incarnation
+	pairwiseKey [32]byte
+}
+
+// NewService returns the service of one life of a node.
+func NewService(options ServiceOptions) *Service {
+	return &Service{ServiceOptions: options, self: options.Credentials.GetPeer(), sessions: map[OrderID]*session{}}
+}
+
+// GetStoredCount returns the number of items that the service has stored.
+func (s *Service) GetStoredCount() uint64 { return s.storedCount.Load() }
+
+// HandleRequest authorizes and serves one request of a rebuild message type.
+func (s *Service) HandleRequest(ctx context.Context, peer identity.Peer, messageType protocol.Type, body []byte) (codec.Message, error) {
+	role := identity.RoleOperator
+	if messageType == protocol.TypeRebuildContribute {
+		role = identity.RoleNode
+	}
+	if peer.Role != role {
+		return nil, fmt.Errorf("%v may not send message type %d, which needs the role %v", peer, messageType, role)
+	}
+	if !s.Replica.IsReady() {
+		return nil, errNotReady
+	}
+	switch messageType {
+	case protocol.TypeRebuildList:
+		return serveRequest(body, s.listEntries)
+	case protocol.TypeRebuildDescribe:
+		return serveRequest(body, s.describeWrites)
+	case protocol.TypeRebuildAnnounce:
+		return serveRequest(body, s.announceRecords)
+	case protocol.TypeRebuildOpen:
+		return serveRequest(body, s.openSession)
+	case protocol.TypeRebuildAuthorize:
+		return serveRequest(body, s.authorizeSession)
+	case protocol.TypeRebuildSum:
+		return serveRequest(body, func(request *SumRequest) (codec.Message, error) { return s.computeSums(ctx, request) })
+	case protocol.TypeRebuildContribute:
+		return serveRequest(body, func(request *ContributeRequest) (codec.Message, error) { return s.computeTerms(peer, request) })
+	case protocol.TypeRebuildClose:
+		return serveRequest(body, func(request *CloseRequest) (codec.Message, error) { return s.storeItems(ctx, request) })
+	default:
+		return nil, fmt.Errorf("message type %d is not a rebuild message", messageType)
+	}
+}
+
+func serveRequest[T any, P interface {
+	*T
+	codec.Message
+}](body []byte, handle func(P) (codec.Message, error)) (codec.Message, error) {
+	request := P(new(T))
+	if err := codec.Decode(body, request); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", request, err)
+	}
+	return handle(request)
+}
+
+func (s *Service) openSession(request *OpenRequest) (codec.Message, error) {
+	privateKey, err := ecdh.X25519().GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sessions[request.ID] != nil || len(s.sessions) >= maxSessionCount {
+		return nil, fmt.Errorf("rebuild session %x is already open, or the node has %d sessions", request.ID, maxSessionCount)
+	}
+	s.sessions[request.ID] = &session{privateKey: privateKey, timer: time.AfterFunc(orderLifetime, func() { s.closeSession(request.ID) })}
+	return new(signPayload(s.Credentials, getKeyPrefix(request.ID), privateKey.PublicKey().Bytes())), nil
+}
+
+func (s *Service) getSession(id OrderID) *session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sessions[id]
+}
+
+// closeSession erases the keys and the items of a session.
+func (s *Service) closeSession(id OrderID) {
+	s.mutex.Lock()
+	closed := s.sessions[id]
+	delete(s.sessions, id)
+	s.mutex.Unlock()
+	if closed == nil {
+		return
+	}
+	closed.timer.Stop()
+	closed.mutex.Lock()
+	defer closed.mutex.Unlock()
+	for _, other := range closed.participants {
+		clear(other.pairwiseKey[:])
+	}
+	for _, item := range closed.verified {
+		clear(item)
+	}
+	closed.privateKey, closed.order, closed.participants, closed.verified = nil, nil, nil, nil
+}
+
+// useSession calls use with the locked session of id, if it has an unexpired order.
+func (s *Service) useSession(id OrderID, use func(*session) error) error {
+	current := s.getSession(id)
+	if current == nil {
+		return errMissingOrder
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if current.order == nil {
+		return errMissingOrder
+	}
+	if err := current.order.checkExpiry(time.Now()); err != nil {
+		return err
+	}
+	return use(current)
+}
+
+func (s *Service) authorizeSession(request *AuthorizeRequest) (codec.Message, error) {
+	operator, err := request.verifySigner(s.Credentials, orderLabel, identity.RoleOperator)
+	if err != nil {
+		return nil, fmt.Errorf("rebuild order: %w", err)
+	}
+	order := new(Order)
+	if err := codec.Decode(request.Payload, order); err != nil {
+		return nil, fmt.Errorf("rebuild order: %w", err)
+	}
+	if err := order.checkExpiry(time.Now()); err != nil {
+		return nil, err
+	}
+	current := s.getSession(order.ID)
+	if current == nil {
+		return nil, fmt.Errorf("rebuild session %x is not open", order.ID)
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if current.privateKey == nil {
+		return nil, fmt.Errorf("rebuild session %x already has an order", order.ID)
+	}
+	if current.participants, err = s.derivePairwiseKeys(order, current.privateKey); err != nil {
+		return nil, fmt.Errorf("rebuild order: ephemeral key: %w", err)
+	}
+	current.privateKey, current.order, current.verified = nil, order, map[int][]byte{}
+	s.Logger.Info("accepted a rebuild order", "order", fmt.Sprintf("%x", order.ID), "signer", operator, "target_group", order.TargetGroup, "stripes", len(order.Tasks))
+	return &protocol.Empty{}, nil
+}
+
+// derivePairwiseKeys verifies the keys of order. The order must contain the public
+// key of privateKey, so that it is valid for one session only.
+func (s *Service) derivePairwiseKeys(order *Order, privateKey *ecdh.PrivateKey) (map[placement.NodeID]*participant, error) {
+	participants, hasOwnKey := map[placement.NodeID]*participant{}, false
+	for _, signed := range order.Keys {
+		signer, err := signed.verifySigner(s.Credentials, getKeyPrefix(order.ID), identity.RoleNode)
+		if err != nil {
+			return nil, err
+		}
+		if !s.Map.HasGroup(signer.Node.Group) || participants[signer.Node] != nil {
+			return nil, fmt.Errorf("%v is outside the cluster map or has two keys", signer)
+		}
+		publicKey, err := ecdh.X25519().NewPublicKey(signed.Payload)
+		if err != nil {
+			return nil, err
+		}
+		sharedSecret, err := privateKey.ECDH(publicKey)
+		if err != nil {
+			return nil, err
+		}
+		pairwiseKey, err := hkdf.Key(sha256.New, sharedSecret, order.ID[:], pairwiseKeyLabel, sha256.Size)
+		if err != nil {
+			return nil, err
+		}
+		participants[signer.Node] = &participant{incarnation: signer.Incarnation, pairwiseKey: [32]byte(pairwiseKey)}
+		clear(sharedSecret)
+		clear(pairwiseKey)
+		hasOwnKey = hasOwnKey || signer == s.self && publicKey.Equal(privateKey.PublicKey())
+	}
+	if !hasOwnKey {
+		return nil, fmt.Errorf("the key of %v for this session is absent", s.self)
+	}
+	return participants, nil
+}
+
+// checkTarget returns an error unless order names the node and incarnation of target.
+func checkTarget(order *Order, target identity.Peer) error {
+	if target.Node.Group != order.TargetGroup || order.Incarnations[target.Node.Member] != target.Incarnation {
+		return fmt.Errorf("%v is not a target of the rebuild order, which names group %d with incarnations %v", target, order.TargetGroup, order.Incarnations)
+	}
+	return nil
+}
+
+// isTaskValid reports whether, by this node's own record, task is for the current
+// write, and the target and each source are where placement puts their slots.
+func (s *Service) isTaskValid(order *Order, task *Task) bool {
+	record, err := s.Replica.GetRecord(task.Key)
+	value := &record.Committed.State.Value
+	if err != nil || !value.IsCurrent(task.WriteID) || getHolderGroup(s.Map, task.Key, value, task.Stripe) != order.TargetGroup {
+		return false
+	}
+	for _, source := range task.Sources {
+		position := placement.GetPositions(task.Key, source.Node.Group).FindPosition(source.Node.Member)
+		if source.Node.Group != getHolderGroup(s.Map, task.Key, value, source.Stripe) || position < placement.SlotsPerStripe && position != int(source.Slot) {
+			return false
+		}
+	}
+	return task.isVerifiable() || order.AllowsUnverified
+}
