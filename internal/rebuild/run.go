@@ -67,6 +67,9 @@ type runner struct {
 // tells which. It keeps no state, so a later run resumes an interrupted one.
 // settings must name an operator certificate.
 func Run(ctx context.Context, settings *config.Client, options Options) (*Report, error) {
+	if options.BytesPerSecond <= 0 || options.StallTimeout < 0 {
+		return nil, fmt.Errorf("rebuild has a budget of %d bytes per second and a stall timeout of %v, expected a positive budget and no negative timeout", options.BytesPerSecond, options.StallTimeout)
+	}
 	credentials, err := settings.TLS.LoadCredentials()
 	if err != nil {
 		return nil, err
@@ -79,15 +82,21 @@ func Run(ctx context.Context, settings *config.Client, options Options) (*Report
 		return nil, err
 	}
 	defer pool.Close()
-	r := &runner{Options: options, Map: clusterMap, Credentials: credentials}
-	r.call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	call := func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 		body, err := pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
 		if err != nil {
 			return err
 		}
 		return codec.Decode(body, reply)
 	}
-	return r.runPasses(ctx)
+	return newRunner(options, clusterMap, credentials, call).runPasses(ctx)
+}
+
+func newRunner(options Options, clusterMap *placement.Map, credentials *identity.Credentials, call CallFunc) *runner {
+	return &runner{
+		Options: options, Map: clusterMap, Credentials: credentials, call: call, startTime: time.Now(),
+		limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(min(options.BytesPerSecond, maxBatchBytes))),
+	}
 }
 
 func (r *runner) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
@@ -112,11 +121,6 @@ func (r *runner) recordFailures(failures map[placement.NodeID]error) {
 }
 
 func (r *runner) runPasses(ctx context.Context) (*Report, error) {
-	if r.BytesPerSecond <= 0 || r.StallTimeout < 0 {
-		return nil, fmt.Errorf("rebuild has a budget of %d bytes per second and a stall timeout of %v, expected a positive budget and no negative timeout", r.BytesPerSecond, r.StallTimeout)
-	}
-	r.startTime = time.Now()
-	r.limiter = rate.NewLimiter(rate.Limit(r.BytesPerSecond), int(min(r.BytesPerSecond, maxBatchBytes)))
 	progressTime, lowestCount := r.startTime, math.MaxInt
 	for report := &r.report; ; {
 		previousItemCount := report.RebuiltItemCount

@@ -1,0 +1,216 @@
+package rebuild
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+const secretSize = 200
+
+// memoryReplica is a [Replica] without a disk and without local repair.
+type memoryReplica struct {
+	mutex    sync.Mutex
+	records  map[placement.KeyID]register.Record
+	items    map[sharing.WriteID]register.Item
+	bindings replica.Bindings
+}
+
+func (*memoryReplica) IsReady() bool { return true }
+
+func (r *memoryReplica) ListKeys(bucket replica.Bucket) (keys []placement.KeyID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key := range r.records {
+		if binary.BigEndian.Uint16(key[:]) == uint16(bucket) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (r *memoryReplica) GetRecord(key placement.KeyID) (register.Record, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.records[key], nil
+}
+
+func (r *memoryReplica) GetBindings(sharing.WriteID) replica.Bindings { return r.bindings }
+
+func (r *memoryReplica) HasItem(writeID sharing.WriteID) bool {
+	_, isPresent := r.GetItem(placement.KeyID{}, writeID)
+	return isPresent
+}
+
+func (r *memoryReplica) GetItem(_ placement.KeyID, writeID sharing.WriteID) (*register.Item, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	item, isPresent := r.items[writeID]
+	item.Data = bytes.Clone(item.Data)
+	return &item, isPresent
+}
+
+// AddRebuiltItem checks nothing, so that tests see whatever a service stores.
+func (r *memoryReplica) AddRebuiltItem(item *register.Item) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stored := *item
+	stored.Data = bytes.Clone(item.Data)
+	r.items[item.WriteID] = stored
+	return nil
+}
+
+// exchange is one call. reply is nil before the receiver has served it.
+type exchange struct {
+	sender   identity.Peer
+	receiver placement.NodeID
+	request  protocol.Request
+	reply    codec.Message
+}
+
+// memoryCluster connects 40 services by function calls.
+type memoryCluster struct {
+	t          *testing.T
+	clusterMap *placement.Map
+	operator   *identity.Credentials
+	services   map[placement.NodeID]*Service
+	replicas   map[placement.NodeID]*memoryReplica
+	// intercept, if not nil, is called under mutex before and after each request is
+	// served. It may change the reply, and its error fails the call.
+	intercept func(exchange) error
+	mutex     sync.Mutex
+}
+
+func checkError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newMemoryCluster(t *testing.T) *memoryCluster {
+	c := &memoryCluster{t: t, services: map[placement.NodeID]*Service{}, replicas: map[placement.NodeID]*memoryReplica{}}
+	var sites []placement.Site
+	var groups []placement.Group
+	for site := range placement.StripeCount {
+		sites, groups = append(sites, placement.Site{Name: fmt.Sprint(site), Region: fmt.Sprint(site)}), append(groups, placement.Group{Site: site})
+	}
+	authority, err := identity.NewAuthority()
+	checkError(t, err)
+	c.clusterMap, err = placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
+	checkError(t, err)
+	c.operator, err = authority.Issue(identity.Peer{Role: identity.RoleOperator})
+	checkError(t, err)
+	for node := range c.clusterMap.AllNodes() {
+		credentials, err := authority.Issue(identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: 1})
+		checkError(t, err)
+		c.replicas[node] = &memoryReplica{records: map[placement.KeyID]register.Record{}, items: map[sharing.WriteID]register.Item{}}
+		c.services[node] = NewService(ServiceOptions{
+			Map: c.clusterMap, Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
+			Sync: func(context.Context) error { return nil }, IsActive: func() bool { return true },
+			OnStore: func(placement.KeyID) {}, Logger: slog.New(slog.DiscardHandler),
+		})
+	}
+	return c
+}
+
+func (c *memoryCluster) createCaller(sender identity.Peer) CallFunc {
+	intercept := func(call exchange) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.intercept == nil {
+			return nil
+		}
+		return c.intercept(call)
+	}
+	return func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		if err := intercept(exchange{sender, node, request, nil}); err != nil {
+			return err
+		}
+		answer, err := c.services[node].HandleRequest(ctx, sender, request.GetType(), codec.Encode(request))
+		if err != nil {
+			return err
+		}
+		return errors.Join(codec.Decode(codec.Encode(answer), reply), intercept(exchange{sender, node, request, reply}))
+	}
+}
+
+// write is one committed version, with the writer's items.
+type write struct {
+	WriteName
+	layout placement.Layout
+	split  *sharing.Split
+}
+
+func (w *write) getItem(stripe, slot int) *register.Item {
+	header := register.ItemHeader{Key: w.Key, WriteID: w.WriteID, Birth: 7, Stripe: uint8(stripe), Slot: sharing.Slot(slot)}
+	return &register.Item{ItemHeader: header, Digests: w.split.Digests[stripe], Data: w.split.Items[stripe][slot]}
+}
+
+// writeSecret commits version of path, and leaves the items of earlier versions.
+func (c *memoryCluster) writeSecret(path string, version uint64) *write {
+	w := &write{WriteName: WriteName{Key: c.clusterMap.HashPath(path)}}
+	_, _ = rand.Read(w.WriteID[:])
+	var err error
+	w.split, err = sharing.SplitSecret(rand.Reader, path, w.WriteID, make([]byte, secretSize))
+	checkError(c.t, err)
+	w.layout = c.clusterMap.GetLayout(w.Key)
+	for stripe := range placement.StripeCount {
+		for slot := range placement.SlotsPerStripe {
+			checkError(c.t, c.replicas[w.layout.GetNode(stripe, slot)].AddRebuiltItem(w.getItem(stripe, slot)))
+		}
+	}
+	c.commitValue(w.Key, register.Value{Version: version, WriteID: w.WriteID})
+	return w
+}
+
+func (c *memoryCluster) commitValue(key placement.KeyID, value register.Value) {
+	for _, r := range c.replicas {
+		r.mutex.Lock()
+		r.records[key] = register.Record{Committed: register.Proposal{Ballot: register.Ballot{Time: r.records[key].Committed.Ballot.Time + 1}, State: register.State{Value: value}}}
+		r.mutex.Unlock()
+	}
+}
+
+func (c *memoryCluster) removeItems(w *write, stripe int, slots sharing.SlotSet) {
+	for slot := range slots.All() {
+		delete(c.replicas[w.layout.GetNode(stripe, int(slot))].items, w.WriteID)
+	}
+}
+
+// getStoredSlots fails the test unless each item on a home is exactly the writer's.
+func (c *memoryCluster) getStoredSlots(w *write, stripe int) (slots sharing.SlotSet) {
+	c.t.Helper()
+	for slot := range placement.SlotsPerStripe {
+		if item, isPresent := c.replicas[w.layout.GetNode(stripe, slot)].GetItem(w.Key, w.WriteID); isPresent {
+			if slots = slots.Add(item.Slot); !bytes.Equal(codec.Encode(item), codec.Encode(w.getItem(stripe, slot))) {
+				c.t.Fatalf("slot %d of stripe %d differs from the writer's item", slot, stripe)
+			}
+		}
+	}
+	return slots
+}
+
+// runPass scans and rebuilds once.
+func (c *memoryCluster) runPass(options Options) *Report {
+	c.t.Helper()
+	r := newRunner(options, c.clusterMap, c.operator, c.createCaller(c.operator.GetPeer()))
+	r.runPass(c.t.Context())
+	return &r.report
+}
+
+var defaultOptions = Options{BytesPerSecond: DefaultBytesPerSecond}
