@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"sharevault/internal/repair"
@@ -52,24 +51,24 @@ const maxSearchSeedCount = 1500
 func TestSeededBugsAreCaught(t *testing.T) {
 	testCases := []struct {
 		bug      bug
-		expected []error
+		expected error
 	}{
-		{bugAcknowledgeBeforeSync, []error{errNotDurable}},
-		{bugSkipEpochCheck, []error{errSupersededEpoch}},
-		{bugSkipCatchUp, []error{errNotLinearizable, errDivergentState}},
-		{bugResumeBeforeConfirmation, []error{errUnconfirmedEpoch}},
+		{bugAcknowledgeBeforeSync, errNotDurable},
+		{bugSkipEpochCheck, errSupersededEpoch},
+		{bugSkipCatchUp, errStaleQuorum},
+		{bugResumeBeforeConfirmation, errUnconfirmedEpoch},
 	}
 	for _, testCase := range testCases {
 		t.Run(string(testCase.bug), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(maxSearchSeedCount) {
 				violation := runSeed(runOptions{seed: seed, bug: testCase.bug}).violation
-				if slices.ContainsFunc(testCase.expected, func(class error) bool { return errors.Is(violation, class) }) {
+				if errors.Is(violation, testCase.expected) {
 					t.Logf("seed %d: %v", seed, violation)
 					return
 				}
 			}
-			t.Errorf("none of %d seeds reported one of %q", maxSearchSeedCount, testCase.expected)
+			t.Errorf("none of %d seeds reported %q", maxSearchSeedCount, testCase.expected)
 		})
 	}
 }

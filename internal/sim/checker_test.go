@@ -18,6 +18,7 @@ import (
 var (
 	errNotLinearizable  = errors.New("history is not linearizable")
 	errDivergentState   = errors.New("chosen states diverge")
+	errStaleQuorum      = errors.New("a quorum of serving nodes misses a chosen state")
 	errWrongSecret      = errors.New("read returned bytes other than those of its version")
 	errNotDurable       = errors.New("write was proposed or acknowledged without 28 durable items")
 	errWrongItem        = errors.New("stored item differs from the writer's")
@@ -164,8 +165,36 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
+	c.checkQuorums(path)
 	if write != nil {
 		c.checkErasure(write)
+	}
+}
+
+// checkQuorums detects a lost vote without waiting for a client to observe it. The
+// serving voters that are below the announced ballot must form no read quorum, and
+// those below a version that a client has seen must form no write quorum.
+func (c *checker) checkQuorums(path *pathRecord) {
+	layout := c.world.clusterMap.GetLayout(path.key)
+	var belowFloor, belowLatest placement.VoterSet
+	for stripe, group := range layout.Primaries {
+		for member := range placement.AllMembers.All() {
+			n := c.world.getMachine(placement.NodeID{Group: group, Member: member}).life
+			if n == nil || !n.replica.IsReady() {
+				continue
+			}
+			record, err := n.replica.GetRecord(path.key)
+			requireNoError(err)
+			if path.chosen.Ballot.IsAbove(record.GetFloor()) {
+				belowFloor[stripe] = belowFloor[stripe].Add(member)
+			}
+			if latest := record.GetLatest(); path.chosen.Ballot.IsAbove(latest.Ballot) || path.knownVersion > latest.State.Version {
+				belowLatest[stripe] = belowLatest[stripe].Add(member)
+			}
+		}
+	}
+	if layout.IsReadQuorum(belowFloor) || layout.IsWriteQuorum(belowLatest) {
+		c.reportViolation(errStaleQuorum, "%s in groups %v: lower floors %010b, lower proposals %010b", path.name, layout.Primaries, belowFloor, belowLatest)
 	}
 }
 

@@ -68,7 +68,10 @@ func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Du
 	w.logEvent("client %d calls %s %s", c.host, kind, path.name)
 	finish := func(outcome history.Outcome, version uint64) {
 		operation.Outcome, operation.Version, operation.ReturnedAt = outcome, version, w.now
-		path.knownVersion = max(path.knownVersion, version)
+		if version > path.knownVersion {
+			path.knownVersion = version
+			w.checker.checkQuorums(path)
+		}
 		w.counters[counter(outcome)]++
 		w.logEvent("client %d returns %s %v", c.host, path.name, operation)
 		onDone(outcome)

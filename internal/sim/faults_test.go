@@ -140,7 +140,8 @@ func (w *world) partitionSites() {
 }
 
 func (w *world) drawLinks() *linkFault {
-	a, b := w.drawHosts(), w.drawHosts()|w.drawHosts()
+	a, b := w.drawHosts(), w.drawHosts()
+	b |= w.drawHosts()
 	if w.drawEvent(0.3) {
 		b = ^a
 	}
@@ -181,8 +182,12 @@ func (w *world) corruptShares() {
 
 // interruptVoter may make m lose the vote that it just granted, and return quickly,
 // while the ballot is still in progress.
-func (w *world) interruptVoter(m *machine) {
-	if !w.drawEvent(w.voteInterruptionRate) {
+func (w *world) interruptVoter(m *machine, request *exchange) {
+	rate := w.voteInterruptionRate
+	if request.caller.stragglers.messageType == request.messageType {
+		rate *= 10
+	}
+	if !w.drawEvent(rate) {
 		return
 	}
 	machines := []*machine{m}

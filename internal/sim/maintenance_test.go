@@ -74,7 +74,12 @@ func (n *node) wakeGroupRecovery() {
 
 func (n *node) handleReadiness() {
 	n.world.logEvent("ready %v", n.identity)
-	n.machine.hasLostData = false
+	if n.machine.hasLostData {
+		n.machine.hasLostData = false
+		for _, path := range n.world.paths {
+			n.world.checker.checkQuorums(path)
+		}
+	}
 	n.scheduleSynchronization(memberSyncInterval, n.catchUp.SynchronizeMember)
 	n.scheduleSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner)
 	for _, id := range n.machine.disk.tables.listIDs(replica.TableItems) {

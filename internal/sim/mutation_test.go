@@ -35,7 +35,7 @@ var mutations = []struct {
 	{"read without proof of freshness", []replacement{{"register/evidence.go", "return c.isChosen && c.isFresh", "return c.isChosen"}}, errNotLinearizable},
 	{"read an unchosen proposal", []replacement{
 		{"register/evidence.go", "accepted.isChosen = e.layout.IsAcceptQuorum(accepted.votes.getVoters())", "accepted.isChosen = true"},
-	}, errNotLinearizable},
+	}, errStaleQuorum},
 	{"count votes across epochs", []replacement{{"register/tally.go", "if vote.epoch != epoch {", "if false {"}}, nil},
 	{"count votes of an old generation", []replacement{{"register/tally.go", "if vote.generation == t.generations[stripe] {", "if true {"}}, nil},
 	{"catch up without promises", []replacement{{"register/record.go", "range donor.Promises {", "range donor.Promises[:0] {"}}, nil},

@@ -95,7 +95,11 @@ func (w *world) sendRequest(x *exchange) {
 		// The connection breaks, but the request is already on its way.
 		w.failExchange(x)
 	}
-	w.scheduleEvent(w.drawLatency(sender, receiver), func() { w.deliverRequest(x) })
+	latency := w.drawLatency(sender, receiver)
+	if s := &x.caller.stragglers; s.messageType == x.messageType && s.hosts.containsHost(receiver) {
+		latency += s.delay
+	}
+	w.scheduleEvent(latency, func() { w.deliverRequest(x) })
 	// The transport delivers at most once. Only a submit depends on that: a
 	// duplicate could apply a command after the original was refused.
 	if x.messageType != protocol.TypeSubmit && w.drawEvent(w.duplicateRate) {

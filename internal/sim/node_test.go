@@ -112,7 +112,7 @@ func (n *node) createServices() {
 	var err error
 	n.replica, err = replica.Open(replica.Options{
 		Map: w.clusterMap, Self: n.identity, Storage: w.bug.wrapStorage(&n.machine.disk), Pieces: plaintextCipher{},
-		GetTime: func() time.Duration { return (w.now - startedAt) * w.clockRate },
+		GetTime: func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) },
 		GetEpoch: func() (placement.Epoch, bool) {
 			if n.view == nil {
 				return placement.Epoch{}, false
@@ -255,7 +255,7 @@ func serveVote[T any, P messagePointer[T]](n *node, x *exchange, handle func(P, 
 		handle(decodeRequest[T, P](x), func(vote *register.Vote) {
 			n.world.sendReply(x, vote)
 			if vote.IsGranted {
-				n.world.interruptVoter(n.machine)
+				n.world.interruptVoter(n.machine, x)
 			}
 		})
 	})

@@ -26,6 +26,7 @@ type endpoint struct {
 	lastTimestamp register.Timestamp
 	// refusingUntil holds, by host, the end of the backoff after a refusal.
 	refusingUntil [maxHostCount]time.Duration
+	stragglers    stragglers
 	// beforeSend, if set, may kill the process before each message.
 	beforeSend func()
 }
@@ -75,7 +76,30 @@ func (e *endpoint) newExecution() *execution {
 	if w.drawEvent(w.misjudgmentRate) {
 		x.misjudged = getHosts(w.drawGroup(), w.drawMembers(1+w.random.IntN(placement.GroupSize)))
 	}
+	e.stragglers = stragglers{}
+	if w.drawEvent(w.stragglerRate) {
+		e.stragglers = w.drawStragglers()
+	}
 	return x
+}
+
+// stragglers receive one type of request of an operation much later than the other
+// hosts, which keeps its ballot incomplete while other operations and faults occur.
+type stragglers struct {
+	messageType protocol.Type
+	hosts       hostSet
+	delay       time.Duration
+}
+
+func (w *world) drawStragglers() stragglers {
+	s := stragglers{
+		messageType: drawElement(w, []protocol.Type{protocol.TypeAccept, protocol.TypeAccept, protocol.TypeAccept, protocol.TypeStore, protocol.TypeCommit}),
+		delay:       w.drawLogDuration(100*time.Millisecond, 3*time.Second),
+	}
+	for group := range w.clusterMap.Groups {
+		s.hosts |= getHosts(placement.GroupID(group), w.drawMembers(drawElement(w, []int{0, 4, 6, 8, 10, 10})))
+	}
+	return s
 }
 
 // runOperation starts operation, and calls onDone unless the process dies first.

@@ -136,6 +136,10 @@ func (o *oracle) runPhase(round *oracleRound, step func(*node)) {
 	w := o.world
 	for _, n := range round.nodes {
 		delay := w.drawSyncTime()
+		if round.promised == 0 && len(round.nodes) < placement.MinActiveMemberCount {
+			// A minority can notice its isolation after the majority has moved on.
+			delay += w.drawLogDuration(time.Millisecond, time.Second)
+		}
 		if w.drawEvent(w.slowPhaseRate) {
 			delay += w.drawDuration(time.Second)
 		}

@@ -71,12 +71,12 @@ type parameters struct {
 	clientCount int
 	// clockRate speeds up the replicas' monotonic clocks, so that their timeouts
 	// also expire during live writes.
-	clockRate                                                 time.Duration
-	thinkTime, syncTime, queueingDelay                        time.Duration
-	repairDelay, sweepInterval                                time.Duration
-	readRate, contentionHintRate, shortTimeoutRate, deathRate float64
-	misjudgmentRate, slowSyncRate, slowPhaseRate              float64
-	voteInterruptionRate, repairInterruptionRate              float64
+	clockRate                                                   int64
+	thinkTime, syncTime, queueingDelay                          time.Duration
+	repairDelay, sweepInterval                                  time.Duration
+	readRate, contentionHintRate, shortTimeoutRate, deathRate   float64
+	misjudgmentRate, slowSyncRate, slowPhaseRate                float64
+	stragglerRate, voteInterruptionRate, repairInterruptionRate float64
 }
 
 // world is the state of one run.
@@ -206,13 +206,13 @@ func newWorld(options runOptions) *world {
 func (w *world) drawParameters() {
 	drawRate := func(rates ...float64) float64 { return drawElement(w, rates) }
 	w.parameters = parameters{
-		clientCount: 2 + w.random.IntN(5), clockRate: drawElement(w, []time.Duration{1, 4, 4, 8, 8, 8}),
+		clientCount: 2 + w.random.IntN(5), clockRate: drawElement(w, []int64{1, 4, 4, 8, 8, 8}),
 		thinkTime: w.drawLogDuration(50*time.Millisecond, 2*time.Second), syncTime: w.drawLogDuration(time.Millisecond, 30*time.Millisecond),
 		queueingDelay: w.drawLogDuration(time.Millisecond, 100*time.Millisecond),
-		repairDelay:   drawElement(w, []time.Duration{0, 0, repair.DefaultDelay}), sweepInterval: drawElement(w, []time.Duration{1, 2, 3}) * sweepInterval,
+		repairDelay:   drawElement(w, []time.Duration{0, 0, repair.DefaultDelay}), sweepInterval: sweepInterval + w.drawDuration(2*sweepInterval),
 		readRate: drawRate(0.3, 0.5, 0.8), contentionHintRate: drawRate(0, 0.1, 0.6), shortTimeoutRate: drawRate(0, 0.05, 0.3), deathRate: drawRate(0, 0.1, 0.5),
 		misjudgmentRate: drawRate(0, 0.1, 0.6), slowSyncRate: drawRate(0, 0, 0.02), slowPhaseRate: drawRate(0, 0.005, 0.03),
-		voteInterruptionRate: drawRate(0, 0, 0.002, 0.01), repairInterruptionRate: drawRate(0, 0.1, 0.5),
+		stragglerRate: drawRate(0, 0.1, 0.4), voteInterruptionRate: drawRate(0, 0, 0.002, 0.01), repairInterruptionRate: drawRate(0, 0.1, 0.5),
 	}
 	w.lossRate, w.delayRate, w.duplicateRate = drawRate(0, 0, 0.002, 0.02), drawRate(0, 0.005, 0.03, 0.15), drawRate(0, 0.02)
 	maxLatency, maxSkew := w.drawLogDuration(2*time.Millisecond, 100*time.Millisecond), w.drawLogDuration(time.Microsecond, 10*time.Second)
@@ -232,7 +232,7 @@ func (w *world) drawParameters() {
 }
 
 func (w *world) stopRandomFaults() {
-	w.lossRate, w.delayRate, w.duplicateRate, w.misjudgmentRate = 0, 0, 0, 0
+	w.lossRate, w.delayRate, w.duplicateRate, w.misjudgmentRate, w.stragglerRate = 0, 0, 0, 0, 0
 	w.slowSyncRate, w.slowPhaseRate, w.voteInterruptionRate, w.repairInterruptionRate = 0, 0, 0, 0
 }
 
