@@ -85,11 +85,6 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
-		if !isPrimary && write.groups[m.id.Group].isBeyondRepair {
-			// A handoff group that missed a commit learns it by returning its stripe,
-			// which needs the operator's rebuild first.
-			continue
-		}
 		if !state.IsCurrent(write.id) || !isPrimary && !state.Locations[write.groups[m.id.Group].stripe].IsHandedOff {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
 		}
