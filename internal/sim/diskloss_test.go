@@ -28,6 +28,24 @@ func (w *world) loseSiteDisks() {
 	w.loseDisks(w.listMachines(w.drawGroup(), w.drawMembers(count)), w.drawFaultDuration())
 }
 
+// loseDisksInEveryGroup is the largest loss that needs no recovery across groups.
+func (w *world) loseDisksInEveryGroup() {
+	for group := range w.clusterMap.Groups {
+		members := w.drawMembers(1 + w.random.IntN(maxLostDiskCount))
+		w.loseDisks(w.listMachines(placement.GroupID(group), members), w.drawDuration(10*time.Millisecond))
+	}
+}
+
+// loseSiteAfterOutage isolates one site, so that it misses writes, and then
+// destroys the disks of another as the first returns.
+func (w *world) loseSiteAfterOutage() {
+	hosts, duration := getHosts(w.drawGroup(), placement.AllMembers), time.Second+w.drawDuration(time.Second)
+	w.addLinkFaults(duration, &linkFault{senders: hosts, receivers: ^hosts}, &linkFault{senders: ^hosts, receivers: hosts})
+	w.scheduleEvent(duration-w.drawDuration(100*time.Millisecond), func() {
+		w.loseDisks(w.listMachines(w.drawGroup(), placement.AllMembers), w.drawDuration(10*time.Millisecond))
+	})
+}
+
 // loseDisks restarts machines, which are members of one group. If the fault model
 // permits, it also rolls back or wipes their disks, or replaces them.
 func (w *world) loseDisks(machines []*machine, downtime time.Duration) {

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 )
 
 // faultKinds holds the faults from which each seed selects a subset.
 var faultKinds = []func(*world){
 	(*world).crashMembers, (*world).crashSite, (*world).crashCluster, (*world).pauseMembers,
-	(*world).loseMemberDisks, (*world).loseMemberDisks, (*world).loseSiteDisks, (*world).fillDisks,
+	(*world).loseMemberDisks, (*world).loseDisksInEveryGroup, (*world).loseSiteDisks, (*world).loseSiteAfterOutage,
+	(*world).fillDisks,
 	(*world).partitionGroup, (*world).partitionSites, (*world).blockOneWay, (*world).delayLinks,
 	(*world).jumpClock, (*world).rekeyGroup, (*world).corruptShares,
 }
@@ -81,8 +83,7 @@ func (w *world) handleLinkChange() {
 	w.epochs.handleLinkChange()
 }
 
-func (w *world) addLinkFaults(faults ...*linkFault) {
-	duration := w.drawFaultDuration()
+func (w *world) addLinkFaults(duration time.Duration, faults ...*linkFault) {
 	for _, fault := range faults {
 		w.logEvent("link fault for %v: senders %b, receivers %b, delay %v", duration, fault.senders, fault.receivers, fault.delay)
 	}
@@ -95,7 +96,7 @@ func (w *world) addLinkFaults(faults ...*linkFault) {
 }
 
 func (w *world) separateHosts(a, b hostSet) {
-	w.addLinkFaults(&linkFault{senders: a, receivers: b}, &linkFault{senders: b, receivers: a})
+	w.addLinkFaults(w.drawFaultDuration(), &linkFault{senders: a, receivers: b}, &linkFault{senders: b, receivers: a})
 }
 
 func (w *world) getSiteHosts(group placement.GroupID) (hosts hostSet) {
@@ -151,12 +152,12 @@ func (w *world) drawLinks() *linkFault {
 	return &linkFault{senders: a, receivers: b}
 }
 
-func (w *world) blockOneWay() { w.addLinkFaults(w.drawLinks()) }
+func (w *world) blockOneWay() { w.addLinkFaults(w.drawFaultDuration(), w.drawLinks()) }
 
 func (w *world) delayLinks() {
 	fault := w.drawLinks()
 	fault.delay = w.drawLogDuration(20*time.Millisecond, 3*time.Second)
-	w.addLinkFaults(fault)
+	w.addLinkFaults(w.drawFaultDuration(), fault)
 }
 
 func (w *world) jumpClock() {
@@ -197,6 +198,13 @@ func (w *world) interruptVoter(m *machine, request *exchange) {
 	w.scheduleEvent(w.drawDuration(2*time.Millisecond), func() { w.loseDisks(machines, w.drawDuration(10*time.Millisecond)) })
 }
 
+// interruptCommit may destroy votes of a ballot whose commit notices are delayed.
+func (w *world) interruptCommit(proposer *endpoint) {
+	if proposer.stragglers.messageType == protocol.TypeCommit && w.drawEvent(50*w.voteInterruptionRate) {
+		w.scheduleEvent(0, w.loseDisksInEveryGroup)
+	}
+}
+
 // interruptRepair may end the epoch in which target has just begun a rebuild.
 func (w *world) interruptRepair(target *machine) {
 	if !w.drawEvent(w.repairInterruptionRate) {
@@ -206,7 +214,7 @@ func (w *world) interruptRepair(target *machine) {
 	w.scheduleEvent(w.drawDuration(time.Millisecond), func() {
 		side := getHosts(group, w.drawMembers(w.random.IntN(3)).Add(target.id.Member))
 		rest := getHosts(group, placement.AllMembers) &^ side
-		w.addLinkFaults(&linkFault{senders: rest, receivers: side, delay: w.drawLogDuration(5*time.Millisecond, time.Second)})
+		w.addLinkFaults(w.drawFaultDuration(), &linkFault{senders: rest, receivers: side, delay: w.drawLogDuration(5*time.Millisecond, time.Second)})
 		if w.drawEvent(0.5) {
 			w.epochs.forceEpoch(group)
 		} else {

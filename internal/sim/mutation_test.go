@@ -22,8 +22,7 @@ type replacement struct{ file, original, mutated string }
 var mutations = []struct {
 	name         string
 	replacements []replacement
-	// expected is nil if a violation of any class counts.
-	expected error
+	expected     error
 }{
 	{"combine two writes", []replacement{
 		{"register/reader.go", "if share.WriteID == writeID {", "if true {"},
@@ -36,14 +35,14 @@ var mutations = []struct {
 	{"read an unchosen proposal", []replacement{
 		{"register/evidence.go", "accepted.isChosen = e.layout.IsAcceptQuorum(accepted.votes.getVoters())", "accepted.isChosen = true"},
 	}, errStaleQuorum},
-	{"count votes across epochs", []replacement{{"register/tally.go", "if vote.epoch != epoch {", "if false {"}}, nil},
-	{"count votes of an old generation", []replacement{{"register/tally.go", "if vote.generation == t.generations[stripe] {", "if true {"}}, nil},
-	{"catch up without promises", []replacement{{"register/record.go", "range donor.Promises {", "range donor.Promises[:0] {"}}, nil},
-	{"catch up without accepted proposals", []replacement{{"register/record.go", "if donor.Accepted != nil &&", "if false &&"}}, nil},
+	{"count votes across epochs", []replacement{{"register/tally.go", "if vote.epoch != epoch {", "if false {"}}, errStaleQuorum},
+	{"count votes of an old generation", []replacement{{"register/tally.go", "if vote.generation == t.generations[stripe] {", "if true {"}}, errStaleQuorum},
+	{"catch up without promises", []replacement{{"register/record.go", "range donor.Promises {", "range donor.Promises[:0] {"}}, errStaleQuorum},
+	{"catch up without accepted proposals", []replacement{{"register/record.go", "if donor.Accepted != nil &&", "if false &&"}}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{
 		{"catchup/recovery.go", "evidence[s.partners[index]] = s.pullPartner(ctx, s.partners[index])", "evidence[s.partners[index]] = evidenceComplete"},
-	}, nil},
-	{"apply a fenced command", []replacement{{"register/command.go", "if command.Birth <= s.Fence {", "if false {"}}, nil},
+	}, errStaleQuorum},
+	{"apply a fenced command", []replacement{{"register/command.go", "if command.Birth <= s.Fence {", "if false {"}}, errErasedCurrent},
 	{"reuse a spare", []replacement{{"register/dispersal.go", "attempt.spares[spare] == 0 &&", "attempt.spares[spare].Count() < 2 &&"}}, errSecondSlot},
 	{"reuse a handoff site", []replacement{{"register/dispersal.go", "d.findAttempt(group) == nil &&", "exhausted.group != group &&"}}, errSecondStripe},
 	{"store a wrong sum", []replacement{
@@ -84,10 +83,7 @@ func TestMutationsAreCaught(t *testing.T) {
 			continue
 		}
 		t.Run(mutation.name, func(t *testing.T) {
-			var class string
-			if mutation.expected != nil {
-				class = mutation.expected.Error()
-			}
+			class := mutation.expected.Error()
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation.replacements), "-vet=off", "-run", "^TestSeeds$", ".",
 				"-seeds", fmt.Sprintf("0:%d", maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
 			if failure := regexp.MustCompile(`seed \d+: ` + class + ".*").Find(output); failure != nil {

@@ -114,6 +114,7 @@ func (x *execution) stepOperation(step func()) {
 		return
 	}
 	if step(); x.operation.IsDone() && !x.endpoint.isDead {
+		x.endpoint.world.interruptCommit(x.endpoint)
 		x.onDone()
 	}
 }
