@@ -1,0 +1,43 @@
+# Rebuild across sites
+
+## Problem
+
+After `dev replace site:0`, the new nodes regain their records but no items: with 1,001 secrets, `status` showed 1,001 stripes beyond local repair. A masked sum over 8 shares gives any item, but an item carries only the digests of its own stripe. When the whole stripe is lost, nothing tells a right sum from a wrong one, and nothing supplies the 7 digests that local repair needs later.
+
+## Detecting a wrong contribution without a digest
+
+|Option|Traffic per slot|Result|
+|-|-|-|
+|Store all 28 digests with each item|8 items|Not built. It adds 672 B to each of the 28 items of every write, and changes the disk format, for a rare operation|
+|One sum, unchecked|8 items|Kept behind `--allow-unverified`, because exactly 8 shares have no redundancy to check|
+|Two sums that must agree|16 items|The first idea, and unsound. Two sets of 8 among 12 shares have at least 4 helpers in common, and one of them can add the same error to both. With `listSums` limited to two sums, `TestWrongTermOfAnyHelperIsDetectedWithoutDigests` fails: the wrong stripe is accepted|
+|Sums such that each helper is absent from one|24 items with 12 shares|Chosen. One sum is free of any given helper, so agreement implies the right item. In stripe order, each sum omits a whole site|
+|Check sums over a random linear hash of the item|About 8 items + 16 × 128 B, by calculation|Not built. It needs one more round and a new linear map in `sharing`. It is the next step if the cross-site budget matters|
+
+More sums leak nothing: each has its own masks, and each yields the same item.
+
+## Digests of a wholly lost stripe
+
+Four shares would let local repair restore the pieces, but local repair needs the pieces' digests, and only the home of a slot may see its item. The options were to let local repair accept an unknown digest, which weakens its one check; to add an in-site masked sum over unstored shares, which is a second protocol; or to rebuild all 7 slots across sites. The last costs 7/4 of the traffic and was chosen. Items stay in memory until all 7 digests exist, so each stored item is complete, and an interrupted store leaves an ordinary partial stripe that the next pass finishes against its digests.
+
+## Who chooses the helpers
+
+If the target chose them, as in local repair, it could name an accomplice spare as the holder of any slot. The other 7 terms and the target's own item then reveal that share, and repeating this gives two nodes a whole stripe. So the operator signs the helper lists, a target's request carries only the order ID, and a spare counts only with 3 witnesses. Sending the order once to each participant also keeps its certificates out of every target-to-helper request.
+
+## Finding the stripes
+
+Asking each group for its undecodable keys misses a replaced handoff group: catch-up restores only the ranges for which a group is primary, so the group does not know what it lost. The command therefore compares the lists of all nodes, and has a voter announce the record to such a group. The cost is about 40 list entries per key and pass, which has not been measured beyond 1,001 keys.
+
+## Measurements
+
+One run each: 4 sites on loopback, 1,001 secrets of the reference sizes, default budget of 100 MB/s, 32 shared cores at a load average of 23.
+
+|Case|Items|Contributions|Time|
+|-|-|-|-|
+|One site replaced|7,007|255.3 MB|3.2 s|
+|Two sites replaced, `--allow-unverified`|14,014|170.2 MB|2.4 s|
+|Nothing to do|0|0|0.12 s|
+
+The budget accounts for about 2.4 s of the first run, and the pause before the confirming pass for 0.5 s. After each rebuild, all 1,000 benchmark secrets were read with two other sites killed. Nothing was measured with wide-area delay.
+
+Five seeded bugs, applied with `go test -overlay`, each failed a test: two sums only, no digest check, no check of the current write, no witnesses for a spare, and no check of the target's group against the record.
