@@ -55,6 +55,8 @@ type Scheduler struct {
 	// scannedEpoch is the epoch of the last complete scan.
 	scannedEpoch    atomic.Pointer[placement.Epoch]
 	isScanRequested atomic.Bool
+	// announcedGenerations holds the recovery generations that runAnnouncements has handled.
+	announcedGenerations atomic.Pointer[[]uint64]
 }
 
 // NewScheduler returns a scheduler that moves at most groupBytesPerSecond for the
@@ -63,6 +65,7 @@ func NewScheduler(agent *Agent, groupBytesPerSecond float64, delay time.Duration
 	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, delay: delay, bytesPerKey: maxBytesPerKey}
 	s.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
 	s.urgent.wakeup = make(chan struct{}, 1)
+	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
 	return s
 }
 
@@ -88,7 +91,8 @@ type Statistics struct {
 // GetStatistics returns the current statistics.
 func (s *Scheduler) GetStatistics() Statistics {
 	view, scanned := s.agent.GetView(), s.scannedEpoch.Load()
-	isScanComplete := view != nil && scanned != nil && *scanned == view.Epoch && !s.isScanRequested.Load()
+	isScanComplete := view != nil && scanned != nil && *scanned == view.Epoch && !s.isScanRequested.Load() &&
+		s.hasAnnounced(s.agent.Replica.GetGenerations())
 	return Statistics{
 		IsScanComplete: isScanComplete, Backlog: s.queue.getBacklog(), DigestMismatchCount: s.agent.digestMismatchCount.Load(),
 		RebuiltFromThreeCount: s.agent.rebuiltCounts[3].Load(), RebuiltFromFourCount: s.agent.rebuiltCounts[4].Load(),
@@ -102,6 +106,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	for range urgentWorkerCount {
 		workers.Go(func() { s.runUrgentSteps(ctx) })
 	}
+	workers.Go(func() { s.runAnnouncements(ctx) })
 	var members placement.MemberSet
 	var resumeAt, scannedAt time.Time
 	for ctx.Err() == nil {
