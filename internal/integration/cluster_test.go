@@ -31,7 +31,7 @@ import (
 
 const (
 	// waitTimeout bounds each wait. Only a failing test reaches it.
-	waitTimeout  = 2 * time.Minute
+	waitTimeout  = slowdownFactor * 2 * time.Minute
 	pollInterval = 100 * time.Millisecond
 	// publicPort is in the cluster map. A node behind a proxy listens on backendPort.
 	publicPort  = 17700
@@ -43,7 +43,7 @@ const (
 )
 
 // clusterSlots bounds the clusters that run at the same time.
-var clusterSlots = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 2), 6))
+var clusterSlots = make(chan struct{}, max(min(max(runtime.GOMAXPROCS(0)/2, 2), 6)/slowdownFactor, 1))
 
 // acquireClusterSlot makes t parallel, and waits until it may start a cluster.
 func acquireClusterSlot(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sharevault/client"
+	"sharevault/internal/history"
 	"sharevault/internal/placement"
 	"sharevault/internal/status"
 	"sharevault/internal/store/storetest"
@@ -40,7 +41,9 @@ func TestAcknowledgementNeeds28DurableItems(t *testing.T) {
 	for position := placement.SlotsPerStripe - 1; position < placement.GroupSize-1; position++ {
 		resumeFunctions = append(resumeFunctions, c.blockSyncs(layout.GetNode(0, position)))
 	}
-	c.writeSecrets(c.client, secrets)
+	// On a slow machine, an attempt can use up the last spare for another slot.
+	load := c.newLoad()
+	load.runUntilAnswered(c.client, path, history.Put)
 	disks, values := c.readDisks(c.listNodes()...), c.readValues(secrets)
 	checkError(t, disks.checkWholeWrites(values))
 	if count := len(disks.items[values[path].WriteID]); count < itemsPerWrite {
@@ -49,13 +52,13 @@ func TestAcknowledgementNeeds28DurableItems(t *testing.T) {
 
 	// Now 27 items and a write quorum can become durable, but not the last item.
 	resumeFunctions = append(resumeFunctions, c.blockSyncs(layout.GetNode(0, placement.GroupSize-1)))
-	if metadata, err := c.client.Put(t.Context(), path, generateValue(smallSecretSize)); !errors.Is(err, client.ErrUnavailable) {
-		t.Fatalf("put with 27 durable items returned version %d and error %v, expected ErrUnavailable", metadata.Version, err)
+	if result := load.runOperation(t.Context(), c.client, path, history.Operation{Kind: history.Put}); result.Outcome != history.Refused {
+		t.Fatalf("with 27 durable items, the result is %v, expected a refusal", result)
 	}
 	for _, resumeSyncs := range resumeFunctions {
 		resumeSyncs()
 	}
-	c.verifySecrets(c.client, secrets)
+	load.verifyHistories(secrets)
 }
 
 // PostgreSQL retried a failed fsync, which succeeded although the pages were lost.
@@ -93,13 +96,19 @@ func TestFullDiskCostsTimeOnly(t *testing.T) {
 	// These writes exceed the space that the store has preallocated.
 	large := generateSecrets("large", 30, client.MaxSecretSize)
 	c.writeSecrets(c.client, large)
-	c.waitForReport("the full disk is reported", func(report *status.Report) bool { return report.Groups[0].Nodes[failedRack.Member].IsDiskFull })
+	isFullDiskReported := func(report *status.Report) bool { return report.Groups[0].Nodes[failedRack.Member].IsDiskFull }
+	c.waitForReport("the full disk is reported", isFullDiskReported)
 
 	secrets = secrets.generateNextVersions()
 	c.writeSecrets(c.client, secrets)
 	maps.Copy(secrets, large)
 	c.verifySecrets(c.client, secrets)
 	checkError(t, c.readDisks(c.listNodes()...).checkWholeWrites(c.readValues(secrets)))
+
+	c.killNodes(failedRack)
+	c.startNodes(failedRack)
+	c.waitForReport("the restarted node reports its full disk", isFullDiskReported)
+	c.verifySecrets(c.client, secrets)
 
 	c.nodes[failedRack].disk.SetFull(false)
 	c.waitUntilSettled(secrets)

@@ -66,9 +66,14 @@ type diskContents struct {
 func (c *cluster) readDisks(ids ...placement.NodeID) *diskContents {
 	c.t.Helper()
 	contents := &diskContents{items: map[sharing.WriteID][]storedItem{}, records: map[placement.NodeID]map[string]register.Record{}}
+	// The copies come first, so that no item moves between two of them.
+	copies := map[placement.NodeID]store.FS{}
+	for _, id := range ids {
+		copies[id] = c.nodes[id].disk.CopyDurableState()
+	}
 	for _, id := range ids {
 		n := c.nodes[id]
-		disk, err := store.OpenReadOnly(store.Options{Directory: n.settings.DataDirectory, NodeKey: n.nodeKey, FS: n.disk.CopyDurableState()})
+		disk, err := store.OpenReadOnly(store.Options{Directory: n.settings.DataDirectory, NodeKey: n.nodeKey, FS: copies[id]})
 		checkError(c.t, err)
 		contents.records[id] = map[string]register.Record{}
 		contents.corruptCount += visitTable(disk, replica.TableRecords, func(record *register.Record) { contents.records[id][record.Path] = *record })
@@ -163,9 +168,9 @@ func (d *diskContents) checkRecords(clusterMap *placement.Map, values map[string
 func (c *cluster) waitUntilSettled(secrets secretSet) {
 	c.t.Helper()
 	c.waitUntilHealthy()
-	values := c.readValues(secrets)
 	waitUntil(c.t, "the disks hold exactly the current items", func() error {
-		disks := c.readDisks(c.listNodes()...)
+		// An indeterminate write may still take effect, so each check reads the values again.
+		values, disks := c.readValues(secrets), c.readDisks(c.listNodes()...)
 		return errors.Join(disks.checkWholeWrites(values), disks.checkHomes(c.clusterMap, values),
 			disks.checkNoOtherWrites(values), disks.checkRecords(c.clusterMap, values))
 	})

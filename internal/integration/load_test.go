@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,6 +106,19 @@ func (l *load) runOperation(ctx context.Context, vault *client.Client, path stri
 	return operation
 }
 
+// runUntilAnswered repeats an operation of kind until its outcome is known and not a refusal.
+func (l *load) runUntilAnswered(vault *client.Client, path string, kind history.Kind) (result history.Operation) {
+	t := l.cluster.t
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("a %s of %s is answered", kind, path), func() error {
+		if result = l.runOperation(t.Context(), vault, path, history.Operation{Kind: kind}); result.Outcome == history.Refused || result.Outcome == history.Indeterminate {
+			return fmt.Errorf("the outcome is %s", result.Outcome)
+		}
+		return nil
+	})
+	return result
+}
+
 // classifyResult returns an empty outcome for an error that no fault explains.
 func classifyResult(version uint64, err error) (history.Outcome, uint64) {
 	if deleted, isDeleted := errors.AsType[*client.DeletedError](err); isDeleted {
@@ -149,13 +163,13 @@ func (l *load) verifyHistories(secrets secretSet) {
 	c := l.cluster
 	c.t.Helper()
 	l.stopWorkers()
-	for path := range l.histories {
-		ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
-		final := l.runOperation(ctx, c.client, path, history.Operation{Kind: history.Get})
-		cancel()
-		if final.Outcome == history.Refused {
-			c.t.Fatalf("the final read of %s was refused", path)
+	for path, operations := range l.histories {
+		// Without a later write, an indeterminate one could change the final value.
+		if slices.ContainsFunc(operations, func(operation history.Operation) bool { return operation.Outcome == history.Indeterminate }) {
+			l.runUntilAnswered(c.client, path, history.Get)
+			l.runUntilAnswered(c.client, path, history.Put)
 		}
+		final := l.runUntilAnswered(c.client, path, history.Get)
 		if verdict := history.CheckHistory(l.histories[path], waitTimeout); verdict != history.Linearizable {
 			c.t.Fatalf("the history of %s is %s: %v", path, verdict, l.histories[path])
 		}

@@ -17,16 +17,17 @@ import (
 func TestOneSiteDown(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true})
 	secrets, rewritten := c.createSecrets("accounts", 30, smallSecretSize), c.createSecrets("rewritten", 30, smallSecretSize)
+	created := generateSecrets("new", 30, smallSecretSize)
 	c.killNodes(listSiteNodes(0)...)
 	c.verifySecrets(c.client, secrets)
 
 	// The second round supersedes writes that are handed off.
-	for _, next := range []secretSet{generateSecrets("rewritten", len(rewritten), smallSecretSize), rewritten.generateNextVersions(), generateSecrets("new", 30, smallSecretSize)} {
+	for _, next := range []secretSet{generateSecrets("rewritten", len(rewritten), smallSecretSize), rewritten.generateNextVersions(), created} {
 		c.writeSecrets(c.client, next)
 		maps.Copy(secrets, next)
 	}
 	c.verifySecrets(c.client, secrets)
-	checkError(t, c.readDisks(c.listRunningNodes()...).checkWholeWrites(c.readValues(generateSecrets("new", 30, 1))))
+	checkError(t, c.readDisks(c.listRunningNodes()...).checkWholeWrites(c.readValues(created)))
 	c.waitForReport("stripes are handed off", func(report *status.Report) bool { return report.HandedOffStripeCount > 0 })
 
 	c.startNodes(listSiteNodes(0)...)
@@ -41,6 +42,50 @@ func TestOneSiteDown(t *testing.T) {
 	}
 	c.killNodes(append(listSiteNodes(1), listSiteNodes(2)...)...)
 	c.verifySecrets(c.client, secrets)
+}
+
+// createHandedOffSecrets kills site 0, and returns secrets whose stripe site 1 holds for it.
+func (c *cluster) createHandedOffSecrets() secretSet {
+	c.t.Helper()
+	secrets := generateSecrets("accounts", 100, smallSecretSize)
+	maps.DeleteFunc(secrets, func(path string, _ []byte) bool {
+		_, isPrimary := c.getLayout(path).FindStripe(1)
+		return isPrimary
+	})
+	c.killNodes(listSiteNodes(0)...)
+	c.writeSecrets(c.client, secrets)
+	c.waitForReport("the stripes are handed off", func(report *status.Report) bool {
+		return report.Groups[1].HandedOffStripeCount == uint64(len(secrets))
+	})
+	return secrets
+}
+
+func TestHandoffSiteMissesRewrites(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	secrets := c.createHandedOffSecrets()
+	c.killNodes(listSiteNodes(1)...)
+	c.startNodes(listSiteNodes(0)...)
+	c.verifySecrets(c.client, secrets)
+	secrets = secrets.generateNextVersions()
+	c.writeSecrets(c.client, secrets)
+
+	c.startNodes(listSiteNodes(1)...)
+	c.verifySecrets(c.client, secrets)
+	c.waitUntilSettled(secrets)
+}
+
+func TestStripesLostWithTheirHandoffSiteAreReported(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	secrets := c.createHandedOffSecrets()
+	c.destroyNodes(listSiteNodes(1)...)
+	c.startNodes(append(listSiteNodes(0), listSiteNodes(1)...)...)
+	c.verifySecrets(c.client, secrets)
+	c.waitForReport("every lost stripe is reported", func(report *status.Report) bool {
+		return !report.IsHealthy && report.UndecodableStripeCount >= uint64(len(secrets))
+	})
+	secrets = secrets.generateNextVersions()
+	c.writeSecrets(c.client, secrets)
+	c.waitUntilSettled(secrets)
 }
 
 func TestTwoSitesDown(t *testing.T) {
@@ -79,29 +124,21 @@ func TestMinorityNeverReturnsStaleRead(t *testing.T) {
 	layout, load := c.getLayout(path), c.newLoad()
 	minoritySite := int(layout.Primaries[0])
 	minorityClient, majorityClient := c.openSiteClient(minoritySite), c.openSiteClient(int(layout.Primaries[2]))
-	runUntilAnswered := func(vault *client.Client, kind history.Kind) {
-		waitUntil(t, "the "+string(kind)+" is answered", func() error {
-			if result := load.runOperation(t.Context(), vault, path, history.Operation{Kind: kind}); result.Outcome == history.Refused || result.Outcome == history.Indeterminate {
-				return fmt.Errorf("the outcome is %s", result.Outcome)
-			}
-			return nil
-		})
+	// A stale tombstone needs no shares, so only the read quorum keeps the minority from returning it.
+	for _, kind := range []history.Kind{history.Put, history.Delete, history.Get} {
+		load.runUntilAnswered(minorityClient, path, kind)
 	}
-	runUntilAnswered(minorityClient, history.Put)
-	runUntilAnswered(minorityClient, history.Get)
 
 	// The minority has 7 share positions, the most that leaves the majority a write quorum.
 	minority := append(listSiteNodes(minoritySite), layout.GetNode(1, 0), layout.GetNode(1, 1), layout.GetNode(1, 2))
 	c.setPartitions(append(c.listAddresses(minority...), c.block.GetSiteClientAddress(minoritySite)))
-	for _, kind := range []history.Kind{history.Put, history.Delete} {
-		runUntilAnswered(majorityClient, kind)
-		for _, operation := range []history.Operation{{Kind: history.Get}, {Kind: history.CheckAndSet, ExpectedVersion: 1}} {
-			if result := load.runOperation(t.Context(), minorityClient, path, operation); result.Outcome != history.Refused {
-				t.Fatalf("the minority answered %v, expected a refusal", result)
-			}
+	load.runUntilAnswered(majorityClient, path, history.Put)
+	for _, operation := range []history.Operation{{Kind: history.Get}, {Kind: history.CheckAndSet, ExpectedVersion: 1}} {
+		if result := load.runOperation(t.Context(), minorityClient, path, operation); result.Outcome != history.Refused {
+			t.Fatalf("the minority answered %v, expected a refusal", result)
 		}
 	}
 	c.setPartitions()
-	runUntilAnswered(minorityClient, history.Get)
+	load.runUntilAnswered(minorityClient, path, history.Get)
 	load.verifyHistories(secretSet{})
 }

@@ -32,7 +32,13 @@ func (c *cluster) waitUntilRebuilt(secrets secretSet) {
 func TestRackLossUnderLoad(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true})
 	secrets := c.createSecrets("accounts", 300, smallSecretSize)
-	lostCount := uint64(len(c.readDisks(failedRack).items))
+	var lostCount uint64
+	for path := range secrets {
+		layout := c.getLayout(path)
+		if stripe, isPrimary := layout.FindStripe(failedRack.Group); isPrimary && layout.Positions[stripe].FindPosition(failedRack.Member) < placement.SlotsPerStripe {
+			lostCount++
+		}
+	}
 	load := c.startLoad(c.client, c.openSiteClient(0))
 
 	c.destroyNodes(failedRack)
@@ -168,6 +174,9 @@ func TestRewriteOrDeleteDuringRepair(t *testing.T) {
 
 	secrets = secrets.generateNextVersions()
 	c.writeSecrets(c.client, secrets)
+	// The repairs commit after the nodes have erased the old versions.
+	values := c.readValues(secrets)
+	waitUntil(t, "the old versions are erased", func() error { return c.readDisks(listSiteNodes(0)...).checkNoOtherWrites(values) })
 	c.endInterception()
 	held.deliverReplies()
 

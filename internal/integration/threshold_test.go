@@ -42,6 +42,7 @@ func TestReadSucceedsWithAnyEightShareHoldersDestroyed(t *testing.T) {
 func TestReadRefusesWithSevenShares(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	secrets := c.createSecrets("accounts", 1, smallSecretSize)
+	c.waitUntilSettled(secrets)
 	path := secrets.listPaths()[0]
 	layout := c.getLayout(path)
 	// Each damaged group keeps 6 members, too few for an epoch that may repair.

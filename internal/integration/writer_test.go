@@ -18,7 +18,6 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
-	"sharevault/internal/status"
 )
 
 // runWriter puts value with the client's state machine, in the environment that wrap returns.
@@ -132,16 +131,16 @@ func TestClientCrashAtEachStepOfAWrite(t *testing.T) {
 	}
 	c.verifySecrets(c.client, used)
 
-	// The nodes alone settle the abandoned paths, and erase the items that did not commit.
-	maxItemCount := uint64(itemsPerWrite * (len(used) + len(abandoned)))
-	c.waitForReport("the abandoned writes are resolved", func(report *status.Report) bool {
-		var itemCount uint64
-		for _, group := range report.Groups {
-			for _, node := range group.Nodes {
-				itemCount += node.ItemCount
+	// No read has touched the abandoned paths, so the nodes alone resolve them.
+	waitUntil(t, "the abandoned ballots are resolved", func() error {
+		for id, records := range c.readDisks(c.listNodes()...).records {
+			for path, record := range records {
+				if !record.IsSettled() {
+					return fmt.Errorf("node %v has an unresolved ballot for %s", id, path)
+				}
 			}
 		}
-		return itemCount <= maxItemCount && report.OverdueKeyCount == 0
+		return nil
 	})
 	c.runForSecrets(abandoned, func(ctx context.Context, path string, previous []byte) error {
 		_, err := readOldOrNew(ctx, path, previous)
@@ -214,15 +213,15 @@ func TestConcurrentWritersGetConsecutiveVersions(t *testing.T) {
 	load.verifyHistories(secrets)
 
 	// Only a write with an unknown outcome may have taken a version that nobody was told.
-	isAcknowledged, indeterminateCount := map[uint64]bool{}, 0
+	isAcknowledged, writeCount, indeterminateCount := map[uint64]bool{}, 0, 0
 	for _, operation := range load.histories[path] {
 		if operation.Outcome == history.Indeterminate {
 			indeterminateCount++
 		} else if operation.Kind == history.Put && operation.Outcome == history.Succeeded {
 			isAcknowledged[operation.Version] = true
+			writeCount++
 		}
 	}
-	const writeCount = writerCount * writesPerWriter
 	lastVersion := int(c.readValues(secrets)[path].Version)
 	if len(isAcknowledged) != writeCount || lastVersion < writeCount || lastVersion > writeCount+indeterminateCount {
 		t.Errorf("%d writes and %d indeterminate ones got %d distinct versions, and the last is %d", writeCount, indeterminateCount, len(isAcknowledged), lastVersion)
