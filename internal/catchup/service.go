@@ -100,7 +100,8 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 		return nil
 	}
 	isDonor := func(status DonorStatus) bool { return status.IsReady && status.SharesEpoch || status.HasRecoveredGroup }
-	isCaughtUp := s.recoveredView.Load().containsLife(s.Self.Member, s.Life)
+	// An earlier attempt can have merged enough donors and then failed on a full disk.
+	isCaughtUp := s.recoveredView.Load().containsLife(s.Self.Member, s.Life) || s.donors.Count() >= placement.MinActiveMemberCount
 	candidates := view.Members.Remove(s.Self.Member) | s.donors
 	for member := range (candidates &^ s.donors).All() {
 		if isCaughtUp {
