@@ -165,7 +165,11 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 // RepairStripes performs one step for each of keys. It returns their findings,
 // and the number of item bytes that moved. isUrgent means that a read is waiting.
 func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.KeyID, isUrgent bool) (findings []Finding, byteCount int) {
-	s := session{Agent: a, view: view, isUrgent: isUrgent}
+	return session{Agent: a, view: view, isUrgent: isUrgent}.repairStripes(ctx, keys, !isUrgent)
+}
+
+// repairStripes also returns whole handoff stripes if mayReturn is true.
+func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayReturn bool) (findings []Finding, byteCount int) {
 	findings, tasks := s.planStripes(ctx, keys)
 	tasks = s.bindSpares(ctx, tasks)
 
@@ -183,7 +187,7 @@ func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.
 			releases.addElement(spare.Member, task.getWriteName())
 			releaseTasks.addElement(spare.Member, task)
 		}
-		if task.finding.AwaitsReturn && !isUrgent {
+		if task.finding.AwaitsReturn && mayReturn {
 			returns = append(returns, task)
 		}
 	}

@@ -28,7 +28,7 @@ type queue struct {
 
 type queueEntry struct {
 	missingCount, awaitingCount, failureCount uint8
-	isUndecodable, awaitsReturn               bool
+	isUndecodable                             bool
 	// isRequeued is true if the key was added again, perhaps during its step.
 	isRequeued bool
 }
@@ -56,17 +56,13 @@ func (b *Backlog) addEntry(entry queueEntry, sign int) {
 	if entry.isUndecodable {
 		b.UndecodableCount += sign
 	}
-	if entry.awaitsReturn {
-		b.ReturnCount += sign
-	} else {
-		b.StripeCount += sign
-	}
+	b.StripeCount += sign
 }
 
 // updateEntry stores finding in entry.
 func (q *queue) updateEntry(entry queueEntry, finding *Finding) queueEntry {
 	entry.missingCount, entry.awaitingCount = uint8(finding.MissingCount), uint8(finding.AwaitingCount)
-	entry.isUndecodable, entry.awaitsReturn = finding.IsUndecodable, finding.AwaitsReturn
+	entry.isUndecodable = finding.IsUndecodable
 	if previous, isPresent := q.entries[finding.Key]; isPresent {
 		q.totals.addEntry(previous, -1)
 	} else if q.entries == nil {
@@ -93,8 +89,8 @@ func (q *queue) addKey(finding *Finding) {
 }
 
 // takeKeys returns up to limit keys, each of which must be passed to
-// finishStep, and for each whether it only awaits its return.
-func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID, awaitsReturn []bool) {
+// finishStep.
+func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for shift, delayed := range q.delayed {
@@ -109,11 +105,10 @@ func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID, awai
 	}
 	for _, key := range keys {
 		entry := q.entries[key]
-		awaitsReturn = append(awaitsReturn, entry.awaitsReturn && !entry.isRequeued)
 		entry.isRequeued = false
 		q.entries[key] = entry
 	}
-	return keys, awaitsReturn
+	return keys
 }
 
 // finishStep removes a taken key, or schedules its next step.

@@ -50,8 +50,9 @@ type Scheduler struct {
 	limiter             *rate.Limiter
 	// bytesPerKey is a decaying peak of the item bytes that recent steps moved per key.
 	bytesPerKey int
-	queue       queue
-	urgent      urgentQueue
+	// returns holds the whole stripes that await the move to their primary group.
+	queue, returns queue
+	urgent         urgentQueue
 	// scannedEpoch is the epoch of the last complete scan.
 	scannedEpoch    atomic.Pointer[placement.Epoch]
 	isScanRequested atomic.Bool
@@ -93,8 +94,12 @@ func (s *Scheduler) GetStatistics() Statistics {
 	view, scanned := s.agent.GetView(), s.scannedEpoch.Load()
 	isScanComplete := view != nil && scanned != nil && *scanned == view.Epoch && !s.isScanRequested.Load() &&
 		s.hasAnnounced(s.agent.Replica.GetGenerations())
+	// A key moves between the queues by entering one before it leaves the other.
+	returnCount := s.returns.getBacklog().StripeCount
+	backlog := s.queue.getBacklog()
+	backlog.ReturnCount = max(returnCount, s.returns.getBacklog().StripeCount)
 	return Statistics{
-		IsScanComplete: isScanComplete, Backlog: s.queue.getBacklog(), DigestMismatchCount: s.agent.digestMismatchCount.Load(),
+		IsScanComplete: isScanComplete, Backlog: backlog, DigestMismatchCount: s.agent.digestMismatchCount.Load(),
 		RebuiltFromThreeCount: s.agent.rebuiltCounts[3].Load(), RebuiltFromFourCount: s.agent.rebuiltCounts[4].Load(),
 	}
 }
@@ -107,6 +112,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		workers.Go(func() { s.runUrgentSteps(ctx) })
 	}
 	workers.Go(func() { s.runAnnouncements(ctx) })
+	workers.Go(func() { s.runReturns(ctx) })
 	var members placement.MemberSet
 	var resumeAt, scannedAt time.Time
 	for ctx.Err() == nil {
@@ -181,26 +187,23 @@ func (s *Scheduler) inspectKeys(ctx context.Context, view *View, keys []placemen
 func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 	stepBytes := float64(s.limiter.Limit()) * stepBudgetTime.Seconds()
 	batchSize := int(min(max(stepBytes/float64(s.bytesPerKey), 1), maxBatchSize))
-	taken, awaitsReturn := s.queue.takeKeys(time.Now(), batchSize)
-	var keys []placement.KeyID
-	for index, key := range taken {
-		if awaitsReturn[index] && !s.agent.CanReturn(key) {
-			s.queue.finishStep(&Finding{Key: key, AwaitsReturn: true}, time.Now())
-		} else {
-			keys = append(keys, key)
-		}
-	}
+	keys := s.queue.takeKeys(time.Now(), batchSize)
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	findings, byteCount := s.agent.RepairStripes(stepContext, view, keys, false)
+	findings, byteCount := session{Agent: s.agent, view: view}.repairStripes(stepContext, keys, false)
 	for index := range findings {
-		s.queue.finishStep(&findings[index], time.Now())
+		finding := &findings[index]
+		if finding.AwaitsReturn && finding.AwaitingCount == 0 {
+			s.returns.addKey(&Finding{Key: finding.Key})
+			finding.IsComplete = true
+		}
+		s.queue.finishStep(finding, time.Now())
 	}
 	if byteCount > 0 {
 		s.bytesPerKey = max(byteCount/len(keys), s.bytesPerKey/2, 1)
 	}
 	s.chargeBudget(ctx, byteCount+len(keys)*inventoryBytesPerKey)
-	return len(taken) == batchSize
+	return len(keys) == batchSize
 }
 
 // chargeBudget waits until the budget covers byteCount bytes that were just moved.
