@@ -10,4 +10,5 @@
 //	go test ./internal/sim                                          # the fixed batch
 //	go test ./internal/sim -run TestSeeds -seeds 0:100000 -timeout 0
 //	go test ./internal/sim -run TestSeeds -seeds 42 -events         # replay and print one seed
+//	go test ./internal/sim -run TestMutations -mutations . -v        # every source mutation
 package sim

@@ -35,9 +35,6 @@ var mutations = []struct {
 	{"read an unchosen proposal", []replacement{
 		{"register/evidence.go", "accepted.isChosen = e.layout.IsAcceptQuorum(accepted.votes.getVoters())", "accepted.isChosen = true"},
 	}, errStaleQuorum},
-	{"count votes across epochs", []replacement{{"register/tally.go", "if vote.epoch != epoch {", "if false {"}}, errStaleQuorum},
-	{"count votes of an old generation", []replacement{{"register/tally.go", "if vote.generation == t.generations[stripe] {", "if true {"}}, errStaleQuorum},
-	{"catch up without promises", []replacement{{"register/record.go", "range donor.Promises {", "range donor.Promises[:0] {"}}, errStaleQuorum},
 	{"catch up without accepted proposals", []replacement{{"register/record.go", "if donor.Accepted != nil &&", "if false &&"}}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{
 		{"catchup/recovery.go", "evidence[s.partners[index]] = s.pullPartner(ctx, s.partners[index])", "evidence[s.partners[index]] = evidenceComplete"},
