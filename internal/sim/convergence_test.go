@@ -11,8 +11,12 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// convergenceTimeout is far below the period of the repair scheduler's rescan.
-const convergenceTimeout = 3 * time.Minute
+const (
+	// convergenceTimeout is far below the period of the repair scheduler's rescan.
+	convergenceTimeout = 3 * time.Minute
+	// rescanDelay stands for that period. It exceeds the delay of every message.
+	rescanDelay = 30 * time.Second
+)
 
 // waitForConvergence waits, without client traffic, until findDivergence finds nothing.
 func (w *world) waitForConvergence(findDivergence func() error) {
@@ -100,6 +104,7 @@ func (w *world) checkSpareRelease() {
 		return
 	}
 	w.counters[counterRescans]++
+	w.runFor(rescanDelay)
 	for _, m := range w.machines {
 		m.life.scannedEpoch = placement.Epoch{}
 		m.life.wakeRepair()
