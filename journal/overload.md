@@ -1,0 +1,39 @@
+# Overload that sustains itself
+
+## The first 120-node preload never ended
+
+512 writers on a machine that other work had saturated. After 145 s the preload failed. With
+the load stopped, the cluster still used all 32 cores (load average 700), and status showed
+28,211 overdue keys, 1,200 handed-off stripes and 18,000 rebuilt items, although no node had
+died. The profile had prepares on top.
+
+Three loops fed each other:
+
+1. Pings were late everywhere, so clients suspected healthy nodes and wrote to spares and
+   handoff groups, which repair then had to undo.
+2. Writes that timed out left promises. All 40 voters of each key resolved them, 100 ms apart
+   and 256 at a time, while a ballot took seconds. They preempted each other and left more.
+3. The hedge estimate was capped at 250 ms, below the real delay.
+
+Changes, made together, so their separate gains are not known: the suspicion timeout grows with
+the mean delay of all pongs; resolvers are 500 ms apart and 4 at a time; the cap is 1 s. The
+same preload with 600 writers then ran at 1,263 writes a second with 7 rebuilt items and no
+handoff.
+
+## A site's return overloaded the others
+
+5 machines of 4 cores, 10 nodes each, 800 writes and 200 reads a second, servers about 80% busy.
+One site lost power for 13 s. One run each:
+
+| Returns | Worst 1-second write p50 | Write p99 | Failed writes |
+|-|-|-|-|
+| 128 per owner, back to back, in the repair queue | 4,168 ms | 4,495 ms | 61 |
+| 16 per owner, idle for twice the step's time, own queue | 758 ms | 979 ms | 0 |
+
+A return costs as much as a write (7 stores and a ballot), but the byte budget charged it only
+its 10 KB. Idling in proportion to the step's duration needs no figure for the capacity.
+
+## Still open
+
+There is no admission control in the client. At twice the capacity, latency grows to the
+timeout instead of some requests being refused quickly.
