@@ -144,7 +144,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		return findings, nil
 	}
 	for index, task := range held {
-		task.status.Answered = answered
+		task.status.Answered, task.status.IsUrgent = answered, s.isUrgent
 		if !s.isUrgent {
 			task.status.Awaited = s.view.Members &^ answered
 		}

@@ -10,6 +10,8 @@
 package repair
 
 import (
+	"slices"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
@@ -27,6 +29,8 @@ type StripeStatus struct {
 	// Their slots do not move to spares.
 	Awaited  placement.MemberSet
 	Holdings [placement.GroupSize]Holding
+	// IsUrgent is true if a read waits for the step, which then awaits no member.
+	IsUrgent bool
 }
 
 // Plan is the next step for one stripe.
@@ -75,6 +79,7 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
 		canDecode = plan.addSlot(status, slot, preference) || canDecode
 	}
+	plan.deferFourHelperOrders(status)
 	plan.IsUndecodable = plan.GetMissingCount() > 0 && !canDecode
 	for member := range status.Answered.All() {
 		plan.NeedsBind = plan.NeedsBind || status.Holdings[member].Bindings != plan.Bindings
@@ -114,6 +119,16 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 	}
 	p.IsFinal = p.IsFinal && canDecode && hasTarget && !isAvailable
 	return canDecode && !isAvailable
+}
+
+// deferFourHelperOrders keeps an order with 4 helpers only as the last resort: a
+// later step needs 3 once another item is rebuilt or a late member answers.
+func (p *Plan) deferFourHelperOrders(status *StripeStatus) {
+	hasFourHelpers := func(order Order) bool { return len(order.Helpers) == placement.SharesPerStripe }
+	hasThreeHelpers := func(order Order) bool { return !hasFourHelpers(order) }
+	if slices.ContainsFunc(p.Orders, hasFourHelpers) && (status.IsUrgent || status.Awaited != 0 || slices.ContainsFunc(p.Orders, hasThreeHelpers)) {
+		p.Orders, p.IsFinal = slices.DeleteFunc(p.Orders, hasFourHelpers), false
+	}
 }
 
 func (p *Plan) bindSpare(status *StripeStatus, slot sharing.Slot) (placement.MemberIndex, bool) {
