@@ -1,0 +1,79 @@
+# Fault tests on whole clusters
+
+## Problem
+
+The model and the simulation check the protocols. They do not run the wiring: the scheduler,
+the status report, the transport, the store, and the binary. `internal/integration` does.
+
+## The harness
+
+| Option | Result |
+|-|-|
+| Processes from `devcluster` for every test | Cannot lose unsynced writes, fail an fsync or alter a reply. Used for the two tests of the binary only. |
+| `repair.Agent` with injected calls | Leaves out the real epochs and keys, which are what a heal changes. |
+| **Real nodes in the test process (chosen)** | Loopback sockets, `storetest` disks, and a TLS proxy before each node of one site that can hold, replay and alter replies. |
+
+The tests read durable copies of the disks, and do not trust the nodes' counters for
+"28 items", "erased" or "on its home". Histories go through Porcupine.
+
+Each test has its own cluster, because most of them destroy it. In a CPU profile of 14
+clusters, TLS handshakes were 34% and reading the disks 8%; nothing else stood out.
+
+## Bugs found
+
+**The repair budget did not bound the first burst** (`TestRepairBudgetHoldsAtSources`). A step
+is charged after its bytes have moved, and took up to 128 keys of any size on each of 9 owners.
+With a budget of 1 MiB/s and 16 KiB secrets, the helpers sent 6.8 MB, the whole repair, in
+1.03 s. A step now takes as many keys as fit 250 ms of its owner's budget, at a decaying peak of
+the bytes per key. The first step assumes the largest item. Fixed in 29404ea.
+
+**A wiped handoff site was reported as healthy** (`TestStripesLostWithTheirHandoffSiteAreReported`).
+Catch-up restores a record only to its primary groups, and a primary group does not track a
+stripe that it does not hold. So nobody counted the 19 lost stripes, and `status` exited with 0.
+A group that loses its disks always raises its recovery generation. On seeing that, one primary
+group runs an empty ballot for each key handed off to it. Rejected:
+
+- *The primary repeats a commit notice until the stripe is back.* One message between sites per
+  key every 4 s, for the whole outage.
+- *One commit notice from the primary's own record.* That record can be old, and nothing would
+  ever correct the handoff group's copy. A ballot carries the current state.
+
+## Seeded bugs
+
+Each was applied with `go test -overlay`, so none is in the source tree.
+
+| Seeded bug | Caught by |
+|-|-|
+| Vote before the fsync | `TestAcknowledgementNeeds28DurableItems`, `TestFailedFsyncStopsTheNode`, `TestWholeClusterPowerLoss` |
+| No epoch check at the commit point | `TestHealInMidRepairRejectsOldEpochMessages` |
+| Helpers' confirmations ignored | `TestHealInMidRepairRejectsOldEpochMessages` |
+| No catch-up | `TestOldDisksAnswerNothingBeforeCatchUp` |
+| No digest check | `TestLateRepairReplyIsNeverStored` |
+| Several shares of a write accepted from one node | `TestReadToleratesWrongShares` |
+| Any certificate may read | `TestOnlyAClientCertificateReadsShares` |
+| Read quorum of 7 share positions | `TestMinorityNeverReturnsStaleRead`, after a change |
+| A rebuilt obsolete item is not retired | `TestRewriteOrDeleteDuringRepair`, after a change |
+
+The last two passed at first. A minority with 7 shares cannot return a stale secret whatever its
+quorum is, so the stale state is now a tombstone. And a repair that commits within 2 s of the
+rewrite is erased with the old version, so the test now holds it until that erasure is over.
+
+## Tests that were wrong
+
+- `TestReadRefusesWithSevenShares` killed 3 spares to hold repair back, and expected the read to
+  succeed after their restart. With 6 caught-up donors, and two other groups at 6 members, they
+  must not catch up. It now partitions them.
+- The handoff test first expected exactly 19 undecodable stripes, and saw 152. It now expects at
+  least 19; see below.
+
+## Open
+
+- The backlog counters are upper bounds. Every member that has a key in its queue counts it, and
+  the 7 homes of a lost stripe queue it as well as its owner.
+- By reading, not by test: a client that stalls for 700 ms finds all its stores overdue and sends
+  slots to all 3 spares. They can take no other slot of that write, so a later rack loss waits for
+  the replacement node. `createSecrets` rewrites such secrets before a fault.
+- Six clusters on one core, on a machine with a load average of 200, did not become healthy
+  within 2 minutes. The package runs at most 2 clusters on up to 5 cores.
+- Under the race detector, 3 clusters on 6 shared cores took over 200 s for single tests, and one
+  timed out. Race builds now run one cluster at a time with longer timeouts.
