@@ -42,8 +42,9 @@ const (
 	clientName = "test"
 )
 
-// clusterSlots bounds the clusters that run at the same time.
-var clusterSlots = make(chan struct{}, max(min(max(runtime.GOMAXPROCS(0)/2, 2), 6)/slowdownFactor, 1))
+// clusterSlots bounds the clusters that run at the same time. The process holds both
+// ends of every connection, and 6 clusters can exceed 20,000 file descriptors.
+var clusterSlots = make(chan struct{}, max(min(max(runtime.GOMAXPROCS(0)/2, 2), 3)/slowdownFactor, 1))
 
 // acquireClusterSlot makes t parallel, and waits until it may start a cluster.
 func acquireClusterSlot(t *testing.T) {
