@@ -76,7 +76,8 @@ rewrite is erased with the old version, so the test now holds it until that eras
 - Six clusters on one core, on a machine with a load average of 200, did not become healthy
   within 2 minutes. The package runs at most 2 clusters on up to 5 cores.
 - Six clusters in one process on 4 starved cores ran out of the 20,000 file descriptors, and 4 tests
-  failed, one of them only because writes kept going to spares. The limit is now 3 clusters.
+  failed. In one of them, writes kept going to spares and no node logged that error. The limit is
+  now 3 clusters. A fresh cluster holds about 1,800 descriptors, and returns them when it stops.
 - The whole package passed as `nobody` on 2 shared cores with 8 min 50 s of CPU time, in 10 min 29 s
   at a load average of up to 226, with up to 5.3 GB resident. An earlier, smaller version took
   4 min 48 s on a less loaded machine.
