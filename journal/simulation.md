@@ -1,0 +1,88 @@
+# Deterministic simulation
+
+## Problem
+
+The register, catch-up and repair protocols were checked on paper only. A process cluster cannot
+replay a failure, and rarely loses a disk between one vote and the next.
+
+## Design
+
+`internal/sim` runs the production `register`, `replica`, `catchup` and `repair.Agent` code of 40 or
+50 nodes on one thread. Blocking code runs in `iter.Pull` coroutines. A seed draws the parameters,
+a subset of 17 fault kinds, 6 s of workload on 1 to 4 keys, and then waits for convergence.
+
+- **Epochs.** One seed in 128 runs the real membership machine. The others use an oracle with
+  separate promise, confirm and install steps.
+- **Copied logic.** The node's loops, the repair scheduler, the delegate and the client's retry loop
+  use goroutines and real time, so the simulation has its own versions. A bug in the originals is
+  invisible to it. The store, the transport, bit rot and the handoff announcements are not simulated.
+- **Cost.** The cluster map lists 8 key ranges. A seed costs 0.14 CPU-s; 40% of that is
+  `replica.Open` and `Sweep` walking empty buckets and ranges.
+- **Disk losses** pass a gate: at most one group has more than 3 members that lost data and have not
+  caught up, and at most two groups ever lose a stripe beyond local repair. Such a stripe need not
+  become whole; everything else is still checked.
+- **Submit requests are never duplicated.** A late copy could apply a refused write. The protocol
+  relies on the transport delivering at most once.
+
+## Bugs found
+
+Seeds refer to the simulation as it was at the time; any change to it or to the protocol moves them.
+
+| Seed | Bug | State |
+|-|-|-|
+| 46 | After 4 or more members restarted, those that had counted the leader as a donor never saw its group recovery, and never became ready. About 1 seed in 7. | Fixed in `catchup` |
+| 306 | The 28 holders of an abandoned item each started ballots on their own timers and preempted each other without end. About 1 seed in 70; the 6 examined had timers at 4 or 8 times real speed. | Fixed in `replica`: an item triggers a ballot only on a settled key |
+| 557 | A crash between the write of an item and that of its first record left an item without a path, which was never erased. | Fixed in `replica`: the record comes first |
+| 6904 | If completing a catch-up failed on a full disk, each retry used up one more donor, until the node could never finish. | Fixed in `catchup` |
+| 401 | A handoff group that missed a commit or rolled back, and whose old stripe is undecodable, never learns that the stripe is obsolete. It keeps the items and reports the stripe forever. | Open. An empty ballot for each undecodable handoff stripe fixes all 10 seeds |
+| 3771 | A home loses an item and learns the commit during catch-up, which reports nothing. The owner scans before it learns the commit, and its notice causes no inspection. | Open. The 30-minute rescan repairs all 15 seeds |
+| 224 | The new-cluster marker is removed before the disk is recorded as complete. A power loss in those milliseconds leaves a cluster that never starts. | Open. Faults now begin after that point |
+
+A store that reaches a spare after the owner's inspection leaves a redundant copy until the rescan
+(687 of 50,000 seeds). The simulation runs that rescan for spare copies only.
+
+## The long run
+
+Seeds 0 to 49,999 at commit f07ea91 took 6,968 CPU-s on 12 cores of a shared machine. They contained
+325,500 scheduled faults, 619,747 lost disks, 969,239 epochs, 167,635 client deaths, 214,057 rebuilt
+items and 1,484,053 successful operations.
+
+No seed violated a safety checker. 48 did not converge: 20 from the full-disk bug, 15 and 10 from the
+two open repair bugs, and 3 because the simulation ran its one rescan before a delayed store arrived.
+The 20 and the 3 pass with their fixes.
+
+## Seeded bugs
+
+Four are injected through the simulation's dependencies, and the rest through `go test -overlay`.
+
+| Bug | First seed | Checker |
+|-|-|-|
+| acknowledge before fsync | 0 | 28 durable items |
+| skip the epoch check | 7 | superseded epoch |
+| skip catch-up | 0 | quorum misses a chosen state |
+| resume repair before confirmation | 2 | unconfirmed epoch |
+| combine two writes | 4 | right bytes |
+| commit a repair without reconfirmation | 45 | superseded epoch |
+| read without proof of freshness | 4 | linearizability |
+| read an unchosen proposal | 4 | quorum misses a chosen state |
+| catch up without accepted proposals | 796 | quorum misses a chosen state |
+| recover a group from its own disks | 23 | quorum misses a chosen state |
+| apply a fenced command | 9 | current item erased |
+| reuse a spare; reuse a handoff site | 1; 2 | two slots; two stripes |
+| store a wrong sum | 7 | item equals the writer's |
+
+**Not caught in 1,500 seeds** by the quorum checker: counting votes across epochs, counting votes of an
+old generation, and catching up without promises. The long run is weak evidence for those three rules.
+
+## What did not work
+
+- Independent random faults with a linearizability check missed the catch-up and recovery mutations.
+  They were caught after three changes: a direct check that the serving voters below a chosen ballot
+  form no quorum, delaying one message type of a ballot, and correlated disk losses.
+- The reconfirmation mutation survived until the oracle let a minority notice its isolation late.
+- Accepting any violation as a catch credited three mutations with an unrelated open bug. Each
+  mutation now names its checker.
+- Two early reports were wrong. The checker ignored commit notices without a state, and the oracle
+  could leave a group split after a late promise.
+- With the real membership machine, confirmations are private. The checker sees only that every member
+  durably promised the epoch and that all hold the same key fingerprint.
