@@ -9,7 +9,7 @@ replay a failure, and rarely loses a disk between one vote and the next.
 
 `internal/sim` runs the production `register`, `replica`, `catchup` and `repair.Agent` code of 40 or
 50 nodes on one thread. Blocking code runs in `iter.Pull` coroutines. A seed draws the parameters,
-a subset of 17 fault kinds, 6 s of workload on 1 to 4 keys, and then waits for convergence.
+a subset of 16 fault kinds, 6 s of workload on 1 to 4 keys, and then waits for convergence.
 
 - **Epochs.** One seed in 128 runs the real membership machine. The others use an oracle with
   separate promise, confirm and install steps.
