@@ -11,8 +11,6 @@ import (
 // minStoreTimeout is the least wait for a store before a spare also gets the slot.
 const minStoreTimeout = 700 * time.Millisecond
 
-const allSlots sharing.SlotSet = 1<<placement.SlotsPerStripe - 1
-
 // dispersal stores the 28 items of one write. It sends each node at most one
 // slot, and each site at most one stripe.
 type dispersal struct {
@@ -114,7 +112,7 @@ func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, i
 	switch {
 	case d.completed[attempt.stripe] != nil:
 	case isStored:
-		if attempt.stored = attempt.stored.Add(slot); attempt.stored == allSlots {
+		if attempt.stored = attempt.stored.Add(slot); attempt.stored == sharing.AllSlots {
 			d.completed[attempt.stripe] = attempt
 		}
 	case attempt.holders[slot] == node.Member && !attempt.stored.Contains(slot) && !attempt.isExhausted:
@@ -123,19 +121,35 @@ func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, i
 }
 
 // handleTick sends each slot whose holder is unavailable or overdue to a spare.
+// A spare can take only one slot of a write, ever, so none is spent when the
+// spares cannot cover the late slots: the group or this client is then at fault.
 func (d *dispersal) handleTick() {
-	overdueAt := d.environment.GetElapsedTime() - minStoreTimeout - 4*d.environment.GetQueueingDelay()
+	now, timeout := d.environment.GetElapsedTime(), minStoreTimeout+4*d.environment.GetQueueingDelay()
 	for _, attempt := range d.attempts {
-		for slot := range sharing.Slot(placement.SlotsPerStripe) {
-			if d.completed[attempt.stripe] != nil || attempt.isExhausted || attempt.stored.Contains(slot) {
-				continue
-			}
-			holder := placement.NodeID{Group: attempt.group, Member: attempt.holders[slot]}
-			if attempt.sentAt[slot] < overdueAt || !d.environment.GetPeerState(holder).IsAvailable {
+		if d.completed[attempt.stripe] != nil || attempt.isExhausted {
+			continue
+		}
+		available := getAvailableMembers(d.environment, attempt.group)
+		lateSlots := attempt.getLateSlots(available, now-timeout)
+		if lateSlots.Count() <= placement.SpareCount {
+			for slot := range lateSlots.All() {
 				d.sendToSpare(attempt, slot)
 			}
+		} else if attempt.getLateSlots(available, now-2*timeout).Count() > placement.SpareCount {
+			d.handOff(attempt)
 		}
 	}
+}
+
+// getLateSlots returns the unstored slots that were sent before overdueAt, or
+// whose holder is not in available.
+func (a *stripeAttempt) getLateSlots(available placement.MemberSet, overdueAt time.Duration) (slots sharing.SlotSet) {
+	for slot := range (sharing.AllSlots &^ a.stored).All() {
+		if a.sentAt[slot] < overdueAt || !available.Contains(a.holders[slot]) {
+			slots = slots.Add(slot)
+		}
+	}
+	return slots
 }
 
 func (d *dispersal) isComplete() bool { return !slices.Contains(d.completed[:], nil) }
