@@ -155,6 +155,19 @@ func (s *Service) SynchronizeMember(ctx context.Context, random *rand.Rand) erro
 	return s.pullCommitted(ctx, s.getMember(members[random.IntN(len(members))]), s.allRanges)
 }
 
+// SynchronizeMembers merges the committed records of every member of the epoch that answers.
+func (s *Service) SynchronizeMembers(ctx context.Context) {
+	view := s.GetView()
+	if view == nil {
+		return
+	}
+	for member := range view.Members.Remove(s.Self.Member).All() {
+		if err := s.pullCommitted(ctx, s.getMember(member), s.allRanges); err != nil {
+			s.Logger.Debug("pull from member failed", "member", member, "error", err)
+		}
+	}
+}
+
 // SynchronizePartner merges the committed records of a random other primary group.
 func (s *Service) SynchronizePartner(ctx context.Context, random *rand.Rand) error {
 	if len(s.partners) == 0 {

@@ -21,18 +21,24 @@ func InitializeDataDirectory(directory string) error {
 	return os.WriteFile(filepath.Join(directory, newClusterMarker), nil, 0o600)
 }
 
-// takeNewClusterMarker durably removes the marker and reports whether it existed.
-func takeNewClusterMarker(directory string) (bool, error) {
-	err := os.Remove(filepath.Join(directory, newClusterMarker))
+// consumeNewClusterMarker calls markComplete if the marker exists, and then removes
+// the marker durably. The node must not vote before it returns. In the other order,
+// a power loss could leave every node without marker and without a complete disk.
+func consumeNewClusterMarker(directory string, markComplete func() error) error {
+	marker := filepath.Join(directory, newClusterMarker)
+	_, err := os.Stat(marker)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil
 	}
 	if err != nil {
-		return false, err
+		return err
+	}
+	if err := markComplete(); err != nil {
+		return err
 	}
 	handle, err := os.Open(directory)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return true, errors.Join(handle.Sync(), handle.Close())
+	return errors.Join(os.Remove(marker), handle.Sync(), handle.Close())
 }

@@ -111,10 +111,6 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 			logger.Error("closing the store failed", "error", err)
 		}
 	}()
-	isNewCluster, err := takeNewClusterMarker(settings.DataDirectory)
-	if err != nil {
-		return err
-	}
 	if err := n.openReplica(); err != nil {
 		return err
 	}
@@ -138,11 +134,9 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 	n.replica.Pieces = n.epochs
 	n.createServices(settings)
 	n.createRebuildService(credentials)
-	if isNewCluster {
-		if err := n.catchUp.CompleteCatchUp(n.ctx); err != nil {
-			n.stop(err)
-			return err
-		}
+	if err := consumeNewClusterMarker(settings.DataDirectory, func() error { return n.catchUp.CompleteCatchUp(n.ctx) }); err != nil {
+		n.stop(err)
+		return err
 	}
 	close(n.started)
 	logger.Info("node started", "node", self, "address", n.server.GetAddress())
@@ -189,7 +183,8 @@ func (n *node) createServices(settings *config.Node) {
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
 		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader,
-		IsReachable: func(peer placement.NodeID) bool { return n.pool.GetPeerState(peer).IsReachable },
+		SynchronizeMembers: n.catchUp.SynchronizeMembers,
+		IsReachable:        func(peer placement.NodeID) bool { return n.pool.GetPeerState(peer).IsReachable },
 	})
 	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)
 	if settings.RepairBytesPerSecond > 0 {

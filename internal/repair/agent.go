@@ -47,6 +47,10 @@ type Options struct {
 	RunAll func(count int, task func(index int))
 	// Submit applies command to the register of path and reports success.
 	Submit func(ctx context.Context, path string, command register.Command) bool
+	// SynchronizeMembers merges the committed records of the epoch's members. A scan
+	// needs them: a member reports no missing item for a commit that it learned
+	// during catch-up.
+	SynchronizeMembers func(ctx context.Context)
 	// Random must be cryptographically secure.
 	Random io.Reader
 }
