@@ -57,6 +57,17 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 	return byteCount
 }
 
+// learnStates runs an empty ballot for each task. A handoff group takes no part in
+// the synchronization of the primary groups, so after a lost commit notice or a
+// rollback only a ballot tells it that a stripe it cannot return is obsolete.
+func (s session) learnStates(ctx context.Context, tasks []*stripeTask) {
+	s.RunAll(len(tasks), func(index int) {
+		if record, err := s.Replica.GetRecord(tasks[index].status.Key); err == nil {
+			s.Submit(ctx, record.Path, register.Command{Kind: register.CommandFence})
+		}
+	})
+}
+
 func (s session) serveReturn(ctx context.Context, names []WriteName) []result {
 	results := make([]result, len(names))
 	s.RunAll(len(names), func(index int) {

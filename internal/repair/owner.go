@@ -26,8 +26,8 @@ type Finding struct {
 	// those that await the move back to their home.
 	MissingCount, AwaitingCount int
 	IsUndecodable               bool
-	// AwaitsReturn is true for a whole stripe in a handoff group.
-	AwaitsReturn bool
+	// IsHandoff is true in a handoff group, and AwaitsReturn if the stripe is also whole.
+	IsHandoff, AwaitsReturn bool
 }
 
 // stripeTask is the work for one key in one step.
@@ -154,7 +154,8 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		task.plan = PlanRepair(&task.status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
-		finding.AwaitsReturn = task.status.Stripe.IsHandoff && finding.MissingCount == 0
+		finding.IsHandoff = task.status.Stripe.IsHandoff
+		finding.AwaitsReturn = finding.IsHandoff && finding.MissingCount == 0
 		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {
 			tasks = append(tasks, task)
 		}
@@ -176,7 +177,7 @@ func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayR
 	var orders memberBatches[Order]
 	var releases memberBatches[WriteName]
 	var orderTasks, releaseTasks memberBatches[*stripeTask]
-	var returns []*stripeTask
+	var returns, undecodable []*stripeTask
 	for _, task := range tasks {
 		task.finding.IsComplete = task.plan.IsFinal && !task.status.Stripe.IsHandoff
 		for _, order := range task.plan.Orders {
@@ -190,11 +191,15 @@ func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayR
 		if task.finding.AwaitsReturn && mayReturn {
 			returns = append(returns, task)
 		}
+		if task.finding.IsUndecodable && task.status.Stripe.IsHandoff && mayReturn {
+			undecodable = append(undecodable, task)
+		}
 	}
 	results, answered := callMembers[result](ctx, s, protocol.TypeRebuild, orders.members, orders.getBatch)
 	byteCount = applyResults(&orderTasks, &results, answered, func(finding *Finding) { finding.AwaitingCount-- })
 	results, answered = callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
 	applyResults(&releaseTasks, &results, answered, func(*Finding) {})
+	s.learnStates(ctx, undecodable)
 	return findings, byteCount + s.returnStripes(ctx, returns)
 }
 

@@ -157,6 +157,9 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View) {
 		sleep(readinessContext, idleInterval)
 	}
 	cancel()
+	synchronizationContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	s.agent.SynchronizeMembers(synchronizationContext)
+	cancel()
 	var keys []placement.KeyID
 	for bucket := range replica.BucketCount {
 		keys = append(keys, listKeys(replica.Bucket(bucket))...)
@@ -193,9 +196,10 @@ func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 	findings, byteCount := session{Agent: s.agent, view: view}.repairStripes(stepContext, keys, false)
 	for index := range findings {
 		finding := &findings[index]
-		if finding.AwaitsReturn && finding.AwaitingCount == 0 {
+		// Both cases need a ballot, which runReturns paces.
+		if isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0; isWhole || finding.IsHandoff && finding.IsUndecodable {
 			s.returns.addKey(&Finding{Key: finding.Key})
-			finding.IsComplete = true
+			finding.IsComplete = isWhole
 		}
 		s.queue.finishStep(finding, time.Now())
 	}

@@ -102,7 +102,7 @@ func (n *node) scanKeys(view *repair.View) {
 		for end := n.world.now + readinessTimeout; n.world.now < end && isCurrent() && !n.agent.IsGroupReady(context.Background(), view); {
 			n.sleepFor(idleInterval)
 		}
-		if !isCurrent() {
+		if n.catchUp.SynchronizeMembers(context.Background()); !isCurrent() {
 			return
 		}
 		for _, finding := range n.agent.InspectStripes(context.Background(), view, n.listOwnedKeys(view)) {
