@@ -15,10 +15,13 @@ const (
 	// maxActivePathCount bounds the paths with a ballot in progress.
 	maxActivePathCount = 4096
 	maxBallotCount     = 6
-	ballotTimeout      = 3 * time.Second
-	// preemptionBackoff is the mean wait after the first preemption by another
-	// delegate. It doubles with each further one.
-	preemptionBackoff = 20 * time.Millisecond
+	// ballotTimeout is a last resort: a proposer ends by itself without a quorum.
+	// A shorter one would fail every ballot of an overloaded cluster.
+	ballotTimeout = 30 * time.Second
+	// minPreemptionBackoff is the least unit of the random wait after a repeated
+	// preemption. The unit is the failed ballot's duration if that is longer, so
+	// that the other delegate can finish on a slow cluster too.
+	minPreemptionBackoff = 20 * time.Millisecond
 )
 
 // Delegate orders the commands that contend for a path. One ballot applies all
@@ -99,6 +102,7 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 	floor := d.getFloor(path)
 	for attempt := range maxBallotCount {
 		retriedCount := len(batch)
+		startedAt := time.Now()
 		ballotContext, cancel := context.WithTimeout(ctx, ballotTimeout)
 		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
 		cancel()
@@ -113,7 +117,7 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 			break
 		}
 		if floor = result.HighestFloor.Time; attempt > 0 {
-			time.Sleep(rand.N(preemptionBackoff << attempt))
+			time.Sleep(rand.N(max(minPreemptionBackoff<<attempt, time.Duration(attempt+1)*time.Since(startedAt))))
 		}
 	}
 	// batch holds exactly the commands that were part of an accept.

@@ -70,7 +70,9 @@ func (s *submission) handleReply(reply *SubmitReply) {
 }
 
 func (s *submission) handleTick() {
-	isOverdue := s.environment.GetElapsedTime()-s.sentAt > minSubmitTimeout+4*s.environment.GetQueueingDelay()
+	// Each further pending delegate competes with the others, so it doubles the wait.
+	timeout := (minSubmitTimeout + 4*s.environment.GetQueueingDelay()) << min(max(s.pendingCount-1, 0), placement.StripeCount)
+	isOverdue := s.environment.GetElapsedTime()-s.sentAt > timeout
 	if s.pendingCount == 0 || isOverdue || !s.environment.GetPeerState(s.delegate).IsAvailable {
 		s.sendToNextDelegate()
 	}

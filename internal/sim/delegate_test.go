@@ -8,9 +8,9 @@ import (
 
 // The constants and the logic of this file follow coordinator.Delegate.
 const (
-	maxBallotCount    = 6
-	ballotTimeout     = 3 * time.Second
-	preemptionBackoff = 20 * time.Millisecond
+	maxBallotCount       = 6
+	ballotTimeout        = 30 * time.Second
+	minPreemptionBackoff = 20 * time.Millisecond
 )
 
 type queuedCommand struct {
@@ -53,7 +53,7 @@ func (n *node) decideBatch(path string) {
 	requireNoError(err)
 	floor := record.GetFloor().Time
 	for attempt := range maxBallotCount {
-		execution, retriedCount := n.newExecution(), len(batch)
+		execution, retriedCount, startedAt := n.newExecution(), len(batch), n.world.now
 		proposer := register.NewProposer(execution, n.world.clusterMap, path, floor, getCommands)
 		n.awaitCallback(func(callback func()) { execution.runOperation(proposer, ballotTimeout, callback) })
 		result := proposer.GetResult()
@@ -69,7 +69,7 @@ func (n *node) decideBatch(path string) {
 			break
 		}
 		if floor = result.HighestFloor.Time; attempt > 0 {
-			n.sleepFor(n.world.drawDuration(preemptionBackoff << attempt))
+			n.sleepFor(n.world.drawDuration(max(minPreemptionBackoff<<attempt, time.Duration(attempt+1)*(n.world.now-startedAt))))
 		}
 	}
 	for _, queued := range batch {
