@@ -15,9 +15,10 @@ const (
 	// maxActivePathCount bounds the paths with a ballot in progress.
 	maxActivePathCount = 4096
 	maxBallotCount     = 6
-	// ballotTimeout is a last resort: a proposer ends by itself without a quorum.
-	// A shorter one would fail every ballot of an overloaded cluster.
-	ballotTimeout = 30 * time.Second
+	// A ballot ends after minBallotTimeout plus ballotDelayFactor queueing delays.
+	// A fixed timeout would fail every ballot of an overloaded cluster.
+	minBallotTimeout  = 3 * time.Second
+	ballotDelayFactor = 20
 	// minPreemptionBackoff is the least unit of the random wait after a repeated
 	// preemption. The unit is the failed ballot's duration if that is longer, so
 	// that the other delegate can finish on a slow cluster too.
@@ -103,7 +104,7 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 	for attempt := range maxBallotCount {
 		retriedCount := len(batch)
 		startedAt := time.Now()
-		ballotContext, cancel := context.WithTimeout(ctx, ballotTimeout)
+		ballotContext, cancel := context.WithTimeout(ctx, minBallotTimeout+ballotDelayFactor*d.coordinator.writeDelay.getEstimate())
 		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
 		cancel()
 		if result.IsChosen {

@@ -112,7 +112,7 @@ func (w *Writer) HandleTimer() {
 	if w.dispersal != nil {
 		w.dispersal.handleTick()
 	}
-	if w.submission != nil {
+	if w.submission != nil && w.submission.decision == nil {
 		w.submission.handleTick()
 	}
 	w.advance()
@@ -155,7 +155,10 @@ func (w *Writer) advance() {
 		w.submission = &submission{environment: w.environment, layout: w.layout, request: SubmitRequest{Path: w.path, Command: w.command}}
 		w.submission.sendToNextDelegate()
 	case w.submission.decision != nil:
-		w.finish(w.submission.decision)
+		// A pending delegate can still turn a fence into a definite result.
+		if w.submission.decision.Status != StatusFenced || w.submission.pendingCount == 0 {
+			w.finish(w.submission.decision)
+		}
 	case w.submission.isRefused() && !w.mayHaveApplied():
 		w.Abort()
 	}

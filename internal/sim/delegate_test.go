@@ -9,7 +9,7 @@ import (
 // The constants and the logic of this file follow coordinator.Delegate.
 const (
 	maxBallotCount       = 6
-	ballotTimeout        = 30 * time.Second
+	ballotTimeout        = 3 * time.Second
 	minPreemptionBackoff = 20 * time.Millisecond
 )
 
