@@ -49,9 +49,13 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 		task.finding.HasProgressed = false
 		record, err := s.Replica.GetRecord(task.status.Key)
 		if err == nil && copyCounts[task.finding] == placement.SlotsPerStripe {
-			task.finding.IsComplete = s.Submit(ctx, record.Path, register.Command{
+			s.Submit(ctx, record.Path, register.Command{
 				Kind: register.CommandEndHandoff, WriteID: task.status.Stripe.WriteID, Stripe: task.status.Stripe.Index,
 			})
+			// The result must be in this node's record, from which the other members
+			// learn it. A full disk can prevent that after a successful ballot.
+			_, isHeld := s.Replica.GetStripe(task.status.Key)
+			task.finding.IsComplete = !isHeld
 		}
 	})
 	return byteCount
