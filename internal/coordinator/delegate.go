@@ -19,9 +19,9 @@ const (
 	// A fixed timeout would fail every ballot of an overloaded cluster.
 	minBallotTimeout  = 3 * time.Second
 	ballotDelayFactor = 20
-	// minPreemptionBackoff is the least unit of the random wait after a repeated
-	// preemption. The unit is the failed ballot's duration if that is longer, so
-	// that the other delegate can finish on a slow cluster too.
+	// minPreemptionBackoff bounds the random wait after a repeated preemption, and
+	// doubles with each. Queueing delays add to the bound, so that the other
+	// delegate can finish on a slow cluster too.
 	minPreemptionBackoff = 20 * time.Millisecond
 )
 
@@ -103,8 +103,8 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 	floor := d.getFloor(path)
 	for attempt := range maxBallotCount {
 		retriedCount := len(batch)
-		startedAt := time.Now()
-		ballotContext, cancel := context.WithTimeout(ctx, minBallotTimeout+ballotDelayFactor*d.coordinator.writeDelay.getEstimate())
+		queueingDelay := d.coordinator.writeDelay.getEstimate()
+		ballotContext, cancel := context.WithTimeout(ctx, minBallotTimeout+ballotDelayFactor*queueingDelay)
 		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
 		cancel()
 		if result.IsChosen {
@@ -118,7 +118,7 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 			break
 		}
 		if floor = result.HighestFloor.Time; attempt > 0 {
-			time.Sleep(rand.N(max(minPreemptionBackoff<<attempt, time.Duration(attempt+1)*time.Since(startedAt))))
+			time.Sleep(rand.N(minPreemptionBackoff<<attempt + time.Duration(2*attempt)*queueingDelay))
 		}
 	}
 	// batch holds exactly the commands that were part of an accept.

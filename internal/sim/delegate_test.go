@@ -9,7 +9,8 @@ import (
 // The constants and the logic of this file follow coordinator.Delegate.
 const (
 	maxBallotCount       = 6
-	ballotTimeout        = 3 * time.Second
+	ballotDelayFactor    = 20
+	minBallotTimeout     = 3 * time.Second
 	minPreemptionBackoff = 20 * time.Millisecond
 )
 
@@ -53,9 +54,11 @@ func (n *node) decideBatch(path string) {
 	requireNoError(err)
 	floor := record.GetFloor().Time
 	for attempt := range maxBallotCount {
-		execution, retriedCount, startedAt := n.newExecution(), len(batch), n.world.now
+		execution, retriedCount := n.newExecution(), len(batch)
 		proposer := register.NewProposer(execution, n.world.clusterMap, path, floor, getCommands)
-		n.awaitCallback(func(callback func()) { execution.runOperation(proposer, ballotTimeout, callback) })
+		n.awaitCallback(func(callback func()) {
+			execution.runOperation(proposer, minBallotTimeout+ballotDelayFactor*execution.GetQueueingDelay(), callback)
+		})
 		result := proposer.GetResult()
 		if result.IsChosen {
 			n.world.counters[counterDelegatedBallots]++
@@ -69,7 +72,7 @@ func (n *node) decideBatch(path string) {
 			break
 		}
 		if floor = result.HighestFloor.Time; attempt > 0 {
-			n.sleepFor(n.world.drawDuration(max(minPreemptionBackoff<<attempt, time.Duration(attempt+1)*(n.world.now-startedAt))))
+			n.sleepFor(n.world.drawDuration(minPreemptionBackoff<<attempt + time.Duration(2*attempt)*execution.GetQueueingDelay()))
 		}
 	}
 	for _, queued := range batch {
