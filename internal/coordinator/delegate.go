@@ -42,6 +42,8 @@ type Delegate struct {
 type queuedCommand struct {
 	command register.Command
 	reply   func(*register.SubmitReply)
+	// mayHaveApplied is true if a failed ballot can still apply the command.
+	mayHaveApplied bool
 }
 
 // NewDelegate returns a delegate that proposes through c.
@@ -102,7 +104,6 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 	}
 	floor := d.getFloor(path)
 	for attempt := range maxBallotCount {
-		retriedCount := len(batch)
 		queueingDelay := d.coordinator.writeDelay.getEstimate()
 		ballotContext, cancel := context.WithTimeout(ctx, minBallotTimeout+ballotDelayFactor*queueingDelay)
 		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
@@ -110,9 +111,12 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 		if result.IsChosen {
 			d.onChosen(path, &result.Proposal)
 			for index := range batch {
-				batch[index].reply(result.GetRetryReply(index, retriedCount))
+				batch[index].reply(result.GetRetryReply(index, batch[index].mayHaveApplied))
 			}
 			return
+		}
+		for index := range batch {
+			batch[index].mayHaveApplied = batch[index].mayHaveApplied || result.MayHaveApplied(index)
 		}
 		if !result.IsPreempted || ctx.Err() != nil {
 			break

@@ -27,14 +27,12 @@ type Proposer struct {
 type ProposerResult struct {
 	// IsChosen is true if a write quorum accepted Proposal.
 	IsChosen bool
-	// HasSentAccept is true if the commands may take effect although IsChosen is false.
-	HasSentAccept bool
 	// IsPreempted is true if another proposer caused the failure.
 	IsPreempted bool
 	// HighestFloor is the highest ballot that an acceptor reported in a rejection.
 	HighestFloor Ballot
 	Proposal     Proposal
-	// Outcomes holds the outcome of each command if IsChosen is true.
+	// Outcomes holds the outcome of each command in Proposal, once an accept is sent.
 	Outcomes []Outcome
 }
 
@@ -44,12 +42,18 @@ func (r *ProposerResult) GetReply(index int) *SubmitReply {
 	return &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
 }
 
-// GetRetryReply is [ProposerResult.GetReply] for a batch whose first retriedCount
-// commands were in an earlier accept. Another proposer may have completed that
-// accept and evicted their decisions, so a fence does not prove them unapplied.
-func (r *ProposerResult) GetRetryReply(index, retriedCount int) *SubmitReply {
+// MayHaveApplied reports whether the command at index can take effect through this
+// ballot although it was not seen to be chosen. A fenced command cannot.
+func (r *ProposerResult) MayHaveApplied(index int) bool {
+	return !r.IsChosen && index < len(r.Outcomes) && r.Outcomes[index].Status != StatusFenced
+}
+
+// GetRetryReply is [ProposerResult.GetReply] for a command that an earlier ballot
+// may have applied. Another proposer may have completed that ballot and evicted the
+// decision, so a fence then does not prove the command unapplied.
+func (r *ProposerResult) GetRetryReply(index int, mayHaveApplied bool) *SubmitReply {
 	reply := r.GetReply(index)
-	if reply.Status == StatusFenced && index < retriedCount {
+	if reply.Status == StatusFenced && mayHaveApplied {
 		reply.Status = StatusIndeterminate
 	}
 	return reply
@@ -152,7 +156,7 @@ func (p *Proposer) sendAccept() {
 	for index := range commands {
 		p.result.Outcomes = append(p.result.Outcomes, proposal.State.Apply(&commands[index]))
 	}
-	p.result.Proposal, p.result.HasSentAccept = proposal, true
+	p.result.Proposal = proposal
 	p.accepts = newRound(p.environment, p.layout, &AcceptRequest{Path: p.prepare.Path, Proposal: proposal})
 	p.accepts.askVoters(placement.MinActiveMemberCount)
 }

@@ -20,7 +20,7 @@ func TestFencedRetryOfAnAppliedCommandIsIndeterminate(t *testing.T) {
 	}
 	result.Outcomes = []register.Outcome{state.Apply(applied), state.Apply(newPut(2, second))}
 	for index, expected := range []register.Status{register.StatusIndeterminate, register.StatusFenced} {
-		if status := result.GetRetryReply(index, 1).Status; status != expected {
+		if status := result.GetRetryReply(index, index == 0).Status; status != expected {
 			t.Errorf("command %d has status %d, expected %d", index, status, expected)
 		}
 	}

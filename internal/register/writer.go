@@ -130,7 +130,7 @@ func (w *Writer) Abort() {
 }
 
 func (w *Writer) mayHaveApplied() bool {
-	return w.proposer.result.HasSentAccept && !w.proposer.result.IsChosen || w.submission != nil && w.submission.mayHaveApplied()
+	return w.proposer.result.MayHaveApplied(0) || w.submission != nil && w.submission.mayHaveApplied()
 }
 
 func (w *Writer) advance() {

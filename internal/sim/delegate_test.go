@@ -15,8 +15,9 @@ const (
 )
 
 type queuedCommand struct {
-	command register.Command
-	reply   func(*register.SubmitReply)
+	mayHaveApplied bool
+	command        register.Command
+	reply          func(*register.SubmitReply)
 }
 
 func (n *node) submitCommand(path string, command register.Command, reply func(*register.SubmitReply)) {
@@ -54,7 +55,7 @@ func (n *node) decideBatch(path string) {
 	requireNoError(err)
 	floor := record.GetFloor().Time
 	for attempt := range maxBallotCount {
-		execution, retriedCount := n.newExecution(), len(batch)
+		execution := n.newExecution()
 		proposer := register.NewProposer(execution, n.world.clusterMap, path, floor, getCommands)
 		n.awaitCallback(func(callback func()) {
 			execution.runOperation(proposer, minBallotTimeout+ballotDelayFactor*execution.GetQueueingDelay(), callback)
@@ -64,9 +65,12 @@ func (n *node) decideBatch(path string) {
 			n.world.counters[counterDelegatedBallots]++
 			_ = n.replica.HandleCommit(&register.CommitNotice{Path: path, Ballot: result.Proposal.Ballot, State: &result.Proposal.State})
 			for index, queued := range batch {
-				queued.reply(result.GetRetryReply(index, retriedCount))
+				queued.reply(result.GetRetryReply(index, queued.mayHaveApplied))
 			}
 			return
+		}
+		for index := range batch {
+			batch[index].mayHaveApplied = batch[index].mayHaveApplied || result.MayHaveApplied(index)
 		}
 		if !result.IsPreempted {
 			break
