@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
+	"sharevault/internal/experiment"
+	"sharevault/internal/heap"
 	"sharevault/internal/node"
 )
 
@@ -22,6 +24,9 @@ func newNodeCommand() *cobra.Command {
 			settings, err := config.LoadNode(configFile)
 			if err != nil {
 				return err
+			}
+			if experiment.On("gc") {
+				heap.SetGrowth(50, 24<<20)
 			}
 			options := &slog.HandlerOptions{}
 			if isVerbose {

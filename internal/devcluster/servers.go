@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/internal/devcluster/process"
+	"sharevault/internal/experiment"
 )
 
 const (
@@ -68,6 +69,11 @@ func (c *Cluster) startServer(s server) error {
 	if !s.isGateway {
 		command = c.newCommand("node", "--config", c.getConfigFile(s))
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", nodeProcessorCount))
+		if experiment.On("onep") {
+			command.Env = append(command.Env, "GOMAXPROCS=1")
+		}
+	} else if experiment.On("gwp") {
+		command.Env = append(command.Env, "GOMAXPROCS=2")
 	}
 	return c.runInSite(s.Site, func() error { return handle.Start(command) })
 }

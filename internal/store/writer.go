@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"sharevault/internal/experiment"
 )
 
 const (
@@ -54,8 +56,13 @@ func (s *Store) runWriter() {
 	}
 }
 
+var nextSyncAt time.Time
+
 func (s *Store) commitDueBatches() error {
 	for {
+		if wait := time.Until(nextSyncAt); wait > 0 {
+			time.Sleep(wait)
+		}
 		s.mutex.Lock()
 		if len(s.queue) == 0 || !s.queue[0].isDue || s.fatalError != nil {
 			s.mutex.Unlock()
@@ -66,8 +73,15 @@ func (s *Store) commitDueBatches() error {
 		s.mutex.Unlock()
 
 		if len(current.data) > 0 {
+			startedAt := time.Now()
 			if err := s.writeBatch(current); err != nil {
 				return err
+			}
+			if experiment.On("pace") {
+				nextSyncAt = time.Now().Add(min(3*time.Since(startedAt), 8*time.Millisecond))
+			}
+			if experiment.On("pace10") {
+				nextSyncAt = startedAt.Add(10 * time.Millisecond)
 			}
 		}
 		s.completeBatch(current)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"sharevault/internal/experiment"
 )
 
 const (
@@ -12,9 +14,9 @@ const (
 	// worker sends the fan-out of a typical operation after a single wake-up.
 	maxStreamsPerWorker = 32
 	maxWorkerCount      = 8
-	// A lazy frame waits for 1 to 2 times lazyFlushInterval.
-	lazyFlushInterval = 5 * time.Millisecond
 )
+
+var lazyFlushInterval = map[bool]time.Duration{false: 5 * time.Millisecond, true: 50 * time.Millisecond}[experiment.On("lazy")]
 
 // A flusher writes the queues of all streams of a Pool or a Server. Its workers
 // never block on a socket. A stream's mutex is acquired before the flusher's.

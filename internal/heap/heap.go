@@ -1,0 +1,20 @@
+// Package heap tunes the garbage collector of a long-running server.
+package heap
+
+import (
+	"os"
+	"runtime/debug"
+)
+
+// ballast is never touched, so it occupies address space but no memory.
+var ballast []byte //nolint:unused // The garbage collector is its reader.
+
+// SetGrowth lets the heap grow by percent of its live size plus minBytes between
+// collections, unless GOGC is set. Without the minimum, a server with a small
+// heap collects many times a second.
+func SetGrowth(percent, minBytes int) {
+	if os.Getenv("GOGC") == "" {
+		ballast = make([]byte, minBytes/percent*100)
+		debug.SetGCPercent(percent)
+	}
+}
