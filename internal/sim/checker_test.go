@@ -18,6 +18,7 @@ import (
 var (
 	errNotLinearizable  = errors.New("history is not linearizable")
 	errDivergentState   = errors.New("chosen states diverge")
+	errStaleQuorum      = errors.New("a quorum of serving nodes misses a chosen state")
 	errWrongSecret      = errors.New("read returned bytes other than those of its version")
 	errNotDurable       = errors.New("write was proposed or acknowledged without 28 durable items")
 	errWrongItem        = errors.New("stored item differs from the writer's")
@@ -89,6 +90,7 @@ type checker struct {
 	world     *world
 	violation error
 	writes    map[sharing.WriteID]*writeRecord
+	proposals map[register.Ballot]*register.State
 	epochs    [maxSiteCount][]*epochRecord
 }
 
@@ -109,13 +111,12 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 	case *register.StoreRequest:
 		c.checkReceipt(c.world.getMachine(target), &request.Item)
 	case *register.AcceptRequest:
+		c.proposals[request.Proposal.Ballot] = &request.Proposal.State
 		if request.Proposal.State.HasSecret() {
 			c.checkDispersal(request.Proposal.State.WriteID)
 		}
 	case *register.CommitNotice:
-		if request.State != nil {
-			c.checkChosenState(c.world.findPath(request.Path), request.Ballot, request.State)
-		}
+		c.checkChosenState(c.world.findPath(request.Path), request.Ballot, c.proposals[request.Ballot])
 	}
 	if request.GetType().IsRepair() && target.Group != sender.identity.Group {
 		c.reportViolation(errRepairLeftSite, "message type %d from %v to %v", request.GetType(), sender.identity, target)
@@ -164,8 +165,36 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
+	c.checkQuorums(path)
 	if write != nil {
 		c.checkErasure(write)
+	}
+}
+
+// checkQuorums detects a lost vote without waiting for a client to observe it. The
+// serving voters that are below the announced ballot must form no read quorum, and
+// those below a version that a client has seen must form no write quorum.
+func (c *checker) checkQuorums(path *pathRecord) {
+	layout := c.world.clusterMap.GetLayout(path.key)
+	var belowFloor, belowLatest placement.VoterSet
+	for stripe, group := range layout.Primaries {
+		for member := range placement.AllMembers.All() {
+			n := c.world.getMachine(placement.NodeID{Group: group, Member: member}).life
+			if n == nil || !n.replica.IsReady() {
+				continue
+			}
+			record, err := n.replica.GetRecord(path.key)
+			requireNoError(err)
+			if path.chosen.Ballot.IsAbove(record.GetFloor()) {
+				belowFloor[stripe] = belowFloor[stripe].Add(member)
+			}
+			if latest := record.GetLatest(); path.chosen.Ballot.IsAbove(latest.Ballot) || path.knownVersion > latest.State.Version {
+				belowLatest[stripe] = belowLatest[stripe].Add(member)
+			}
+		}
+	}
+	if layout.IsReadQuorum(belowFloor) || layout.IsWriteQuorum(belowLatest) {
+		c.reportViolation(errStaleQuorum, "%s in groups %v: lower floors %010b, lower proposals %010b", path.name, layout.Primaries, belowFloor, belowLatest)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/sharing"
 )
@@ -45,6 +46,7 @@ const (
 	counterReplays          counter = "replayed repair requests"
 	counterResolutions      counter = "resolutions"
 	counterDelegatedBallots counter = "delegated ballots"
+	counterRescans          counter = "seeds that needed the periodic rescan"
 	counterFencedWrites     counter = "fenced writes"
 )
 
@@ -69,12 +71,12 @@ type parameters struct {
 	clientCount int
 	// clockRate speeds up the replicas' monotonic clocks, so that their timeouts
 	// also expire during live writes.
-	clockRate                                                 time.Duration
-	thinkTime, syncTime, queueingDelay                        time.Duration
-	repairDelay, sweepInterval                                time.Duration
-	readRate, contentionHintRate, shortTimeoutRate, deathRate float64
-	misjudgmentRate, slowSyncRate, slowPhaseRate              float64
-	voteInterruptionRate, repairInterruptionRate              float64
+	clockRate                                                   int64
+	thinkTime, syncTime, queueingDelay                          time.Duration
+	repairDelay, sweepInterval                                  time.Duration
+	readRate, contentionHintRate, shortTimeoutRate, deathRate   float64
+	misjudgmentRate, slowSyncRate, slowPhaseRate                float64
+	stragglerRate, voteInterruptionRate, repairInterruptionRate float64
 }
 
 // world is the state of one run.
@@ -141,15 +143,20 @@ func runSeed(options runOptions) (result runResult) {
 	for _, m := range w.machines {
 		m.startNode(true)
 	}
+	// The cluster exists once its disks are initialized.
+	w.runUntil(faultPeriod, func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
+	})
 	for index := range w.clientCount {
 		w.startClient(hostIndex(len(w.machines) + index))
 	}
 	w.scheduleFaults()
-	w.runFor(faultPeriod)
+	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
 	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 })
-	w.checkConvergence()
+	w.waitForConvergence(w.findDivergence)
+	w.checkSpareRelease()
 	if w.checker.violation == nil {
 		w.checkAvailability()
 	}
@@ -176,8 +183,8 @@ func newWorld(options runOptions) *world {
 	w := &world{runOptions: options, counters: map[counter]int{}}
 	w.entropy = rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, options.seed)))
 	w.random = rand.New(rand.NewPCG(w.entropy.Uint64(), w.entropy.Uint64()))
-	w.checker = checker{world: w, writes: map[sharing.WriteID]*writeRecord{}}
-	w.epochs = &oracle{world: w, rounds: map[placement.Epoch]*oracleRound{}}
+	w.checker = checker{world: w, writes: map[sharing.WriteID]*writeRecord{}, proposals: map[register.Ballot]*register.State{}}
+	w.epochs = &oracle{world: w, rounds: map[*node]*oracleRound{}}
 	if options.seed%membershipPeriod == membershipPeriod-1 {
 		w.epochs = agreement{world: w}
 	}
@@ -199,13 +206,13 @@ func newWorld(options runOptions) *world {
 func (w *world) drawParameters() {
 	drawRate := func(rates ...float64) float64 { return drawElement(w, rates) }
 	w.parameters = parameters{
-		clientCount: 2 + w.random.IntN(5), clockRate: drawElement(w, []time.Duration{1, 4, 8}),
+		clientCount: 2 + w.random.IntN(5), clockRate: drawElement(w, []int64{1, 4, 4, 8, 8, 8}),
 		thinkTime: w.drawLogDuration(50*time.Millisecond, 2*time.Second), syncTime: w.drawLogDuration(time.Millisecond, 30*time.Millisecond),
 		queueingDelay: w.drawLogDuration(time.Millisecond, 100*time.Millisecond),
-		repairDelay:   drawElement(w, []time.Duration{0, 0, repair.DefaultDelay}), sweepInterval: drawElement(w, []time.Duration{1, 2, 3}) * sweepInterval,
+		repairDelay:   drawElement(w, []time.Duration{0, 0, repair.DefaultDelay}), sweepInterval: sweepInterval + w.drawDuration(2*sweepInterval),
 		readRate: drawRate(0.3, 0.5, 0.8), contentionHintRate: drawRate(0, 0.1, 0.6), shortTimeoutRate: drawRate(0, 0.05, 0.3), deathRate: drawRate(0, 0.1, 0.5),
 		misjudgmentRate: drawRate(0, 0.1, 0.6), slowSyncRate: drawRate(0, 0, 0.02), slowPhaseRate: drawRate(0, 0.005, 0.03),
-		voteInterruptionRate: drawRate(0, 0, 0.002, 0.01), repairInterruptionRate: drawRate(0, 0.1, 0.5),
+		stragglerRate: drawRate(0, 0.1, 0.4), voteInterruptionRate: drawRate(0, 0, 0.002, 0.01), repairInterruptionRate: drawRate(0, 0.1, 0.5),
 	}
 	w.lossRate, w.delayRate, w.duplicateRate = drawRate(0, 0, 0.002, 0.02), drawRate(0, 0.005, 0.03, 0.15), drawRate(0, 0.02)
 	maxLatency, maxSkew := w.drawLogDuration(2*time.Millisecond, 100*time.Millisecond), w.drawLogDuration(time.Microsecond, 10*time.Second)
@@ -225,7 +232,7 @@ func (w *world) drawParameters() {
 }
 
 func (w *world) stopRandomFaults() {
-	w.lossRate, w.delayRate, w.duplicateRate, w.misjudgmentRate = 0, 0, 0, 0
+	w.lossRate, w.delayRate, w.duplicateRate, w.misjudgmentRate, w.stragglerRate = 0, 0, 0, 0, 0
 	w.slowSyncRate, w.slowPhaseRate, w.voteInterruptionRate, w.repairInterruptionRate = 0, 0, 0, 0
 }
 
