@@ -6,9 +6,11 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/experiment"
@@ -75,7 +77,15 @@ func (c *Cluster) startServer(s server) error {
 	} else if experiment.On("gwp") {
 		command.Env = append(command.Env, "GOMAXPROCS=2")
 	}
-	return c.runInSite(s.Site, func() error { return handle.Start(command) })
+	return c.runInSite(s.Site, func() error {
+		if experiment.On("slack") {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 500_000, 0, 0, 0)
+			defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
+		}
+		return handle.Start(command)
+	})
 }
 
 // checkProcess returns an error with the end of the log if handle has exited.
