@@ -6,11 +6,9 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/experiment"
@@ -22,6 +20,9 @@ const (
 	// nodeProcessorCount is GOMAXPROCS of a node. Hundreds of nodes share the
 	// machine, and each idle processor adds threads and scheduler spinning.
 	nodeProcessorCount = 2
+	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
+	// thread. See journal/cpu-per-operation.md.
+	serverTimerSlack = 500 * time.Microsecond
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 5 * time.Second
 	listenTimeout      = 2 * time.Minute
@@ -78,13 +79,7 @@ func (c *Cluster) startServer(s server) error {
 		command.Env = append(command.Env, "GOMAXPROCS=2")
 	}
 	return c.runInSite(s.Site, func() error {
-		if experiment.On("slack") {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 500_000, 0, 0, 0)
-			defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)
-		}
-		return handle.Start(command)
+		return process.RunWithTimerSlack(serverTimerSlack, func() error { return handle.Start(command) })
 	})
 }
 
