@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,9 @@ const (
 	// nodeProcessorCount is GOMAXPROCS of a node. Hundreds of nodes share the
 	// machine, and each idle processor adds threads and scheduler spinning.
 	nodeProcessorCount = 2
+	// minGatewayProcessorCount is the lower bound of a gateway's GOMAXPROCS, which
+	// is otherwise the machine's processor count divided by the site count.
+	minGatewayProcessorCount = 2
 	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
 	// thread. See journal/cpu-per-operation.md.
 	serverTimerSlack = 500 * time.Microsecond
@@ -75,8 +79,9 @@ func (c *Cluster) startServer(s server) error {
 		if experiment.On("onep") {
 			command.Env = append(command.Env, "GOMAXPROCS=1")
 		}
-	} else if experiment.On("gwp") {
-		command.Env = append(command.Env, "GOMAXPROCS=2")
+	} else {
+		processorCount := max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
+		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	}
 	return c.runInSite(s.Site, func() error {
 		return process.RunWithTimerSlack(serverTimerSlack, func() error { return handle.Start(command) })
