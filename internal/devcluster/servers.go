@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/internal/devcluster/process"
-	"sharevault/internal/experiment"
 )
 
 const (
@@ -20,7 +19,7 @@ const (
 	maxParallelism = 64
 	// nodeProcessorCount is GOMAXPROCS of a node. Hundreds of nodes share the
 	// machine, and each idle processor adds threads and scheduler spinning.
-	nodeProcessorCount = 2
+	nodeProcessorCount = 1
 	// minGatewayProcessorCount is the lower bound of a gateway's GOMAXPROCS, which
 	// is otherwise the machine's processor count divided by the site count.
 	minGatewayProcessorCount = 2
@@ -76,9 +75,6 @@ func (c *Cluster) startServer(s server) error {
 	if !s.isGateway {
 		command = c.newCommand("node", "--config", c.getConfigFile(s))
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", nodeProcessorCount))
-		if experiment.On("onep") {
-			command.Env = append(command.Env, "GOMAXPROCS=1")
-		}
 	} else {
 		processorCount := max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
