@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"sharevault/internal/codec"
-	"sharevault/internal/experiment"
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
 )
@@ -118,7 +117,9 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 		r.sources.handleReply(node, request, answer)
 		r.evidence.addReply(node, request, answer)
 		r.addShares(node, answer.Shares)
-		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot && (!experiment.On("lazy") || answer.Accepted == nil || answer.Floor != answer.Accepted.Ballot)
+		// An accepted ballot whose commit notice is still queued is not contention.
+		isFloorAccepted := answer.Accepted != nil && answer.Floor == answer.Accepted.Ballot
+		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot && !isFloorAccepted
 		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) && !r.hasAskedWriteQuorum {
 			r.askWriteQuorum()
 		}

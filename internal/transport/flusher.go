@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"sharevault/internal/experiment"
 )
 
 const (
@@ -14,9 +12,9 @@ const (
 	// worker sends the fan-out of a typical operation after a single wake-up.
 	maxStreamsPerWorker = 32
 	maxWorkerCount      = 8
+	// A lazy frame waits for 1 to 2 times lazyFlushInterval.
+	lazyFlushInterval = 50 * time.Millisecond
 )
-
-var lazyFlushInterval = map[bool]time.Duration{false: 5 * time.Millisecond, true: 50 * time.Millisecond}[experiment.On("lazy")]
 
 // A flusher writes the queues of all streams of a Pool or a Server. Its workers
 // never block on a socket. A stream's mutex is acquired before the flusher's.
