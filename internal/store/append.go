@@ -52,8 +52,11 @@ func (s *Store) OnDurable(callback func()) {
 	}
 }
 
-// Sync waits until all earlier writes are durable.
+// Sync waits until all earlier writes are durable. Unlike [Store.OnDurable], it
+// does not wait for the minimum interval between the fsyncs of a slow disk.
 func (s *Store) Sync(ctx context.Context) error {
+	s.pacer.beginBypass()
+	defer s.pacer.endBypass()
 	durable := make(chan struct{})
 	s.OnDurable(func() { close(durable) })
 	select {

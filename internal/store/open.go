@@ -37,6 +37,7 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		options:         options,
 		isReadOnly:      isReadOnly,
 		writerSignal:    make(chan struct{}, 1),
+		pacer:           newSyncPacer(),
 		compactorSignal: make(chan struct{}, 1),
 		segments:        make(map[segmentNumber]*segment),
 	}

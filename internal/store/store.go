@@ -94,6 +94,7 @@ type Store struct {
 	directoryLock io.Closer
 
 	writerSignal    chan struct{}
+	pacer           *syncPacer
 	compactorSignal chan struct{}
 	// lifetime is canceled by Close and by a fatal error.
 	lifetime       context.Context

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"sharevault/internal/experiment"
 )
 
 const (
@@ -56,13 +54,9 @@ func (s *Store) runWriter() {
 	}
 }
 
-var nextSyncAt time.Time
-
 func (s *Store) commitDueBatches() error {
 	for {
-		if wait := time.Until(nextSyncAt); wait > 0 {
-			time.Sleep(wait)
-		}
+		s.pacer.waitUntilDue(s.lifetime)
 		s.mutex.Lock()
 		if len(s.queue) == 0 || !s.queue[0].isDue || s.fatalError != nil {
 			s.mutex.Unlock()
@@ -77,12 +71,7 @@ func (s *Store) commitDueBatches() error {
 			if err := s.writeBatch(current); err != nil {
 				return err
 			}
-			if experiment.On("pace") {
-				nextSyncAt = time.Now().Add(min(3*time.Since(startedAt), 8*time.Millisecond))
-			}
-			if experiment.On("pace10") {
-				nextSyncAt = startedAt.Add(10 * time.Millisecond)
-			}
+			s.pacer.recordSync(startedAt, time.Since(startedAt), len(current.data))
 		}
 		s.completeBatch(current)
 	}
