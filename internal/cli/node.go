@@ -6,9 +6,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
-	"sharevault/internal/experiment"
 	"sharevault/internal/heap"
 	"sharevault/internal/node"
+)
+
+const (
+	// nodeHeapGrowthPercent bounds the memory of a node with a large index.
+	nodeHeapGrowthPercent = 50
+	// minNodeHeapGrowthBytes bounds the collection rate of a node with a small index.
+	minNodeHeapGrowthBytes = 24 << 20
 )
 
 func newNodeCommand() *cobra.Command {
@@ -25,9 +31,7 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if experiment.On("gc") {
-				heap.SetGrowth(50, 24<<20)
-			}
+			heap.SetGrowth(nodeHeapGrowthPercent, minNodeHeapGrowthBytes)
 			options := &slog.HandlerOptions{}
 			if isVerbose {
 				options.Level = slog.LevelDebug
