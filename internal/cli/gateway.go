@@ -12,9 +12,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/config"
-	"sharevault/internal/experiment"
 	"sharevault/internal/gateway"
-	"sharevault/internal/heap"
 )
 
 // gatewayConnectTimeout bounds the delay that unresponsive nodes add to a start.
@@ -35,9 +33,6 @@ func newGatewayCommand() *cobra.Command {
 			settings, err := config.LoadGateway(configFile)
 			if err != nil {
 				return err
-			}
-			if experiment.On("gc") {
-				heap.SetGrowth(100, 128<<20)
 			}
 			return runGateway(command.Context(), settings, maxInFlightCount, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 		},

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"sharevault/internal/experiment"
 	"sharevault/internal/topology"
 )
 
@@ -104,19 +103,10 @@ func (w *routerWorker) forwardPackets(inputs ...int) error {
 		descriptors = append(descriptors, unix.PollFd{Fd: int32(input), Events: unix.POLLIN})
 	}
 	var remainingTime unix.Timespec
-	hasTick := experiment.On("tick")
 	for {
-		if _, isBusy := w.queue.getNextDeliveryTime(); isBusy && hasTick {
-			const tick = 300 * time.Microsecond
-			remainingTime = unix.NsecToTimespec(int64(tick - w.getTime()%tick))
-			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&remainingTime)), 0, 0)
-		}
 		var timeout *unix.Timespec
 		if deliveryTime, ok := w.queue.getNextDeliveryTime(); ok {
 			remainingTime = unix.NsecToTimespec(int64(max(deliveryTime-w.getTime(), 0)))
-			if hasTick {
-				remainingTime = unix.Timespec{}
-			}
 			timeout = &remainingTime
 		}
 		if err := pollDescriptors(descriptors, timeout); err != nil {
