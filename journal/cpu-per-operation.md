@@ -27,7 +27,7 @@ idle processes. A write with fsync cost 110–590 µs. The messages of one opera
 | slack | 0.5 ms of timer slack for nodes and gateways, which lengthens sysmon's 20 µs sleeps | Kept; local cluster only |
 | gwp | Gateway GOMAXPROCS 2 instead of 32 | Kept as cores / sites; local cluster only |
 | onep | Node GOMAXPROCS 1 instead of 2 | Kept; local cluster only |
-| lazy | Commit notices wait 50–100 ms for another message instead of 5–10 ms | Kept; withdraw notices leave at once |
+| lazy | Commit notices wait 50–100 ms for another message instead of 5–10 ms | Reverted; see below. Its production form is commit `9d95b59` |
 | pace10 | fsyncs start at least 10 ms apart | Kept, except for `Sync`, fsyncs under 1 ms and batches over 256 KiB |
 | gc | Heap ballast; GOGC 50 in nodes | No CPU gain. Kept in nodes to bound the memory of a large index |
 | read | `preadv2` with `RWF_NOWAIT`, without a processor handoff | Removed: within noise |
@@ -74,8 +74,10 @@ Context switches fell from 636,000–681,000 a second (none) to 364,000–393,00
 | tick | 18.5, 19.2, 19.3 | 41.8, 36.8, 36.8 | 109, 106, 97 | 364, 359, 323 |
 | onep, read, gc, lazy | 17.5, 17.3, 17.6 | 35.5, 34.0, 33.7 | 100, 94, 87 | 318, 290, 315 |
 
-The gain of lazy is inside the baseline's range in both series. It is kept because it used fewer
-cores in 5 of 6 paired runs and did not raise read p99.
+The gain of lazy is inside the baseline's range in both series, although it used fewer cores in 5
+of 6 paired runs. It was kept at first. Then `TestDisksAndLogsHoldNoPathSecretOrShare` failed on an
+overloaded machine: a node still served two shares of a path after an acknowledged write. A later
+commit notice keeps the old share for longer, which about 0.7 cores do not justify.
 
 ### 3. Production code during a rack repair: 1,800 operations/s, 5,000 secrets, Zipf 0.99
 
@@ -91,7 +93,8 @@ new cluster, and no answer was wrong. Busy cores are from before the kill.
 | After (`9c0db73`) | 13.8, 14.6, 14.5 | 36, 37, 34 | 105, 102, 93 | 364, 328, 364 | 3.1, 2.9, 2.9 |
 | After, node GOMAXPROCS 2 | 14.8, 15.4, 15.2 | 40, 36, 35 | 120, 103, 102 | 404, 338, 332 | 2.9, 2.9, 3.2 |
 
-The conditional form of pace10 was measured only in this combination.
+The conditional form of pace10 was measured only in this combination. Both "After" rows include
+lazy, so the final code probably uses about 0.7 cores more; it was not measured again.
 
 ### A failed measurement
 
@@ -101,7 +104,7 @@ several seconds, so it attributed nothing.
 ## Remaining bottleneck
 
 At 1,800 operations/s, the machine's CPU per operation fell from 12.3 ms to 8.0 ms (medians of
-series 3). Most of the gain is in how the local cluster runs its processes, and does not apply to
+series 3, with lazy). Most of the gain is in how the local cluster runs its processes, and does not apply to
 one node per machine. The combined variants of series 1 still switch context about 210 times per
 operation, or 5 times per message: each message wakes a router worker twice and its receiver once,
 and a connection is too idle to batch. Writes cause two thirds of the messages and all fsyncs. A

@@ -75,12 +75,7 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, isCall := message.request.(register.Call)
 	if !isCall {
-		if _, isCommit := message.request.(*register.CommitNotice); isCommit {
-			pool.NotifyLazily(node, uint8(messageType), message.body)
-		} else {
-			// Reads and writes of the key wait for a withdraw notice.
-			pool.Notify(node, uint8(messageType), transport.PriorityClient, message.body)
-		}
+		pool.NotifyLazily(node, uint8(messageType), message.body)
 		return
 	}
 	sentAt := e.GetElapsedTime()

@@ -117,9 +117,7 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 		r.sources.handleReply(node, request, answer)
 		r.evidence.addReply(node, request, answer)
 		r.addShares(node, answer.Shares)
-		// An accepted ballot whose commit notice is still queued is not contention.
-		isFloorAccepted := answer.Accepted != nil && answer.Floor == answer.Accepted.Ballot
-		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot && !isFloorAccepted
+		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot
 		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) && !r.hasAskedWriteQuorum {
 			r.askWriteQuorum()
 		}

@@ -13,7 +13,7 @@ const (
 	maxStreamsPerWorker = 32
 	maxWorkerCount      = 8
 	// A lazy frame waits for 1 to 2 times lazyFlushInterval.
-	lazyFlushInterval = 50 * time.Millisecond
+	lazyFlushInterval = 5 * time.Millisecond
 )
 
 // A flusher writes the queues of all streams of a Pool or a Server. Its workers

@@ -98,7 +98,7 @@ func (p *Pool) Notify(node placement.NodeID, messageType uint8, priority Priorit
 }
 
 // NotifyLazily is like [Pool.Notify] with PriorityClient, but the message waits
-// up to 100 ms to share a system call with a later message.
+// up to 10 ms to share a system call with a later message.
 func (p *Pool) NotifyLazily(node placement.NodeID, messageType uint8, body []byte) {
 	_ = p.sendMessage(node, frame{kind: kindNotification, messageType: messageType, priority: PriorityClient, body: body}, true, nil)
 }
