@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +19,13 @@ const (
 	maxParallelism = 64
 	// nodeProcessorCount is GOMAXPROCS of a node. Hundreds of nodes share the
 	// machine, and each idle processor adds threads and scheduler spinning.
-	nodeProcessorCount = 2
+	nodeProcessorCount = 1
+	// minGatewayProcessorCount is the lower bound of a gateway's GOMAXPROCS, which
+	// is otherwise the machine's processor count divided by the site count.
+	minGatewayProcessorCount = 2
+	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
+	// thread. See journal/cpu-per-operation.md.
+	serverTimerSlack = 500 * time.Microsecond
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 5 * time.Second
 	listenTimeout      = 2 * time.Minute
@@ -68,8 +75,13 @@ func (c *Cluster) startServer(s server) error {
 	if !s.isGateway {
 		command = c.newCommand("node", "--config", c.getConfigFile(s))
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", nodeProcessorCount))
+	} else {
+		processorCount := max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
+		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	}
-	return c.runInSite(s.Site, func() error { return handle.Start(command) })
+	return c.runInSite(s.Site, func() error {
+		return process.RunWithTimerSlack(serverTimerSlack, func() error { return handle.Start(command) })
+	})
 }
 
 // checkProcess returns an error with the end of the log if handle has exited.

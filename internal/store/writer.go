@@ -56,6 +56,7 @@ func (s *Store) runWriter() {
 
 func (s *Store) commitDueBatches() error {
 	for {
+		s.pacer.waitUntilDue(s.lifetime)
 		s.mutex.Lock()
 		if len(s.queue) == 0 || !s.queue[0].isDue || s.fatalError != nil {
 			s.mutex.Unlock()
@@ -66,9 +67,11 @@ func (s *Store) commitDueBatches() error {
 		s.mutex.Unlock()
 
 		if len(current.data) > 0 {
+			startedAt := time.Now()
 			if err := s.writeBatch(current); err != nil {
 				return err
 			}
+			s.pacer.recordSync(startedAt, time.Since(startedAt), len(current.data))
 		}
 		s.completeBatch(current)
 	}
