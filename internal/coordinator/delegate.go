@@ -125,11 +125,7 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 			time.Sleep(rand.N(minPreemptionBackoff<<attempt + time.Duration(2*attempt)*queueingDelay))
 		}
 	}
-	// batch holds exactly the commands that were part of an accept.
-	for _, queued := range batch {
-		queued.reply(&register.SubmitReply{Outcome: register.Outcome{Status: register.StatusIndeterminate}})
-	}
-	for _, queued := range d.takeCommands(path) {
-		queued.reply(new(register.SubmitReply))
+	for _, queued := range append(batch, d.takeCommands(path)...) {
+		queued.reply(register.NewFailureReply(queued.mayHaveApplied))
 	}
 }

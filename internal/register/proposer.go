@@ -59,6 +59,14 @@ func (r *ProposerResult) GetRetryReply(index int, mayHaveApplied bool) *SubmitRe
 	return reply
 }
 
+// NewFailureReply returns the reply for a command that a delegate gives up.
+func NewFailureReply(mayHaveApplied bool) *SubmitReply {
+	if mayHaveApplied {
+		return &SubmitReply{Outcome: Outcome{Status: StatusIndeterminate}}
+	}
+	return new(SubmitReply)
+}
+
 // NewProposer returns a proposer for path with a ballot above floor. It calls
 // getCommands after the prepare phase, so that commands which arrive during
 // that phase join the same ballot.

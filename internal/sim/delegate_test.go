@@ -79,10 +79,7 @@ func (n *node) decideBatch(path string) {
 			n.sleepFor(n.world.drawDuration(minPreemptionBackoff<<attempt + time.Duration(2*attempt)*execution.GetQueueingDelay()))
 		}
 	}
-	for _, queued := range batch {
-		queued.reply(&register.SubmitReply{Outcome: register.Outcome{Status: register.StatusIndeterminate}})
-	}
-	for _, queued := range n.takeCommands(path) {
-		queued.reply(new(register.SubmitReply))
+	for _, queued := range append(batch, n.takeCommands(path)...) {
+		queued.reply(register.NewFailureReply(queued.mayHaveApplied))
 	}
 }
