@@ -40,10 +40,9 @@ type Delegate struct {
 }
 
 type queuedCommand struct {
-	command register.Command
-	reply   func(*register.SubmitReply)
-	// mayHaveApplied is true if a failed ballot can still apply the command.
-	mayHaveApplied bool
+	command       register.Command
+	reply         func(*register.SubmitReply)
+	failedBallots register.FailedBallots
 }
 
 // NewDelegate returns a delegate that proposes through c.
@@ -111,12 +110,12 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 		if result.IsChosen {
 			d.onChosen(path, &result.Proposal)
 			for index := range batch {
-				batch[index].reply(result.GetRetryReply(index, batch[index].mayHaveApplied))
+				batch[index].reply(batch[index].failedBallots.ResolveReply(result.GetReply(index)))
 			}
 			return
 		}
 		for index := range batch {
-			batch[index].mayHaveApplied = batch[index].mayHaveApplied || result.MayHaveApplied(index)
+			batch[index].failedBallots.AddResult(result, index)
 		}
 		if !result.IsPreempted || ctx.Err() != nil {
 			break
@@ -126,6 +125,6 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 		}
 	}
 	for _, queued := range append(batch, d.takeCommands(path)...) {
-		queued.reply(register.NewFailureReply(queued.mayHaveApplied))
+		queued.reply(queued.failedBallots.ResolveReply(nil))
 	}
 }

@@ -42,31 +42,6 @@ func (r *ProposerResult) GetReply(index int) *SubmitReply {
 	return &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
 }
 
-// MayHaveApplied reports whether the command at index can take effect through this
-// ballot although it was not seen to be chosen. A fenced command cannot.
-func (r *ProposerResult) MayHaveApplied(index int) bool {
-	return !r.IsChosen && index < len(r.Outcomes) && r.Outcomes[index].Status != StatusFenced
-}
-
-// GetRetryReply is [ProposerResult.GetReply] for a command that an earlier ballot
-// may have applied. Another proposer may have completed that ballot and evicted the
-// decision, so a fence then does not prove the command unapplied.
-func (r *ProposerResult) GetRetryReply(index int, mayHaveApplied bool) *SubmitReply {
-	reply := r.GetReply(index)
-	if reply.Status == StatusFenced && mayHaveApplied {
-		reply.Status = StatusIndeterminate
-	}
-	return reply
-}
-
-// NewFailureReply returns the reply for a command that a delegate gives up.
-func NewFailureReply(mayHaveApplied bool) *SubmitReply {
-	if mayHaveApplied {
-		return &SubmitReply{Outcome: Outcome{Status: StatusIndeterminate}}
-	}
-	return new(SubmitReply)
-}
-
 // NewProposer returns a proposer for path with a ballot above floor. It calls
 // getCommands after the prepare phase, so that commands which arrive during
 // that phase join the same ballot.

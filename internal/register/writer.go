@@ -19,6 +19,8 @@ type Writer struct {
 	// dispersal is nil for a delete and once all items are durable.
 	dispersal  *dispersal
 	submission *submission
+	// failedBallots holds the writer's own ballot, once that has failed.
+	failedBallots FailedBallots
 	// isContended skips the writer's own ballot.
 	isContended bool
 	result      WriterResult
@@ -123,6 +125,7 @@ func (w *Writer) Abort() {
 	if !w.proposer.isDone {
 		w.proposer.Abort()
 	}
+	w.failedBallots.AddResult(&w.proposer.result, 0)
 	w.isDone, w.result.Status = true, StatusUnavailable
 	if w.mayHaveApplied() {
 		w.result.Status = StatusIndeterminate
@@ -130,7 +133,7 @@ func (w *Writer) Abort() {
 }
 
 func (w *Writer) mayHaveApplied() bool {
-	return w.proposer.result.MayHaveApplied(0) || w.submission != nil && w.submission.mayHaveApplied()
+	return w.failedBallots.mayHaveApplied || w.submission != nil && w.submission.mayHaveApplied()
 }
 
 func (w *Writer) advance() {
@@ -151,6 +154,7 @@ func (w *Writer) advance() {
 	case w.proposer.result.IsChosen:
 		w.finish(w.proposer.result.GetReply(0))
 	case w.submission == nil:
+		w.failedBallots.AddResult(&w.proposer.result, 0)
 		w.result.IsContended = w.proposer.result.IsPreempted
 		w.submission = &submission{environment: w.environment, layout: w.layout, request: SubmitRequest{Path: w.path, Command: w.command}}
 		w.submission.sendToNextDelegate()
@@ -165,8 +169,8 @@ func (w *Writer) advance() {
 }
 
 func (w *Writer) finish(decision *SubmitReply) {
-	w.isDone, w.result.Outcome, w.result.Fence = true, decision.Outcome, decision.Fence
-	if decision.Status == StatusFenced && w.mayHaveApplied() {
+	w.isDone, w.result.Outcome, w.result.Fence = true, w.failedBallots.ResolveReply(decision).Outcome, decision.Fence
+	if decision.Status == StatusFenced && w.submission != nil && w.submission.mayHaveApplied() {
 		w.result.Status = StatusIndeterminate
 	}
 }

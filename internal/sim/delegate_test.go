@@ -15,9 +15,9 @@ const (
 )
 
 type queuedCommand struct {
-	mayHaveApplied bool
-	command        register.Command
-	reply          func(*register.SubmitReply)
+	failedBallots register.FailedBallots
+	command       register.Command
+	reply         func(*register.SubmitReply)
 }
 
 func (n *node) submitCommand(path string, command register.Command, reply func(*register.SubmitReply)) {
@@ -65,12 +65,12 @@ func (n *node) decideBatch(path string) {
 			n.world.counters[counterDelegatedBallots]++
 			_ = n.replica.HandleCommit(&register.CommitNotice{Path: path, Ballot: result.Proposal.Ballot, State: &result.Proposal.State})
 			for index, queued := range batch {
-				queued.reply(result.GetRetryReply(index, queued.mayHaveApplied))
+				queued.reply(queued.failedBallots.ResolveReply(result.GetReply(index)))
 			}
 			return
 		}
 		for index := range batch {
-			batch[index].mayHaveApplied = batch[index].mayHaveApplied || result.MayHaveApplied(index)
+			batch[index].failedBallots.AddResult(result, index)
 		}
 		if !result.IsPreempted {
 			break
@@ -80,6 +80,6 @@ func (n *node) decideBatch(path string) {
 		}
 	}
 	for _, queued := range append(batch, n.takeCommands(path)...) {
-		queued.reply(register.NewFailureReply(queued.mayHaveApplied))
+		queued.reply(queued.failedBallots.ResolveReply(nil))
 	}
 }

@@ -1,0 +1,36 @@
+package register
+
+// FailedBallots records what the ballots that were not seen to be chosen did with
+// one command. Another proposer may still complete any of them.
+type FailedBallots struct {
+	mayHaveApplied bool
+	// lowestVersion is the lowest version at which one of them applied the command.
+	lowestVersion uint64
+}
+
+// AddResult records the ballot of result, in which the command had index.
+func (f *FailedBallots) AddResult(result *ProposerResult, index int) {
+	if result.IsChosen || index >= len(result.Outcomes) || result.Outcomes[index].Status != StatusApplied {
+		return
+	}
+	if version := result.Outcomes[index].Version; !f.mayHaveApplied || version < f.lowestVersion {
+		f.mayHaveApplied, f.lowestVersion = true, version
+	}
+}
+
+// ResolveReply returns reply, which a chosen ballot gave the command, or a
+// refusal if reply is nil. It changes a status that denies any effect to
+// StatusIndeterminate if a failed ballot may have had one.
+//
+// A fence is such a status, because the command's decision may have been evicted.
+// That is impossible if the chosen version is still below lowestVersion.
+func (f *FailedBallots) ResolveReply(reply *SubmitReply) *SubmitReply {
+	if reply == nil {
+		reply = new(SubmitReply)
+	}
+	isDenied := reply.Status == StatusUnavailable || reply.Status == StatusFenced && reply.Value.Version >= f.lowestVersion
+	if isDenied && f.mayHaveApplied {
+		reply.Status = StatusIndeterminate
+	}
+	return reply
+}
