@@ -81,7 +81,19 @@ func TestStripesLostWithTheirHandoffSiteAreReported(t *testing.T) {
 	c.startNodes(append(listSiteNodes(0), listSiteNodes(1)...)...)
 	c.verifySecrets(c.client, secrets)
 	c.waitForReport("every lost stripe is reported", func(report *status.Report) bool {
-		return !report.IsHealthy && report.UndecodableStripeCount >= uint64(len(secrets))
+		return !report.IsHealthy && report.UndecodableStripeCount == uint64(len(secrets))
+	})
+	waitUntil(t, "the handoff site has a durable record of every path", func() error {
+		missing := maps.Clone(secrets)
+		for _, records := range c.readDisks(listSiteNodes(1)...).records {
+			for path := range records {
+				delete(missing, path)
+			}
+		}
+		if len(missing) > 0 {
+			return fmt.Errorf("%d paths have no record", len(missing))
+		}
+		return nil
 	})
 	secrets = secrets.generateNextVersions()
 	c.writeSecrets(c.client, secrets)

@@ -26,6 +26,8 @@ type Finding struct {
 	// those that await the move back to their home.
 	MissingCount, AwaitingCount int
 	IsUndecodable               bool
+	// IsOwned is true if this member is the key's owner.
+	IsOwned bool
 	// IsHandoff is true in a handoff group, and AwaitsReturn if the stripe is also whole.
 	IsHandoff, AwaitsReturn bool
 }
@@ -154,6 +156,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		task.plan = PlanRepair(&task.status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
+		finding.IsOwned = getOwner(&task.status.Positions, s.view.Members) == s.Self.Member
 		finding.IsHandoff = task.status.Stripe.IsHandoff
 		finding.AwaitsReturn = finding.IsHandoff && finding.MissingCount == 0
 		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {

@@ -62,7 +62,10 @@ func (b *Backlog) addEntry(entry queueEntry, sign int) {
 // updateEntry stores finding in entry.
 func (q *queue) updateEntry(entry queueEntry, finding *Finding) queueEntry {
 	entry.missingCount, entry.awaitingCount = uint8(finding.MissingCount), uint8(finding.AwaitingCount)
-	entry.isUndecodable = finding.IsUndecodable
+	// All homes of an undecodable stripe keep it queued, so only its owner counts it.
+	if entry.isUndecodable = finding.IsUndecodable && finding.IsOwned; finding.IsUndecodable && !finding.IsOwned {
+		entry.awaitingCount = 0
+	}
 	if previous, isPresent := q.entries[finding.Key]; isPresent {
 		q.totals.addEntry(previous, -1)
 	} else if q.entries == nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/history"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -117,6 +118,9 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 		}
 	case *register.CommitNotice:
 		c.checkChosenState(c.world.findPath(request.Path), request.Ballot, c.proposals[request.Ballot])
+		if request.State != nil && !bytes.Equal(codec.Encode(request.State), codec.Encode(c.proposals[request.Ballot])) {
+			c.reportViolation(errDivergentState, "commit notice of ballot %v differs from its accept", request.Ballot)
+		}
 	}
 	if request.GetType().IsRepair() && target.Group != sender.identity.Group {
 		c.reportViolation(errRepairLeftSite, "message type %d from %v to %v", request.GetType(), sender.identity, target)
