@@ -16,6 +16,9 @@ var (
 	ErrUnavailable = errors.New("cluster unavailable")
 	// ErrIndeterminate reports a write that may or may not take effect.
 	ErrIndeterminate = errors.New("write outcome indeterminate")
+	// ErrPermissionDenied reports an operation that the client's certificate does
+	// not permit. A denied write never takes effect.
+	ErrPermissionDenied = errors.New("permission denied")
 	// ErrInvalidPath reports a path that [ValidatePath] rejects.
 	ErrInvalidPath = errors.New("invalid path")
 	// ErrInvalidSize reports a secret that is empty or exceeds [MaxSecretSize].
