@@ -32,6 +32,8 @@ const (
 
 	TypeStatus Type = 48
 
+	TypeLodgeCheckpoint Type = 52
+
 	TypeRebuildList       Type = 56
 	TypeRebuildDescribe   Type = 57
 	TypeRebuildAnnounce   Type = 58

@@ -1,0 +1,254 @@
+package msglog
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/identity"
+)
+
+// segmentFile is the part of [os.File] that an open segment uses.
+type segmentFile interface {
+	io.WriterAt
+	Sync() error
+	Close() error
+}
+
+// chainFiles writes the segments of one chain. It is not safe for concurrent use.
+type chainFiles struct {
+	options Options
+	// header is that of the current segment, which does not exist while file is nil.
+	header    Header
+	file      segmentFile
+	createdAt time.Time
+	// position and hash include unsynced. hash differs from position.Hash only
+	// before the first block of a segment.
+	position Position
+	hash     Hash
+	// unsynced holds the frames from offset syncedSize, of which writtenSize bytes
+	// are in the file. After any failure, all of it is written again, because the
+	// kernel may have dropped the pages.
+	unsynced    []byte
+	syncedSize  int64
+	writtenSize int
+
+	signedBlockCount uint64
+	signedAt         time.Time
+	// checkpoint is in unsynced, or nil.
+	checkpoint *Checkpoint
+	// deferred holds the payloads that wait for the next segment.
+	deferred  [][]byte
+	isFailing bool
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func openChainFiles(options Options) (*chainFiles, error) {
+	if options.Directory == "" || options.Credentials == nil {
+		return nil, errors.New("open message log: Options needs Directory and Credentials")
+	}
+	options.SegmentSize = cmp.Or(options.SegmentSize, DefaultSegmentSize)
+	options.SegmentAge = cmp.Or(options.SegmentAge, DefaultSegmentAge)
+	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, DefaultCheckpointInterval)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	f := &chainFiles{options: options, signedAt: time.Now()}
+	binary.BigEndian.PutUint64(f.position.Chain[:], uint64(time.Now().UnixNano()))
+	_, _ = rand.Read(f.position.Chain[8:]) // It never fails.
+	f.header.certificateDER = options.Credentials.GetTLSCertificate().Certificate[0]
+	if options.LinksPredecessor {
+		var err error
+		if f.header.Predecessor, err = findPredecessor(options.Directory); errors.Is(err, ErrCorrupt) {
+			options.Logger.Warn("the previous message log is damaged", "error", err)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("open message log: %w", err)
+		}
+	}
+	if previous := f.header.Predecessor; previous != nil {
+		// Chains sort in the order of their lives, also after the clock has stepped back.
+		start := max(binary.BigEndian.Uint64(f.position.Chain[:]), binary.BigEndian.Uint64(previous.Chain[:])+1)
+		binary.BigEndian.PutUint64(f.position.Chain[:], start)
+	}
+	return f, nil
+}
+
+// findPredecessor returns the end of the valid blocks of the latest chain in directory.
+func findPredecessor(directory string) (*Position, error) {
+	segments, err := ListSegments(directory)
+	if err != nil || len(segments) == 0 {
+		return nil, err
+	}
+	reader, err := OpenReader(segments[len(segments)-1])
+	if err != nil {
+		return nil, err
+	}
+	// A killed process leaves blocks in the page cache. They must be durable before they are signed.
+	err = reader.file.Sync()
+	for err == nil {
+		err = reader.readBlock()
+	}
+	return &reader.summary.End, errors.Join(ignoreEOF(err), reader.Close())
+}
+
+func (f *chainFiles) isCheckpointDue() bool {
+	return time.Since(f.signedAt) >= f.options.CheckpointInterval
+}
+
+// writeBlock writes payload, unless it is empty, after all that earlier calls
+// failed to write. peers must include every peer that payload references.
+func (f *chainFiles) writeBlock(payload []byte, peers []identity.Peer, needsSync, isLast bool) error {
+	err := f.attemptWrite(payload, peers, needsSync || f.isFailing, isLast)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		if f.writtenSize = 0; !f.isFailing {
+			f.options.Logger.Warn("refusing material until the message log can be written", "error", err)
+		}
+		if isLast && f.file != nil {
+			err = errors.Join(err, f.file.Close())
+		}
+	} else if f.isFailing {
+		f.options.Logger.Info("the message log is writable again")
+	}
+	f.isFailing = err != nil
+	return err
+}
+
+func (f *chainFiles) attemptWrite(payload []byte, peers []identity.Peer, needsSync, isLast bool) error {
+	if f.file == nil || f.checkpoint != nil && f.checkpoint.Seal != SealNone {
+		if err := f.startSegment(peers); err != nil {
+			if len(payload) > 0 {
+				f.deferred = append(f.deferred, append([]byte(nil), payload...))
+			}
+			return err
+		}
+	}
+	f.appendBlock(payload)
+	isFull := f.syncedSize+int64(len(f.unsynced)) >= f.options.SegmentSize || time.Since(f.createdAt) >= f.options.SegmentAge
+	switch isSigned := f.signedBlockCount == f.position.BlockCount; {
+	case isLast:
+		f.appendCheckpoint(SealClosed)
+	case isFull && !isSigned && !f.isFailing:
+		f.appendCheckpoint(SealRotated)
+	case needsSync && !isSigned && !f.isFailing && f.isCheckpointDue():
+		f.appendCheckpoint(SealNone)
+	}
+	if err := f.writeFrames(needsSync || f.checkpoint != nil); err != nil || f.file != nil || isLast {
+		return err
+	}
+	// The latest segment of a chain is never a rotated one, so all of those may be moved.
+	return f.startSegment(peers)
+}
+
+func (f *chainFiles) appendBlock(payload []byte) {
+	if len(payload) > 0 {
+		f.unsynced = appendFrame(f.unsynced, &f.hash, uint64(time.Now().UnixMicro()), payload)
+		f.position.BlockCount, f.position.Hash = f.position.BlockCount+1, f.hash
+	}
+}
+
+func (f *chainFiles) appendCheckpoint(seal Seal) {
+	f.checkpoint = &Checkpoint{Position: f.position, Seal: seal}
+	copy(f.checkpoint.Signature[:], ed25519.Sign(f.options.Credentials.GetSigningKey(), f.checkpoint.getSignedBytes()))
+	var block blockEncoder
+	block.appendRecord(KindCheckpoint, f.checkpoint)
+	f.appendBlock(block.data)
+	f.signedBlockCount, f.signedAt = f.position.BlockCount, time.Now()
+}
+
+// writeFrames writes unsynced. It closes the segment once a seal is durable.
+func (f *chainFiles) writeFrames(needsSync bool) error {
+	if f.writtenSize < len(f.unsynced) {
+		if _, err := f.file.WriteAt(f.unsynced[f.writtenSize:], f.syncedSize+int64(f.writtenSize)); err != nil {
+			return err
+		}
+		f.writtenSize = len(f.unsynced)
+	}
+	if len(f.unsynced) == 0 || !needsSync && len(f.unsynced) < maxBacklogSize {
+		return nil
+	}
+	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	checkpoint := f.checkpoint
+	f.syncedSize, f.unsynced, f.writtenSize, f.checkpoint = f.syncedSize+int64(len(f.unsynced)), f.unsynced[:0], 0, nil
+	if checkpoint != nil && f.options.OnCheckpoint != nil {
+		f.options.OnCheckpoint(checkpoint)
+	}
+	if checkpoint == nil || checkpoint.Seal == SealNone {
+		return nil
+	}
+	sealed := f.file
+	f.file, f.header.SegmentIndex = nil, f.header.SegmentIndex+1
+	return sealed.Close()
+}
+
+// startSegment completes a sealed segment, if there is one, and creates the next.
+func (f *chainFiles) startSegment(peers []identity.Peer) error {
+	if f.file != nil {
+		if err := f.writeFrames(true); err != nil {
+			return err
+		}
+	}
+	now := time.Now()
+	f.header.Start, f.header.UnixMicroseconds = f.position, uint64(now.UnixMicro())
+	data, hash := encodeHeader(&f.header, f.options.Credentials.GetSigningKey())
+	file, err := createSegmentFile(f.options.Directory, formatSegmentName(f.position.Chain, f.header.SegmentIndex), data)
+	if err != nil {
+		return err
+	}
+	f.file, f.createdAt, f.hash, f.syncedSize = file, now, hash, int64(len(data))
+	var table blockEncoder
+	for index, peer := range peers {
+		table.appendRecord(kindPeer, &peerDefinition{uint32(index), peer})
+	}
+	f.appendBlock(table.data)
+	for _, payload := range f.deferred {
+		f.appendBlock(payload)
+	}
+	f.deferred = nil
+	return nil
+}
+
+// createSegmentFile returns a file that has its name only if header is durable.
+func createSegmentFile(directory, name string, header []byte) (*os.File, error) {
+	if err := createDirectory(directory); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, name)
+	if err := atomicfile.Write(path, header); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_WRONLY, 0)
+}
+
+// createDirectory durably creates directory and its missing parents.
+func createDirectory(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parentDirectory := filepath.Dir(directory)
+	if err := createDirectory(parentDirectory); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(parentDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

@@ -1,0 +1,171 @@
+package msglog
+
+import (
+	"crypto/sha256"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/sharing"
+)
+
+// Kind selects the field of a [Record] that is valid.
+type Kind uint8
+
+// Record kinds. The numbers are part of the format.
+const (
+	KindMessage      Kind = iota + 1 // Record.Message
+	KindMaterial                     // Record.Material
+	KindPromise                      // Record.Epoch
+	KindConfirmation                 // Record.Epoch
+	KindInstall                      // Record.Epoch
+	KindRepairCommit                 // Record.RepairCommit
+	// KindCheckpoint is the writer's own, and the [Reader] has verified it.
+	KindCheckpoint // Record.Checkpoint
+	// KindLodgedCheckpoint came from Record.Lodger, and is not verified.
+	KindLodgedCheckpoint // Record.Checkpoint
+	// KindOmission counts the records, just before it, that a full or stalled disk
+	// forced the writer to drop. They are messages, lodged checkpoints and shares
+	// sent to clients, and never material addressed to a node.
+	KindOmission // Record.OmittedCount
+	// kindPeer defines a peer reference. The Reader does not return it.
+	kindPeer
+)
+
+// Record is one decoded record. Only the fields that Kind names are valid.
+type Record struct {
+	Kind         Kind
+	Message      Message
+	Material     Material
+	Epoch        EpochEvent
+	RepairCommit RepairCommit
+	Checkpoint   Checkpoint
+	Lodger       identity.Peer
+	OmittedCount uint64
+}
+
+// Message describes one transport frame other than a ping.
+type Message struct {
+	IsSent bool
+	// IsReply is true for a reply or a failure, which has the type of its request.
+	IsReply, IsFailure bool
+	// Peer has incarnation 0 on a connection that the writer dialed.
+	Peer identity.Peer
+	Type protocol.Type
+	// Size is the length of the body in bytes.
+	Size uint32
+	// Epoch is zero if the message has none.
+	Epoch placement.Epoch
+}
+
+// Purpose is the exchange that carried a payload.
+type Purpose uint8
+
+// Purposes. The numbers are part of the format.
+const (
+	// PurposeStore is an item from a client to a home, a spare or a handoff node.
+	PurposeStore Purpose = iota
+	// PurposeReturn is an item from a handoff node to its home.
+	PurposeReturn
+	// PurposeRepair is a contribution to a local repair.
+	PurposeRepair
+	// PurposeRebuild is a contribution to an operator's rebuild.
+	PurposeRebuild
+	// PurposeRead is a share in a reply to a client. Only the sender logs it.
+	PurposeRead
+	purposeCount
+)
+
+// IsContribution reports whether payloads of purpose p are masked terms of a sum.
+func (p Purpose) IsContribution() bool { return p == PurposeRepair || p == PurposeRebuild }
+
+// Digest is the first half of a SHA-256 digest of a payload.
+type Digest [sha256.Size / 2]byte
+
+// Material describes one payload as a linear form: Coefficient times the item at
+// (Stripe, Slot) of the write, plus Masks. The two ends log equal values, except
+// for IsSent, IsRecovered and Peer. A retransmission is logged again.
+type Material struct {
+	Purpose Purpose
+	IsSent  bool
+	// IsRecovered marks the receipt of an item by an earlier life of this node. The
+	// record was durable in the store, and may also be in that life's chain.
+	IsRecovered bool
+	// Peer is the other end. The sender of an item does not know the receiver's
+	// incarnation and logs 0. All other peers are authenticated or from the spec.
+	Peer    identity.Peer
+	Key     placement.KeyID
+	WriteID sharing.WriteID
+	// Stripe and Slot name the sender's item, also in a contribution.
+	Stripe uint8
+	Slot   sharing.Slot
+	// Form has coefficient 1 and no masks unless the purpose is a contribution. A
+	// helper logs what it computed, and a target logs what the helper declared.
+	sharing.Form
+	// Repair is valid for PurposeRepair, and Rebuild for PurposeRebuild.
+	Repair  sharing.RepairSpec
+	Rebuild sharing.RebuildSpec
+	// Size is the length of the payload in bytes.
+	Size   uint32
+	Digest Digest
+}
+
+// HashPayload returns the digest that m must have if it describes payload. For an
+// item, it is a prefix of the writer's digest.
+func (m *Material) HashPayload(payload []byte) Digest {
+	digest := sharing.HashItem(m.WriteID, int(m.Stripe), m.Slot, payload)
+	return Digest(digest[:])
+}
+
+// SetPayload sets Size and Digest. WriteID, Stripe and Slot must be set.
+func (m *Material) SetPayload(payload []byte) {
+	m.Size, m.Digest = uint32(len(payload)), m.HashPayload(payload)
+}
+
+// EpochEvent is one step of the writer in one epoch of its group.
+//
+// It logs KindPromise when it withdraws its view for Epoch. It logs a
+// KindConfirmation for itself when it has derived the key, and one for each other
+// member once that member's confirmation has matched this key. It logs
+// KindInstall before it uses the epoch.
+type EpochEvent struct {
+	Epoch   placement.Epoch
+	Members placement.MemberSet
+	// Incarnations is zero for non-members.
+	Incarnations [placement.GroupSize]placement.Incarnation
+	// Member is the member that confirmed, or else the writer.
+	Member placement.MemberIndex
+	// KeyFingerprint is zero in a promise.
+	KeyFingerprint [8]byte
+}
+
+// Code implements [codec.Message].
+func (e *EpochEvent) Code(c *codec.Codec) {
+	e.Epoch.Code(c)
+	codec.Index(c, &e.Members, placement.AllMembers+1)
+	for member := range e.Incarnations {
+		codec.Uint(c, &e.Incarnations[member])
+	}
+	codec.Index(c, &e.Member, placement.GroupSize)
+	c.Array(e.KeyFingerprint[:])
+}
+
+// RepairCommit is logged by the target of a local repair, after its records of the
+// contributions and before it stores their sum, which has matched the writer's digest.
+type RepairCommit struct {
+	Key  placement.KeyID
+	Spec sharing.RepairSpec
+	// Confirmed holds the members that confirmed Spec.Epoch after they contributed.
+	Confirmed placement.MemberSet
+	// Digest is that of the sum, as an item at the target slot.
+	Digest Digest
+}
+
+// Code implements [codec.Message].
+func (r *RepairCommit) Code(c *codec.Codec) {
+	r.Key.Code(c)
+	r.Spec.Code(c)
+	codec.Index(c, &r.Confirmed, placement.AllMembers+1)
+	c.Array(r.Digest[:])
+}

@@ -1,0 +1,291 @@
+package msglog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+)
+
+// Defaults of [Options].
+const (
+	DefaultSegmentSize        = 64 << 20
+	DefaultSegmentAge         = time.Hour
+	DefaultCheckpointInterval = 5 * time.Second
+)
+
+const (
+	// flushInterval bounds the records that a killed process loses.
+	flushInterval = time.Second
+	// flushSize is the size of the open block at which it is written early.
+	flushSize = 256 << 10
+	// maxBacklogSize bounds the records in memory while the disk is full or stalled.
+	maxBacklogSize = 8 << 20
+)
+
+// ErrUnavailable reports that records cannot be made durable, so the caller must
+// not send or accept material.
+var ErrUnavailable = errors.New("message log is unavailable")
+
+// Options configures a [Writer].
+type Options struct {
+	// Directory is created if it is absent.
+	Directory   string
+	Credentials *identity.Credentials
+	// LinksPredecessor names the latest chain of Directory in the header. It
+	// requires that no other process is writing there.
+	LinksPredecessor bool
+	// A segment is sealed at SegmentSize bytes or after SegmentAge. The log is synced
+	// and signed each CheckpointInterval if it has changed. Zero selects the default.
+	SegmentSize                    int64
+	SegmentAge, CheckpointInterval time.Duration
+	// OnCheckpoint, if set, receives each durable checkpoint. It must not block.
+	OnCheckpoint func(*Checkpoint)
+	Logger       *slog.Logger
+}
+
+// Writer appends to one new chain. It is safe for concurrent use, and no Append
+// method waits for the disk. A nil Writer discards records and reports them durable.
+type Writer struct {
+	wakeups chan struct{}
+	stopped chan struct{}
+
+	mutex sync.Mutex
+	block blockEncoder
+	// peers is the peer table, and peerIndexes is its inverse.
+	peers        []identity.Peer
+	peerIndexes  map[identity.Peer]uint32
+	omittedCount omission
+	// waiters are called after the next sync. needsSync is false if all are lazy.
+	waiters   []waiter
+	needsSync bool
+	isClosed  bool
+	// failure is not nil from a failed write until one succeeds.
+	failure error
+}
+
+type waiter struct {
+	onDurable func(error)
+	isLazy    bool
+}
+
+// Open starts a chain. If the disk is full, the writer starts unavailable.
+func Open(options Options) (*Writer, error) {
+	files, err := openChainFiles(options)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), peerIndexes: map[identity.Peer]uint32{}}
+	if w.failure = files.writeBlock(nil, nil, false, false); w.failure != nil && !isDiskFull(w.failure) {
+		return nil, w.failure
+	}
+	go w.runFlushes(files)
+	return w, nil
+}
+
+// Close seals and syncs the chain. Later records are discarded.
+func (w *Writer) Close() error {
+	if w == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	w.isClosed = true
+	w.mutex.Unlock()
+	w.requestFlush()
+	<-w.stopped
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.failure
+}
+
+// ReferencePeer returns the reference to peer, which is valid for the whole chain.
+func (w *Writer) ReferencePeer(peer identity.Peer) PeerReference {
+	if w == nil {
+		return 0
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.referencePeerLocked(&peer)
+}
+
+func (w *Writer) referencePeerLocked(peer *identity.Peer) PeerReference {
+	if peer.Role == identity.RoleNode && peer.Incarnation == 0 {
+		return ReferenceNode(peer.Node)
+	}
+	index, isDefined := w.peerIndexes[*peer]
+	if !isDefined {
+		index = uint32(len(w.peers))
+		w.peers, w.peerIndexes[*peer] = append(w.peers, *peer), index
+		w.block.appendRecord(kindPeer, &peerDefinition{index, *peer})
+	}
+	return PeerReference(index<<1 | 1)
+}
+
+// AppendMessage logs message with peer instead of message.Peer.
+func (w *Writer) AppendMessage(peer PeerReference, message *Message) {
+	if w == nil {
+		return
+	}
+	w.mutex.Lock()
+	if w.admitOptionalRecordLocked() {
+		w.block.appendMessage(peer, message)
+	}
+	w.mutex.Unlock()
+}
+
+// AppendMaterial logs material. After an error, the caller must not send or use
+// the payload. A share for a client never fails.
+func (w *Writer) AppendMaterial(material *Material) error {
+	if w == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if material.Purpose == PurposeRead {
+		if !w.admitOptionalRecordLocked() {
+			return nil
+		}
+	} else if err := w.checkAvailabilityLocked(); err != nil {
+		return err
+	}
+	w.block.appendMaterial(w.referencePeerLocked(&material.Peer), material)
+	return nil
+}
+
+// AppendEpochEvent logs event as KindPromise, KindConfirmation or KindInstall.
+func (w *Writer) AppendEpochEvent(kind Kind, event *EpochEvent) { w.appendRecord(kind, event, false) }
+
+// AppendRepairCommit logs commit.
+func (w *Writer) AppendRepairCommit(commit *RepairCommit) {
+	w.appendRecord(KindRepairCommit, commit, false)
+}
+
+// AppendLodgedCheckpoint logs the checkpoint that lodger sent.
+func (w *Writer) AppendLodgedCheckpoint(lodger identity.Peer, checkpoint *Checkpoint) {
+	w.appendRecord(KindLodgedCheckpoint, lodgedCheckpoint{&lodger, checkpoint}, true)
+}
+
+func (w *Writer) appendRecord(kind Kind, body codec.Message, isOptional bool) {
+	if w == nil {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isClosed && (!isOptional || w.admitOptionalRecordLocked()) {
+		w.block.appendRecord(kind, body)
+	}
+}
+
+// admitOptionalRecordLocked reports whether there is memory for a record that may
+// be omitted, and counts the omission if not.
+func (w *Writer) admitOptionalRecordLocked() bool {
+	size := len(w.block.data)
+	if size >= flushSize && w.failure == nil {
+		w.requestFlush()
+	}
+	if size >= maxBacklogSize {
+		w.omittedCount++
+		return false
+	}
+	return true
+}
+
+func (w *Writer) checkAvailabilityLocked() error {
+	switch {
+	case w.failure != nil:
+		return w.failure
+	case w.isClosed || len(w.block.data) >= maxBacklogSize:
+		return ErrUnavailable
+	default:
+		return nil
+	}
+}
+
+func (w *Writer) requestFlush() {
+	select {
+	case w.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// OnDurable requests a sync, which concurrent callers share, and calls onDurable
+// once with its result. onDurable may run before OnDurable returns.
+func (w *Writer) OnDurable(onDurable func(error)) { w.addWaiter(waiter{onDurable: onDurable}) }
+
+func (w *Writer) addWaiter(added waiter) {
+	if w == nil {
+		added.onDurable(nil)
+		return
+	}
+	w.mutex.Lock()
+	err := w.checkAvailabilityLocked()
+	if err == nil {
+		w.waiters, w.needsSync = append(w.waiters, added), w.needsSync || !added.isLazy
+	}
+	w.mutex.Unlock()
+	if err != nil {
+		added.onDurable(err)
+	} else if !added.isLazy {
+		w.requestFlush()
+	}
+}
+
+// StartSync requests a sync and returns a function that waits for its result.
+func (w *Writer) StartSync() (wait func(context.Context) error) {
+	result := make(chan error, 1)
+	w.OnDurable(func(err error) { result <- err })
+	return func(ctx context.Context) error {
+		if w == nil {
+			return nil
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Sync returns once all earlier records are durable.
+func (w *Writer) Sync(ctx context.Context) error { return w.StartSync()(ctx) }
+
+// runFlushes owns files until the writer is closed.
+func (w *Writer) runFlushes(files *chainFiles) {
+	defer close(w.stopped)
+	ticker := time.NewTicker(min(flushInterval, files.options.CheckpointInterval))
+	defer ticker.Stop()
+	var payload []byte
+	for isClosed := false; !isClosed; {
+		select {
+		case <-w.wakeups:
+		case <-ticker.C:
+		}
+		w.mutex.Lock()
+		// While a write is failing, records stay in the open block, which is bounded.
+		if isClosed, payload = w.isClosed, payload[:0]; w.failure == nil || isClosed {
+			if w.omittedCount > 0 {
+				w.block.appendRecord(KindOmission, &w.omittedCount)
+			}
+			payload, w.block, w.omittedCount = w.block.data, blockEncoder{data: payload}, 0
+		}
+		peers, waiters := w.peers, []waiter(nil)
+		needsSync := w.needsSync || isClosed || files.isCheckpointDue() && w.failure == nil
+		if needsSync {
+			waiters, w.waiters, w.needsSync = w.waiters, nil, false
+		}
+		w.mutex.Unlock()
+
+		err := files.writeBlock(payload, peers, needsSync, isClosed)
+		w.mutex.Lock()
+		w.failure = err
+		w.mutex.Unlock()
+		for _, completed := range waiters {
+			completed.onDurable(err)
+		}
+	}
+}
