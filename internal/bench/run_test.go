@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/pem"
 	"fmt"
 	"net/http/httptest"
@@ -16,8 +15,10 @@ import (
 	"time"
 
 	"sharevault/client"
+	"sharevault/internal/access"
 	"sharevault/internal/clienttest"
 	"sharevault/internal/gateway"
+	"sharevault/internal/gateway/gatewaytest"
 	"sharevault/internal/placement"
 	"sharevault/internal/workload"
 )
@@ -196,7 +197,7 @@ func TestFaultReportCoversRepairWindow(t *testing.T) {
 }
 
 func TestRunThroughGateway(t *testing.T) {
-	server := httptest.NewTLSServer(gateway.NewHandler(&clienttest.MemoryStore{}, gateway.TokenSet{sha256.Sum256([]byte("token"))}, 100))
+	server := httptest.NewTLSServer(gateway.NewHandler(&clienttest.MemoryStore{}, gatewaytest.Tokens{"token": {Name: "bench", Rights: access.GetFullRights()}}, &gatewaytest.Log{}, 100))
 	defer server.Close()
 	authorityFile := filepath.Join(t.TempDir(), "ca.pem")
 	if err := os.WriteFile(authorityFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {

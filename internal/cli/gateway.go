@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -11,8 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/client"
+	"sharevault/internal/accesslog"
 	"sharevault/internal/config"
 	"sharevault/internal/gateway"
+	"sharevault/internal/token"
 )
 
 // gatewayConnectTimeout bounds the delay that unresponsive nodes add to a start.
@@ -44,10 +47,11 @@ func newGatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount int, logger *slog.Logger) error {
-	tokens, err := gateway.LoadTokenSet(settings.TokenFile)
+	accessLog, err := accesslog.Open(settings.AccessLogDirectory, cmp.Or(settings.AccessLogMaxBytes, accesslog.DefaultMaxSize), logger)
 	if err != nil {
 		return err
 	}
+	defer accessLog.Close()
 	certificate, err := tls.LoadX509KeyPair(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
 	if err != nil {
 		return fmt.Errorf("load HTTPS certificate: %w", err)
@@ -60,10 +64,12 @@ func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount 
 	connectContext, cancel := context.WithTimeout(ctx, gatewayConnectTimeout)
 	defer cancel()
 	vault.Connect(connectContext)
+	tokens := token.NewVerifier(vault, cmp.Or(time.Duration(settings.TokenMaxAgeSeconds)*time.Second, token.DefaultMaxAge))
+	go tokens.Run(ctx, logger)
 	listener, err := net.Listen("tcp", settings.ListenAddress)
 	if err != nil {
 		return err
 	}
 	logger.Info("gateway is serving", "address", listener.Addr().String())
-	return gateway.ServeHTTPS(ctx, listener, certificate, gateway.NewHandler(vault, tokens, maxInFlightCount), logger)
+	return gateway.ServeHTTPS(ctx, listener, certificate, gateway.NewHandler(vault, tokens, accessLog, maxInFlightCount), logger)
 }

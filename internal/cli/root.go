@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/client"
+	"sharevault/internal/hardening"
+	"sharevault/internal/token"
 )
 
 // Exit codes of the binary.
@@ -31,7 +33,11 @@ func Run(arguments []string) int {
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	err := root.ExecuteContext(ctx)
+	// Nearly every command holds a secret or a private key.
+	err := hardening.DisableCoreDumps()
+	if err == nil {
+		err = root.ExecuteContext(ctx)
+	}
 	if err == nil {
 		return 0
 	}
@@ -48,13 +54,14 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
+	root.AddCommand(newTokenCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }
 
 func getExitCode(err error) int {
 	switch {
-	case errors.Is(err, client.ErrNotFound):
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, token.ErrNoAccessor):
 		return exitNotFound
 	case errors.Is(err, client.ErrConflict):
 		return exitConflict

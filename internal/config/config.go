@@ -92,9 +92,13 @@ type Gateway struct {
 	ListenAddress        string `toml:"listen_address"`
 	HTTPSCertificateFile string `toml:"https_certificate_file"`
 	HTTPSKeyFile         string `toml:"https_key_file"`
-	// TokenFile holds the hexadecimal SHA-256 digest of one token on each line.
-	TokenFile string `toml:"token_file"`
-	Client    Client `toml:"client"`
+	AccessLogDirectory   string `toml:"access_log_directory"`
+	// AccessLogMaxBytes limits the size of all access log files. 0 selects the default.
+	AccessLogMaxBytes int64 `toml:"access_log_max_bytes,omitempty"`
+	// TokenMaxAgeSeconds is the age at which the gateway stops using its copy of
+	// the token table. 0 selects the default.
+	TokenMaxAgeSeconds int64  `toml:"token_max_age_seconds,omitempty"`
+	Client             Client `toml:"client"`
 }
 
 func (g *Gateway) resolveFields(directory string) error {
@@ -102,9 +106,18 @@ func (g *Gateway) resolveFields(directory string) error {
 		validateAddress("listen_address", g.ListenAddress),
 		resolvePath(directory, "https_certificate_file", &g.HTTPSCertificateFile),
 		resolvePath(directory, "https_key_file", &g.HTTPSKeyFile),
-		resolvePath(directory, "token_file", &g.TokenFile),
+		resolvePath(directory, "access_log_directory", &g.AccessLogDirectory),
+		validateOptionalRange("access_log_max_bytes", g.AccessLogMaxBytes, 1<<20, 1<<50),
+		validateOptionalRange("token_max_age_seconds", g.TokenMaxAgeSeconds, 2, 24*60*60),
 		g.Client.resolveFields(directory, "client."),
 	)
+}
+
+func validateOptionalRange(key string, value, minimum, maximum int64) error {
+	if value != 0 && (value < minimum || value > maximum) {
+		return fmt.Errorf("%s is %d, expected %d to %d, or 0 for the default", key, value, minimum, maximum)
+	}
+	return nil
 }
 
 func validateAddress(key, address string) error {

@@ -37,7 +37,7 @@ func TestSaveAndLoadResolveRelativePaths(t *testing.T) {
 				NodeKeyFile: prefix + "node.key", RepairBytesPerSecond: 1000, RepairDelay: 1500 * time.Millisecond,
 			}, Gateway{
 				Client:        Client{MapFile: prefix + "cluster.json", TLS: files, SourceAddress: "127.0.0.2"},
-				ListenAddress: "127.0.0.1:8200", HTTPSCertificateFile: prefix + "https.pem", HTTPSKeyFile: prefix + "https.key", TokenFile: prefix + "tokens",
+				ListenAddress: "127.0.0.1:8200", HTTPSCertificateFile: prefix + "https.pem", HTTPSKeyFile: prefix + "https.key", AccessLogDirectory: prefix + "access",
 			}
 	}
 	node, gateway := newSettings("")

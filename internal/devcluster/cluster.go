@@ -36,7 +36,6 @@ const (
 	runDirectory     = "run"
 	snapshotRoot     = "snapshots"
 	authorityKeyFile = keyDirectory + "/ca.key"
-	tokenDigestFile  = configDirectory + "/token-digests"
 	partitionFile    = runDirectory + "/partitions.json"
 	counterFile      = runDirectory + "/traffic"
 )
@@ -93,8 +92,9 @@ func Open(directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.getPath(settingsFile), err)
 	}
+	// The file is absent until the cluster has served once.
 	token, err := os.ReadFile(c.getPath(tokenFile))
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	c.token = strings.TrimSpace(string(token))
@@ -120,7 +120,7 @@ func (c *Cluster) GetSiteCount() int { return c.settings.SiteCount }
 // GetGroupsPerSite returns the number of repair groups in each site.
 func (c *Cluster) GetGroupsPerSite() int { return c.settings.GroupsPerSite }
 
-// GetToken returns the token that the gateways accept.
+// GetToken returns the gateway token that [Up] generated, which has all rights.
 func (c *Cluster) GetToken() string { return c.token }
 
 // GetTopology returns the delays in force, or nil if there are none.

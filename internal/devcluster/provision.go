@@ -2,7 +2,6 @@ package devcluster
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,13 +46,10 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 	if err != nil {
 		return err
 	}
-	c.token = rand.Text()
 	err = errors.Join(
 		os.Mkdir(c.getPath(logDirectory), 0o700),
 		os.Mkdir(c.getPath(runDirectory), 0o700),
 		authority.Save(c.getPath(authorityFile), c.getPath(authorityKeyFile)),
-		atomicfile.Write(c.getPath(tokenFile), []byte(c.token+"\n")),
-		atomicfile.Write(c.getPath(tokenDigestFile), fmt.Appendf(nil, "%x\n", sha256.Sum256([]byte(c.token)))),
 		c.createMap(sites.Sites),
 		c.createClients(authority),
 	)
@@ -157,7 +153,7 @@ func (c *Cluster) createGateway(authority *identity.Authority, s server) error {
 			ListenAddress:        address.String(),
 			HTTPSCertificateFile: relativeFiles.CertificateFile,
 			HTTPSKeyFile:         relativeFiles.KeyFile,
-			TokenFile:            filepath.Join("..", tokenDigestFile),
+			AccessLogDirectory:   filepath.Join("..", logDirectory, s.getName()+"-access"),
 			Client:               c.newClientConfig("..", s.getName(), address.Addr().String()),
 		}),
 	)

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 
+	"sharevault/client"
+	"sharevault/internal/access"
+	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 	"sharevault/internal/node"
 	"sharevault/internal/status"
+	"sharevault/internal/token"
 )
 
 // Up creates a cluster in options.Directory unless one exists, starts or resumes
@@ -29,9 +33,34 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 					return err
 				}
 			}
-			return checkServing(ctx, collector)
+			if err := checkServing(ctx, collector); err != nil {
+				return err
+			}
+			return c.ensureToken(ctx)
 		},
 	})
+}
+
+// ensureToken generates a gateway token unless tokenFile exists. A revoked token
+// therefore stays revoked, and is replaced only after its file is removed.
+func (c *Cluster) ensureToken(ctx context.Context) error {
+	if c.token != "" {
+		return nil
+	}
+	operator, err := client.Open(c.GetOperatorConfigFile())
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	text, _, err := token.Create(ctx, operator, "dev", access.GetFullRights(), 0)
+	if err == nil {
+		err = atomicfile.Write(c.getPath(tokenFile), []byte(text+"\n"))
+	}
+	if err != nil {
+		return fmt.Errorf("create gateway token: %w", err)
+	}
+	c.token = text
+	return nil
 }
 
 // OpenCollector returns a status collector with the cluster's operator role.

@@ -39,9 +39,13 @@ type responseError struct {
 func (e *responseError) Error() string { return e.message }
 
 var (
-	errDenied     = &responseError{http.StatusForbidden, classDenied, "permission denied"}
+	errLogFailed  = &responseError{http.StatusServiceUnavailable, classUnavailable, "gateway cannot write its access log"}
 	errOverloaded = &responseError{http.StatusTooManyRequests, classOverloaded, "gateway is at its limit of concurrent requests"}
 )
+
+func newDeniedError(reason string) error {
+	return &responseError{http.StatusForbidden, classDenied, "permission denied: " + reason}
+}
 
 func newInvalidError(format string, arguments ...any) error {
 	return &responseError{http.StatusBadRequest, classInvalid, fmt.Sprintf(format, arguments...)}
@@ -78,13 +82,12 @@ func classifyError(err error, isWrite bool) *responseError {
 	}
 }
 
-func writeError(writer http.ResponseWriter, response *responseError) {
+func (e *responseError) formatBody() []byte {
 	messages := []string{}
-	if response.message != "" {
-		messages = append(messages, response.message)
+	if e.message != "" {
+		messages = append(messages, e.message)
 	}
-	writer.Header().Set(errorClassHeader, string(response.class))
-	writeBody(writer, response.status, appendJSON(nil, object{"errors": messages}))
+	return appendJSON(nil, object{"errors": messages})
 }
 
 // IsRefusal reports whether response is a gateway's statement that it could not

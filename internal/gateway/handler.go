@@ -8,7 +8,12 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"sharevault/client"
+	"sharevault/internal/access"
+	"sharevault/internal/accesslog"
+	"sharevault/internal/token"
 )
 
 // DefaultMaxInFlightCount is the default limit on concurrent secret operations.
@@ -23,83 +28,116 @@ type Store interface {
 	Delete(ctx context.Context, path string) error
 }
 
+// TokenVerifier is the part of [token.Verifier] that the gateway uses.
+type TokenVerifier interface {
+	VerifyToken(ctx context.Context, text string) (token.Record, error)
+}
+
+// AccessLog is the part of [accesslog.Log] that the gateway uses.
+type AccessLog interface {
+	Append(record *accesslog.Record) error
+}
+
 // Handler is the [http.Handler] of the API.
 type Handler struct {
 	store            Store
-	tokens           TokenSet
+	tokens           TokenVerifier
+	log              AccessLog
 	maxInFlightCount int64
 	inFlightCount    atomic.Int64
+	anonymousLimiter *rate.Limiter
+	omittedCount     atomic.Int64
 }
 
-// NewHandler returns a handler that accepts tokens, and refuses at once while
-// maxInFlightCount secret operations are running.
-func NewHandler(store Store, tokens TokenSet, maxInFlightCount int) *Handler {
-	return &Handler{store: store, tokens: tokens, maxInFlightCount: int64(maxInFlightCount)}
+// NewHandler returns a handler that authorizes each request with tokens and
+// records it in log. It refuses at once while maxInFlightCount secret operations
+// are running.
+func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCount int) *Handler {
+	return &Handler{
+		store: store, tokens: tokens, log: log, maxInFlightCount: int64(maxInFlightCount),
+		anonymousLimiter: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
+	}
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if err := h.routeRequest(writer, request); err != nil {
-		writeError(writer, classifyError(err, request.Method != http.MethodGet))
-	}
-}
-
-func (h *Handler) routeRequest(writer http.ResponseWriter, request *http.Request) error {
 	if request.Method == http.MethodGet || request.Method == http.MethodHead {
 		if status := getPublicStatus(request.URL.Path); status != nil {
 			writeBody(writer, http.StatusOK, appendJSON(nil, status))
-			return nil
+			return
 		}
 	}
-	if !h.tokens.containsToken(getRequestToken(request)) {
-		return errDenied
+	e := &exchange{Handler: h, writer: writer, request: request}
+	e.record = accesslog.Record{Request: string(appendRequestID(nil)), RemoteAddress: request.RemoteAddr, Operation: "other"}
+	if err := e.routeRequest(); err != nil {
+		response := classifyError(err, request.Method != http.MethodGet)
+		e.writeResponse(response.status, response.class, response.formatBody())
+	}
+}
+
+func (e *exchange) routeRequest() error {
+	mountPath, isSecret := strings.CutPrefix(e.request.URL.Path, "/v1/secret/")
+	endpoint, path, _ := strings.Cut(mountPath, "/")
+	selected, isSupported := operations[route{endpoint, e.request.Method}]
+	pathErr := client.ValidatePath(path)
+	// Other URLs are not logged: those of Vault's token API can hold a token.
+	if isSecret && isSupported {
+		if e.record.Operation = selected.name; pathErr == nil {
+			e.path = path
+		}
+	}
+	if err := e.authenticateRequest(); err != nil {
+		return err
 	}
 	// Ignoring either header would return plaintext, or another tenant's path.
 	for _, name := range [...]string{"X-Vault-Wrap-Ttl", "X-Vault-Namespace"} {
-		if request.Header.Get(name) != "" {
+		if e.request.Header.Get(name) != "" {
 			return &responseError{http.StatusBadRequest, classUnsupported, "unsupported header " + name}
 		}
 	}
-	mountPath, isSecret := strings.CutPrefix(request.URL.Path, "/v1/secret/")
-	if !isSecret {
-		return serveSystem(writer, request)
-	}
-	endpoint, path, _ := strings.Cut(mountPath, "/")
-	serve := findOperation(endpoint, request.Method)
-	if serve == nil {
-		return newUnsupportedError(request)
-	}
-	if isListRequest(request) {
+	switch {
+	case !isSecret:
+		return e.serveSystem()
+	case !isSupported:
+		return newUnsupportedError(e.request)
+	case isListRequest(e.request):
 		return &responseError{http.StatusMethodNotAllowed, classUnsupported, "unsupported operation: sharevault does not list paths"}
+	case pathErr != nil:
+		return pathErr
 	}
-	if err := client.ValidatePath(path); err != nil {
-		return err
-	}
-	defer h.inFlightCount.Add(-1)
-	if h.inFlightCount.Add(1) > h.maxInFlightCount {
-		return errOverloaded
-	}
-	return serve(h, writer, request, path)
+	return e.runOperation(selected)
 }
 
-type operation func(h *Handler, writer http.ResponseWriter, request *http.Request, path string) error
+func (e *exchange) runOperation(selected operation) error {
+	if err := e.authorizeRequest(selected.required); err != nil {
+		return err
+	}
+	defer e.inFlightCount.Add(-1)
+	if e.inFlightCount.Add(1) > e.maxInFlightCount {
+		return errOverloaded
+	}
+	if selected.required != access.Read {
+		if err := e.logStart(); err != nil {
+			return err
+		}
+	}
+	return selected.serve(e)
+}
 
-func findOperation(endpoint, method string) operation {
-	if endpoint == "metadata" && method == http.MethodGet {
-		return (*Handler).serveMetadata
-	}
-	if endpoint != "data" {
-		return nil
-	}
-	switch method {
-	case http.MethodGet:
-		return (*Handler).serveGet
-	case http.MethodPost, http.MethodPut:
-		return (*Handler).servePut
-	case http.MethodPatch:
-		return (*Handler).servePatch
-	case http.MethodDelete:
-		return (*Handler).serveDelete
-	default:
-		return nil
-	}
+type route struct{ endpoint, method string }
+
+type operation struct {
+	// name identifies the operation in the access log.
+	name     string
+	required access.Permission
+	serve    func(*exchange) error
+}
+
+var operations = map[route]operation{
+	{"metadata", http.MethodGet}: {"metadata", access.Read, (*exchange).serveMetadata},
+	{"data", http.MethodGet}:     {"read", access.Read, (*exchange).serveGet},
+	{"data", http.MethodPost}:    {"write", access.Write, (*exchange).servePut},
+	{"data", http.MethodPut}:     {"write", access.Write, (*exchange).servePut},
+	// The result of a patch depends on the current value.
+	{"data", http.MethodPatch}:  {"patch", access.Read | access.Write, (*exchange).servePatch},
+	{"data", http.MethodDelete}: {"delete", access.Delete, (*exchange).serveDelete},
 }

@@ -3,26 +3,25 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
 	"sharevault/client"
+	"sharevault/internal/access"
 	"sharevault/internal/clienttest"
+	"sharevault/internal/gateway/gatewaytest"
 )
 
 const testToken = "test-token"
 
-var testTokens = TokenSet{sha256.Sum256([]byte("other")), sha256.Sum256([]byte(testToken))}
+var testTokens = gatewaytest.Tokens{testToken: {Name: "test", Rights: access.GetFullRights()}}
 
 func sendRequest(handler http.Handler, method, path, body string) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(method, "/v1/"+path, strings.NewReader(body))
@@ -86,7 +85,7 @@ func TestRequestSequence(t *testing.T) {
 		{"GET", "auth/token/lookup-self", "", 200, `"id":"test-token"`},
 		{"GET", "sys/health", "", 200, `"sealed":false`},
 	}
-	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, 1)
+	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1)
 	for index, step := range steps {
 		response := sendRequest(handler, step.method, step.path, step.body)
 		if response.Code != step.expectedStatus || !strings.Contains(response.Body.String(), step.expectedText) {
@@ -113,7 +112,7 @@ func TestHeaders(t *testing.T) {
 	for _, testCase := range testCases {
 		request, response := httptest.NewRequest(http.MethodGet, "/v1/"+testCase.path, nil), httptest.NewRecorder()
 		request.Header = testCase.header
-		NewHandler(&clienttest.MemoryStore{}, testTokens, 1).ServeHTTP(response, request)
+		NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1).ServeHTTP(response, request)
 		if response.Code != testCase.expectedStatus {
 			t.Errorf("%s: status = %d, expected %d", testCase.name, response.Code, testCase.expectedStatus)
 		}
@@ -149,7 +148,7 @@ func TestStoreErrorsAreDistinct(t *testing.T) {
 		{"PUT", errors.New("unknown"), 424, classIndeterminate},
 	}
 	for _, testCase := range testCases {
-		handler := NewHandler(&failingStore{getError: func() error { return testCase.err }}, testTokens, 1)
+		handler := NewHandler(&failingStore{getError: func() error { return testCase.err }}, testTokens, &gatewaytest.Log{}, 1)
 		response := sendRequest(handler, testCase.method, "secret/data/a", `{"data":{}}`)
 		if class := errorClass(response.Header().Get(errorClassHeader)); response.Code != testCase.expectedStatus || class != testCase.expectedClass {
 			t.Errorf("%s with %v = %d %s, expected %d %s", testCase.method, testCase.err, response.Code, class, testCase.expectedStatus, testCase.expectedClass)
@@ -163,7 +162,7 @@ func TestInFlightLimitRefusesAtOnce(t *testing.T) {
 	handler = NewHandler(&failingStore{getError: func() error {
 		nestedStatus = sendRequest(handler, "DELETE", "secret/data/b", "").Code
 		return client.ErrNotFound
-	}}, testTokens, 1)
+	}}, testTokens, &gatewaytest.Log{}, 1)
 	sendRequest(handler, "GET", "secret/data/a", "")
 	if laterStatus := sendRequest(handler, "DELETE", "secret/data/b", "").Code; nestedStatus != 429 || laterStatus != 204 {
 		t.Errorf("statuses during and after a request = %d, %d; expected 429, 204", nestedStatus, laterStatus)
@@ -171,7 +170,7 @@ func TestInFlightLimitRefusesAtOnce(t *testing.T) {
 }
 
 func TestConcurrentPatchesLoseNoMember(t *testing.T) {
-	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, 100)
+	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 100)
 	sendRequest(handler, "PUT", "secret/data/a", `{"data":{}}`)
 	var patches sync.WaitGroup
 	for index := range maxPatchAttemptCount {
@@ -183,27 +182,11 @@ func TestConcurrentPatchesLoseNoMember(t *testing.T) {
 	}
 }
 
-func TestLoadTokenSet(t *testing.T) {
-	for content, expectedValid := range map[string]bool{
-		fmt.Sprintf("# comment\n\n%x\n", sha256.Sum256([]byte(testToken))): true,
-		"": false, testToken: false, "abcd": false,
-	} {
-		file := filepath.Join(t.TempDir(), "tokens")
-		if err := os.WriteFile(file, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		tokens, err := LoadTokenSet(file)
-		if (err == nil) != expectedValid || tokens.containsToken(testToken) != expectedValid {
-			t.Errorf("LoadTokenSet(%q) error = %v, expected valid: %t", content, err, expectedValid)
-		}
-	}
-}
-
 func FuzzWriteRequest(f *testing.F) {
 	f.Add(`{"data":{"a":{"b":null}},"options":{"cas":1}}`)
 	f.Add(`{"data":{"value_base64":"AA=="}}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		handler := NewHandler(&clienttest.MemoryStore{}, testTokens, 1)
+		handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1)
 		for _, method := range []string{"PUT", "PATCH", "GET"} {
 			if response := sendRequest(handler, method, "secret/data/a", body); response.Code > 413 || !json.Valid(response.Body.Bytes()) {
 				t.Fatalf("%s = %d %s, expected JSON with a success or an input error", method, response.Code, response.Body)
@@ -213,7 +196,7 @@ func FuzzWriteRequest(f *testing.F) {
 }
 
 func BenchmarkHandler(b *testing.B) {
-	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, 1)
+	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1)
 	bodies := map[string]string{"PUT": `{"data":` + formatEnvelope(make([]byte, 1400)) + `}`}
 	for _, method := range []string{"PUT", "GET"} {
 		b.Run(method, func(b *testing.B) {

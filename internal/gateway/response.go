@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 // object is a JSON object of a response outside the data path. Data responses
 // are appended directly, without reflection.
 type object map[string]any
+
+// maxWrapperSize bounds the bytes of a data response other than the secret.
+const maxWrapperSize = 512
 
 var (
 	contentTypeJSON = []string{"application/json"}
@@ -34,22 +38,30 @@ func writeBody(writer http.ResponseWriter, status int, body []byte) {
 }
 
 // writeWrapped writes Vault's response wrapper around the output of appendContent.
-func writeWrapped(writer http.ResponseWriter, status int, appendContent func([]byte) []byte) {
+// contentSize bounds the part of that output that holds a secret.
+func (e *exchange) writeWrapped(status int, class errorClass, contentSize int, appendContent func([]byte) []byte) {
 	buffer := bufferPool.Get().(*[]byte)
-	body := (*buffer)[:0]
+	// Growing later would leave a copy of the secret in the previous array.
+	body := slices.Grow((*buffer)[:0], contentSize+maxWrapperSize)
 	body = append(body, `{"request_id":"`...)
-	body = appendRequestID(body)
+	body = append(body, e.record.Request...)
 	body = append(body, `","lease_id":"","renewable":false,"lease_duration":0,"data":`...)
 	body = appendContent(body)
 	body = append(body, `,"wrap_info":null,"warnings":null,"auth":null}`+"\n"...)
-	writeBody(writer, status, body)
+	e.writeResponse(status, class, body)
 	clear(body)
 	*buffer = body
 	bufferPool.Put(buffer)
 }
 
-func writeWrappedObject(writer http.ResponseWriter, content object) {
-	writeWrapped(writer, http.StatusOK, func(body []byte) []byte { return appendJSON(body, content) })
+// writeVersion answers a write that stored the version in metadata.
+func (e *exchange) writeVersion(metadata client.Metadata) {
+	e.record.Version = metadata.Version
+	e.writeWrapped(http.StatusOK, "", 0, versionState{Metadata: metadata}.appendMetadata)
+}
+
+func (e *exchange) writeWrappedObject(content object) {
+	e.writeWrapped(http.StatusOK, "", 0, func(body []byte) []byte { return appendJSON(body, content) })
 }
 
 func appendJSON(output []byte, content object) []byte {

@@ -23,12 +23,12 @@ func (h *Handler) readLatest(ctx context.Context, path string) (versionState, []
 	return versionState{Metadata: secret.Metadata}, secret.Value, err
 }
 
-func (h *Handler) serveGet(writer http.ResponseWriter, request *http.Request, path string) error {
-	version, err := parseVersionParameter(request)
+func (e *exchange) serveGet() error {
+	version, err := parseVersionParameter(e.request)
 	if err != nil {
 		return err
 	}
-	state, value, err := h.readLatest(request.Context(), path)
+	state, value, err := e.readLatest(e.request.Context(), e.path)
 	defer clear(value)
 	switch {
 	case err != nil:
@@ -39,12 +39,12 @@ func (h *Handler) serveGet(writer http.ResponseWriter, request *http.Request, pa
 		return &responseError{http.StatusBadRequest, classUnsupported,
 			fmt.Sprintf("version %d is not retained: sharevault keeps only the latest version, %d", version, state.Version)}
 	}
-	status := http.StatusOK
+	status, class := http.StatusOK, errorClass("")
 	if state.isDeleted {
-		status = http.StatusNotFound
-		writer.Header().Set(errorClassHeader, string(classNotFound))
+		status, class = http.StatusNotFound, classNotFound
 	}
-	writeWrapped(writer, status, func(body []byte) []byte {
+	e.record.Version = state.Version
+	e.writeWrapped(status, class, strictBase64.EncodedLen(len(value)), func(body []byte) []byte {
 		body = append(body, `{"data":`...)
 		if state.isDeleted {
 			body = append(body, "null"...)
@@ -56,14 +56,14 @@ func (h *Handler) serveGet(writer http.ResponseWriter, request *http.Request, pa
 	return nil
 }
 
-func (h *Handler) serveMetadata(writer http.ResponseWriter, request *http.Request, path string) error {
-	state, value, err := h.readLatest(request.Context(), path)
+func (e *exchange) serveMetadata() error {
+	state, value, err := e.readLatest(e.request.Context(), e.path)
 	clear(value)
 	if err != nil {
 		return err
 	}
 	createdTime := state.CreatedAt.UTC().Format(time.RFC3339Nano)
-	writeWrappedObject(writer, object{
+	e.writeWrappedObject(object{
 		"current_version": state.Version, "oldest_version": state.Version, "max_versions": 1,
 		"cas_required": false, "delete_version_after": "0s", "custom_metadata": nil,
 		"created_time": createdTime, "updated_time": createdTime,
@@ -80,16 +80,16 @@ func getWriteContext(request *http.Request) context.Context {
 	return context.WithoutCancel(request.Context())
 }
 
-func (h *Handler) servePut(writer http.ResponseWriter, request *http.Request, path string) error {
-	body, err := readWriteRequest(writer, request)
+func (e *exchange) servePut() error {
+	body, err := readWriteRequest(e.writer, e.request)
 	if err != nil {
 		return err
 	}
-	metadata, err := h.storeData(getWriteContext(request), path, body)
+	metadata, err := e.storeData(getWriteContext(e.request), e.path, body)
 	if err != nil {
 		return err
 	}
-	writeWrapped(writer, http.StatusOK, versionState{Metadata: metadata}.appendMetadata)
+	e.writeVersion(metadata)
 	return nil
 }
 
@@ -106,21 +106,23 @@ func (h *Handler) storeData(ctx context.Context, path string, body writeRequest)
 	return h.store.Put(ctx, path, value)
 }
 
-func (h *Handler) servePatch(writer http.ResponseWriter, request *http.Request, path string) error {
-	patch, err := readWriteRequest(writer, request)
+func (e *exchange) servePatch() error {
+	patch, err := readWriteRequest(e.writer, e.request)
 	if err != nil {
 		return err
 	}
+	defer clear(patch.data)
 	if patch.data, err = compactObject(patch.data); err != nil {
 		return newInvalidError("%v", err)
 	}
+	defer clear(patch.data)
 	for range maxPatchAttemptCount {
-		metadata, err := h.applyPatch(getWriteContext(request), path, patch)
+		metadata, err := e.applyPatch(getWriteContext(e.request), e.path, patch)
 		if errors.Is(err, client.ErrConflict) && !patch.hasExpectedVersion {
 			continue
 		}
 		if err == nil {
-			writeWrapped(writer, http.StatusOK, versionState{Metadata: metadata}.appendMetadata)
+			e.writeVersion(metadata)
 		}
 		return err
 	}
@@ -137,17 +139,19 @@ func (h *Handler) applyPatch(ctx context.Context, path string, patch writeReques
 	if patch.hasExpectedVersion && patch.expectedVersion != secret.Version {
 		return client.Metadata{}, &client.ConflictError{ExpectedVersion: patch.expectedVersion, CurrentVersion: secret.Version}
 	}
-	data, err := applyMergePatch(appendData(nil, secret.Value), patch.data)
+	target := appendData(nil, secret.Value)
+	defer clear(target)
+	data, err := applyMergePatch(target, patch.data)
 	if err != nil {
 		return client.Metadata{}, newInvalidError("%v", err)
 	}
 	return h.storeData(ctx, path, writeRequest{data: data, hasExpectedVersion: true, expectedVersion: secret.Version})
 }
 
-func (h *Handler) serveDelete(writer http.ResponseWriter, request *http.Request, path string) error {
-	if err := h.store.Delete(getWriteContext(request), path); err != nil && !errors.Is(err, client.ErrNotFound) {
+func (e *exchange) serveDelete() error {
+	if err := e.store.Delete(getWriteContext(e.request), e.path); err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	writer.WriteHeader(http.StatusNoContent)
+	e.writeResponse(http.StatusNoContent, "", nil)
 	return nil
 }

@@ -31,7 +31,8 @@ func getPublicStatus(urlPath string) object {
 }
 
 // serveSystem answers the authenticated calls that clients make before KV calls.
-func serveSystem(writer http.ResponseWriter, request *http.Request) error {
+func (e *exchange) serveSystem() error {
+	request := e.request
 	if request.Method != http.MethodGet {
 		return newUnsupportedError(request)
 	}
@@ -39,15 +40,20 @@ func serveSystem(writer http.ResponseWriter, request *http.Request) error {
 		if mount, _, _ := strings.Cut(mountPath, "/"); mount != "secret" {
 			return newInvalidError(`mount %.40q does not exist: the only mount is "secret"`, mount)
 		}
-		writeWrappedObject(writer, object{"path": "secret/", "type": "kv", "options": object{"version": "2"}})
+		e.writeWrappedObject(object{"path": "secret/", "type": "kv", "options": object{"version": "2"}})
 		return nil
 	}
 	if request.URL.Path != "/v1/auth/token/lookup-self" {
 		return newUnsupportedError(request)
 	}
-	writeWrappedObject(writer, object{
-		"id": getRequestToken(request), "accessor": "", "policies": []string{"default"}, "ttl": 0,
-		"renewable": false, "display_name": "token", "meta": nil, "type": "service",
-	})
+	description := object{
+		"id": getRequestToken(request), "accessor": e.token.Accessor, "policies": []string{"default"}, "ttl": 0, "expire_time": nil,
+		"renewable": false, "display_name": e.token.Name, "meta": object{"rights": e.token.Rights}, "type": "service",
+	}
+	if expiresAt := e.token.ExpiresAt; !expiresAt.IsZero() {
+		// A ttl of 0 would mean no expiry.
+		description["ttl"], description["expire_time"] = max(1, int64(time.Until(expiresAt).Seconds())), expiresAt
+	}
+	e.writeWrappedObject(description)
 	return nil
 }

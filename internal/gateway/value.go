@@ -39,6 +39,7 @@ func parseData(data []byte) ([]byte, error) {
 		return nil, err
 	}
 	if value, isEnvelope := decodeRawEnvelope(text); isEnvelope {
+		clear(text)
 		return value, nil
 	}
 	return append(text, objectSuffix...), nil
@@ -61,11 +62,15 @@ func getObjectText(value []byte) (text []byte, isObject bool) {
 	if !hasSuffix {
 		return nil, false
 	}
-	if compactText, err := compactObject(text); err != nil || !bytes.Equal(compactText, text) {
+	compactText, err := compactObject(text)
+	defer clear(compactText)
+	// Compaction only removes bytes.
+	if err != nil || len(compactText) != len(text) {
 		return nil, false
 	}
 	// The mutual recursion ends because each level decodes to a shorter value.
-	_, isEnvelope := decodeRawEnvelope(text)
+	decoded, isEnvelope := decodeRawEnvelope(text)
+	clear(decoded)
 	return text, !isEnvelope
 }
 
@@ -84,14 +89,19 @@ func decodeRawEnvelope(text []byte) (value []byte, isEnvelope bool) {
 			return nil, false
 		}
 		encoded = []byte(unescaped)
+		defer clear(encoded)
 	}
 	value, err := strictBase64.AppendDecode(nil, encoded)
 	// The length comparison rejects line breaks, which the decoder skips.
 	if err != nil || strictBase64.EncodedLen(len(value)) != len(encoded) {
+		clear(value)
 		return nil, false
 	}
-	_, isObject := getObjectText(value)
-	return value, !isObject
+	if _, isObject := getObjectText(value); isObject {
+		clear(value)
+		return nil, false
+	}
+	return value, true
 }
 
 // compactObject validates the JSON object data and removes its whitespace. Its
@@ -105,6 +115,7 @@ func compactObject(data []byte) ([]byte, error) {
 	}
 	text := bytes.NewBuffer(make([]byte, 0, len(data)+len(objectSuffix)))
 	if json.Compact(text, data) != nil || !bytes.HasPrefix(text.Bytes(), []byte("{")) {
+		clear(text.Bytes()[:text.Cap()])
 		return nil, errors.New("data is not a JSON object")
 	}
 	return text.Bytes(), nil

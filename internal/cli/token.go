@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/client"
+	"sharevault/internal/access"
+	"sharevault/internal/token"
+)
+
+const defaultTokenLifetime = 30 * 24 * time.Hour
+
+// tokenFlags are the flags of every token command.
+type tokenFlags struct {
+	operationFlags
+	isJSON bool
+}
+
+func (f *tokenFlags) addFlags(command *cobra.Command) {
+	f.operationFlags.addFlags(command)
+	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
+}
+
+func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.Context, *client.Client) error) error {
+	f.configFile = f.getOperatorConfigFile()
+	return f.runOperation(ctx, operation)
+}
+
+func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "token",
+		Short: "Create, revoke and list gateway tokens",
+		Long:  "Manage the tokens that gateways accept. Changes need an operator certificate.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newTokenCreateCommand(), newTokenRevokeCommand(), newTokenListCommand())
+	return command
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	var flags tokenFlags
+	var grants []string
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use:   "create NAME --allow PERMISSIONS:PREFIX",
+		Short: "Create a token and print it once",
+		Long: "Create a token that every gateway accepts at once. The token goes to standard\n" +
+			"output and its accessor to standard error. NAME appears in access logs." + exitCodeHelp,
+		Example: "  VAULT_TOKEN=$(sharevault token create billing --allow read+write:accounts --allow read:shared --ttl 24h)",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			rights, err := access.ParseRights(grants...)
+			if err != nil {
+				return err
+			}
+			return flags.runAsOperator(command.Context(), func(ctx context.Context, vault *client.Client) error {
+				text, record, err := token.Create(ctx, vault, arguments[0], rights, lifetime)
+				if err != nil {
+					return err
+				}
+				if flags.isJSON {
+					return json.NewEncoder(command.OutOrStdout()).Encode(struct {
+						Token string `json:"token"`
+						token.Record
+					}{text, record})
+				}
+				fmt.Fprintf(command.ErrOrStderr(), "created token %s, accessor %s, expires %s\n", record.Name, record.Accessor, formatTokenExpiry(record))
+				_, err = fmt.Fprintln(command.OutOrStdout(), text)
+				return err
+			})
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().StringArrayVar(&grants, "allow", nil, `grant, such as read+write+delete:app/db; the prefix "*" covers all paths; repeatable`)
+	command.Flags().DurationVar(&lifetime, "ttl", defaultTokenLifetime, "time until the token expires; 0 means never")
+	cobra.CheckErr(command.MarkFlagRequired("allow"))
+	return command
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	var flags tokenFlags
+	command := &cobra.Command{
+		Use:   "revoke ACCESSOR",
+		Short: "Revoke a token",
+		Long: fmt.Sprintf("Revoke the token of ACCESSOR, which `token list` and the access log show. Gateways\n"+
+			"refuse it after about %v, and at the latest after token_max_age_seconds (default %v).", token.RefreshInterval, token.DefaultMaxAge) + exitCodeHelp,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.runAsOperator(command.Context(), func(ctx context.Context, vault *client.Client) error {
+				record, err := token.Revoke(ctx, vault, arguments[0])
+				if err != nil {
+					return err
+				}
+				if flags.isJSON {
+					return json.NewEncoder(command.OutOrStdout()).Encode(record)
+				}
+				_, err = fmt.Fprintf(command.OutOrStdout(), "revoked token %s, accessor %s\n", record.Name, record.Accessor)
+				return err
+			})
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
+
+func newTokenListCommand() *cobra.Command {
+	var flags tokenFlags
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List the tokens that have not expired",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.runAsOperator(command.Context(), func(ctx context.Context, vault *client.Client) error {
+				records, err := token.List(ctx, vault)
+				if err != nil {
+					return err
+				}
+				if flags.isJSON {
+					return json.NewEncoder(command.OutOrStdout()).Encode(append([]token.Record{}, records...))
+				}
+				return printTokenTable(command.OutOrStdout(), records)
+			})
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
+
+func printTokenTable(output io.Writer, records []token.Record) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ACCESSOR\tNAME\tEXPIRES\tRIGHTS")
+	for _, record := range records {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%v\n", record.Accessor, record.Name, formatTokenExpiry(record), record.Rights)
+	}
+	return table.Flush()
+}
+
+func formatTokenExpiry(record token.Record) string {
+	if record.ExpiresAt.IsZero() {
+		return "never"
+	}
+	return record.ExpiresAt.Format(time.RFC3339)
+}

@@ -1,0 +1,41 @@
+// Package gatewaytest provides in-memory substitutes for a gateway's token
+// verifier and access log. Only tests import it.
+package gatewaytest
+
+import (
+	"context"
+	"sync"
+
+	"sharevault/internal/accesslog"
+	"sharevault/internal/token"
+)
+
+// Tokens maps the text of each accepted token to its record.
+type Tokens map[string]token.Record
+
+// VerifyToken returns the record of text.
+func (t Tokens) VerifyToken(_ context.Context, text string) (token.Record, error) {
+	record, isKnown := t[text]
+	if !isKnown {
+		return record, token.ErrUnknown
+	}
+	return record, nil
+}
+
+// Log collects records. Access its fields only while no request runs.
+type Log struct {
+	Records []accesslog.Record
+	// Err, if set, fails every Append.
+	Err   error
+	mutex sync.Mutex
+}
+
+// Append adds a copy of record to Records.
+func (l *Log) Append(record *accesslog.Record) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.Err == nil {
+		l.Records = append(l.Records, *record)
+	}
+	return l.Err
+}

@@ -1,0 +1,130 @@
+package token
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/access"
+	"sharevault/internal/codec"
+)
+
+const maxRetryDelay = 100 * time.Millisecond
+
+// ErrNoAccessor reports a revocation of a token that the table does not hold.
+var ErrNoAccessor = errors.New("no token has this accessor")
+
+// Store is the part of [client.Client] that changes the table. Nodes accept its
+// writes only with an operator certificate.
+type Store interface {
+	Reader
+	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
+}
+
+// Create adds a token and returns its text, which is stored nowhere. A lifetime
+// of 0 means no expiry.
+func Create(ctx context.Context, store Store, name string, rights access.Rights, lifetime time.Duration) (text string, record Record, err error) {
+	switch {
+	case !namePattern.MatchString(name):
+		return "", Record{}, errors.New(`token name must have 1 to 64 letters, digits, "_", ".", "@" or "-", and start with a letter or digit`)
+	case rights.IsZero():
+		return "", Record{}, errors.New("token has no rights, expected at least one grant")
+	case lifetime < 0:
+		return "", Record{}, fmt.Errorf("token lifetime is %v, expected 0 or more", lifetime)
+	}
+	text = generateText()
+	record = Record{Name: name, Rights: rights, CreatedAt: time.Now().UTC().Truncate(time.Millisecond)}
+	record.digest, _ = hashText(text)
+	record.Accessor = record.digest.formatAccessor()
+	if lifetime > 0 {
+		record.ExpiresAt = record.CreatedAt.Add(lifetime).Truncate(time.Millisecond)
+	}
+	err = updateTable(ctx, store, func(current *table) (isChanged bool) {
+		if isChanged = current.findAccessor(record.Accessor) < 0; isChanged {
+			current.records = append(current.records, record)
+		}
+		return isChanged
+	})
+	if err != nil {
+		return "", Record{}, err
+	}
+	return text, record, nil
+}
+
+// Revoke removes the token of accessor. Its errors never quote accessor, which
+// may be a token that was passed by mistake.
+func Revoke(ctx context.Context, store Store, accessor string) (record Record, err error) {
+	err = updateTable(ctx, store, func(current *table) (isChanged bool) {
+		index := current.findAccessor(accessor)
+		if index >= 0 {
+			record = current.records[index]
+			current.records = slices.Delete(current.records, index, index+1)
+		}
+		return index >= 0
+	})
+	if err == nil && record.Accessor == "" {
+		err = ErrNoAccessor
+	}
+	return record, err
+}
+
+// List returns the tokens that have not expired, oldest first.
+func List(ctx context.Context, store Reader) ([]Record, error) {
+	current, _, err := readTable(ctx, store)
+	current.removeExpiredRecords()
+	return current.records, err
+}
+
+func (t *table) findAccessor(accessor string) int {
+	return slices.IndexFunc(t.records, func(record Record) bool { return record.Accessor == accessor })
+}
+
+func (t *table) removeExpiredRecords() {
+	now := time.Now()
+	t.records = slices.DeleteFunc(t.records, func(record Record) bool { return record.IsExpired(now) })
+}
+
+// updateTable applies the idempotent function change until a write of its result
+// succeeds, it changes nothing, or ctx ends.
+func updateTable(ctx context.Context, store Store, change func(*table) (isChanged bool)) error {
+	// A later refusal does not prove that an indeterminate write has no effect.
+	var indeterminateErr error
+	for {
+		err := attemptUpdate(ctx, store, change)
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, client.ErrIndeterminate):
+			indeterminateErr = err
+		case !errors.Is(err, client.ErrConflict):
+			return cmp.Or(indeterminateErr, err)
+		}
+		select {
+		case <-ctx.Done():
+			return cmp.Or(indeterminateErr, fmt.Errorf("%w: concurrent changes of the token table: %w", client.ErrUnavailable, ctx.Err()))
+		case <-time.After(rand.N(maxRetryDelay)):
+		}
+	}
+}
+
+func attemptUpdate(ctx context.Context, store Store, change func(*table) (isChanged bool)) error {
+	current, version, err := readTable(ctx, store)
+	if err != nil || !change(&current) {
+		return err
+	}
+	current.removeExpiredRecords()
+	value := codec.Encode(&current)
+	if len(value) > client.MaxSecretSize {
+		return fmt.Errorf("token table would have %d tokens in %d bytes, the limit is %d bytes; revoke unused tokens",
+			len(current.records), len(value), client.MaxSecretSize)
+	}
+	if _, err := store.CheckAndSet(ctx, TablePath, value, version); err != nil {
+		return fmt.Errorf("write token table: %w", err)
+	}
+	return nil
+}
