@@ -155,6 +155,12 @@ func (r Rights) Allows(required Permission, path string) bool {
 	return r.GetPermissions(path)&required == required
 }
 
+// AllowsEverywhere reports whether r permits required on every path that is not reserved.
+func (r Rights) AllowsEverywhere(required Permission) bool {
+	// No prefix other than anyPrefix covers the empty path.
+	return r.Allows(required, "")
+}
+
 // IsZero reports whether r permits nothing.
 func (r Rights) IsZero() bool { return r.table == "" }
 

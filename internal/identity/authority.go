@@ -13,11 +13,15 @@ import (
 	"net"
 	"net/url"
 	"time"
+
+	"sharevault/internal/atomicfile"
 )
+
+// DefaultLifetime is the validity period of a peer's certificate.
+const DefaultLifetime = 365 * 24 * time.Hour
 
 const (
 	authorityLifetime = 20 * 365 * 24 * time.Hour
-	peerLifetime      = 10 * 365 * 24 * time.Hour
 	// httpsLifetime is below the limit of 825 days that Apple's verifier enforces.
 	httpsLifetime = 2 * 365 * 24 * time.Hour
 	// maxClockSkew is subtracted from the start of each validity period.
@@ -64,30 +68,68 @@ func (a *Authority) Save(certificateFile, keyFile string) error {
 	return saveKeyPair(certificateFile, keyFile, a.certificate, a.key)
 }
 
-// Issue generates a key and a certificate that names peer. Only a node's
-// certificate is valid for a TLS server.
+// Issue is [Authority.IssueWithLifetime] with [DefaultLifetime].
 func (a *Authority) Issue(peer Peer) (*Credentials, error) {
-	if err := peer.validateFields(); err != nil {
-		return nil, err
-	}
+	return a.IssueWithLifetime(peer, DefaultLifetime)
+}
+
+// IssueWithLifetime generates a key and a certificate that names peer and expires
+// after lifetime. Only a node's certificate is valid for a TLS server.
+func (a *Authority) IssueWithLifetime(peer Peer, lifetime time.Duration) (*Credentials, error) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	// The common name has a space, so no HTTPS client can match it to a host name.
-	template := newTemplate("sharevault "+peer.Role.String(), peerLifetime)
-	template.URIs = []*url.URL{peer.formatURI()}
-	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if peer.Role == RoleNode {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	}
-	certificate, err := a.signCertificate(template, publicKey)
+	certificate, err := a.certifyPeer(peer, publicKey, lifetime)
 	if err != nil {
 		return nil, err
 	}
 	authorities := x509.NewCertPool()
 	authorities.AddCert(a.certificate)
-	return &Credentials{peer: peer, certificate: certificate, key: key, authorities: authorities}, nil
+	credentials := new(Credentials)
+	credentials.current.Store(&Snapshot{Peer: peer, Certificate: certificate, key: key, Authorities: authorities})
+	return credentials, nil
+}
+
+// RenewCertificate replaces certificateFile with a certificate of the same peer
+// and key that expires after lifetime. The previous one may have expired, but an
+// authority in authorityFile must have signed it.
+func (a *Authority) RenewCertificate(authorityFile, certificateFile string, lifetime time.Duration) (Peer, error) {
+	authorities, err := loadAuthorities(authorityFile)
+	if err != nil {
+		return Peer{}, err
+	}
+	previous, err := loadCertificate(certificateFile)
+	if err != nil {
+		return Peer{}, err
+	}
+	peer, err := VerifyIssuer(authorities, previous)
+	if err != nil {
+		return Peer{}, fmt.Errorf("verify certificate %s with authority %s: %w", certificateFile, authorityFile, err)
+	}
+	certificate, err := a.certifyPeer(peer, previous.PublicKey, lifetime)
+	if err != nil {
+		return Peer{}, err
+	}
+	return peer, atomicfile.Write(certificateFile, EncodeCertificate(certificate))
+}
+
+func (a *Authority) certifyPeer(peer Peer, publicKey crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
+	if err := peer.validateFields(); err != nil {
+		return nil, err
+	}
+	if lifetime <= 0 || time.Now().Add(lifetime).After(a.certificate.NotAfter) {
+		return nil, fmt.Errorf("lifetime is %v, expected a positive duration that ends before the authority expires at %s",
+			lifetime, a.certificate.NotAfter.Format(time.RFC3339))
+	}
+	// The common name has a space, so no HTTPS client can match it to a host name.
+	template := newTemplate("sharevault "+peer.Role.String(), lifetime)
+	template.URIs = []*url.URL{peer.formatURI()}
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if peer.Role == RoleNode {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	return a.signCertificate(template, publicKey)
 }
 
 // IssueHTTPS generates an ECDSA P-256 key and a server certificate for hosts,

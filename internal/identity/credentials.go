@@ -6,68 +6,166 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
 )
 
-// Credentials holds one peer's certificate and private key, and the
-// authorities that it trusts. It is immutable.
-type Credentials struct {
-	peer        Peer
-	certificate *x509.Certificate
+// Snapshot is one version of a peer's certificate, key and trusted authorities.
+// It is immutable.
+type Snapshot struct {
+	Peer        Peer
+	Certificate *x509.Certificate
+	Authorities *x509.CertPool
 	key         ed25519.PrivateKey
-	authorities *x509.CertPool
 }
-
-// LoadCredentials reads three PEM files. It verifies that the key matches the
-// certificate and that a certificate in authorityFile signed it.
-func LoadCredentials(authorityFile, certificateFile, keyFile string) (*Credentials, error) {
-	authorityPEM, err := os.ReadFile(authorityFile)
-	if err != nil {
-		return nil, fmt.Errorf("read authority certificate: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(authorityPEM) {
-		return nil, fmt.Errorf("authority file %s contains no PEM certificate", authorityFile)
-	}
-	certificate, key, err := loadKeyPair(certificateFile, keyFile)
-	if err != nil {
-		return nil, err
-	}
-	credentials := &Credentials{certificate: certificate, authorities: authorities}
-	if credentials.peer, err = credentials.VerifyPeer(certificate, x509.ExtKeyUsageClientAuth); err != nil {
-		return nil, fmt.Errorf("verify certificate %s with authority %s: %w", certificateFile, authorityFile, err)
-	}
-	// VerifyPeer accepts only Ed25519 certificates, and key matches certificate.
-	credentials.key, _ = key.(ed25519.PrivateKey)
-	return credentials, nil
-}
-
-// Save writes the certificate and the private key as PEM files with mode 0600.
-func (c *Credentials) Save(certificateFile, keyFile string) error {
-	return saveKeyPair(certificateFile, keyFile, c.certificate, c.key)
-}
-
-// GetPeer returns the identity in the certificate.
-func (c *Credentials) GetPeer() Peer { return c.peer }
-
-// GetSigningKey returns the certificate's private key. The caller must not modify it.
-func (c *Credentials) GetSigningKey() ed25519.PrivateKey { return c.key }
 
 // GetTLSCertificate returns the certificate and the key for a [tls.Config].
-func (c *Credentials) GetTLSCertificate() tls.Certificate {
-	return tls.Certificate{Certificate: [][]byte{c.certificate.Raw}, PrivateKey: c.key, Leaf: c.certificate}
+func (s *Snapshot) GetTLSCertificate() tls.Certificate {
+	return tls.Certificate{Certificate: [][]byte{s.Certificate.Raw}, PrivateKey: s.key, Leaf: s.Certificate}
 }
 
-// GetAuthorities returns the trusted authorities. The caller must not modify them.
-func (c *Credentials) GetAuthorities() *x509.CertPool { return c.authorities }
+// SignMessage returns the signature of message under the certificate's key.
+func (s *Snapshot) SignMessage(message []byte) []byte { return ed25519.Sign(s.key, message) }
 
 // VerifyPeer returns the identity in certificate if a trusted authority signed
 // it, it is within its validity period, and it permits usage.
-func (c *Credentials) VerifyPeer(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Peer, error) {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: c.authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+func (s *Snapshot) VerifyPeer(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Peer, error) {
+	return verifyPeer(certificate, x509.VerifyOptions{Roots: s.Authorities, KeyUsages: []x509.ExtKeyUsage{usage}})
+}
+
+// String describes the identity, so that formatting s never prints the key.
+func (s *Snapshot) String() string { return "credentials of " + s.Peer.String() }
+
+// VerifyIssuer returns the identity in certificate if one of authorities signed
+// it. The certificate may have expired.
+func VerifyIssuer(authorities *x509.CertPool, certificate *x509.Certificate) (Peer, error) {
+	return verifyPeer(certificate, x509.VerifyOptions{
+		Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, CurrentTime: certificate.NotAfter,
+	})
+}
+
+func verifyPeer(certificate *x509.Certificate, options x509.VerifyOptions) (Peer, error) {
+	if _, err := certificate.Verify(options); err != nil {
 		return Peer{}, err
 	}
 	return ParsePeer(certificate)
 }
 
+// Credentials holds the current [Snapshot] of one peer. It is safe for concurrent use.
+type Credentials struct {
+	current atomic.Pointer[Snapshot]
+	// files is zero for credentials that were not loaded.
+	files credentialFiles
+
+	reloadMutex sync.Mutex
+	// loadedStamps identifies the content of files from which current was loaded.
+	loadedStamps fileStamps
+}
+
+type credentialFiles struct{ authorityFile, certificateFile, keyFile string }
+
+// fileStamps holds the status of the authority file and the certificate file. An
+// element is nil if its file is unreadable.
+type fileStamps [2]os.FileInfo
+
+func (f credentialFiles) getStamps() (stamps fileStamps) {
+	stamps[0], _ = os.Stat(f.authorityFile)
+	stamps[1], _ = os.Stat(f.certificateFile)
+	return stamps
+}
+
+func (s fileStamps) isEqual(other fileStamps) bool {
+	for index, stamp := range s {
+		if !os.SameFile(stamp, other[index]) || !stamp.ModTime().Equal(other[index].ModTime()) || stamp.Size() != other[index].Size() {
+			return false
+		}
+	}
+	return true
+}
+
+func (f credentialFiles) loadSnapshot() (*Snapshot, error) {
+	authorities, err := loadAuthorities(f.authorityFile)
+	if err != nil {
+		return nil, err
+	}
+	certificate, key, err := loadKeyPair(f.certificateFile, f.keyFile)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{Certificate: certificate, Authorities: authorities}
+	if snapshot.Peer, err = snapshot.VerifyPeer(certificate, x509.ExtKeyUsageClientAuth); err != nil {
+		return nil, fmt.Errorf("verify certificate %s with authority %s: %w", f.certificateFile, f.authorityFile, err)
+	}
+	// VerifyPeer accepts only Ed25519 certificates, and key matches certificate.
+	snapshot.key, _ = key.(ed25519.PrivateKey)
+	return snapshot, nil
+}
+
+// LoadCredentials reads three PEM files. It verifies that the key matches the
+// certificate and that a certificate in authorityFile signed it.
+func LoadCredentials(authorityFile, certificateFile, keyFile string) (*Credentials, error) {
+	c := &Credentials{files: credentialFiles{authorityFile, certificateFile, keyFile}}
+	c.loadedStamps = c.files.getStamps()
+	snapshot, err := c.files.loadSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	c.current.Store(snapshot)
+	return c, nil
+}
+
+// ReloadFiles adopts the files of loaded credentials if they have changed. On
+// error, the current snapshot stays. The certificate must name the same holder. A
+// node's must also keep its key, which signs the key agreements of its group.
+func (c *Credentials) ReloadFiles() error {
+	if c.files == (credentialFiles{}) {
+		return nil
+	}
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	stamps := c.files.getStamps()
+	if stamps.isEqual(c.loadedStamps) {
+		return nil
+	}
+	renewed, err := c.files.loadSnapshot()
+	switch previous := c.GetSnapshot(); {
+	case err != nil:
+		return err
+	case !renewed.Peer.IsSameHolder(previous.Peer):
+		return fmt.Errorf("certificate %s names %v, but the process runs as %v", c.files.certificateFile, renewed.Peer, previous.Peer)
+	case renewed.Peer.Role == RoleNode && !renewed.key.Equal(previous.key):
+		return fmt.Errorf("certificate %s has a new key, which a node adopts only at a restart", c.files.certificateFile)
+	}
+	c.current.Store(renewed)
+	c.loadedStamps = stamps
+	return nil
+}
+
+// GetSnapshot returns the current version. It takes no lock.
+func (c *Credentials) GetSnapshot() *Snapshot { return c.current.Load() }
+
+// Save writes the certificate and the private key as PEM files with mode 0600.
+func (c *Credentials) Save(certificateFile, keyFile string) error {
+	snapshot := c.GetSnapshot()
+	return saveKeyPair(certificateFile, keyFile, snapshot.Certificate, snapshot.key)
+}
+
+// GetPeer returns the identity in the current certificate.
+func (c *Credentials) GetPeer() Peer { return c.GetSnapshot().Peer }
+
+// GetSigningKey returns the current private key. The caller must not modify it.
+func (c *Credentials) GetSigningKey() ed25519.PrivateKey { return c.GetSnapshot().key }
+
+// GetTLSCertificate is [Snapshot.GetTLSCertificate] of the current version.
+func (c *Credentials) GetTLSCertificate() tls.Certificate { return c.GetSnapshot().GetTLSCertificate() }
+
+// GetAuthorities returns the trusted authorities. The caller must not modify them.
+func (c *Credentials) GetAuthorities() *x509.CertPool { return c.GetSnapshot().Authorities }
+
+// VerifyPeer is [Snapshot.VerifyPeer] of the current version.
+func (c *Credentials) VerifyPeer(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Peer, error) {
+	return c.GetSnapshot().VerifyPeer(certificate, usage)
+}
+
 // String describes the identity, so that formatting c never prints the key.
-func (c *Credentials) String() string { return "credentials of " + c.peer.String() }
+func (c *Credentials) String() string { return c.GetSnapshot().String() }

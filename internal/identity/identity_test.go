@@ -52,7 +52,7 @@ func TestCredentialsRoundTrip(t *testing.T) {
 		if actual := credentials.GetPeer(); actual != expected {
 			t.Errorf("peer is %#v, expected %#v", actual, expected)
 		}
-		if _, err = credentials.VerifyPeer(credentials.certificate, x509.ExtKeyUsageServerAuth); (err == nil) != (expected.Role == RoleNode) {
+		if _, err = credentials.VerifyPeer(credentials.GetSnapshot().Certificate, x509.ExtKeyUsageServerAuth); (err == nil) != (expected.Role == RoleNode) {
 			t.Errorf("verification of %s as a server returned %v", expected, err)
 		}
 		info, err := os.Stat(keyFile)

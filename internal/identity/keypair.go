@@ -6,17 +6,46 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"os"
 
 	"sharevault/internal/atomicfile"
 )
+
+// EncodeCertificate returns certificate as a PEM block.
+func EncodeCertificate(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
+}
+
+func loadCertificate(file string) (*x509.Certificate, error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return nil, fmt.Errorf("certificate file %s contains no PEM block", file)
+	}
+	return x509.ParseCertificate(block.Bytes)
+}
+
+func loadAuthorities(file string) (*x509.CertPool, error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("read authority certificate: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("authority file %s contains no PEM certificate", file)
+	}
+	return authorities, nil
+}
 
 func encodeKeyPair(certificate *x509.Certificate, key crypto.Signer) (certificatePEM, keyPEM []byte, err error) {
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), nil
+	return EncodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), nil
 }
 
 func saveKeyPair(certificateFile, keyFile string, certificate *x509.Certificate, key crypto.Signer) error {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"sharevault/internal/access"
 	"sharevault/internal/placement"
 )
 
@@ -40,6 +41,27 @@ type Peer struct {
 	// Node and Incarnation are zero unless Role is RoleNode.
 	Node        placement.NodeID
 	Incarnation placement.Incarnation
+	// Rights is zero unless Role is RoleClient.
+	Rights access.Rights
+}
+
+// GetPermissions returns the operations that p may perform on path. Only an
+// operator changes reserved paths, and it has no access to any other path.
+func (p *Peer) GetPermissions(path string) access.Permission {
+	switch isReserved := access.IsReserved(path); {
+	case p.Role == RoleOperator && isReserved:
+		return access.AllPermissions
+	case p.Role == RoleClient && isReserved:
+		return access.Read
+	default:
+		return p.Rights.GetPermissions(path)
+	}
+}
+
+// IsSameHolder reports whether p and other differ in nothing but their rights.
+func (p Peer) IsSameHolder(other Peer) bool {
+	other.Rights = p.Rights
+	return p == other
 }
 
 func (p Peer) String() string {
@@ -63,6 +85,8 @@ func (p Peer) validateFields() error {
 		return fmt.Errorf("peer name has %d bytes, expected at most %d", len(p.Name), maxNameSize)
 	case p.Role != RoleNode && (p.Node != placement.NodeID{} || p.Incarnation != 0):
 		return fmt.Errorf("peer with role %s has a node identifier or an incarnation", p.Role)
+	case p.Role != RoleClient && !p.Rights.IsZero():
+		return fmt.Errorf("peer with role %s has rights, which only a client has", p.Role)
 	case p.Node.Member >= placement.GroupSize:
 		return fmt.Errorf("peer has member index %d, expected less than %d", p.Node.Member, placement.GroupSize)
 	case p.Role == RoleNode && p.Incarnation == 0:
@@ -78,11 +102,14 @@ func (p Peer) formatURI() *url.URL {
 		query.Set("member", strconv.Itoa(int(p.Node.Member)))
 		query.Set("incarnation", strconv.FormatUint(uint64(p.Incarnation), 10))
 	}
+	if !p.Rights.IsZero() {
+		query.Set("rights", p.Rights.String())
+	}
 	return &url.URL{Scheme: uriScheme, Host: uriFormatVersion, Path: "/" + p.Role.String(), RawQuery: query.Encode()}
 }
 
 // parseURI accepts only the exact output of formatURI. The final comparison
-// therefore also rejects malformed and out-of-range numbers.
+// therefore also rejects malformed rights and numbers.
 func parseURI(uri *url.URL) (Peer, error) {
 	query := uri.Query()
 	parseNumber := func(key string) uint64 {
@@ -94,6 +121,7 @@ func parseURI(uri *url.URL) (Peer, error) {
 		Node:        placement.NodeID{Group: placement.GroupID(parseNumber("group")), Member: placement.MemberIndex(parseNumber("member"))},
 		Incarnation: placement.Incarnation(parseNumber("incarnation")),
 	}
+	peer.Rights, _ = access.ParseRights(query.Get("rights"))
 	for role, name := range roleNames {
 		if uri.Path == "/"+name {
 			peer.Role = role
