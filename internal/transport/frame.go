@@ -18,10 +18,14 @@ const (
 	// kindProgress shows that a server receives data while a ping is still
 	// behind that data in the byte stream.
 	kindProgress
+	// kindCertificate replaces the sender's certificate. Either side sends it.
+	kindCertificate
 )
 
-// hasMessage reports whether frames of kind k have a message type and a body.
-func (k frameKind) hasMessage() bool { return k != kindPing && k != kindPong && k != kindProgress }
+// hasMessage reports whether frames of kind k carry a message of the caller.
+func (k frameKind) hasMessage() bool {
+	return k == kindRequest || k == kindNotification || k == kindReply || k == kindFailure
+}
 
 // headerSize is fixed, so that a reader validates a frame before it allocates
 // the body and needs no buffer to look ahead.
@@ -43,7 +47,7 @@ func appendFrame(buffer []byte, f frame) []byte {
 }
 
 // readFrame uses header as scratch space. The body is a new allocation.
-func readFrame(reader io.Reader, header *[headerSize]byte) (frame, error) {
+func readFrame(reader io.Reader, header *[headerSize]byte, maxBodySize uint32) (frame, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return frame{}, err
 	}
@@ -54,14 +58,17 @@ func readFrame(reader io.Reader, header *[headerSize]byte) (frame, error) {
 		messageType: header[9],
 		priority:    Priority(header[10]),
 	}
+	if f.kind == kindCertificate {
+		maxBodySize = maxCertificateFrameSize
+	}
 	switch {
-	case bodySize > MaxBodySize:
-		return frame{}, fmt.Errorf("frame declares %d body bytes, expected at most %d", bodySize, MaxBodySize)
-	case f.kind < kindRequest || f.kind > kindProgress || f.priority > PriorityBackground:
+	case bodySize > maxBodySize:
+		return frame{}, fmt.Errorf("frame declares %d body bytes, expected at most %d", bodySize, maxBodySize)
+	case f.kind < kindRequest || f.kind > kindCertificate || f.priority > PriorityBackground:
 		return frame{}, fmt.Errorf("frame has unknown kind %d or priority %d", f.kind, f.priority)
 	case bodySize == 0:
 		return f, nil
-	case !f.kind.hasMessage():
+	case !f.kind.hasMessage() && f.kind != kindCertificate:
 		return frame{}, fmt.Errorf("frame of kind %d declares %d body bytes, expected 0", f.kind, bodySize)
 	}
 	f.body = make([]byte, bodySize)

@@ -30,15 +30,23 @@ var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}
 
 // A secureConn is a connection after its handshake.
 type secureConn struct {
-	tlsConn     *tls.Conn
-	socket      *socket
+	tlsConn  *tls.Conn
+	socket   *socket
+	isServer bool
+	// localChallenge and peerChallenge are what each side signs in a renewal.
+	localChallenge, peerChallenge []byte
+
+	// The stream's mutex guards the remaining fields. Only the reader changes peer
+	// and certificate, so it reads them without the mutex.
 	peer        identity.Peer
 	certificate *x509.Certificate
+	// presented is the local certificate that the peer knows.
+	presented *identity.Snapshot
 }
 
 // newTLSConfig returns the settings common to both sides. CurvePreferences is
 // unset, so the key exchange is the standard library's X25519MLKEM768.
-func newTLSConfig(credentials *identity.Credentials) *tls.Config {
+func newTLSConfig(credentials *identity.Snapshot) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{credentials.GetTLSCertificate()},
@@ -48,15 +56,15 @@ func newTLSConfig(credentials *identity.Credentials) *tls.Config {
 	}
 }
 
-func newServerTLSConfig(credentials *identity.Credentials) *tls.Config {
+func newServerTLSConfig(credentials *identity.Snapshot) *tls.Config {
 	config := newTLSConfig(credentials)
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, credentials.GetAuthorities()
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, credentials.Authorities
 	return config
 }
 
 // newClientTLSConfig replaces the host name check, because a node's certificate
 // names no host. The dialer compares the certificate's identity after the handshake.
-func newClientTLSConfig(credentials *identity.Credentials) *tls.Config {
+func newClientTLSConfig(credentials *identity.Snapshot) *tls.Config {
 	config := newTLSConfig(credentials)
 	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection verifies the chain.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -82,18 +90,20 @@ func dialTCP(ctx context.Context, sourceAddress, address string) (*net.TCPConn, 
 	return tcpConn, err
 }
 
-// performHandshake secures conn with newTLSConn, which is tls.Client or
-// tls.Server. It closes conn on error.
-func performHandshake(
-	ctx context.Context, conn *net.TCPConn, newTLSConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
-) (*secureConn, error) {
+// performHandshake secures conn as its server or its dialer. It closes conn on error.
+func performHandshake(ctx context.Context, conn *net.TCPConn, isServer bool, credentials *identity.Snapshot) (*secureConn, error) {
 	socket, err := newSocket(conn)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secure := &secureConn{tlsConn: newTLSConn(socket, config), socket: socket}
+	secure := &secureConn{socket: socket, isServer: isServer, presented: credentials}
+	if isServer {
+		secure.tlsConn = tls.Server(socket, newServerTLSConfig(credentials))
+	} else {
+		secure.tlsConn = tls.Client(socket, newClientTLSConfig(credentials))
+	}
 	if err = secure.tlsConn.HandshakeContext(ctx); err == nil {
 		state := secure.tlsConn.ConnectionState()
 		secure.certificate = state.PeerCertificates[0]
@@ -101,6 +111,12 @@ func performHandshake(
 		if state.NegotiatedProtocol != protocolName {
 			err = errors.Join(err, fmt.Errorf("peer negotiated protocol %q, expected %q", state.NegotiatedProtocol, protocolName))
 		}
+	}
+	if err == nil {
+		secure.localChallenge, err = secure.getRenewalChallenge(isServer)
+	}
+	if err == nil {
+		secure.peerChallenge, err = secure.getRenewalChallenge(!isServer)
 	}
 	if err != nil {
 		_ = conn.Close()

@@ -27,7 +27,7 @@ func requireErrorContains(t *testing.T, err error, expected string) {
 
 // dialTLS opens a connection that has no session. modifyConfig may be nil.
 func (f *fixture) dialTLS(modifyConfig func(*tls.Config)) (*tls.Conn, error) {
-	config := newClientTLSConfig(f.issueCredentials(clientPeer))
+	config := newClientTLSConfig(f.issueCredentials(clientPeer).GetSnapshot())
 	if modifyConfig != nil {
 		modifyConfig(config)
 	}
@@ -117,7 +117,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 	binary.BigEndian.PutUint32(oversized, MaxBodySize+1)
 	for name, data := range map[string][]byte{
 		"oversized body":   oversized,
-		"unknown kind":     appendFrame(nil, frame{kind: kindProgress + 1}),
+		"unknown kind":     appendFrame(nil, frame{kind: kindCertificate + 1}),
 		"unknown priority": appendFrame(nil, frame{kind: kindRequest, priority: PriorityBackground + 1}),
 		"reply":            appendFrame(nil, frame{kind: kindReply}),
 		"ping with body":   appendFrame(nil, frame{kind: kindPing, body: []byte{1}}),
@@ -132,7 +132,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 
 func TestServerLimitsConnectionCount(t *testing.T) {
 	f := newFixture(t)
-	server, err := startServer("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, 1)
+	server, err := ListenWithOptions("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: 1})
 	requireNoError(t, err)
 	defer server.Close()
 	f.address.Store(new(server.GetAddress()))
@@ -149,7 +149,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(appendFrame(nil, frame{kind: kindPing}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := bytes.NewReader(data)
-		decoded, err := readFrame(reader, new([headerSize]byte))
+		decoded, err := readFrame(reader, new([headerSize]byte), MaxBodySize)
 		if err != nil {
 			return
 		}

@@ -73,12 +73,12 @@ func newInboundSession(conn *secureConn, flusher *flusher, traffic *trafficCount
 }
 
 // serveFrames returns when the connection ends or the peer sends an invalid frame.
-func (s *inboundSession) serveFrames(handler func(*Request)) {
+func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodySize uint32, handler func(*Request)) {
 	defer s.closeQueues()
 	signingKey, _ := s.conn.certificate.PublicKey.(ed25519.PublicKey) // identity.ParsePeer has checked the type.
 	var header [headerSize]byte
 	for {
-		f, err := readFrame(s.conn.tlsConn, &header)
+		f, err := readFrame(s.conn.tlsConn, &header, maxBodySize)
 		if err != nil {
 			return
 		}
@@ -93,6 +93,11 @@ func (s *inboundSession) serveFrames(handler func(*Request)) {
 			handler(request)
 		case kindPing:
 			_ = s.sendFrame(frame{kind: kindPong}) // Fails only on a closed stream.
+		case kindCertificate:
+			if s.acceptCertificate(credentials.GetSnapshot(), f.body) != nil {
+				return
+			}
+			signingKey, _ = s.conn.certificate.PublicKey.(ed25519.PublicKey)
 		default:
 			return
 		}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -188,7 +187,7 @@ func (l *link) openConnection() (*secureConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := performHandshake(l.pool.ctx, tcpConn, tls.Client, l.pool.tlsConfig)
+	conn, err := performHandshake(l.pool.ctx, tcpConn, false, l.pool.credentials.GetSnapshot())
 	if err != nil {
 		return nil, err
 	}
@@ -202,6 +201,9 @@ func (l *link) openConnection() (*secureConn, error) {
 	if err != nil {
 		_ = tcpConn.Close()
 		return nil, err
+	}
+	if onReplacement := l.pool.options.OnReplacement; onReplacement != nil && conn.peer.Incarnation > 1 {
+		onReplacement(conn.certificate)
 	}
 	return conn, nil
 }

@@ -80,9 +80,15 @@ func (s *outboundSession) attachConnection(conn *secureConn) bool {
 func (s *outboundSession) readReplies() error {
 	var header [headerSize]byte
 	for {
-		f, err := readFrame(s.conn.tlsConn, &header)
+		f, err := readFrame(s.conn.tlsConn, &header, MaxBodySize)
 		if err != nil {
 			return err
+		}
+		if f.kind == kindCertificate {
+			if err := s.acceptCertificate(s.link.pool.credentials.GetSnapshot(), f.body); err != nil {
+				return err
+			}
+			continue
 		}
 		if f.kind < kindReply {
 			return fmt.Errorf("server sent a frame of kind %d, expected a reply", f.kind)

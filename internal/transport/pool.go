@@ -2,7 +2,7 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"iter"
 	"sync"
@@ -24,6 +24,11 @@ type PoolOptions struct {
 	// OnDisconnect runs when the established connection for PriorityControl and
 	// PriorityClient breaks or times out. It must not block.
 	OnDisconnect func(placement.NodeID)
+	// OnReplacement receives the certificate of each dialed node whose incarnation
+	// is above 1. It must not block.
+	OnReplacement func(*x509.Certificate)
+	// OnReloadError runs at each check while the credentials' files are unusable.
+	OnReloadError func(error)
 	// SourceAddress is the local IP address to dial from. If it is empty, the
 	// kernel selects one.
 	SourceAddress string
@@ -43,14 +48,14 @@ type PeerState struct {
 // Pool sends messages to nodes, and dials each on first use. It is safe for
 // concurrent use.
 type Pool struct {
-	tlsConfig  *tls.Config
-	getAddress func(placement.NodeID) string
-	options    PoolOptions
-	partitions *partition.Filter // nil without PartitionFile
-	timeouts   timeouts
-	flusher    *flusher
-	monitor    monitor
-	overload   overloadEstimator
+	credentials *identity.Credentials
+	getAddress  func(placement.NodeID) string
+	options     PoolOptions
+	partitions  *partition.Filter // nil without PartitionFile
+	timeouts    timeouts
+	flusher     *flusher
+	monitor     monitor
+	overload    overloadEstimator
 	// ctx ends when the Pool closes.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -65,17 +70,19 @@ type Pool struct {
 type groupPeers [placement.GroupSize]peer
 
 // NewPool returns a Pool that calls getAddress for the host:port of each dial.
+// It reloads the files of credentials when they change.
 func NewPool(credentials *identity.Credentials, getAddress func(placement.NodeID) string, options PoolOptions) *Pool {
 	return newPoolWithTimeouts(credentials, getAddress, options, defaultTimeouts)
 }
 
 func newPoolWithTimeouts(credentials *identity.Credentials, getAddress func(placement.NodeID) string, options PoolOptions, timeouts timeouts) *Pool {
-	p := &Pool{tlsConfig: newClientTLSConfig(credentials), getAddress: getAddress, options: options, timeouts: timeouts, flusher: newFlusher()}
+	p := &Pool{credentials: credentials, getAddress: getAddress, options: options, timeouts: timeouts, flusher: newFlusher()}
 	p.partitions = newPartitionFilter(options)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.groups.Store(new([]*groupPeers))
 	p.monitor.wakeups = make(chan struct{}, 1)
 	p.goroutines.Go(func() { p.monitor.runChecks(p.ctx, p.checkSessions) })
+	p.StartPeriodicTask(certificateCheckInterval, p.checkCertificates)
 	return p
 }
 

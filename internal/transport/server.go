@@ -1,10 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -17,30 +18,46 @@ const (
 	acceptRetryDelay          = 50 * time.Millisecond
 )
 
+// ServerOptions holds the optional settings of a [Server].
+type ServerOptions struct {
+	// MaxClientBodySize replaces [MaxBodySize] for requests of the client role. A
+	// larger frame ends its connection before the body is allocated.
+	MaxClientBodySize uint32
+	// maxConnectionCount replaces defaultMaxConnectionCount.
+	maxConnectionCount int
+}
+
 // Server accepts connections from peers with a certificate of the cluster's authority.
 type Server struct {
-	listener           *net.TCPListener
-	tlsConfig          *tls.Config
-	handler            func(*Request)
-	flusher            *flusher
-	maxConnectionCount int
-	goroutines         sync.WaitGroup
+	listener    *net.TCPListener
+	credentials *identity.Credentials
+	handler     func(*Request)
+	flusher     *flusher
+	options     ServerOptions
+	stopChecks  context.CancelFunc
+	goroutines  sync.WaitGroup
 
 	mutex sync.Mutex
 	// conns has a nil value during a connection's handshake.
 	conns    map[*net.TCPConn]*inboundSession
 	traffic  map[identity.Peer]*trafficCounters
 	isClosed bool
+	// handshakes counts by source address, and sessions by identity.
+	handshakes quota[netip.Addr]
+	sessions   quota[identity.Peer]
 }
 
 // Listen serves address until [Server.Close]. handler runs on the reader
 // goroutine of each connection, in order of arrival. It must not block long,
 // because it delays that connection's replies and pings.
 func Listen(address string, credentials *identity.Credentials, handler func(*Request)) (*Server, error) {
-	return startServer(address, credentials, handler, defaultMaxConnectionCount)
+	return ListenWithOptions(address, credentials, handler, ServerOptions{})
 }
 
-func startServer(address string, credentials *identity.Credentials, handler func(*Request), maxConnectionCount int) (*Server, error) {
+// ListenWithOptions is [Listen] with optional settings.
+func ListenWithOptions(address string, credentials *identity.Credentials, handler func(*Request), options ServerOptions) (*Server, error) {
+	options.MaxClientBodySize = cmp.Or(options.MaxClientBodySize, MaxBodySize)
+	options.maxConnectionCount = cmp.Or(options.maxConnectionCount, defaultMaxConnectionCount)
 	config := net.ListenConfig{KeepAliveConfig: keepAliveConfig}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
@@ -48,11 +65,16 @@ func startServer(address string, credentials *identity.Credentials, handler func
 		return nil, err
 	}
 	s := &Server{
-		tlsConfig: newServerTLSConfig(credentials), handler: handler, flusher: newFlusher(), maxConnectionCount: maxConnectionCount,
-		conns: map[*net.TCPConn]*inboundSession{}, traffic: map[identity.Peer]*trafficCounters{},
+		credentials: credentials, handler: handler, flusher: newFlusher(), options: options,
+		handshakes: newQuota[netip.Addr](options.maxConnectionCount / handshakeShareDivisor),
+		sessions:   newQuota[identity.Peer](options.maxConnectionCount / peerShareDivisor),
+		conns:      map[*net.TCPConn]*inboundSession{}, traffic: map[identity.Peer]*trafficCounters{},
 	}
 	s.listener, _ = listener.(*net.TCPListener)
 	s.goroutines.Go(s.acceptConnections)
+	var ctx context.Context
+	ctx, s.stopChecks = context.WithCancel(context.Background())
+	s.goroutines.Go(func() { repeatTask(ctx, certificateCheckInterval, s.checkCertificates) })
 	return s, nil
 }
 
@@ -74,6 +96,7 @@ func (s *Server) ListTraffic() []Traffic {
 // handlers to return. A handler must not call it.
 func (s *Server) Close() {
 	_ = s.listener.Close() // Fails only if it is already closed.
+	s.stopChecks()
 	s.mutex.Lock()
 	s.isClosed = true
 	for conn, session := range s.conns {
@@ -106,28 +129,40 @@ func (s *Server) acceptConnections() {
 func (s *Server) admitConnection(conn *net.TCPConn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed || len(s.conns) >= s.maxConnectionCount {
+	if s.isClosed || len(s.conns) >= s.options.maxConnectionCount || !s.handshakes.acquireUnit(getSourceAddress(conn)) {
 		return false
 	}
 	s.conns[conn] = nil
 	return true
 }
 
-func (s *Server) removeConnection(conn *net.TCPConn) {
+func getSourceAddress(conn *net.TCPConn) netip.Addr {
+	address, _ := conn.RemoteAddr().(*net.TCPAddr)
+	return address.AddrPort().Addr()
+}
+
+func (s *Server) removeSession(conn *net.TCPConn, peer identity.Peer) {
 	_ = conn.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.conns, conn)
+	s.sessions.releaseUnit(peer)
 }
 
 func (s *Server) startSession(conn *net.TCPConn) {
-	secure, err := performHandshake(context.Background(), conn, tls.Server, s.tlsConfig)
-	if err != nil {
-		s.removeConnection(conn)
-		return
-	}
+	secure, err := performHandshake(context.Background(), conn, true, s.credentials.GetSnapshot())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.handshakes.releaseUnit(getSourceAddress(conn))
+	if err != nil || !s.sessions.acquireUnit(secure.peer) {
+		_ = conn.Close()
+		delete(s.conns, conn)
+		return
+	}
+	peer, maxBodySize := secure.peer, uint32(MaxBodySize)
+	if peer.Role == identity.RoleClient {
+		maxBodySize = s.options.MaxClientBodySize
+	}
 	if s.traffic[secure.peer] == nil {
 		s.traffic[secure.peer] = new(trafficCounters)
 	}
@@ -135,7 +170,7 @@ func (s *Server) startSession(conn *net.TCPConn) {
 	s.conns[conn] = session
 	// The reader is a new goroutine, because the handshake has grown this one's stack.
 	s.goroutines.Go(func() {
-		session.serveFrames(s.handler)
-		s.removeConnection(conn)
+		session.serveFrames(s.credentials, maxBodySize, s.handler)
+		s.removeSession(conn, peer)
 	})
 }
