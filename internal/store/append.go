@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"math"
 	"sync"
@@ -184,7 +183,7 @@ func (s *Store) applyRecord(owner *segment, applied *record) {
 	previousOwner.liveBytes -= getDiskUse(previous.size)
 	s.statistics.LiveBytes -= getDiskUse(previous.size)
 	if previousOwner.rewriteTime.IsZero() {
-		previousOwner.rewriteTime = time.Now().Add(s.options.ErasureDelay)
+		previousOwner.rewriteTime = s.getErasureDeadline(owner)
 		sendSignal(s.compactorSignal)
 	} else if s.hasExcessGarbage(targetGarbagePercent) {
 		sendSignal(s.compactorSignal)
@@ -197,11 +196,7 @@ func (s *Store) startSegment() error {
 	if s.lastSegmentNumber == math.MaxUint32 {
 		return errors.New("segment numbers are exhausted")
 	}
-	var salt [16]byte
-	if _, err := rand.Read(salt[:]); err != nil {
-		return err
-	}
-	started, err := newSegment(&s.options, s.lastSegmentNumber+1, salt)
+	started, err := newSegment(&s.options, s.lastSegmentNumber+1, generateSalt())
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,17 @@ func (s *Store) sleepFor(duration time.Duration) {
 	}
 }
 
+// getErasureDeadline returns when a value that a record in source makes obsolete
+// is due for removal. A replayed record has no time of its own, so it counts from
+// the creation of source, and no restart extends the deadline.
+func (s *Store) getErasureDeadline(source *segment) time.Time {
+	now := time.Now()
+	if source == s.activeSegment {
+		return now.Add(s.options.ErasureDelay)
+	}
+	return now.Add(s.options.ErasureDelay - max(0, now.Sub(source.getCreationTime())))
+}
+
 // hasExcessGarbage reports whether the bytes of obsolete values and tombstones
 // exceed percent of the live bytes plus one small segment. The caller holds mutex.
 func (s *Store) hasExcessGarbage(percent int64) bool {

@@ -77,6 +77,29 @@ func TestObsoleteValuesAreErased(t *testing.T) {
 	}
 }
 
+func TestRestartsDoNotPostponeErasure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const restartCount, valueSize = 4, 200
+		fs := storetest.NewFS()
+		s := openStore(t, makeOptions(fs))
+		putDurably(t, s, 0, makeValue(0, valueSize))
+		// The live value keeps the garbage below the ratio that starts a compaction.
+		putDurably(t, s, 1, makeValue(1, 10*valueSize))
+		valuePath := listPaths(fs, ".log")[0]
+		requireNoError(t, s.Delete(0, makeID(0)))
+		for restartIndex := range restartCount {
+			requireNoError(t, s.Close())
+			s = openStore(t, makeOptions(fs))
+			time.Sleep(store.DefaultErasureDelay/restartCount + time.Second)
+			if isPresent := slices.Contains(listPaths(fs, ".log"), valuePath); isPresent != (restartIndex < restartCount-1) {
+				t.Fatalf("after restart %d, segment of the deleted value is present: %t", restartIndex, isPresent)
+			}
+		}
+		requireValue(t, s, 1, makeValue(1, 10*valueSize))
+		requireGetError(t, s, 0, store.ErrNotFound)
+	})
+}
+
 func TestTombstoneOutlivesOlderValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := storetest.NewFS()

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 )
 
 // Open locks the directory, creating it if needed, and rebuilds the index. It
@@ -177,7 +176,7 @@ func (s *Store) recoverRecords(source *segment) ([]record, error) {
 	s.statistics.DamagedRecordCount += result.damagedCount
 	if result.damagedCount > 0 {
 		// A value with a damaged header is not indexed, but must still be erased.
-		source.rewriteTime = time.Now().Add(s.options.ErasureDelay)
+		source.rewriteTime = s.getErasureDeadline(source)
 	}
 	if tornCount := len(result.records) - result.committedCount; result.damagedCount > 0 || tornCount > 0 {
 		s.options.Logger.Warn("segment has damaged records or a torn tail",

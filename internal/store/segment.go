@@ -4,7 +4,9 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -33,6 +35,17 @@ type segmentName struct {
 	number   segmentNumber
 	salt     [16]byte
 	keyCheck [8]byte
+}
+
+// generateSalt returns the Unix time in seconds (4 bytes) and 12 random bytes.
+func generateSalt() (salt [16]byte) {
+	binary.BigEndian.PutUint32(salt[:], uint32(time.Now().Unix()))
+	_, _ = rand.Read(salt[4:]) // crypto/rand.Read never returns an error.
+	return salt
+}
+
+func (n segmentName) getCreationTime() time.Time {
+	return time.Unix(int64(binary.BigEndian.Uint32(n.salt[:])), 0)
 }
 
 var (

@@ -64,8 +64,8 @@ type Options struct {
 	OnFatal func(error)
 	// Logger receives damage and disk-full reports; nil discards them.
 	Logger *slog.Logger
-	// ErasureDelay is the running time after which compaction starts to remove a
-	// deleted or overwritten value; 0 selects [DefaultErasureDelay].
+	// ErasureDelay is the time, across restarts, after which compaction starts to
+	// remove a deleted or overwritten value; 0 selects [DefaultErasureDelay].
 	ErasureDelay time.Duration
 
 	minSegmentSize int64 // 0 selects defaultMinSegmentSize
