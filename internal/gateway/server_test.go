@@ -13,7 +13,7 @@ import (
 	"sharevault/internal/gateway/gatewaytest"
 )
 
-func TestServeHTTPSRejectsPlainHTTP(t *testing.T) {
+func TestServeHTTPSUsesHybridKeyExchangeAndRejectsPlainHTTP(t *testing.T) {
 	// The test server only provides a certificate and a client that trusts it.
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()
@@ -33,6 +33,9 @@ func TestServeHTTPSRejectsPlainHTTP(t *testing.T) {
 		}
 		if err := response.Body.Close(); err != nil || response.StatusCode != expectedStatus {
 			t.Errorf("%s: status = %d, error %v; expected %d", scheme, response.StatusCode, err, expectedStatus)
+		}
+		if scheme == "https" && response.TLS.CurveID != tls.X25519MLKEM768 {
+			t.Errorf("key exchange is %s, expected X25519MLKEM768", response.TLS.CurveID)
 		}
 	}
 	cancel()

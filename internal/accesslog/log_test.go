@@ -1,0 +1,108 @@
+package accesslog
+
+import (
+	"bytes"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openLog(t testing.TB, directory string, maxSize int64) *Log {
+	log, err := Open(directory, maxSize, slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	return log
+}
+
+// readRecords also requires private files.
+func readRecords(t *testing.T, directory string) (records []Record, totalSize int) {
+	entries, err := os.ReadDir(directory)
+	requireNoError(t, err)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		requireNoError(t, err)
+		if info.Mode() != 0o600 {
+			t.Errorf("%s has mode %v, expected 0600", entry.Name(), info.Mode())
+		}
+		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+		requireNoError(t, err)
+		totalSize += len(content)
+		for line := range bytes.Lines(content) {
+			records = append(records, Record{})
+			requireNoError(t, json.Unmarshal(line, &records[len(records)-1]))
+		}
+	}
+	return records, totalSize
+}
+
+func TestRotationKeepsTheLatestRecordsWithinTheLimit(t *testing.T) {
+	const maxSize, recordCount = 64 << 10, 1000
+	directory := t.TempDir()
+	log := openLog(t, directory, maxSize)
+	for version := uint64(1); version <= recordCount; version++ {
+		requireNoError(t, log.Append(&Record{Version: version}))
+		if version%300 == 0 {
+			requireNoError(t, log.Close())
+			log = openLog(t, directory, maxSize)
+		}
+	}
+	requireNoError(t, log.Close())
+	records, size := readRecords(t, directory)
+	if size > maxSize || size < maxSize*9/10 {
+		t.Errorf("log has %d bytes, expected slightly below %d", size, maxSize)
+	}
+	for index, record := range records {
+		if expected := uint64(recordCount - len(records) + index + 1); record.Version != expected {
+			t.Fatalf("record %d has version %d, expected %d", index, record.Version, expected)
+		}
+	}
+}
+
+func TestPathCannotForgeARecord(t *testing.T) {
+	directory, expected := t.TempDir(), Record{Path: `a","outcome":"success"}` + "\n{\x1b[2J\u2028", Outcome: "denied"}
+	log := openLog(t, directory, DefaultMaxSize)
+	defer log.Close()
+	requireNoError(t, log.Append(&expected))
+	if records, _ := readRecords(t, directory); len(records) != 1 || records[0] != expected {
+		t.Errorf("records before Close are %+v, expected %+v", records, expected)
+	}
+}
+
+func TestAppendRecoversFromAFailedRotation(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "access")
+	log := openLog(t, directory, maxFileCount)
+	defer log.Close()
+	requireNoError(t, log.Append(&Record{}))
+	requireNoError(t, os.RemoveAll(directory))
+	requireNoError(t, os.WriteFile(directory, nil, 0o600))
+	if log.Append(&Record{}) == nil {
+		t.Fatal("Append succeeded without a directory")
+	}
+	requireNoError(t, os.Remove(directory))
+	requireNoError(t, log.Append(&Record{}))
+}
+
+func BenchmarkAppend(b *testing.B) {
+	log := openLog(b, b.TempDir(), DefaultMaxSize)
+	defer log.Close()
+	record := Record{
+		Time: time.Now().UTC(), Request: "6ba7b810-9dad-11d1-80b4-00c04fd430c8", RemoteAddress: "192.0.2.10:50000", Accessor: "0123456789abcdef",
+		TokenName: "billing", Operation: "read", Path: "accounts/123456", Outcome: "success", Status: 200, Version: 3,
+	}
+	for b.Loop() {
+		if err := log.Append(&record); err != nil {
+			b.Fatal(err)
+		}
+	}
+	line, _ := json.Marshal(record)
+	b.ReportMetric(float64(len(line)+1), "bytes/record")
+}

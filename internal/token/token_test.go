@@ -1,0 +1,255 @@
+package token
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/access"
+	"sharevault/internal/clienttest"
+	"sharevault/internal/codec"
+)
+
+// faultyStore is a view of a store whose calls pass through the hooks that are set.
+type faultyStore struct {
+	*clienttest.MemoryStore
+	readCount  atomic.Int64
+	afterRead  atomic.Pointer[func(client.Secret) (client.Secret, error)]
+	afterWrite func() error
+}
+
+func newFaultyStore() *faultyStore { return &faultyStore{MemoryStore: &clienttest.MemoryStore{}} }
+
+func (s *faultyStore) Get(ctx context.Context, path string) (client.Secret, error) {
+	s.readCount.Add(1)
+	secret, err := s.MemoryStore.Get(ctx, path)
+	if hook := s.afterRead.Load(); hook != nil {
+		return (*hook)(secret)
+	}
+	return secret, err
+}
+
+func (s *faultyStore) CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
+	metadata, err := s.MemoryStore.CheckAndSet(ctx, path, value, expectedVersion)
+	if err == nil && s.afterWrite != nil {
+		err = s.afterWrite()
+	}
+	return metadata, err
+}
+
+func requireErrorIs(t testing.TB, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+func createToken(t testing.TB, store Store, lifetime time.Duration) (string, Record) {
+	t.Helper()
+	text, record, err := Create(t.Context(), store, "test", access.GetFullRights(), lifetime)
+	requireErrorIs(t, err, nil)
+	return text, record
+}
+
+func revokeToken(t *testing.T, store Store, record Record) {
+	t.Helper()
+	_, err := Revoke(t.Context(), store, record.Accessor)
+	requireErrorIs(t, err, nil)
+}
+
+func startVerifier(t testing.TB, store Reader) *Verifier {
+	verifier := NewVerifier(store, DefaultMaxAge)
+	var running sync.WaitGroup
+	running.Go(func() { verifier.Run(t.Context(), slog.New(slog.DiscardHandler)) })
+	t.Cleanup(running.Wait)
+	return verifier
+}
+
+func requireVerdict(t testing.TB, verifier *Verifier, text string, expected error) {
+	t.Helper()
+	_, err := verifier.VerifyToken(t.Context(), text)
+	requireErrorIs(t, err, expected)
+}
+
+func TestTokenWorksFromCreationUntilRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFaultyStore()
+		verifier := startVerifier(t, store)
+		synctest.Wait()
+		otherText, _ := createToken(t, store, 0)
+		text, record := createToken(t, store, 0)
+		if actual, err := verifier.VerifyToken(t.Context(), text); err != nil || actual != record {
+			t.Fatalf("record is %+v with error %v, expected %+v", actual, err, record)
+		}
+		readCount := store.readCount.Load()
+		requireVerdict(t, verifier, text, nil)
+		for _, invalidText := range []string{"", record.Accessor, text[:len(text)-1], strings.ToUpper(text)} {
+			requireVerdict(t, verifier, invalidText, ErrUnknown)
+		}
+		if count := store.readCount.Load() - readCount; count != 0 {
+			t.Errorf("known and malformed tokens caused %d reads, expected 0", count)
+		}
+		if stored, _ := store.Get(t.Context(), TablePath); bytes.Contains(stored.Value, []byte(text[len(textPrefix):])) {
+			t.Error("the table holds the token")
+		}
+		revokeToken(t, store, record)
+		time.Sleep(RefreshInterval)
+		synctest.Wait()
+		requireVerdict(t, verifier, text, ErrUnknown)
+		requireVerdict(t, verifier, otherText, nil)
+		_, err := Revoke(t.Context(), store, record.Accessor)
+		requireErrorIs(t, err, ErrNoAccessor)
+	})
+}
+
+func TestTokenExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFaultyStore()
+		text, _ := createToken(t, store, time.Minute)
+		verifier := startVerifier(t, store)
+		time.Sleep(time.Minute - time.Millisecond)
+		requireVerdict(t, verifier, text, nil)
+		time.Sleep(time.Millisecond)
+		requireVerdict(t, verifier, text, ErrExpired)
+		if records, err := List(t.Context(), store); err != nil || len(records) != 0 {
+			t.Errorf("List = %v, %v; expected no token", records, err)
+		}
+	})
+}
+
+func TestRevocationTakesEffectWithinMaxAgeDespiteFaults(t *testing.T) {
+	for name, afterRead := range map[string]func(client.Secret) (client.Secret, error){
+		"unavailable":     func(client.Secret) (client.Secret, error) { return client.Secret{}, client.ErrUnavailable },
+		"version 0":       func(client.Secret) (client.Secret, error) { return client.Secret{}, client.ErrNotFound },
+		"malformed table": func(secret client.Secret) (client.Secret, error) { secret.Value[0]++; return secret, nil },
+		// The read starts before the revocation and returns after it.
+		"delayed reply": func(secret client.Secret) (client.Secret, error) {
+			time.Sleep(DefaultMaxAge + waitTimeout/2)
+			return secret, nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := newFaultyStore()
+				validText, _ := createToken(t, store, 0)
+				text, record := createToken(t, store, 0)
+				verifier := startVerifier(t, store)
+				requireVerdict(t, verifier, text, nil)
+				store.afterRead.Store(&afterRead)
+				time.Sleep(RefreshInterval)
+				synctest.Wait()
+				revokeToken(t, store.MemoryStore, record)
+				time.Sleep(DefaultMaxAge / 2)
+				requireVerdict(t, verifier, validText, nil)
+				time.Sleep(DefaultMaxAge / 2)
+				requireVerdict(t, verifier, text, ErrUnavailable)
+				store.afterRead.Store(nil)
+				time.Sleep(2 * DefaultMaxAge)
+				requireVerdict(t, verifier, validText, nil)
+				requireVerdict(t, verifier, text, ErrUnknown)
+			})
+		})
+	}
+}
+
+func TestUnknownTokensCauseFewReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFaultyStore()
+		verifier := startVerifier(t, store)
+		var requests sync.WaitGroup
+		for range 1000 {
+			requests.Go(func() {
+				if _, err := verifier.VerifyToken(t.Context(), generateText()); err == nil {
+					t.Error("an unknown token was accepted")
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		requests.Wait()
+		if count, limit := store.readCount.Load(), int64(time.Second/minRefreshInterval)+2; count > limit {
+			t.Errorf("%d reads in 1 s, expected at most %d", count, limit)
+		}
+	})
+}
+
+func TestConcurrentAndIndeterminateChangesApplyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tokenCount = 20
+		store := newFaultyStore()
+		store.afterWrite = func() error { return client.ErrIndeterminate }
+		store.afterRead.Store(new(func(secret client.Secret) (client.Secret, error) {
+			if time.Sleep(time.Millisecond); secret.Version == 0 {
+				return secret, client.ErrNotFound
+			}
+			return secret, nil
+		}))
+		var operators sync.WaitGroup
+		for index := range tokenCount {
+			operators.Go(func() {
+				_, record, err := Create(t.Context(), store, fmt.Sprint(index%2), access.GetFullRights(), 0)
+				if err == nil && index%2 == 1 {
+					_, err = Revoke(t.Context(), store, record.Accessor)
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		operators.Wait()
+		records, err := List(t.Context(), store)
+		if err != nil || len(records) != tokenCount/2 || strings.Contains(fmt.Sprintf("%+v", records), "Name:1") {
+			t.Errorf("List = %+v, %v; expected %d tokens named 0", records, err, tokenCount/2)
+		}
+	})
+}
+
+func TestFullTableRefusesCreationUntilTokensExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFaultyStore()
+		rights, err := access.ParseRights("read:" + strings.Repeat("a", 4000))
+		for err == nil {
+			_, _, err = Create(t.Context(), store, "large", rights, time.Hour)
+		}
+		if !strings.Contains(err.Error(), "revoke unused tokens") {
+			t.Fatalf("error is %v, expected a full table", err)
+		}
+		time.Sleep(time.Hour)
+		_, _, err = Create(t.Context(), store, "large", rights, time.Hour)
+		requireErrorIs(t, err, nil)
+	})
+}
+
+func FuzzDecodeTable(f *testing.F) {
+	_, record := createToken(f, newFaultyStore(), time.Hour)
+	f.Add(codec.Encode(&table{records: []Record{record}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var decoded, repeated table
+		if codec.Decode(data, &decoded) != nil {
+			return
+		}
+		if err := codec.Decode(codec.Encode(&decoded), &repeated); err != nil || fmt.Sprint(decoded) != fmt.Sprint(repeated) {
+			t.Fatalf("table %v decodes as %v with error %v", decoded, repeated, err)
+		}
+	})
+}
+
+func BenchmarkVerifyToken(b *testing.B) {
+	store := newFaultyStore()
+	text, _ := createToken(b, store, time.Hour)
+	verifier := startVerifier(b, store)
+	requireVerdict(b, verifier, text, nil)
+	for b.Loop() {
+		if _, err := verifier.VerifyToken(b.Context(), text); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
