@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -113,8 +114,10 @@ func readSecretInput(command *cobra.Command, file string) ([]byte, error) {
 	var value []byte
 	readErrors := make(chan error, 1)
 	go func() {
-		var err error
-		value, err = io.ReadAll(io.LimitReader(input, client.MaxSecretSize+1))
+		// A buffer that grows would leave copies of the secret in memory.
+		buffer := bytes.NewBuffer(make([]byte, 0, client.MaxSecretSize+1+bytes.MinRead))
+		_, err := buffer.ReadFrom(io.LimitReader(input, client.MaxSecretSize+1))
+		value = buffer.Bytes()
 		readErrors <- err
 	}()
 	select {
@@ -122,6 +125,7 @@ func readSecretInput(command *cobra.Command, file string) ([]byte, error) {
 		return nil, context.Cause(command.Context())
 	case err := <-readErrors:
 		if len(value) > client.MaxSecretSize {
+			clear(value)
 			return nil, fmt.Errorf("%w: input exceeds %d bytes", client.ErrInvalidSize, client.MaxSecretSize)
 		}
 		return value, err

@@ -145,7 +145,9 @@ func (r *Reader) addShares(node placement.NodeID, shares []Share) {
 		for index, sender := range r.senders {
 			isRepeated = isRepeated || sender == node && r.shares[index].WriteID == share.WriteID
 		}
-		if !isRepeated {
+		if isRepeated {
+			clear(share.Data)
+		} else {
 			r.shares, r.senders = append(r.shares, share), append(r.senders, node)
 		}
 	}

@@ -28,6 +28,7 @@ func (s session) serveInventory(names []WriteName) ([]Holding, error) {
 			holding.HasItem, holding.Slot = true, sharing.Slot(position)
 		} else if item, isPresent := s.Replica.GetItem(name.Key, name.WriteID); isPresent {
 			holding.HasItem, holding.Slot = true, item.Slot
+			clear(item.Data)
 		}
 	}
 	return holdings, nil

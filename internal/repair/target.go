@@ -73,6 +73,9 @@ func (s session) storeSum(order *Order, terms []contribution) bool {
 	var err error
 	item.Data, err = sharing.SumContributions(summands)
 	defer clear(item.Data)
+	for _, summand := range summands {
+		clear(summand)
+	}
 	if err != nil || !isConsistent || !item.MatchesDigest() {
 		s.digestMismatchCount.Add(1)
 		return false

@@ -94,6 +94,7 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 		return errWrongDigest
 	}
 	if stored, err := r.loadItem(item.WriteID); err == nil {
+		clear(stored.Data)
 		if stored.ItemHeader != item.ItemHeader {
 			return errSecondSlot
 		}
@@ -157,6 +158,7 @@ func (r *Replica) ScanItems(prefix uint16) (removedCount int) {
 	for _, id := range r.Storage.ListIDs(TableItems, prefix) {
 		item, err := r.loadItem(sharing.WriteID(id))
 		if err == nil {
+			clear(item.Data)
 			// A record that cannot be read has already stopped the replica.
 			_ = r.trackItem(item.Key, func(state *keyState) error {
 				r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
