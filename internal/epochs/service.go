@@ -14,6 +14,7 @@ import (
 
 	"sharevault/internal/identity"
 	"sharevault/internal/membership"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 )
 
@@ -35,7 +36,9 @@ type Options struct {
 	OnChange func()
 	// OnFatal, if set, is called when a disk error has stopped the service.
 	OnFatal func(error)
-	Logger  *slog.Logger
+	// MessageLog, if set, receives the promises, confirmations and installations.
+	MessageLog *msglog.Writer
+	Logger     *slog.Logger
 }
 
 // Service maintains a node's epoch. It is safe for concurrent use.
@@ -214,6 +217,7 @@ func (s *Service) runMachine(machine *membership.Machine) {
 
 func (s *Service) applyOutput(output *membership.Output) {
 	s.publishView(output.View)
+	s.logEvents(output.Events)
 	if output.State != nil {
 		s.floors.Store(new(output.State.Floors))
 		select {

@@ -106,6 +106,8 @@ type Output struct {
 	Deadline time.Duration
 	// RoundError is why a key agreement was abandoned. Another round follows.
 	RoundError error
+	// Events are the steps that this member took in its rounds, in order.
+	Events []Event
 }
 
 // Machine is one life of one member. It is not safe for concurrent use.

@@ -124,6 +124,7 @@ func (m *Machine) promiseEpoch(proposal *Proposal) error {
 		m.state.Floors.raiseTo(&proposal.Incarnations)
 	}
 	m.round = &round{proposal: *proposal, startedAt: m.now, agreement: agreement, promiseSequence: m.saveState()}
+	m.reportEvent(EventPromise, m.self, [8]byte{})
 	return nil
 }
 
@@ -172,6 +173,9 @@ func (m *Machine) advanceRound() {
 		if contribution := r.agreement.GetContribution(); contribution.GetVersion() > r.sentVersion {
 			r.sentVersion = contribution.GetVersion()
 			m.broadcastRoundMessage(contribution)
+			if contribution.Confirmation != nil { // It is the last version.
+				m.reportEvent(EventConfirmation, m.self, r.agreement.GetFingerprint())
+			}
 		}
 		if err != nil {
 			r.agreement, r.hasFailed, m.output.RoundError = nil, true, err
@@ -190,6 +194,10 @@ func (m *Machine) installEpoch(result *tgdh.Result) {
 	m.state.Installed, m.state.WrapKey = r.proposal.Epoch, result.Keys.Wrap
 	m.state.Floors.raiseTo(&r.floors)
 	r.installSequence = m.saveState()
+	for member := range r.proposal.Members.Remove(m.self).All() {
+		m.reportEvent(EventConfirmation, member, result.Keys.Fingerprint)
+	}
+	m.reportEvent(EventInstall, m.self, result.Keys.Fingerprint)
 }
 
 func (m *Machine) broadcastRoundMessage(contribution *tgdh.Contribution) {

@@ -39,6 +39,8 @@ func ReferenceNode(node placement.NodeID) PeerReference {
 	return (PeerReference(node.Group)*placement.GroupSize + PeerReference(node.Member)) << 1
 }
 
+func referenceIndex(index uint32) PeerReference { return PeerReference(index<<1 | 1) }
+
 // peerDefinition adds an entry to the peer table of a segment.
 type peerDefinition struct {
 	index uint32

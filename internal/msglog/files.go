@@ -2,7 +2,6 @@ package msglog
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -29,6 +28,8 @@ type segmentFile interface {
 // chainFiles writes the segments of one chain. It is not safe for concurrent use.
 type chainFiles struct {
 	options Options
+	// signer is fixed, so that one key verifies the whole chain.
+	signer *identity.Snapshot
 	// header is that of the current segment, which does not exist while file is nil.
 	header    Header
 	file      segmentFile
@@ -68,7 +69,11 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	f := &chainFiles{options: options, signedAt: time.Now()}
 	binary.BigEndian.PutUint64(f.position.Chain[:], uint64(time.Now().UnixNano()))
 	_, _ = rand.Read(f.position.Chain[8:]) // It never fails.
-	f.header.certificateDER = options.Credentials.GetTLSCertificate().Certificate[0]
+	f.signer = options.Credentials.GetSnapshot()
+	f.header.certificateDER = f.signer.Certificate.Raw
+	if err := createDirectory(options.Directory); err != nil && !isDiskFull(err) {
+		return nil, fmt.Errorf("open message log: %w", err)
+	}
 	if options.LinksPredecessor {
 		var err error
 		if f.header.Predecessor, err = findPredecessor(options.Directory); errors.Is(err, ErrCorrupt) {
@@ -161,7 +166,7 @@ func (f *chainFiles) appendBlock(payload []byte) {
 
 func (f *chainFiles) appendCheckpoint(seal Seal) {
 	f.checkpoint = &Checkpoint{Position: f.position, Seal: seal}
-	copy(f.checkpoint.Signature[:], ed25519.Sign(f.options.Credentials.GetSigningKey(), f.checkpoint.getSignedBytes()))
+	copy(f.checkpoint.Signature[:], f.signer.SignMessage(f.checkpoint.getSignedBytes()))
 	var block blockEncoder
 	block.appendRecord(KindCheckpoint, f.checkpoint)
 	f.appendBlock(block.data)
@@ -204,7 +209,7 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 	}
 	now := time.Now()
 	f.header.Start, f.header.UnixMicroseconds = f.position, uint64(now.UnixMicro())
-	data, hash := encodeHeader(&f.header, f.options.Credentials.GetSigningKey())
+	data, hash := encodeHeader(&f.header, f.signer)
 	file, err := createSegmentFile(f.options.Directory, formatSegmentName(f.position.Chain, f.header.SegmentIndex), data)
 	if err != nil {
 		return err

@@ -86,6 +86,9 @@ type Digest [sha256.Size / 2]byte
 // Material describes one payload as a linear form: Coefficient times the item at
 // (Stripe, Slot) of the write, plus Masks. The two ends log equal values, except
 // for IsSent, IsRecovered and Peer. A retransmission is logged again.
+//
+// A helper's record of a repair contribution precedes its promise of any later
+// epoch, as does a [RepairCommit]. A target's record of a contribution may not.
 type Material struct {
 	Purpose Purpose
 	IsSent  bool

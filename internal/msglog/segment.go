@@ -2,7 +2,6 @@ package msglog
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -16,6 +15,7 @@ import (
 	"strconv"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/identity"
 )
 
 // A segment is segmentMagic and frames. A frame is a prefix (payload size, time,
@@ -51,9 +51,9 @@ func hashFrame(previous Hash, prefixAndPayload []byte) (hash Hash) {
 }
 
 // encodeHeader returns the start of a segment, and the hash that its first block extends.
-func encodeHeader(header *Header, key ed25519.PrivateKey) (data []byte, hash Hash) {
+func encodeHeader(header *Header, signer *identity.Snapshot) (data []byte, hash Hash) {
 	signed := codec.Append([]byte(headerLabel), header)
-	payload := append(ed25519.Sign(key, signed), signed[len(headerLabel):]...)
+	payload := append(signer.SignMessage(signed), signed[len(headerLabel):]...)
 	data = appendFrame([]byte(segmentMagic), &hash, header.UnixMicroseconds, payload)
 	return data, hash
 }

@@ -31,6 +31,8 @@ const (
 // not send or accept material.
 var ErrUnavailable = errors.New("message log is unavailable")
 
+var errNotCurrent = errors.New("the epoch of the record is no longer current")
+
 // Options configures a [Writer].
 type Options struct {
 	// Directory is created if it is absent.
@@ -60,29 +62,24 @@ type Writer struct {
 	peers        []identity.Peer
 	peerIndexes  map[identity.Peer]uint32
 	omittedCount omission
-	// waiters are called after the next sync. needsSync is false if all are lazy.
-	waiters   []waiter
-	needsSync bool
-	isClosed  bool
+	// waiters request a sync and receive its result. lazyWaiters request none, and
+	// are called after the next one that succeeds.
+	waiters     []func(error)
+	lazyWaiters []func()
+	isClosed    bool
 	// failure is not nil from a failed write until one succeeds.
 	failure error
 }
 
-type waiter struct {
-	onDurable func(error)
-	isLazy    bool
-}
-
-// Open starts a chain. If the disk is full, the writer starts unavailable.
+// Open starts a chain. It creates the first segment in the background, so that a
+// full disk makes the writer unavailable and does not stop the process.
 func Open(options Options) (*Writer, error) {
 	files, err := openChainFiles(options)
 	if err != nil {
 		return nil, err
 	}
 	w := &Writer{wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), peerIndexes: map[identity.Peer]uint32{}}
-	if w.failure = files.writeBlock(nil, nil, false, false); w.failure != nil && !isDiskFull(w.failure) {
-		return nil, w.failure
-	}
+	w.requestFlush()
 	go w.runFlushes(files)
 	return w, nil
 }
@@ -122,7 +119,7 @@ func (w *Writer) referencePeerLocked(peer *identity.Peer) PeerReference {
 		w.peers, w.peerIndexes[*peer] = append(w.peers, *peer), index
 		w.block.appendRecord(kindPeer, &peerDefinition{index, *peer})
 	}
-	return PeerReference(index<<1 | 1)
+	return referenceIndex(index)
 }
 
 // AppendMessage logs message with peer instead of message.Peer.
@@ -139,12 +136,19 @@ func (w *Writer) AppendMessage(peer PeerReference, message *Message) {
 
 // AppendMaterial logs material. After an error, the caller must not send or use
 // the payload. A share for a client never fails.
-func (w *Writer) AppendMaterial(material *Material) error {
+func (w *Writer) AppendMaterial(material *Material) error { return w.AppendMaterialIf(material, nil) }
+
+// AppendMaterialIf is [Writer.AppendMaterial], but fails if isCurrent returns false.
+// No record comes between that call, which must not block, and material.
+func (w *Writer) AppendMaterialIf(material *Material, isCurrent func() bool) error {
 	if w == nil {
 		return nil
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if isCurrent != nil && !isCurrent() {
+		return errNotCurrent
+	}
 	if material.Purpose == PurposeRead {
 		if !w.admitOptionalRecordLocked() {
 			return nil
@@ -162,6 +166,20 @@ func (w *Writer) AppendEpochEvent(kind Kind, event *EpochEvent) { w.appendRecord
 // AppendRepairCommit logs commit.
 func (w *Writer) AppendRepairCommit(commit *RepairCommit) {
 	w.appendRecord(KindRepairCommit, commit, false)
+}
+
+// AppendRepairCommitIf logs commit under the condition of [Writer.AppendMaterialIf].
+func (w *Writer) AppendRepairCommitIf(commit *RepairCommit, isCurrent func() bool) error {
+	if w == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !isCurrent() {
+		return errNotCurrent
+	}
+	w.block.appendRecord(KindRepairCommit, commit)
+	return nil
 }
 
 // AppendLodgedCheckpoint logs the checkpoint that lodger sent.
@@ -194,6 +212,16 @@ func (w *Writer) admitOptionalRecordLocked() bool {
 	return true
 }
 
+// CheckAvailability returns [ErrUnavailable] with its cause while w refuses material.
+func (w *Writer) CheckAvailability() error {
+	if w == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.checkAvailabilityLocked()
+}
+
 func (w *Writer) checkAvailabilityLocked() error {
 	switch {
 	case w.failure != nil:
@@ -214,22 +242,20 @@ func (w *Writer) requestFlush() {
 
 // OnDurable requests a sync, which concurrent callers share, and calls onDurable
 // once with its result. onDurable may run before OnDurable returns.
-func (w *Writer) OnDurable(onDurable func(error)) { w.addWaiter(waiter{onDurable: onDurable}) }
-
-func (w *Writer) addWaiter(added waiter) {
+func (w *Writer) OnDurable(onDurable func(error)) {
 	if w == nil {
-		added.onDurable(nil)
+		onDurable(nil)
 		return
 	}
 	w.mutex.Lock()
 	err := w.checkAvailabilityLocked()
 	if err == nil {
-		w.waiters, w.needsSync = append(w.waiters, added), w.needsSync || !added.isLazy
+		w.waiters = append(w.waiters, onDurable)
 	}
 	w.mutex.Unlock()
 	if err != nil {
-		added.onDurable(err)
-	} else if !added.isLazy {
+		onDurable(err)
+	} else {
 		w.requestFlush()
 	}
 }
@@ -260,11 +286,13 @@ func (w *Writer) runFlushes(files *chainFiles) {
 	ticker := time.NewTicker(min(flushInterval, files.options.CheckpointInterval))
 	defer ticker.Stop()
 	var payload []byte
+	var lazyWaiters []func()
 	for isClosed := false; !isClosed; {
 		select {
 		case <-w.wakeups:
 		case <-ticker.C:
 		}
+		var waiters []func(error)
 		w.mutex.Lock()
 		// While a write is failing, records stay in the open block, which is bounded.
 		if isClosed, payload = w.isClosed, payload[:0]; w.failure == nil || isClosed {
@@ -272,20 +300,27 @@ func (w *Writer) runFlushes(files *chainFiles) {
 				w.block.appendRecord(KindOmission, &w.omittedCount)
 			}
 			payload, w.block, w.omittedCount = w.block.data, blockEncoder{data: payload}, 0
+			waiters, w.waiters = w.waiters, nil
+			lazyWaiters, w.lazyWaiters = append(lazyWaiters, w.lazyWaiters...), w.lazyWaiters[:0]
 		}
-		peers, waiters := w.peers, []waiter(nil)
-		needsSync := w.needsSync || isClosed || files.isCheckpointDue() && w.failure == nil
-		if needsSync {
-			waiters, w.waiters, w.needsSync = w.waiters, nil, false
-		}
+		peers := w.peers
 		w.mutex.Unlock()
 
+		needsSync := len(waiters) > 0 || isClosed || files.isCheckpointDue()
 		err := files.writeBlock(payload, peers, needsSync, isClosed)
 		w.mutex.Lock()
-		w.failure = err
+		if w.failure = err; err != nil {
+			waiters, w.waiters = append(waiters, w.waiters...), nil
+		}
 		w.mutex.Unlock()
-		for _, completed := range waiters {
-			completed.onDurable(err)
+		for _, onDurable := range waiters {
+			onDurable(err)
+		}
+		if needsSync && err == nil {
+			for _, onDurable := range lazyWaiters {
+				onDurable()
+			}
+			lazyWaiters = nil
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package placement
 
-import "sharevault/internal/codec"
+import (
+	"encoding/binary"
+
+	"sharevault/internal/codec"
+)
 
 // Code implements [codec.Message].
 func (e *Epoch) Code(c *codec.Codec) {
@@ -10,3 +14,13 @@ func (e *Epoch) Code(c *codec.Codec) {
 
 // Code implements [codec.Message].
 func (k *KeyID) Code(c *codec.Codec) { c.Array(k[:]) }
+
+// PeekEpoch returns the epoch whose encoding starts data, or zero if there is none.
+func PeekEpoch(data []byte) Epoch {
+	number, numberSize := binary.Uvarint(data)
+	nonce, nonceSize := binary.Uvarint(data[max(numberSize, 0):])
+	if numberSize <= 0 || nonceSize <= 0 {
+		return Epoch{}
+	}
+	return Epoch{Number: number, Nonce: nonce}
+}

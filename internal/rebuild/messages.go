@@ -138,11 +138,17 @@ func (*ContributeRequest) GetType() protocol.Type { return protocol.TypeRebuildC
 
 // Contributions holds, in the sequence of the order's tasks and of each task's
 // sums, one helper's terms for one target. A refused term is empty.
-type Contributions struct{ Terms [][]byte }
+type Contributions struct {
+	Terms [][]byte
+	// Forms has one element for each term.
+	Forms []sharing.Form
+}
 
 // Code implements [codec.Message].
 func (m *Contributions) Code(c *codec.Codec) {
 	codec.List(c, &m.Terms, func(term *[]byte, c *codec.Codec) { c.Bytes(term) })
+	codec.List(c, &m.Forms, (*sharing.Form).Code)
+	c.Require(len(m.Forms) == len(m.Terms))
 }
 
 // CloseRequest ends a session. A target first stores each verified item for whose

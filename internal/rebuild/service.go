@@ -15,6 +15,7 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -60,7 +61,9 @@ type ServiceOptions struct {
 	IsActive func() bool
 	// OnStore reports a key whose stripe local repair can now complete.
 	OnStore func(key placement.KeyID)
-	Logger  *slog.Logger
+	// MessageLog may be nil.
+	MessageLog *msglog.Writer
+	Logger     *slog.Logger
 }
 
 // Service is one node's part in rebuilds: helper and target. It is safe for
@@ -126,7 +129,7 @@ func (s *Service) HandleRequest(ctx context.Context, peer identity.Peer, message
 	case protocol.TypeRebuildSum:
 		return serveRequest(body, func(request *SumRequest) (codec.Message, error) { return s.computeSums(ctx, request) })
 	case protocol.TypeRebuildContribute:
-		return serveRequest(body, func(request *ContributeRequest) (codec.Message, error) { return s.computeTerms(peer, request) })
+		return serveRequest(body, func(request *ContributeRequest) (codec.Message, error) { return s.computeTerms(ctx, peer, request) })
 	case protocol.TypeRebuildClose:
 		return serveRequest(body, func(request *CloseRequest) (codec.Message, error) { return s.storeItems(ctx, request) })
 	default:

@@ -66,6 +66,9 @@ func (s *Service) computeSums(ctx context.Context, request *SumRequest) (codec.M
 		return nil, errNoActiveEpoch
 	}
 	replies, _ := callNodes[Contributions](ctx, s.Call, requests) // A missing reply fails its tasks.
+	if err := s.logReplies(ctx, request.ID, replies); err != nil {
+		return nil, err
+	}
 	results, verified := &Results{Tasks: make([]Result, len(order.Tasks))}, map[int][]byte{}
 	for index := range order.Tasks {
 		task := &order.Tasks[index]

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -49,6 +50,8 @@ type Options struct {
 	Submit func(ctx context.Context, path string, command register.Command) bool
 	// Random must be cryptographically secure.
 	Random io.Reader
+	// MessageLog may be nil.
+	MessageLog *msglog.Writer
 }
 
 // Agent is one member's part in repair: owner, target and helper. It is safe
@@ -191,7 +194,7 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeRebuild:
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, orders) })
 	case protocol.TypeContribute:
-		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(requester, orders), nil })
+		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(ctx, requester, orders) })
 	case protocol.TypeConfirm:
 		return serveBatch(s, requester, envelope, func([]result) ([]result, error) { return nil, nil })
 	case protocol.TypeRelease:

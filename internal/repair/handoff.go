@@ -68,9 +68,13 @@ func (s session) serveReturn(ctx context.Context, names []WriteName) []result {
 		}
 		defer clear(item.Data)
 		layout := s.Map.GetLayout(name.Key)
+		home := layout.GetNode(int(item.Stripe), int(item.Slot))
+		if s.logReturn(ctx, home, item) != nil {
+			return
+		}
 		request := &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}
 		var vote register.Vote
-		err = s.Call(ctx, layout.GetNode(int(item.Stripe), int(item.Slot)), request, &vote)
+		err = s.Call(ctx, home, request, &vote)
 		results[index] = result{isSuccess: err == nil && vote.IsReady, byteCount: uint32(len(item.Data))}
 	})
 	return results

@@ -81,15 +81,21 @@ func (s session) getSpec(order *Order) *sharing.RepairSpec {
 	return spec
 }
 
-func (s session) serveContribute(requester placement.MemberIndex, orders []Order) []contribution {
+func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	for index := range orders {
 		if order := &orders[index]; byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
 			contributions[index] = s.computeContribution(order)
 			byteCount += len(contributions[index].data)
+			if err := s.logContribution(order, s.Self.Member, &contributions[index]); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return contributions
+	if byteCount == 0 {
+		return contributions, nil
+	}
+	return contributions, s.MessageLog.Sync(ctx)
 }
 
 func (s session) computeContribution(order *Order) contribution {
@@ -104,9 +110,9 @@ func (s session) computeContribution(order *Order) contribution {
 			return contribution{}
 		}
 	}
-	data, err := sharing.ComputeContribution(s.getSpec(order), s.Self.Member, item.Data, s.view.Keys.GetPairwiseKey)
+	data, form, err := sharing.ComputeContribution(s.getSpec(order), s.Self.Member, item.Data, s.view.Keys.GetPairwiseKey)
 	if err != nil {
 		return contribution{}
 	}
-	return contribution{birth: item.Birth, digests: item.Digests, data: data}
+	return contribution{birth: item.Birth, digests: item.Digests, form: form, data: data}
 }

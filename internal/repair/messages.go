@@ -130,6 +130,7 @@ func (o *Order) Code(c *codec.Codec) {
 type contribution struct {
 	birth   register.Timestamp
 	digests sharing.StripeDigests
+	form    sharing.Form
 	data    []byte
 }
 
@@ -138,5 +139,6 @@ func (m *contribution) Code(c *codec.Codec) {
 	for slot := range m.digests {
 		c.Array(m.digests[slot][:])
 	}
+	m.form.Code(c)
 	c.Bytes(&m.data)
 }

@@ -34,10 +34,21 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 		}
 	}
 	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
+	for member := range answered.All() {
+		for index := range replies[member] {
+			if err := s.logContribution(&requests.batches[member][index], member, &replies[member][index]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	waitForLog := s.MessageLog.StartSync()
 
 	// The commit point. The target and 3 helpers are 4 members that had promised no
 	// later epoch after the contributions arrived, so no later epoch was active.
 	_, confirmed := callMembers[result](ctx, s, protocol.TypeConfirm, answered, func(placement.MemberIndex) []result { return nil })
+	if err := waitForLog(ctx); err != nil {
+		return nil, err
+	}
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
@@ -50,7 +61,7 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 			}
 		}
 		if len(terms) > 0 && len(terms) == len(orders[index].Helpers) {
-			results[index].isSuccess = s.storeSum(&orders[index], terms)
+			results[index].isSuccess = s.storeSum(&orders[index], terms, confirmed)
 		}
 	}
 	if s.isUrgent {
@@ -61,7 +72,7 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 }
 
 // storeSum stores the sum of terms if it matches the writer's digest.
-func (s session) storeSum(order *Order, terms []contribution) bool {
+func (s session) storeSum(order *Order, terms []contribution, confirmed placement.MemberSet) bool {
 	item := &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
 		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
@@ -80,7 +91,7 @@ func (s session) storeSum(order *Order, terms []contribution) bool {
 		s.digestMismatchCount.Add(1)
 		return false
 	}
-	if s.Replica.AddRebuiltItem(item) != nil {
+	if s.logCommit(order, item, confirmed) != nil || s.Replica.AddRebuiltItem(item) != nil {
 		return false
 	}
 	s.rebuiltCounts[len(terms)].Add(1)

@@ -56,7 +56,7 @@ func BenchmarkCombineShares(b *testing.B) {
 func BenchmarkComputeContribution(b *testing.B) {
 	spec := newTestRepairSpec()
 	benchmarkSecretSizes(b, func(_ []byte, split *Split) error {
-		_, err := ComputeContribution(spec, 1, split.Items[1][1], getConstantKey)
+		_, _, err := ComputeContribution(spec, 1, split.Items[1][1], getConstantKey)
 		return err
 	})
 }
@@ -64,7 +64,7 @@ func BenchmarkComputeContribution(b *testing.B) {
 func BenchmarkComputeRebuildContribution(b *testing.B) {
 	spec := newTestRebuildSpec()
 	benchmarkSecretSizes(b, func(_ []byte, split *Split) error {
-		_, err := ComputeRebuildContribution(spec, spec.Helpers[0].Node, split.Items[1][0], getConstantKey)
+		_, _, err := ComputeRebuildContribution(spec, spec.Helpers[0].Node, split.Items[1][0], getConstantKey)
 		return err
 	})
 }

@@ -95,7 +95,7 @@ func computeRepairContributions(tb testing.TB, spec *RepairSpec, split *Split) (
 		indexes[helper.Member] = index
 	}
 	for index, helper := range spec.Helpers {
-		contribution, err := ComputeContribution(spec, helper.Member, split.Items[spec.Stripe][helper.Slot],
+		contribution, _, err := ComputeContribution(spec, helper.Member, split.Items[spec.Stripe][helper.Slot],
 			func(member placement.MemberIndex) [32]byte { return derivePairwiseKey(index, indexes[member]) })
 		if err != nil {
 			tb.Fatal(err)
@@ -125,7 +125,7 @@ func computeRebuildContributions(tb testing.TB, spec *RebuildSpec, split *Split)
 		indexes[helper.Node] = index
 	}
 	for index, helper := range spec.Helpers {
-		contribution, err := ComputeRebuildContribution(spec, helper.Node, split.Items[helper.Stripe][helper.Slot],
+		contribution, _, err := ComputeRebuildContribution(spec, helper.Node, split.Items[helper.Stripe][helper.Slot],
 			func(node placement.NodeID) [32]byte { return derivePairwiseKey(index, indexes[node]) })
 		if err != nil {
 			tb.Fatal(err)

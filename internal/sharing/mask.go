@@ -24,15 +24,15 @@ type maskedSum struct {
 // computeContribution returns the weighted item of the helper at selfIndex plus
 // one mask per other helper. Both helpers of a pair add the same mask, so the
 // masks cancel in the sum of all contributions and in no partial sum.
-func (m maskedSum) computeContribution(selfIndex int, item []byte, getPairwiseKey func(helperIndex int) [keySize]byte) ([]byte, error) {
+func (m maskedSum) computeContribution(selfIndex int, item []byte, getPairwiseKey func(helperIndex int) [keySize]byte) ([]byte, Form, error) {
 	if selfIndex < 0 {
-		return nil, errors.New("this node is not one of the helpers")
+		return nil, Form{}, errors.New("this node is not one of the helpers")
 	}
 	if err := validateItemSize(len(item)); err != nil {
-		return nil, err
+		return nil, Form{}, err
 	}
 	transcript := m.encodeTranscript(len(item))
-	contribution := make([]byte, len(item))
+	contribution, form := make([]byte, len(item)), Form{Coefficient: uint16(m.coefficients[selfIndex])}
 	for helperIndex := range m.coefficients {
 		if helperIndex == selfIndex {
 			continue
@@ -40,13 +40,13 @@ func (m maskedSum) computeContribution(selfIndex int, item []byte, getPairwiseKe
 		// A missing key would make the mask public.
 		pairwiseKey, zeroKey := getPairwiseKey(helperIndex), [keySize]byte{}
 		if subtle.ConstantTimeCompare(pairwiseKey[:], zeroKey[:]) == 1 {
-			return nil, fmt.Errorf("pairwise key for helper index %d is zero", helperIndex)
+			return nil, Form{}, fmt.Errorf("pairwise key for helper index %d is zero", helperIndex)
 		}
-		addMask(contribution, &pairwiseKey, transcript)
+		form.Masks = append(form.Masks, Mask{Partner: uint8(helperIndex), ID: addMask(contribution, &pairwiseKey, transcript)})
 		clear(pairwiseKey[:])
 	}
 	addItemProduct(m.coefficients[selfIndex], item, contribution)
-	return contribution, nil
+	return contribution, form, nil
 }
 
 // encodeTranscript returns everything that a mask is bound to.
@@ -58,12 +58,13 @@ func (m maskedSum) encodeTranscript(itemSize int) []byte {
 	return binary.BigEndian.AppendUint32(transcript, uint32(itemSize))
 }
 
-func addMask(contribution []byte, pairwiseKey *[keySize]byte, transcript []byte) {
+func addMask(contribution []byte, pairwiseKey *[keySize]byte, transcript []byte) MaskID {
 	mac := hmac.New(sha256.New, pairwiseKey[:])
 	mac.Write(transcript)
 	maskKey := mac.Sum(nil)
 	addKeystream((*[keySize]byte)(maskKey), contribution)
-	clear(maskKey)
+	defer clear(maskKey)
+	return identifyMask((*[keySize]byte)(maskKey))
 }
 
 // SumContributions returns the sum of the contributions of all helpers to one

@@ -78,9 +78,9 @@ func (s *RebuildSpec) Validate() error {
 // getPairwiseKey returns the key that only self and the given helper know. The
 // caller must check that share is self's item in spec, and that the target is
 // authorized to receive its item: 8 rebuilds for one node reveal the secret.
-func ComputeRebuildContribution(spec *RebuildSpec, self placement.NodeID, share []byte, getPairwiseKey func(placement.NodeID) [32]byte) ([]byte, error) {
+func ComputeRebuildContribution(spec *RebuildSpec, self placement.NodeID, share []byte, getPairwiseKey func(placement.NodeID) [32]byte) ([]byte, Form, error) {
 	if err := spec.Validate(); err != nil {
-		return nil, err
+		return nil, Form{}, err
 	}
 	sources := make([]position, len(spec.Helpers))
 	for index := range spec.Helpers {

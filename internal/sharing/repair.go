@@ -92,10 +92,10 @@ func (s *RepairSpec) findEquation() (*repairEquation, error) {
 // getPairwiseKey returns the key that only self and the given member know in
 // spec.Epoch. The caller must check that item is at self's slot in spec, and that
 // placement assigns spec.TargetSlot to spec.Target.
-func ComputeContribution(spec *RepairSpec, self placement.MemberIndex, item []byte, getPairwiseKey func(placement.MemberIndex) [32]byte) ([]byte, error) {
+func ComputeContribution(spec *RepairSpec, self placement.MemberIndex, item []byte, getPairwiseKey func(placement.MemberIndex) [32]byte) ([]byte, Form, error) {
 	equation, err := spec.findEquation()
 	if err != nil {
-		return nil, err
+		return nil, Form{}, err
 	}
 	sum := maskedSum{label: repairLabel, spec: spec, coefficients: make([]element, len(spec.Helpers))}
 	for index, helper := range spec.Helpers {

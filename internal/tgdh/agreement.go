@@ -238,12 +238,18 @@ func (a *Agreement) computeConfirmation(member placement.MemberIndex) Key {
 	return DeriveKey(a.groupSecret[:], []byte{byte(member)}, "confirmation")
 }
 
-func (a *Agreement) buildResult() (*Result, error) {
+// GetFingerprint returns the public fingerprint of the key that this member has
+// confirmed. Its contribution must have a confirmation.
+func (a *Agreement) GetFingerprint() [8]byte {
 	fingerprint := DeriveKey(a.groupSecret[:], nil, "fingerprint")
+	return [8]byte(fingerprint[:])
+}
+
+func (a *Agreement) buildResult() (*Result, error) {
 	keys := Keys{
 		Repair:      DeriveKey(a.groupSecret[:], nil, "repair"),
 		Wrap:        DeriveKey(a.groupSecret[:], nil, "wrap"),
-		Fingerprint: [8]byte(fingerprint[:]),
+		Fingerprint: a.GetFingerprint(),
 	}
 	for member := range a.members.Remove(a.self).All() {
 		salt := slices.Concat(a.groupSecret[:], []byte{byte(min(member, a.self)), byte(max(member, a.self))})

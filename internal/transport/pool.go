@@ -34,6 +34,8 @@ type PoolOptions struct {
 	SourceAddress string
 	// PartitionFile lists emulated partitions. It is empty outside local clusters.
 	PartitionFile string
+	// Observer, if set, sees every message. Its peers have only Role and Node.
+	Observer Observer
 }
 
 // PeerState is a Pool's knowledge of one node.
@@ -229,6 +231,7 @@ func (p *Pool) ensurePeer(node placement.NodeID) *peer {
 	for member := range placement.AllMembers.All() {
 		peer := &group[member]
 		peer.node = placement.NodeID{Group: node.Group, Member: member}
+		peer.traffic.setObserver(p.options.Observer, identity.Peer{Role: identity.RoleNode, Node: peer.node})
 		peer.foreground = link{pool: p, peer: peer}
 		peer.background = link{pool: p, peer: peer, isBackground: true}
 	}

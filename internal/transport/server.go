@@ -23,6 +23,8 @@ type ServerOptions struct {
 	// MaxClientBodySize replaces [MaxBodySize] for requests of the client role. A
 	// larger frame ends its connection before the body is allocated.
 	MaxClientBodySize uint32
+	// Observer, if set, sees every message.
+	Observer Observer
 	// maxConnectionCount replaces defaultMaxConnectionCount.
 	maxConnectionCount int
 }
@@ -165,6 +167,7 @@ func (s *Server) startSession(conn *net.TCPConn) {
 	}
 	if s.traffic[secure.peer] == nil {
 		s.traffic[secure.peer] = new(trafficCounters)
+		s.traffic[secure.peer].setObserver(s.options.Observer, secure.peer)
 	}
 	session := newInboundSession(secure, s.flusher, s.traffic[secure.peer])
 	s.conns[conn] = session

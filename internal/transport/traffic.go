@@ -23,10 +23,14 @@ type counterPair struct{ sent, received atomic.Uint64 }
 
 // trafficCounters allocates pages on first use, because a process has thousands
 // of peers and each uses few message types.
-type trafficCounters [256 / countersPerPage]atomic.Pointer[[countersPerPage]counterPair]
+type trafficCounters struct {
+	pages [256 / countersPerPage]atomic.Pointer[[countersPerPage]counterPair]
+	// observe may be nil.
+	observe func(MessageEvent)
+}
 
 func (t *trafficCounters) getPair(messageType uint8) *counterPair {
-	page := &t[messageType/countersPerPage]
+	page := &t.pages[messageType/countersPerPage]
 	if page.Load() == nil {
 		page.CompareAndSwap(nil, new([countersPerPage]counterPair))
 	}
@@ -36,19 +40,21 @@ func (t *trafficCounters) getPair(messageType uint8) *counterPair {
 func (t *trafficCounters) countSent(f frame) {
 	if f.kind.hasMessage() {
 		t.getPair(f.messageType).sent.Add(uint64(headerSize + len(f.body)))
+		t.reportFrame(f, true)
 	}
 }
 
 func (t *trafficCounters) countReceived(f frame) {
 	if f.kind.hasMessage() {
 		t.getPair(f.messageType).received.Add(uint64(headerSize + len(f.body)))
+		t.reportFrame(f, false)
 	}
 }
 
 // appendTraffic appends the nonzero counters.
 func (t *trafficCounters) appendTraffic(list []Traffic, peer identity.Peer) []Traffic {
-	for pageIndex := range t {
-		page := t[pageIndex].Load()
+	for pageIndex := range t.pages {
+		page := t.pages[pageIndex].Load()
 		for index := 0; page != nil && index < countersPerPage; index++ {
 			if sent, received := page[index].sent.Load(), page[index].received.Load(); sent+received > 0 {
 				list = append(list, Traffic{peer, uint8(pageIndex*countersPerPage + index), sent, received})

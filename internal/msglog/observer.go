@@ -1,0 +1,36 @@
+package msglog
+
+import (
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/transport"
+)
+
+// ObserveAll returns an observer that logs every message, with the epoch that
+// getEpoch finds in it.
+func (w *Writer) ObserveAll(getEpoch func(transport.MessageEvent) placement.Epoch) transport.Observer {
+	return func(peer identity.Peer) func(transport.MessageEvent) {
+		reference := w.ReferencePeer(peer)
+		return func(event transport.MessageEvent) { w.appendEvent(reference, &event, getEpoch(event)) }
+	}
+}
+
+// ObserveSends returns an observer that logs the sent messages, without epochs.
+func (w *Writer) ObserveSends() transport.Observer {
+	return func(peer identity.Peer) func(transport.MessageEvent) {
+		reference := w.ReferencePeer(peer)
+		return func(event transport.MessageEvent) {
+			if event.IsSent {
+				w.appendEvent(reference, &event, placement.Epoch{})
+			}
+		}
+	}
+}
+
+func (w *Writer) appendEvent(peer PeerReference, event *transport.MessageEvent, epoch placement.Epoch) {
+	w.AppendMessage(peer, &Message{
+		IsSent: event.IsSent, IsReply: event.IsReply, IsFailure: event.IsFailure,
+		Type: protocol.Type(event.Type), Size: uint32(len(event.Body)), Epoch: epoch,
+	})
+}

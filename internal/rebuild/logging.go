@@ -1,0 +1,58 @@
+package rebuild
+
+import (
+	"context"
+	"slices"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// logTerms logs the terms in the reply of helper to target, one of which is this node.
+func (s *Service) logTerms(current *session, helper, target identity.Peer, reply *Contributions) error {
+	material := msglog.Material{Purpose: msglog.PurposeRebuild, Peer: helper}
+	if material.IsSent = helper.Node == s.self.Node; material.IsSent {
+		material.Peer = target
+	}
+	termIndex := -1
+	for index := range current.order.Tasks {
+		task := &current.order.Tasks[index]
+		slot, isTarget := task.findSlot(target.Node)
+		if !isTarget {
+			continue
+		}
+		holder := sharing.Holder{Node: target.Node, Incarnation: target.Incarnation, Stripe: int(task.Stripe), Slot: slot}
+		for _, sum := range task.listHelperSums(helper.Node) {
+			if termIndex++; termIndex >= len(reply.Terms) || len(reply.Terms[termIndex]) == 0 {
+				continue
+			}
+			source := sum[slices.IndexFunc(sum, func(source Source) bool { return source.Node == helper.Node })]
+			material.Key, material.WriteID, material.Stripe, material.Slot = task.Key, task.WriteID, source.Stripe, source.Slot
+			material.Form, material.Rebuild = reply.Forms[termIndex], *current.getSpec(task, holder, sum)
+			material.SetPayload(reply.Terms[termIndex])
+			if err := s.MessageLog.AppendMaterial(&material); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// logReplies returns once the records of the terms that this target received are durable.
+func (s *Service) logReplies(ctx context.Context, id OrderID, replies map[placement.NodeID]*Contributions) error {
+	err := s.useSession(id, func(current *session) error {
+		for node, reply := range replies {
+			helper := identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: current.participants[node].incarnation}
+			if err := s.logTerms(current, helper, s.self, reply); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.MessageLog.Sync(ctx)
+}

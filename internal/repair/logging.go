@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"context"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+)
+
+// logContribution logs term, which helper computed for order, unless it is a
+// refusal. This member is either helper or the target.
+func (s session) logContribution(order *Order, helper placement.MemberIndex, term *contribution) error {
+	if s.MessageLog == nil || len(term.data) == 0 {
+		return nil
+	}
+	material := &msglog.Material{
+		Purpose: msglog.PurposeRepair, IsSent: helper == s.Self.Member, Key: order.Key, WriteID: order.WriteID, Stripe: order.Stripe,
+		Form: term.form, Repair: *s.getSpec(order),
+	}
+	for _, holder := range order.Helpers {
+		if holder.Member == helper {
+			material.Slot = holder.Slot
+		}
+	}
+	material.SetPayload(term.data)
+	if !material.IsSent {
+		material.Peer = s.getPeer(helper)
+		return s.MessageLog.AppendMaterial(material)
+	}
+	material.Peer = s.getPeer(order.Target.Member)
+	return s.MessageLog.AppendMaterialIf(material, s.isCurrent)
+}
+
+func (s session) getPeer(member placement.MemberIndex) identity.Peer {
+	return identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{Group: s.Self.Group, Member: member}, Incarnation: s.view.Incarnations[member]}
+}
+
+// logCommit fails once this member has promised a later epoch, so that the order
+// of its log shows the commit inside the epoch. item must match its digest.
+func (s session) logCommit(order *Order, item *register.Item, confirmed placement.MemberSet) error {
+	commit := &msglog.RepairCommit{Key: order.Key, Spec: *s.getSpec(order), Confirmed: confirmed, Digest: msglog.Digest(item.Digests[item.Slot][:])}
+	return s.MessageLog.AppendRepairCommitIf(commit, s.isCurrent)
+}
+
+// logReturn returns once the record of sending item to home is durable.
+func (s session) logReturn(ctx context.Context, home placement.NodeID, item *register.Item) error {
+	if err := s.MessageLog.AppendMaterial(new(msglog.DescribeSentItem(msglog.PurposeReturn, home, item))); err != nil {
+		return err
+	}
+	return s.MessageLog.Sync(ctx)
+}

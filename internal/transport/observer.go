@@ -1,0 +1,33 @@
+package transport
+
+import "sharevault/internal/identity"
+
+// MessageEvent describes a message when it is queued for sending, or when it has
+// arrived and before it is handled.
+type MessageEvent struct {
+	IsSent bool
+	// IsReply is true for a reply or a failure, which has the type of its request.
+	IsReply, IsFailure bool
+	Type               uint8
+	// Body must not be modified or retained.
+	Body []byte
+}
+
+// Observer returns the function that receives the events of peer. That function
+// runs concurrently and under the locks of connections, so it must not block or
+// call the transport.
+type Observer func(peer identity.Peer) func(MessageEvent)
+
+// setObserver must precede the first frame of peer.
+func (t *trafficCounters) setObserver(observer Observer, peer identity.Peer) {
+	if observer != nil {
+		t.observe = observer(peer)
+	}
+}
+
+func (t *trafficCounters) reportFrame(f frame, isSent bool) {
+	if t.observe != nil {
+		isFailure := f.kind == kindFailure
+		t.observe(MessageEvent{IsSent: isSent, IsReply: isFailure || f.kind == kindReply, IsFailure: isFailure, Type: f.messageType, Body: f.body})
+	}
+}
