@@ -3,7 +3,8 @@
 // other machine sees a secret.
 //
 // Every operation is linearizable. An operation whose context has no deadline
-// ends after [DefaultTimeout].
+// ends after [DefaultTimeout]. An operation outside the rights of the client's
+// certificate fails at once with [ErrPermissionDenied].
 package client
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"time"
 
+	"sharevault/internal/access"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/placement"
@@ -43,21 +45,18 @@ func Open(configFile string) (*Client, error) {
 
 // OpenConfig is [Open] for a configuration that is already loaded.
 func OpenConfig(settings *config.Client) (*Client, error) {
-	clusterMap, pool, err := coordinator.OpenPool(settings)
+	opened, err := coordinator.Open(settings)
 	if err != nil {
 		return nil, err
 	}
 	return &Client{
-		clusterMap: clusterMap, pool: pool, coordinator: coordinator.New(clusterMap, pool),
+		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened,
 		readContention: newContentionTable(), writeContention: newContentionTable(),
 	}, nil
 }
 
-// Close sends pending commit notices and closes all connections.
-func (c *Client) Close() error {
-	c.pool.Close()
-	return nil
-}
+// Close sends pending commit notices, closes all connections and seals the message log.
+func (c *Client) Close() error { return c.coordinator.Close() }
 
 // Connect dials every node, and returns once each has a measured round trip or
 // is unreachable, or when ctx ends. Calling it keeps handshakes out of the
@@ -85,7 +84,7 @@ func (c *Client) Connect(ctx context.Context) {
 // [ErrUnavailable] if it cannot prove which version is the latest or cannot
 // collect 8 of its shares.
 func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
-	if err := ValidatePath(path); err != nil {
+	if err := c.checkPermission(access.Read, path); err != nil {
 		return Secret{}, err
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
@@ -126,7 +125,11 @@ func (c *Client) Delete(ctx context.Context, path string) error {
 }
 
 func (c *Client) write(ctx context.Context, path string, command register.Command, value []byte) (Metadata, error) {
-	if err := ValidatePath(path); err != nil {
+	required := access.Write
+	if command.Kind == register.CommandDelete {
+		required = access.Delete
+	}
+	if err := c.checkPermission(required, path); err != nil {
 		return Metadata{}, err
 	}
 	if command.Kind == register.CommandPut {
@@ -153,6 +156,9 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 		case register.StatusFenced:
 			fence = result.Fence + fenceMargin
 		default:
+			if err := c.coordinator.CheckMessageLog(); err != nil && command.Kind == register.CommandPut {
+				return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+			}
 			return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)
 		}
 	}

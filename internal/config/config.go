@@ -3,10 +3,12 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -69,6 +71,12 @@ func (n *Node) resolveFields(directory string) error {
 // Client configures a client or an operator.
 type Client struct {
 	MapFile string `toml:"map_file"`
+	// MessageLogDirectory receives one chain of log files for each process. If it is
+	// empty, it is [DefaultMessageLogDirectory] beside MapFile.
+	MessageLogDirectory string `toml:"message_log_directory,omitempty"`
+	// RevocationFile keeps the evidence of replaced nodes across restarts. If it is
+	// empty, the file is beside the certificate file.
+	RevocationFile string `toml:"revocation_file,omitempty"`
 	// SourceAddress is the local IP address of outgoing connections. If it is
 	// empty, the kernel selects one.
 	SourceAddress string `toml:"source_address,omitempty"`
@@ -78,11 +86,26 @@ type Client struct {
 	TLS           TLS    `toml:"tls"`
 }
 
+// DefaultMessageLogDirectory is the name of a client's default log directory.
+const DefaultMessageLogDirectory = "message-logs"
+
+// GetMessageLogDirectory returns MessageLogDirectory or its default.
+func (c *Client) GetMessageLogDirectory() string {
+	return cmp.Or(c.MessageLogDirectory, filepath.Join(filepath.Dir(c.MapFile), DefaultMessageLogDirectory))
+}
+
+// GetRevocationFile returns RevocationFile or its default.
+func (c *Client) GetRevocationFile() string {
+	return cmp.Or(c.RevocationFile, c.TLS.CertificateFile+".revocations")
+}
+
 func (c *Client) resolveFields(directory, keyPrefix string) error {
 	return errors.Join(
 		resolvePath(directory, keyPrefix+"map_file", &c.MapFile),
+		resolveOptionalPath(directory, keyPrefix+"message_log_directory", &c.MessageLogDirectory),
 		validateSourceAddress(keyPrefix+"source_address", c.SourceAddress),
 		resolveOptionalPath(directory, keyPrefix+"partition_file", &c.PartitionFile),
+		resolveOptionalPath(directory, keyPrefix+"revocation_file", &c.RevocationFile),
 		c.TLS.resolveFields(directory, keyPrefix+"tls."),
 	)
 }

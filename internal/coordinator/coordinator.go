@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -26,6 +27,8 @@ const (
 type Coordinator struct {
 	clusterMap *placement.Map
 	pool       *transport.Pool
+	// messageLog is nil unless the coordinator is from [Open].
+	messageLog *msglog.Writer
 	startedAt  time.Time
 	nodes      [][placement.GroupSize]nodeHint
 	// lastTimestamp is the state of the hybrid logical clock.
@@ -40,7 +43,7 @@ type nodeHint struct {
 	nextProbeAt atomic.Int64
 }
 
-// New returns a coordinator that sends through pool.
+// New returns a coordinator that sends through pool and logs no item.
 func New(clusterMap *placement.Map, pool *transport.Pool) *Coordinator {
 	return &Coordinator{
 		clusterMap: clusterMap, pool: pool, startedAt: time.Now(),

@@ -23,7 +23,13 @@ type execution struct {
 	mutex     sync.Mutex
 	operation register.Operation
 	timer     *time.Timer
-	timerAt   time.Duration
+	// timerAt is the time of the timer's pending expiry if hasTimer is true.
+	timerAt  time.Duration
+	hasTimer bool
+	// The operation's clock omits pausedTime, and stands still from the real time
+	// pausedAt while pendingSyncCount syncs of the message log are holding stores.
+	pendingSyncCount     int
+	pausedAt, pausedTime time.Duration
 	// outbox holds the messages of the current step. They leave after the mutex
 	// is released, because the transport may report a failure synchronously.
 	outbox []outgoingMessage
@@ -57,6 +63,7 @@ func (e *execution) stepOperation(step func()) {
 		return
 	}
 	step()
+	hasStores, logErr := e.logStoresLocked()
 	outbox, isDone := e.outbox, e.operation.IsDone()
 	e.outbox = nil
 	if isDone && e.timer != nil {
@@ -64,7 +71,12 @@ func (e *execution) stepOperation(step func()) {
 	}
 	e.mutex.Unlock()
 	for _, message := range outbox {
-		e.sendMessage(message)
+		if !hasStores || !message.isStore() {
+			e.sendMessage(message)
+		}
+	}
+	if hasStores {
+		e.sendStores(outbox, logErr)
 	}
 	if isDone {
 		close(e.done)
@@ -78,14 +90,14 @@ func (e *execution) sendMessage(message outgoingMessage) {
 		pool.NotifyLazily(node, uint8(messageType), message.body)
 		return
 	}
-	sentAt := e.GetElapsedTime()
+	sentAt := time.Since(e.startedAt)
 	pool.Send(node, uint8(messageType), transport.PriorityClient, message.body, func(body []byte, err error) {
 		reply := call.NewReply()
 		if err != nil || codec.Decode(body, reply) != nil {
 			reply = nil
 		} else if messageType != protocol.TypeSubmit {
 			e.coordinator.recordRefusal(node, reply)
-			e.getEstimator().addSample(e.GetElapsedTime() - sentAt - pool.GetPeerState(node).RoundTripTime)
+			e.getEstimator().addSample(time.Since(e.startedAt) - sentAt - pool.GetPeerState(node).RoundTripTime)
 		}
 		e.stepOperation(func() { e.operation.HandleReply(node, call, reply) })
 	})
@@ -108,7 +120,12 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 
 func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().getEstimate() }
 
-func (e *execution) GetElapsedTime() time.Duration { return time.Since(e.startedAt) }
+func (e *execution) GetElapsedTime() time.Duration {
+	if e.pendingSyncCount > 0 {
+		return e.pausedAt - e.pausedTime
+	}
+	return time.Since(e.startedAt) - e.pausedTime
+}
 
 func (e *execution) NewBallot(floor register.Timestamp) register.Ballot {
 	return e.coordinator.newBallot(floor)
@@ -131,7 +148,7 @@ func (e *execution) Notify(node placement.NodeID, request protocol.Request) {
 }
 
 func (e *execution) SetTimer(delay time.Duration) {
-	e.timerAt = e.GetElapsedTime() + delay
+	e.timerAt, e.hasTimer = e.GetElapsedTime()+delay, true
 	if e.timer != nil {
 		e.timer.Reset(delay)
 		return
@@ -139,7 +156,8 @@ func (e *execution) SetTimer(delay time.Duration) {
 	e.timer = time.AfterFunc(delay, func() {
 		e.stepOperation(func() {
 			// A callback can already be running when the timer is reset.
-			if e.GetElapsedTime() >= e.timerAt {
+			if e.hasTimer && e.GetElapsedTime() >= e.timerAt {
+				e.hasTimer = false
 				e.operation.HandleTimer()
 			}
 		})

@@ -1,23 +1,92 @@
 package coordinator
 
 import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
 	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/revocation"
 	"sharevault/internal/transport"
 )
 
 // OpenPool loads the cluster map and the credentials that settings names, and
-// returns a connection pool for them.
+// returns a connection pool for them. The pool refuses replaced nodes.
 func OpenPool(settings *config.Client) (*placement.Map, *transport.Pool, error) {
+	clusterMap, credentials, err := loadFiles(settings)
+	if err != nil {
+		return nil, nil, err
+	}
+	pool, err := startPool(settings, clusterMap, credentials, nil)
+	return clusterMap, pool, err
+}
+
+// Open returns the coordinator of a client, which logs all that it sends.
+func Open(settings *config.Client) (*Coordinator, error) {
+	clusterMap, credentials, err := loadFiles(settings)
+	if err != nil {
+		return nil, err
+	}
+	messageLog, err := msglog.Open(msglog.Options{Directory: settings.GetMessageLogDirectory(), Credentials: credentials})
+	if err != nil {
+		return nil, fmt.Errorf("%w; set message_log_directory to a writable directory", err)
+	}
+	pool, err := startPool(settings, clusterMap, credentials, messageLog.ObserveSends())
+	if err != nil {
+		return nil, errors.Join(err, messageLog.Close())
+	}
+	c := New(clusterMap, pool)
+	c.messageLog = messageLog
+	return c, nil
+}
+
+// GetMap returns the cluster map.
+func (c *Coordinator) GetMap() *placement.Map { return c.clusterMap }
+
+// GetPool returns the pool through which c sends.
+func (c *Coordinator) GetPool() *transport.Pool { return c.pool }
+
+// CheckMessageLog returns an error while the log cannot be written, so no item can be sent.
+func (c *Coordinator) CheckMessageLog() error { return c.messageLog.CheckAvailability() }
+
+// Close closes the pool and the message log.
+func (c *Coordinator) Close() error {
+	c.pool.Close()
+	return c.messageLog.Close()
+}
+
+func loadFiles(settings *config.Client) (*placement.Map, *identity.Credentials, error) {
 	clusterMap, err := config.LoadMap(settings.MapFile)
 	if err != nil {
 		return nil, nil, err
 	}
 	credentials, err := settings.TLS.LoadCredentials()
-	if err != nil {
-		return nil, nil, err
+	return clusterMap, credentials, err
+}
+
+func startPool(settings *config.Client, clusterMap *placement.Map, credentials *identity.Credentials, observer transport.Observer) (*transport.Pool, error) {
+	var pool *transport.Pool
+	revocations := revocation.NewList(revocation.Options{
+		Map: clusterMap, Credentials: credentials, File: settings.GetRevocationFile(),
+		OnRevocation: func(replacement identity.Peer, _ *x509.Certificate) {
+			pool.RaiseIncarnation(replacement.Node, replacement.Incarnation)
+		},
+	})
+	pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
+		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile, Observer: observer,
+		// An unwritable file costs only the knowledge across restarts.
+		OnReplacement: func(certificate *x509.Certificate) { _ = revocations.AddCertificates(certificate.Raw) },
+	})
+	if err := revocations.LoadFile(); err != nil {
+		pool.Close()
+		return nil, err
 	}
-	return clusterMap, transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
-		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
-	}), nil
+	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) {
+		_ = revocations.PullFromConnectedNode(ctx, pool) // The next pull asks another node.
+	})
+	return pool, nil
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"sharevault/internal/devcluster/process"
+	"sharevault/internal/msglog"
 )
 
 // SnapshotData copies the data directory of node to the snapshot name, which it
@@ -109,8 +110,8 @@ type Corruption struct {
 
 // CorruptData inverts byteCount bytes in the data directory of node, or fewer
 // if it has fewer nonzero bytes. It selects them uniformly among the nonzero
-// bytes, so that it does not modify only preallocated space. A running node is
-// paused meanwhile.
+// bytes, so that it does not modify only preallocated space. It omits the
+// message log, which the node never reads. A running node is paused meanwhile.
 func (c *Cluster) CorruptData(node Node, byteCount int, random *rand.Rand) ([]Corruption, error) {
 	var corruptions []Corruption
 	err := c.runWhilePaused(node, func() (err error) {
@@ -130,6 +131,9 @@ func sampleNonzeroBytes(directory string, sampleSize int, random *rand.Rand) ([]
 	var sample []Corruption
 	var nonzeroCount int64
 	err := filepath.WalkDir(directory, func(file string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == msglog.NodeDirectoryName {
+			return fs.SkipDir
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

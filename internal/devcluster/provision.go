@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"sharevault/internal/access"
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
@@ -18,7 +19,7 @@ import (
 // ownedEntries are the names that a cluster creates in its directory.
 var ownedEntries = []string{
 	mapFile, topologyFile, authorityFile, tokenFile, clientFile, operatorFile,
-	configDirectory, keyDirectory, dataDirectory, logDirectory, runDirectory, snapshotRoot,
+	configDirectory, keyDirectory, dataDirectory, logDirectory, runDirectory, snapshotRoot, config.DefaultMessageLogDirectory,
 }
 
 // Base names of the credentials that belong to no server.
@@ -86,7 +87,7 @@ func (c *Cluster) createMap(sites []placement.Site) error {
 
 func (c *Cluster) createClients(authority *identity.Authority) error {
 	err := errors.Join(
-		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: clientName}, clientName),
+		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: clientName, Rights: access.GetFullRights()}, clientName),
 		c.issueCertificate(authority, identity.Peer{Role: identity.RoleOperator, Name: operatorName}, operatorName),
 		config.Save(c.GetClientConfigFile(), c.newClientConfig(".", clientName, "")),
 		config.Save(c.GetOperatorConfigFile(), c.newClientConfig(".", operatorName, "")),
@@ -148,7 +149,7 @@ func (c *Cluster) createGateway(authority *identity.Authority, s server) error {
 	return errors.Join(
 		atomicfile.Write(absoluteFiles.CertificateFile, certificate),
 		atomicfile.Write(absoluteFiles.KeyFile, key),
-		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: s.getName()}, s.getName()),
+		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: s.getName(), Rights: access.GetFullRights()}, s.getName()),
 		config.Save(c.getConfigFile(s), config.Gateway{
 			ListenAddress:        address.String(),
 			HTTPSCertificateFile: relativeFiles.CertificateFile,

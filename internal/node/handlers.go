@@ -7,10 +7,12 @@ import (
 
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
-	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
+	"sharevault/internal/revocation"
 	"sharevault/internal/transport"
 )
 
@@ -18,30 +20,6 @@ const (
 	maxTaskCount = 1024
 	taskTimeout  = 20 * time.Second
 )
-
-// isAllowed reports whether the certificate of peer permits messageType. Only a
-// client may read shares, and only a member of this group may take part in its
-// epochs and repairs.
-func (n *node) isAllowed(peer identity.Peer, messageType protocol.Type) bool {
-	isNode := peer.Role == identity.RoleNode && n.clusterMap.HasGroup(peer.Node.Group)
-	isMember := isNode && peer.Node.Group == n.self.Node.Group
-	if isMember && messageType != protocol.TypeMembership && n.epochs.IsSuperseded(peer) {
-		return false
-	}
-	switch messageType {
-	case protocol.TypeRead, protocol.TypeSubmit:
-		return peer.Role == identity.RoleClient
-	case protocol.TypeStore, protocol.TypePrepare, protocol.TypeAccept, protocol.TypeCommit, protocol.TypeWithdraw:
-		return peer.Role == identity.RoleClient || isNode
-	case protocol.TypeCompareRanges, protocol.TypeFetchRecords:
-		return isNode
-	case protocol.TypeStatus:
-		return peer.Role == identity.RoleOperator
-	default:
-		// The rebuild service checks the role for each of its types.
-		return isMember || messageType.IsOperatorRebuild()
-	}
-}
 
 // handleRequest runs on a connection's reader goroutine. Only requests that call
 // other nodes or scan many records get a goroutine of their own.
@@ -54,31 +32,36 @@ func (n *node) handleRequest(request *transport.Request) {
 		}
 	}
 	messageType := protocol.Type(request.Type)
-	if !n.isAllowed(request.Peer, messageType) {
-		request.Fail(fmt.Sprintf("%v may not send message type %d to this node", request.Peer, messageType))
+	if !n.isAllowed(&request.Peer, messageType) {
+		request.Fail(newDenial(&request.Peer, "send message type %d to this node", messageType).Error())
 		return
 	}
 	switch messageType {
 	case protocol.TypeRead:
-		decodeRequest(request, func(message *register.ReadRequest) { n.serveRead(request, message) })
+		decodeRequest(n, request, func(message *register.ReadRequest) { n.serveRead(request, message) })
 	case protocol.TypeStore:
-		serveVote(n, request, n.replica.HandleStore)
+		// The node has seen the item even if it denies the request.
+		if message := new(register.StoreRequest); decodeBody(request, message) && n.logReceipt(request, &message.Item) && n.admitMessage(request, message) {
+			castVote(n, request, message, n.replica.HandleStore)
+		}
 	case protocol.TypePrepare:
 		serveVote(n, request, n.replica.HandlePrepare)
 	case protocol.TypeAccept:
-		serveVote(n, request, n.replica.HandleAccept)
+		n.serveAccept(request)
 	case protocol.TypeCommit:
-		decodeRequest(request, func(notice *register.CommitNotice) { n.logFailure("commit", n.replica.HandleCommit(notice)) })
+		decodeRequest(n, request, func(notice *register.CommitNotice) { n.logFailure("commit", n.replica.HandleCommit(notice)) })
 	case protocol.TypeWithdraw:
-		decodeRequest(request, func(notice *register.WithdrawNotice) {
+		decodeRequest(n, request, func(notice *register.WithdrawNotice) {
 			n.parked.serveOrPark(n.canAnswerVote, func() { n.logFailure("withdraw", n.replica.HandleWithdraw(notice)) })
 		})
 	case protocol.TypeSubmit:
-		decodeRequest(request, func(message *register.SubmitRequest) {
+		decodeRequest(n, request, func(message *register.SubmitRequest) {
 			n.delegate.Submit(n.ctx, message.Path, message.Command, func(reply *register.SubmitReply) { request.Reply(codec.Encode(reply)) })
 		})
 	case protocol.TypeMembership:
 		n.epochs.Deliver(request.Peer, request.SigningKey, request.Body)
+	case protocol.TypeLodgeCheckpoint:
+		decodeRequest(n, request, func(checkpoint *msglog.Checkpoint) { n.messageLog.AppendLodgedCheckpoint(request.Peer, checkpoint) })
 	case protocol.TypeCompareRanges:
 		serveTask(n, request, func(ctx context.Context, message *catchup.CompareRequest) (codec.Message, error) {
 			return n.catchUp.HandleCompare(ctx, request.Peer.Node, message)
@@ -90,6 +73,10 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeRecoverGroup:
 		n.catchUp.HandleRecover()
 		request.Reply(nil)
+	case protocol.TypeRevocations:
+		serveTask(n, request, func(_ context.Context, message *revocation.Request) (codec.Message, error) {
+			return n.revocations.HandleRequest(message), nil
+		})
 	case protocol.TypeStatus:
 		request.Reply(codec.Encode(n.getStatus()))
 	default:
@@ -113,20 +100,38 @@ type messagePointer[T any] interface {
 	codec.Message
 }
 
-func decodeRequest[T any, P messagePointer[T]](request *transport.Request, serve func(P)) {
-	message := P(new(T))
-	if err := codec.Decode(request.Body, message); err != nil {
+// decodeBody fills message, or fails request and returns false.
+func decodeBody(request *transport.Request, message codec.Message) bool {
+	err := codec.Decode(request.Body, message)
+	if err != nil {
 		request.Fail(fmt.Sprintf("message type %d: %v", request.Type, err))
-		return
 	}
-	serve(message)
+	return err == nil
+}
+
+// admitMessage fails request and returns false unless its sender may send message.
+func (n *node) admitMessage(request *transport.Request, message codec.Message) bool {
+	err := n.authorizeMessage(&request.Peer, message)
+	if err != nil {
+		request.Fail(err.Error())
+	}
+	return err == nil
+}
+
+// decodeRequest passes the message of request to serve if it is valid and authorized.
+func decodeRequest[T any, P messagePointer[T]](n *node, request *transport.Request, serve func(P)) {
+	if message := P(new(T)); decodeBody(request, message) && n.admitMessage(request, message) {
+		serve(message)
+	}
 }
 
 func serveVote[T any, P messagePointer[T]](n *node, request *transport.Request, handle func(P, func(*register.Vote))) {
-	decodeRequest(request, func(message P) {
-		n.parked.serveOrPark(n.canAnswerVote, func() {
-			handle(message, func(vote *register.Vote) { request.Reply(codec.Encode(vote)) })
-		})
+	decodeRequest(n, request, func(message P) { castVote(n, request, message, handle) })
+}
+
+func castVote[P any](n *node, request *transport.Request, message P, handle func(P, func(*register.Vote))) {
+	n.parked.serveOrPark(n.canAnswerVote, func() {
+		handle(message, func(vote *register.Vote) { request.Reply(codec.Encode(vote)) })
 	})
 }
 
@@ -135,6 +140,9 @@ func serveTask[T any, P messagePointer[T]](n *node, request *transport.Request, 
 		message := P(new(T))
 		if err := codec.Decode(request.Body, message); err != nil {
 			return nil, fmt.Errorf("message type %d: %w", request.Type, err)
+		}
+		if err := n.authorizeMessage(&request.Peer, message); err != nil {
+			return nil, err
 		}
 		return handle(ctx, message)
 	})
@@ -165,13 +173,16 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 func (n *node) serveRead(request *transport.Request, message *register.ReadRequest) {
 	reply := n.replica.HandleRead(message)
 	if reply.IsReady && len(reply.Shares) == 0 && n.agent.IsResponsible(message.Key, message.MissingSlots) {
-		n.scheduler.RepairNow(message.Key, func() { sendReadReply(request, n.replica.HandleRead(message)) })
+		n.scheduler.RepairNow(message.Key, func() { n.sendReadReply(request, message.Key, n.replica.HandleRead(message)) })
 		return
 	}
-	sendReadReply(request, reply)
+	n.sendReadReply(request, message.Key, reply)
 }
 
-func sendReadReply(request *transport.Request, reply *register.ReadReply) {
+func (n *node) sendReadReply(request *transport.Request, key placement.KeyID, reply *register.ReadReply) {
+	for index := range reply.Shares {
+		n.messageLog.AppendSentShare(request.Peer, key, &reply.Shares[index])
+	}
 	request.Reply(codec.Encode(reply))
 	for _, share := range reply.Shares {
 		clear(share.Data)

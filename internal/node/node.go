@@ -16,12 +16,14 @@ import (
 	"sharevault/internal/coordinator"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/rebuild"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
+	"sharevault/internal/revocation"
 	"sharevault/internal/store"
 	"sharevault/internal/transport"
 )
@@ -40,16 +42,20 @@ type node struct {
 	// started is closed once the fields below are set.
 	started chan struct{}
 
-	store     *store.Store
-	pool      *transport.Pool
-	server    *transport.Server
-	epochs    *epochs.Service
-	replica   *replica.Replica
-	catchUp   *catchup.Service
-	agent     *repair.Agent
-	scheduler *repair.Scheduler
-	rebuild   *rebuild.Service
-	delegate  *coordinator.Delegate
+	store       *store.Store
+	pool        *transport.Pool
+	server      *transport.Server
+	epochs      *epochs.Service
+	replica     *replica.Replica
+	catchUp     *catchup.Service
+	agent       *repair.Agent
+	scheduler   *repair.Scheduler
+	rebuild     *rebuild.Service
+	delegate    *coordinator.Delegate
+	revocations *revocation.List
+
+	messageLog *msglog.Writer
+	receipts   *msglog.Receipts
 
 	parked   parkedRequests
 	progress maintenanceProgress
@@ -111,6 +117,11 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 			logger.Error("closing the store failed", "error", err)
 		}
 	}()
+	if err := n.openMessageLog(settings, credentials); err != nil {
+		return err
+	}
+	defer n.closeMessageLog()
+	observer := n.messageLog.ObserveAll(getMessageEpoch)
 	isNewCluster, err := takeNewClusterMarker(settings.DataDirectory)
 	if err != nil {
 		return err
@@ -118,17 +129,23 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 	if err := n.openReplica(); err != nil {
 		return err
 	}
+	n.createRevocationList(credentials, settings.DataDirectory)
 	n.pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
-		OnDisconnect: n.handleDisconnect, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
+		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
+		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
 	})
 	defer n.pool.Close()
-	if n.server, err = transport.Listen(settings.ListenAddress, credentials, n.handleRequest); err != nil {
+	if err := n.startCredentialTasks(); err != nil {
+		return err
+	}
+	serverOptions := transport.ServerOptions{Observer: observer, MaxClientBodySize: maxClientBodySize}
+	if n.server, err = transport.ListenWithOptions(settings.ListenAddress, credentials, n.handleRequest, serverOptions); err != nil {
 		return err
 	}
 	defer n.server.Close()
 	n.epochs, err = epochs.Start(epochs.Options{
 		Credentials: credentials, DataDirectory: settings.DataDirectory, NodeKey: nodeKey,
-		Send: n.sendMembership, OnChange: n.handleViewChange, OnFatal: n.stop, Logger: logger,
+		Send: n.sendMembership, OnChange: n.handleViewChange, OnFatal: n.stop, MessageLog: n.messageLog, Logger: logger,
 	})
 	if err != nil {
 		n.stop(err) // Releases the handlers that wait for started.
@@ -188,7 +205,7 @@ func (n *node) createServices(settings *config.Node) {
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
-		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader,
+		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
 		IsReachable: func(peer placement.NodeID) bool { return n.pool.GetPeerState(peer).IsReachable },
 	})
 	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)

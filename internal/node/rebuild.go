@@ -18,7 +18,7 @@ func (n *node) createRebuildService(credentials *identity.Credentials) {
 			n.pool.Notify(peer, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
 		},
 		IsActive: func() bool { return n.getRepairView() != nil },
-		OnStore:  n.scheduler.AddKey, Logger: n.logger,
+		OnStore:  n.scheduler.AddKey, MessageLog: n.messageLog, Logger: n.logger,
 	})
 }
 

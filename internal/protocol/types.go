@@ -30,7 +30,8 @@ const (
 	TypeRelease    Type = 37
 	TypeReturn     Type = 38
 
-	TypeStatus Type = 48
+	TypeStatus      Type = 48
+	TypeRevocations Type = 49
 
 	TypeLodgeCheckpoint Type = 52
 

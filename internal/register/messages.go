@@ -183,6 +183,8 @@ func (m *SubmitReply) Code(c *codec.Codec) {
 // ReadRequest asks for a node's record and shares.
 type ReadRequest struct {
 	Key placement.KeyID
+	// Path is the preimage of Key, by which the node checks the reader's rights.
+	Path string
 	// WriteID selects the share to return. If it is zero, the node returns its
 	// shares of the committed and the accepted proposal.
 	WriteID sharing.WriteID
@@ -202,6 +204,7 @@ func (*ReadRequest) NewReply() codec.Message { return new(ReadReply) }
 // Code implements [codec.Message].
 func (m *ReadRequest) Code(c *codec.Codec) {
 	m.Key.Code(c)
+	c.String(&m.Path)
 	c.Array(m.WriteID[:])
 	codec.Index(c, &m.MissingSlots, 1<<placement.SharesPerStripe)
 	c.Bool(&m.NeedsState)

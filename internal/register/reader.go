@@ -61,7 +61,7 @@ type ReaderResult struct {
 func NewReader(environment Environment, clusterMap *placement.Map, path string, isContended bool) *Reader {
 	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
-	r.evidence.layout = &r.layout
+	r.evidence.layout, r.sources.path = &r.layout, path
 	r.sources.initialize(environment, clusterMap, &r.layout)
 	r.shares, r.senders = make([]Share, 0, placement.ShareThreshold), make([]placement.NodeID, 0, placement.ShareThreshold)
 	return r

@@ -14,6 +14,7 @@ const unknownRoundTripTime = 100 * time.Millisecond
 
 // shareSources chooses the nodes that one read asks, nearest group first.
 type shareSources struct {
+	path        string
 	environment Environment
 	clusterMap  *placement.Map
 	layout      *placement.Layout
@@ -116,7 +117,7 @@ func (s *shareSources) askMembers(source *sourceGroup, members placement.MemberS
 }
 
 func (s *shareSources) newRequest(target *Value) *ReadRequest {
-	request := &ReadRequest{Key: s.layout.Key}
+	request := &ReadRequest{Key: s.layout.Key, Path: s.path}
 	if target != nil {
 		request.WriteID = target.WriteID
 	}
@@ -170,7 +171,7 @@ func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, rece
 	s.askMembers(source, homes&^source.pending, request)
 	if missingSlots != 0 {
 		source.missingSlots |= missingSlots
-		s.askMembers(source, spares&usable, &ReadRequest{Key: request.Key, WriteID: request.WriteID, MissingSlots: missingSlots})
+		s.askMembers(source, spares&usable, &ReadRequest{Key: request.Key, Path: s.path, WriteID: request.WriteID, MissingSlots: missingSlots})
 	}
 	return pendingCount
 }

@@ -144,6 +144,16 @@ func (s *State) Code(c *codec.Codec) {
 	s.Value.Code(c)
 	codec.Uint(c, &s.Fence)
 	codec.List(c, &s.Decisions, (*Decision).Code)
+	c.Require(len(s.Decisions) <= maxDecisionCount)
+}
+
+// GetHighestBirth returns the highest of the fence and the births of the decisions.
+func (s *State) GetHighestBirth() Timestamp {
+	highest := s.Fence
+	for index := range s.Decisions {
+		highest = max(highest, s.Decisions[index].Birth)
+	}
+	return highest
 }
 
 func (s *State) findDecision(writeID sharing.WriteID) (Decision, bool) {

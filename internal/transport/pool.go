@@ -25,7 +25,7 @@ type PoolOptions struct {
 	// PriorityClient breaks or times out. It must not block.
 	OnDisconnect func(placement.NodeID)
 	// OnReplacement receives the certificate of each dialed node whose incarnation
-	// is above 1. It must not block.
+	// is above 1. The dial completes when it returns.
 	OnReplacement func(*x509.Certificate)
 	// OnReloadError runs at each check while the credentials' files are unusable.
 	OnReloadError func(error)

@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"time"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+)
+
+func (m *outgoingMessage) isStore() bool { return m.request.GetType() == protocol.TypeStore }
+
+// logStoresLocked logs the items of the outbox. If there are any, the operation's
+// clock stops until releaseStores, so that a slow local disk does not pass for
+// slow nodes and send items to spares.
+func (e *execution) logStoresLocked() (hasStores bool, err error) {
+	if e.isRead || e.coordinator.messageLog == nil {
+		return false, nil
+	}
+	for index := range e.outbox {
+		if request, isStore := e.outbox[index].request.(*register.StoreRequest); isStore && err == nil {
+			material := msglog.DescribeSentItem(msglog.PurposeStore, e.outbox[index].node, &request.Item)
+			hasStores, err = true, e.coordinator.messageLog.AppendMaterial(&material)
+		}
+	}
+	if hasStores {
+		if e.pendingSyncCount++; e.pendingSyncCount == 1 {
+			e.pausedAt = time.Since(e.startedAt)
+		}
+	}
+	return hasStores, err
+}
+
+// sendStores sends the stores of outbox once their records are durable. They fail
+// like calls to unreachable nodes if logErr is not nil or the sync fails.
+func (e *execution) sendStores(outbox []outgoingMessage, logErr error) {
+	if logErr != nil {
+		e.releaseStores(outbox, logErr)
+		return
+	}
+	// A goroutine keeps the sends of a batch of writes from delaying the next sync.
+	e.coordinator.messageLog.OnDurable(func(err error) { go e.releaseStores(outbox, err) })
+}
+
+func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
+	e.mutex.Lock()
+	isDone := e.operation.IsDone()
+	if e.pendingSyncCount--; e.pendingSyncCount == 0 {
+		e.pausedTime += time.Since(e.startedAt) - e.pausedAt
+		if e.hasTimer && !isDone {
+			e.timer.Reset(e.timerAt - e.GetElapsedTime())
+		}
+	}
+	e.mutex.Unlock()
+	for _, message := range outbox {
+		switch call, _ := message.request.(register.Call); {
+		case isDone || !message.isStore():
+		case logErr != nil:
+			e.stepOperation(func() { e.operation.HandleReply(message.node, call, nil) })
+		default:
+			e.sendMessage(message)
+		}
+	}
+}

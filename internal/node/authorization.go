@@ -1,0 +1,238 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/access"
+	"sharevault/internal/catchup"
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+	"sharevault/internal/transport"
+)
+
+const (
+	// maxClientBodySize exceeds a store of the largest item and an accept of the
+	// largest state.
+	maxClientBodySize = 256 << 10
+	// maxClockLead bounds the timestamps of a peer. Logical clocks carry a timestamp
+	// from one key to others, so one near overflow would block paths to which its
+	// sender has no rights.
+	maxClockLead = 100 * 365 * 24 * time.Hour
+	// changePermissions are those of which a proposer needs one.
+	changePermissions = access.Write | access.Delete
+)
+
+func newDenial(peer *identity.Peer, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %v may not %s", client.ErrPermissionDenied, *peer, fmt.Sprintf(format, arguments...))
+}
+
+// isAllowed reports whether the certificate of peer permits messageType. No node
+// may read shares, and only a member of this group may take part in its epochs
+// and repairs. [node.authorizeMessage] checks the content.
+func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
+	if messageType == protocol.TypeRevocations {
+		return true // This is how a replaced node learns that it must stop.
+	}
+	isNode := peer.Role == identity.RoleNode
+	if isNode && (!n.clusterMap.HasGroup(peer.Node.Group) || n.revocations.IsRevoked(peer) || n.epochs.IsSuperseded(*peer)) {
+		return false
+	}
+	switch messageType {
+	case protocol.TypeRead, protocol.TypeSubmit:
+		return !isNode
+	case protocol.TypeStore, protocol.TypePrepare, protocol.TypeAccept, protocol.TypeCommit, protocol.TypeWithdraw:
+		return true
+	case protocol.TypeCompareRanges, protocol.TypeFetchRecords:
+		return isNode
+	case protocol.TypeStatus:
+		return peer.Role == identity.RoleOperator
+	default:
+		// The rebuild service checks the role for each of its types.
+		return isNode && peer.Node.Group == n.self.Node.Group || messageType.IsOperatorRebuild()
+	}
+}
+
+// authorizeMessage returns an error unless message, of a type that peer may send,
+// is within the limits and the rights of peer.
+func (n *node) authorizeMessage(peer *identity.Peer, message codec.Message) error {
+	switch m := message.(type) {
+	case *register.ReadRequest:
+		return n.authorizeRead(peer, m)
+	case *register.StoreRequest:
+		return n.authorizeStore(peer, m)
+	case *register.PrepareRequest:
+		return n.authorizeBallot(peer, m.Path, m.Ballot, nil)
+	case *register.WithdrawNotice:
+		return n.authorizeBallot(peer, m.Path, m.Ballot, nil)
+	case *register.AcceptRequest:
+		return n.authorizeBallot(peer, m.Path, m.Proposal.Ballot, &m.Proposal.State)
+	case *register.CommitNotice:
+		return n.authorizeBallot(peer, m.Path, m.Ballot, m.State)
+	case *register.SubmitRequest:
+		return authorizeCommand(peer, m.Path, &m.Command)
+	case *catchup.CompareRequest:
+		for _, known := range m.Ranges {
+			if !n.sharesRange(peer, known.Index) {
+				return newDenial(peer, "compare key range %d", known.Index)
+			}
+		}
+	case *catchup.FetchRequest:
+		for _, known := range m.Buckets {
+			if index := placement.RangeIndex(known.Bucket / replica.BucketsPerRange); !n.sharesRange(peer, index) {
+				return newDenial(peer, "fetch the records of key range %d", index)
+			}
+		}
+	}
+	return nil
+}
+
+// sharesRange reports whether peer is in this group or in a primary group of the range.
+func (n *node) sharesRange(peer *identity.Peer, index placement.RangeIndex) bool {
+	return peer.Node.Group == n.self.Node.Group || slices.Contains(n.clusterMap.Ranges[index][:], peer.Node.Group)
+}
+
+// authorizeRead does not consult the record, so a denial does not reveal whether
+// the path exists. The zero key is a probe of the node's readiness.
+func (n *node) authorizeRead(peer *identity.Peer, request *register.ReadRequest) error {
+	if peer.Rights.AllowsEverywhere(access.Read) || request.Key == (placement.KeyID{}) {
+		return nil
+	}
+	if peer.GetPermissions(request.Path)&access.Read == 0 || n.clusterMap.HashPath(request.Path) != request.Key {
+		return newDenial(peer, "read this path")
+	}
+	return nil
+}
+
+func validateChange(path string, highestTime register.Timestamp) error {
+	if limit := register.Timestamp(time.Now().UnixMicro() + maxClockLead.Microseconds()); highestTime > limit {
+		return fmt.Errorf("timestamp is %d, expected at most %d", highestTime, limit)
+	}
+	if client.ValidatePath(path) != nil {
+		return client.ErrInvalidPath // Without the cause, which quotes the path.
+	}
+	return nil
+}
+
+// authorizeStore permits a node only the return of a handed-off item: from the
+// slot's home or a spare in a handoff group, to the slot's home in the primary group.
+func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreRequest) error {
+	item := &request.Item
+	if err := validateChange(request.Path, max(request.Ballot.Time, item.Birth)); err != nil {
+		return err
+	}
+	if len(item.Data) > sharing.MaxItemSize {
+		return fmt.Errorf("item has %d bytes, expected at most %d", len(item.Data), sharing.MaxItemSize)
+	}
+	if peer.Role != identity.RoleNode {
+		if peer.GetPermissions(request.Path)&access.Write == 0 {
+			return newDenial(peer, "write this path")
+		}
+		return nil
+	}
+	layout := n.clusterMap.GetLayout(n.clusterMap.HashPath(request.Path))
+	position := placement.GetPositions(layout.Key, peer.Node.Group).FindPosition(peer.Node.Member)
+	if request.Ballot != (register.Ballot{}) || layout.GetNode(int(item.Stripe), int(item.Slot)) != n.self.Node ||
+		position < placement.SlotsPerStripe && position != int(item.Slot) || !n.isHandoffGroup(layout.Key, peer.Node.Group) {
+		return newDenial(peer, "store an item, except to return its own slot of a handed-off stripe")
+	}
+	return nil
+}
+
+func (n *node) isHandoffGroup(key placement.KeyID, group placement.GroupID) bool {
+	return slices.Contains(n.clusterMap.ListHandoffGroups(key), group)
+}
+
+// authorizeBallot checks a message of a proposer. state is nil if it carries none.
+func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register.Ballot, state *register.State) error {
+	highestTime := ballot.Time
+	if state != nil {
+		highestTime = max(highestTime, state.GetHighestBirth())
+	}
+	if err := validateChange(path, highestTime); err != nil {
+		return err
+	}
+	if peer.Role == identity.RoleNode {
+		key := n.clusterMap.HashPath(path)
+		if _, isPrimary := n.clusterMap.FindStripe(key, peer.Node.Group); !isPrimary && !n.isHandoffGroup(key, peer.Node.Group) {
+			return newDenial(peer, "propose for a key that its group cannot hold")
+		}
+		return nil
+	}
+	granted := peer.GetPermissions(path) & changePermissions
+	if granted == 0 {
+		return newDenial(peer, "change this path")
+	}
+	if state == nil || granted == changePermissions || state.HasSecret() == (granted == access.Write) {
+		return nil
+	}
+	// A failed check-and-set proposes the value that it found. If this node lacks
+	// that value, the writer falls back to a delegate.
+	if record, err := n.replica.GetRecord(n.clusterMap.HashPath(path)); err != nil || record.GetLatest().State.Value != state.Value {
+		return newDenial(peer, "%v this path", changePermissions&^granted)
+	}
+	return nil
+}
+
+// authorizeCommand permits any peer with a right to path the command that changes
+// nothing, by which a reader resolves abandoned ballots.
+func authorizeCommand(peer *identity.Peer, path string, command *register.Command) error {
+	if err := validateChange(path, command.Birth); err != nil {
+		return err
+	}
+	var sufficient access.Permission
+	switch {
+	case command.Kind == register.CommandPut:
+		sufficient = access.Write
+	case command.Kind == register.CommandDelete:
+		sufficient = access.Delete
+	case *command == register.Command{Kind: register.CommandFence}:
+		sufficient = access.AllPermissions
+	}
+	if peer.GetPermissions(path)&sufficient == 0 {
+		return newDenial(peer, "submit a command of kind %d for this path", command.Kind)
+	}
+	return nil
+}
+
+// serveAccept votes on a proposal. A peer that may only read supplies none: its
+// write-back names a ballot, and each node that has accepted that ballot votes for
+// its own copy and relays the copy to the other voters. The reader's next poll
+// collects their votes.
+func (n *node) serveAccept(request *transport.Request) {
+	message := new(register.AcceptRequest)
+	if !decodeBody(request, message) {
+		return
+	}
+	if request.Peer.GetPermissions(message.Path) == access.Read {
+		key := n.clusterMap.HashPath(message.Path)
+		record, err := n.replica.GetRecord(key)
+		if err != nil || record.Accepted == nil || record.Accepted.Ballot != message.Proposal.Ballot {
+			request.Fail(newDenial(&request.Peer, "write back a proposal that this node has not accepted").Error())
+			return
+		}
+		message.Proposal = *record.Accepted
+		n.relayAccept(key, message)
+	} else if !n.admitMessage(request, message) {
+		return
+	}
+	castVote(n, request, message, n.replica.HandleAccept)
+}
+
+func (n *node) relayAccept(key placement.KeyID, request *register.AcceptRequest) {
+	body := codec.Encode(request)
+	for _, group := range n.clusterMap.GetPrimaries(key) {
+		for member := range placement.AllMembers.All() {
+			if voter := (placement.NodeID{Group: group, Member: member}); voter != n.self.Node {
+				n.pool.Notify(voter, uint8(request.GetType()), transport.PriorityClient, body)
+			}
+		}
+	}
+}

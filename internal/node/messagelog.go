@@ -1,0 +1,85 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/membership"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/transport"
+)
+
+// lodgingOffsets select the members, counted from this one, that log its
+// checkpoints. Truncation stays hidden only if all of them lose their logs too.
+var lodgingOffsets = [...]placement.MemberIndex{1, 4, 7}
+
+// openMessageLog needs the open store, whose lock keeps other lives out of the directory.
+func (n *node) openMessageLog(settings *config.Node, credentials *identity.Credentials) (err error) {
+	n.messageLog, err = msglog.Open(msglog.Options{
+		Directory: filepath.Join(settings.DataDirectory, msglog.NodeDirectoryName), Credentials: credentials,
+		LinksPredecessor: true, OnCheckpoint: n.lodgeCheckpoint, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	if n.receipts, err = msglog.OpenReceipts(n.messageLog, n.store); err != nil {
+		return errors.Join(err, n.messageLog.Close())
+	}
+	return nil
+}
+
+func (n *node) closeMessageLog() {
+	if err := n.messageLog.Close(); err != nil {
+		n.logger.Error("closing the message log failed", "error", err)
+	}
+}
+
+func (n *node) lodgeCheckpoint(checkpoint *msglog.Checkpoint) {
+	if !n.hasStarted() {
+		return
+	}
+	body := codec.Encode(checkpoint)
+	for _, offset := range lodgingOffsets {
+		peer := placement.NodeID{Group: n.self.Node.Group, Member: (n.self.Node.Member + offset) % placement.GroupSize}
+		n.pool.NotifyLazily(peer, uint8(checkpoint.GetType()), body)
+	}
+}
+
+// getMessageEpoch returns the epoch of a vote, a read reply, a repair envelope or
+// a membership message. Other messages have none.
+func getMessageEpoch(event transport.MessageEvent) placement.Epoch {
+	messageType := protocol.Type(event.Type)
+	hasVoter := messageType == protocol.TypeRead || messageType == protocol.TypeStore || messageType == protocol.TypePrepare || messageType == protocol.TypeAccept
+	switch {
+	case event.IsFailure:
+		return placement.Epoch{}
+	case hasVoter && event.IsReply, messageType.IsRepair():
+		return placement.PeekEpoch(event.Body)
+	case messageType == protocol.TypeMembership:
+		return membership.PeekEpoch(event.Body)
+	default:
+		return placement.Epoch{}
+	}
+}
+
+// logReceipt logs the item of request. It refuses request if the record cannot
+// become durable with the item.
+func (n *node) logReceipt(request *transport.Request, item *register.Item) (isLogged bool) {
+	purpose := msglog.PurposeStore
+	if request.Peer.Role == identity.RoleNode {
+		purpose = msglog.PurposeReturn
+	}
+	material := msglog.DescribeItem(purpose, request.Peer, item)
+	if err := n.receipts.AddReceipt(&material); err != nil {
+		n.logFailure("log an item", err)
+		request.Reply(codec.Encode(new(register.Vote)))
+		return false
+	}
+	return true
+}
