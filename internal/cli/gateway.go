@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +14,7 @@ import (
 	"sharevault/internal/accesslog"
 	"sharevault/internal/config"
 	"sharevault/internal/gateway"
+	"sharevault/internal/identity"
 	"sharevault/internal/token"
 )
 
@@ -52,9 +52,9 @@ func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount 
 		return err
 	}
 	defer accessLog.Close()
-	certificate, err := tls.LoadX509KeyPair(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
+	getCertificate, err := identity.LoadHTTPSCertificate(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
 	if err != nil {
-		return fmt.Errorf("load HTTPS certificate: %w", err)
+		return err
 	}
 	vault, err := client.OpenConfig(&settings.Client)
 	if err != nil {
@@ -64,12 +64,17 @@ func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount 
 	connectContext, cancel := context.WithTimeout(ctx, gatewayConnectTimeout)
 	defer cancel()
 	vault.Connect(connectContext)
-	tokens := token.NewVerifier(vault, cmp.Or(time.Duration(settings.TokenMaxAgeSeconds)*time.Second, token.DefaultMaxAge))
+	credentials, err := settings.Client.TLS.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	maxTokenAge := cmp.Or(time.Duration(settings.TokenMaxAgeSeconds)*time.Second, token.DefaultMaxAge)
+	tokens := token.NewVerifier(token.Registry{Store: vault, Credentials: credentials}, maxTokenAge)
 	go tokens.Run(ctx, logger)
 	listener, err := net.Listen("tcp", settings.ListenAddress)
 	if err != nil {
 		return err
 	}
 	logger.Info("gateway is serving", "address", listener.Addr().String())
-	return gateway.ServeHTTPS(ctx, listener, certificate, gateway.NewHandler(vault, tokens, accessLog, maxInFlightCount), logger)
+	return gateway.ServeHTTPS(ctx, listener, getCertificate, gateway.NewHandler(vault, tokens, accessLog, maxInFlightCount), logger)
 }

@@ -20,11 +20,12 @@ import (
 
 // Exit codes of the binary.
 const (
-	exitFailure       = 1
-	exitNotFound      = 2
-	exitConflict      = 3
-	exitUnavailable   = 4
-	exitIndeterminate = 5
+	exitFailure          = 1
+	exitNotFound         = 2
+	exitConflict         = 3
+	exitUnavailable      = 4
+	exitIndeterminate    = 5
+	exitPermissionDenied = 6
 )
 
 // Run executes the command in arguments and returns its exit code.
@@ -54,7 +55,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
-	root.AddCommand(newTokenCommand())
+	root.AddCommand(newCertificateCommand(), newTokenCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }
@@ -69,6 +70,8 @@ func getExitCode(err error) int {
 		return exitUnavailable
 	case errors.Is(err, client.ErrIndeterminate):
 		return exitIndeterminate
+	case errors.Is(err, client.ErrPermissionDenied):
+		return exitPermissionDenied
 	default:
 		return exitFailure
 	}

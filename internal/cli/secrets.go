@@ -15,7 +15,8 @@ import (
 )
 
 const exitCodeHelp = "\n\nExit codes: 0 success, 1 invalid input or other failure, 2 not found, 3 check-and-set\n" +
-	"conflict, 4 unavailable (no effect), 5 indeterminate (the write may take effect)."
+	"conflict, 4 unavailable (no effect), 5 indeterminate (the write may take effect),\n" +
+	"6 permission denied."
 
 // operationFlags are the flags of a command that makes one client operation.
 type operationFlags struct {

@@ -28,6 +28,9 @@ const (
 	operatorName = "operator"
 )
 
+// GetAuthorityKeyFile returns the authority's private key in the cluster directory.
+func GetAuthorityKeyFile(directory string) string { return filepath.Join(directory, authorityKeyFile) }
+
 // createFiles writes all files of a new cluster except settingsFile. It leaves
 // none of them after an error.
 func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory func(string) error) (err error) {

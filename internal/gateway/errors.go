@@ -65,6 +65,8 @@ func classifyError(err error, isWrite bool) *responseError {
 	switch {
 	case errors.Is(err, client.ErrIndeterminate):
 		return &responseError{StatusIndeterminate, classIndeterminate, err.Error()}
+	case errors.Is(err, client.ErrPermissionDenied):
+		return &responseError{http.StatusForbidden, classDenied, err.Error()}
 	case errors.Is(err, client.ErrNotFound):
 		return &responseError{http.StatusNotFound, classNotFound, ""}
 	case errors.Is(err, client.ErrConflict):

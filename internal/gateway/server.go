@@ -19,12 +19,15 @@ const (
 	maxHeaderSize     = 16 << 10
 )
 
+// CertificateSource returns the certificate for one handshake.
+type CertificateSource = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+
 // ServeHTTPS serves handler on listener, over TLS only, until ctx ends. It then
 // waits a bounded time for the requests in flight.
-func ServeHTTPS(ctx context.Context, listener net.Listener, certificate tls.Certificate, handler http.Handler, logger *slog.Logger) error {
+func ServeHTTPS(ctx context.Context, listener net.Listener, getCertificate CertificateSource, handler http.Handler, logger *slog.Logger) error {
 	server := &http.Server{
 		Handler:           handler,
-		TLSConfig:         &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12},
+		TLSConfig:         &tls.Config{GetCertificate: getCertificate, MinVersion: tls.VersionTLS12},
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,

@@ -24,7 +24,8 @@ func TestServeHTTPSUsesHybridKeyExchangeAndRejectsPlainHTTP(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	serveErrors := make(chan error, 1)
 	go func(certificate tls.Certificate) {
-		serveErrors <- ServeHTTPS(ctx, listener, certificate, NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1), slog.New(slog.DiscardHandler))
+		getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
+		serveErrors <- ServeHTTPS(ctx, listener, getCertificate, NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1), slog.New(slog.DiscardHandler))
 	}(certificateSource.TLS.Certificates[0])
 	for scheme, expectedStatus := range map[string]int{"https": http.StatusOK, "http": http.StatusBadRequest} {
 		response, err := certificateSource.Client().Get(scheme + "://" + listener.Addr().String() + "/v1/sys/health")

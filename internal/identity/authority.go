@@ -91,36 +91,47 @@ func (a *Authority) IssueWithLifetime(peer Peer, lifetime time.Duration) (*Crede
 	return credentials, nil
 }
 
-// RenewCertificate replaces certificateFile with a certificate of the same peer
-// and key that expires after lifetime. The previous one may have expired, but an
-// authority in authorityFile must have signed it.
-func (a *Authority) RenewCertificate(authorityFile, certificateFile string, lifetime time.Duration) (Peer, error) {
+// RenewCertificate replaces certificateFile, of a peer or an HTTPS server, with a
+// certificate of the same names and key that expires after lifetime. The previous
+// one may have expired, but an authority in authorityFile must have signed it.
+func (a *Authority) RenewCertificate(authorityFile, certificateFile string, lifetime time.Duration) (*x509.Certificate, error) {
+	if err := a.validateLifetime(lifetime); err != nil {
+		return nil, err
+	}
 	authorities, err := loadAuthorities(authorityFile)
 	if err != nil {
-		return Peer{}, err
+		return nil, err
 	}
 	previous, err := loadCertificate(certificateFile)
 	if err != nil {
-		return Peer{}, err
+		return nil, err
 	}
-	peer, err := VerifyIssuer(authorities, previous)
+	if err := verifyChain(authorities, previous); err != nil {
+		return nil, fmt.Errorf("verify certificate %s with authority %s: %w", certificateFile, authorityFile, err)
+	}
+	if previous.IsCA {
+		return nil, fmt.Errorf("certificate %s is an authority, which cannot be renewed", certificateFile)
+	}
+	template := newTemplate(previous.Subject.CommonName, lifetime)
+	template.URIs, template.DNSNames, template.IPAddresses, template.ExtKeyUsage = previous.URIs, previous.DNSNames, previous.IPAddresses, previous.ExtKeyUsage
+	certificate, err := a.signCertificate(template, previous.PublicKey)
 	if err != nil {
-		return Peer{}, fmt.Errorf("verify certificate %s with authority %s: %w", certificateFile, authorityFile, err)
+		return nil, err
 	}
-	certificate, err := a.certifyPeer(peer, previous.PublicKey, lifetime)
-	if err != nil {
-		return Peer{}, err
+	return certificate, atomicfile.Write(certificateFile, EncodeCertificate(certificate))
+}
+
+func (a *Authority) validateLifetime(lifetime time.Duration) error {
+	if lifetime <= 0 || time.Now().Add(lifetime).After(a.certificate.NotAfter) {
+		return fmt.Errorf("lifetime is %v, expected a positive duration that ends before the authority expires at %s",
+			lifetime, a.certificate.NotAfter.Format(time.RFC3339))
 	}
-	return peer, atomicfile.Write(certificateFile, EncodeCertificate(certificate))
+	return nil
 }
 
 func (a *Authority) certifyPeer(peer Peer, publicKey crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
-	if err := peer.validateFields(); err != nil {
+	if err := errors.Join(peer.validateFields(), a.validateLifetime(lifetime)); err != nil {
 		return nil, err
-	}
-	if lifetime <= 0 || time.Now().Add(lifetime).After(a.certificate.NotAfter) {
-		return nil, fmt.Errorf("lifetime is %v, expected a positive duration that ends before the authority expires at %s",
-			lifetime, a.certificate.NotAfter.Format(time.RFC3339))
 	}
 	// The common name has a space, so no HTTPS client can match it to a host name.
 	template := newTemplate("sharevault "+peer.Role.String(), lifetime)

@@ -30,7 +30,10 @@ func (s *Snapshot) SignMessage(message []byte) []byte { return ed25519.Sign(s.ke
 // VerifyPeer returns the identity in certificate if a trusted authority signed
 // it, it is within its validity period, and it permits usage.
 func (s *Snapshot) VerifyPeer(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Peer, error) {
-	return verifyPeer(certificate, x509.VerifyOptions{Roots: s.Authorities, KeyUsages: []x509.ExtKeyUsage{usage}})
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: s.Authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		return Peer{}, err
+	}
+	return ParsePeer(certificate)
 }
 
 // String describes the identity, so that formatting s never prints the key.
@@ -39,16 +42,16 @@ func (s *Snapshot) String() string { return "credentials of " + s.Peer.String() 
 // VerifyIssuer returns the identity in certificate if one of authorities signed
 // it. The certificate may have expired.
 func VerifyIssuer(authorities *x509.CertPool, certificate *x509.Certificate) (Peer, error) {
-	return verifyPeer(certificate, x509.VerifyOptions{
-		Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, CurrentTime: certificate.NotAfter,
-	})
-}
-
-func verifyPeer(certificate *x509.Certificate, options x509.VerifyOptions) (Peer, error) {
-	if _, err := certificate.Verify(options); err != nil {
+	if err := verifyChain(authorities, certificate); err != nil {
 		return Peer{}, err
 	}
 	return ParsePeer(certificate)
+}
+
+// verifyChain ignores the usages and the expiry of certificate.
+func verifyChain(authorities *x509.CertPool, certificate *x509.Certificate) error {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}, CurrentTime: certificate.NotAfter})
+	return err
 }
 
 // Credentials holds the current [Snapshot] of one peer. It is safe for concurrent use.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"sharevault/client"
+	"sharevault/internal/access"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/devcluster/sitenet"
@@ -227,9 +228,18 @@ func (c *cluster) renewIdentity(n *testNode) {
 	checkError(c.t, err)
 }
 
+// getTestPeer returns the identity of a client with full rights, or of an operator.
+func getTestPeer(role identity.Role) identity.Peer {
+	peer := identity.Peer{Role: role, Name: clientName}
+	if role == identity.RoleClient {
+		peer.Rights = access.GetFullRights()
+	}
+	return peer
+}
+
 // createClientConfig returns a configuration that ignores partitions if sourceAddress is empty.
 func (c *cluster) createClientConfig(role identity.Role, sourceAddress string) *config.Client {
-	settings := &config.Client{MapFile: c.getFile("cluster.json"), TLS: c.createCertificate(identity.Peer{Role: role, Name: clientName})}
+	settings := &config.Client{MapFile: c.getFile("cluster.json"), TLS: c.createCertificate(getTestPeer(role))}
 	if sourceAddress != "" {
 		settings.SourceAddress, settings.PartitionFile = sourceAddress, c.getFile(partitionFileName)
 	}

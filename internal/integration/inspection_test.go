@@ -25,7 +25,7 @@ var homeLocations register.Locations
 // getCoordinator returns a coordinator with the client role.
 func (c *cluster) getCoordinator() *coordinator.Coordinator {
 	if c.coordinator == nil {
-		c.coordinator = coordinator.New(c.clusterMap, c.openPool(identity.Peer{Role: identity.RoleClient, Name: clientName}))
+		c.coordinator = coordinator.New(c.clusterMap, c.openPool(getTestPeer(identity.RoleClient)))
 	}
 	return c.coordinator
 }

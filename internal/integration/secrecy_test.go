@@ -45,7 +45,7 @@ func TestDisksAndLogsHoldNoPathSecretOrShare(t *testing.T) {
 	secrets := c.createSecrets(prefix, 10, smallSecretSize)
 	confidential := maps.Clone(secrets)
 	confidential["the path"] = []byte(prefix)
-	clientPool, path := c.openPool(identity.Peer{Role: identity.RoleClient, Name: clientName}), secrets.listPaths()[0]
+	clientPool, path := c.openPool(getTestPeer(identity.RoleClient)), secrets.listPaths()[0]
 	for stripe := range placement.StripeCount {
 		holder := c.getLayout(path).GetNode(stripe, 0)
 		confidential["the share of node "+holder.String()] = c.readShare(clientPool, holder, path)
@@ -96,7 +96,7 @@ func TestOnlyAClientCertificateReadsShares(t *testing.T) {
 	path := secrets.listPaths()[0]
 	layout := c.getLayout(path)
 	holder := layout.GetNode(0, 0)
-	share := c.readShare(c.openPool(identity.Peer{Role: identity.RoleClient, Name: clientName}), holder, path)
+	share := c.readShare(c.openPool(getTestPeer(identity.RoleClient)), holder, path)
 
 	for _, peer := range []identity.Peer{
 		{Role: identity.RoleOperator, Name: clientName},

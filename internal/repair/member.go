@@ -48,7 +48,7 @@ func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]resul
 func (s session) serveRelease(names []WriteName) ([]result, error) {
 	results := make([]result, len(names))
 	for index, name := range names {
-		results[index].isSuccess = s.getPosition(name.Key) >= placement.SlotsPerStripe && s.Replica.RemoveItem(name.WriteID) == nil
+		results[index].isSuccess = s.getPosition(name.Key) >= placement.SlotsPerStripe && s.Replica.RemoveItem(name.Key, name.WriteID) == nil
 	}
 	return results, nil
 }

@@ -120,7 +120,7 @@ func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
 	case register.FateUndecided:
 		state.undecided = append(state.undecided, item)
 	case register.FateObsolete:
-		r.retired.addWrite(item.header.WriteID, r.GetTime())
+		r.retired.addWrite(state.key, item.header.WriteID, r.GetTime())
 	case register.FateCurrent:
 	}
 }
@@ -147,8 +147,20 @@ func (r *Replica) AddRebuiltItem(item *register.Item) error {
 }
 
 // RemoveItem erases a spare's copy of an item that its home holds.
-func (r *Replica) RemoveItem(writeID sharing.WriteID) error {
+func (r *Replica) RemoveItem(key placement.KeyID, writeID sharing.WriteID) error {
+	if r.isItemOfOtherKey(key, writeID) {
+		return errMisplacedItem
+	}
 	return r.Storage.Delete(TableItems, store.ID(writeID))
+}
+
+// isItemOfOtherKey guards each erasure. A writer chooses the write IDs in the
+// states of its own paths, so such a state can name the write of another path.
+func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID) bool {
+	data, err := r.Storage.Get(TableItems, store.ID(writeID))
+	defer clear(data)
+	var item register.Item
+	return err == nil && codec.Decode(data, &item) == nil && item.Key != key
 }
 
 // ScanItems classifies the stored items whose write IDs start with prefix. Over
@@ -176,7 +188,7 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	current := &state.record.Committed.State.Value
 	_, isHeld := r.findStripe(state.key, current)
 	if previous.HasSecret() && (!current.IsCurrent(previous.WriteID) || !isHeld && !r.isVoter(state.key)) {
-		r.retired.addWrite(previous.WriteID, r.GetTime())
+		r.retired.addWrite(state.key, previous.WriteID, r.GetTime())
 	}
 	undecided := state.undecided
 	state.undecided = undecided[:0]
@@ -192,14 +204,15 @@ type retirementQueue struct {
 }
 
 type retiredWrite struct {
+	key       placement.KeyID
 	writeID   sharing.WriteID
 	retiredAt time.Duration
 }
 
-func (q *retirementQueue) addWrite(writeID sharing.WriteID, now time.Duration) {
+func (q *retirementQueue) addWrite(key placement.KeyID, writeID sharing.WriteID, now time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.writes = append(q.writes, retiredWrite{writeID: writeID, retiredAt: now})
+	q.writes = append(q.writes, retiredWrite{key: key, writeID: writeID, retiredAt: now})
 }
 
 func (q *retirementQueue) takeWritesBefore(limit time.Duration) []retiredWrite {
@@ -216,9 +229,12 @@ func (q *retirementQueue) takeWritesBefore(limit time.Duration) []retiredWrite {
 
 func (r *Replica) eraseRetiredItems(now time.Duration) {
 	for _, write := range r.retired.takeWritesBefore(now - retirementDelay) {
+		if r.isItemOfOtherKey(write.key, write.writeID) {
+			continue
+		}
 		for _, table := range []store.Table{TableItems, TableBindings} {
 			if id := store.ID(write.writeID); r.Storage.Has(table, id) && r.Storage.Delete(table, id) != nil {
-				r.retired.addWrite(write.writeID, now)
+				r.retired.addWrite(write.key, write.writeID, now)
 			}
 		}
 	}

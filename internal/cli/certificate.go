@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/access"
+	"sharevault/internal/config"
+	"sharevault/internal/devcluster"
+	"sharevault/internal/identity"
+)
+
+// certificateFlags are the flags of every certificate command.
+type certificateFlags struct {
+	clientFlags
+	authorityKeyFile string
+	lifetime         time.Duration
+}
+
+func (f *certificateFlags) addFlags(command *cobra.Command) {
+	f.clientFlags.addFlags(command)
+	command.Flags().StringVar(&f.authorityKeyFile, "authority-key", "", "private key of the first certificate in authority_file; default: the one in --dir")
+	command.Flags().DurationVar(&f.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
+}
+
+// loadAuthority reads no credentials of the configuration, which may have expired.
+func (f *certificateFlags) loadAuthority() (*config.Client, *identity.Authority, error) {
+	settings, err := config.LoadClient(f.getClientConfigFile())
+	if err != nil {
+		return nil, nil, err
+	}
+	authority, err := identity.LoadAuthority(settings.TLS.AuthorityFile, cmp.Or(f.authorityKeyFile, devcluster.GetAuthorityKeyFile(f.directory)))
+	return settings, authority, err
+}
+
+func newCertificateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "certificate",
+		Short: "Issue and renew certificates",
+		Long:  "Issue and renew certificates with the authority's private key. No node is contacted.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newCertificateIssueCommand(), newCertificateRenewCommand())
+	return command
+}
+
+func newCertificateIssueCommand() *cobra.Command {
+	var flags certificateFlags
+	var grants []string
+	var outputDirectory string
+	var isOperator, mayOverwrite bool
+	command := &cobra.Command{
+		Use:   "issue NAME (--allow PERMISSIONS:PREFIX | --operator)",
+		Short: "Issue a client or operator certificate with a new key",
+		Long: "Write NAME.pem, NAME.key and NAME.toml, a copy of the client configuration that\n" +
+			"uses them. A running process adopts overwritten files of the same NAME and role.",
+		Example: "  sharevault certificate issue billing --allow read+write:accounts --allow read:shared --ttl 720h\n" +
+			"  sharevault get accounts/1 --config billing.toml",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			peer, err := parseCertificateHolder(arguments[0], grants, isOperator)
+			if err != nil {
+				return err
+			}
+			base, err := filepath.Abs(filepath.Join(outputDirectory, peer.Name))
+			if err != nil {
+				return err
+			}
+			for _, file := range []string{base + ".pem", base + ".key", base + ".toml"} {
+				if _, err := os.Lstat(file); err == nil && !mayOverwrite {
+					return fmt.Errorf("%s exists; pass --force to replace it", file)
+				}
+			}
+			settings, authority, err := flags.loadAuthority()
+			if err != nil {
+				return err
+			}
+			credentials, err := authority.IssueWithLifetime(peer, flags.lifetime)
+			if err != nil {
+				return err
+			}
+			settings.TLS.CertificateFile, settings.TLS.KeyFile = base+".pem", base+".key"
+			if err := errors.Join(credentials.Save(base+".pem", base+".key"), config.Save(base+".toml", *settings)); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s.toml: %v, expires at %s\n", base, peer, credentials.GetSnapshot().Certificate.NotAfter.Format(time.RFC3339))
+			return err
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().StringArrayVar(&grants, "allow", nil, "a client's rights, such as read+write+delete:app/db or read:*; repeatable")
+	command.Flags().BoolVar(&isOperator, "operator", false, "issue an operator certificate")
+	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "directory of the three files")
+	command.Flags().BoolVar(&mayOverwrite, "force", false, "replace existing files")
+	return command
+}
+
+func parseCertificateHolder(name string, grants []string, isOperator bool) (identity.Peer, error) {
+	rights, err := access.ParseRights(grants...)
+	switch {
+	case err != nil:
+		return identity.Peer{}, err
+	case !filepath.IsLocal(name) || name != filepath.Base(name) || name == ".":
+		return identity.Peer{}, fmt.Errorf("NAME is %q, expected a file name without a directory", name)
+	case isOperator != rights.IsZero():
+		return identity.Peer{}, errors.New("expected either --allow or --operator")
+	case isOperator:
+		return identity.Peer{Role: identity.RoleOperator, Name: name}, nil
+	default:
+		return identity.Peer{Role: identity.RoleClient, Name: name, Rights: rights}, nil
+	}
+}
+
+func newCertificateRenewCommand() *cobra.Command {
+	var flags certificateFlags
+	command := &cobra.Command{
+		Use:   "renew FILE...",
+		Short: "Extend certificates of nodes, clients, operators and HTTPS gateways",
+		Long: "Replace each certificate FILE with one of the same identity, rights and key.\n" +
+			"It needs no private key of the holder. Running processes adopt it within 2 s.",
+		Example: "  sharevault certificate renew .sharevault/keys/*.pem",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, files []string) error {
+			settings, authority, err := flags.loadAuthority()
+			if err != nil {
+				return err
+			}
+			for _, file := range files {
+				certificate, err := authority.RenewCertificate(settings.TLS.AuthorityFile, file, flags.lifetime)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(command.OutOrStdout(), "%s: expires at %s\n", file, certificate.NotAfter.Format(time.RFC3339))
+			}
+			return nil
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
