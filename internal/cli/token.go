@@ -28,9 +28,15 @@ func (f *tokenFlags) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
 }
 
-func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.Context, *client.Client) error) error {
+func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.Context, token.Registry) error) error {
 	f.configFile = f.getOperatorConfigFile()
-	return f.runOperation(ctx, operation)
+	return f.runOperation(ctx, func(ctx context.Context, vault *client.Client) error {
+		registry, err := token.LoadRegistry(vault, f.configFile)
+		if err != nil {
+			return err
+		}
+		return operation(ctx, registry)
+	})
 }
 
 func newTokenCommand() *cobra.Command {
@@ -61,8 +67,8 @@ func newTokenCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.runAsOperator(command.Context(), func(ctx context.Context, vault *client.Client) error {
-				text, record, err := token.Create(ctx, vault, arguments[0], rights, lifetime)
+			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
+				text, record, err := registry.CreateToken(ctx, arguments[0], rights, lifetime)
 				if err != nil {
 					return err
 				}
@@ -94,8 +100,8 @@ func newTokenRevokeCommand() *cobra.Command {
 			"refuse it after about %v, and at the latest after token_max_age_seconds (default %v).", token.RefreshInterval, token.DefaultMaxAge) + exitCodeHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.runAsOperator(command.Context(), func(ctx context.Context, vault *client.Client) error {
-				record, err := token.Revoke(ctx, vault, arguments[0])
+			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
+				record, err := registry.RevokeToken(ctx, arguments[0])
 				if err != nil {
 					return err
 				}
@@ -118,8 +124,8 @@ func newTokenListCommand() *cobra.Command {
 		Short: "List the tokens that have not expired",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.runAsOperator(command.Context(), func(ctx context.Context, vault *client.Client) error {
-				records, err := token.List(ctx, vault)
+			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
+				records, err := registry.ListTokens(ctx)
 				if err != nil {
 					return err
 				}

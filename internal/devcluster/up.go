@@ -52,7 +52,11 @@ func (c *Cluster) ensureToken(ctx context.Context) error {
 		return err
 	}
 	defer operator.Close()
-	text, _, err := token.Create(ctx, operator, "dev", access.GetFullRights(), 0)
+	registry, err := token.LoadRegistry(operator, c.GetOperatorConfigFile())
+	if err != nil {
+		return err
+	}
+	text, _, err := registry.CreateToken(ctx, "dev", access.GetFullRights(), 0)
 	if err == nil {
 		err = atomicfile.Write(c.getPath(tokenFile), []byte(text+"\n"))
 	}

@@ -11,7 +11,6 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/access"
-	"sharevault/internal/codec"
 )
 
 const maxRetryDelay = 100 * time.Millisecond
@@ -19,16 +18,9 @@ const maxRetryDelay = 100 * time.Millisecond
 // ErrNoAccessor reports a revocation of a token that the table does not hold.
 var ErrNoAccessor = errors.New("no token has this accessor")
 
-// Store is the part of [client.Client] that changes the table. Nodes accept its
-// writes only with an operator certificate.
-type Store interface {
-	Reader
-	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
-}
-
-// Create adds a token and returns its text, which is stored nowhere. A lifetime
+// CreateToken adds a token and returns its text, which is stored nowhere. A lifetime
 // of 0 means no expiry.
-func Create(ctx context.Context, store Store, name string, rights access.Rights, lifetime time.Duration) (text string, record Record, err error) {
+func (r Registry) CreateToken(ctx context.Context, name string, rights access.Rights, lifetime time.Duration) (text string, record Record, err error) {
 	switch {
 	case !namePattern.MatchString(name):
 		return "", Record{}, errors.New(`token name must have 1 to 64 letters, digits, "_", ".", "@" or "-", and start with a letter or digit`)
@@ -44,7 +36,7 @@ func Create(ctx context.Context, store Store, name string, rights access.Rights,
 	if lifetime > 0 {
 		record.ExpiresAt = record.CreatedAt.Add(lifetime).Truncate(time.Millisecond)
 	}
-	err = updateTable(ctx, store, func(current *table) (isChanged bool) {
+	err = r.updateTable(ctx, func(current *table) (isChanged bool) {
 		if isChanged = current.findAccessor(record.Accessor) < 0; isChanged {
 			current.records = append(current.records, record)
 		}
@@ -56,10 +48,10 @@ func Create(ctx context.Context, store Store, name string, rights access.Rights,
 	return text, record, nil
 }
 
-// Revoke removes the token of accessor. Its errors never quote accessor, which
+// RevokeToken removes the token of accessor. Its errors never quote accessor, which
 // may be a token that was passed by mistake.
-func Revoke(ctx context.Context, store Store, accessor string) (record Record, err error) {
-	err = updateTable(ctx, store, func(current *table) (isChanged bool) {
+func (r Registry) RevokeToken(ctx context.Context, accessor string) (record Record, err error) {
+	err = r.updateTable(ctx, func(current *table) (isChanged bool) {
 		index := current.findAccessor(accessor)
 		if index >= 0 {
 			record = current.records[index]
@@ -73,9 +65,9 @@ func Revoke(ctx context.Context, store Store, accessor string) (record Record, e
 	return record, err
 }
 
-// List returns the tokens that have not expired, oldest first.
-func List(ctx context.Context, store Reader) ([]Record, error) {
-	current, _, err := readTable(ctx, store)
+// ListTokens returns the tokens that have not expired, oldest first.
+func (r Registry) ListTokens(ctx context.Context) ([]Record, error) {
+	current, _, err := r.readTable(ctx)
 	current.removeExpiredRecords()
 	return current.records, err
 }
@@ -91,11 +83,11 @@ func (t *table) removeExpiredRecords() {
 
 // updateTable applies the idempotent function change until a write of its result
 // succeeds, it changes nothing, or ctx ends.
-func updateTable(ctx context.Context, store Store, change func(*table) (isChanged bool)) error {
+func (r Registry) updateTable(ctx context.Context, change func(*table) (isChanged bool)) error {
 	// A later refusal does not prove that an indeterminate write has no effect.
 	var indeterminateErr error
 	for {
-		err := attemptUpdate(ctx, store, change)
+		err := r.attemptUpdate(ctx, change)
 		switch {
 		case err == nil:
 			return nil
@@ -110,21 +102,4 @@ func updateTable(ctx context.Context, store Store, change func(*table) (isChange
 		case <-time.After(rand.N(maxRetryDelay)):
 		}
 	}
-}
-
-func attemptUpdate(ctx context.Context, store Store, change func(*table) (isChanged bool)) error {
-	current, version, err := readTable(ctx, store)
-	if err != nil || !change(&current) {
-		return err
-	}
-	current.removeExpiredRecords()
-	value := codec.Encode(&current)
-	if len(value) > client.MaxSecretSize {
-		return fmt.Errorf("token table would have %d tokens in %d bytes, the limit is %d bytes; revoke unused tokens",
-			len(current.records), len(value), client.MaxSecretSize)
-	}
-	if _, err := store.CheckAndSet(ctx, TablePath, value, version); err != nil {
-		return fmt.Errorf("write token table: %w", err)
-	}
-	return nil
 }

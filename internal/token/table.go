@@ -1,21 +1,17 @@
 // Package token manages the bearer tokens of gateways.
 //
 // The vault itself stores one table of token digests at [TablePath]. Operators
-// change it by check-and-set, and each gateway keeps a copy in a [Verifier].
+// sign it and change it by check-and-set, and each gateway keeps a copy in a [Verifier].
 package token
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"regexp"
 	"strings"
 	"time"
 
-	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/codec"
 )
@@ -24,7 +20,6 @@ import (
 const TablePath = access.ReservedPrefix + "/tokens"
 
 const (
-	tableFormatVersion = 1
 	// textPrefix versions the token format, and lets scanners recognize a leaked token.
 	textPrefix   = "svt1."
 	randomSize   = 32
@@ -94,35 +89,6 @@ func codeTime(c *codec.Codec, value *time.Time) {
 	}
 }
 
-// table is the value at TablePath.
 type table struct{ records []Record }
 
-func (t *table) Code(c *codec.Codec) {
-	version := uint8(tableFormatVersion)
-	codec.Uint(c, &version)
-	c.Require(version == tableFormatVersion)
-	codec.List(c, &t.records, (*Record).code)
-}
-
-// Reader is the part of [client.Client] that reads the table.
-type Reader interface {
-	Get(ctx context.Context, path string) (client.Secret, error)
-}
-
-// readTable returns an empty table if none exists.
-func readTable(ctx context.Context, store Reader) (current table, version uint64, err error) {
-	secret, err := store.Get(ctx, TablePath)
-	if deleted, isDeleted := errors.AsType[*client.DeletedError](err); isDeleted {
-		return table{}, deleted.Version, nil
-	}
-	if errors.Is(err, client.ErrNotFound) {
-		return table{}, 0, nil
-	}
-	if err != nil {
-		return table{}, 0, fmt.Errorf("read token table: %w", err)
-	}
-	if err := codec.Decode(secret.Value, &current); err != nil {
-		return table{}, 0, fmt.Errorf("%s is not a token table of format version %d: %w", TablePath, tableFormatVersion, err)
-	}
-	return current, secret.Version, nil
-}
+func (t *table) Code(c *codec.Codec) { codec.List(c, &t.records, (*Record).code) }

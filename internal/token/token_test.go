@@ -17,6 +17,7 @@ import (
 	"sharevault/internal/access"
 	"sharevault/internal/clienttest"
 	"sharevault/internal/codec"
+	"sharevault/internal/identity"
 )
 
 // faultyStore is a view of a store whose calls pass through the hooks that are set.
@@ -26,8 +27,6 @@ type faultyStore struct {
 	afterRead  atomic.Pointer[func(client.Secret) (client.Secret, error)]
 	afterWrite func() error
 }
-
-func newFaultyStore() *faultyStore { return &faultyStore{MemoryStore: &clienttest.MemoryStore{}} }
 
 func (s *faultyStore) Get(ctx context.Context, path string) (client.Secret, error) {
 	s.readCount.Add(1)
@@ -53,21 +52,44 @@ func requireErrorIs(t testing.TB, err, expected error) {
 	}
 }
 
-func createToken(t testing.TB, store Store, lifetime time.Duration) (string, Record) {
+var testOperator = identity.Peer{Role: identity.RoleOperator, Name: "operator"}
+
+func issueCredentials(t testing.TB, authority *identity.Authority, peer identity.Peer) *identity.Credentials {
+	credentials, err := authority.Issue(peer)
+	requireErrorIs(t, err, nil)
+	return credentials
+}
+
+// fixture is a store with its authority and an operator's registry.
+type fixture struct {
+	*faultyStore
+	Registry
+	authority *identity.Authority
+}
+
+func newFixture(t testing.TB) fixture {
+	authority, err := identity.NewAuthority()
+	requireErrorIs(t, err, nil)
+	store := &faultyStore{MemoryStore: &clienttest.MemoryStore{}}
+	return fixture{store, Registry{Store: store, Credentials: issueCredentials(t, authority, testOperator)}, authority}
+}
+
+func createToken(t testing.TB, store fixture, lifetime time.Duration) (string, Record) {
 	t.Helper()
-	text, record, err := Create(t.Context(), store, "test", access.GetFullRights(), lifetime)
+	text, record, err := store.CreateToken(t.Context(), "test", access.GetFullRights(), lifetime)
 	requireErrorIs(t, err, nil)
 	return text, record
 }
 
-func revokeToken(t *testing.T, store Store, record Record) {
+// revokeToken bypasses the hooks of store.
+func revokeToken(t *testing.T, store fixture, record Record) {
 	t.Helper()
-	_, err := Revoke(t.Context(), store, record.Accessor)
+	_, err := Registry{Store: store.MemoryStore, Credentials: store.Credentials}.RevokeToken(t.Context(), record.Accessor)
 	requireErrorIs(t, err, nil)
 }
 
-func startVerifier(t testing.TB, store Reader) *Verifier {
-	verifier := NewVerifier(store, DefaultMaxAge)
+func startVerifier(t testing.TB, store fixture) *Verifier {
+	verifier := NewVerifier(store.Registry, DefaultMaxAge)
 	var running sync.WaitGroup
 	running.Go(func() { verifier.Run(t.Context(), slog.New(slog.DiscardHandler)) })
 	t.Cleanup(running.Wait)
@@ -82,7 +104,7 @@ func requireVerdict(t testing.TB, verifier *Verifier, text string, expected erro
 
 func TestTokenWorksFromCreationUntilRevocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := newFaultyStore()
+		store := newFixture(t)
 		verifier := startVerifier(t, store)
 		synctest.Wait()
 		otherText, _ := createToken(t, store, 0)
@@ -106,21 +128,21 @@ func TestTokenWorksFromCreationUntilRevocation(t *testing.T) {
 		synctest.Wait()
 		requireVerdict(t, verifier, text, ErrUnknown)
 		requireVerdict(t, verifier, otherText, nil)
-		_, err := Revoke(t.Context(), store, record.Accessor)
+		_, err := store.RevokeToken(t.Context(), record.Accessor)
 		requireErrorIs(t, err, ErrNoAccessor)
 	})
 }
 
 func TestTokenExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := newFaultyStore()
+		store := newFixture(t)
 		text, _ := createToken(t, store, time.Minute)
 		verifier := startVerifier(t, store)
 		time.Sleep(time.Minute - time.Millisecond)
 		requireVerdict(t, verifier, text, nil)
 		time.Sleep(time.Millisecond)
 		requireVerdict(t, verifier, text, ErrExpired)
-		if records, err := List(t.Context(), store); err != nil || len(records) != 0 {
+		if records, err := store.ListTokens(t.Context()); err != nil || len(records) != 0 {
 			t.Errorf("List = %v, %v; expected no token", records, err)
 		}
 	})
@@ -139,7 +161,7 @@ func TestRevocationTakesEffectWithinMaxAgeDespiteFaults(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				store := newFaultyStore()
+				store := newFixture(t)
 				validText, _ := createToken(t, store, 0)
 				text, record := createToken(t, store, 0)
 				verifier := startVerifier(t, store)
@@ -147,7 +169,7 @@ func TestRevocationTakesEffectWithinMaxAgeDespiteFaults(t *testing.T) {
 				store.afterRead.Store(&afterRead)
 				time.Sleep(RefreshInterval)
 				synctest.Wait()
-				revokeToken(t, store.MemoryStore, record)
+				revokeToken(t, store, record)
 				time.Sleep(DefaultMaxAge / 2)
 				requireVerdict(t, verifier, validText, nil)
 				time.Sleep(DefaultMaxAge / 2)
@@ -161,9 +183,47 @@ func TestRevocationTakesEffectWithinMaxAgeDespiteFaults(t *testing.T) {
 	}
 }
 
+func TestTableWithoutAnOperatorsSignatureIsRejected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFixture(t)
+		text, record := createToken(t, store, 0)
+		forged := &table{records: []Record{record}}
+		node := issueCredentials(t, store.authority, identity.Peer{Role: identity.RoleNode, Incarnation: 1})
+		testCases := []struct {
+			name          string
+			signer        *identity.Credentials
+			signedVersion uint64
+			expected      error
+		}{
+			{"node", node, 2, ErrUnavailable},
+			{"operator of another authority", newFixture(t).Credentials, 3, ErrUnavailable},
+			{"replay of version 1", store.Credentials, 1, ErrUnavailable},
+			{"operator", store.Credentials, 5, nil},
+		}
+		verifier := startVerifier(t, store)
+		for _, testCase := range testCases {
+			_, err := store.Put(t.Context(), TablePath, encodeTable(testCase.signer.GetSnapshot(), forged, testCase.signedVersion))
+			requireErrorIs(t, err, nil)
+			time.Sleep(DefaultMaxAge)
+			if _, err := verifier.VerifyToken(t.Context(), text); !errors.Is(err, testCase.expected) {
+				t.Errorf("%s: error is %v, expected %v", testCase.name, err, testCase.expected)
+			}
+		}
+	})
+}
+
+func TestTableOutlivesTheCertificateOfItsSigner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFixture(t)
+		text, _ := createToken(t, store, 0)
+		time.Sleep(2 * identity.DefaultLifetime)
+		requireVerdict(t, startVerifier(t, store), text, nil)
+	})
+}
+
 func TestUnknownTokensCauseFewReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := newFaultyStore()
+		store := newFixture(t)
 		verifier := startVerifier(t, store)
 		var requests sync.WaitGroup
 		for range 1000 {
@@ -184,7 +244,7 @@ func TestUnknownTokensCauseFewReads(t *testing.T) {
 func TestConcurrentAndIndeterminateChangesApplyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tokenCount = 20
-		store := newFaultyStore()
+		store := newFixture(t)
 		store.afterWrite = func() error { return client.ErrIndeterminate }
 		store.afterRead.Store(new(func(secret client.Secret) (client.Secret, error) {
 			if time.Sleep(time.Millisecond); secret.Version == 0 {
@@ -195,9 +255,9 @@ func TestConcurrentAndIndeterminateChangesApplyOnce(t *testing.T) {
 		var operators sync.WaitGroup
 		for index := range tokenCount {
 			operators.Go(func() {
-				_, record, err := Create(t.Context(), store, fmt.Sprint(index%2), access.GetFullRights(), 0)
+				_, record, err := store.CreateToken(t.Context(), fmt.Sprint(index%2), access.GetFullRights(), 0)
 				if err == nil && index%2 == 1 {
-					_, err = Revoke(t.Context(), store, record.Accessor)
+					_, err = store.RevokeToken(t.Context(), record.Accessor)
 				}
 				if err != nil {
 					t.Error(err)
@@ -205,7 +265,7 @@ func TestConcurrentAndIndeterminateChangesApplyOnce(t *testing.T) {
 			})
 		}
 		operators.Wait()
-		records, err := List(t.Context(), store)
+		records, err := store.ListTokens(t.Context())
 		if err != nil || len(records) != tokenCount/2 || strings.Contains(fmt.Sprintf("%+v", records), "Name:1") {
 			t.Errorf("List = %+v, %v; expected %d tokens named 0", records, err, tokenCount/2)
 		}
@@ -214,24 +274,30 @@ func TestConcurrentAndIndeterminateChangesApplyOnce(t *testing.T) {
 
 func TestFullTableRefusesCreationUntilTokensExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := newFaultyStore()
+		store := newFixture(t)
 		rights, err := access.ParseRights("read:" + strings.Repeat("a", 4000))
 		for err == nil {
-			_, _, err = Create(t.Context(), store, "large", rights, time.Hour)
+			_, _, err = store.CreateToken(t.Context(), "large", rights, time.Hour)
 		}
 		if !strings.Contains(err.Error(), "revoke unused tokens") {
 			t.Fatalf("error is %v, expected a full table", err)
 		}
 		time.Sleep(time.Hour)
-		_, _, err = Create(t.Context(), store, "large", rights, time.Hour)
+		_, _, err = store.CreateToken(t.Context(), "large", rights, time.Hour)
 		requireErrorIs(t, err, nil)
 	})
 }
 
 func FuzzDecodeTable(f *testing.F) {
-	_, record := createToken(f, newFaultyStore(), time.Hour)
-	f.Add(codec.Encode(&table{records: []Record{record}}))
+	store := newFixture(f)
+	_, record := createToken(f, store, time.Hour)
+	seed := &table{records: []Record{record}}
+	f.Add(codec.Encode(seed))
+	f.Add(encodeTable(store.Credentials.GetSnapshot(), seed, 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := decodeTable(store.Credentials.GetAuthorities(), data, 2); err == nil {
+			t.Fatal("a table that no operator signed as version 2 was accepted")
+		}
 		var decoded, repeated table
 		if codec.Decode(data, &decoded) != nil {
 			return
@@ -243,7 +309,7 @@ func FuzzDecodeTable(f *testing.F) {
 }
 
 func BenchmarkVerifyToken(b *testing.B) {
-	store := newFaultyStore()
+	store := newFixture(b)
 	text, _ := createToken(b, store, time.Hour)
 	verifier := startVerifier(b, store)
 	requireVerdict(b, verifier, text, nil)

@@ -41,8 +41,8 @@ type snapshot struct {
 // Verifier checks tokens against a copy of the table. It accepts no token later
 // than maxAge after its revocation, whatever fails. It is safe for concurrent use.
 type Verifier struct {
-	store  Reader
-	maxAge time.Duration
+	registry Registry
+	maxAge   time.Duration
 
 	current     atomic.Pointer[snapshot]
 	waiterCount atomic.Int64
@@ -52,8 +52,8 @@ type Verifier struct {
 }
 
 // NewVerifier returns a verifier that accepts tokens once [Verifier.Run] runs.
-func NewVerifier(store Reader, maxAge time.Duration) *Verifier {
-	v := &Verifier{store: store, maxAge: maxAge, demand: make(chan struct{}, 1)}
+func NewVerifier(registry Registry, maxAge time.Duration) *Verifier {
+	v := &Verifier{registry: registry, maxAge: maxAge, demand: make(chan struct{}, 1)}
 	v.current.Store(&snapshot{})
 	v.nextRefresh.Store(new(make(chan struct{})))
 	return v
@@ -86,7 +86,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 
 func (v *Verifier) refreshSnapshot(ctx context.Context) error {
 	previous, readAt := v.current.Load(), time.Now()
-	latest, version, err := readTable(ctx, v.store)
+	latest, version, err := v.registry.readTable(ctx)
 	if err != nil {
 		return err
 	}
