@@ -99,8 +99,15 @@ func (e *execution) sendMessage(message outgoingMessage) {
 			e.coordinator.recordRefusal(node, reply)
 			e.getEstimator().addSample(time.Since(e.startedAt) - sentAt - pool.GetPeerState(node).RoundTripTime)
 		}
-		e.stepOperation(func() { e.operation.HandleReply(node, call, reply) })
+		isHandled := false
+		e.stepOperation(func() { e.operation.HandleReply(node, call, reply); isHandled = true })
+		if !isHandled {
+			clear(body) // A reader clears only the shares that reach it.
+		}
 	})
+	if message.isStore() {
+		clear(message.body) // The pool has copied it, and no other message shares it.
+	}
 }
 
 func (e *execution) getEstimator() *delayEstimator {

@@ -54,8 +54,11 @@ func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
 	e.mutex.Unlock()
 	for _, message := range outbox {
 		switch call, _ := message.request.(register.Call); {
-		case isDone || !message.isStore():
+		case !message.isStore():
+		case isDone:
+			clear(message.body)
 		case logErr != nil:
+			clear(message.body)
 			e.stepOperation(func() { e.operation.HandleReply(message.node, call, nil) })
 		default:
 			e.sendMessage(message)

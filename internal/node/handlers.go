@@ -42,7 +42,10 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeStore:
 		// The node has seen the item even if it denies the request.
 		if message := new(register.StoreRequest); decodeBody(request, message) && n.logReceipt(request, &message.Item) && n.admitMessage(request, message) {
-			castVote(n, request, message, n.replica.HandleStore)
+			castVote(n, request, message, func(message *register.StoreRequest, reply func(*register.Vote)) {
+				n.replica.HandleStore(message, reply)
+				clear(message.Item.Data)
+			})
 		}
 	case protocol.TypePrepare:
 		serveVote(n, request, n.replica.HandlePrepare)
@@ -183,7 +186,7 @@ func (n *node) sendReadReply(request *transport.Request, key placement.KeyID, re
 	for index := range reply.Shares {
 		n.messageLog.AppendSentShare(request.Peer, key, &reply.Shares[index])
 	}
-	request.Reply(codec.Encode(reply))
+	codec.UseEncoding(reply, request.Reply)
 	for _, share := range reply.Shares {
 		clear(share.Data)
 	}

@@ -44,11 +44,12 @@ type secureConn struct {
 	presented *identity.Snapshot
 }
 
-// newTLSConfig returns the settings common to both sides. CurvePreferences is
-// unset, so the key exchange is the standard library's X25519MLKEM768.
+// newTLSConfig returns the settings common to both sides. Only the hybrid
+// post-quantum key exchange is permitted.
 func newTLSConfig(credentials *identity.Snapshot) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
 		Certificates:                []tls.Certificate{credentials.GetTLSCertificate()},
 		NextProtos:                  []string{protocolName},
 		SessionTicketsDisabled:      true,

@@ -55,6 +55,9 @@ func TestHandshakeUsesHybridKeyExchange(t *testing.T) {
 	if state := conn.ConnectionState(); state.Version != tls.VersionTLS13 || state.CurveID != tls.X25519MLKEM768 {
 		t.Errorf("version is %#x and key exchange is %s", state.Version, state.CurveID)
 	}
+	if _, err := f.dialTLS(func(config *tls.Config) { config.CurvePreferences = []tls.CurveID{tls.X25519} }); err == nil {
+		t.Error("server accepted a classical key exchange")
+	}
 }
 
 func TestDialerRejectsUnexpectedServer(t *testing.T) {
