@@ -258,6 +258,10 @@ func TestBinaryServesThroughEveryInterfaceAndFault(t *testing.T) {
 			return err
 		}
 		content, err := os.ReadFile(file)
+		if strings.HasPrefix(entry.Name(), "access-") {
+			// An access log names paths by design.
+			content = bytes.ReplaceAll(content, []byte(`"path":"`+pathPrefix), nil)
+		}
 		if name, isFound := findDisclosure(content, confidential); isFound {
 			err = cmp.Or(err, fmt.Errorf("file %s holds %s", file, name))
 		}
