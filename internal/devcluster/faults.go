@@ -6,7 +6,8 @@ import (
 )
 
 // Kill sends SIGKILL to the processes of target and waits until they have
-// exited. If wipe is set, it then deletes their data directories.
+// exited. If wipe is set, it then archives their message logs and deletes their
+// data directories.
 func (c *Cluster) Kill(target Target, wipe bool) error {
 	servers, err := c.listServers(target)
 	if err != nil {
@@ -16,10 +17,18 @@ func (c *Cluster) Kill(target Target, wipe bool) error {
 }
 
 func (c *Cluster) killServers(servers []server, wipe bool) error {
-	if err := runInParallel(servers, func(s server) error { return c.getProcess(s).Kill() }); err != nil || !wipe {
+	if err := runInParallel(servers, func(s server) error { return c.getProcess(s).Kill() }); err != nil {
 		return err
 	}
-	return runForNodes(servers, func(s server) error { return os.RemoveAll(c.GetDataDirectory(s.Node)) })
+	return runForNodes(servers, func(s server) error {
+		if !wipe {
+			return c.declareLogEnd(s.Node)
+		}
+		if err := c.archiveMessageLog(s.Node); err != nil {
+			return err
+		}
+		return os.RemoveAll(c.GetDataDirectory(s.Node))
+	})
 }
 
 // runForNodes is like runInParallel, but skips gateways.

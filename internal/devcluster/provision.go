@@ -19,7 +19,7 @@ import (
 // ownedEntries are the names that a cluster creates in its directory.
 var ownedEntries = []string{
 	mapFile, topologyFile, authorityFile, tokenFile, clientFile, operatorFile,
-	configDirectory, keyDirectory, dataDirectory, logDirectory, runDirectory, snapshotRoot, config.DefaultMessageLogDirectory,
+	configDirectory, keyDirectory, dataDirectory, logDirectory, runDirectory, snapshotRoot, archiveDirectory, config.DefaultMessageLogDirectory,
 }
 
 // Base names of the credentials that belong to no server.

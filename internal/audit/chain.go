@@ -1,0 +1,292 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"sharevault/internal/msglog"
+)
+
+// chainState is what the audit has read of one chain. It is part of the saved state.
+type chainState struct {
+	Owner       party
+	Predecessor *msglog.Position
+	// NextSegment is the first segment that has no seal, or has not been read.
+	NextSegment uint64
+	// End is the position after the last block that was read, and Seal is its seal.
+	End  msglog.Position
+	Seal msglog.Seal
+	// The times of the first header, the last signature and the last block, in Unix microseconds.
+	StartedAt, SignedAt, EndedAt uint64
+	// IsFinished is true once the chain is known to end at End.
+	IsFinished bool
+	Epochs     epochTracker
+}
+
+// anchor is a position that another log or a statement requires of a chain.
+type anchor struct {
+	position msglog.Position
+	subject  party
+	// unixMicroseconds is a time at which the position existed.
+	unixMicroseconds uint64
+	source           string
+	isFound          bool
+}
+
+// chain is one life of one process.
+type chain struct {
+	chainState
+	id msglog.ChainID
+	// segments holds the copies of each segment, by ascending index.
+	segments [][]msglog.Segment
+	// anchors is indexed by block count.
+	anchors map[uint64][]*anchor
+}
+
+// groupCopies splits the sorted segments into runs with equal chain and index.
+func groupCopies(segments []msglog.Segment) (groups [][]msglog.Segment) {
+	for start, end := 0, 1; end <= len(segments); end++ {
+		if end == len(segments) || segments[end].Chain != segments[start].Chain || segments[end].Index != segments[start].Index {
+			groups, start = append(groups, segments[start:end]), end
+		}
+	}
+	return groups
+}
+
+// verifyHeader returns the owner of a segment if it belongs to the cluster.
+func (a *auditor) verifyHeader(header *msglog.Header) (party, error) {
+	peer, err := verifyCertificate(header.Certificate, a.options.Authorities, header.UnixMicroseconds)
+	if err != nil {
+		return party{}, fmt.Errorf("verify the certificate of %v: %w", header.Owner, err)
+	}
+	if owner := getParty(peer); !owner.isNode() || a.options.Map.HasGroup(owner.Node.Group) {
+		return owner, nil
+	}
+	return party{}, fmt.Errorf("%v is not in the cluster map", peer)
+}
+
+// listChains adds the chains in the log directories to a.chains, and sets their anchors.
+func (a *auditor) listChains() error {
+	segments, err := msglog.ListSegments(a.options.LogDirectories...)
+	if err != nil {
+		return err
+	}
+	unidentified := map[msglog.ChainID]error{}
+	for _, copies := range groupCopies(segments) {
+		id := copies[0].Chain
+		if a.chains[id] == nil {
+			if unidentified[id] = a.addChain(copies); unidentified[id] != nil {
+				continue
+			}
+			delete(unidentified, id)
+		}
+		a.chains[id].segments = append(a.chains[id].segments, copies)
+	}
+	for id, cause := range unidentified {
+		a.addViolation(ClaimLogIntegrity, "chain %v has no valid header: %v", id, cause)
+	}
+	for _, current := range a.chains {
+		subject := current.Owner.getSubject()
+		a.lives[subject] = append(a.lives[subject], current)
+		if current.Predecessor != nil {
+			a.addAnchor(&anchor{position: *current.Predecessor, subject: subject, unixMicroseconds: current.StartedAt, source: "its successor"})
+		}
+	}
+	for _, lives := range a.lives {
+		slices.SortFunc(lives, func(first, second *chain) int { return slices.Compare(first.id[:], second.id[:]) })
+	}
+	for subject, statements := range a.statements {
+		for _, declared := range statements {
+			for _, end := range declared.ends {
+				a.addAnchor(&anchor{position: end, subject: subject, unixMicroseconds: declared.unixMicroseconds, source: "an operator's statement"})
+			}
+		}
+	}
+	return nil
+}
+
+// addChain identifies a chain from the first of copies that has a valid header.
+func (a *auditor) addChain(copies []msglog.Segment) (err error) {
+	for _, segment := range copies {
+		var reader *msglog.Reader
+		if reader, err = msglog.OpenReader(segment); err != nil {
+			continue
+		}
+		_ = reader.Close() // The file was only read.
+		header := reader.GetHeader()
+		state := chainState{Predecessor: header.Predecessor, End: msglog.Position{Chain: segment.Chain}, StartedAt: header.UnixMicroseconds}
+		if segment.Index > 0 {
+			state.StartedAt = getChainStart(segment.Chain)
+		}
+		if state.Owner, err = a.verifyHeader(header); err == nil {
+			state.EndedAt = state.StartedAt
+			a.chains[segment.Chain] = &chain{chainState: state, id: segment.Chain}
+			return nil
+		}
+	}
+	return err
+}
+
+func (a *auditor) addAnchor(required *anchor) {
+	target := a.chains[required.position.Chain]
+	if target == nil || target.Owner.getSubject() != required.subject {
+		a.addDeficiency(required.subject, getChainStart(required.position.Chain), required.unixMicroseconds,
+			"chain %v is missing, but %s names it", required.position.Chain, required.source)
+		return
+	}
+	if target.anchors == nil {
+		target.anchors = map[uint64][]*anchor{}
+	}
+	// The hashes before the saved end are no longer available.
+	required.isFound = required.position.BlockCount < target.End.BlockCount || required.position == target.End
+	target.anchors[required.position.BlockCount] = append(target.anchors[required.position.BlockCount], required)
+}
+
+// scanChains reads all chains and writes their facts to the shards in directory.
+func (a *auditor) scanChains(ctx context.Context, directory string) error {
+	files, err := createShardFiles(directory)
+	if err != nil {
+		return err
+	}
+	chains := slices.Collect(maps.Values(a.chains))
+	err = runWorkers(ctx, len(chains), func(indexes func(func(int) bool)) error {
+		s := &scanner{auditor: a, factWriter: factWriter{files: files}}
+		for index := range indexes {
+			if err := s.scanChain(ctx, chains[index]); err != nil {
+				return err
+			}
+		}
+		a.updateReport(func(report *Report) { report.Read.addCounts(&s.totals) })
+		return s.flushFacts()
+	})
+	return errors.Join(err, files.closeFiles())
+}
+
+// segmentScan is the result of reading one copy of a segment.
+type segmentScan struct {
+	state  chainState
+	counts ReadCounts
+	header *msglog.Header
+	// damage is why the copy ends early, or nil.
+	damage error
+}
+
+func (s *scanner) scanChain(ctx context.Context, current *chain) error {
+	for _, copies := range current.segments {
+		if current.IsFinished || copies[0].Index < current.NextSegment {
+			continue
+		}
+		best, err := s.scanCopies(current, copies)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		subject := current.Owner.getSubject()
+		if best.header != nil && isAfterHole(&current.chainState, best.header) {
+			s.addDeficiencyUntil(subject, current.EndedAt, best.header.UnixMicroseconds, current.EndedAt,
+				"chain %v lacks the blocks from %d to the start of segment %d", current.id, current.End.BlockCount, copies[0].Index)
+		}
+		if current.chainState = best.state; best.damage != nil {
+			s.addDeficiency(subject, current.EndedAt, current.EndedAt, "%v", best.damage)
+		}
+		s.totals.addCounts(&best.counts)
+	}
+	return nil
+}
+
+// isAfterHole reports whether the segment with header does not continue state.
+func isAfterHole(state *chainState, header *msglog.Header) bool {
+	isResumed := header.SegmentIndex == state.NextSegment && header.Start.BlockCount < state.End.BlockCount
+	return !isResumed && (header.SegmentIndex != state.NextSegment || header.Start != state.End)
+}
+
+// scanCopies returns the copy with the most valid blocks. The facts of all copies
+// that it reads are kept: a repeated fact changes no result.
+func (s *scanner) scanCopies(current *chain, copies []msglog.Segment) (best *segmentScan, err error) {
+	getSize := func(segment msglog.Segment) int64 {
+		if information, err := os.Stat(segment.File); err == nil {
+			return information.Size()
+		}
+		return 0
+	}
+	slices.SortStableFunc(copies, func(first, second msglog.Segment) int { return cmp.Compare(getSize(second), getSize(first)) })
+	var damagedCount int64
+	for _, segment := range copies {
+		scan, err := s.scanSegment(current, segment)
+		if err != nil {
+			return nil, err
+		}
+		if scan.damage != nil {
+			damagedCount++
+		}
+		if best == nil || scan.state.End.BlockCount > best.state.End.BlockCount || scan.state.End == best.state.End && scan.damage == nil {
+			best = scan
+		}
+		if best.damage == nil && best.state.NextSegment > segment.Index {
+			break
+		}
+	}
+	if best.counts.SegmentCount = 1; best.damage == nil {
+		best.counts.DamagedCopyCount = damagedCount
+	}
+	return best, nil
+}
+
+// scanSegment does not modify the state of current. It returns an error only if
+// the file is unreadable.
+func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentScan, error) {
+	scan := &segmentScan{state: current.chainState}
+	reader, err := msglog.OpenReader(segment)
+	if errors.Is(err, msglog.ErrCorrupt) {
+		scan.damage = err
+		return scan, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	header := reader.GetHeader()
+	if owner, err := s.verifyHeader(header); err != nil || owner != current.Owner {
+		scan.damage = errors.Join(fmt.Errorf("segment %s is not from %v", segment.File, current.Owner), err)
+		return scan, nil
+	}
+	scan.header, s.segmentScan = header, scan
+	// An earlier run has read the blocks up to resumeAt.
+	resumeAt, isNew := current.End, true
+	if isAfterHole(&scan.state, header) {
+		resumeAt, scan.state.Epochs = header.Start, epochTracker{IsUnknown: true}
+	}
+	isResumed := resumeAt == header.Start
+	visitPosition := func(position msglog.Position) {
+		for _, required := range current.anchors[position.BlockCount] {
+			required.isFound = required.isFound || required.position == position
+		}
+		if isNew = isResumed; isNew {
+			scan.state.End, scan.state.EndedAt = position, max(reader.GetSummary().UnixMicroseconds, header.UnixMicroseconds)
+		}
+		isResumed = isResumed || position == resumeAt
+	}
+	visitPosition(header.Start)
+	reader.OnBlock = visitPosition
+	for err = reader.ReadRecord(&s.record); err == nil; err = reader.ReadRecord(&s.record) {
+		if isNew {
+			s.visitRecord()
+		}
+	}
+	switch {
+	case errors.Is(err, msglog.ErrCorrupt):
+		scan.damage = fmt.Errorf("segment %s: %w", segment.File, err)
+	case !errors.Is(err, io.EOF):
+		return nil, fmt.Errorf("segment %s: %w", segment.File, err)
+	case !isResumed:
+		scan.damage = fmt.Errorf("segment %s lacks block %d, which an earlier audit has read", segment.File, resumeAt.BlockCount)
+	}
+	if scan.state.Seal, scan.state.NextSegment = reader.GetSummary().Seal, segment.Index; scan.state.Seal != msglog.SealNone {
+		scan.state.NextSegment++
+	}
+	return scan, nil
+}

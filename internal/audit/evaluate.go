@@ -1,0 +1,157 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"sharevault/internal/codec"
+)
+
+// evaluator is one worker of the second phase.
+type evaluator struct {
+	*auditor
+	reader factReader
+	// output receives the facts that later runs need. It is nil without saved state.
+	output *stateShard
+	counts HistoryCounts
+	worst  Exposures
+	write  write
+	spans  spanCache
+}
+
+func (a *auditor) evaluateShards(ctx context.Context, spillDirectory string, state *stateDirectory) error {
+	return runWorkers(ctx, shardCount, func(shards func(func(int) bool)) error {
+		e := &evaluator{auditor: a, reader: factReader{passSize: defaultPassSize}}
+		if a.options.passSize > 0 {
+			e.reader.passSize = a.options.passSize
+		}
+		for shard := range shards {
+			files := []string{getShardFile(spillDirectory, shard)}
+			var err error
+			if state == nil {
+				err = e.reader.visitGroups(files, e.evaluateGroup)
+			} else {
+				err = state.rewriteShard(shard, func(savedFiles []string, output *stateShard) error {
+					e.output = output
+					return e.reader.visitGroups(append(files, savedFiles...), e.evaluateGroup)
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		a.updateReport(func(report *Report) {
+			report.History.addCounts(&e.counts)
+			for level := range scopeCount {
+				if own := e.worst.getExposure(level); report.Worst.getExposure(level).isBelow(own.Rank, own.HasSecret) {
+					*report.Worst.getExposure(level) = *own
+				}
+			}
+		})
+		return nil
+	})
+}
+
+func (e *evaluator) evaluateGroup(group []fact) error {
+	switch kind := group[0].getKind(); kind.getFamily() {
+	case kindSettledItems:
+		return e.evaluateWrite(group)
+	case kindMaskUse:
+		return evaluateFacts(group, e.evaluateMask)
+	case kindEpochKey:
+		return evaluateFacts(group, e.evaluateEpoch)
+	case kindCheckpoint:
+		return evaluateFacts(group, e.evaluateCheckpoint)
+	default:
+		return fmt.Errorf("shard has a fact of unknown kind %d", kind)
+	}
+}
+
+// evaluateFacts decodes a group of one kind.
+func evaluateFacts[T any, P interface {
+	*T
+	codec.Message
+}](group []fact, evaluate func(factKey, []T)) error {
+	values := make([]T, len(group))
+	for index, encoded := range group {
+		if err := encoded.decodeBody(P(&values[index])); err != nil {
+			return fmt.Errorf("decode a fact of kind %d: %w", encoded.getKind(), err)
+		}
+	}
+	evaluate(group[0].getKey(), values)
+	return nil
+}
+
+// evaluateMask requires that one pair of helpers used the mask, in one sum, and each
+// in one payload. The spans of different writes are independent only under this condition.
+func (e *evaluator) evaluateMask(id factKey, uses []maskUse) {
+	first := &uses[0]
+	var mirror *maskUse
+	for index := range uses {
+		use := &uses[index]
+		if mirror == nil && use.writeID == first.writeID && use.specDigest == first.specDigest && use.sender == first.partner && use.partner == first.sender {
+			mirror = use
+		}
+		if *use != *first && (mirror == nil || *use != *mirror) {
+			e.addViolation(ClaimUniqueMasks, "mask %x is in two payloads: from %v in write %x, and from %v in write %x", id, first.sender, first.writeID, use.sender, use.writeID)
+			return
+		}
+	}
+	if e.output.addFact(id, kindMaskUse, first); mirror != nil {
+		e.output.addFact(id, kindMaskUse, mirror)
+	}
+}
+
+// evaluateEpoch requires that an installed key is the one that every member derived.
+func (e *evaluator) evaluateEpoch(name factKey, keys []epochKey) {
+	var installed *epochKey
+	for index := range keys {
+		if key := &keys[index]; key.isInstalled && (installed == nil || key.isMerge) {
+			installed = key
+		}
+	}
+	if installed == nil {
+		for index := range keys {
+			e.output.addFact(name, kindEpochKey, &keys[index])
+		}
+		return
+	}
+	e.output.addFact(name, kindEpochKey, installed)
+	if e.counts.EpochCount++; installed.isMerge {
+		e.counts.MergeCount++
+	}
+	for _, key := range keys {
+		expected := installed.event
+		if expected.Member = key.event.Member; key.event != expected {
+			e.addViolation(ClaimKeyConfirmation, "members %d and %d of group %d have different keys or member lists in epoch %v",
+				installed.event.Member, key.event.Member, key.group, expected.Epoch)
+		}
+	}
+}
+
+// evaluateCheckpoint requires that a lodged position is in its owner's chain, where
+// the reader has verified its signature.
+func (e *evaluator) evaluateCheckpoint(key factKey, copies []checkpoint) {
+	var own *checkpoint
+	for index := range copies {
+		if copies[index].lodgedAt == 0 {
+			own = &copies[index]
+			e.output.addFact(key, kindCheckpoint, own)
+			break
+		}
+	}
+	for index := range copies {
+		switch lodged := &copies[index]; {
+		case lodged.lodgedAt == 0:
+		case own != nil && own.owner == lodged.owner:
+			e.counts.LodgedCheckpointCount++
+		case lodged.lodgedAt > e.until:
+			e.output.addFact(key, kindCheckpoint, lodged)
+		default:
+			subject := lodged.owner.getSubject()
+			from := e.findLastEvidence(subject, lodged.lodgedAt)
+			e.addDeficiency(subject, from, max(from, lodged.lodgedAt-min(e.margin, lodged.lodgedAt)),
+				"chain %v lacks its checkpoint at block %d, which a peer holds", lodged.position.Chain, lodged.position.BlockCount)
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package audit
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// scope is the size of a set of nodes that pool all they know.
+type scope int
+
+const (
+	scopeNode scope = iota
+	scopeGroup
+	scopeSite
+	scopeCount
+)
+
+var scopeNames = [scopeCount]string{"node", "group", "site"}
+
+// holderID is site, group, member and incarnation, from the most significant field.
+// Holders with equal high bits are in one group or site.
+type holderID struct {
+	siteAndGroup, memberAndIncarnation uint64
+}
+
+func (a *auditor) getHolderID(node *party) holderID {
+	return holderID{
+		uint64(a.options.Map.GetSite(node.Node.Group))<<32 | uint64(node.Node.Group), uint64(node.Node.Member)<<32 | uint64(node.Incarnation),
+	}
+}
+
+// getOwner returns the identifier that all holders in one set of level share.
+func (h holderID) getOwner(level scope) holderID {
+	switch level {
+	case scopeSite:
+		return holderID{siteAndGroup: h.siteAndGroup >> 32}
+	case scopeGroup:
+		return holderID{siteAndGroup: h.siteAndGroup}
+	default:
+		return h
+	}
+}
+
+// knowledge states that holder knows the payload of contribution, or else item.
+type knowledge struct {
+	id           holderID
+	holder       *party
+	item         item
+	contribution *transfer
+}
+
+// findIncarnation returns the incarnation of node that had started last at instant,
+// or else the first. A send without a receipt counts against it.
+func (a *auditor) findIncarnation(node party, instant uint64) placement.Incarnation {
+	incarnation := placement.Incarnation(1)
+	for index, life := range a.lives[node.getSubject()] {
+		if index == 0 || life.StartedAt <= instant {
+			incarnation = life.Owner.Incarnation
+		}
+	}
+	return incarnation
+}
+
+// listKnowledge fills write.knowledge in the order of holders. A node knows what it
+// was sent, the item behind each payload that it sent, and each sum that it stored.
+func (e *evaluator) listKnowledge() {
+	w := &e.write
+	w.knowledge = w.knowledge[:0]
+	for index := range w.transfers {
+		t := &w.transfers[index]
+		received := knowledge{id: e.getHolderID(&t.receiver), holder: &t.receiver, item: t.item}
+		if t.purpose.IsContribution() {
+			received.contribution = t
+		}
+		if w.knowledge = append(w.knowledge, received); t.sender.isNode() {
+			w.knowledge = append(w.knowledge, knowledge{id: e.getHolderID(&t.sender), holder: &t.sender, item: t.item})
+		}
+	}
+	for index := range w.commits {
+		stored := &w.commits[index]
+		w.knowledge = append(w.knowledge, knowledge{id: e.getHolderID(&stored.target), holder: &stored.target, item: stored.item})
+	}
+	slices.SortFunc(w.knowledge, func(a, b knowledge) int {
+		if a.id.siteAndGroup != b.id.siteAndGroup {
+			return cmp.Compare(a.id.siteAndGroup, b.id.siteAndGroup)
+		}
+		return cmp.Compare(a.id.memberAndIncarnation, b.id.memberAndIncarnation)
+	})
+}
+
+// computeExposures checks the span of every node incarnation, group and site, and
+// returns the worst for this write.
+func (e *evaluator) computeExposures() (worst Exposures) {
+	e.listKnowledge()
+	for level := range scopeCount {
+		for rest := e.write.knowledge; len(rest) > 0; {
+			count, owner := 1, rest[0].id.getOwner(level)
+			for count < len(rest) && rest[count].id.getOwner(level) == owner {
+				count++
+			}
+			span := e.computeSpan(level, rest[:count])
+			e.checkSpan(level, rest[0].holder, span)
+			if own := worst.getExposure(level); own.isBelow(span.Rank, span.HasSecret) {
+				own.Rank, own.HasSecret = span.Rank, span.HasSecret
+			}
+			rest = rest[count:]
+		}
+	}
+	return worst
+}
+
+func (e *evaluator) checkSpan(level scope, holder *party, span *sharing.Span) {
+	getName := func() string {
+		switch level {
+		case scopeSite:
+			return "site " + e.options.Map.Sites[e.options.Map.GetSite(holder.Node.Group)].Name
+		case scopeGroup:
+			return fmt.Sprintf("group %d", holder.Node.Group)
+		default:
+			return holder.String()
+		}
+	}
+	if worst := e.worst.getExposure(level); worst.isBelow(span.Rank, span.HasSecret) {
+		*worst = Exposure{Rank: span.Rank, HasSecret: span.HasSecret, Holder: getName(), WriteID: fmt.Sprintf("%x", e.write.id)}
+	}
+	if span.HasSecret {
+		e.addViolation(ClaimSecrecy, "%s can derive the secret of write %x, at rank %d", getName(), e.write.id, span.Rank)
+	}
+	if level == scopeNode && (span.Rank > 1 || span.Rank == 1 && span.Items == [placement.StripeCount]sharing.SlotSet{}) {
+		e.addViolation(ClaimOneSlotPerNode, "%s can derive %d independent forms of write %x, expected at most its own item", getName(), span.Rank, e.write.id)
+	}
+	if level == scopeSite && !slices.Contains(span.StripeRanks[:], span.Rank) {
+		e.addViolation(ClaimOneStripe, "%s can derive %d independent forms of write %x, with ranks %v in the stripes", getName(), span.Rank, e.write.id, span.StripeRanks)
+	}
+}
+
+// maxCachedSpanCount bounds each map of a spanCache.
+const maxCachedSpanCount = 1 << 14
+
+// spanCache avoids most eliminations: writes differ in their identifiers, but have
+// few distinct matrices.
+type spanCache struct {
+	// byItems is indexed by a set of items, and byMatrix by the encoding of all terms.
+	byItems  map[uint32]*sharing.Span
+	byMatrix map[string]*sharing.Span
+	// The remaining fields are reused memory.
+	matrix      []byte
+	maskIndexes map[sharing.MaskID]int
+}
+
+// computeSpan returns what the holders of known derive together. They are the whole
+// of one set of level, and they know each mask that one of the set's nodes shares.
+func (e *evaluator) computeSpan(level scope, known []knowledge) *sharing.Span {
+	cache, owner := &e.spans, known[0].id.getOwner(level)
+	isOwn := func(node *party) bool { return node.isNode() && e.getHolderID(node).getOwner(level) == owner }
+	var items uint32
+	contributions := e.write.terms[:0]
+	for _, entry := range known {
+		// A contribution from inside the set is a function of an item and masks that the set has.
+		if entry.contribution == nil {
+			items |= 1 << entry.item.getIndex()
+		} else if !isOwn(&entry.contribution.sender) {
+			contributions = append(contributions, entry.contribution)
+		}
+	}
+	if e.write.terms = contributions; len(cache.byItems) >= maxCachedSpanCount || len(cache.byMatrix) >= maxCachedSpanCount || cache.byItems == nil {
+		*cache = spanCache{byItems: map[uint32]*sharing.Span{}, byMatrix: map[string]*sharing.Span{}, maskIndexes: map[sharing.MaskID]int{}}
+	}
+	if len(contributions) == 0 {
+		if cache.byItems[items] == nil {
+			cache.byItems[items] = new(sharing.ComputeSpan(listItemTerms(items)))
+		}
+		return cache.byItems[items]
+	}
+	slices.SortFunc(contributions, func(a, b *transfer) int {
+		return cmp.Or(slices.Compare(a.specDigest[:], b.specDigest[:]), cmp.Compare(a.getIndex(), b.getIndex()))
+	})
+	clear(cache.maskIndexes)
+	terms := listItemTerms(items)
+	cache.matrix = binary.BigEndian.AppendUint32(cache.matrix[:0], items)
+	for _, t := range contributions {
+		term := sharing.Term{Stripe: int(t.stripe), Slot: t.slot, Coefficient: t.coefficient}
+		cache.matrix = binary.BigEndian.AppendUint16(append(cache.matrix, byte(t.getIndex())), t.coefficient)
+		for index := range t.masks {
+			if added := &t.masks[index]; !isOwn(&added.partner) {
+				if _, isNumbered := cache.maskIndexes[added.id]; !isNumbered {
+					cache.maskIndexes[added.id] = len(cache.maskIndexes)
+				}
+				term.MaskIndexes = append(term.MaskIndexes, cache.maskIndexes[added.id])
+				cache.matrix = binary.AppendUvarint(cache.matrix, uint64(cache.maskIndexes[added.id])+1)
+			}
+		}
+		terms, cache.matrix = append(terms, term), append(cache.matrix, 0)
+	}
+	span := cache.byMatrix[string(cache.matrix)]
+	if span == nil {
+		span = new(sharing.ComputeSpan(terms))
+		cache.byMatrix[string(cache.matrix)] = span
+	}
+	return span
+}
+
+func listItemTerms(items uint32) (terms []sharing.Term) {
+	for index := range itemCount {
+		if items&(1<<index) != 0 {
+			terms = append(terms, sharing.Term{Stripe: index / placement.SlotsPerStripe, Slot: sharing.Slot(index % placement.SlotsPerStripe), Coefficient: 1})
+		}
+	}
+	return terms
+}

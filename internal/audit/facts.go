@@ -1,0 +1,270 @@
+package audit
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// factKey selects the shard of a fact. Facts with one key are evaluated together.
+type factKey [16]byte
+
+// factKind is the type of a fact. The numbers are part of the state format.
+type factKind uint8
+
+const (
+	// These have the write ID as their key.
+	kindTransfer factKind = iota
+	kindCommit
+	kindSettledItems
+
+	kindMaskUse
+	kindEpochKey
+	kindCheckpoint
+)
+
+// getFamily is equal for the kinds that share a key space.
+func (k factKind) getFamily() factKind { return max(k, kindSettledItems) }
+
+func hashMessage(message codec.Message) (key factKey) {
+	codec.UseEncoding(message, func(encoding []byte) {
+		digest := sha256.Sum256(encoding)
+		key = factKey(digest[:])
+	})
+	return key
+}
+
+// party is one incarnation of a node, or all processes of a client with one name.
+type party struct {
+	Role        identity.Role
+	Node        placement.NodeID
+	Incarnation placement.Incarnation
+	Name        string
+}
+
+func getParty(peer identity.Peer) party {
+	if peer.Role == identity.RoleNode {
+		return getNodeParty(peer.Node, peer.Incarnation)
+	}
+	return party{Role: peer.Role, Name: peer.Name}
+}
+
+func getNodeParty(node placement.NodeID, incarnation placement.Incarnation) party {
+	return party{Role: identity.RoleNode, Node: node, Incarnation: incarnation}
+}
+
+func (p party) isNode() bool { return p.Role == identity.RoleNode }
+
+// getSubject returns the name that all incarnations of p share.
+func (p party) getSubject() party {
+	p.Incarnation = 0
+	return p
+}
+
+func (p party) String() string {
+	if p.isNode() && p.Incarnation == 0 {
+		return "node " + p.Node.String()
+	}
+	return identity.Peer{Role: p.Role, Node: p.Node, Incarnation: p.Incarnation, Name: p.Name}.String()
+}
+
+func (p *party) Code(c *codec.Codec) {
+	if codec.Uint(c, &p.Role); !p.isNode() {
+		c.String(&p.Name)
+		return
+	}
+	codec.Uint(c, &p.Node.Group)
+	codec.Index(c, &p.Node.Member, placement.GroupSize)
+	codec.Uint(c, &p.Incarnation)
+}
+
+func compareParties(a, b *party) int {
+	return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Node.Group, b.Node.Group), cmp.Compare(a.Node.Member, b.Node.Member),
+		cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(a.Name, b.Name))
+}
+
+// evidence is a set of statements that the logs make about one transfer.
+type evidence uint8
+
+const (
+	evidenceSent evidence = 1 << iota
+	evidenceReceived
+	// evidenceSettled marks an item from a client whose records an earlier run has matched.
+	evidenceSettled
+)
+
+func (e evidence) contains(other evidence) bool { return e&other == other }
+
+// item names one of the 28 items of a write.
+type item struct {
+	stripe uint8
+	slot   sharing.Slot
+}
+
+const itemCount = placement.StripeCount * placement.SlotsPerStripe
+
+func (i item) getIndex() int { return int(i.stripe)*placement.SlotsPerStripe + int(i.slot) }
+
+func (i *item) Code(c *codec.Codec) {
+	codec.Index(c, &i.stripe, placement.StripeCount)
+	codec.Index(c, &i.slot, placement.SlotsPerStripe)
+}
+
+// mask is known to the sender of its contribution and to partner.
+type mask struct {
+	id      sharing.MaskID
+	partner party
+}
+
+func (m *mask) Code(c *codec.Codec) {
+	c.Array(m.id[:])
+	m.partner.Code(c)
+}
+
+// transfer is one payload: coefficient times item, plus masks.
+type transfer struct {
+	item
+	key              placement.KeyID
+	sender, receiver party
+	purpose          msglog.Purpose
+	evidence         evidence
+	digest           msglog.Digest
+	unixMicroseconds uint64
+	// The remaining fields are zero unless the purpose is a contribution.
+	specDigest  factKey
+	coefficient uint16
+	masks       []mask
+}
+
+func (t *transfer) Code(c *codec.Codec) {
+	t.item.Code(c)
+	t.key.Code(c)
+	t.sender.Code(c)
+	t.receiver.Code(c)
+	codec.Index(c, &t.purpose, msglog.PurposeRead+1)
+	codec.Uint(c, &t.evidence)
+	c.Array(t.digest[:])
+	codec.Uint(c, &t.unixMicroseconds)
+	if t.purpose.IsContribution() {
+		c.Array(t.specDigest[:])
+		codec.Uint(c, &t.coefficient)
+		codec.List(c, &t.masks, (*mask).Code)
+	}
+}
+
+// isSamePayload reports whether t and other can be the two ends, or two
+// transmissions, of one payload. The sender of an item does not know the
+// receiver's incarnation.
+func (t *transfer) isSamePayload(other *transfer) bool {
+	if t.item != other.item || t.receiver.Node != other.receiver.Node || t.specDigest != other.specDigest {
+		return false
+	}
+	if t.purpose.IsContribution() {
+		return t.sender == other.sender && t.receiver == other.receiver && t.digest == other.digest &&
+			t.coefficient == other.coefficient && slices.Equal(t.masks, other.masks)
+	}
+	isSettled := (t.evidence | other.evidence).contains(evidenceSettled)
+	return t.sender == other.sender && t.digest == other.digest || isSettled && !t.sender.isNode() && !other.sender.isNode()
+}
+
+// commit is the decision of a repair's target to store its sum.
+type commit struct {
+	item
+	target           party
+	specDigest       factKey
+	helpers          placement.MemberSet
+	digest           msglog.Digest
+	unixMicroseconds uint64
+}
+
+func (m *commit) Code(c *codec.Codec) {
+	m.item.Code(c)
+	m.target.Code(c)
+	c.Array(m.specDigest[:])
+	codec.Uint(c, &m.helpers)
+	c.Array(m.digest[:])
+	codec.Uint(c, &m.unixMicroseconds)
+}
+
+// holding states that a node knows an item.
+type holding struct {
+	item
+	holder party
+}
+
+func (h *holding) Code(c *codec.Codec) {
+	h.item.Code(c)
+	h.holder.Code(c)
+}
+
+// settledItems replaces the matched transfers from the client of one write in the saved state.
+type settledItems struct {
+	key      placement.KeyID
+	holdings []holding
+}
+
+func (s *settledItems) Code(c *codec.Codec) {
+	s.key.Code(c)
+	codec.List(c, &s.holdings, (*holding).Code)
+}
+
+// maskUse is one occurrence of the mask that is its key.
+type maskUse struct {
+	writeID         sharing.WriteID
+	specDigest      factKey
+	sender, partner party
+	digest          msglog.Digest
+}
+
+func (u *maskUse) Code(c *codec.Codec) {
+	c.Array(u.writeID[:])
+	c.Array(u.specDigest[:])
+	u.sender.Code(c)
+	u.partner.Code(c)
+	c.Array(u.digest[:])
+}
+
+// epochName identifies an epoch in the whole cluster.
+type epochName struct {
+	group placement.GroupID
+	epoch placement.Epoch
+}
+
+func (n *epochName) Code(c *codec.Codec) {
+	codec.Uint(c, &n.group)
+	n.epoch.Code(c)
+}
+
+// epochKey is the key that one member derived or installed in one epoch.
+type epochKey struct {
+	group                placement.GroupID
+	event                msglog.EpochEvent
+	isInstalled, isMerge bool
+}
+
+func (k *epochKey) Code(c *codec.Codec) {
+	codec.Uint(c, &k.group)
+	k.event.Code(c)
+	c.Bool(&k.isInstalled)
+	c.Bool(&k.isMerge)
+}
+
+// checkpoint is a signed position, from its own chain or from a peer's.
+type checkpoint struct {
+	owner    party
+	position msglog.Position
+	// lodgedAt is in Unix microseconds, and zero in the owner's chain.
+	lodgedAt uint64
+}
+
+func (p *checkpoint) Code(c *codec.Codec) {
+	p.owner.Code(c)
+	p.position.Code(c)
+	codec.Uint(c, &p.lodgedAt)
+}

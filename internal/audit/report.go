@@ -1,0 +1,250 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	reportFormatVersion = 1
+	// maxExampleCount bounds the findings that a report lists for one claim.
+	maxExampleCount = 10
+)
+
+// ClaimName identifies one statement that the audit tries to prove.
+type ClaimName string
+
+// The claims. docs/audit.md defines them.
+const (
+	ClaimSecrecy         ClaimName = "secrecy"
+	ClaimOneSlotPerNode  ClaimName = "one_slot_per_node"
+	ClaimOneStripe       ClaimName = "one_stripe_per_site"
+	ClaimUniqueMasks     ClaimName = "unique_masks"
+	ClaimRepairLocality  ClaimName = "repair_locality"
+	ClaimRepairEpoch     ClaimName = "repair_epoch"
+	ClaimKeyConfirmation ClaimName = "key_confirmation"
+	ClaimMatching        ClaimName = "matching"
+	ClaimLogIntegrity    ClaimName = "log_integrity"
+)
+
+var claimDefinitions = []Claim{
+	{Name: ClaimSecrecy, Description: "no node, group or site can derive a secret"},
+	{Name: ClaimOneSlotPerNode, Description: "a node incarnation knows at most one slot of a write"},
+	{Name: ClaimOneStripe, Description: "a site knows at most one stripe of a write"},
+	{Name: ClaimUniqueMasks, Description: "a mask belongs to one pair of helpers and one sum"},
+	{Name: ClaimRepairLocality, Description: "each repair stayed in its own group"},
+	{Name: ClaimRepairEpoch, Description: "each stored repair used a current, active epoch"},
+	{Name: ClaimKeyConfirmation, Description: "all members confirmed one key before an epoch was used"},
+	{Name: ClaimMatching, Description: "each receipt has an equal send"},
+	{Name: ClaimLogIntegrity, Description: "logs are complete, chained and signed"},
+}
+
+// Status is the result for one claim.
+type Status string
+
+// Statuses, from best to worst.
+const (
+	// StatusProved means that the claim follows from complete logs.
+	StatusProved Status = "proved"
+	// StatusReconstructed means that it follows from the counterparts of logs whose loss was declared.
+	StatusReconstructed Status = "reconstructed"
+	// StatusGap means that no violation is visible, but lost or damaged logs could hide one.
+	StatusGap Status = "gap"
+	// StatusViolated means that the logs contradict the claim.
+	StatusViolated Status = "violated"
+)
+
+var statusOrder = []Status{StatusProved, StatusReconstructed, StatusGap, StatusViolated}
+
+// Claim is the result for one statement.
+type Claim struct {
+	Name        ClaimName `json:"name"`
+	Description string    `json:"description"`
+	Status      Status    `json:"status"`
+	// FindingCount counts the reasons for Status, and Findings holds the first ones.
+	FindingCount int      `json:"finding_count"`
+	Findings     []string `json:"findings,omitempty"`
+}
+
+// Exposure is the most that one node, group or site can derive of one write.
+type Exposure struct {
+	// Rank is the number of independent linear forms. 8 determine the polynomial.
+	Rank      int    `json:"rank"`
+	HasSecret bool   `json:"has_secret"`
+	Holder    string `json:"holder,omitempty"`
+	WriteID   string `json:"write_id,omitempty"`
+}
+
+func (e *Exposure) isBelow(rank int, hasSecret bool) bool {
+	return hasSecret && !e.HasSecret || hasSecret == e.HasSecret && rank > e.Rank
+}
+
+// Exposures holds the worst case at each scope.
+type Exposures struct {
+	Node  Exposure `json:"node"`
+	Group Exposure `json:"group"`
+	Site  Exposure `json:"site"`
+}
+
+func (e *Exposures) getExposure(level scope) *Exposure {
+	return [...]*Exposure{scopeNode: &e.Node, scopeGroup: &e.Group, scopeSite: &e.Site}[level]
+}
+
+// Gap is a period for which an operator has declared the log of Subject lost.
+type Gap struct {
+	Subject string    `json:"subject"`
+	From    time.Time `json:"from"`
+	Until   time.Time `json:"until"`
+}
+
+// ReadCounts describe what one run read. They exclude what the saved state covers.
+type ReadCounts struct {
+	SegmentCount int64 `json:"segments"`
+	// DamagedCopyCount counts corrupt files for which another copy was used.
+	DamagedCopyCount int64 `json:"damaged_copies"`
+	RecordCount      int64 `json:"records"`
+	// OmittedRecordCount counts records, other than material for nodes, that a writer dropped.
+	OmittedRecordCount int64 `json:"omitted_records"`
+	ClientShareCount   int64 `json:"shares_sent_to_clients"`
+}
+
+func (c *ReadCounts) addCounts(other *ReadCounts) {
+	c.SegmentCount += other.SegmentCount
+	c.DamagedCopyCount += other.DamagedCopyCount
+	c.RecordCount += other.RecordCount
+	c.OmittedRecordCount += other.OmittedRecordCount
+	c.ClientShareCount += other.ClientShareCount
+}
+
+// HistoryCounts describe all that the logs and the saved state cover.
+type HistoryCounts struct {
+	WriteCount        int64 `json:"writes"`
+	ItemCount         int64 `json:"items"`
+	ContributionCount int64 `json:"contributions"`
+	// UnreceivedCount counts the sends without a receipt, which count as received.
+	UnreceivedCount int64 `json:"sends_without_receipt"`
+	// UnsentCount counts the receipts whose send is in a declared gap.
+	UnsentCount           int64 `json:"receipts_from_gaps"`
+	RepairCount           int64 `json:"repairs"`
+	EpochCount            int64 `json:"epochs"`
+	MergeCount            int64 `json:"merges"`
+	LodgedCheckpointCount int64 `json:"lodged_checkpoints"`
+}
+
+func (c *HistoryCounts) addCounts(other *HistoryCounts) {
+	c.WriteCount += other.WriteCount
+	c.ItemCount += other.ItemCount
+	c.ContributionCount += other.ContributionCount
+	c.UnreceivedCount += other.UnreceivedCount
+	c.UnsentCount += other.UnsentCount
+	c.RepairCount += other.RepairCount
+	c.EpochCount += other.EpochCount
+	c.MergeCount += other.MergeCount
+	c.LodgedCheckpointCount += other.LodgedCheckpointCount
+}
+
+// WriteHistory explains one write of the path in [Options.Path].
+type WriteHistory struct {
+	WriteID string    `json:"write_id"`
+	Worst   Exposures `json:"worst"`
+	Events  []Event   `json:"events"`
+}
+
+// Event is one payload, or one stored repair. Time is zero for an item from the saved state.
+type Event struct {
+	Time        time.Time `json:"time,omitzero"`
+	Description string    `json:"description"`
+}
+
+// Report is the result of [Run].
+type Report struct {
+	FormatVersion int `json:"format_version"`
+	// IsProved is true if every claim is proved or reconstructed.
+	IsProved bool      `json:"is_proved"`
+	Until    time.Time `json:"until"`
+	Claims   []Claim   `json:"claims"`
+	// Threshold is the rank that determines a secret.
+	Threshold  int       `json:"threshold"`
+	Worst      Exposures `json:"worst"`
+	Gaps       []Gap     `json:"gaps"`
+	ChainCount int       `json:"chains"`
+	// OpenClientChainCount counts the client logs without a seal. Only the receipts of
+	// nodes show that they are complete.
+	OpenClientChainCount int           `json:"open_client_chains"`
+	Read                 ReadCounts    `json:"read"`
+	History              HistoryCounts `json:"history"`
+	Seconds              float64       `json:"seconds"`
+	// PrunableFiles holds the segments that the saved state replaces.
+	PrunableFiles []string       `json:"prunable_files,omitempty"`
+	Writes        []WriteHistory `json:"path_writes,omitempty"`
+}
+
+// GetClaim returns the result for name, or nil.
+func (r *Report) GetClaim(name ClaimName) *Claim {
+	if index := slices.IndexFunc(r.Claims, func(claim Claim) bool { return claim.Name == name }); index >= 0 {
+		return &r.Claims[index]
+	}
+	return nil
+}
+
+// GetFailure returns nil only if every claim is proved or reconstructed.
+func (r *Report) GetFailure() error {
+	var failures []string
+	for _, claim := range r.Claims {
+		if claim.Status != StatusProved && claim.Status != StatusReconstructed {
+			failures = append(failures, fmt.Sprintf("%s (%s)", claim.Name, claim.Status))
+		}
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return fmt.Errorf("audit is not a proof: %s", strings.Join(failures, ", "))
+}
+
+// findings collects the results of concurrent workers.
+type findings struct {
+	mutex  sync.Mutex
+	report Report
+}
+
+func newFindings() *findings {
+	f := &findings{report: Report{FormatVersion: reportFormatVersion, Claims: slices.Clone(claimDefinitions), Gaps: []Gap{}}}
+	for index := range f.report.Claims {
+		f.report.Claims[index].Status = StatusProved
+	}
+	return f
+}
+
+func (f *findings) updateReport(update func(*Report)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	update(&f.report)
+}
+
+// lowerStatus records a reason why name is no better than status. Only the reasons
+// for the worst status are kept.
+func (f *findings) lowerStatus(name ClaimName, status Status, format string, arguments ...any) {
+	f.updateReport(func(report *Report) {
+		claim := report.GetClaim(name)
+		if slices.Index(statusOrder, status) > slices.Index(statusOrder, claim.Status) {
+			claim.Status, claim.FindingCount, claim.Findings = status, 0, nil
+		}
+		if claim.Status != status {
+			return
+		}
+		if claim.FindingCount++; claim.FindingCount <= maxExampleCount {
+			claim.Findings = append(claim.Findings, fmt.Sprintf(format, arguments...))
+		}
+	})
+}
+
+func (f *findings) addViolation(name ClaimName, format string, arguments ...any) {
+	f.lowerStatus(name, StatusViolated, format, arguments...)
+}
+
+func getTime(unixMicroseconds uint64) time.Time { return time.UnixMicro(int64(unixMicroseconds)).UTC() }
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }

@@ -1,0 +1,208 @@
+package audit
+
+import (
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// scanner is one worker of the first phase. It turns records into facts, and
+// checks what the order of one chain shows.
+type scanner struct {
+	*auditor
+	factWriter
+	// segmentScan is that of the current segment.
+	*segmentScan
+	totals   ReadCounts
+	record   msglog.Record
+	transfer transfer
+}
+
+func (s *scanner) visitRecord() {
+	s.counts.RecordCount++
+	record, owner := &s.record, &s.state.Owner
+	switch record.Kind {
+	case msglog.KindMessage:
+		if message := &record.Message; message.Type.IsRepair() && message.IsSent && !message.IsFailure && owner.isNode() && !s.isInGroup(&message.Peer) {
+			s.addViolation(ClaimRepairLocality, "%v sent a repair message of type %d to %v", owner, message.Type, getParty(message.Peer))
+		}
+	case msglog.KindMaterial:
+		s.visitMaterial(&record.Material)
+	case msglog.KindPromise, msglog.KindConfirmation, msglog.KindInstall:
+		s.visitEpochEvent(record.Kind, &record.Epoch)
+	case msglog.KindRepairCommit:
+		s.visitCommit(&record.RepairCommit)
+	case msglog.KindCheckpoint:
+		if s.state.SignedAt = s.state.EndedAt; owner.isNode() {
+			s.addCheckpoint(&checkpoint{owner: *owner, position: record.Checkpoint.Position})
+		}
+	case msglog.KindLodgedCheckpoint:
+		s.addCheckpoint(&checkpoint{owner: getParty(record.Lodger), position: record.Checkpoint.Position, lodgedAt: s.state.EndedAt})
+	case msglog.KindOmission:
+		s.counts.OmittedRecordCount += int64(record.OmittedCount)
+	default:
+	}
+}
+
+func (s *scanner) addCheckpoint(signed *checkpoint) {
+	s.addFact(hashMessage(&signed.position), kindCheckpoint, signed)
+}
+
+func (s *scanner) isInGroup(peer *identity.Peer) bool {
+	return s.state.Owner.isNode() && peer.Role == identity.RoleNode && peer.Node.Group == s.state.Owner.Node.Group
+}
+
+func (a *auditor) isClusterNode(peer *party) bool {
+	return peer.isNode() && a.options.Map.HasGroup(peer.Node.Group)
+}
+
+func (s *scanner) visitMaterial(material *msglog.Material) {
+	t := &s.transfer
+	*t = transfer{
+		item: item{material.Stripe, material.Slot}, key: material.Key, sender: getParty(material.Peer), receiver: s.state.Owner, purpose: material.Purpose,
+		evidence: evidenceReceived, digest: material.Digest, unixMicroseconds: s.state.EndedAt, masks: t.masks[:0],
+	}
+	if material.IsSent {
+		t.sender, t.receiver, t.evidence = t.receiver, t.sender, evidenceSent
+	}
+	switch {
+	case t.purpose == msglog.PurposeRead && t.receiver.Role == identity.RoleClient:
+		if s.counts.ClientShareCount++; s.pathKey == nil || *s.pathKey != t.key {
+			return
+		}
+	case !s.isClusterNode(&t.receiver) || t.sender.isNode() && !s.isClusterNode(&t.sender):
+		s.addViolation(ClaimSecrecy, "%v sent material of write %x to %v; expected nodes of the cluster map, or a client's read", t.sender, material.WriteID, t.receiver)
+		return
+	case t.purpose == msglog.PurposeRepair:
+		s.visitRepairContribution(material)
+	case t.purpose == msglog.PurposeRebuild:
+		t.specDigest = hashMessage(&material.Rebuild)
+		s.addMasks(material, len(material.Rebuild.Helpers), func(index uint8) party {
+			return getNodeParty(material.Rebuild.Helpers[index].Node, material.Rebuild.Helpers[index].Incarnation)
+		})
+	}
+	s.addFact(factKey(material.WriteID), kindTransfer, t)
+}
+
+func (s *scanner) visitRepairContribution(material *msglog.Material) {
+	t, spec := &s.transfer, &material.Repair
+	if !s.isInGroup(&material.Peer) {
+		s.addViolation(ClaimRepairLocality, "%v sent a repair contribution of write %x to %v", t.sender, material.WriteID, t.receiver)
+	}
+	// A target may log a contribution after its epoch has ended. It then stores no sum.
+	if material.IsSent {
+		s.checkRepairEpoch(spec, "contributed to")
+	}
+	t.specDigest = hashMessage(spec)
+	s.addMasks(material, len(spec.Helpers), func(index uint8) party {
+		return getNodeParty(placement.NodeID{Group: t.sender.Node.Group, Member: spec.Helpers[index].Member}, spec.Helpers[index].Incarnation)
+	})
+}
+
+// addMasks completes s.transfer with the form of material.
+func (s *scanner) addMasks(material *msglog.Material, helperCount int, getHelper func(index uint8) party) {
+	t := &s.transfer
+	t.coefficient = material.Coefficient
+	for _, added := range material.Masks {
+		// A mask without a partner in the cluster counts as public, so it is left out.
+		if int(added.Partner) >= helperCount || !s.isClusterNode(new(getHelper(added.Partner))) {
+			s.addViolation(ClaimUniqueMasks, "mask %x of %v in write %x has no partner in the cluster", added.ID, t.sender, material.WriteID)
+			continue
+		}
+		partner := getHelper(added.Partner)
+		t.masks = append(t.masks, mask{id: added.ID, partner: partner})
+		s.addFact(factKey(added.ID), kindMaskUse, &maskUse{writeID: material.WriteID, specDigest: t.specDigest, sender: t.sender, partner: partner, digest: t.digest})
+	}
+}
+
+func (s *scanner) visitCommit(record *msglog.RepairCommit) {
+	spec := &record.Spec
+	s.checkRepairEpoch(spec, "stored")
+	stored := &commit{
+		item: item{uint8(spec.Stripe), spec.TargetSlot}, target: s.state.Owner, specDigest: hashMessage(spec),
+		digest: record.Digest, unixMicroseconds: s.state.EndedAt,
+	}
+	for _, helper := range spec.Helpers {
+		stored.helpers = stored.helpers.Add(helper.Member)
+	}
+	// With fewer helpers, a later active epoch need not contain any participant.
+	if stored.helpers&^record.Confirmed != 0 || spec.Validate() != nil || spec.Target.Member != stored.target.Node.Member {
+		s.addViolation(ClaimRepairEpoch, "%v stored a repair of write %x that is invalid, or whose helpers did not all reconfirm epoch %v", stored.target, spec.WriteID, spec.Epoch)
+	}
+	if stored.target.isNode() {
+		s.addFact(factKey(spec.WriteID), kindCommit, stored)
+	}
+}
+
+// epochTracker follows the epoch events of one chain.
+type epochTracker struct {
+	// IsUnknown is true from a hole in the chain until the next promise.
+	IsUnknown bool
+	// Promised is the last promise, and Confirmed holds the members that confirmed
+	// KeyFingerprint in its epoch.
+	Promised       msglog.EpochEvent
+	Confirmed      placement.MemberSet
+	KeyFingerprint [8]byte
+	// Installed is the last installation. It is current until the next promise.
+	Installed msglog.EpochEvent
+	IsCurrent bool
+}
+
+func (s *scanner) visitEpochEvent(kind msglog.Kind, event *msglog.EpochEvent) {
+	tracker, owner := &s.state.Epochs, s.state.Owner
+	isPromised := event.Epoch == tracker.Promised.Epoch && event.Members == tracker.Promised.Members && event.Incarnations == tracker.Promised.Incarnations
+	derived := &epochKey{group: owner.Node.Group, event: *event}
+	switch kind {
+	case msglog.KindPromise:
+		if event.Epoch.Number <= tracker.Promised.Epoch.Number {
+			s.addViolation(ClaimRepairEpoch, "%v promised epoch %v after epoch %v", owner, event.Epoch, tracker.Promised.Epoch)
+		}
+		*tracker = epochTracker{Promised: *event, Installed: tracker.Installed}
+		return
+	case msglog.KindConfirmation:
+		if isPromised && (tracker.Confirmed == 0 || tracker.KeyFingerprint == event.KeyFingerprint) {
+			tracker.Confirmed, tracker.KeyFingerprint = tracker.Confirmed.Add(event.Member), event.KeyFingerprint
+		}
+		if event.Member != owner.Node.Member {
+			return
+		}
+	default:
+		if isConfirmed := isPromised && tracker.Confirmed == event.Members && tracker.KeyFingerprint == event.KeyFingerprint; !isConfirmed && !tracker.IsUnknown {
+			s.addViolation(ClaimKeyConfirmation, "%v installed epoch %v of %d members with %d matching confirmations", owner, event.Epoch, event.Members.Count(), tracker.Confirmed.Count())
+		}
+		derived.isInstalled, derived.isMerge = true, tracker.Installed.Members != 0 && event.Members&^tracker.Installed.Members != 0
+		tracker.Installed, tracker.IsCurrent = *event, true
+		s.updateReport(func(*Report) {
+			for member := range event.Members.All() {
+				named := getNodeParty(placement.NodeID{Group: owner.Node.Group, Member: member}, event.Incarnations[member])
+				if namedAt, isNamed := s.incarnations[named]; !isNamed || s.state.EndedAt < namedAt {
+					s.incarnations[named] = s.state.EndedAt
+				}
+			}
+		})
+	}
+	s.addFact(hashMessage(&epochName{derived.group, event.Epoch}), kindEpochKey, derived)
+}
+
+// checkRepairEpoch requires that the chain's owner is in the active epoch of spec,
+// with all participants of spec.
+func (s *scanner) checkRepairEpoch(spec *sharing.RepairSpec, action string) {
+	tracker := &s.state.Epochs
+	installed := &tracker.Installed
+	isMember := func(participant sharing.Participant) bool {
+		return installed.Members.Contains(participant.Member) && installed.Incarnations[participant.Member] == participant.Incarnation
+	}
+	isValid := tracker.IsCurrent && installed.Epoch == spec.Epoch && installed.Members.Count() >= placement.MinActiveMemberCount && isMember(spec.Target)
+	for _, helper := range spec.Helpers {
+		isValid = isValid && isMember(helper.Participant)
+	}
+	switch {
+	case isValid || tracker.IsUnknown:
+	case spec.Epoch == tracker.Promised.Epoch && !tracker.IsCurrent:
+		s.addViolation(ClaimKeyConfirmation, "%v %s a repair of write %x before all members had confirmed epoch %v", s.state.Owner, action, spec.WriteID, spec.Epoch)
+	default:
+		s.addViolation(ClaimRepairEpoch, "%v %s a repair of write %x in epoch %v, which was not its active epoch with these participants; its last promise was epoch %v",
+			s.state.Owner, action, spec.WriteID, spec.Epoch, tracker.Promised.Epoch)
+	}
+}

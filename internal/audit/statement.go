@@ -1,0 +1,181 @@
+package audit
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+)
+
+const (
+	statementLabel     = "sharevault log statement v1\x00"
+	statementExtension = ".statement"
+)
+
+// statement is an operator's account of the log of one node or client: either its
+// process has ended and the log is complete, or all of it beyond ends is lost.
+type statement struct {
+	subject          party
+	isLoss           bool
+	unixMicroseconds uint64
+	// ends holds the end of each surviving segment after a loss, or else of the last one.
+	ends []msglog.Position
+}
+
+func (s *statement) Code(c *codec.Codec) {
+	s.subject.Code(c)
+	c.Bool(&s.isLoss)
+	codec.Uint(c, &s.unixMicroseconds)
+	codec.List(c, &s.ends, (*msglog.Position).Code)
+}
+
+// signedStatement is the content of a statement file.
+type signedStatement struct{ label, body, certificate, signature []byte }
+
+func (s *signedStatement) Code(c *codec.Codec) {
+	c.Bytes(&s.label)
+	c.Bytes(&s.body)
+	c.Bytes(&s.certificate)
+	c.Bytes(&s.signature)
+}
+
+// Declaration describes a statement for [Declare].
+type Declaration struct {
+	// Subject is a node, whose incarnation is ignored, or a client.
+	Subject identity.Peer
+	// IsLoss declares that all of the log that LogDirectories lack was lost with a disk.
+	// Otherwise the subject's process has ended, and LogDirectories hold its last record.
+	IsLoss          bool
+	LogDirectories  []string
+	Operator        *identity.Credentials
+	OutputDirectory string
+}
+
+// Declare signs a statement about a log, and returns the new file. The statement
+// names the ends of the surviving segments, so it excuses no later deletion.
+func Declare(declaration Declaration) (string, error) {
+	if signer := declaration.Operator.GetPeer(); signer.Role != identity.RoleOperator {
+		return "", fmt.Errorf("signer is %v, expected the role %v", signer, identity.RoleOperator)
+	}
+	declared := statement{subject: getParty(declaration.Subject).getSubject(), isLoss: declaration.IsLoss}
+	segments, err := msglog.ListSegments(declaration.LogDirectories...)
+	if err != nil {
+		return "", err
+	}
+	for _, copies := range slices.Backward(groupCopies(segments)) {
+		if end, isFound := findSegmentEnd(copies, declared.subject); isFound {
+			if declared.ends = append(declared.ends, end); !declared.isLoss {
+				break
+			}
+		}
+	}
+	declared.unixMicroseconds = uint64(time.Now().UnixMicro())
+	signed := signedStatement{label: []byte(statementLabel), body: codec.Encode(&declared), certificate: declaration.Operator.GetTLSCertificate().Certificate[0]}
+	signed.signature = ed25519.Sign(declaration.Operator.GetSigningKey(), slices.Concat(signed.label, signed.body))
+	if err := os.MkdirAll(declaration.OutputDirectory, 0o700); err != nil {
+		return "", err
+	}
+	file := filepath.Join(declaration.OutputDirectory, fmt.Sprintf("%d-%s%s", declared.unixMicroseconds, rand.Text()[:8], statementExtension))
+	return file, atomicfile.Write(file, codec.Encode(&signed))
+}
+
+// findSegmentEnd returns the end of the longest valid prefix among copies, if subject wrote them.
+func findSegmentEnd(copies []msglog.Segment, subject party) (end msglog.Position, isFound bool) {
+	for _, segment := range copies {
+		reader, err := msglog.OpenReader(segment)
+		if err != nil {
+			continue
+		}
+		if getParty(reader.GetHeader().Owner).getSubject() == subject {
+			for record := new(msglog.Record); err == nil; {
+				err = reader.ReadRecord(record)
+			}
+			if summary := reader.GetSummary(); !isFound || summary.End.BlockCount > end.BlockCount {
+				end, isFound = summary.End, true
+			}
+		}
+		_ = reader.Close() // The file was only read.
+	}
+	return end, isFound
+}
+
+// verifyCertificate returns the identity in certificate if one of authorities had
+// certified it at the given time. Logs outlive certificates.
+func verifyCertificate(certificate *x509.Certificate, authorities *x509.CertPool, unixMicroseconds uint64) (identity.Peer, error) {
+	instant := getTime(unixMicroseconds)
+	// A process keeps signing its chain with the certificate that it started with.
+	if instant.After(certificate.NotAfter) {
+		instant = certificate.NotAfter
+	}
+	options := x509.VerifyOptions{Roots: authorities, CurrentTime: instant, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := certificate.Verify(options); err != nil {
+		return identity.Peer{}, err
+	}
+	return identity.ParsePeer(certificate)
+}
+
+func parseStatement(content []byte, authorities *x509.CertPool) (*statement, error) {
+	var signed signedStatement
+	parsed := new(statement)
+	if codec.Decode(content, &signed) != nil || string(signed.label) != statementLabel || codec.Decode(signed.body, parsed) != nil {
+		return nil, errors.New("file is not a statement of format 1")
+	}
+	certificate, err := x509.ParseCertificate(signed.certificate)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := verifyCertificate(certificate, authorities, parsed.unixMicroseconds)
+	if err != nil {
+		return nil, err
+	}
+	if signer.Role != identity.RoleOperator || getTime(parsed.unixMicroseconds).After(certificate.NotAfter) {
+		return nil, fmt.Errorf("signer is %v until %s, expected a valid operator", signer, formatTime(certificate.NotAfter))
+	}
+	return parsed, certificate.CheckSignature(x509.PureEd25519, slices.Concat(signed.label, signed.body), signed.signature)
+}
+
+// loadStatements fills a.statements from the log directories.
+func (a *auditor) loadStatements() error {
+	const maxStatementSize = 64 << 20
+	for _, directory := range a.options.LogDirectories {
+		err := filepath.WalkDir(directory, func(name string, entry fs.DirEntry, err error) error {
+			if errors.Is(err, fs.ErrNotExist) && name != directory {
+				return nil
+			}
+			if err != nil || entry.IsDir() || filepath.Ext(name) != statementExtension {
+				return err
+			}
+			file, err := os.Open(name)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			content, err := io.ReadAll(io.LimitReader(file, maxStatementSize))
+			if err != nil {
+				return err
+			}
+			if parsed, err := parseStatement(content, a.options.Authorities); err != nil {
+				a.addViolation(ClaimLogIntegrity, "statement %s is invalid: %v", name, err)
+			} else {
+				a.statements[parsed.subject] = append(a.statements[parsed.subject], parsed)
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("read statements: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// FormatText returns the report for a terminal.
+func (r *Report) FormatText() string {
+	var text strings.Builder
+	printLine := func(format string, arguments ...any) { fmt.Fprintf(&text, format+"\n", arguments...) }
+	for _, write := range r.Writes {
+		printLine("write %s: worst rank %d at a node, %d in a group, %d in a site", write.WriteID, write.Worst.Node.Rank, write.Worst.Group.Rank, write.Worst.Site.Rank)
+		for _, event := range write.Events {
+			instant := "(saved state)"
+			if !event.Time.IsZero() {
+				instant = formatTime(event.Time)
+			}
+			printLine("  %-24s  %s", instant, event.Description)
+		}
+		printLine("")
+	}
+	printLine("read      %d records in %d segments of %d chains, in %.2f s", r.Read.RecordCount, r.Read.SegmentCount, r.ChainCount, r.Seconds)
+	printLine("material  %d writes, %d items, %d contributions, %d repairs; %d sends without a receipt count as received",
+		r.History.WriteCount, r.History.ItemCount, r.History.ContributionCount, r.History.RepairCount, r.History.UnreceivedCount)
+	printLine("groups    %d epochs, %d merges, %d lodged checkpoints", r.History.EpochCount, r.History.MergeCount, r.History.LodgedCheckpointCount)
+	if r.Read.DamagedCopyCount+r.Read.OmittedRecordCount > 0 {
+		printLine("damage    %d corrupt files replaced by another copy, %d records without material omitted", r.Read.DamagedCopyCount, r.Read.OmittedRecordCount)
+	}
+	for _, gap := range r.Gaps {
+		printLine("lost log  %s, from %s until %s", gap.Subject, formatTime(gap.From), formatTime(gap.Until))
+	}
+	printLine("")
+	for level, name := range scopeNames {
+		worst, secret := r.Worst.getExposure(scope(level)), "outside the span"
+		if worst.HasSecret {
+			secret = "IN THE SPAN"
+		}
+		printLine("worst %-5s  rank %d of %d, secret %s (%s, write %s)", name, worst.Rank, r.Threshold, secret, cmp.Or(worst.Holder, "none"), cmp.Or(worst.WriteID, "none"))
+	}
+	printLine("")
+	for _, claim := range r.Claims {
+		printLine("%-13s  %-19s  %s", claim.Status, claim.Name, claim.Description)
+		for _, finding := range claim.Findings {
+			printLine("    %s", finding)
+		}
+		if hiddenCount := claim.FindingCount - len(claim.Findings); hiddenCount > 0 {
+			printLine("    and %d more", hiddenCount)
+		}
+	}
+	if len(r.PrunableFiles) > 0 {
+		printLine("\nthe saved state replaces %d segment files", len(r.PrunableFiles))
+	}
+	if r.IsProved {
+		printLine("\nPROVED until %s", formatTime(r.Until))
+	} else {
+		printLine("\nNOT PROVED")
+	}
+	return text.String()
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/audit"
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/workload"
+)
+
+// checkpointDelay is the time within which a running node signs a checkpoint.
+const checkpointDelay = msglog.DefaultCheckpointInterval + 2*time.Second
+
+// logFlags selects the directories that hold message logs and statements.
+type logFlags struct {
+	directory      string
+	logDirectories []string
+}
+
+func (f *logFlags) listDirectories() []string {
+	if len(f.logDirectories) > 0 {
+		return f.logDirectories
+	}
+	return []string{f.directory}
+}
+
+func newAuditCommand() *cobra.Command {
+	var flags logFlags
+	var options audit.Options
+	var mapFile, authorityFile string
+	var isJSON, shouldPrune bool
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Prove from the message logs that no node, group or site could derive a secret",
+		Long: "Verify the message logs, and compute what each node, group and site could derive of each write.\n" +
+			"The exit code is 0 only if every claim is proved. The command needs no key and contacts no node.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if shouldPrune && options.StateDirectory == "" {
+				return errors.New("--prune needs --state")
+			}
+			if options.Map, err = config.LoadMap(cmp.Or(mapFile, filepath.Join(flags.directory, "cluster.json"))); err != nil {
+				return err
+			}
+			if options.Authorities, err = loadAuthorities(cmp.Or(authorityFile, filepath.Join(flags.directory, "ca.pem"))); err != nil {
+				return err
+			}
+			if options.LogDirectories = flags.listDirectories(); options.Until.IsZero() {
+				options.Until = time.Now()
+				if err := waitForCheckpoints(command.Context(), options.LogDirectories); err != nil {
+					return err
+				}
+			}
+			report, err := audit.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if err = errors.Join(printReport(command.OutOrStdout(), isJSON, report, report.FormatText()), report.GetFailure()); err == nil && shouldPrune {
+				for _, file := range report.PrunableFiles {
+					err = errors.Join(err, os.Remove(file))
+				}
+			}
+			return err
+		},
+	}
+	addDirectoryFlag(command, &flags.directory)
+	command.PersistentFlags().StringArrayVar(&flags.logDirectories, "logs", nil, "directory to search for logs and statements; repeatable (default: --dir)")
+	set := command.Flags()
+	set.StringVar(&mapFile, "map", "", "cluster map (default: cluster.json in --dir)")
+	set.StringVar(&authorityFile, "authority", "", "certificate of the authority (default: ca.pem in --dir)")
+	set.StringVar(&options.Path, "path", "", "also list every payload of each write of this path")
+	set.TimeVar(&options.Until, "until", time.Time{}, []string{time.RFC3339Nano}, "time up to which the logs must be complete, in RFC 3339 (default: now)")
+	set.DurationVar(&options.TimeMargin, "time-margin", audit.DefaultTimeMargin, "bound on clock skew plus message delay; applies only to lost logs")
+	set.StringVar(&options.StateDirectory, "state", "", "directory of the saved state for incremental audits")
+	set.BoolVar(&shouldPrune, "prune", false, "after a proof, delete the segments that the saved state replaces")
+	set.BoolVar(&isJSON, "json", false, "print the report as JSON")
+	command.AddCommand(newAuditDeclareCommand(&flags))
+	return command
+}
+
+func loadAuthorities(file string) (*x509.CertPool, error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("authority file %s contains no PEM certificate", file)
+	}
+	return authorities, nil
+}
+
+// waitForCheckpoints lets running nodes sign their logs up to the current time.
+func waitForCheckpoints(ctx context.Context, directories []string) error {
+	segments, err := msglog.ListSegments(directories...)
+	isRecent := func(segment msglog.Segment) bool {
+		information, err := os.Stat(segment.File)
+		return err == nil && time.Since(information.ModTime()) < msglog.DefaultCheckpointInterval
+	}
+	if err != nil || !slices.ContainsFunc(segments, isRecent) {
+		return err
+	}
+	return workload.Sleep(ctx, checkpointDelay)
+}
+
+func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
+	var declaration audit.Declaration
+	var nodeName, clientName, configFile string
+	command := &cobra.Command{
+		Use:   "declare {--node GROUP/MEMBER | --client NAME} {--stopped | --lost}",
+		Short: "Sign, as the operator, that a log has ended or was lost with its disk",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			declaration.Subject = identity.Peer{Role: identity.RoleClient, Name: clientName}
+			if command.Flags().Changed("node") {
+				var node placement.NodeID
+				if _, err := fmt.Sscanf(nodeName, "%d/%d", &node.Group, &node.Member); err != nil || node.String() != nodeName || node.Member >= placement.GroupSize {
+					return fmt.Errorf("--node is %q, expected GROUP/MEMBER with a member below %d", nodeName, placement.GroupSize)
+				}
+				declaration.Subject = identity.Peer{Role: identity.RoleNode, Node: node}
+			}
+			settings, err := config.LoadClient(cmp.Or(configFile, filepath.Join(flags.directory, "operator.toml")))
+			if err != nil {
+				return err
+			}
+			if declaration.Operator, err = settings.TLS.LoadCredentials(); err != nil {
+				return err
+			}
+			declaration.LogDirectories = flags.listDirectories()
+			declaration.OutputDirectory = filepath.Join(declaration.LogDirectories[0], "statements")
+			file, err := audit.Declare(declaration)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), file)
+			}
+			return err
+		},
+	}
+	set := command.Flags()
+	set.StringVar(&nodeName, "node", "", "node whose log the statement describes, as the audit names it")
+	set.StringVar(&clientName, "client", "", "name in the certificate of the client whose log the statement describes")
+	set.Bool("stopped", false, "the process has ended, and the log directories hold its last record")
+	set.BoolVar(&declaration.IsLoss, "lost", false, "all of the log that the log directories lack was lost with a disk")
+	set.StringVar(&configFile, "config", "", "operator configuration file; overrides --dir")
+	for _, pair := range [][]string{{"node", "client"}, {"stopped", "lost"}} {
+		command.MarkFlagsOneRequired(pair...)
+		command.MarkFlagsMutuallyExclusive(pair...)
+	}
+	return command
+}
