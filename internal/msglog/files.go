@@ -66,6 +66,9 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	options.SegmentAge = cmp.Or(options.SegmentAge, DefaultSegmentAge)
 	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, DefaultCheckpointInterval)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.createFile == nil {
+		options.createFile = createSegmentFile
+	}
 	f := &chainFiles{options: options, signedAt: time.Now()}
 	binary.BigEndian.PutUint64(f.position.Chain[:], uint64(time.Now().UnixNano()))
 	_, _ = rand.Read(f.position.Chain[8:]) // It never fails.
@@ -101,11 +104,7 @@ func findPredecessor(directory string) (*Position, error) {
 		return nil, err
 	}
 	// A killed process leaves blocks in the page cache. They must be durable before they are signed.
-	err = reader.file.Sync()
-	for err == nil {
-		err = reader.readBlock()
-	}
-	return &reader.summary.End, errors.Join(ignoreEOF(err), reader.Close())
+	return &reader.summary.End, errors.Join(reader.file.Sync(), reader.skipBlocks(), reader.Close())
 }
 
 func (f *chainFiles) isCheckpointDue() bool {
@@ -210,7 +209,7 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 	now := time.Now()
 	f.header.Start, f.header.UnixMicroseconds = f.position, uint64(now.UnixMicro())
 	data, hash := encodeHeader(&f.header, f.signer)
-	file, err := createSegmentFile(f.options.Directory, formatSegmentName(f.position.Chain, f.header.SegmentIndex), data)
+	file, err := f.options.createFile(f.options.Directory, formatSegmentName(f.position.Chain, f.header.SegmentIndex), data)
 	if err != nil {
 		return err
 	}
@@ -228,7 +227,7 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 }
 
 // createSegmentFile returns a file that has its name only if header is durable.
-func createSegmentFile(directory, name string, header []byte) (*os.File, error) {
+func createSegmentFile(directory, name string, header []byte) (segmentFile, error) {
 	if err := createDirectory(directory); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,11 @@ import (
 // ErrCorrupt reports bytes that neither the writer nor a crash can have produced.
 var ErrCorrupt = errors.New("message log is corrupt or edited")
 
-const readBufferSize = 256 << 10
+const (
+	readBufferSize = 256 << 10
+	// sectorSize is the unit in which a disk loses unsynced data.
+	sectorSize = 512
+)
 
 // Summary describes the part of a segment that a [Reader] has read.
 type Summary struct {
@@ -49,7 +53,9 @@ type Reader struct {
 	summary Summary
 	source  *bufio.Reader
 	file    *os.File
-	frame   []byte
+	// frame holds the bytes of the current frame, which starts at frameOffset.
+	frame       []byte
+	frameOffset int64
 	// hash is the hash that the next frame extends, and previous is the position
 	// before the current block.
 	hash        Hash
@@ -79,7 +85,7 @@ func OpenReader(segment Segment) (*Reader, error) {
 // NewReader reads and verifies the header of the segment in source. A segment
 // gets its name only when its header is durable, so a torn header is corrupt.
 func NewReader(source io.Reader) (*Reader, error) {
-	r := &Reader{source: bufio.NewReaderSize(source, readBufferSize)}
+	r := &Reader{source: bufio.NewReaderSize(source, readBufferSize), frameOffset: int64(len(segmentMagic))}
 	magic := make([]byte, len(segmentMagic))
 	if _, err := io.ReadFull(r.source, magic); err != nil || string(magic) != segmentMagic {
 		return nil, errors.Join(fmt.Errorf("%w: file does not start with the magic of format 1", ErrCorrupt), ignoreEOF(err))
@@ -193,7 +199,7 @@ func (r *Reader) readBlock() error {
 
 // readFrame returns the verified payload of the next frame, or [io.EOF] if it is torn.
 func (r *Reader) readFrame(maxSize int) ([]byte, error) {
-	r.frame = r.frame[:0]
+	r.frameOffset, r.frame = r.frameOffset+int64(len(r.frame)), r.frame[:0]
 	if err := r.extendFrame(framePrefixSize); err != nil {
 		return nil, err
 	}
@@ -227,14 +233,24 @@ func (r *Reader) extendFrame(size int) error {
 	return nil
 }
 
-// classifyMismatch returns [io.EOF] if the file holds only zeros from the end of
-// the current frame, which is how a file system shows appended data that it lost.
+// classifyMismatch returns [io.EOF] if the file holds only zeros from the start of
+// the current frame or of its last sector, which is how a file system shows
+// appended data that it lost.
 func (r *Reader) classifyMismatch(field string) error {
-	var err error
-	for value := r.frame[len(r.frame)-1]; value == 0; {
+	lastSectorOffset := (r.frameOffset + int64(len(r.frame)) - 1) / sectorSize * sectorSize
+	for value := slices.Max(r.frame[max(lastSectorOffset-r.frameOffset, 0):]); value == 0; {
+		var err error
 		if value, err = r.source.ReadByte(); err != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: the %s of block %d does not match", ErrCorrupt, field, r.summary.End.BlockCount)
+}
+
+// skipBlocks verifies the hashes of the remaining blocks without decoding them.
+func (r *Reader) skipBlocks() (err error) {
+	for err == nil {
+		err = r.readBlock()
+	}
+	return ignoreEOF(err)
 }

@@ -48,6 +48,9 @@ type Options struct {
 	// OnCheckpoint, if set, receives each durable checkpoint. It must not block.
 	OnCheckpoint func(*Checkpoint)
 	Logger       *slog.Logger
+
+	// createFile replaces createSegmentFile.
+	createFile func(directory, name string, header []byte) (segmentFile, error)
 }
 
 // Writer appends to one new chain. It is safe for concurrent use, and no Append

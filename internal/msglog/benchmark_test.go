@@ -1,0 +1,109 @@
+package msglog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"testing"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/store"
+	"sharevault/internal/transport"
+)
+
+type discardedFile struct{}
+
+func (discardedFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+func (discardedFile) Sync() error                               { return nil }
+func (discardedFile) Close() error                              { return nil }
+
+// openMemoryWriter returns a writer that hashes its blocks and discards them.
+func openMemoryWriter(b *testing.B) *Writer {
+	options := newOptions(b)
+	options.createFile = func(string, string, []byte) (segmentFile, error) { return discardedFile{}, nil }
+	return openWriter(b, options)
+}
+
+func BenchmarkMessage(b *testing.B) {
+	observe := openMemoryWriter(b).ObserveAll(func(transport.MessageEvent) placement.Epoch { return testEpoch })(testClient)
+	event := transport.MessageEvent{IsSent: true, IsReply: true, Type: uint8(protocol.TypeRead), Body: make([]byte, 1200)}
+	for b.Loop() {
+		observe(event)
+	}
+}
+
+func BenchmarkSentShare(b *testing.B) {
+	w, share := openMemoryWriter(b), &register.Share{Data: make([]byte, 1088)}
+	for b.Loop() {
+		share.WriteID[0]++
+		w.AppendSentShare(testClient, placement.KeyID{}, share)
+	}
+}
+
+// BenchmarkReceipt includes the copy in the store and its deletion.
+func BenchmarkReceipt(b *testing.B) {
+	items, err := store.Open(store.Options{Directory: b.TempDir()})
+	checkError(b, err)
+	defer items.Close()
+	w, item := openMemoryWriter(b), &register.Item{Data: make([]byte, 1088)}
+	receipts, err := OpenReceipts(w, items)
+	checkError(b, err)
+	for index := uint64(1); b.Loop(); index++ {
+		binary.BigEndian.PutUint64(item.WriteID[:], index)
+		material := DescribeItem(PurposeStore, testClient, item)
+		if checkError(b, receipts.AddReceipt(&material)); index%1000 == 0 {
+			b.StopTimer()
+			checkError(b, items.Sync(b.Context()))
+			b.StartTimer()
+			checkError(b, w.Sync(b.Context()))
+		}
+	}
+}
+
+func appendWrite(b *testing.B, w *Writer, item *register.Item) {
+	item.WriteID[0]++
+	for node := range placement.StripeCount * placement.SlotsPerStripe {
+		material := DescribeSentItem(PurposeStore, placement.NodeID{Group: placement.GroupID(node)}, item)
+		if err := w.AppendMaterial(&material); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func BenchmarkWrite(b *testing.B) {
+	w, item := openMemoryWriter(b), &register.Item{Data: make([]byte, 1088)}
+	for b.Loop() {
+		appendWrite(b, w, item)
+	}
+}
+
+// BenchmarkSyncedWrite is the latency that the log adds to an isolated write.
+func BenchmarkSyncedWrite(b *testing.B) {
+	w, item := openWriter(b, newOptions(b)), &register.Item{Data: make([]byte, 1088)}
+	for b.Loop() {
+		appendWrite(b, w, item)
+		checkError(b, w.Sync(b.Context()))
+	}
+}
+
+// BenchmarkReadRecord reads the records of reads at a node: two messages and a share.
+func BenchmarkReadRecord(b *testing.B) {
+	options := newOptions(b)
+	w := openWriter(b, options)
+	for index := range 50_000 {
+		appendRecords(b, w, []Record{listSampleRecords()[0], listSampleRecords()[1], {Kind: KindMaterial, Material: *newItem(index)}})
+	}
+	checkError(b, w.Close())
+	content, err := os.ReadFile(listSegments(b, options.Directory)[0].File)
+	checkError(b, err)
+	var record Record
+	var reader *Reader
+	for b.Loop() {
+		if reader == nil || reader.ReadRecord(&record) != nil {
+			reader, err = NewReader(bytes.NewReader(content))
+			checkError(b, err)
+		}
+	}
+}

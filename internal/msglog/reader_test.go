@@ -1,0 +1,156 @@
+package msglog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+// listFrameEnds returns the offset after the header and after each block.
+func listFrameEnds(content []byte) (ends []int) {
+	for offset := len(segmentMagic); offset < len(content); {
+		offset += framePrefixSize + int(binary.BigEndian.Uint32(content[offset:])) + len(Hash{})
+		ends = append(ends, offset)
+	}
+	return ends
+}
+
+func TestRecordsRoundTrip(t *testing.T) {
+	parsed, err := parseSegment(createSampleSegment(t))
+	checkError(t, err)
+	if expected := slices.Repeat(listSampleRecords(), 2); !reflect.DeepEqual(parsed.records, expected) {
+		t.Errorf("records are\n%+v\nexpected\n%+v", parsed.records, expected)
+	}
+	if parsed.Owner != testNode || parsed.Seal != SealClosed || parsed.IsTorn || parsed.SignedBlockCount != parsed.End.BlockCount {
+		t.Errorf("owner is %v and summary is %+v, expected a closed and signed segment of %v", parsed.Owner, parsed.Summary, testNode)
+	}
+}
+
+// The vector fixes format 1. A change that breaks it needs a new magic.
+func TestFormatVector(t *testing.T) {
+	content, err := os.ReadFile(filepath.Join("testdata", "format1.bin"))
+	checkError(t, err)
+	parsed, err := parseSegment(content)
+	checkError(t, err)
+	if !reflect.DeepEqual(parsed.records, slices.Repeat(listSampleRecords(), 2)) || parsed.Seal != SealClosed {
+		t.Errorf("vector has seal %d and records %+v, expected the closed sample", parsed.Seal, parsed.records)
+	}
+}
+
+func TestEveryEditedByteIsCorrupt(t *testing.T) {
+	content := createSampleSegment(t)
+	for offset := range content {
+		edited := bytes.Clone(content)
+		// The new value is never zero, which at the end of a file is what a crash leaves.
+		edited[offset] = max(edited[offset]+1, 1)
+		if parsed, err := parseSegment(edited); !errors.Is(err, ErrCorrupt) && (content[len(content)-1] != 0 || !parsed.IsTorn) {
+			t.Fatalf("after an edit at offset %d of %d, the error is %v, expected ErrCorrupt", offset, len(content), err)
+		}
+	}
+}
+
+func TestTornTailIsNotCorrupt(t *testing.T) {
+	content := createSampleSegment(t)
+	ends := listFrameEnds(content)
+	for size := ends[0]; size < len(content); size++ {
+		completeCount, isBoundary := slices.BinarySearch(ends, size)
+		if !isBoundary {
+			completeCount--
+		}
+		tails := map[string][]byte{"truncated": nil}
+		if isBoundary || size%sectorSize == 0 {
+			tails["zeroed"] = make([]byte, len(content)-size)
+		}
+		for name, tail := range tails {
+			parsed, err := parseSegment(slices.Concat(content[:size], tail))
+			if err != nil || parsed.Seal != SealNone || parsed.IsTorn != (!isBoundary || tail != nil) || parsed.End.BlockCount != uint64(completeCount) {
+				t.Fatalf("%s at %d: summary is %+v and error is %v, expected %d complete blocks", name, size, parsed.Summary, err, completeCount)
+			}
+		}
+	}
+}
+
+// rehashSegment returns content with the blocks that edit returns, under valid hashes.
+func rehashSegment(content []byte, edit func(payloads [][]byte) [][]byte) []byte {
+	ends := listFrameEnds(content)
+	var payloads [][]byte
+	var times []uint64
+	for index, end := range ends[1:] {
+		payloads = append(payloads, bytes.Clone(content[ends[index]+framePrefixSize:end-len(Hash{})]))
+		times = append(times, binary.BigEndian.Uint64(content[ends[index]+4:]))
+	}
+	edited, hash := bytes.Clone(content[:ends[0]]), Hash(content[ends[0]-len(Hash{}):])
+	for index, payload := range edit(payloads) {
+		edited = appendFrame(edited, &hash, times[min(index, len(times)-1)], payload)
+	}
+	return edited
+}
+
+func TestRehashedEditFailsTheSignature(t *testing.T) {
+	content := createSampleSegment(t)
+	if !bytes.Equal(rehashSegment(content, func(payloads [][]byte) [][]byte { return payloads }), content) {
+		t.Fatal("rehashing without an edit changes the segment")
+	}
+	edits := map[string]func([][]byte) [][]byte{
+		"remove a block": func(payloads [][]byte) [][]byte { return slices.Delete(payloads, len(payloads)-2, len(payloads)-1) },
+		"change a record": func(payloads [][]byte) [][]byte {
+			payload := payloads[len(payloads)-2]
+			payload[len(payload)-1]++
+			return payloads
+		},
+		"append after the seal": func(payloads [][]byte) [][]byte { return append(payloads, payloads[len(payloads)-2]) },
+		"extend the block of the seal": func(payloads [][]byte) [][]byte {
+			payloads[len(payloads)-1] = append(payloads[len(payloads)-1], messageTag, 1, 0, 0)
+			return payloads
+		},
+	}
+	for name, edit := range edits {
+		if _, err := parseSegment(rehashSegment(content, edit)); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
+		}
+	}
+}
+
+func TestRenamedSegmentIsCorrupt(t *testing.T) {
+	directory := t.TempDir()
+	checkError(t, os.WriteFile(filepath.Join(directory, formatSegmentName(ChainID{1}, 0)), createSampleSegment(t), 0o600))
+	if _, err := OpenReader(listSegments(t, directory)[0]); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("error is %v, expected ErrCorrupt", err)
+	}
+}
+
+func FuzzSegment(f *testing.F) {
+	f.Add(createSampleSegment(f))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if _, err := parseSegment(content); err != nil && !errors.Is(err, ErrCorrupt) {
+			t.Errorf("error is %v, expected ErrCorrupt", err)
+		}
+	})
+}
+
+// FuzzBlock reaches the record decoder, which the hashes hide from FuzzSegment.
+func FuzzBlock(f *testing.F) {
+	rehashSegment(createSampleSegment(f), func(payloads [][]byte) [][]byte {
+		for _, payload := range payloads {
+			f.Add(payload)
+		}
+		return nil
+	})
+	f.Add(encodeReceipt(newItem(1)))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var record Record
+		for decoder := (blockDecoder{data: payload}); len(decoder.data) > 0; {
+			if decoder.readRecord(&record); decoder.hasFailed || record.Kind != KindMaterial {
+				continue
+			}
+			if decoded, err := decodeReceipt(encodeReceipt(&record.Material)); err != nil || !reflect.DeepEqual(decoded, record.Material) {
+				t.Fatalf("material %+v is %+v after a round trip, with error %v", record.Material, decoded, err)
+			}
+		}
+	})
+}
