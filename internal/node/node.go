@@ -63,6 +63,8 @@ type node struct {
 	taskSlots chan struct{}
 	// viewChanged wakes the catch-up loop.
 	viewChanged chan struct{}
+	// onRepairView may be nil.
+	onRepairView func(*epochs.View)
 }
 
 // Run serves as the node that settings describes until ctx ends or the disk fails.
@@ -72,8 +74,21 @@ func Run(ctx context.Context, settings *config.Node, logger *slog.Logger) error 
 
 // RunWithFS is [Run] with the store on fileSystem; nil selects the operating system's.
 func RunWithFS(ctx context.Context, settings *config.Node, fileSystem store.FS, logger *slog.Logger) error {
+	return RunWithOptions(ctx, settings, Options{FS: fileSystem}, logger)
+}
+
+// Options connect a node to the program that embeds it. The zero value is that of [Run].
+type Options struct {
+	FS store.FS
+	// OnRepairView, if set, receives each view before repair uses it, and may be
+	// called concurrently. It can then open the repair messages of that epoch.
+	OnRepairView func(*epochs.View)
+}
+
+// RunWithOptions is [Run] with options.
+func RunWithOptions(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
 	for {
-		err := runLife(ctx, settings, fileSystem, logger)
+		err := runLife(ctx, settings, options, logger)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -84,7 +99,7 @@ func RunWithFS(ctx context.Context, settings *config.Node, fileSystem store.FS, 
 	}
 }
 
-func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, logger *slog.Logger) error {
+func runLife(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
 	clusterMap, err := config.LoadMap(settings.MapFile)
 	if err != nil {
 		return err
@@ -103,12 +118,12 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 	}
 	n := &node{
 		clusterMap: clusterMap, self: self, logger: logger, started: make(chan struct{}),
-		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1),
+		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
 	}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
 
-	n.store, err = store.Open(store.Options{Directory: settings.DataDirectory, NodeKey: nodeKey, FS: fileSystem, OnFatal: n.stop, Logger: logger})
+	n.store, err = store.Open(store.Options{Directory: settings.DataDirectory, NodeKey: nodeKey, FS: options.FS, OnFatal: n.stop, Logger: logger})
 	if err != nil {
 		return err
 	}
@@ -265,6 +280,9 @@ func (n *node) getRepairView() *repair.View {
 	installed := n.epochs.GetView()
 	if installed == nil || !installed.IsActive {
 		return nil
+	}
+	if n.onRepairView != nil {
+		n.onRepairView(installed)
 	}
 	return &repair.View{Epoch: installed.Epoch, Members: installed.Members, Incarnations: installed.Incarnations, Keys: installed}
 }
