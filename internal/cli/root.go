@@ -56,7 +56,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
 	root.AddCommand(newCertificateCommand(), newTokenCommand())
-	root.AddCommand(newAuditCommand())
+	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }
