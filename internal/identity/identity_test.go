@@ -138,6 +138,7 @@ func FuzzParseURI(f *testing.F) {
 	f.Add(nodePeer.formatURI().String())
 	f.Add("sharevault://v1/node?group=65536&incarnation=1&member=256&name=")
 	f.Add("sharevault://v2/client?name=")
+	f.Add("sharevault://v1/client?name=&rights=read%2Bwrite%3Aapp")
 	f.Fuzz(func(t *testing.T, text string) {
 		uri, err := url.Parse(text)
 		if err != nil {

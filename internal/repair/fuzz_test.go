@@ -1,0 +1,26 @@
+package repair
+
+import (
+	"testing"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/codec/codectest"
+)
+
+func newSampleBatch[T any, P element[T]](value T) codec.Message {
+	return &batch[T, P]{elements: []T{value, value}}
+}
+
+func FuzzMessages(f *testing.F) {
+	// A helper builds the specification of an order from indexes in the message.
+	useMessage := func(_ *testing.T, message codec.Message) {
+		if orders, isOrderBatch := message.(*batch[Order, *Order]); isOrderBatch {
+			for index := range orders.elements {
+				_ = session{view: new(View)}.getSpec(&orders.elements[index]).Validate() // An error is a refusal.
+			}
+		}
+	}
+	codectest.FuzzMessages(f, useMessage, &Envelope{Sealed: []byte{1}}, newSampleBatch(WriteName{}), newSampleBatch(Holding{HasItem: true}),
+		newSampleBatch(bindRequest{}), newSampleBatch(result{isSuccess: true}), newSampleBatch(contribution{data: []byte{1}}),
+		newSampleBatch(Order{Helpers: []Holder{{Member: 1, Slot: 1}, {Member: 2, Slot: 2}, {Member: 4, Slot: 4}}}))
+}
