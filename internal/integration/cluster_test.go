@@ -60,6 +60,8 @@ type clusterOptions struct {
 	hasProxies           bool
 	repairDelay          time.Duration
 	repairBytesPerSecond int64
+	// capture, if set, puts every node behind a proxy and records what it receives.
+	capture *capture
 }
 
 // cluster runs one group in each site, so a group's identifier is its site's index.
@@ -286,7 +288,7 @@ func (c *cluster) startNodes(ids ...placement.NodeID) {
 		settings, disk := n.settings, n.disk
 		go func() {
 			defer close(n.exited)
-			n.exitError = node.RunWithFS(ctx, settings, disk, logger)
+			n.exitError = node.RunWithOptions(ctx, settings, node.Options{FS: disk, OnRepairView: c.options.capture.getViewObserver(id)}, logger)
 		}()
 		if c.hasProxy(id) {
 			n.proxy = c.startProxy(n)

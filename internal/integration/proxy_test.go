@@ -42,7 +42,9 @@ func (c *cluster) interceptReplies(handle func(*exchange)) { c.interception.hand
 
 func (c *cluster) endInterception() { c.interception.handler.Store(nil) }
 
-func (c *cluster) hasProxy(id placement.NodeID) bool { return c.options.hasProxies && id.Group == 0 }
+func (c *cluster) hasProxy(id placement.NodeID) bool {
+	return c.options.hasProxies && id.Group == 0 || c.options.capture != nil
+}
 
 // proxy answers at a node's public address, and forwards each message under a
 // certificate with its sender's identity.
@@ -76,12 +78,15 @@ func (p *proxy) getPool(peer identity.Peer) *transport.Pool {
 }
 
 func (p *proxy) forwardRequest(request *transport.Request) {
-	pool := p.getPool(request.Peer)
-	if messageType := protocol.Type(request.Type); messageType == protocol.TypeCommit || messageType == protocol.TypeWithdraw || messageType == protocol.TypeMembership {
+	pool, recorder := p.getPool(request.Peer), p.cluster.options.capture
+	recorder.addRequest(p.id, request)
+	messageType := protocol.Type(request.Type)
+	if messageType == protocol.TypeLodgeCheckpoint || messageType == protocol.TypeCommit || messageType == protocol.TypeWithdraw || messageType == protocol.TypeMembership {
 		pool.Notify(p.id, request.Type, request.Priority, request.Body)
 		return
 	}
 	pool.Send(p.id, request.Type, request.Priority, request.Body, func(reply []byte, err error) {
+		recorder.addReply(p.id, request, reply)
 		handle := p.cluster.interception.handler.Load()
 		switch remote, isRemote := errors.AsType[*transport.RemoteError](err); {
 		case isRemote:
