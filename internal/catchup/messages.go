@@ -39,6 +39,7 @@ func (m *CompareRequest) Code(c *codec.Codec) {
 	codec.Index(c, &m.Scope, replica.ScopeCount)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	codec.List(c, &m.Ranges, (*RangeDigest).Code)
+	c.Require(len(m.Ranges) <= placement.RangeCount)
 }
 
 func codeUint[T ~uint64](value *T, c *codec.Codec) { codec.Uint(c, value) }
@@ -117,6 +118,7 @@ func (*FetchRequest) GetType() protocol.Type { return protocol.TypeFetchRecords 
 func (m *FetchRequest) Code(c *codec.Codec) {
 	codec.Index(c, &m.Scope, replica.ScopeCount)
 	codec.List(c, &m.Buckets, (*KnownRecords).Code)
+	c.Require(len(m.Buckets) <= maxFetchBucketCount)
 }
 
 // FetchReply holds the records of the first BucketCount requested buckets.

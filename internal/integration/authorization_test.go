@@ -303,6 +303,7 @@ func TestNodeCertificateIsLimitedToItsDuties(t *testing.T) {
 	c.verifyFailure(handoffHolder, receiver, compare, denialMessage)
 	c.verifyFailure(handoffHolder, receiver, fetch, denialMessage)
 	c.callForReply(partner, receiver, fetch, new(catchup.FetchReply))
+	c.verifyFailure(member, receiver, &catchup.CompareRequest{Ranges: make([]catchup.RangeDigest, placement.RangeCount+1)}, "malformed")
 
 	foreign := openNodePool(placement.NodeID{Group: placement.GroupID(len(c.clusterMap.Groups))})
 	for _, request := range c.listChangeRequests(path) {

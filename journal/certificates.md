@@ -1,0 +1,50 @@
+# Rights, renewal and revocation of certificates
+
+## Problem
+
+Every client certificate could read and write every path, any node could store items anywhere and pull every record, certificates lasted 10 years and were read once, and only a replaced node's own group remembered the replacement. The options below were compared by reasoning; only the chosen ones were built.
+
+## Authorizing a read
+
+A read named only the hash of its path.
+
+- **Check the path in the stored record.** No wire change, but a missing record has no path, so "denied" against "not found" tells an outsider which paths exist.
+- **Send the path** (chosen). The node checks the right and the hash before it touches a record. A certificate with `read:*` skips both.
+
+`BenchmarkAuthorizeMessage`, 8 runs of 3,000 iterations at lowest priority on a machine with a load average above 200, minimum and maximum: read with full rights 11 and 53 ns; read with three grants 178 and 4,134 ns; accept 131 and 1,108 ns. No allocation. The maxima are probably preemption. A call costs a server 11 to 25 µs in the transport alone. No end-to-end comparison was possible on that machine.
+
+## Write-back by a read-only client
+
+A reader that meets a half-accepted proposal writes it back, which is an accept with a state of the sender's choice.
+
+- **Refuse, and use only the delegate.** A delegate needs 3 groups and a write-back 2, so read-only clients would lose reads that other clients get with two sites down.
+- **Sign proposals.** A signature and 28 verifications for each write.
+- **Relay** (chosen). The write-back counts only as a ballot number. A node that has accepted that ballot sends its own copy to the other voters. It costs one more poll, and nothing without an abandoned write.
+
+## Two holes between paths
+
+Both were found by asking what a writer of one path can do to another.
+
+- Items are stored by write ID, and a chosen state retires the write ID of its predecessor. A client with read on B and write on A could commit a state of A with B's write ID, overwrite it, and have all 28 of B's items erased. Each erasure now reads the item and compares its key. That is one more store read for each erased item, in the background sweep; it was not measured. Deriving the storage ID from the key and the write ID would need no read and would also separate the spare bindings, but it changes the disk format and every user of the store.
+- A delegate's logical clock adopts the highest ballot that it sees, for all keys. One ballot near 2^64 would spread to other paths and leave no higher one. A fixed cap fails too, because honest clocks get pushed up to the cap and then cross it. The limit is therefore 100 years ahead of the node's clock, and moves.
+
+## Renewal
+
+- **Reconnect.** Closing fails the calls in flight and looks like a crash to the failure detector, which rekeys the group. Overlapping two connections needs a draining state and loses the order of messages.
+- **Present the certificate in band** (chosen). One frame with a signature over a TLS exporter value, bound to the sender's side so that a client cannot reflect a node's frame. The connection, its calls and its order stay.
+
+A running node keeps its key, because peers verify its key agreement messages with the key in its TLS certificate.
+
+The first integration test gave 42 certificates a lifetime of 10 s and required them to be renewed in time. On the overloaded machine they expired before the clients were open. It now checks that every node serves its new certificate under load, and expires one client; a transport test checks that a call in flight survives the renewal.
+
+## Replaced nodes
+
+- **Gossip incarnation numbers.** One compromised node could revoke the whole cluster.
+- **A signed revocation list.** One more file to distribute at every replacement, which an operator can forget.
+- **Gossip the replacement's certificate** (chosen). The authority has already signed the fact, and the evidence is one certificate for each replaced position.
+
+A process learns first-hand only from a node that it dialed at its address in the map, never from an inbound connection, so a certificate that was issued in advance revokes nothing. Closing the remaining window would need the incarnations of a group in every read reply.
+
+## What a node certificate keeps
+
+Requiring the receiver's record to name the sender as the handoff group was rejected: the same sender can commit such a record first, and a site that has just returned would refuse honest returns until it synchronized.
