@@ -35,7 +35,7 @@ Both were found by asking what a writer of one path can do to another.
 
 A running node keeps its key, because peers verify its key agreement messages with the key in its TLS certificate.
 
-The first integration test gave 42 certificates a lifetime of 10 s and required them to be renewed in time. On the overloaded machine they expired before the clients were open. It now checks that every node serves its new certificate under load, and expires one client; a transport test checks that a call in flight survives the renewal.
+The first integration test gave 42 certificates a lifetime of 10 s and required them to be renewed in time. On the overloaded machine they expired before the clients were open. It now checks that every node serves its new certificate under load, and expires one client; a transport test checks that a call in flight survives the renewal. The new test found that a peer which redialed in its certificate's last second stayed connected until the next periodic check, so handshakes now apply the same margin.
 
 ## Replaced nodes
 

@@ -62,8 +62,10 @@ func TestHelperContributesOnlyToTheRequestersOwnSlot(t *testing.T) {
 		{"the home of the slot", 0, 0, true}, {"the home of another slot", 5, 5, false},
 		{"a member that names the home", 5, 0, false}, {"a spare without a binding", 7, 7, false},
 	} {
-		order := Order{WriteName: WriteName{Key: layout.Key, WriteID: writeID}, Target: Holder{Member: members[test.targetPosition]}, Helpers: helpers}
-		if data := helper.serveContribute(members[test.requesterPosition], []Order{order})[0].data; (len(data) > 0) != test.isPermitted {
+		order := Order{Key: layout.Key, WriteID: writeID, Target: Holder{Member: members[test.targetPosition]}, Helpers: helpers}
+		contributions, err := helper.serveContribute(t.Context(), members[test.requesterPosition], []Order{order})
+		checkError(err)
+		if data := contributions[0].data; (len(data) > 0) != test.isPermitted {
 			t.Errorf("%s received %d bytes for slot 0, expected a contribution: %v", test.name, len(data), test.isPermitted)
 		}
 	}

@@ -114,6 +114,9 @@ func performHandshake(ctx context.Context, conn *net.TCPConn, isServer bool, cre
 		}
 	}
 	if err == nil {
+		err = checkExpiry(secure.peer, secure.certificate)
+	}
+	if err == nil {
 		secure.localChallenge, err = secure.getRenewalChallenge(isServer)
 	}
 	if err == nil {

@@ -43,6 +43,15 @@ func (c *secureConn) getPeerUsage() x509.ExtKeyUsage {
 	return x509.ExtKeyUsageServerAuth
 }
 
+// checkExpiry returns an error if certificate expires before the next periodic
+// check. Handshakes and renewals apply it too, so no connection outlives a certificate.
+func checkExpiry(peer identity.Peer, certificate *x509.Certificate) error {
+	if time.Until(certificate.NotAfter) < certificateCheckInterval {
+		return fmt.Errorf("certificate of %v expires at %s", peer, certificate.NotAfter.Format(time.RFC3339))
+	}
+	return nil
+}
+
 // checkCertificates presents current to the peer unless that has happened. It
 // returns an error if the connection must end, because the peer's certificate
 // expires before the next check or has lost its authority.
@@ -53,8 +62,8 @@ func (s *stream) checkCertificates(current *identity.Snapshot) error {
 	if conn == nil {
 		return nil
 	}
-	if expiresAt := conn.certificate.NotAfter; time.Until(expiresAt) < certificateCheckInterval {
-		return fmt.Errorf("certificate of %v expires at %s", conn.peer, expiresAt.Format(time.RFC3339))
+	if err := checkExpiry(conn.peer, conn.certificate); err != nil {
+		return err
 	}
 	if conn.presented == current {
 		return nil
@@ -87,6 +96,9 @@ func (s *stream) acceptCertificate(current *identity.Snapshot, body []byte) erro
 	}
 	if !peer.IsSameHolder(s.conn.peer) {
 		return fmt.Errorf("renewed certificate names %v, expected %v", peer, s.conn.peer)
+	}
+	if err := checkExpiry(peer, certificate); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
