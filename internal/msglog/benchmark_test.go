@@ -26,20 +26,29 @@ func openMemoryWriter(b *testing.B) *Writer {
 	return openWriter(b, options)
 }
 
-func BenchmarkMessage(b *testing.B) {
-	observe := openMemoryWriter(b).ObserveAll(func(transport.MessageEvent) placement.Epoch { return testEpoch })(testClient)
-	event := transport.MessageEvent{IsSent: true, IsReply: true, Type: uint8(protocol.TypeRead), Body: make([]byte, 1200)}
-	for b.Loop() {
-		observe(event)
+// runLoop waits for the flusher at intervals, so that no record is omitted and the
+// time includes the hashing.
+func runLoop(b *testing.B, w *Writer, operation func()) {
+	for index := 1; b.Loop(); index++ {
+		if operation(); index%4096 == 0 {
+			checkError(b, w.Sync(b.Context()))
+		}
 	}
+}
+
+func BenchmarkMessage(b *testing.B) {
+	w := openMemoryWriter(b)
+	observe := w.ObserveAll(func(transport.MessageEvent) placement.Epoch { return testEpoch })(testClient)
+	event := transport.MessageEvent{IsSent: true, IsReply: true, Type: uint8(protocol.TypeRead), Body: make([]byte, 1200)}
+	runLoop(b, w, func() { observe(event) })
 }
 
 func BenchmarkSentShare(b *testing.B) {
 	w, share := openMemoryWriter(b), &register.Share{Data: make([]byte, 1088)}
-	for b.Loop() {
+	runLoop(b, w, func() {
 		share.WriteID[0]++
 		w.AppendSentShare(testClient, placement.KeyID{}, share)
-	}
+	})
 }
 
 // BenchmarkReceipt includes the copy in the store and its deletion.
@@ -74,9 +83,7 @@ func appendWrite(b *testing.B, w *Writer, item *register.Item) {
 
 func BenchmarkWrite(b *testing.B) {
 	w, item := openMemoryWriter(b), &register.Item{Data: make([]byte, 1088)}
-	for b.Loop() {
-		appendWrite(b, w, item)
-	}
+	runLoop(b, w, func() { appendWrite(b, w, item) })
 }
 
 // BenchmarkSyncedWrite is the latency that the log adds to an isolated write.
