@@ -37,8 +37,8 @@ type Options struct {
 	// Until is the time up to which the logs must be complete. Later records count
 	// toward every span, but may lack their counterparts. Zero selects the current time.
 	Until time.Time
-	// TimeMargin bounds clock skew plus the delay of one message. It applies only to
-	// lost logs. Zero selects DefaultTimeMargin.
+	// TimeMargin bounds clock skew plus the delay of one message and of its record. It
+	// applies only to lost logs. Zero selects DefaultTimeMargin.
 	TimeMargin time.Duration
 	// StateDirectory, if set, holds what earlier runs verified. A run without a
 	// violation updates it.
@@ -46,8 +46,8 @@ type Options struct {
 	// Path, if set, selects the writes for [Report.Writes].
 	Path string
 
-	// passSize replaces defaultPassSize.
-	passSize int64
+	// maxLoadSize replaces defaultMaxLoadSize.
+	maxLoadSize int64
 }
 
 // auditor is the state of one run.
@@ -110,11 +110,12 @@ func (a *auditor) runPhases(ctx context.Context, state *stateDirectory) error {
 	if err := a.listChains(); err != nil {
 		return err
 	}
-	if err := a.scanChains(ctx, spillDirectory); err != nil {
+	files := &shardFiles{directory: spillDirectory}
+	if err := a.scanChains(ctx, files); err != nil {
 		return err
 	}
 	a.checkContinuity()
-	if err := a.evaluateShards(ctx, spillDirectory, state); err != nil {
+	if err := a.evaluateShards(ctx, files, state); err != nil {
 		return err
 	}
 	a.concludeGaps()

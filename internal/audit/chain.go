@@ -148,14 +148,10 @@ func (a *auditor) addAnchor(required *anchor) {
 	target.anchors[required.position.BlockCount] = append(target.anchors[required.position.BlockCount], required)
 }
 
-// scanChains reads all chains and writes their facts to the shards in directory.
-func (a *auditor) scanChains(ctx context.Context, directory string) error {
-	files, err := createShardFiles(directory)
-	if err != nil {
-		return err
-	}
+// scanChains reads all chains and writes their facts to files, which it closes.
+func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 	chains := slices.Collect(maps.Values(a.chains))
-	err = runWorkers(ctx, len(chains), func(indexes func(func(int) bool)) error {
+	err := runWorkers(ctx, len(chains), func(indexes func(func(int) bool)) error {
 		s := &scanner{auditor: a, factWriter: factWriter{files: files}}
 		for index := range indexes {
 			if err := s.scanChain(ctx, chains[index]); err != nil {

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -19,21 +21,20 @@ type evaluator struct {
 	spans  spanCache
 }
 
-func (a *auditor) evaluateShards(ctx context.Context, spillDirectory string, state *stateDirectory) error {
+func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state *stateDirectory) error {
 	return runWorkers(ctx, shardCount, func(shards func(func(int) bool)) error {
-		e := &evaluator{auditor: a, reader: factReader{passSize: defaultPassSize}}
-		if a.options.passSize > 0 {
-			e.reader.passSize = a.options.passSize
-		}
+		e := &evaluator{auditor: a, reader: factReader{
+			maxLoadSize: cmp.Or(a.options.maxLoadSize, defaultMaxLoadSize), spillDirectory: spilled.directory, source: bufio.NewReaderSize(nil, readBufferSize),
+		}}
 		for shard := range shards {
-			files := []string{getShardFile(spillDirectory, shard)}
+			files := spilled.listFiles(shard)
 			var err error
 			if state == nil {
-				err = e.reader.visitGroups(files, e.evaluateGroup)
+				err = e.reader.visitGroups(files, 1, e.evaluateGroup)
 			} else {
 				err = state.rewriteShard(shard, func(savedFiles []string, output *stateShard) error {
 					e.output = output
-					return e.reader.visitGroups(append(files, savedFiles...), e.evaluateGroup)
+					return e.reader.visitGroups(append(files, savedFiles...), 1, e.evaluateGroup)
 				})
 			}
 			if err != nil {
@@ -150,7 +151,7 @@ func (e *evaluator) evaluateCheckpoint(key factKey, copies []checkpoint) {
 		default:
 			subject := lodged.owner.getSubject()
 			from := e.findLastEvidence(subject, lodged.lodgedAt)
-			e.addDeficiency(subject, from, max(from, lodged.lodgedAt-min(e.margin, lodged.lodgedAt)),
+			e.addDeficiency(subject, from, max(from, e.subtractMargin(lodged.lodgedAt)),
 				"chain %v lacks its checkpoint at block %d, which a peer holds", lodged.position.Chain, lodged.position.BlockCount)
 		}
 	}

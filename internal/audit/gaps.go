@@ -19,6 +19,9 @@ type gap struct {
 // getChainStart returns the time in the identifier of a chain, in Unix microseconds.
 func getChainStart(id msglog.ChainID) uint64 { return binary.BigEndian.Uint64(id[:]) / 1000 }
 
+// subtractMargin returns the earliest time, at its origin, of what a peer logged at instant.
+func (a *auditor) subtractMargin(instant uint64) uint64 { return instant - min(a.margin, instant) }
+
 // addDeficiency handles a part of the log of subject that is absent or damaged from
 // the time from, and that existed at the time existedAt. It is a gap if an operator
 // declared a loss after that, and otherwise a violation.
@@ -97,7 +100,8 @@ func (a *auditor) checkContinuity() {
 	}
 	for named, namedAt := range a.incarnations {
 		if namedAt <= a.until && !slices.ContainsFunc(a.lives[named.getSubject()], func(life *chain) bool { return life.Owner == named }) {
-			a.addDeficiency(named.getSubject(), a.findLastEvidence(named.getSubject(), namedAt), namedAt, "incarnation %d was in an epoch, but has no log", named.Incarnation)
+			a.addDeficiency(named.getSubject(), a.findLastEvidence(named.getSubject(), namedAt), a.subtractMargin(namedAt),
+				"incarnation %d was in an epoch, but has no log", named.Incarnation)
 		}
 	}
 	for _, current := range a.chains {
@@ -149,7 +153,7 @@ func (a *auditor) checkChainEnd(life, successor *chain) {
 		life.IsFinished = true
 		a.addDeficiency(subject, life.EndedAt, life.EndedAt,
 			"chain %v does not continue from block %d of chain %v; the log was wiped, rolled back or edited", successor.id, life.End.BlockCount, life.id)
-	case life.SignedAt < a.until:
+	case max(life.StartedAt, life.SignedAt) < a.until:
 		a.addDeficiency(subject, life.EndedAt, life.EndedAt,
 			"chain %v ends at %s without a seal; it is truncated, or the process is down and no statement says so", life.id, formatTime(getTime(life.EndedAt)))
 	}

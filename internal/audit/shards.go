@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -11,17 +10,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"sharevault/internal/codec"
 )
 
 const (
-	// shardCount is the number of values of a key's first byte.
-	shardCount = 256
+	// shardCount divides the values of a key's first byte. It is part of the state format.
+	shardCount = 32
 	// spillSize is the size at which a worker appends its buffer to a shard file.
-	spillSize = 16 << 10
-	// defaultPassSize bounds the facts that one worker holds in memory.
-	defaultPassSize = 32 << 20
+	spillSize = 64 << 10
+	// defaultMaxLoadSize bounds the facts that one worker holds in memory.
+	defaultMaxLoadSize = 32 << 20
+	// readBufferSize exceeds the size of any fact.
+	readBufferSize = 128 << 10
 
 	// A fact is its key, its kind, the size of its body in 2 bytes, and the body.
 	factHeaderSize = len(factKey{}) + 1 + 2
@@ -40,27 +42,44 @@ func appendFact(buffer []byte, key factKey, kind factKind, body codec.Message) [
 	return buffer
 }
 
-// shardFiles holds the facts of one run. Each append is atomic.
-type shardFiles [shardCount]*os.File
-
-func createShardFiles(directory string) (*shardFiles, error) {
-	files := new(shardFiles)
-	for shard := range files {
-		var err error
-		if files[shard], err = os.OpenFile(getShardFile(directory, shard), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
-			return nil, errors.Join(err, files.closeFiles())
-		}
+// shardFiles holds one file for each shard that has a fact.
+type shardFiles struct {
+	directory string
+	shards    [shardCount]struct {
+		mutex sync.Mutex
+		file  *os.File
 	}
-	return files, nil
+}
+
+// appendFacts is safe for concurrent use.
+func (f *shardFiles) appendFacts(shard int, facts []byte) (err error) {
+	target := &f.shards[shard]
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if target.file == nil {
+		target.file, err = os.OpenFile(getShardFile(f.directory, shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	if err == nil {
+		_, err = target.file.Write(facts)
+	}
+	return err
 }
 
 func (f *shardFiles) closeFiles() (err error) {
-	for _, file := range f {
-		if file != nil {
+	for shard := range f.shards {
+		if file := f.shards[shard].file; file != nil {
 			err = errors.Join(err, file.Close())
 		}
 	}
 	return err
+}
+
+// listFiles returns the file of shard, if it has one.
+func (f *shardFiles) listFiles(shard int) []string {
+	if file := f.shards[shard].file; file != nil {
+		return []string{file.Name()}
+	}
+	return nil
 }
 
 // factWriter buffers the facts of one worker.
@@ -71,15 +90,19 @@ type factWriter struct {
 }
 
 func (w *factWriter) addFact(key factKey, kind factKind, body codec.Message) {
-	shard := int(key[0])
-	if w.buffers[shard] = appendFact(w.buffers[shard], key, kind, body); len(w.buffers[shard]) >= spillSize {
+	shard := int(key[0]) % shardCount
+	w.setBuffer(shard, appendFact(w.buffers[shard], key, kind, body))
+}
+
+func (w *factWriter) setBuffer(shard int, buffer []byte) {
+	if w.buffers[shard] = buffer; len(buffer) >= spillSize {
 		w.flushShard(shard)
 	}
 }
 
 func (w *factWriter) flushShard(shard int) {
 	if w.err == nil && len(w.buffers[shard]) > 0 {
-		_, w.err = w.files[shard].Write(w.buffers[shard])
+		w.err = w.files.appendFacts(shard, w.buffers[shard])
 	}
 	w.buffers[shard] = w.buffers[shard][:0]
 }
@@ -100,23 +123,51 @@ func (f fact) getKind() factKind { return factKind(f[len(factKey{})]) }
 
 func (f fact) decodeBody(body codec.Message) error { return codec.Decode(f[factHeaderSize:], body) }
 
-// factReader groups the facts of a shard by key. It reuses its memory.
-type factReader struct {
-	passSize int64
-	source   bufio.Reader
-	data     []byte
-	entries  []factEntry
+// visitFacts calls visit for each fact in files. The fact is valid during the call.
+func (r *factReader) visitFacts(files []string, visit func(fact)) error {
+	for _, name := range files {
+		file, err := os.Open(name)
+		if err != nil {
+			return err
+		}
+		for r.source.Reset(file); err == nil; {
+			var encoding []byte
+			if encoding, err = r.source.Peek(factHeaderSize); err == nil {
+				encoding, err = r.source.Peek(factHeaderSize + int(binary.BigEndian.Uint16(encoding[factHeaderSize-2:])))
+			}
+			if err == nil {
+				visit(encoding)
+				_, err = r.source.Discard(len(encoding))
+			}
+		}
+		if closeError := file.Close(); !errors.Is(err, io.EOF) || r.source.Buffered() > 0 || closeError != nil {
+			return fmt.Errorf("read facts in %s: %w", name, errors.Join(err, closeError))
+		}
+	}
+	return nil
 }
 
-// factEntry locates a fact in factReader.data. prefix is a part of the key.
+// factReader groups the facts of a shard by key. It reuses its memory.
+type factReader struct {
+	// maxLoadSize bounds the facts in memory, unless those of one key exceed it.
+	maxLoadSize int64
+	// spillDirectory receives the parts of larger shards.
+	spillDirectory string
+	source         *bufio.Reader
+	data           []byte
+	entries        []factEntry
+}
+
+// factEntry locates a fact in factReader.data.
 type factEntry struct {
-	prefix     uint64
+	key        [2]uint64
+	family     factKind
 	start, end int
 }
 
-// visitGroups calls visit once for each key and family in files. It reads the files
-// once for each passSize bytes that they hold, and keeps a part of the keys each time.
-func (r *factReader) visitGroups(files []string, visit func([]fact) error) error {
+// visitGroups calls visit once for each key and family in files, whose keys select
+// the same shard at each byte before keyIndex.
+func (r *factReader) visitGroups(files []string, keyIndex int, visit func([]fact) error) error {
 	var totalSize int64
 	for _, file := range files {
 		information, err := os.Stat(file)
@@ -125,64 +176,23 @@ func (r *factReader) visitGroups(files []string, visit func([]fact) error) error
 		}
 		totalSize += information.Size()
 	}
-	passCount := uint64((totalSize + r.passSize - 1) / r.passSize)
-	for pass := range passCount {
-		r.data, r.entries = r.data[:0], r.entries[:0]
-		for _, file := range files {
-			if err := r.loadFacts(file, pass, passCount); err != nil {
-				return fmt.Errorf("read facts in %s: %w", file, err)
-			}
-		}
-		if err := r.visitLoadedGroups(visit); err != nil {
-			return err
-		}
+	if totalSize > r.maxLoadSize && keyIndex < len(factKey{}) {
+		return r.visitParts(files, keyIndex, visit)
 	}
-	return nil
-}
-
-func (r *factReader) loadFacts(name string, pass, passCount uint64) error {
-	file, err := os.Open(name)
+	r.data, r.entries = slices.Grow(r.data[:0], int(totalSize)), r.entries[:0]
+	err := r.visitFacts(files, func(f fact) {
+		key := [2]uint64{binary.BigEndian.Uint64(f), binary.BigEndian.Uint64(f[8:])}
+		r.entries = append(r.entries, factEntry{key, f.getKind().getFamily(), len(r.data), len(r.data) + len(f)})
+		r.data = append(r.data, f...)
+	})
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	if r.source.Size() == 0 {
-		r.source = *bufio.NewReaderSize(file, 256<<10)
-	}
-	for r.source.Reset(file); ; {
-		header, err := r.source.Peek(factHeaderSize)
-		if len(header) == 0 && errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		prefix, size := binary.BigEndian.Uint64(header[8:]), factHeaderSize+int(binary.BigEndian.Uint16(header[factHeaderSize-2:]))
-		encoding, err := r.source.Peek(size)
-		if err != nil {
-			return err
-		}
-		if prefix%passCount == pass {
-			r.entries = append(r.entries, factEntry{prefix, len(r.data), len(r.data) + size})
-			r.data = append(r.data, encoding...)
-		}
-		_, _ = r.source.Discard(size) // Peek has buffered these bytes.
-	}
-}
-
-func (r *factReader) compareEntries(a, b factEntry) int {
-	if a.prefix != b.prefix {
-		return cmp.Compare(a.prefix, b.prefix)
-	}
-	first, second := fact(r.data[a.start:a.end]), fact(r.data[b.start:b.end])
-	return cmp.Or(bytes.Compare(first[:8], second[:8]), cmp.Compare(first.getKind().getFamily(), second.getKind().getFamily()))
-}
-
-func (r *factReader) visitLoadedGroups(visit func([]fact) error) error {
-	slices.SortFunc(r.entries, r.compareEntries)
+	slices.SortFunc(r.entries, compareEntries)
 	var group []fact
 	for index, entry := range r.entries {
 		group = append(group, r.data[entry.start:entry.end])
-		if index+1 == len(r.entries) || r.compareEntries(entry, r.entries[index+1]) != 0 {
+		if index+1 == len(r.entries) || compareEntries(entry, r.entries[index+1]) != 0 {
 			if err := visit(group); err != nil {
 				return err
 			}
@@ -190,4 +200,31 @@ func (r *factReader) visitLoadedGroups(visit func([]fact) error) error {
 		}
 	}
 	return nil
+}
+
+// visitParts divides files by the key's byte at keyIndex, and visits each part.
+func (r *factReader) visitParts(files []string, keyIndex int, visit func([]fact) error) error {
+	directory, err := os.MkdirTemp(r.spillDirectory, "")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	parts := &shardFiles{directory: directory}
+	writer := factWriter{files: parts}
+	err = r.visitFacts(files, func(f fact) {
+		shard := int(f[keyIndex]) % shardCount
+		writer.setBuffer(shard, append(writer.buffers[shard], f...))
+	})
+	err = errors.Join(err, writer.flushFacts(), parts.closeFiles())
+	for shard := 0; shard < shardCount && err == nil; shard++ {
+		err = r.visitGroups(parts.listFiles(shard), keyIndex+1, visit)
+	}
+	return err
+}
+
+func compareEntries(a, b factEntry) int {
+	if a.key[0] != b.key[0] {
+		return cmp.Compare(a.key[0], b.key[0])
+	}
+	return cmp.Or(cmp.Compare(a.key[1], b.key[1]), cmp.Compare(a.family, b.family))
 }

@@ -1,0 +1,224 @@
+package audit
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/sharing"
+)
+
+func removeLastByte(content []byte) []byte { return content[:len(content)-1] }
+
+func flipBit(content []byte) []byte {
+	content[len(content)-200] ^= 1
+	return content
+}
+
+// writeSegments gives owner a new life with 3 sealed segments and an open one.
+func (f *fixture) writeSegments(owner party) {
+	f.segmentSize = 1
+	f.openLog(owner)
+	f.segmentSize = 0
+	for range 3 {
+		f.storeWrite()
+		checkError(f.t, f.writers[owner].Sync(f.t.Context()))
+	}
+}
+
+func (f *fixture) lodgeLastCheckpoint(owner party) {
+	signed, _ := f.checkpoints.Load(owner)
+	f.writers[f.getNode(int(owner.Node.Group), 9)].AppendLodgedCheckpoint(owner.getPeer(), signed.(*msglog.Checkpoint))
+}
+
+// Each damage fails the audit, and is reconstructed after a declaration of loss.
+func TestDamagedLogFailsUntilDeclared(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name            string
+		damageLog       func(*fixture, party)
+		expectedFinding string
+	}{
+		{"edited", func(f *fixture, node party) { f.editLastFile(node, flipBit) }, "does not match"},
+		{"truncated by one byte", func(f *fixture, node party) { f.editLastFile(node, removeLastByte) }, "without a seal"},
+		{"deleted", (*fixture).deleteLog, "no log was found"},
+		{"truncated before a restart", func(f *fixture, node party) {
+			file := f.listFiles(node)[0]
+			f.openLog(node)
+			checkError(f.t, os.Truncate(file, 1000))
+		}, "as its successor names it"},
+		{"first life deleted", func(f *fixture, node party) {
+			file := f.listFiles(node)[0]
+			f.openLog(node)
+			checkError(f.t, os.Remove(file))
+		}, "is missing, but its successor names it"},
+		{"last life deleted", func(f *fixture, node party) {
+			f.openLog(node)
+			f.closeLog(node)
+			f.lodgeLastCheckpoint(node)
+			checkError(f.t, os.Remove(f.listFiles(node)[1]))
+		}, "which a peer holds"},
+		{"segment deleted", func(f *fixture, node party) {
+			f.writeSegments(node)
+			checkError(f.t, os.Remove(f.listFiles(node)[2]))
+		}, "lacks the blocks"},
+		{"rolled back", func(f *fixture, node party) {
+			f.editLastFile(node, func(content []byte) []byte { return content[:len(content)/2] })
+			f.lodgeLastCheckpoint(node)
+			f.openLog(node)
+		}, "which a peer holds"},
+		{"wiped", func(f *fixture, node party) {
+			f.deleteLog(node)
+			f.lodgeLastCheckpoint(node)
+			f.openLog(node)
+		}, "which a peer holds"},
+		{"earlier incarnation deleted", func(f *fixture, node party) {
+			f.deleteLog(node)
+			f.openLog(getNodeParty(node.Node, 2))
+		}, "incarnation 1 was in an epoch"},
+		{"archive deleted", func(f *fixture, node party) {
+			f.closeLog(node)
+			f.declareLog(node, false)
+			f.deleteLog(node)
+			f.openLog(node)
+		}, "an operator's statement names it"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			node := f.getNode(1, 1)
+			f.logRepair(f.createRepair(f.storeWrite(), f.getNode(1, spareMember)))
+			test.damageLog(f, node)
+			f.closeLogs()
+			report := f.runAudit()
+			if report.IsProved || report.GetClaim(ClaimSecrecy).Status != StatusGap || !strings.Contains(strings.Join(report.GetClaim(ClaimLogIntegrity).Findings, " "), test.expectedFinding) {
+				t.Fatalf("expected a failure with %q:\n%s", test.expectedFinding, report.FormatText())
+			}
+			f.declareLog(node, true)
+			report = f.runAudit()
+			checkReport(t, report, statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusReconstructed, ClaimLogIntegrity: StatusReconstructed})
+			if len(report.Gaps) != 1 || report.Gaps[0].Subject != "node 1/1" {
+				t.Errorf("gaps = %+v, expected one of node 1/1", report.Gaps)
+			}
+		})
+	}
+}
+
+func TestLogEvidence(t *testing.T) {
+	t.Parallel()
+	loseLogs := func(f *fixture, owners ...party) {
+		for _, owner := range owners {
+			f.deleteLog(owner)
+			f.declareLog(owner, true)
+		}
+	}
+	failure := statuses{ClaimLogIntegrity: StatusViolated, ClaimSecrecy: StatusGap}
+	for _, test := range []struct {
+		name       string
+		changeLogs func(*fixture, sharing.WriteID)
+		expected   statuses
+	}{
+		{"crash and restart", func(f *fixture, _ sharing.WriteID) {
+			f.editLastFile(f.getNode(1, 1), removeLastByte)
+			f.openLog(f.getNode(1, 1))
+		}, statuses{ClaimLogIntegrity: StatusProved}},
+		{"crash with a statement", func(f *fixture, _ sharing.WriteID) {
+			f.editLastFile(f.getNode(1, 1), removeLastByte)
+			f.declareLog(f.getNode(1, 1), false)
+		}, statuses{ClaimLogIntegrity: StatusProved}},
+		{"statement of a truncated log", func(f *fixture, _ sharing.WriteID) {
+			f.editLastFile(f.getNode(1, 1), func(content []byte) []byte { return content[:len(content)/2] })
+			f.lodgeLastCheckpoint(f.getNode(1, 1))
+			f.declareLog(f.getNode(1, 1), false)
+		}, failure},
+		{"damaged file with an intact copy", func(f *fixture, _ sharing.WriteID) {
+			f.editLastFile(f.getNode(1, 1), func(content []byte) []byte {
+				checkError(f.t, os.WriteFile(filepath.Join(f.directory, filepath.Base(f.listFiles(f.getNode(1, 1))[0])), content, 0o600))
+				return append(flipBit(content), 1)
+			})
+		}, statuses{ClaimLogIntegrity: StatusProved}},
+		{"client log deleted", func(f *fixture, _ sharing.WriteID) { f.deleteLog(testClient) }, statuses{ClaimMatching: StatusViolated, ClaimSecrecy: StatusGap}},
+		{"client log lost", func(f *fixture, _ sharing.WriteID) { loseLogs(f, testClient) }, statuses{ClaimSecrecy: StatusReconstructed}},
+		{"leak to a node whose log is lost", func(f *fixture, id sharing.WriteID) {
+			f.logPayloads(f.createItem(id, 1, 0, f.getNode(1, 1)))
+			loseLogs(f, f.getNode(1, 1))
+		}, statuses{ClaimOneSlotPerNode: StatusViolated, ClaimSecrecy: StatusReconstructed}},
+		{"two lost logs in one site", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(4, 2)) },
+			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneStripe: StatusReconstructed, ClaimOneSlotPerNode: StatusGap, ClaimRepairEpoch: StatusGap}},
+		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(1, 1), f.getNode(2, 1)) }, statuses{ClaimSecrecy: StatusGap}},
+		{"lost logs of a client and a node", func(f *fixture, _ sharing.WriteID) { loseLogs(f, testClient, f.getNode(2, 1)) }, statuses{ClaimSecrecy: StatusGap}},
+		{"lost logs at different times", func(f *fixture, _ sharing.WriteID) {
+			f.options.TimeMargin = time.Millisecond
+			f.syncLogs()
+			loseLogs(f, f.getNode(1, 1))
+			time.Sleep(10 * f.options.TimeMargin)
+			f.writers[f.getNode(2, 1)].AppendMessage(0, &msglog.Message{})
+			f.editLastFile(f.getNode(2, 1), removeLastByte)
+			f.declareLog(f.getNode(2, 1), true)
+		}, statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusReconstructed}},
+		{"deletion after a declared loss", func(f *fixture, _ sharing.WriteID) {
+			f.editLastFile(f.getNode(1, 1), removeLastByte)
+			f.declareLog(f.getNode(1, 1), true)
+			f.deleteLog(f.getNode(1, 1))
+		}, failure},
+		{"edited statement", func(f *fixture, _ sharing.WriteID) {
+			f.deleteLog(f.getNode(1, 1))
+			file := f.declareLog(f.getNode(1, 1), true)
+			content, err := os.ReadFile(file)
+			checkError(f.t, err)
+			content[len(content)-1] ^= 1
+			checkError(f.t, os.WriteFile(file, content, 0o600))
+		}, failure},
+		{"statement under another authority", func(f *fixture, _ sharing.WriteID) {
+			f.replaceAuthority()
+			f.operator = f.issueCredentials(party{Role: identity.RoleOperator})
+			loseLogs(f, f.getNode(1, 1))
+		}, failure},
+		{"log under another authority", func(f *fixture, _ sharing.WriteID) {
+			f.replaceAuthority()
+			f.openLog(f.getNode(1, 1))
+		}, failure},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			test.changeLogs(f, f.storeWrite())
+			f.closeLogs()
+			checkReport(t, f.runAudit(), test.expected)
+		})
+	}
+}
+
+func (f *fixture) replaceAuthority() {
+	var err error
+	f.authority, err = identity.NewAuthority()
+	checkError(f.t, err)
+}
+
+// Records after Options.Until may lack their counterparts, but count toward spans.
+func TestRecordsAfterUntil(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	id := f.storeWrite()
+	f.options.Until = time.Now()
+	time.Sleep(time.Millisecond)
+	f.logReceipt(f.createItem(id, 1, 0, f.getNode(1, 1)))
+	f.closeLogs()
+	checkReport(t, f.runAudit(), statuses{ClaimMatching: StatusProved, ClaimOneSlotPerNode: StatusViolated})
+}
+
+func FuzzParseStatement(f *testing.F) {
+	cluster := newFixture(f)
+	content, err := os.ReadFile(cluster.declareLog(cluster.getNode(0, 0), true))
+	checkError(f, err)
+	f.Add(content)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if parsed, err := parseStatement(content, cluster.options.Authorities); err == nil && parsed.subject != cluster.getNode(0, 0).getSubject() {
+			t.Errorf("accepted a statement about %v, which the operator did not sign", parsed.subject)
+		}
+	})
+}
