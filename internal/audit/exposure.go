@@ -57,13 +57,19 @@ type knowledge struct {
 // findIncarnation returns the incarnation of node that had started last at instant,
 // or else the first. A send without a receipt counts against it.
 func (a *auditor) findIncarnation(node party, instant uint64) placement.Incarnation {
-	incarnation := placement.Incarnation(1)
-	for index, life := range a.lives[node.getSubject()] {
-		if index == 0 || life.StartedAt <= instant {
-			incarnation = life.Owner.Incarnation
+	var incarnation placement.Incarnation
+	var endedAt uint64
+	for _, life := range a.lives[node.getSubject()] {
+		if life.StartedAt > instant {
+			if instant > endedAt {
+				// The log of the incarnation before life may be lost.
+				incarnation = max(incarnation, life.Owner.Incarnation-1)
+			}
+			break
 		}
+		incarnation, endedAt = life.Owner.Incarnation, life.EndedAt
 	}
-	return incarnation
+	return max(incarnation, 1)
 }
 
 // listKnowledge fills write.knowledge in the order of holders. A node knows what it

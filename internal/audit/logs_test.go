@@ -147,6 +147,13 @@ func TestLogEvidence(t *testing.T) {
 			f.logPayloads(f.createItem(id, 1, 0, f.getNode(1, 1)))
 			loseLogs(f, f.getNode(1, 1))
 		}, statuses{ClaimOneSlotPerNode: StatusViolated, ClaimSecrecy: StatusReconstructed}},
+		{"another slot for the successor of a lost incarnation", func(f *fixture, id sharing.WriteID) {
+			f.syncLogs()
+			loseLogs(f, f.getNode(1, 1))
+			f.incarnations[f.getNode(1, 1).Node]++
+			f.openLog(f.getNode(1, 1))
+			f.logPayloads(f.createItem(id, 1, 0, f.getNode(1, 1)))
+		}, statuses{ClaimOneSlotPerNode: StatusReconstructed}},
 		{"two lost logs in one site", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(4, 2)) },
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneStripe: StatusReconstructed, ClaimOneSlotPerNode: StatusGap, ClaimRepairEpoch: StatusGap}},
 		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(1, 1), f.getNode(2, 1)) }, statuses{ClaimSecrecy: StatusGap}},

@@ -97,7 +97,7 @@ func (e *evaluator) checkDigests() {
 // matchTransfers merges each send into its receipts, and removes repetitions.
 func (e *evaluator) matchTransfers() {
 	w := &e.write
-	// The sort moves pointers, which are 20 times smaller than transfers.
+	// The sort moves pointers, because a transfer is large.
 	sorted := w.terms[:0]
 	for index := range w.transfers {
 		sorted = append(sorted, &w.transfers[index])
@@ -111,20 +111,7 @@ func (e *evaluator) matchTransfers() {
 		if compareReceivers(sorted[runStart], t) != 0 {
 			runStart = index
 		}
-		if !t.evidence.contains(evidenceReceived) && t.receiver.Incarnation == 0 {
-			t.receiver.Incarnation = e.findIncarnation(t.receiver, t.unixMicroseconds)
-		}
-		isRepeated := false
-		for _, earlier := range sorted[runStart:index] {
-			if earlier.evidence != 0 && earlier.isSamePayload(t) {
-				earlier.evidence |= t.evidence & evidenceSent
-				if earlier.receiver == t.receiver {
-					earlier.unixMicroseconds, isRepeated = min(earlier.unixMicroseconds, cmp.Or(t.unixMicroseconds, earlier.unixMicroseconds)), true
-					earlier.evidence |= t.evidence & evidenceReceived
-				}
-			}
-		}
-		if isRepeated {
+		if e.mergeTransfer(t, sorted[runStart:index]) {
 			t.evidence = 0
 		}
 	}
@@ -133,6 +120,29 @@ func (e *evaluator) matchTransfers() {
 	for index := range w.transfers {
 		e.checkTransfer(&w.transfers[index])
 	}
+}
+
+// mergeTransfer adds the evidence of t to the equal transfers among earlier, and
+// reports whether one of them has the same receiver.
+func (e *evaluator) mergeTransfer(t *transfer, earlier []*transfer) (isRepeated bool) {
+	isEqual := func(other *transfer) bool { return other.evidence != 0 && other.isSamePayload(t) }
+	// A receipt names the incarnation that received one send. Any other send is assigned by its time.
+	if t.receiver.Incarnation == 0 {
+		if index := slices.IndexFunc(earlier, func(other *transfer) bool { return other.evidence == evidenceReceived && isEqual(other) }); index >= 0 {
+			t.receiver = earlier[index].receiver
+		} else {
+			t.receiver.Incarnation = e.findIncarnation(t.receiver, t.unixMicroseconds)
+		}
+	}
+	for _, other := range earlier {
+		if !isEqual(other) {
+			continue
+		}
+		if other.evidence |= t.evidence & evidenceSent; other.receiver == t.receiver {
+			other.unixMicroseconds, isRepeated = min(other.unixMicroseconds, cmp.Or(t.unixMicroseconds, other.unixMicroseconds)), true
+		}
+	}
+	return isRepeated
 }
 
 func compareReceivers(a, b *transfer) int {
