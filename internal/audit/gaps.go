@@ -26,13 +26,53 @@ func (a *auditor) subtractMargin(instant uint64) uint64 { return instant - min(a
 // the time from, and that existed at the time existedAt. It is a gap if an operator
 // declared a loss after that, and otherwise a violation.
 func (a *auditor) addDeficiency(subject party, from, existedAt uint64, format string, arguments ...any) {
-	until := uint64(math.MaxUint64)
+	a.addDeficiencyUntil(subject, from, a.findNextLife(subject, from), existedAt, format, arguments...)
+}
+
+// findNextLife returns the first start of the node subject after instant, or else the largest time.
+func (a *auditor) findNextLife(subject party, instant uint64) uint64 {
 	for _, life := range a.lives[subject] {
-		if subject.isNode() && life.StartedAt > from {
-			until = min(until, life.StartedAt)
+		if subject.isNode() && life.StartedAt > instant {
+			return life.StartedAt
 		}
 	}
-	a.addDeficiencyUntil(subject, from, until, existedAt, format, arguments...)
+	return math.MaxUint64
+}
+
+// addGapForSend reports whether a declared loss explains why the log of subject lacks
+// the send of a payload that was received at receivedAt. No loss does if that part survives.
+func (a *auditor) addGapForSend(subject party, receivedAt uint64) (isExplained bool) {
+	earliest, latest := a.subtractMargin(receivedAt), receivedAt+a.margin
+	if !slices.ContainsFunc(a.lives[subject], func(life *chain) bool { return life.StartedAt <= earliest && latest <= life.EndedAt }) {
+		from := a.findLastEvidence(subject, receivedAt)
+		return a.addDeclaredGap(gap{subject, from, a.findNextLife(subject, from)}, earliest)
+	}
+	a.updateReport(func(*Report) {
+		isExplained = slices.ContainsFunc(a.gaps, func(lost gap) bool { return lost.Subject == subject && lost.From <= latest && earliest <= lost.Until })
+	})
+	return isExplained
+}
+
+// addUnlocatedLosses gives each declared loss that no gap accounts for the whole
+// period since the previous declaration.
+func (a *auditor) addUnlocatedLosses() {
+	for subject, statements := range a.statements {
+		slices.SortFunc(statements, func(first, second *statement) int {
+			return cmp.Compare(first.unixMicroseconds, second.unixMicroseconds)
+		})
+		period := gap{Subject: subject}
+		for _, declared := range statements {
+			if !declared.isLoss {
+				continue
+			}
+			period.From, period.Until = period.Until, declared.unixMicroseconds
+			if !slices.ContainsFunc(a.gaps, func(lost gap) bool {
+				return lost.Subject == subject && lost.From <= period.Until && lost.Until > period.From
+			}) {
+				a.gaps = append(a.gaps, period)
+			}
+		}
+	}
 }
 
 // addDeficiencyUntil is like addDeficiency for a log that resumes at the time until.
@@ -174,6 +214,7 @@ var (
 // concludeGaps lowers the claims that the gaps and damaged logs affect. An exchange
 // is in some log unless both of its ends have a gap at that time.
 func (a *auditor) concludeGaps() {
+	a.addUnlocatedLosses()
 	a.mergeGaps()
 	for index, first := range a.gaps {
 		a.report.Gaps = append(a.report.Gaps, Gap{Subject: first.Subject.String(), From: getTime(first.From), Until: getTime(first.Until)})

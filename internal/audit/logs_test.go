@@ -154,6 +154,22 @@ func TestLogEvidence(t *testing.T) {
 			f.openLog(f.getNode(1, 1))
 			f.logPayloads(f.createItem(id, 1, 0, f.getNode(1, 1)))
 		}, statuses{ClaimOneSlotPerNode: StatusReconstructed}},
+		{"declared loss that no other log shows", func(f *fixture, _ sharing.WriteID) {
+			loseLogs(f, f.getNode(4, 1))
+			f.openLog(f.getNode(4, 1))
+		}, statuses{ClaimSecrecy: StatusReconstructed}},
+		{"send absent from the surviving part of a log", func(f *fixture, id sharing.WriteID) {
+			f.options.TimeMargin = time.Millisecond
+			unsent := f.createItem(id, 1, 1, f.getNode(1, spareMember))
+			unsent.sender, unsent.Purpose = f.getNode(1, 1), msglog.PurposeReturn
+			time.Sleep(10 * f.options.TimeMargin)
+			f.logReceipt(unsent)
+			f.syncLogs()
+			time.Sleep(10 * f.options.TimeMargin)
+			f.writers[unsent.sender].AppendMessage(0, &msglog.Message{})
+			f.editLastFile(unsent.sender, removeLastByte)
+			f.declareLog(unsent.sender, true)
+		}, statuses{ClaimMatching: StatusViolated}},
 		{"two lost logs in one site", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(4, 2)) },
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneStripe: StatusReconstructed, ClaimOneSlotPerNode: StatusGap, ClaimRepairEpoch: StatusGap}},
 		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(1, 1), f.getNode(2, 1)) }, statuses{ClaimSecrecy: StatusGap}},

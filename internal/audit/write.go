@@ -165,7 +165,7 @@ func (e *evaluator) checkTransfer(t *transfer) {
 	case t.evidence&(evidenceReceived|evidenceSettled) == 0:
 		e.counts.UnreceivedCount++
 	case t.evidence.contains(evidenceSent) || t.unixMicroseconds > e.until:
-	case e.addDeclaredGap(gap{t.sender.getSubject(), t.unixMicroseconds, t.unixMicroseconds}, e.subtractMargin(t.unixMicroseconds)):
+	case e.addGapForSend(t.sender.getSubject(), t.unixMicroseconds):
 		e.counts.UnsentCount++
 		t.evidence |= evidenceSent
 	default:

@@ -222,12 +222,14 @@ func (f *evidenceFixture) deriveShares(t *testing.T, writeID sharing.WriteID, gr
 		if send.WriteID != writeID || !slices.Contains(groups, send.receiver.Group) {
 			continue
 		}
-		if send.Purpose == msglog.PurposeRepair {
+		switch send.Purpose {
+		case msglog.PurposeRepair:
 			masks, _ := f.computeRepairMasks(t, send)
 			known = append(known, addItems(send.data, masks))
-		} else if send.Purpose == msglog.PurposeRebuild {
+		case msglog.PurposeRebuild:
 			spec := string(codec.Encode(&send.Rebuild))
 			sums[spec] = append(sums[spec], send.data)
+		default:
 		}
 	}
 	for _, terms := range sums {
