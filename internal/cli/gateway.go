@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,8 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/client"
+	"sharevault/internal/accesslog"
 	"sharevault/internal/config"
 	"sharevault/internal/gateway"
+	"sharevault/internal/identity"
+	"sharevault/internal/token"
 )
 
 // gatewayConnectTimeout bounds the delay that unresponsive nodes add to a start.
@@ -44,13 +47,14 @@ func newGatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount int, logger *slog.Logger) error {
-	tokens, err := gateway.LoadTokenSet(settings.TokenFile)
+	accessLog, err := accesslog.Open(settings.AccessLogDirectory, cmp.Or(settings.AccessLogMaxBytes, accesslog.DefaultMaxSize), logger)
 	if err != nil {
 		return err
 	}
-	certificate, err := tls.LoadX509KeyPair(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
+	defer accessLog.Close()
+	getCertificate, err := identity.LoadHTTPSCertificate(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
 	if err != nil {
-		return fmt.Errorf("load HTTPS certificate: %w", err)
+		return err
 	}
 	vault, err := client.OpenConfig(&settings.Client)
 	if err != nil {
@@ -60,10 +64,17 @@ func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount 
 	connectContext, cancel := context.WithTimeout(ctx, gatewayConnectTimeout)
 	defer cancel()
 	vault.Connect(connectContext)
+	credentials, err := settings.Client.TLS.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	maxTokenAge := cmp.Or(time.Duration(settings.TokenMaxAgeSeconds)*time.Second, token.DefaultMaxAge)
+	tokens := token.NewVerifier(token.Registry{Store: vault, Credentials: credentials}, maxTokenAge)
+	go tokens.Run(ctx, logger)
 	listener, err := net.Listen("tcp", settings.ListenAddress)
 	if err != nil {
 		return err
 	}
 	logger.Info("gateway is serving", "address", listener.Addr().String())
-	return gateway.ServeHTTPS(ctx, listener, certificate, gateway.NewHandler(vault, tokens, maxInFlightCount), logger)
+	return gateway.ServeHTTPS(ctx, listener, getCertificate, gateway.NewHandler(vault, tokens, accessLog, maxInFlightCount), logger)
 }

@@ -14,15 +14,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/client"
+	"sharevault/internal/hardening"
+	"sharevault/internal/token"
 )
 
 // Exit codes of the binary.
 const (
-	exitFailure       = 1
-	exitNotFound      = 2
-	exitConflict      = 3
-	exitUnavailable   = 4
-	exitIndeterminate = 5
+	exitFailure          = 1
+	exitNotFound         = 2
+	exitConflict         = 3
+	exitUnavailable      = 4
+	exitIndeterminate    = 5
+	exitPermissionDenied = 6
 )
 
 // Run executes the command in arguments and returns its exit code.
@@ -31,7 +34,11 @@ func Run(arguments []string) int {
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	err := root.ExecuteContext(ctx)
+	// Nearly every command holds a secret or a private key.
+	err := hardening.DisableCoreDumps()
+	if err == nil {
+		err = root.ExecuteContext(ctx)
+	}
 	if err == nil {
 		return 0
 	}
@@ -48,13 +55,15 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
+	root.AddCommand(newCertificateCommand(), newTokenCommand())
+	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }
 
 func getExitCode(err error) int {
 	switch {
-	case errors.Is(err, client.ErrNotFound):
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, token.ErrNoAccessor):
 		return exitNotFound
 	case errors.Is(err, client.ErrConflict):
 		return exitConflict
@@ -62,6 +71,8 @@ func getExitCode(err error) int {
 		return exitUnavailable
 	case errors.Is(err, client.ErrIndeterminate):
 		return exitIndeterminate
+	case errors.Is(err, client.ErrPermissionDenied):
+		return exitPermissionDenied
 	default:
 		return exitFailure
 	}

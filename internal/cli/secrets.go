@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,7 +15,8 @@ import (
 )
 
 const exitCodeHelp = "\n\nExit codes: 0 success, 1 invalid input or other failure, 2 not found, 3 check-and-set\n" +
-	"conflict, 4 unavailable (no effect), 5 indeterminate (the write may take effect)."
+	"conflict, 4 unavailable (no effect), 5 indeterminate (the write may take effect),\n" +
+	"6 permission denied."
 
 // operationFlags are the flags of a command that makes one client operation.
 type operationFlags struct {
@@ -113,8 +115,10 @@ func readSecretInput(command *cobra.Command, file string) ([]byte, error) {
 	var value []byte
 	readErrors := make(chan error, 1)
 	go func() {
-		var err error
-		value, err = io.ReadAll(io.LimitReader(input, client.MaxSecretSize+1))
+		// A buffer that grows would leave copies of the secret in memory.
+		buffer := bytes.NewBuffer(make([]byte, 0, client.MaxSecretSize+1+bytes.MinRead))
+		_, err := buffer.ReadFrom(io.LimitReader(input, client.MaxSecretSize+1))
+		value = buffer.Bytes()
 		readErrors <- err
 	}()
 	select {
@@ -122,6 +126,7 @@ func readSecretInput(command *cobra.Command, file string) ([]byte, error) {
 		return nil, context.Cause(command.Context())
 	case err := <-readErrors:
 		if len(value) > client.MaxSecretSize {
+			clear(value)
 			return nil, fmt.Errorf("%w: input exceeds %d bytes", client.ErrInvalidSize, client.MaxSecretSize)
 		}
 		return value, err

@@ -3,10 +3,12 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -69,6 +71,12 @@ func (n *Node) resolveFields(directory string) error {
 // Client configures a client or an operator.
 type Client struct {
 	MapFile string `toml:"map_file"`
+	// MessageLogDirectory receives one chain of log files for each process. If it is
+	// empty, it is [DefaultMessageLogDirectory] beside MapFile.
+	MessageLogDirectory string `toml:"message_log_directory,omitempty"`
+	// RevocationFile keeps the evidence of replaced nodes across restarts. If it is
+	// empty, the file is beside the certificate file.
+	RevocationFile string `toml:"revocation_file,omitempty"`
 	// SourceAddress is the local IP address of outgoing connections. If it is
 	// empty, the kernel selects one.
 	SourceAddress string `toml:"source_address,omitempty"`
@@ -78,11 +86,26 @@ type Client struct {
 	TLS           TLS    `toml:"tls"`
 }
 
+// DefaultMessageLogDirectory is the name of a client's default log directory.
+const DefaultMessageLogDirectory = "message-logs"
+
+// GetMessageLogDirectory returns MessageLogDirectory or its default.
+func (c *Client) GetMessageLogDirectory() string {
+	return cmp.Or(c.MessageLogDirectory, filepath.Join(filepath.Dir(c.MapFile), DefaultMessageLogDirectory))
+}
+
+// GetRevocationFile returns RevocationFile or its default.
+func (c *Client) GetRevocationFile() string {
+	return cmp.Or(c.RevocationFile, c.TLS.CertificateFile+".revocations")
+}
+
 func (c *Client) resolveFields(directory, keyPrefix string) error {
 	return errors.Join(
 		resolvePath(directory, keyPrefix+"map_file", &c.MapFile),
+		resolveOptionalPath(directory, keyPrefix+"message_log_directory", &c.MessageLogDirectory),
 		validateSourceAddress(keyPrefix+"source_address", c.SourceAddress),
 		resolveOptionalPath(directory, keyPrefix+"partition_file", &c.PartitionFile),
+		resolveOptionalPath(directory, keyPrefix+"revocation_file", &c.RevocationFile),
 		c.TLS.resolveFields(directory, keyPrefix+"tls."),
 	)
 }
@@ -92,9 +115,13 @@ type Gateway struct {
 	ListenAddress        string `toml:"listen_address"`
 	HTTPSCertificateFile string `toml:"https_certificate_file"`
 	HTTPSKeyFile         string `toml:"https_key_file"`
-	// TokenFile holds the hexadecimal SHA-256 digest of one token on each line.
-	TokenFile string `toml:"token_file"`
-	Client    Client `toml:"client"`
+	AccessLogDirectory   string `toml:"access_log_directory"`
+	// AccessLogMaxBytes limits the size of all access log files. 0 selects the default.
+	AccessLogMaxBytes int64 `toml:"access_log_max_bytes,omitempty"`
+	// TokenMaxAgeSeconds is the age at which the gateway stops using its copy of
+	// the token table. 0 selects the default.
+	TokenMaxAgeSeconds int64  `toml:"token_max_age_seconds,omitempty"`
+	Client             Client `toml:"client"`
 }
 
 func (g *Gateway) resolveFields(directory string) error {
@@ -102,9 +129,18 @@ func (g *Gateway) resolveFields(directory string) error {
 		validateAddress("listen_address", g.ListenAddress),
 		resolvePath(directory, "https_certificate_file", &g.HTTPSCertificateFile),
 		resolvePath(directory, "https_key_file", &g.HTTPSKeyFile),
-		resolvePath(directory, "token_file", &g.TokenFile),
+		resolvePath(directory, "access_log_directory", &g.AccessLogDirectory),
+		validateOptionalRange("access_log_max_bytes", g.AccessLogMaxBytes, 1<<20, 1<<50),
+		validateOptionalRange("token_max_age_seconds", g.TokenMaxAgeSeconds, 2, 24*60*60),
 		g.Client.resolveFields(directory, "client."),
 	)
+}
+
+func validateOptionalRange(key string, value, minimum, maximum int64) error {
+	if value != 0 && (value < minimum || value > maximum) {
+		return fmt.Errorf("%s is %d, expected %d to %d, or 0 for the default", key, value, minimum, maximum)
+	}
+	return nil
 }
 
 func validateAddress(key, address string) error {

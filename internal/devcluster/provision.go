@@ -2,13 +2,13 @@ package devcluster
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"sharevault/internal/access"
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
@@ -19,7 +19,7 @@ import (
 // ownedEntries are the names that a cluster creates in its directory.
 var ownedEntries = []string{
 	mapFile, topologyFile, authorityFile, tokenFile, clientFile, operatorFile,
-	configDirectory, keyDirectory, dataDirectory, logDirectory, runDirectory, snapshotRoot,
+	configDirectory, keyDirectory, dataDirectory, logDirectory, runDirectory, snapshotRoot, archiveDirectory, config.DefaultMessageLogDirectory,
 }
 
 // Base names of the credentials that belong to no server.
@@ -27,6 +27,9 @@ const (
 	clientName   = "client"
 	operatorName = "operator"
 )
+
+// GetAuthorityKeyFile returns the authority's private key in the cluster directory.
+func GetAuthorityKeyFile(directory string) string { return filepath.Join(directory, authorityKeyFile) }
 
 // createFiles writes all files of a new cluster except settingsFile. It leaves
 // none of them after an error.
@@ -47,13 +50,10 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 	if err != nil {
 		return err
 	}
-	c.token = rand.Text()
 	err = errors.Join(
 		os.Mkdir(c.getPath(logDirectory), 0o700),
 		os.Mkdir(c.getPath(runDirectory), 0o700),
 		authority.Save(c.getPath(authorityFile), c.getPath(authorityKeyFile)),
-		atomicfile.Write(c.getPath(tokenFile), []byte(c.token+"\n")),
-		atomicfile.Write(c.getPath(tokenDigestFile), fmt.Appendf(nil, "%x\n", sha256.Sum256([]byte(c.token)))),
 		c.createMap(sites.Sites),
 		c.createClients(authority),
 	)
@@ -90,7 +90,7 @@ func (c *Cluster) createMap(sites []placement.Site) error {
 
 func (c *Cluster) createClients(authority *identity.Authority) error {
 	err := errors.Join(
-		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: clientName}, clientName),
+		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: clientName, Rights: access.GetFullRights()}, clientName),
 		c.issueCertificate(authority, identity.Peer{Role: identity.RoleOperator, Name: operatorName}, operatorName),
 		config.Save(c.GetClientConfigFile(), c.newClientConfig(".", clientName, "")),
 		config.Save(c.GetOperatorConfigFile(), c.newClientConfig(".", operatorName, "")),
@@ -152,12 +152,12 @@ func (c *Cluster) createGateway(authority *identity.Authority, s server) error {
 	return errors.Join(
 		atomicfile.Write(absoluteFiles.CertificateFile, certificate),
 		atomicfile.Write(absoluteFiles.KeyFile, key),
-		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: s.getName()}, s.getName()),
+		c.issueCertificate(authority, identity.Peer{Role: identity.RoleClient, Name: s.getName(), Rights: access.GetFullRights()}, s.getName()),
 		config.Save(c.getConfigFile(s), config.Gateway{
 			ListenAddress:        address.String(),
 			HTTPSCertificateFile: relativeFiles.CertificateFile,
 			HTTPSKeyFile:         relativeFiles.KeyFile,
-			TokenFile:            filepath.Join("..", tokenDigestFile),
+			AccessLogDirectory:   filepath.Join("..", logDirectory, s.getName()+"-access"),
 			Client:               c.newClientConfig("..", s.getName(), address.Addr().String()),
 		}),
 	)

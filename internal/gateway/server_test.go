@@ -10,9 +10,10 @@ import (
 	"testing"
 
 	"sharevault/internal/clienttest"
+	"sharevault/internal/gateway/gatewaytest"
 )
 
-func TestServeHTTPSRejectsPlainHTTP(t *testing.T) {
+func TestServeHTTPSUsesHybridKeyExchangeAndRejectsPlainHTTP(t *testing.T) {
 	// The test server only provides a certificate and a client that trusts it.
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()
@@ -23,7 +24,8 @@ func TestServeHTTPSRejectsPlainHTTP(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	serveErrors := make(chan error, 1)
 	go func(certificate tls.Certificate) {
-		serveErrors <- ServeHTTPS(ctx, listener, certificate, NewHandler(&clienttest.MemoryStore{}, testTokens, 1), slog.New(slog.DiscardHandler))
+		getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
+		serveErrors <- ServeHTTPS(ctx, listener, getCertificate, NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1), slog.New(slog.DiscardHandler))
 	}(certificateSource.TLS.Certificates[0])
 	for scheme, expectedStatus := range map[string]int{"https": http.StatusOK, "http": http.StatusBadRequest} {
 		response, err := certificateSource.Client().Get(scheme + "://" + listener.Addr().String() + "/v1/sys/health")
@@ -32,6 +34,9 @@ func TestServeHTTPSRejectsPlainHTTP(t *testing.T) {
 		}
 		if err := response.Body.Close(); err != nil || response.StatusCode != expectedStatus {
 			t.Errorf("%s: status = %d, error %v; expected %d", scheme, response.StatusCode, err, expectedStatus)
+		}
+		if scheme == "https" && response.TLS.CurveID != tls.X25519MLKEM768 {
+			t.Errorf("key exchange is %s, expected X25519MLKEM768", response.TLS.CurveID)
 		}
 	}
 	cancel()

@@ -52,7 +52,7 @@ func TestCredentialsRoundTrip(t *testing.T) {
 		if actual := credentials.GetPeer(); actual != expected {
 			t.Errorf("peer is %#v, expected %#v", actual, expected)
 		}
-		if _, err = credentials.VerifyPeer(credentials.certificate, x509.ExtKeyUsageServerAuth); (err == nil) != (expected.Role == RoleNode) {
+		if _, err = credentials.VerifyPeer(credentials.GetSnapshot().Certificate, x509.ExtKeyUsageServerAuth); (err == nil) != (expected.Role == RoleNode) {
 			t.Errorf("verification of %s as a server returned %v", expected, err)
 		}
 		info, err := os.Stat(keyFile)
@@ -138,6 +138,7 @@ func FuzzParseURI(f *testing.F) {
 	f.Add(nodePeer.formatURI().String())
 	f.Add("sharevault://v1/node?group=65536&incarnation=1&member=256&name=")
 	f.Add("sharevault://v2/client?name=")
+	f.Add("sharevault://v1/client?name=&rights=read%2Bwrite%3Aapp")
 	f.Fuzz(func(t *testing.T, text string) {
 		uri, err := url.Parse(text)
 		if err != nil {

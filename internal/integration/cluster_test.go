@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"sharevault/client"
+	"sharevault/internal/access"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/devcluster/sitenet"
@@ -60,6 +61,8 @@ type clusterOptions struct {
 	hasProxies           bool
 	repairDelay          time.Duration
 	repairBytesPerSecond int64
+	// capture, if set, puts every node behind a proxy and records what it receives.
+	capture *capture
 }
 
 // cluster runs one group in each site, so a group's identifier is its site's index.
@@ -228,9 +231,18 @@ func (c *cluster) renewIdentity(n *testNode) {
 	checkError(c.t, err)
 }
 
+// getTestPeer returns the identity of a client with full rights, or of an operator.
+func getTestPeer(role identity.Role) identity.Peer {
+	peer := identity.Peer{Role: role, Name: clientName}
+	if role == identity.RoleClient {
+		peer.Rights = access.GetFullRights()
+	}
+	return peer
+}
+
 // createClientConfig returns a configuration that ignores partitions if sourceAddress is empty.
 func (c *cluster) createClientConfig(role identity.Role, sourceAddress string) *config.Client {
-	settings := &config.Client{MapFile: c.getFile("cluster.json"), TLS: c.createCertificate(identity.Peer{Role: role, Name: clientName})}
+	settings := &config.Client{MapFile: c.getFile("cluster.json"), TLS: c.createCertificate(getTestPeer(role))}
 	if sourceAddress != "" {
 		settings.SourceAddress, settings.PartitionFile = sourceAddress, c.getFile(partitionFileName)
 	}
@@ -277,7 +289,7 @@ func (c *cluster) startNodes(ids ...placement.NodeID) {
 		settings, disk := n.settings, n.disk
 		go func() {
 			defer close(n.exited)
-			n.exitError = node.RunWithFS(ctx, settings, disk, logger)
+			n.exitError = node.RunWithOptions(ctx, settings, node.Options{FS: disk, OnRepairView: c.options.capture.getViewObserver(id)}, logger)
 		}()
 		if c.hasProxy(id) {
 			n.proxy = c.startProxy(n)

@@ -16,12 +16,14 @@ import (
 	"sharevault/internal/coordinator"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/rebuild"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
+	"sharevault/internal/revocation"
 	"sharevault/internal/store"
 	"sharevault/internal/transport"
 )
@@ -40,16 +42,20 @@ type node struct {
 	// started is closed once the fields below are set.
 	started chan struct{}
 
-	store     *store.Store
-	pool      *transport.Pool
-	server    *transport.Server
-	epochs    *epochs.Service
-	replica   *replica.Replica
-	catchUp   *catchup.Service
-	agent     *repair.Agent
-	scheduler *repair.Scheduler
-	rebuild   *rebuild.Service
-	delegate  *coordinator.Delegate
+	store       *store.Store
+	pool        *transport.Pool
+	server      *transport.Server
+	epochs      *epochs.Service
+	replica     *replica.Replica
+	catchUp     *catchup.Service
+	agent       *repair.Agent
+	scheduler   *repair.Scheduler
+	rebuild     *rebuild.Service
+	delegate    *coordinator.Delegate
+	revocations *revocation.List
+
+	messageLog *msglog.Writer
+	receipts   *msglog.Receipts
 
 	parked   parkedRequests
 	progress maintenanceProgress
@@ -57,6 +63,8 @@ type node struct {
 	taskSlots chan struct{}
 	// viewChanged wakes the catch-up loop.
 	viewChanged chan struct{}
+	// onRepairView may be nil.
+	onRepairView func(*epochs.View)
 }
 
 // Run serves as the node that settings describes until ctx ends or the disk fails.
@@ -66,8 +74,21 @@ func Run(ctx context.Context, settings *config.Node, logger *slog.Logger) error 
 
 // RunWithFS is [Run] with the store on fileSystem; nil selects the operating system's.
 func RunWithFS(ctx context.Context, settings *config.Node, fileSystem store.FS, logger *slog.Logger) error {
+	return RunWithOptions(ctx, settings, Options{FS: fileSystem}, logger)
+}
+
+// Options connect a node to the program that embeds it. The zero value is that of [Run].
+type Options struct {
+	FS store.FS
+	// OnRepairView, if set, receives each view before repair uses it, and may be
+	// called concurrently. It can then open the repair messages of that epoch.
+	OnRepairView func(*epochs.View)
+}
+
+// RunWithOptions is [Run] with options.
+func RunWithOptions(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
 	for {
-		err := runLife(ctx, settings, fileSystem, logger)
+		err := runLife(ctx, settings, options, logger)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -78,7 +99,7 @@ func RunWithFS(ctx context.Context, settings *config.Node, fileSystem store.FS, 
 	}
 }
 
-func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, logger *slog.Logger) error {
+func runLife(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
 	clusterMap, err := config.LoadMap(settings.MapFile)
 	if err != nil {
 		return err
@@ -97,12 +118,12 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 	}
 	n := &node{
 		clusterMap: clusterMap, self: self, logger: logger, started: make(chan struct{}),
-		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1),
+		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
 	}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
 
-	n.store, err = store.Open(store.Options{Directory: settings.DataDirectory, NodeKey: nodeKey, FS: fileSystem, OnFatal: n.stop, Logger: logger})
+	n.store, err = store.Open(store.Options{Directory: settings.DataDirectory, NodeKey: nodeKey, FS: options.FS, OnFatal: n.stop, Logger: logger})
 	if err != nil {
 		return err
 	}
@@ -111,20 +132,31 @@ func runLife(ctx context.Context, settings *config.Node, fileSystem store.FS, lo
 			logger.Error("closing the store failed", "error", err)
 		}
 	}()
+	if err := n.openMessageLog(settings, credentials); err != nil {
+		return err
+	}
+	defer n.closeMessageLog()
+	observer := n.messageLog.ObserveAll(getMessageEpoch)
 	if err := n.openReplica(); err != nil {
 		return err
 	}
+	n.createRevocationList(credentials, settings.DataDirectory)
 	n.pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
-		OnDisconnect: n.handleDisconnect, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
+		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
+		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
 	})
 	defer n.pool.Close()
-	if n.server, err = transport.Listen(settings.ListenAddress, credentials, n.handleRequest); err != nil {
+	if err := n.startCredentialTasks(); err != nil {
+		return err
+	}
+	serverOptions := transport.ServerOptions{Observer: observer, MaxClientBodySize: maxClientBodySize}
+	if n.server, err = transport.ListenWithOptions(settings.ListenAddress, credentials, n.handleRequest, serverOptions); err != nil {
 		return err
 	}
 	defer n.server.Close()
 	n.epochs, err = epochs.Start(epochs.Options{
 		Credentials: credentials, DataDirectory: settings.DataDirectory, NodeKey: nodeKey,
-		Send: n.sendMembership, OnChange: n.handleViewChange, OnFatal: n.stop, Logger: logger,
+		Send: n.sendMembership, OnChange: n.handleViewChange, OnFatal: n.stop, MessageLog: n.messageLog, Logger: logger,
 	})
 	if err != nil {
 		n.stop(err) // Releases the handlers that wait for started.
@@ -182,7 +214,7 @@ func (n *node) createServices(settings *config.Node) {
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
-		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader,
+		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
 		SynchronizeMembers: n.catchUp.SynchronizeMembers,
 		IsReachable:        func(peer placement.NodeID) bool { return n.pool.GetPeerState(peer).IsReachable },
 	})
@@ -243,6 +275,9 @@ func (n *node) getRepairView() *repair.View {
 	installed := n.epochs.GetView()
 	if installed == nil || !installed.IsActive {
 		return nil
+	}
+	if n.onRepairView != nil {
+		n.onRepairView(installed)
 	}
 	return &repair.View{Epoch: installed.Epoch, Members: installed.Members, Incarnations: installed.Incarnations, Keys: installed}
 }

@@ -61,7 +61,7 @@ type ReaderResult struct {
 func NewReader(environment Environment, clusterMap *placement.Map, path string, isContended bool) *Reader {
 	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
-	r.evidence.layout = &r.layout
+	r.evidence.layout, r.sources.path = &r.layout, path
 	r.sources.initialize(environment, clusterMap, &r.layout)
 	r.shares, r.senders = make([]Share, 0, placement.ShareThreshold), make([]placement.NodeID, 0, placement.ShareThreshold)
 	return r
@@ -145,7 +145,9 @@ func (r *Reader) addShares(node placement.NodeID, shares []Share) {
 		for index, sender := range r.senders {
 			isRepeated = isRepeated || sender == node && r.shares[index].WriteID == share.WriteID
 		}
-		if !isRepeated {
+		if isRepeated {
+			clear(share.Data)
+		} else {
 			r.shares, r.senders = append(r.shares, share), append(r.senders, node)
 		}
 	}

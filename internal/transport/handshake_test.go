@@ -27,7 +27,7 @@ func requireErrorContains(t *testing.T, err error, expected string) {
 
 // dialTLS opens a connection that has no session. modifyConfig may be nil.
 func (f *fixture) dialTLS(modifyConfig func(*tls.Config)) (*tls.Conn, error) {
-	config := newClientTLSConfig(f.issueCredentials(clientPeer))
+	config := newClientTLSConfig(f.issueCredentials(clientPeer).GetSnapshot())
 	if modifyConfig != nil {
 		modifyConfig(config)
 	}
@@ -54,6 +54,9 @@ func TestHandshakeUsesHybridKeyExchange(t *testing.T) {
 	requireNoError(t, err)
 	if state := conn.ConnectionState(); state.Version != tls.VersionTLS13 || state.CurveID != tls.X25519MLKEM768 {
 		t.Errorf("version is %#x and key exchange is %s", state.Version, state.CurveID)
+	}
+	if _, err := f.dialTLS(func(config *tls.Config) { config.CurvePreferences = []tls.CurveID{tls.X25519} }); err == nil {
+		t.Error("server accepted a classical key exchange")
 	}
 }
 
@@ -117,7 +120,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 	binary.BigEndian.PutUint32(oversized, MaxBodySize+1)
 	for name, data := range map[string][]byte{
 		"oversized body":   oversized,
-		"unknown kind":     appendFrame(nil, frame{kind: kindProgress + 1}),
+		"unknown kind":     appendFrame(nil, frame{kind: kindCertificate + 1}),
 		"unknown priority": appendFrame(nil, frame{kind: kindRequest, priority: PriorityBackground + 1}),
 		"reply":            appendFrame(nil, frame{kind: kindReply}),
 		"ping with body":   appendFrame(nil, frame{kind: kindPing, body: []byte{1}}),
@@ -132,7 +135,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 
 func TestServerLimitsConnectionCount(t *testing.T) {
 	f := newFixture(t)
-	server, err := startServer("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, 1)
+	server, err := ListenWithOptions("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: 1})
 	requireNoError(t, err)
 	defer server.Close()
 	f.address.Store(new(server.GetAddress()))
@@ -149,7 +152,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(appendFrame(nil, frame{kind: kindPing}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := bytes.NewReader(data)
-		decoded, err := readFrame(reader, new([headerSize]byte))
+		decoded, err := readFrame(reader, new([headerSize]byte), MaxBodySize)
 		if err != nil {
 			return
 		}
