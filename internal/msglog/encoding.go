@@ -126,8 +126,8 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 	isSameWrite := material.Key == e.key && material.WriteID == e.writeID
 	tag := materialTag | byte(material.Purpose) | getFlag(material.IsSent, materialSent) |
 		getFlag(material.IsRecovered, materialRecovered) | getFlag(isSameWrite, materialSameWrite)
-	data := append(e.data, tag, material.Stripe<<slotBitCount|byte(material.Slot))
-	data = append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(peer)), uint64(material.Size)), material.Digest[:]...)
+	data := binary.AppendUvarint(append(e.data, tag, material.Stripe<<slotBitCount|byte(material.Slot)), uint64(peer))
+	data = append(binary.AppendUvarint(data, uint64(material.Size)), material.Digest[:]...)
 	if !isSameWrite {
 		e.key, e.writeID = material.Key, material.WriteID
 		data = append(append(data, e.key[:]...), e.writeID[:]...)

@@ -166,11 +166,6 @@ func (w *Writer) AppendMaterialIf(material *Material, isCurrent func() bool) err
 // AppendEpochEvent logs event as KindPromise, KindConfirmation or KindInstall.
 func (w *Writer) AppendEpochEvent(kind Kind, event *EpochEvent) { w.appendRecord(kind, event, false) }
 
-// AppendRepairCommit logs commit.
-func (w *Writer) AppendRepairCommit(commit *RepairCommit) {
-	w.appendRecord(KindRepairCommit, commit, false)
-}
-
 // AppendRepairCommitIf logs commit under the condition of [Writer.AppendMaterialIf].
 func (w *Writer) AppendRepairCommitIf(commit *RepairCommit, isCurrent func() bool) error {
 	if w == nil {

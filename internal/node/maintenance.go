@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sharevault/internal/msglog"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
 	"sharevault/internal/store"
@@ -123,6 +124,9 @@ func (n *node) scanItems() {
 func (n *node) scrubStore() {
 	n.logFailure("scrub", n.store.Scrub(n.ctx, scrubBytesPerSecond, func(table store.Table, _ store.ID) {
 		n.logger.Warn("scrub found a damaged record", "table", table)
+		if table == msglog.ReceiptTable {
+			return // It is a copy of a record that the log has, and holds no vote.
+		}
 		if table == replica.TableItems || table == replica.TableBindings {
 			n.scheduler.RequestScan()
 			return
