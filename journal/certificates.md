@@ -48,3 +48,7 @@ A process learns first-hand only from a node that it dialed at its address in th
 ## What a node certificate keeps
 
 Requiring the receiver's record to name the sender as the handoff group was rejected: the same sender can commit such a record first, and a site that has just returned would refuse honest returns until it synchronized.
+
+## Seeded bugs
+
+With the key comparison before an erasure removed, `TestWriterCannotEraseTheItemsOfAnotherPath` fails because the other path's secret is unreadable. With the relay removed, `TestReadOnlyClientCompletesAnAbandonedWrite` fails because the reader never gets an answer from two groups.
