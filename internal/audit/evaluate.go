@@ -150,7 +150,10 @@ func (e *evaluator) evaluateCheckpoint(key factKey, copies []checkpoint) {
 			e.output.addFact(key, kindCheckpoint, lodged)
 		default:
 			subject := lodged.owner.getSubject()
-			from := e.findLastEvidence(subject, lodged.lodgedAt)
+			from := getChainStart(lodged.position.Chain)
+			if truncated := e.chains[lodged.position.Chain]; truncated != nil {
+				from = min(truncated.EndedAt, lodged.lodgedAt)
+			}
 			e.addDeficiency(subject, from, max(from, e.subtractMargin(lodged.lodgedAt)),
 				"chain %v lacks its checkpoint at block %d, which a peer holds", lodged.position.Chain, lodged.position.BlockCount)
 		}

@@ -44,8 +44,12 @@ func (a *auditor) findNextLife(subject party, instant uint64) uint64 {
 func (a *auditor) addGapForSend(subject party, receivedAt uint64) (isExplained bool) {
 	earliest, latest := a.subtractMargin(receivedAt), receivedAt+a.margin
 	if !slices.ContainsFunc(a.lives[subject], func(life *chain) bool { return life.StartedAt <= earliest && latest <= life.EndedAt }) {
-		from := a.findLastEvidence(subject, receivedAt)
-		return a.addDeclaredGap(gap{subject, from, a.findNextLife(subject, from)}, earliest)
+		// If some life covers receivedAt, the send is in the adjacent gap, with which this one merges.
+		lost := gap{subject, a.findLastEvidence(subject, receivedAt), receivedAt}
+		if lost.From < receivedAt {
+			lost.Until = a.findNextLife(subject, lost.From)
+		}
+		return a.addDeclaredGap(lost, earliest)
 	}
 	a.updateReport(func(*Report) {
 		isExplained = slices.ContainsFunc(a.gaps, func(lost gap) bool { return lost.Subject == subject && lost.From <= latest && earliest <= lost.Until })

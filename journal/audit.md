@@ -1,0 +1,47 @@
+# Auditing the message logs
+
+## Problem
+
+An auditor must be convinced that no node, group or site could derive a secret, from logs that a fault campaign wipes, replaces and rolls back. Three decisions mattered: what counts as knowledge, what an absent log means, and how to stay within memory.
+
+## Knowledge
+
+Counting items by message type was rejected without being built: an unmasked repair has the same types as a masked one. The audit eliminates masks instead (`sharing.ComputeSpan`), for each node incarnation, group and site, and a set knows every mask that one of its nodes shares.
+
+- Rank alone is not enough. A rebuild with the Lagrange weights at 0 gives a node rank 1 and the secret, so membership of the secret is a separate test. It is a seeded case.
+- Spans are computed per write, which is valid only if no mask occurs in two writes. Masks are therefore a second key space in the same shards, and a reused mask lowers the span claims to `gap`.
+- Writes have few distinct matrices, so eliminations are cached by matrix. In a profile of the benchmark, all span work was 2.0 s of 31 s.
+
+**Wrong guess.** The sender of an item does not know the receiver's incarnation, and the first version assigned every send by its time. A test with a replaced node then found a second slot that did not exist, because a block's time is later than its records. Now each receipt absorbs one send, and only the remaining sends are assigned by time.
+
+## Absent logs
+
+A crash and a truncation leave the same bytes, as do a lost disk and `rm`. A node cannot testify either: after both it finds an empty directory. So the distinction is an operator's signed statement, which names the surviving ends and cannot excuse a later deletion.
+
+The first version let any later declaration of loss excuse any receipt without a send, even where the sender's log for that time survived. It also reported `proved` for a declared loss that no other log pointed to. Both were found by reading, and have tests.
+
+What does a campaign need? On the logs of one run (5 loopback sites, `--rate 100 --duration 60s --interval 2s --keys 200 --seed 2`; 31 faults, 8 of which destroyed a disk):
+
+|Logs of the destroyed disks|Result|
+|-|-|
+|All archived|All 9 claims proved|
+|One deleted|`log_integrity` and `matching` violated|
+|That one declared lost|All 9 reconstructed; exit code 0|
+|All 8 deleted and declared|All 9 `gap`|
+
+The last row is correct. Each unarchived log reaches back to the start of the cluster, so all gaps overlap, and two nodes in two sites could have exchanged anything. Only an exchange inside one site is bounded without its logs.
+
+Losing just an unarchived tail was considered and not built. This campaign wiped nodes of two sites in the same instant (`wipe rack:4/8`, `wipe node:0/0/8`), so any tail would have left `secrecy` a gap. The local cluster therefore archives the whole log after the kill. That models a log on separate storage, and not a periodic copy. A deployment with periodic copies gets a proof through single losses, and a reported gap when disks in two sites die within about a minute plus the copy interval.
+
+## Memory and speed
+
+Phase 1 writes facts to shard files, and phase 2 sorts one shard at a time.
+
+|Option|Observation|
+|-|-|
+|256 shard files, created eagerly; an oversized shard reread once per 32 MiB|Creating the files was 6.7 s of 24.6 s of CPU in the tests. Rereading is quadratic|
+|32 files, created on demand; an oversized shard divided on disk, recursively (chosen)|The tests' CPU time fell from 26.7 s to 18.5 s, on a loaded machine|
+
+On an idle 32-core EPYC, real campaign logs are audited at 17 to 20 million records a second, and at 3.9 to 4.3 million with one processor. Most records are messages without material. Logs of only items reach 2.9 to 3.2 million, and logs of only repairs 0.60 to 0.61 million, which is below the target of 1 million: a contribution yields 3 facts and a SHA-256 of its spec, and that benchmark has only 4 busy chains. It was not optimized.
+
+The saved state reduces a matched item to its holder, but keeps contributions and masks whole: 20 MB for 107 MB of logs with one repair per write. It never drops a write, because the logs do not show when the last copy of a write is erased, and each run rewrites it. That is the limit for a long history.
