@@ -274,3 +274,15 @@ func TestScrubRateLimit(t *testing.T) {
 		}
 	})
 }
+
+// A read does not use the header, so only Scrub can find its damage before a
+// crash makes the record disappear.
+func TestScrubFindsDamagedHeader(t *testing.T) {
+	for offset := range headerSize {
+		fs := storetest.NewFS()
+		s := openStore(t, makeOptions(fs))
+		putDurably(t, s, 0, []byte("value"))
+		fs.FlipBit(listPaths(fs, ".log")[0], offset)
+		requireCorruptIDs(t, s, makeID(0))
+	}
+}

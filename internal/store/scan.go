@@ -59,6 +59,20 @@ func (r *segmentReader) readValue(c recordCipher, target *record) ([]byte, bool,
 	return value, authenticationError == nil, nil
 }
 
+// verifyRecord reports whether the header and the value of target are authentic.
+// A read needs only the value, but a scan at Open loses a record without its header.
+func (r *segmentReader) verifyRecord(c recordCipher, target *record) (bool, error) {
+	encoded, err := r.readBytes(int64(target.offset), int(target.getEncodedSize()))
+	if err != nil {
+		return false, err
+	}
+	if _, isAuthentic := c.openHeader(new(headerScratch), encoded, target.offset); !isAuthentic {
+		return false, nil
+	}
+	_, isAuthentic, err := r.readValue(c, target)
+	return isAuthentic, err
+}
+
 // scanResult is the content of a segment without a summary.
 type scanResult struct {
 	// records lists every record with an authentic header.

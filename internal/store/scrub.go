@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Scrub authenticates every current value that was durable before the call, and
+// Scrub authenticates every current record that was durable before the call, and
 // every summary. It deletes each corrupt record and then calls onCorrupt, which
 // may use the store. bytesPerSecond limits the read rate; 0 means no limit.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(Table, ID)) error {
@@ -67,7 +67,7 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 				return err
 			}
 		}
-		_, isAuthentic, err := reader.readValue(source.cipher, current)
+		isAuthentic, err := reader.verifyRecord(source.cipher, current)
 		if err == nil && !isAuthentic {
 			err = s.deleteCorruptRecord(source, current, onCorrupt)
 		}
