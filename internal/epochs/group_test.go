@@ -30,6 +30,8 @@ func newTestGroup(tb testing.TB) *testGroup {
 		tb.Fatal(err)
 	}
 	g := &testGroup{t: tb, authority: authority}
+	// Cleanups run in reverse order, and the services must stop before their directories go.
+	tb.TempDir()
 	tb.Cleanup(func() {
 		for member := range placement.AllMembers.All() {
 			g.stop(member)
