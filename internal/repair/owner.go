@@ -59,7 +59,8 @@ func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.Key
 // commit it just learned. It does not call the replica's locked methods.
 func (a *Agent) NeedsInspection(key placement.KeyID, stripe replica.Stripe, isNotice bool) bool {
 	positions := placement.GetPositions(key, a.Self.Group)
-	if positions.FindPosition(a.Self.Member) < placement.SlotsPerStripe && !a.Replica.HasItem(stripe.WriteID) {
+	isHome, hasItem := positions.FindPosition(a.Self.Member) < placement.SlotsPerStripe, a.Replica.HasItem(stripe.WriteID)
+	if isHome && !hasItem || !isHome && hasItem && !isNotice {
 		return true
 	}
 	view := a.GetView()

@@ -52,7 +52,8 @@ type Options struct {
 	// GetTime returns a monotonic time.
 	GetTime func() time.Duration
 	// OnCommit reports a newly learned value whose stripe this group holds.
-	// isNotice is false if the value came from a peer's records.
+	// isNotice is false if the value came from a peer's records, or if its item
+	// arrived after it.
 	OnCommit func(key placement.KeyID, stripe Stripe, isNotice bool)
 	// OnItemLoss reports that a stored item of key was unreadable and is removed.
 	OnItemLoss func(key placement.KeyID)

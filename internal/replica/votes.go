@@ -98,7 +98,14 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 		if err != nil {
 			return false, err
 		}
-		return false, r.addItem(state, &request.Item)
+		if err := r.addItem(state, &request.Item); err != nil {
+			return false, err
+		}
+		// A store that arrives after its commit may have missed the owner's inspection.
+		if stripe, isHeld := r.findStripe(state.key, &record.Committed.State.Value); isHeld && stripe.WriteID == request.Item.WriteID {
+			r.OnCommit(state.key, stripe, false)
+		}
+		return false, nil
 	}, reply)
 }
 
