@@ -83,3 +83,14 @@ rewrite is erased with the old version, so the test now holds it until that eras
   4 min 48 s on a less loaded machine.
 - Under the race detector, 3 clusters on 6 shared cores took over 200 s for single tests, and one
   timed out. Race builds now run one cluster at a time with longer timeouts.
+
+## Found on 2 cores after the message log was merged
+
+- **A scrub did not verify record headers** (`TestScrubRepairsBitRot`). A read needs only the value,
+  so a record with a damaged header passed and then vanished at the next scan of its segment.
+- **A store that arrived after its commit left a copy on a spare** until the 30-minute scan
+  (`TestClientCrashAtEachStepOfAWrite`). The spare now inspects the stripe itself. The cause was
+  inferred from the failure and the simulation's earlier finding, not reproduced.
+
+Neither test was changed. Of the open points above, an undecodable stripe is now counted once, by
+its owner, and a stalled client no longer spends spares.

@@ -37,3 +37,8 @@ its 10 KB. Idling in proportion to the step's duration needs no figure for the c
 
 There is no admission control in the client. At twice the capacity, latency grows to the
 timeout instead of some requests being refused quickly.
+
+Two cluster tests once failed to write 50 secrets in 2 minutes, with 100 nodes on about half a
+core. The guess was that no ballot finished within its fixed 3 s, so the timeout now grows with
+the queueing delay. An attempt to reproduce it starved the clusters too much to start, before and
+after the change, so the cause is unconfirmed.

@@ -34,9 +34,9 @@ Seeds refer to the simulation as it was at the time; any change to it or to the 
 | 306 | The 28 holders of an abandoned item each started ballots on their own timers and preempted each other without end. About 1 seed in 70; the 6 examined had timers at 4 or 8 times real speed. | Fixed in `replica`: an item triggers a ballot only on a settled key |
 | 557 | A crash between the write of an item and that of its first record left an item without a path, which was never erased. | Fixed in `replica`: the record comes first |
 | 6904 | If completing a catch-up failed on a full disk, each retry used up one more donor, until the node could never finish. | Fixed in `catchup` |
-| 401 | A handoff group that missed a commit or rolled back, and whose old stripe is undecodable, never learns that the stripe is obsolete. It keeps the items and reports the stripe forever. | Open. An empty ballot for each undecodable handoff stripe fixes all 10 seeds |
-| 3771 | A home loses an item and learns the commit during catch-up, which reports nothing. The owner scans before it learns the commit, and its notice causes no inspection. | Open. The 30-minute rescan repairs all 15 seeds |
-| 224 | The new-cluster marker is removed before the disk is recorded as complete. A power loss in those milliseconds leaves a cluster that never starts. | Open. Faults now begin after that point |
+| 401 | A handoff group that missed a commit or rolled back, and whose old stripe is undecodable, never learns that the stripe is obsolete. It keeps the items and reports the stripe forever. | Fixed in `repair`: an empty ballot for each such stripe, paced like returns |
+| 3771 | A home loses an item and learns the commit during catch-up, which reports nothing. The owner scans before it learns the commit, and its notice causes no inspection. | Fixed: an owner merges its members' commits before it scans |
+| 224 | The new-cluster marker is removed before the disk is recorded as complete. A power loss in those milliseconds leaves a cluster that never starts. | Fixed in `node`. The simulation's faults still begin after that point |
 
 A store that reaches a spare after the owner's inspection leaves a redundant copy until the rescan
 (687 of 50,000 seeds). The simulation runs that rescan for spare copies only.
@@ -50,6 +50,25 @@ items and 1,484,053 successful operations.
 No seed violated a safety checker. 48 did not converge: 20 from the full-disk bug, 15 and 10 from the
 two open repair bugs, and 3 because the simulation ran its one rescan before a delayed store arrived.
 The 20 and the 3 pass with their fixes.
+
+### 100,000 seeds, twice
+
+Each run took 2 minutes on 20 machines of 8 cores.
+
+At 57c5e5f, 29 seeds failed, none in a safety checker:
+
+- 27 puts ended as indeterminate after the faults. Most came from a change made minutes earlier for
+  slow machines: a 30 s ballot timeout, and a backoff in proportion to the failed ballot's duration.
+  A ballot that began in a partition then kept its delegate busy long after the heal. Restoring
+  the timeout left 11, and the backoff 1. Both now scale with the measured queueing delay.
+- That last one (55195) took three guesses. A put from a clock 20 s behind was applied in a preempted
+  accept and fenced in the retry. The version had not advanced, which proves it unapplied
+  (`register.FailedBallots`).
+- In 2 seeds a handoff group kept obsolete items. In the one examined, its disks were full when the
+  end of the handoff was committed, and the owner took the successful ballot as the end of its work.
+
+At 1857f68, all 100,000 pass. The checker of commit notices, which b73afe8 had loosened, is strict
+again in that run.
 
 ## Seeded bugs
 
