@@ -19,6 +19,7 @@ type execution struct {
 	isRead      bool
 	startedAt   time.Time
 	done        chan struct{}
+	closeDone   sync.Once
 
 	mutex     sync.Mutex
 	operation register.Operation
@@ -33,6 +34,10 @@ type execution struct {
 	// outbox holds the messages of the current step. They leave after the mutex
 	// is released, because the transport may report a failure synchronously.
 	outbox []outgoingMessage
+	// notices wait while senderCount goroutines are sending calls. A withdrawal that
+	// overtook its prepare would leave a promise, which can block reads.
+	notices     []outgoingMessage
+	senderCount int
 }
 
 type outgoingMessage struct {
@@ -66,6 +71,7 @@ func (e *execution) stepOperation(step func()) {
 	hasStores, logErr := e.logStoresLocked()
 	outbox, isDone := e.outbox, e.operation.IsDone()
 	e.outbox = nil
+	e.senderCount++
 	if isDone && e.timer != nil {
 		e.timer.Stop()
 	}
@@ -78,18 +84,30 @@ func (e *execution) stepOperation(step func()) {
 	if hasStores {
 		e.sendStores(outbox, logErr)
 	}
+	e.finishSending()
+}
+
+// finishSending ends one goroutine's sends. The last one sends the notices, unless
+// stores still wait for the message log, and then reports a finished operation.
+func (e *execution) finishSending() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isDone := e.operation.IsDone()
+	if e.senderCount--; e.senderCount > 0 || e.pendingSyncCount > 0 && !isDone {
+		return
+	}
+	for _, notice := range e.notices {
+		e.coordinator.pool.NotifyLazily(notice.node, uint8(notice.request.GetType()), notice.body)
+	}
+	e.notices = nil
 	if isDone {
-		close(e.done)
+		e.closeDone.Do(func() { close(e.done) })
 	}
 }
 
 func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
-	call, isCall := message.request.(register.Call)
-	if !isCall {
-		pool.NotifyLazily(node, uint8(messageType), message.body)
-		return
-	}
+	call, _ := message.request.(register.Call)
 	sentAt := time.Since(e.startedAt)
 	pool.Send(node, uint8(messageType), transport.PriorityClient, message.body, func(body []byte, err error) {
 		reply := call.NewReply()
@@ -138,20 +156,26 @@ func (e *execution) NewBallot(floor register.Timestamp) register.Ballot {
 	return e.coordinator.newBallot(floor)
 }
 
-func (e *execution) Send(node placement.NodeID, call register.Call) { e.Notify(node, call) }
+func (e *execution) Send(node placement.NodeID, call register.Call) {
+	e.outbox = appendMessage(e.outbox, node, call)
+}
 
-// Notify queues request. Consecutive sends of one request share its encoding.
-func (e *execution) Notify(node placement.NodeID, request protocol.Request) {
+func (e *execution) Notify(node placement.NodeID, notice protocol.Request) {
+	e.notices = appendMessage(e.notices, node, notice)
+}
+
+// appendMessage adds request to queue. Consecutive sends of one request share its encoding.
+func appendMessage(queue []outgoingMessage, node placement.NodeID, request protocol.Request) []outgoingMessage {
 	message := outgoingMessage{node: node, request: request}
-	if count := len(e.outbox); count > 0 && e.outbox[count-1].request == request {
-		message.body = e.outbox[count-1].body
+	if count := len(queue); count > 0 && queue[count-1].request == request {
+		message.body = queue[count-1].body
 	} else {
 		message.body = codec.Encode(request)
 	}
-	if e.outbox == nil {
-		e.outbox = make([]outgoingMessage, 0, placement.ShareThreshold)
+	if queue == nil {
+		queue = make([]outgoingMessage, 0, placement.ShareThreshold)
 	}
-	e.outbox = append(e.outbox, message)
+	return append(queue, message)
 }
 
 func (e *execution) SetTimer(delay time.Duration) {

@@ -45,6 +45,8 @@ func (e *execution) sendStores(outbox []outgoingMessage, logErr error) {
 func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
 	e.mutex.Lock()
 	isDone := e.operation.IsDone()
+	e.senderCount++
+	defer e.finishSending()
 	if e.pendingSyncCount--; e.pendingSyncCount == 0 {
 		e.pausedTime += time.Since(e.startedAt) - e.pausedAt
 		if e.hasTimer && !isDone {
