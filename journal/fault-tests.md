@@ -94,3 +94,9 @@ rewrite is erased with the old version, so the test now holds it until that eras
 
 Neither test was changed. Of the open points above, an undecodable stripe is now counted once, by
 its owner, and a stalled client no longer spends spares.
+
+**A withdrawal overtook its prepare** (`TestTwoSitesDown`, once, on a loaded machine). A store to a
+dead node fails synchronously, so the writer gave up and withdrew in a nested step while the rest of
+its stores were still unsent. Their promises stayed, and the path refused reads until a third site
+returned. Notices now wait for the calls before them. The cause was found by reading; the simulation
+could not show it, because it has its own environment.

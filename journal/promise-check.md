@@ -91,3 +91,9 @@ Through 02a1631, no seed was excluded and no timeout of a checker raised. These 
 | b73afe8 | Orphans in destroyed handoff stripes were exempt | Reverted in 7870c3c |
 | e252133 | Three mutations that survive were removed from the list | Disclosed. The simulation does not verify those three rules |
 | b73afe8 | Faults begin only after the first start, which avoids seed 224 | Disclosed. a5ad974 fixes that bug, but the simulation still waits |
+
+## Repeat at b49bbe4
+
+The same recorder and checker, run by the lead on the merged code: 10,637 operations, 13 of 13
+checks pass, and 17 of 17 doctored records are rejected. The weak handoff test and the loosened
+simulation checker were tightened before that.
