@@ -100,3 +100,9 @@ dead node fails synchronously, so the writer gave up and withdrew in a nested st
 its stores were still unsent. Their promises stayed, and the path refused reads until a third site
 returned. Notices now wait for the calls before them. The cause was found by reading; the simulation
 could not show it, because it has its own environment.
+
+**`TestConcurrentUseDuringCompaction` ran for 7 minutes once**, beside 20 test clusters on one disk.
+It writes until compaction has copied a record. The stack showed the compactor at work and the
+directory held 13 MB, so the inferred cause is that it only ever removed fully dead segments. The
+writers now slow down after their 2,000 steps; the assertions are the same. No independent helper
+has checked this change.

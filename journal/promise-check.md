@@ -97,3 +97,5 @@ Through 02a1631, no seed was excluded and no timeout of a checker raised. These 
 The same recorder and checker, run by the lead on the merged code: 10,637 operations, 13 of 13
 checks pass, and 17 of 17 doctored records are rejected. The weak handoff test and the loosened
 simulation checker were tightened before that.
+
+It passed again at d2d4e72, after the last product change.

@@ -221,6 +221,11 @@ func TestConcurrentUseDuringCompaction(t *testing.T) {
 	for worker := range workerCount {
 		workers.Go(func() {
 			for step := 0; step < 2000 || s.GetStatistics().CompactedBytes == 0; step++ {
+				// Compaction prefers segments without live records. It copies one only after it
+				// has caught up, which unthrottled writers can prevent on a slow disk.
+				if step >= 2000 {
+					time.Sleep(5 * time.Millisecond)
+				}
 				// Record 0 of each worker is written once, so compaction moves it.
 				id := makeID(worker*recordsPerWorker + min(step, 1+step%(recordsPerWorker-1)))
 				expected := binary.AppendUvarint(makeValue(worker, 500), uint64(step))
