@@ -22,9 +22,11 @@ const (
 	RoleNode Role = iota + 1
 	RoleClient
 	RoleOperator
+	// RoleMonitor may request the status of nodes, and nothing else.
+	RoleMonitor
 )
 
-var roleNames = map[Role]string{RoleNode: "node", RoleClient: "client", RoleOperator: "operator"}
+var roleNames = map[Role]string{RoleNode: "node", RoleClient: "client", RoleOperator: "operator", RoleMonitor: "monitor"}
 
 func (r Role) String() string {
 	if name, isKnown := roleNames[r]; isKnown {

@@ -41,6 +41,9 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	if messageType == protocol.TypeRevocations {
 		return true // This is how a replaced node learns that it must stop.
 	}
+	if peer.Role == identity.RoleMonitor {
+		return messageType == protocol.TypeStatus
+	}
 	isNode := peer.Role == identity.RoleNode
 	if isNode && (!n.clusterMap.HasGroup(peer.Node.Group) || n.revocations.IsRevoked(peer) || n.epochs.IsSuperseded(*peer)) {
 		return false

@@ -57,8 +57,9 @@ type node struct {
 	messageLog *msglog.Writer
 	receipts   *msglog.Receipts
 
-	parked   parkedRequests
-	progress maintenanceProgress
+	parked    parkedRequests
+	progress  maintenanceProgress
+	resources resourceReader
 	// taskSlots bounds the goroutines that serve repair and catch-up requests.
 	taskSlots chan struct{}
 	// viewChanged wakes the catch-up loop.
@@ -120,6 +121,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		clusterMap: clusterMap, self: self, logger: logger, started: make(chan struct{}),
 		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
 	}
+	n.resources = resourceReader{startedAt: time.Now(), dataDirectory: settings.DataDirectory}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
 

@@ -22,6 +22,12 @@ func (n *node) getStatus() *status.Node {
 			OperatorRebuildItemCount: n.rebuild.GetStoredCount(),
 		},
 	}
+	report.Resources = n.resources.readResources(n.pool.GetCredentials())
+	for missingCount, stripeCount := range repairs.CountsByMissingShares {
+		if stripeCount > 0 {
+			report.MaxMissingShareCount = uint8(missingCount)
+		}
+	}
 	if view := n.epochs.GetView(); view != nil {
 		report.Epoch, report.Members, report.KeyFingerprint = view.Epoch, view.Members, view.KeyFingerprint
 	}

@@ -26,6 +26,8 @@ type Finding struct {
 	// those that await the move back to their home.
 	MissingCount, AwaitingCount int
 	IsUndecodable               bool
+	// MissingShareCount is an upper bound on the shares among the missing slots.
+	MissingShareCount int
 	// IsOwned is true if this member is the key's owner.
 	IsOwned bool
 	// IsHandoff is true in a handoff group, and AwaitsReturn if the stripe is also whole.
@@ -132,6 +134,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	for index, key := range keys {
 		stripe, isHeld := s.Replica.GetStripe(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
+			findings[index].MissingShareCount = placement.SharesPerStripe // Until the inventory succeeds.
 			task := &stripeTask{finding: &findings[index], status: StripeStatus{
 				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group), Incarnations: s.view.Incarnations,
 			}}
@@ -157,6 +160,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		task.plan = PlanRepair(&task.status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
+		finding.MissingShareCount = plan.GetMissingShareCount()
 		finding.IsOwned = getOwner(&task.status.Positions, s.view.Members) == s.Self.Member
 		finding.IsHandoff = task.status.Stripe.IsHandoff
 		finding.AwaitsReturn = finding.IsHandoff && finding.MissingCount == 0

@@ -56,6 +56,12 @@ type Plan struct {
 // GetMissingCount returns the number of slots that no member holds.
 func (p *Plan) GetMissingCount() int { return placement.SlotsPerStripe - p.Available.Count() }
 
+// GetMissingShareCount returns the number of shares that no member holds.
+func (p *Plan) GetMissingShareCount() int {
+	const shareSlots sharing.SlotSet = 1<<placement.SharesPerStripe - 1
+	return (shareSlots &^ p.Available).Count()
+}
+
 // HasWork reports whether the stripe differs from its intended state.
 func (p *Plan) HasWork() bool { return p.AwaitingCount > 0 || len(p.Releases) > 0 || p.NeedsBind }
 

@@ -28,6 +28,7 @@ type queue struct {
 
 type queueEntry struct {
 	missingCount, awaitingCount, failureCount uint8
+	missingShareCount                         uint8
 	isUndecodable                             bool
 	// isRequeued is true if the key was added again, perhaps during its step.
 	isRequeued bool
@@ -49,6 +50,9 @@ type Backlog struct {
 	UndecodableCount int
 	// ReturnCount counts the whole stripes that await the move to their primary group.
 	ReturnCount int
+	// CountsByMissingShares partitions StripeCount by [Finding.MissingShareCount].
+	// The status page derives the fewest shares of any secret from it.
+	CountsByMissingShares [placement.SharesPerStripe + 1]int
 }
 
 func (b *Backlog) addEntry(entry queueEntry, sign int) {
@@ -57,11 +61,13 @@ func (b *Backlog) addEntry(entry queueEntry, sign int) {
 		b.UndecodableCount += sign
 	}
 	b.StripeCount += sign
+	b.CountsByMissingShares[entry.missingShareCount] += sign
 }
 
 // updateEntry stores finding in entry.
 func (q *queue) updateEntry(entry queueEntry, finding *Finding) queueEntry {
 	entry.missingCount, entry.awaitingCount = uint8(finding.MissingCount), uint8(finding.AwaitingCount)
+	entry.missingShareCount = max(entry.missingShareCount, uint8(finding.MissingShareCount))
 	// All homes of an undecodable stripe keep it queued, so only its owner counts it.
 	if entry.isUndecodable = finding.IsUndecodable && finding.IsOwned; finding.IsUndecodable && !finding.IsOwned {
 		entry.awaitingCount = 0
@@ -85,8 +91,8 @@ func (q *queue) markReady(key placement.KeyID, entry queueEntry) {
 func (q *queue) addKey(finding *Finding) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	_, isPresent := q.entries[finding.Key]
-	if entry := q.updateEntry(queueEntry{isRequeued: isPresent}, finding); !isPresent {
+	previous, isPresent := q.entries[finding.Key]
+	if entry := q.updateEntry(queueEntry{isRequeued: isPresent, missingShareCount: previous.missingShareCount}, finding); !isPresent {
 		q.markReady(finding.Key, entry)
 	}
 }

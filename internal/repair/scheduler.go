@@ -70,8 +70,11 @@ func NewScheduler(agent *Agent, groupBytesPerSecond float64, delay time.Duration
 	return s
 }
 
-// AddKey queues key for inspection and repair. It does not block.
-func (s *Scheduler) AddKey(key placement.KeyID) { s.queue.addKey(&Finding{Key: key}) }
+// AddKey queues key for inspection and repair. It does not block. Until the
+// inspection, the stripe counts as lacking one share.
+func (s *Scheduler) AddKey(key placement.KeyID) {
+	s.queue.addKey(&Finding{Key: key, MissingShareCount: 1})
+}
 
 // RequestScan starts a scan of all keys, owned or not, after the node lost items
 // whose keys it does not know.

@@ -26,9 +26,10 @@ const (
 type Collector struct {
 	clusterMap *placement.Map
 	pool       *transport.Pool
+	history    ScanHistory
 }
 
-// OpenCollector returns a collector. settings must name an operator certificate.
+// OpenCollector returns a collector. settings must name an operator or monitor certificate.
 func OpenCollector(settings *config.Client) (*Collector, error) {
 	clusterMap, pool, err := coordinator.OpenPool(settings)
 	if err != nil {
@@ -71,7 +72,9 @@ func (c *Collector) Collect(ctx context.Context) (*Report, error) {
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	return NewReport(c.clusterMap, nodes), nil
+	report := NewReport(c.clusterMap, nodes)
+	c.history.RefineReport(report)
+	return report, nil
 }
 
 // WaitUntil collects reports until one satisfies isDone or timeout has passed,

@@ -47,6 +47,30 @@ func (c *Counters) addCounters(other *Counters) {
 	}
 }
 
+// Resources describe a node's process and machine.
+type Resources struct {
+	// StartUnixMicroseconds changes with each start of the node.
+	StartUnixMicroseconds        uint64 `json:"start_unix_microseconds"`
+	CertificateExpiryUnixSeconds uint64 `json:"certificate_expiry_unix_seconds"`
+	CPUMicroseconds              uint64 `json:"cpu_microseconds"`
+	// MemoryBytes is the memory that the Go runtime has mapped and not released.
+	MemoryBytes    uint64 `json:"memory_bytes"`
+	GoroutineCount uint64 `json:"goroutines"`
+	// The size of the data directory's file system is 0 if it is unknown.
+	FileSystemBytes          uint64 `json:"file_system_bytes"`
+	FileSystemAvailableBytes uint64 `json:"file_system_available_bytes"`
+}
+
+// Code implements [codec.Message].
+func (r *Resources) Code(c *codec.Codec) {
+	for _, field := range []*uint64{
+		&r.StartUnixMicroseconds, &r.CertificateExpiryUnixSeconds, &r.CPUMicroseconds, &r.MemoryBytes, &r.GoroutineCount,
+		&r.FileSystemBytes, &r.FileSystemAvailableBytes,
+	} {
+		codec.Uint(c, field)
+	}
+}
+
 // Node is one node's reply to a status request.
 type Node struct {
 	Incarnation placement.Incarnation `json:"incarnation"`
@@ -63,6 +87,9 @@ type Node struct {
 	DiskBytes      uint64 `json:"disk_bytes"`
 	SyncCount      uint64 `json:"syncs"`
 	IsDiskFull     bool   `json:"is_disk_full"`
+	// MaxMissingShareCount is the most shares that a stripe in the node's repair queue lacks.
+	MaxMissingShareCount uint8 `json:"max_missing_shares"`
+	Resources
 	Counters
 }
 
@@ -72,6 +99,8 @@ func (n *Node) Code(c *codec.Codec) {
 	n.Epoch.Code(c)
 	codec.Index(c, &n.Members, placement.AllMembers+1)
 	c.Array(n.KeyFingerprint[:])
+	codec.Index(c, &n.MaxMissingShareCount, placement.SharesPerStripe+1)
+	n.Resources.Code(c)
 	for _, flag := range []*bool{&n.IsCaughtUp, &n.IsScanComplete, &n.IsDiskFull} {
 		c.Bool(flag)
 	}

@@ -16,19 +16,27 @@ type Report struct {
 	IsHealthy          bool `json:"is_healthy"`
 	NodeCount          int  `json:"nodes"`
 	ReachableNodeCount int  `json:"reachable_nodes"`
+	// MinShareCount is a lower bound on the shares of any secret that reachable nodes hold.
+	MinShareCount int `json:"fewest_shares_lower_bound"`
 	Counters
 	Groups []Group `json:"groups"`
 }
 
 // Group is the state of one repair group.
 type Group struct {
-	ID   placement.GroupID `json:"id"`
-	Site string            `json:"site"`
+	ID        placement.GroupID `json:"id"`
+	Site      string            `json:"site"`
+	Region    string            `json:"region"`
+	SiteIndex int               `json:"site_index"`
 	// Epoch, KeyFingerprint and Members describe the installed epoch with the most members.
 	Epoch          string `json:"epoch"`
 	KeyFingerprint string `json:"key_fingerprint"`
 	Members        []int  `json:"members"`
 	IsServing      bool   `json:"is_serving"`
+	// IsScanComplete is true if the group serves, and its counters cover all its stripes.
+	IsScanComplete bool `json:"is_scan_complete"`
+	// MinShareCount is a lower bound on the shares of any stripe in the group.
+	MinShareCount int `json:"fewest_shares_lower_bound"`
 	// Problem is empty if every stripe of the group is whole.
 	Problem string `json:"problem,omitempty"`
 	Counters
@@ -42,6 +50,8 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	for index := range nodes {
 		id := placement.GroupID(index)
 		group := Group{ID: id, Site: clusterMap.Sites[clusterMap.GetSite(id)].Name, Members: []int{}, Nodes: nodes[index]}
+		group.SiteIndex = clusterMap.GetSite(id)
+		group.Region = clusterMap.Sites[group.SiteIndex].Region
 		report.ReachableNodeCount += group.judgeNodes()
 		report.addCounters(&group.Counters)
 		report.IsServing, report.IsHealthy = report.IsServing && group.IsServing, report.IsHealthy && group.Problem == ""
@@ -49,6 +59,7 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	}
 	// A handed-off stripe is whole. It can return only if all its homes are up.
 	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
+	report.boundShares(nil)
 	return report
 }
 
@@ -92,6 +103,7 @@ func (g *Group) judgeNodes() int {
 	case caughtUp != reachable:
 		g.Problem = fmt.Sprintf("%d nodes are catching up", (reachable &^ caughtUp).Count())
 	default:
+		g.IsScanComplete = scanned == reachable
 		g.IsServing, g.Problem = true, g.describeRepair((reachable &^ scanned).Count())
 	}
 	return reachable.Count()

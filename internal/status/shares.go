@@ -1,0 +1,91 @@
+package status
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"sharevault/internal/placement"
+)
+
+const (
+	// TotalShareCount is the number of shares of a write.
+	TotalShareCount = placement.StripeCount * placement.SharesPerStripe
+	// RequiredShareCount is the number of shares that a read combines.
+	RequiredShareCount = TotalShareCount / 2
+)
+
+// scanResult is a group's state when its scan was complete.
+type scanResult struct {
+	minShareCount int
+	// startTimes is 0 at each member that was unreachable.
+	startTimes [placement.GroupSize]uint64
+}
+
+// ScanHistory remembers the last complete scan of each group. The zero value is
+// empty. It is safe for concurrent use.
+type ScanHistory struct {
+	mutex   sync.Mutex
+	results map[placement.GroupID]scanResult
+}
+
+// RefineReport raises the share bounds of the groups in report that have no
+// complete scan, and records the scans of the others.
+func (h *ScanHistory) RefineReport(report *Report) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	report.boundShares(h.results)
+	if h.results == nil {
+		h.results = map[placement.GroupID]scanResult{}
+	}
+	for _, group := range report.Groups {
+		if !group.IsScanComplete {
+			continue
+		}
+		result := scanResult{minShareCount: group.MinShareCount}
+		for member, node := range group.Nodes {
+			if node != nil {
+				result.startTimes[member] = node.StartUnixMicroseconds
+			}
+		}
+		h.results[group.ID] = result
+	}
+}
+
+// boundShares sets each MinShareCount. The stripes of a write are in 4 different
+// sites, so the sum of the 4 lowest site bounds holds for every secret, wherever
+// a handoff or a range move has put its stripes.
+func (r *Report) boundShares(previousScans map[placement.GroupID]scanResult) {
+	siteBounds := map[int]int{}
+	for index := range r.Groups {
+		group := &r.Groups[index]
+		group.MinShareCount = group.boundShares(previousScans[group.ID])
+		if bound, isPresent := siteBounds[group.SiteIndex]; !isPresent || group.MinShareCount < bound {
+			siteBounds[group.SiteIndex] = group.MinShareCount
+		}
+	}
+	r.MinShareCount = 0
+	for _, bound := range slices.Sorted(maps.Values(siteBounds))[:min(placement.StripeCount, len(siteBounds))] {
+		r.MinShareCount += bound
+	}
+}
+
+// boundShares returns a lower bound on the shares of each stripe of g. After a
+// complete scan, every incomplete stripe is in a repair queue. Otherwise previous
+// applies: a member holds at most one slot of a stripe, so each that has not been
+// running and reachable from then until now costs at most one share.
+func (g *Group) boundShares(previous scanResult) int {
+	queueBound, historyBound := placement.SharesPerStripe, previous.minShareCount
+	for member, node := range g.Nodes {
+		if node != nil {
+			queueBound = min(queueBound, placement.SharesPerStripe-int(node.MaxMissingShareCount))
+		}
+		if node == nil || node.StartUnixMicroseconds != previous.startTimes[member] {
+			historyBound--
+		}
+	}
+	if g.IsScanComplete {
+		return queueBound
+	}
+	return max(min(queueBound, historyBound), 0)
+}
