@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
 	root.AddCommand(newCertificateCommand(), newTokenCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())
+	root.AddCommand(newMapServiceCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }

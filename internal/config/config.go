@@ -83,7 +83,9 @@ type Client struct {
 	// PartitionFile lists emulated network partitions. Only a local cluster
 	// without network namespaces sets it.
 	PartitionFile string `toml:"partition_file,omitempty"`
-	TLS           TLS    `toml:"tls"`
+	// MapServiceAddresses holds the host:port of each map server.
+	MapServiceAddresses []string `toml:"map_service_addresses,omitempty"`
+	TLS                 TLS      `toml:"tls"`
 }
 
 // DefaultMessageLogDirectory is the name of a client's default log directory.
@@ -106,6 +108,7 @@ func (c *Client) resolveFields(directory, keyPrefix string) error {
 		validateSourceAddress(keyPrefix+"source_address", c.SourceAddress),
 		resolveOptionalPath(directory, keyPrefix+"partition_file", &c.PartitionFile),
 		resolveOptionalPath(directory, keyPrefix+"revocation_file", &c.RevocationFile),
+		validateAddresses(keyPrefix+"map_service_addresses", c.MapServiceAddresses),
 		c.TLS.resolveFields(directory, keyPrefix+"tls."),
 	)
 }

@@ -43,9 +43,13 @@ const (
 // Each process has its own address, so the ports are constants. They are below
 // the ephemeral range.
 const (
-	nodePort    = 18201
-	gatewayPort = 18200
+	nodePort      = 18201
+	gatewayPort   = 18200
+	mapServerPort = 18210
 )
+
+// mapServerCount is the number of map servers, which are in the first sites.
+const mapServerCount = 3
 
 const settingsFormatVersion = 1
 
@@ -174,6 +178,9 @@ func (c *Cluster) getPath(elements ...string) string {
 func (c *Cluster) getListenAddress(s server) netip.AddrPort {
 	if s.isGateway {
 		return netip.AddrPortFrom(c.settings.Block.GetGatewayAddress(s.Site), gatewayPort)
+	}
+	if s.isMapServer {
+		return netip.AddrPortFrom(c.settings.Block.GetMapServerAddress(s.Site), mapServerPort)
 	}
 	return netip.AddrPortFrom(c.settings.Block.GetNodeAddress(s.Site, s.Group, s.Member), nodePort)
 }

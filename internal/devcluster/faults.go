@@ -31,10 +31,10 @@ func (c *Cluster) killServers(servers []server, wipe bool) error {
 	})
 }
 
-// runForNodes is like runInParallel, but skips gateways.
+// runForNodes is like runInParallel, but skips gateways and map servers.
 func runForNodes(servers []server, operation func(server) error) error {
 	return runInParallel(servers, func(s server) error {
-		if s.isGateway {
+		if !s.isNode() {
 			return nil
 		}
 		return operation(s)

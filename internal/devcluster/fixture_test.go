@@ -44,6 +44,8 @@ func TestMain(m *testing.M) {
 		err = runEchoNode(argument)
 	case "gateway":
 		err = runHealthGateway(argument)
+	case "map-service":
+		err = runIdleMapServer(argument)
 	case "dev":
 		var c *Cluster
 		if c, err = Open(argument); err == nil {
@@ -98,6 +100,14 @@ func runHealthGateway(configFile string) error {
 	}
 	handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 	return http.ListenAndServeTLS(gateway.ListenAddress, gateway.HTTPSCertificateFile, gateway.HTTPSKeyFile, handler)
+}
+
+func runIdleMapServer(configFile string) error {
+	mapServer, err := config.LoadMapServer(configFile)
+	if err != nil {
+		return err
+	}
+	return http.ListenAndServe(mapServer.ListenAddress, http.NotFoundHandler())
 }
 
 func newPool(client *config.Client) (*transport.Pool, error) {

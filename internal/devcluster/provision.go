@@ -68,6 +68,13 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 		if s.isGateway {
 			return c.createGateway(authority, s)
 		}
+		if s.isMapServer {
+			return errors.Join(
+				c.issueCertificate(authority, identity.Peer{Role: identity.RoleMapServer, Name: s.getName()}, s.getName()),
+				config.Save(c.getConfigFile(s), config.MapServer{
+					ListenAddress: c.getListenAddress(s).String(), DataDirectory: filepath.Join("..", dataDirectory, s.getName()), TLS: getTLSFiles("..", s.getName()),
+				}))
+		}
 		return c.createNode(authority, s, initializeDataDirectory)
 	})
 }
@@ -109,6 +116,9 @@ func (c *Cluster) newClientConfig(root, credentialsName, sourceAddress string) c
 		MapFile:       filepath.Join(root, mapFile),
 		SourceAddress: sourceAddress,
 		TLS:           getTLSFiles(root, credentialsName),
+	}
+	for site := range mapServerCount {
+		client.MapServiceAddresses = append(client.MapServiceAddresses, c.getListenAddress(newMapServer(site)).String())
 	}
 	if !c.settings.UseNamespaces {
 		client.PartitionFile = filepath.Join(root, partitionFile)

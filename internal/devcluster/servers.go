@@ -72,10 +72,14 @@ func (c *Cluster) startServer(s server) error {
 		return handle.Resume()
 	}
 	command := c.newCommand("gateway", "--config", c.getConfigFile(s))
-	if !s.isGateway {
+	switch {
+	case s.isMapServer:
+		command = c.newCommand("map-service", "--config", c.getConfigFile(s))
+		command.Env = append(command.Env, "GOMAXPROCS=1")
+	case s.isNode():
 		command = c.newCommand("node", "--config", c.getConfigFile(s))
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", nodeProcessorCount))
-	} else {
+	default:
 		processorCount := max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	}

@@ -12,7 +12,7 @@ import (
 // the index of the node's rack.
 type Node struct{ Site, Group, Member int }
 
-// Target is a site, a rack or a node. A site includes its gateway.
+// Target is a site, a rack or a node. A site includes its gateway and map server.
 type Target struct {
 	site int
 	// group and member are anyIndex if the target spans all of them.
@@ -67,11 +67,15 @@ func (t Target) String() string {
 
 func (t Target) isSite() bool { return t.group == anyIndex && t.member == anyIndex }
 
-// server is a node, or the gateway of Site.
+// server is a node, or the gateway or map server of Site.
 type server struct {
 	Node
-	isGateway bool
+	isGateway, isMapServer bool
 }
+
+func (s server) isNode() bool { return !s.isGateway && !s.isMapServer }
+
+func newMapServer(site int) server { return server{Node: Node{Site: site}, isMapServer: true} }
 
 func newNode(node Node) server   { return server{Node: node} }
 func newGateway(site int) server { return server{Node: Node{Site: site}, isGateway: true} }
@@ -81,6 +85,9 @@ func (s server) getName() string {
 	if s.isGateway {
 		return fmt.Sprintf("gateway-%d", s.Site)
 	}
+	if s.isMapServer {
+		return fmt.Sprintf("map-%d", s.Site)
+	}
 	return fmt.Sprintf("node-%d-%d-%d", s.Site, s.Group, s.Member)
 }
 
@@ -88,7 +95,7 @@ func (s server) getName() string {
 func (c *Cluster) listServers(target Target) ([]server, error) {
 	var servers []server
 	for _, candidate := range c.listAllServers() {
-		isSelectedNode := !candidate.isGateway &&
+		isSelectedNode := candidate.isNode() &&
 			(target.group == anyIndex || target.group == candidate.Group) && target.member == candidate.Member
 		if candidate.Site == target.site && (target.isSite() || isSelectedNode) {
 			servers = append(servers, candidate)
@@ -101,7 +108,7 @@ func (c *Cluster) listServers(target Target) ([]server, error) {
 	return servers, nil
 }
 
-// listAllServers returns all nodes, then all gateways.
+// listAllServers returns all nodes, then all gateways, then all map servers.
 func (c *Cluster) listAllServers() []server {
 	var servers []server
 	for _, node := range c.ListNodes() {
@@ -109,6 +116,9 @@ func (c *Cluster) listAllServers() []server {
 	}
 	for site := range c.settings.SiteCount {
 		servers = append(servers, newGateway(site))
+	}
+	for site := range mapServerCount {
+		servers = append(servers, newMapServer(site))
 	}
 	return servers
 }

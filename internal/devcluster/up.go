@@ -9,6 +9,7 @@ import (
 	"sharevault/internal/access"
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
+	"sharevault/internal/mapservice"
 	"sharevault/internal/node"
 	"sharevault/internal/status"
 	"sharevault/internal/token"
@@ -25,6 +26,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 			collector.Close()
 		}
 	}()
+	isMapServiceConfigured := false
 	return startCluster(ctx, options, services{
 		initializeDataDirectory: node.InitializeDataDirectory,
 		checkServing: func(ctx context.Context, c *Cluster) (err error) {
@@ -33,12 +35,28 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 					return err
 				}
 			}
+			if !isMapServiceConfigured {
+				if err := c.configureMapService(ctx); err != nil {
+					return err
+				}
+				isMapServiceConfigured = true
+			}
 			if err := checkServing(ctx, collector); err != nil {
 				return err
 			}
 			return c.ensureToken(ctx)
 		},
 	})
+}
+
+// configureMapService forms the map service, or adds its wiped servers again. It
+// does not wait for the first election.
+func (c *Cluster) configureMapService(ctx context.Context) error {
+	service, err := mapservice.OpenClient(c.GetOperatorConfigFile())
+	if err != nil {
+		return err
+	}
+	return service.ConfigureServers(ctx)
 }
 
 // ensureToken generates a gateway token unless tokenFile exists. A revoked token

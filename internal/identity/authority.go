@@ -74,7 +74,7 @@ func (a *Authority) Issue(peer Peer) (*Credentials, error) {
 }
 
 // IssueWithLifetime generates a key and a certificate that names peer and expires
-// after lifetime. Only a node's certificate is valid for a TLS server.
+// after lifetime. Only a node's or map server's certificate is valid for a TLS server.
 func (a *Authority) IssueWithLifetime(peer Peer, lifetime time.Duration) (*Credentials, error) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -137,7 +137,7 @@ func (a *Authority) certifyPeer(peer Peer, publicKey crypto.PublicKey, lifetime 
 	template := newTemplate("sharevault "+peer.Role.String(), lifetime)
 	template.URIs = []*url.URL{peer.formatURI()}
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if peer.Role == RoleNode {
+	if peer.Role == RoleNode || peer.Role == RoleMapServer {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	return a.signCertificate(template, publicKey)

@@ -24,9 +24,11 @@ const (
 	RoleOperator
 	// RoleMonitor may request the status of nodes, and nothing else.
 	RoleMonitor
+	// RoleMapServer runs the map service, and may send nothing to a node.
+	RoleMapServer
 )
 
-var roleNames = map[Role]string{RoleNode: "node", RoleClient: "client", RoleOperator: "operator", RoleMonitor: "monitor"}
+var roleNames = map[Role]string{RoleNode: "node", RoleClient: "client", RoleOperator: "operator", RoleMapServer: "map-server", RoleMonitor: "monitor"}
 
 func (r Role) String() string {
 	if name, isKnown := roleNames[r]; isKnown {

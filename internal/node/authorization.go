@@ -38,6 +38,9 @@ func newDenial(peer *identity.Peer, format string, arguments ...any) error {
 // may read shares, and only a member of this group may take part in its epochs
 // and repairs. [node.authorizeMessage] checks the content.
 func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
+	if peer.Role == identity.RoleMapServer {
+		return false
+	}
 	if messageType == protocol.TypeRevocations {
 		return true // This is how a replaced node learns that it must stop.
 	}

@@ -34,6 +34,7 @@ const (
 	hostSubnet      = subnetsPerBlock - 1
 
 	gatewayOffset   = 1   // in a site's subnet
+	mapServerOffset = 2   // in a site's subnet
 	firstNodeOffset = 10  // in a site's subnet
 	shellOffset     = 254 // in the host subnet; offset S+1 is the client of site S
 
@@ -110,6 +111,9 @@ func (b Block) GetNodeAddress(site, group, member int) netip.Addr {
 
 // GetGatewayAddress returns the address of the gateway of site.
 func (b Block) GetGatewayAddress(site int) netip.Addr { return b.getAddress(site, gatewayOffset) }
+
+// GetMapServerAddress returns the address of the map server of site.
+func (b Block) GetMapServerAddress(site int) netip.Addr { return b.getAddress(site, mapServerOffset) }
 
 // GetSiteClientAddress returns the source address with which a process outside
 // the cluster has the delays and partitions of site.

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/config"
+	"sharevault/internal/mapservice"
+)
+
+func newMapServiceCommand() *cobra.Command {
+	var configFile string
+	command := &cobra.Command{
+		Use:   "map-service --config FILE",
+		Short: "Run one of the servers that keep the cluster map",
+		Long: "Run one map server until SIGTERM. Only changes of the cluster map need the service.\n" +
+			"A server with an empty disk waits for `sharevault map-service configure`.",
+		Example: "  sharevault map-service --config /etc/sharevault/config/map-0.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.LoadMapServer(configFile)
+			if err != nil {
+				return err
+			}
+			return runMapServer(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		},
+	}
+	command.Flags().StringVar(&configFile, "config", "", "map server configuration file")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	command.AddCommand(newMapServiceConfigureCommand(), newMapServiceStatusCommand())
+	return command
+}
+
+func runMapServer(ctx context.Context, settings *config.MapServer, logger *slog.Logger) error {
+	credentials, err := settings.TLS.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", settings.ListenAddress)
+	if err != nil {
+		return err
+	}
+	server, err := mapservice.StartServer(mapservice.ServerOptions{
+		Credentials: credentials, DataDirectory: settings.DataDirectory, Listener: listener,
+		Address: cmp.Or(settings.AdvertisedAddress, settings.ListenAddress), Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return server.Close()
+}
+
+func newMapServiceConfigureCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:   "configure",
+		Short: "Make the servers in map_service_addresses the voters of the map service",
+		Long: "Add new and wiped servers to the map service, and remove those that map_service_addresses\n" +
+			"no longer lists. If no server has state, form a new service. Every listed server must run.",
+		Example: "  sharevault map-service configure --dir cluster",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
+			if err != nil {
+				return err
+			}
+			if err := service.ConfigureServers(command.Context()); err != nil {
+				return err
+			}
+			version, _, err := service.Get(command.Context())
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "the map service is configured and holds version %d\n", version)
+			}
+			return err
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
+
+func newMapServiceStatusCommand() *cobra.Command {
+	var flags clientFlags
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the role and version of each map server",
+		Long:    "Show each map server. The exit code is 0 only if all are voters and one is the leader.",
+		Example: "  sharevault map-service status --dir cluster --json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
+			if err != nil {
+				return err
+			}
+			statuses := service.ListServers(command.Context())
+			var text strings.Builder
+			hasLeader, areAllVoters := false, true
+			for _, status := range statuses {
+				isVoter := slices.Contains(status.Voters, status.Member)
+				hasLeader, areAllVoters = hasLeader || status.IsLeader, areAllVoters && isVoter
+				switch {
+				case status.Error != "":
+					fmt.Fprintf(&text, "%s: unreachable: %s\n", status.Address, status.Error)
+				case status.IsLeader:
+					fmt.Fprintf(&text, "%s: leader, version %d\n", status.Address, status.Version)
+				case isVoter:
+					fmt.Fprintf(&text, "%s: follower, version %d\n", status.Address, status.Version)
+				default:
+					fmt.Fprintf(&text, "%s: not a voter; run `sharevault map-service configure`\n", status.Address)
+				}
+			}
+			if err := printReport(command.OutOrStdout(), isJSON, statuses, text.String()); err != nil || hasLeader && areAllVoters {
+				return err
+			}
+			return errors.New("the map service is not healthy")
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}

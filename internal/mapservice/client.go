@@ -1,0 +1,205 @@
+package mapservice
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+)
+
+const (
+	// attemptTimeout bounds one request to one server, and operationTimeout all
+	// attempts of an operation whose context has no earlier deadline.
+	attemptTimeout   = 3 * time.Second
+	operationTimeout = 30 * time.Second
+	retryDelay       = 100 * time.Millisecond
+)
+
+// ErrUnavailable reports that no leader answered in time. An update that fails
+// with it may have been applied.
+var ErrUnavailable = errors.New("the map service is unavailable")
+
+// Client calls the map service. It keeps no connection between calls, and is
+// safe for concurrent use.
+type Client struct {
+	addresses  []string
+	httpClient *http.Client
+	// leaderIndex is the index of the address that answered last.
+	leaderIndex atomic.Int64
+}
+
+// NewClient returns a client of the servers at addresses, each a host:port.
+func NewClient(credentials *identity.Credentials, addresses []string) *Client {
+	return &Client{addresses: slices.Clone(addresses), httpClient: &http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout) // The transport detaches a dial from its request.
+			defer cancel()
+			return dialServer(ctx, credentials, Member{Address: address}, apiProtocol)
+		},
+	}}}
+}
+
+// OpenClient returns a client with the credentials and addresses of a client or
+// operator configuration file.
+func OpenClient(configFile string) (*Client, error) {
+	settings, err := config.LoadClient(configFile)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := settings.TLS.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(credentials, settings.MapServiceAddresses), nil
+}
+
+// Get returns the latest document and its version. Version 0 is the empty state.
+func (c *Client) Get(ctx context.Context) (version uint64, document []byte, err error) {
+	var reply documentReply
+	err = c.callLeader(ctx, documentPath, nil, &reply)
+	return reply.Version, reply.Document, err
+}
+
+// CompareAndSet stores document as version expectedVersion+1, or fails with
+// [ErrConflict] if expectedVersion is not the current version. It needs the
+// operator role.
+func (c *Client) CompareAndSet(ctx context.Context, expectedVersion uint64, document []byte) error {
+	if len(document) > MaxDocumentSize {
+		return fmt.Errorf("document has %d bytes, expected at most %d", len(document), MaxDocumentSize)
+	}
+	request := update{FormatVersion: formatVersion, RequestID: rand.Text(), ExpectedVersion: expectedVersion, Document: document}
+	return c.callLeader(ctx, documentPath, request, &struct{}{})
+}
+
+// ListServers returns the status of each address, in their order.
+func (c *Client) ListServers(ctx context.Context) []ServerStatus {
+	statuses := make([]ServerStatus, len(c.addresses))
+	var calls sync.WaitGroup
+	for index, address := range c.addresses {
+		calls.Go(func() {
+			if err := c.callServer(ctx, address, statusPath, nil, &statuses[index]); err != nil {
+				statuses[index] = ServerStatus{Member: Member{Address: address}, Error: err.Error()}
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+// ConfigureServers makes the servers at the client's addresses the voters of the
+// service. If none of them has state, it forms a new service. Otherwise a majority
+// of the previous voters must run. It is idempotent, and needs the operator role
+// and an answer from every address.
+func (c *Client) ConfigureServers(ctx context.Context) error {
+	if len(c.addresses) != 3 && len(c.addresses) != 5 {
+		return fmt.Errorf("map_service_addresses has %d addresses, expected 3 or 5", len(c.addresses))
+	}
+	statuses := c.ListServers(ctx)
+	var members []Member
+	hasState := false
+	for _, status := range statuses {
+		if status.Error != "" {
+			return fmt.Errorf("%w: %s", ErrUnavailable, status.Error)
+		}
+		members = append(members, status.Member)
+		hasState = hasState || len(status.Voters) > 0
+	}
+	if !hasState {
+		return c.callServer(ctx, c.addresses[0], bootstrapPath, members, &struct{}{})
+	}
+	if !slices.ContainsFunc(statuses, func(status ServerStatus) bool { return !status.HasVoters(members) }) {
+		return nil
+	}
+	return c.callLeader(ctx, membersPath, members, &struct{}{})
+}
+
+// HasVoters reports whether members are exactly the voters that the server knows.
+func (s ServerStatus) HasVoters(members []Member) bool {
+	return len(s.Voters) == len(members) && !slices.ContainsFunc(members, func(member Member) bool { return !slices.Contains(s.Voters, member) })
+}
+
+// callLeader tries the servers in turn, because only the leader answers.
+func (c *Client) callLeader(ctx context.Context, path string, request, reply any) error {
+	if len(c.addresses) == 0 {
+		return fmt.Errorf("%w: map_service_addresses is empty", ErrUnavailable)
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	failures := make([]error, len(c.addresses))
+	for firstIndex := int(c.leaderIndex.Load()); ; {
+		for offset := range c.addresses {
+			index := (firstIndex + offset) % len(c.addresses)
+			err := c.callServer(ctx, c.addresses[index], path, request, reply)
+			if _, isFinal := errors.AsType[*refusalError](err); err == nil || isFinal {
+				c.leaderIndex.Store(int64(index))
+				return err
+			}
+			if ctx.Err() == nil || failures[index] == nil {
+				failures[index] = err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// refusalError is a server's error of a class in errorStatusCodes.
+type refusalError struct {
+	class   error
+	message string
+}
+
+func (e *refusalError) Error() string { return e.message }
+func (e *refusalError) Unwrap() error { return e.class }
+
+// callServer sends a GET if request is nil, and a POST otherwise.
+func (c *Client) callServer(ctx context.Context, address, path string, request, reply any) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	method, body := http.MethodGet, []byte(nil)
+	if request != nil {
+		method = http.MethodPost
+		if body, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxBodySize)); err != nil {
+		return fmt.Errorf("%s: %w", address, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return json.Unmarshal(body, reply)
+	}
+	message := strings.TrimSpace(string(body))
+	for class, statusCode := range errorStatusCodes {
+		if statusCode == response.StatusCode {
+			return &refusalError{class: class, message: message}
+		}
+	}
+	return fmt.Errorf("%s: %s", address, message)
+}

@@ -1,0 +1,138 @@
+package mapservice
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"sharevault/internal/identity"
+)
+
+// One port serves both protocols, selected by their ALPN names.
+const (
+	apiProtocol  = "http/1.1"
+	raftProtocol = "sharevault-raft/1"
+)
+
+// A Member is one data directory of a server. Its ID is random, so a server that
+// lost its disk, and with it its votes, never counts as the same voter.
+type Member struct {
+	ID      string `json:"id"`
+	Address string `json:"address"`
+}
+
+// getRaftAddress includes the ID, because Raft passes only the address to a dialer.
+func (m Member) getRaftAddress() raft.ServerAddress {
+	return raft.ServerAddress(m.ID + "@" + m.Address)
+}
+
+func parseRaftAddress(address raft.ServerAddress) Member {
+	id, hostPort, _ := strings.Cut(string(address), "@")
+	return Member{ID: id, Address: hostPort}
+}
+
+func newTLSConfig(credentials *identity.Snapshot, protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{credentials.GetTLSCertificate()},
+		NextProtos:             protocols,
+		SessionTicketsDisabled: true,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ClientCAs:              credentials.Authorities,
+	}
+}
+
+// dialServer connects to a holder of the map server role. It sends member.ID,
+// which may be empty, as the TLS server name.
+func dialServer(ctx context.Context, credentials *identity.Credentials, member Member, protocol string) (net.Conn, error) {
+	snapshot := credentials.GetSnapshot()
+	config := newTLSConfig(snapshot, protocol)
+	config.ServerName = member.ID
+	config.InsecureSkipVerify = true //nolint:gosec // The certificate names no host; VerifyConnection verifies the chain.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		peer, err := snapshot.VerifyPeer(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
+		if err == nil && peer.Role != identity.RoleMapServer {
+			return fmt.Errorf("%s is %v, expected the role %v", member.Address, peer, identity.RoleMapServer)
+		}
+		return err
+	}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", member.Address)
+}
+
+// streamLayer implements [raft.StreamLayer] with connections that the HTTP server accepts.
+type streamLayer struct {
+	credentials *identity.Credentials
+	self        Member
+	accepted    chan net.Conn
+	ctx         context.Context
+	cancel      context.CancelFunc
+}
+
+func newStreamLayer(credentials *identity.Credentials, self Member) *streamLayer {
+	layer := &streamLayer{credentials: credentials, self: self, accepted: make(chan net.Conn)}
+	layer.ctx, layer.cancel = context.WithCancel(context.Background())
+	return layer
+}
+
+// serveConnection passes conn to Raft if a map server dialed this member. The HTTP
+// server closes conn when it returns.
+func (l *streamLayer) serveConnection(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+	state := conn.ConnectionState()
+	peer, err := identity.ParsePeer(state.PeerCertificates[0])
+	if err != nil || peer.Role != identity.RoleMapServer || state.ServerName != l.self.ID {
+		return
+	}
+	ctx, cancel := context.WithDeadline(l.ctx, state.PeerCertificates[0].NotAfter)
+	defer cancel()
+	select {
+	case l.accepted <- &notifyingConn{Conn: conn, onClose: sync.OnceFunc(cancel)}:
+		<-ctx.Done()
+	case <-ctx.Done():
+	}
+}
+
+type notifyingConn struct {
+	net.Conn
+	onClose func()
+}
+
+func (c *notifyingConn) Close() error {
+	defer c.onClose()
+	return c.Conn.Close()
+}
+
+func (l *streamLayer) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.accepted:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *streamLayer) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (l *streamLayer) Addr() net.Addr { return memberAddress(l.self.getRaftAddress()) }
+
+func (l *streamLayer) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, timeout)
+	defer cancel()
+	_ = l.credentials.ReloadFiles() // The previous certificate stays after an error.
+	return dialServer(ctx, l.credentials, parseRaftAddress(address), raftProtocol)
+}
+
+type memberAddress string
+
+func (memberAddress) Network() string  { return raftProtocol }
+func (a memberAddress) String() string { return string(a) }
