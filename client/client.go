@@ -20,6 +20,7 @@ import (
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
 	"sharevault/internal/transport"
+	"sharevault/internal/writerkey"
 )
 
 // DefaultTimeout bounds an operation whose context has no deadline.
@@ -30,6 +31,7 @@ type Client struct {
 	clusterMap                      *placement.Map
 	pool                            *transport.Pool
 	coordinator                     *coordinator.Coordinator
+	writerKeys                      *writerkey.RingFile
 	readContention, writeContention *contentionTable
 }
 
@@ -45,12 +47,19 @@ func Open(configFile string) (*Client, error) {
 
 // OpenConfig is [Open] for a configuration that is already loaded.
 func OpenConfig(settings *config.Client) (*Client, error) {
+	writerKeys, err := openWriterKeys(settings)
+	if err != nil {
+		return nil, err
+	}
 	opened, err := coordinator.Open(settings)
 	if err != nil {
 		return nil, err
 	}
+	opened.GetPool().StartPeriodicTask(writerkey.ReloadInterval, func(context.Context) {
+		_ = writerKeys.ReloadRing() // A read that lacks a key reports the error.
+	})
 	return &Client{
-		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened,
+		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
 		readContention: newContentionTable(), writeContention: newContentionTable(),
 	}, nil
 }
@@ -82,7 +91,8 @@ func (c *Client) Connect(ctx context.Context) {
 
 // Get returns the latest version of path. It fails with [ErrNotFound], or with
 // [ErrUnavailable] if it cannot prove which version is the latest or cannot
-// collect 8 of its shares.
+// collect 8 of its shares. It returns only a value that a holder of a writer key
+// wrote to path; see [ErrUnauthenticated].
 func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	if err := c.checkPermission(access.Read, path); err != nil {
 		return Secret{}, err
@@ -101,7 +111,11 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	case !result.Value.HasSecret():
 		return Secret{}, &DeletedError{Metadata: metadata, DeletedAt: convertTimestamp(result.Value.DeletedAt)}
 	}
-	return Secret{Metadata: metadata, Value: result.Secret}, nil
+	envelope, err := c.authenticateValue(path, result.Value.WriteID, result.Secret)
+	if err != nil {
+		return Secret{}, err
+	}
+	return Secret{Metadata: metadata, Value: envelope.Value, WriterKeyID: envelope.KeyID.String()}, nil
 }
 
 // Put stores value as the next version of path. It returns after 16 shares and
@@ -175,7 +189,7 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 	var split *sharing.Split
 	if command.Kind == register.CommandPut {
 		var err error
-		if split, err = sharing.SplitSecret(rand.Reader, path, command.WriteID, value); err != nil {
+		if split, err = c.splitValue(path, command.WriteID, value); err != nil {
 			return register.WriterResult{}, err
 		}
 		defer split.Clear()

@@ -14,6 +14,9 @@ var (
 	ErrConflict = errors.New("check-and-set conflict")
 	// ErrUnavailable reports a refusal. A refused write never takes effect.
 	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrUnauthenticated accompanies [ErrUnavailable] if a read finds a value that no
+	// key in writer_key_file authenticates: a node forged it, or the file is outdated.
+	ErrUnauthenticated = errors.New("unauthenticated value")
 	// ErrIndeterminate reports a write that may or may not take effect.
 	ErrIndeterminate = errors.New("write outcome indeterminate")
 	// ErrPermissionDenied reports an operation that the client's certificate does

@@ -26,6 +26,8 @@ type Metadata struct {
 type Secret struct {
 	Metadata
 	Value []byte
+	// WriterKeyID names the writer key that authenticates Value.
+	WriterKeyID string
 }
 
 // ValidatePath returns an [ErrInvalidPath] unless path is UTF-8 of at most

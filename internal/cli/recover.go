@@ -15,11 +15,13 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/recovery"
 	"sharevault/internal/sharing"
+	"sharevault/internal/writerkey"
 )
 
 type recoverFlags struct {
 	keyPaths                       []string
 	mapFile, path, writeID, output string
+	writerKeyFile                  string
 	recoversAll                    bool
 }
 
@@ -37,6 +39,7 @@ func newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "node key file, or directory of them; repeatable")
+	command.Flags().StringVar(&flags.writerKeyFile, "writer-keys", "", "writer key ring; without it, the writer of each value is unverified")
 	command.Flags().StringVar(&flags.mapFile, "map", "", "cluster map file; lets errors name the nodes that hold missing shares")
 	command.Flags().StringVar(&flags.path, "path", "", "path of the secret to recover")
 	command.Flags().StringVar(&flags.writeID, "write-id", "", "with --path: recover this write, even if it is superseded, deleted or uncommitted")
@@ -81,6 +84,11 @@ func (f *recoverFlags) runRecovery(ctx context.Context, directories []string, st
 	}
 	disks := recovery.OpenDisks(directories, keys, clusterMap)
 	defer func() { err = errors.Join(err, disks.Close()) }()
+	if f.writerKeyFile == "" {
+		fmt.Fprintln(stderr, "the writer is unverified: without --writer-keys, a value that a node forged is not detected")
+	} else if disks.WriterKeys, err = writerkey.LoadRing(f.writerKeyFile); err != nil {
+		return err
+	}
 	printRecoveryDisks(stderr, disks)
 	if disks.CountUsable() == 0 {
 		return fmt.Errorf("none of the %d data directories is usable", len(directories))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"sharevault/internal/recovery/recoverytest"
 	"sharevault/internal/register"
+	"sharevault/internal/writerkey"
 )
 
 func TestRecoverCommand(t *testing.T) {
@@ -20,6 +22,10 @@ func TestRecoverCommand(t *testing.T) {
 	cluster.Stop()
 	directories := cluster.ListDirectories(slices.Collect(cluster.Map.AllNodes())...)
 	outputFile := filepath.Join(t.TempDir(), "secret")
+	ringFile, otherRingFile := filepath.Join(t.TempDir(), "ring"), filepath.Join(t.TempDir(), "ring")
+	if err := errors.Join(cluster.WriterKeys.Save(ringFile), writerkey.CreateRing(otherRingFile)); err != nil {
+		t.Fatal(err)
+	}
 	testCases := []struct {
 		flags                          []string
 		expectedExitCode               int
@@ -28,6 +34,9 @@ func TestRecoverCommand(t *testing.T) {
 		{[]string{"--path", "live"}, 0, secret, "freshness is unverified"},
 		{[]string{"--path", "live", "--output", outputFile}, 0, "", `recovered version 1 of "live" (committed)`},
 		{[]string{"--path", "live", "--output", outputFile}, exitFailure, "", "file exists"},
+		{[]string{"--path", "live"}, 0, secret, "the writer is unverified"},
+		{[]string{"--path", "live", "--writer-keys", ringFile}, 0, secret, "recovered version 1"},
+		{[]string{"--path", "live", "--writer-keys", otherRingFile}, exitFailure, "", "writer key is not in the key ring"},
 		{[]string{"--path", "deleted"}, exitNotFound, "", "is deleted"},
 		{[]string{"--path", "absent"}, exitNotFound, "", "no version"},
 		{[]string{"--path", "live", "--write-id", "12"}, exitFailure, "", "32 hexadecimal digits"},

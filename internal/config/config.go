@@ -71,6 +71,9 @@ func (n *Node) resolveFields(directory string) error {
 // Client configures a client or an operator.
 type Client struct {
 	MapFile string `toml:"map_file"`
+	// WriterKeyFile is the key ring that authenticates values. Every process that
+	// reads or writes a secret or the token table needs it.
+	WriterKeyFile string `toml:"writer_key_file,omitempty"`
 	// MessageLogDirectory receives one chain of log files for each process. If it is
 	// empty, it is [DefaultMessageLogDirectory] beside MapFile.
 	MessageLogDirectory string `toml:"message_log_directory,omitempty"`
@@ -104,6 +107,7 @@ func (c *Client) GetRevocationFile() string {
 func (c *Client) resolveFields(directory, keyPrefix string) error {
 	return errors.Join(
 		resolvePath(directory, keyPrefix+"map_file", &c.MapFile),
+		resolveOptionalPath(directory, keyPrefix+"writer_key_file", &c.WriterKeyFile),
 		resolveOptionalPath(directory, keyPrefix+"message_log_directory", &c.MessageLogDirectory),
 		validateSourceAddress(keyPrefix+"source_address", c.SourceAddress),
 		resolveOptionalPath(directory, keyPrefix+"partition_file", &c.PartitionFile),

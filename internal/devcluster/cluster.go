@@ -36,6 +36,7 @@ const (
 	runDirectory     = "run"
 	snapshotRoot     = "snapshots"
 	authorityKeyFile = keyDirectory + "/ca.key"
+	writerKeyFile    = keyDirectory + "/writer.keys"
 	partitionFile    = runDirectory + "/partitions.json"
 	counterFile      = runDirectory + "/traffic"
 )

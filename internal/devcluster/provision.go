@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/topology"
+	"sharevault/internal/writerkey"
 )
 
 // ownedEntries are the names that a cluster creates in its directory.
@@ -54,6 +55,7 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 		os.Mkdir(c.getPath(logDirectory), 0o700),
 		os.Mkdir(c.getPath(runDirectory), 0o700),
 		authority.Save(c.getPath(authorityFile), c.getPath(authorityKeyFile)),
+		writerkey.CreateRing(c.getPath(writerKeyFile)),
 		c.createMap(sites.Sites),
 		c.createClients(authority),
 	)
@@ -114,6 +116,7 @@ func (c *Cluster) createClients(authority *identity.Authority) error {
 func (c *Cluster) newClientConfig(root, credentialsName, sourceAddress string) config.Client {
 	client := config.Client{
 		MapFile:       filepath.Join(root, mapFile),
+		WriterKeyFile: filepath.Join(root, writerKeyFile),
 		SourceAddress: sourceAddress,
 		TLS:           getTLSFiles(root, credentialsName),
 	}

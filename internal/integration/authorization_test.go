@@ -34,7 +34,7 @@ func (c *cluster) createRestrictedPeer(grants string) identity.Peer {
 }
 
 func (c *cluster) createPeerConfig(peer identity.Peer) *config.Client {
-	return &config.Client{MapFile: c.getFile("cluster.json"), TLS: c.createCertificate(peer)}
+	return &config.Client{MapFile: c.getFile("cluster.json"), WriterKeyFile: c.getFile(writerKeyFileName), TLS: c.createCertificate(peer)}
 }
 
 func (c *cluster) openConfiguredClient(settings *config.Client) *client.Client {

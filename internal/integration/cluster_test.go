@@ -28,6 +28,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/status"
 	"sharevault/internal/store/storetest"
+	"sharevault/internal/writerkey"
 )
 
 const (
@@ -40,7 +41,8 @@ const (
 	// noRepair is a repair delay that no test outlasts.
 	noRepair = time.Hour
 	// clientName is in every client and operator certificate.
-	clientName = "test"
+	clientName        = "test"
+	writerKeyFileName = "writer.keys"
 )
 
 // clusterSlots bounds the clusters that run at the same time. The process holds both
@@ -152,6 +154,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c.authority, err = identity.NewAuthority()
 	checkError(t, err)
 	checkError(t, c.authority.Save(c.getFile("ca.pem"), c.getFile("ca.key")))
+	checkError(t, writerkey.CreateRing(c.getFile(writerKeyFileName)))
 	c.createMap()
 	t.Cleanup(func() {
 		c.killNodes(c.listNodes()...)
@@ -242,11 +245,17 @@ func getTestPeer(role identity.Role) identity.Peer {
 
 // createClientConfig returns a configuration that ignores partitions if sourceAddress is empty.
 func (c *cluster) createClientConfig(role identity.Role, sourceAddress string) *config.Client {
-	settings := &config.Client{MapFile: c.getFile("cluster.json"), TLS: c.createCertificate(getTestPeer(role))}
+	settings := c.createPeerConfig(getTestPeer(role))
 	if sourceAddress != "" {
 		settings.SourceAddress, settings.PartitionFile = sourceAddress, c.getFile(partitionFileName)
 	}
 	return settings
+}
+
+func (c *cluster) loadWriterKeys() *writerkey.Ring {
+	ring, err := writerkey.LoadRing(c.getFile(writerKeyFileName))
+	checkError(c.t, err)
+	return ring
 }
 
 func (c *cluster) openClient(sourceAddress string) *client.Client {

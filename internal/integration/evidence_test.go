@@ -272,7 +272,7 @@ func (f *evidenceFixture) attemptReconstruction(t *testing.T) {
 			}
 			// The positive control: the same method succeeds with two groups.
 			secret, err := sharing.CombineShares(path, writeID, f.deriveShares(t, writeID, f.getLayout(path).Primaries[1:3]...))
-			isRecovered = isRecovered || err == nil && bytes.Equal(secret, value)
+			isRecovered = isRecovered || err == nil && bytes.Equal(secret, f.loadWriterKeys().SealValue(path, writeID, value))
 		}
 		if !isRecovered {
 			t.Errorf("the captures of two groups do not yield %s", path)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"sharevault/client"
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -48,7 +49,7 @@ func (c *cluster) waitUntilUndecodable(stripeCount int) {
 func TestRebuildRestoresReplacedSiteUnderLoad(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	secrets := c.createSecrets("site", 24, smallSecretSize)
-	for path, value := range c.createSecrets("largest", 1, sharing.MaxSecretSize) {
+	for path, value := range c.createSecrets("largest", 1, client.MaxSecretSize) {
 		secrets[path] = value
 	}
 	lostCount := len(secrets)

@@ -24,7 +24,7 @@ import (
 func (c *cluster) runWriter(ctx context.Context, path string, value []byte, birth time.Time, wrap func(register.Environment) register.Environment) register.WriterResult {
 	timestamp := register.Timestamp(birth.UnixMicro())
 	command := register.Command{Kind: register.CommandPut, WriteID: sharing.WriteID(generateValue(len(sharing.WriteID{}))), Birth: timestamp, IssuedAt: timestamp}
-	split, err := sharing.SplitSecret(rand.Reader, path, command.WriteID, value)
+	split, err := sharing.SplitSecret(rand.Reader, path, command.WriteID, c.loadWriterKeys().SealValue(path, command.WriteID, value))
 	checkError(c.t, err)
 	return c.getCoordinator().Write(ctx, func(environment register.Environment) *register.Writer {
 		return register.NewWriter(wrap(environment), c.clusterMap, path, command, split, false)

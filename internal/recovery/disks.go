@@ -15,6 +15,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
 	"sharevault/internal/store"
+	"sharevault/internal/writerkey"
 )
 
 // maxKeyFileSize excludes large files from the search for keys in a directory.
@@ -77,6 +78,8 @@ type Disk struct {
 
 // DiskSet is a set of data directories, open for reading.
 type DiskSet struct {
+	// WriterKeys, if set, must authenticate each recovered secret.
+	WriterKeys *writerkey.Ring
 	// Disks has one entry for each directory, usable or not.
 	Disks []*Disk
 

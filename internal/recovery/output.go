@@ -69,10 +69,11 @@ func (s *DiskSet) CheckOutputPath(path string) error {
 type ManifestEntry struct {
 	Path string `json:"path"`
 	// Status is "recovered", "deleted" or "failed".
-	Status      string `json:"status"`
-	Version     uint64 `json:"version"`
-	WriteID     string `json:"write_id"`
-	IsCommitted bool   `json:"committed"`
+	Status           string `json:"status"`
+	Version          uint64 `json:"version"`
+	WriteID          string `json:"write_id"`
+	IsCommitted      bool   `json:"committed"`
+	IsWriterVerified bool   `json:"writer_verified"`
 	// File is relative to the output directory.
 	File     string   `json:"file,omitempty"`
 	Error    string   `json:"error,omitempty"`
@@ -101,7 +102,7 @@ func (s *DiskSet) ExportAll(ctx context.Context, outputDirectory string, manifes
 	err := s.RecoverAll(ctx, func(result *Result) error {
 		entry := ManifestEntry{
 			Path: result.Path, Version: result.Version, WriteID: hex.EncodeToString(result.WriteID[:]),
-			IsCommitted: result.IsCommitted, Warnings: result.Warnings,
+			IsCommitted: result.IsCommitted, IsWriterVerified: result.IsWriterVerified, Warnings: result.Warnings,
 		}
 		var counter *int
 		switch {

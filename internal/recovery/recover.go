@@ -11,6 +11,7 @@ import (
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
+	"sharevault/internal/writerkey"
 )
 
 var (
@@ -34,7 +35,9 @@ type Result struct {
 	IsCommitted bool
 	// Secret is set if Err is nil.
 	Secret []byte
-	Err    error
+	// IsWriterVerified is true if a key in [DiskSet.WriterKeys] authenticates Secret.
+	IsWriterVerified bool
+	Err              error
 	// Warnings describe evidence that another version may be the current one.
 	Warnings []string
 }
@@ -46,6 +49,7 @@ func (s *DiskSet) RecoverSecret(ctx context.Context, path string, writeID sharin
 	if writeID != (sharing.WriteID{}) {
 		result := &Result{Path: path, WriteID: writeID}
 		result.Secret, result.Err = combineShares(path, writeID, s.collectShares(writeID))
+		s.openEnvelope(result, writeID)
 		return result
 	}
 	key, err := s.findKey(ctx, path)
@@ -127,8 +131,27 @@ func (s *DiskSet) recoverRecord(record *mergedRecord, undecided []register.ItemH
 		if result.Secret, result.Err = combineShares(record.Path, latest.WriteID, shares); result.Err != nil {
 			result.Err = fmt.Errorf("version %d: %w; %s", latest.Version, result.Err, s.describeMissingKeys(record.key, &latest.Value, shares))
 		}
+		s.openEnvelope(result, latest.WriteID)
 	}
 	return result
+}
+
+// openEnvelope replaces the combined shares in result by the value in them.
+// writeID is the ID under which the value was first split.
+func (s *DiskSet) openEnvelope(result *Result, writeID sharing.WriteID) {
+	if result.Err != nil {
+		return
+	}
+	envelope, err := writerkey.ParseEnvelope(result.Secret)
+	if err == nil && s.WriterKeys != nil {
+		err = s.WriterKeys.VerifyEnvelope(result.Path, writeID, envelope)
+	}
+	if err != nil {
+		clear(result.Secret)
+		result.Secret, result.Err = nil, fmt.Errorf("write %x: %w", result.WriteID, err)
+		return
+	}
+	result.Secret, result.IsWriterVerified = envelope.Value, s.WriterKeys != nil
 }
 
 func (r *Result) addWarning(format string, arguments ...any) {

@@ -98,6 +98,10 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 		if stored.ItemHeader != item.ItemHeader {
 			return errSecondSlot
 		}
+		if stored.Digests != item.Digests {
+			// An acknowledgement would let the sender erase the only genuine copy.
+			return errWrongDigest
+		}
 		return nil
 	}
 	stored := *item

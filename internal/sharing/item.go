@@ -27,8 +27,9 @@ const (
 )
 
 const (
-	// MaxSecretSize is the length of the longest secret in bytes.
-	MaxSecretSize = 64 << 10
+	// MaxSecretSize is the length of the longest secret in bytes: a value of 64 KiB
+	// and the 41 bytes of its writer's envelope.
+	MaxSecretSize = 64<<10 + 41
 	// MaxItemSize is the length of each item of the longest secret in bytes.
 	MaxItemSize = (payloadHeaderSize + MaxSecretSize + itemAlignment - 1) / itemAlignment * itemAlignment
 

@@ -15,6 +15,7 @@ import (
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 	"sharevault/internal/store"
+	"sharevault/internal/writerkey"
 )
 
 // Cluster has one group in each of 4 sites, and stores shares but no repair pieces.
@@ -22,6 +23,8 @@ type Cluster struct {
 	Map *placement.Map
 	// KeyDirectory holds the node key of every node.
 	KeyDirectory string
+	// WriterKeys authenticates every stored secret.
+	WriterKeys *writerkey.Ring
 
 	t         *testing.T
 	directory string
@@ -33,7 +36,7 @@ type Cluster struct {
 // NewCluster returns a cluster in a temporary directory.
 func NewCluster(t *testing.T) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, directory: t.TempDir(), KeyDirectory: t.TempDir(), replicas: map[placement.NodeID]*replica.Replica{}}
+	c := &Cluster{t: t, directory: t.TempDir(), KeyDirectory: t.TempDir(), WriterKeys: writerkey.NewRing(), replicas: map[placement.NodeID]*replica.Replica{}}
 	sites, groups := make([]placement.Site, placement.StripeCount), make([]placement.Group, placement.StripeCount)
 	for index := range groups {
 		sites[index].Name, groups[index].Site = fmt.Sprint("site", index), index
@@ -103,7 +106,7 @@ func (c *Cluster) getReplica(node placement.NodeID) *replica.Replica {
 // and returns the command that would commit it.
 func (c *Cluster) StoreShares(path string, secret []byte, shareCount int) register.Command {
 	command := c.NewCommand(register.CommandPut)
-	split, err := sharing.SplitSecret(rand.Reader, path, command.WriteID, secret)
+	split, err := sharing.SplitSecret(rand.Reader, path, command.WriteID, c.WriterKeys.SealValue(path, command.WriteID, secret))
 	c.checkError(err)
 	for index, node := range c.ListShareHolders(path)[:shareCount] {
 		stripe, slot := index/placement.SharesPerStripe, index%placement.SharesPerStripe

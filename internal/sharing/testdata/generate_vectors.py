@@ -141,7 +141,14 @@ def describe_rebuild():
     return describe_masked_sum(b"sharevault rebuild mask v1", spec, [ITEMS[stripe][slot] for stripe, slot in POSITIONS], coefficients)
 
 
+def describe_envelope(key=bytes(range(0x40, 0x60))):
+    key_id = hashlib.sha256(b"sharevault writer key ID v1" + key).digest()[:8]
+    tag = hmac.digest(key, b"sharevault writer tag v1" + WRITE_ID + len(PATH).to_bytes(8, "big") + PATH.encode() + SECRET, "sha256")
+    return {"key": key.hex(), "path": PATH, "write_id": WRITE_ID.hex(), "value": SECRET.hex(), "encoded": (b"\1" + key_id + tag + SECRET).hex()}
+
+
 print(json.dumps({
+    "envelope": describe_envelope(),
     "splits": [describe_split(PATH, SECRET), describe_split("", b""), describe_split("clés/é", bytes(range(256)))],
     "failures": [
         describe_failure("7 shares", "too_few_shares", list_shares()[1:]),

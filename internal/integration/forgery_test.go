@@ -1,0 +1,104 @@
+package integration
+
+import (
+	"crypto/rand"
+	"errors"
+	"strings"
+	"testing"
+
+	"sharevault/client"
+	"sharevault/internal/codec"
+	"sharevault/internal/config"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+	"sharevault/internal/transport"
+	"sharevault/internal/writerkey"
+)
+
+// replaceValue makes content the committed value of path, with nothing but the
+// certificate of one spare in a handoff group: it returns 28 items of a write that
+// no client made, and announces a state that names this write.
+func (c *cluster) replaceValue(path string, writeID sharing.WriteID, content []byte) {
+	layout, ballot := c.getLayout(path), newBallot()
+	group := c.clusterMap.ListHandoffGroups(layout.Key)[0]
+	spare := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[placement.SlotsPerStripe]}
+	pool := c.openPeerPool(getNodePeer(spare))
+	split, err := sharing.SplitSecret(rand.Reader, path, writeID, content)
+	checkError(c.t, err)
+	for stripe, items := range split.Items {
+		for slot, data := range items {
+			header := register.ItemHeader{Key: layout.Key, WriteID: writeID, Birth: ballot.Time, Stripe: uint8(stripe), Slot: sharing.Slot(slot)}
+			c.callForReply(pool, layout.GetNode(stripe, slot), &register.StoreRequest{
+				PrepareRequest: register.PrepareRequest{Path: path},
+				Item:           register.Item{ItemHeader: header, Digests: split.Digests[stripe], Data: data},
+			}, new(register.Vote))
+		}
+	}
+	notice := &register.CommitNotice{Path: path, Ballot: ballot, State: &register.State{Value: register.Value{Version: 2, WriteID: writeID}}}
+	for _, primary := range layout.Primaries {
+		for _, voter := range listSiteNodes(int(primary)) {
+			pool.Notify(voter, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+		}
+	}
+	waitUntil(c.t, "the voters have the false state", func() error {
+		return c.readDisks(c.listNodes()...).checkRecords(c.clusterMap, map[string]register.Value{path: notice.State.Value})
+	})
+}
+
+func TestReadRefusesAValueThatANodeWrote(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	ring, value := c.loadWriterKeys(), generateValue(smallSecretSize)
+	for name, forge := range map[string]func(path string, writeID sharing.WriteID) []byte{
+		"no-envelope": func(string, sharing.WriteID) []byte { return []byte("forged") },
+		"own-key": func(path string, writeID sharing.WriteID) []byte {
+			return writerkey.NewRing().SealValue(path, writeID, value)
+		},
+		"altered-value": func(path string, writeID sharing.WriteID) []byte {
+			return append(ring.SealValue(path, writeID, value), '!')
+		},
+		"other-path":  func(_ string, writeID sharing.WriteID) []byte { return ring.SealValue("other", writeID, value) },
+		"other-write": func(path string, _ sharing.WriteID) []byte { return ring.SealValue(path, sharing.WriteID{}, value) },
+	} {
+		path, writeID := "app/"+name, sharing.WriteID(generateValue(len(sharing.WriteID{})))
+		c.writeSecrets(c.client, secretSet{path: generateValue(smallSecretSize)})
+		c.replaceValue(path, writeID, forge(path, writeID))
+		waitUntil(t, "the read rejects the value", func() error {
+			secret, err := c.client.Get(t.Context(), path)
+			if err == nil {
+				t.Fatalf("Get of %s returned %d bytes that no client wrote", path, len(secret.Value))
+			}
+			if errors.Is(err, client.ErrUnauthenticated) {
+				return nil
+			}
+			return err
+		})
+		// A put restores the path.
+		c.writeSecrets(c.client, secretSet{path: value})
+		c.verifySecrets(c.client, secretSet{path: value})
+	}
+}
+
+func TestHomeRefusesAReturnThatDiffersFromItsItem(t *testing.T) {
+	const path = "app/a"
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	layout := c.getLayout(path)
+	group := c.clusterMap.ListHandoffGroups(layout.Key)[0]
+	pool := c.openPeerPool(getNodePeer(placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[0]}))
+	first, second := c.createStoreRequest(path, 0, 0), c.createStoreRequest(path, 0, 0)
+	first.Item.Birth = newBallot().Time
+	second.Item.ItemHeader = first.Item.ItemHeader
+	second.Item.Digests[0] = sharing.HashItem(second.Item.WriteID, 0, 0, second.Item.Data)
+	for index, request := range []*register.StoreRequest{first, second, first} {
+		var vote register.Vote
+		if c.callForReply(pool, layout.GetNode(0, 0), request, &vote); vote.IsReady != (request == first) {
+			t.Errorf("return %d is acknowledged: %t, expected %t", index, vote.IsReady, request == first)
+		}
+	}
+}
+
+func TestClientRequiresWriterKeys(t *testing.T) {
+	if _, err := client.OpenConfig(new(config.Client)); err == nil || !strings.Contains(err.Error(), "writer_key_file is required") {
+		t.Errorf("OpenConfig returned %v, expected an error that names writer_key_file", err)
+	}
+}
