@@ -13,6 +13,11 @@ func (c *Client) checkPermission(required access.Permission, path string) error 
 	if err := ValidatePath(path); err != nil {
 		return err
 	}
+	return c.checkRights(required, path)
+}
+
+// checkRights also accepts the empty path, which stands for all paths.
+func (c *Client) checkRights(required access.Permission, path string) error {
 	credentials := c.pool.GetCredentials().GetSnapshot()
 	if expiresAt := credentials.Certificate.NotAfter; time.Now().After(expiresAt) {
 		return fmt.Errorf("%w: the certificate of %v expired at %s", ErrPermissionDenied, credentials.Peer, expiresAt.Format(time.RFC3339))

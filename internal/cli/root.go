@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
 	root.AddCommand(newCertificateCommand(), newTokenCommand())
+	root.AddCommand(newListCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newMapServiceCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())

@@ -26,6 +26,7 @@ type Store interface {
 	Put(ctx context.Context, path string, value []byte) (client.Metadata, error)
 	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	Delete(ctx context.Context, path string) error
+	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 }
 
 // TokenVerifier is the part of [token.Verifier] that the gateway uses.
@@ -45,6 +46,7 @@ type Handler struct {
 	log              AccessLog
 	maxInFlightCount int64
 	inFlightCount    atomic.Int64
+	listingCount     atomic.Int64
 	anonymousLimiter *rate.Limiter
 	omittedCount     atomic.Int64
 }
@@ -80,7 +82,10 @@ func (e *exchange) routeRequest() error {
 	selected, isSupported := operations[route{endpoint, e.request.Method}]
 	pathErr := client.ValidatePath(path)
 	// Other URLs are not logged: those of Vault's token API can hold a token.
-	if isSecret && isSupported {
+	isListing, isRecursive := getListMode(e.request)
+	if isSecret && isListing && endpoint == "metadata" {
+		e.describeListing(path)
+	} else if isSecret && isSupported {
 		if e.record.Operation = selected.name; pathErr == nil {
 			e.path = path
 		}
@@ -97,10 +102,10 @@ func (e *exchange) routeRequest() error {
 	switch {
 	case !isSecret:
 		return e.serveSystem()
-	case !isSupported:
+	case isListing && endpoint == "metadata":
+		return e.serveList(path, isRecursive)
+	case isListing || !isSupported:
 		return newUnsupportedError(e.request)
-	case isListRequest(e.request):
-		return &responseError{http.StatusMethodNotAllowed, classUnsupported, "unsupported operation: sharevault does not list paths"}
 	case pathErr != nil:
 		return pathErr
 	}

@@ -90,11 +90,3 @@ func parseVersionParameter(request *http.Request) (uint64, error) {
 	}
 	return version, nil
 }
-
-func isListRequest(request *http.Request) bool {
-	if request.URL.RawQuery == "" {
-		return false
-	}
-	isList, _ := strconv.ParseBool(request.URL.Query().Get("list"))
-	return isList
-}

@@ -52,7 +52,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return false
 	}
 	switch messageType {
-	case protocol.TypeRead, protocol.TypeSubmit:
+	case protocol.TypeRead, protocol.TypeSubmit, protocol.TypeScanPaths, protocol.TypeProbePaths:
 		return !isNode
 	case protocol.TypeStore, protocol.TypePrepare, protocol.TypeAccept, protocol.TypeCommit, protocol.TypeWithdraw:
 		return true

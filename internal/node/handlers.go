@@ -61,6 +61,8 @@ func (n *node) handleRequest(request *transport.Request) {
 		decodeRequest(n, request, func(message *register.SubmitRequest) {
 			n.delegate.Submit(n.ctx, message.Path, message.Command, func(reply *register.SubmitReply) { request.Reply(codec.Encode(reply)) })
 		})
+	case protocol.TypeScanPaths, protocol.TypeProbePaths:
+		n.serveListing(request)
 	case protocol.TypeMembership:
 		n.epochs.Deliver(request.Peer, request.SigningKey, request.Body)
 	case protocol.TypeLodgeCheckpoint:

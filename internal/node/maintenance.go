@@ -58,6 +58,7 @@ func (n *node) startLoops(loops *sync.WaitGroup) {
 		n.logger.Info("caught up", "records", n.store.Count(replica.TableRecords), "items", n.store.Count(replica.TableItems))
 		loops.Go(func() { n.runSynchronization(memberSyncInterval, n.catchUp.SynchronizeMember) })
 		loops.Go(func() { n.runSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner) })
+		loops.Go(n.runPathIndex)
 		n.scanItems()
 		for delay := firstScrubDelay; n.waitFor(delay, nil); delay = scrubInterval {
 			n.scrubStore()

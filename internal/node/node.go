@@ -51,6 +51,7 @@ type node struct {
 	agent       *repair.Agent
 	scheduler   *repair.Scheduler
 	rebuild     *rebuild.Service
+	listing     *listingServer
 	delegate    *coordinator.Delegate
 	revocations *revocation.List
 
@@ -142,6 +143,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if err := n.openReplica(); err != nil {
 		return err
 	}
+	n.createListingServer(settings.DataDirectory)
 	n.createRevocationList(credentials, settings.DataDirectory)
 	n.pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
 		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,

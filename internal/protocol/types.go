@@ -43,6 +43,9 @@ const (
 	TypeRebuildSum        Type = 61
 	TypeRebuildContribute Type = 62
 	TypeRebuildClose      Type = 63
+
+	TypeScanPaths  Type = 64
+	TypeProbePaths Type = 65
 )
 
 // IsRepair reports whether messages of type t belong to local repair.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/pathindex"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/store"
@@ -60,6 +61,8 @@ type Options struct {
 	// OnRecordLoss reports an unreadable record. The replica has stopped serving,
 	// and the node must restart, because it may have lost a vote.
 	OnRecordLoss func(error)
+	// OnPresenceChange, if set, reports that a secret is being created or deleted.
+	OnPresenceChange func(path string, presence pathindex.Presence)
 }
 
 // Replica is safe for concurrent use.
@@ -223,6 +226,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	if err != nil {
 		return err
 	}
+	r.reportPresence(record.Path, &state.record, record)
 	previous := state.record.Committed
 	state.record = *record
 	if previous.Ballot != record.Committed.Ballot {

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"sharevault/internal/access"
+	"sharevault/internal/codec"
+	"sharevault/internal/listing"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/transport"
+)
+
+// Limits on the entries of a [Page].
+const (
+	DefaultListLimit = 1000
+	MaxListLimit     = 10_000
+)
+
+// ListOptions selects one page of a listing.
+type ListOptions struct {
+	// Prefix is the directory to list, with or without a final "/". It matches
+	// whole segments. The empty prefix is the root, which omits "sys/".
+	Prefix string
+	// After excludes the entries up to and including it. Use [Page.Next].
+	After string
+	// Limit is the size of the page, at most [MaxListLimit]. 0 selects [DefaultListLimit].
+	Limit int
+	// IsRecursive lists every path below Prefix. Otherwise the paths below a
+	// subdirectory form one entry, which ends in "/".
+	IsRecursive bool
+}
+
+// Page is a part of a listing.
+type Page struct {
+	// Paths holds whole paths in byte order. Only the last page has fewer than
+	// the limit, and it may be empty.
+	Paths []string
+	// Next is the [ListOptions.After] of the next page, or empty on the last page.
+	Next string
+}
+
+// ParsePrefix returns the directory that prefix names: empty, or ending in "/".
+// It fails with [ErrInvalidPath].
+func ParsePrefix(prefix string) (string, error) {
+	if prefix = strings.TrimSuffix(prefix, "/"); prefix == "" {
+		return "", nil
+	}
+	return prefix + "/", ValidatePath(prefix)
+}
+
+// List returns one page of the paths that have a secret. It needs the right to
+// read the prefix.
+//
+// A page reflects every put and delete that was acknowledged before the call, or
+// List fails with [ErrUnavailable]. It may or may not reflect concurrent and
+// indeterminate ones, so successive pages are no snapshot.
+func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
+	prefix, err := ParsePrefix(options.Prefix)
+	switch {
+	case err != nil:
+		return Page{}, err
+	case options.Limit < 0 || options.Limit > MaxListLimit:
+		return Page{}, fmt.Errorf("list limit is %d, expected 0 to %d", options.Limit, MaxListLimit)
+	case len(options.After) > MaxPathSize:
+		return Page{}, fmt.Errorf("%w: after has %d bytes, the limit is %d", ErrInvalidPath, len(options.After), MaxPathSize)
+	}
+	if err := c.checkRights(access.Read, strings.TrimSuffix(prefix, "/")); err != nil {
+		return Page{}, err
+	}
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	lister := listing.Lister{Map: c.coordinator.GetMap(), GetPeerState: c.getPeerState, Call: c.callInBackground, ReadPresence: c.readPresence}
+	scope := listing.Scope{Prefix: prefix, IsRecursive: options.IsRecursive}
+	paths, hasMore, err := lister.ListEntries(ctx, scope, options.After, cmp.Or(options.Limit, DefaultListLimit))
+	if err != nil {
+		return Page{}, fmt.Errorf("%w: list %q: %w", ErrUnavailable, prefix, err)
+	}
+	if hasMore {
+		return Page{Paths: paths, Next: paths[len(paths)-1]}, nil
+	}
+	return Page{Paths: paths}, nil
+}
+
+func (c *Client) getPeerState(node placement.NodeID) register.PeerState {
+	state := c.pool.GetPeerState(node)
+	return register.PeerState{IsAvailable: state.IsReachable, RoundTripTime: state.RoundTripTime}
+}
+
+// callInBackground uses the connection of background traffic, so that a large
+// reply delays no read.
+func (c *Client) callInBackground(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	body, err := c.pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
+	if err != nil {
+		return err
+	}
+	return codec.Decode(body, reply)
+}
+
+func (c *Client) readPresence(ctx context.Context, path string) (bool, error) {
+	result := c.coordinator.Read(ctx, path, true)
+	clear(result.Secret)
+	if !result.IsAnswered {
+		return false, fmt.Errorf("the unfinished write of %q cannot be resolved: %w", path, context.Cause(ctx))
+	}
+	return result.Value.HasSecret(), nil
+}

@@ -1,0 +1,40 @@
+package clienttest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"sharevault/client"
+	"sharevault/internal/access"
+)
+
+// List returns one page of the paths that have a secret.
+func (s *MemoryStore) List(_ context.Context, options client.ListOptions) (client.Page, error) {
+	prefix, err := client.ParsePrefix(options.Prefix)
+	if err != nil {
+		return client.Page{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var names []string
+	for path, current := range s.records {
+		rest, isBelow := strings.CutPrefix(path, prefix)
+		if !isBelow || !current.deletedAt.IsZero() || prefix == "" && access.IsReserved(path) {
+			continue
+		}
+		if directory, _, isNested := strings.Cut(rest, "/"); isNested && !options.IsRecursive {
+			path = prefix + directory + "/"
+		}
+		if path > options.After {
+			names = append(names, path)
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	if limit := cmp.Or(options.Limit, client.DefaultListLimit); len(names) > limit {
+		return client.Page{Paths: names[:limit], Next: names[limit-1]}, nil
+	}
+	return client.Page{Paths: names}, nil
+}

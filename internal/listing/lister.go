@@ -1,0 +1,233 @@
+package listing
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+)
+
+const (
+	// minScanLimit absorbs the variance of a group's part of a small page.
+	minScanLimit = 32
+	// maxConcurrentCount bounds the probes, reads or nested listings of one page.
+	maxConcurrentCount = 8
+)
+
+var errInvalidReply = errors.New("reply does not match the request")
+
+// Lister is the client's side of a listing. It is safe for concurrent use.
+type Lister struct {
+	Map          *placement.Map
+	GetPeerState func(node placement.NodeID) register.PeerState
+	Call         func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+	// ReadPresence reports whether path has a secret, by a linearizable read.
+	ReadPresence func(ctx context.Context, path string) (bool, error)
+}
+
+// candidate is a reported path.
+type candidate struct {
+	path       string
+	rangeIndex placement.RangeIndex
+	// voters holds the voters that reported the path as present.
+	voters    placement.VoterSet
+	isPresent bool
+}
+
+// ListEntries returns the first limit entry names of scope that are above after.
+// If it returns fewer, or hasMore is false, there are no others.
+func (l *Lister) ListEntries(ctx context.Context, scope Scope, after string, limit int) (names []string, hasMore bool, err error) {
+	// A group holds its part of the paths, but may hold every directory, so a
+	// scan that leaves the page incomplete doubles the next one's limit.
+	groupPart := limit * placement.StripeCount / len(l.Map.Groups)
+	request := ScanRequest{Scope: scope, Start: scope.getSuccessor(after), Limit: uint32(min(groupPart+groupPart/4+minScanLimit, maxScanLimit))}
+	for {
+		candidates, end, err := l.scanNodes(ctx, request)
+		if err != nil {
+			return nil, false, err
+		}
+		for len(candidates) > 0 && len(names) < limit {
+			count := min(len(candidates), limit-len(names))
+			if err := l.decideCandidates(ctx, scope, candidates[:count]); err != nil {
+				return nil, false, err
+			}
+			for _, decided := range candidates[:count] {
+				if decided.isPresent {
+					names = append(names, scope.getEntryName(decided.path))
+				}
+			}
+			request.Start, candidates = scope.getSuccessor(candidates[count-1].path), candidates[count:]
+		}
+		if len(names) == limit || end == "" {
+			return names, len(candidates) > 0 || end != "", nil
+		}
+		request.Start, request.Limit = max(request.Start, end), min(2*request.Limit, maxScanLimit)
+	}
+}
+
+// scanNodes returns, in order, one candidate for each entry below end that some
+// node reported. end is empty if no node has further entries.
+func (l *Lister) scanNodes(ctx context.Context, request ScanRequest) (candidates []*candidate, end string, err error) {
+	call := quorumCall[*ScanReply]{Lister: l, callNode: func(ctx context.Context, node placement.NodeID) (*ScanReply, *RangeSet, error) {
+		reply := new(ScanReply)
+		if err := l.Call(ctx, node, &request, reply); err != nil {
+			return nil, nil, err
+		}
+		return reply, &reply.Ranges, validateScanReply(&request, reply)
+	}}
+	for index := range placement.RangeIndex(placement.RangeCount) {
+		call.ranges = append(call.ranges, index)
+	}
+	replies, err := call.collectReplies(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, reply := range replies {
+		if reply.End != "" && (end == "" || reply.End < end) {
+			end = reply.End
+		}
+	}
+	return l.mergeReplies(request.Scope, replies, end), end, nil
+}
+
+// validateScanReply also rejects a reply of a node that serves no range yet, so
+// that the node is asked again.
+func validateScanReply(request *ScanRequest, reply *ScanReply) error {
+	if reply.Ranges == (RangeSet{}) {
+		return errors.New("node is catching up")
+	}
+	if reply.End != "" && reply.End <= request.Start || slices.ContainsFunc(reply.Entries, func(entry Entry) bool {
+		return entry.Path < request.Start || !strings.HasPrefix(entry.Path, request.Prefix)
+	}) {
+		return errInvalidReply
+	}
+	return nil
+}
+
+func (l *Lister) mergeReplies(scope Scope, replies map[placement.NodeID]*ScanReply, end string) (candidates []*candidate) {
+	reported := map[string]*candidate{}
+	for node, reply := range replies {
+		for _, entry := range reply.Entries {
+			if end != "" && entry.Path >= end {
+				break
+			}
+			current := reported[entry.Path]
+			if current == nil {
+				current = &candidate{path: entry.Path, rangeIndex: l.Map.HashPath(entry.Path).GetRange()}
+				reported[entry.Path] = current
+			}
+			if entry.IsPresent && reply.Ranges.HasRange(current.rangeIndex) {
+				l.addVoter(&current.voters, current.rangeIndex, node)
+			}
+		}
+	}
+	// Nodes with different key ranges represent a directory by different paths.
+	for _, path := range slices.Sorted(maps.Keys(reported)) {
+		current := reported[path]
+		current.isPresent = isReadQuorum(current.voters)
+		if last := len(candidates) - 1; last < 0 || scope.getEntryName(candidates[last].path) != scope.getEntryName(path) {
+			candidates = append(candidates, current)
+		} else if current.isPresent {
+			candidates[last] = current
+		}
+	}
+	return candidates
+}
+
+func (l *Lister) addVoter(voters *placement.VoterSet, index placement.RangeIndex, node placement.NodeID) {
+	if stripe := slices.Index(l.Map.Ranges[index][:], node.Group); stripe >= 0 {
+		voters[stripe] = voters[stripe].Add(node.Member)
+	}
+}
+
+// decideCandidates sets isPresent of each candidate whose entry exists.
+func (l *Lister) decideCandidates(ctx context.Context, scope Scope, candidates []*candidate) error {
+	disputed := slices.DeleteFunc(slices.Clone(candidates), func(current *candidate) bool { return current.isPresent })
+	if err := runConcurrently(ctx, slices.Collect(slices.Chunk(disputed, maxProbeCount)), l.probeCandidates); err != nil {
+		return err
+	}
+	// The first path of a directory can be deleted while a later one is not.
+	directories := slices.DeleteFunc(disputed, func(current *candidate) bool {
+		return current.isPresent || scope.getEntryName(current.path) == current.path
+	})
+	return runConcurrently(ctx, directories, func(ctx context.Context, current *candidate) error {
+		names, _, err := l.ListEntries(ctx, Scope{Prefix: scope.getEntryName(current.path), IsRecursive: true}, "", 1)
+		current.isPresent = len(names) > 0
+		return err
+	})
+}
+
+// probeCandidates decides each path from the highest ballots in a read quorum.
+// The highest accepted one is at or above that of every acknowledged write. If
+// the highest committed one disagrees with it, only a read can tell which holds.
+func (l *Lister) probeCandidates(ctx context.Context, candidates []*candidate) error {
+	listHeld := func(group placement.GroupID) []*candidate {
+		return slices.DeleteFunc(slices.Clone(candidates), func(current *candidate) bool {
+			return !slices.Contains(l.Map.Ranges[current.rangeIndex][:], group)
+		})
+	}
+	call := quorumCall[map[*candidate]PathState]{Lister: l, callNode: func(ctx context.Context, node placement.NodeID) (map[*candidate]PathState, *RangeSet, error) {
+		return l.probeNode(ctx, node, listHeld(node.Group))
+	}}
+	for _, current := range candidates {
+		call.ranges = append(call.ranges, current.rangeIndex)
+	}
+	replies, err := call.collectReplies(ctx)
+	if err != nil {
+		return err
+	}
+	var unfinished []*candidate
+	for _, current := range candidates {
+		var highest PathState
+		for _, states := range replies {
+			highest.Committed.mergeObservation(states[current].Committed)
+			highest.Latest.mergeObservation(states[current].Latest)
+		}
+		if current.isPresent = highest.Latest.HasSecret; current.isPresent != highest.Committed.HasSecret {
+			unfinished = append(unfinished, current)
+		}
+	}
+	return runConcurrently(ctx, unfinished, func(ctx context.Context, current *candidate) (err error) {
+		current.isPresent, err = l.ReadPresence(ctx, current.path)
+		return err
+	})
+}
+
+func (l *Lister) probeNode(ctx context.Context, node placement.NodeID, candidates []*candidate) (map[*candidate]PathState, *RangeSet, error) {
+	var request ProbeRequest
+	var reply ProbeReply
+	for _, current := range candidates {
+		request.Paths = append(request.Paths, current.path)
+	}
+	if err := l.Call(ctx, node, &request, &reply); err != nil {
+		return nil, nil, err
+	}
+	if len(reply.States) != len(candidates) {
+		return nil, nil, errInvalidReply
+	}
+	states, ranges := map[*candidate]PathState{}, new(RangeSet)
+	for index, state := range reply.States {
+		if state.IsVoter {
+			states[candidates[index]] = state
+			ranges.AddRange(candidates[index].rangeIndex)
+		}
+	}
+	return states, ranges, nil
+}
+
+func runConcurrently[T any](ctx context.Context, inputs []T, run func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCount)
+	for _, input := range inputs {
+		group.Go(func() error { return run(ctx, input) })
+	}
+	return group.Wait()
+}
