@@ -111,7 +111,7 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	case !result.Value.HasSecret():
 		return Secret{}, &DeletedError{Metadata: metadata, DeletedAt: convertTimestamp(result.Value.DeletedAt)}
 	}
-	envelope, err := c.authenticateValue(path, result.Value.WriteID, result.Secret)
+	envelope, err := c.authenticateValue(path, result.Value.GetPayloadWriteID(), result.Secret)
 	if err != nil {
 		return Secret{}, err
 	}

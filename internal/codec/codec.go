@@ -105,6 +105,21 @@ func (c *Codec) Bool(value *bool) {
 	}
 }
 
+// Flags codes up to 7 booleans as the bits of one byte, from the lowest.
+func (c *Codec) Flags(flags ...*bool) {
+	var bits uint8
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
+	}
+	if Index(c, &bits, 1<<len(flags)); c.isDecoding {
+		for index, flag := range flags {
+			*flag = bits&(1<<index) != 0
+		}
+	}
+}
+
 // Array codes len(value) bytes without a length prefix.
 func (c *Codec) Array(value []byte) {
 	if c.isDecoding {

@@ -47,10 +47,7 @@ type Result struct {
 // instead, even if it is superseded, deleted or was never committed.
 func (s *DiskSet) RecoverSecret(ctx context.Context, path string, writeID sharing.WriteID) *Result {
 	if writeID != (sharing.WriteID{}) {
-		result := &Result{Path: path, WriteID: writeID}
-		result.Secret, result.Err = combineShares(path, writeID, s.collectShares(writeID))
-		s.openEnvelope(result, writeID)
-		return result
+		return s.recoverWrite(path, writeID)
 	}
 	key, err := s.findKey(ctx, path)
 	if err != nil {
@@ -63,6 +60,45 @@ func (s *DiskSet) RecoverSecret(ctx context.Context, path string, writeID sharin
 	record := s.mergeRecords(key)
 	record.Path = path
 	return s.recoverRecord(record, undecided[key])
+}
+
+// recoverWrite combines the shares of writeID. If they are from a refresh, the
+// payload is bound to another write ID, which a record on one of the disks names.
+func (s *DiskSet) recoverWrite(path string, writeID sharing.WriteID) *Result {
+	result := &Result{Path: path, WriteID: writeID}
+	for _, payloadWriteID := range s.listPayloadWriteIDs(writeID) {
+		value := &register.Value{WriteID: writeID, RefreshedAt: 1, OriginalWriteID: payloadWriteID}
+		if result.Secret, result.Err = combineShares(path, value, s.collectShares(writeID)); result.Err == nil {
+			s.openEnvelope(result, payloadWriteID)
+			break
+		}
+	}
+	return result
+}
+
+// listPayloadWriteIDs returns writeID, and the original write of each value that a
+// disk records for the key of writeID.
+func (s *DiskSet) listPayloadWriteIDs(writeID sharing.WriteID) []sharing.WriteID {
+	writeIDs := []sharing.WriteID{writeID}
+	var key placement.KeyID
+	for _, disk := range s.usable {
+		if item, isPresent := disk.readItem(writeID); isPresent {
+			clear(item.Data)
+			key = item.Key
+		}
+	}
+	for _, disk := range s.usable {
+		record, err := disk.readRecord(key)
+		if err != nil {
+			continue
+		}
+		for _, proposal := range []*register.Proposal{record.GetLatest(), &record.Committed} {
+			if original := proposal.State.GetPayloadWriteID(); proposal.State.Version != 0 && !slices.Contains(writeIDs, original) {
+				writeIDs = append(writeIDs, original)
+			}
+		}
+	}
+	return writeIDs
 }
 
 // RecoverAll calls visit, concurrently, with the result of each path that has a
@@ -128,10 +164,10 @@ func (s *DiskSet) recoverRecord(record *mergedRecord, undecided []register.ItemH
 		result.Err = fmt.Errorf("version %d: %w", latest.Version, ErrDeleted)
 	default:
 		shares := s.collectShares(latest.WriteID)
-		if result.Secret, result.Err = combineShares(record.Path, latest.WriteID, shares); result.Err != nil {
+		if result.Secret, result.Err = combineShares(record.Path, &latest.Value, shares); result.Err != nil {
 			result.Err = fmt.Errorf("version %d: %w; %s", latest.Version, result.Err, s.describeMissingKeys(record.key, &latest.Value, shares))
 		}
-		s.openEnvelope(result, latest.WriteID)
+		s.openEnvelope(result, latest.GetPayloadWriteID())
 	}
 	return result
 }
@@ -170,11 +206,11 @@ func (s *DiskSet) collectShares(writeID sharing.WriteID) []sharing.Share {
 }
 
 // combineShares returns the secret of shares, and zeroes their data.
-func combineShares(path string, writeID sharing.WriteID, shares []sharing.Share) ([]byte, error) {
+func combineShares(path string, value *register.Value, shares []sharing.Share) ([]byte, error) {
 	defer clearShares(shares)
-	secret, err := sharing.CombineShares(path, writeID, shares)
+	secret, err := sharing.CombineShares(path, value.GetPayloadWriteID(), shares)
 	if err != nil {
-		return nil, fmt.Errorf("%w: the disks hold %d of write %x", err, countShares(shares), writeID)
+		return nil, fmt.Errorf("%w: the disks hold %d of write %x", err, countShares(shares), value.WriteID)
 	}
 	return secret, nil
 }

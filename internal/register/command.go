@@ -29,6 +29,9 @@ const (
 	CommandDelete
 	// CommandEndHandoff records that Stripe of WriteID is durable in its primary group.
 	CommandEndHandoff
+	// CommandRefresh replaces the items of PreviousWriteID by those of WriteID, which
+	// must be durable, and keeps the version. It conflicts unless PreviousWriteID is current.
+	CommandRefresh
 	commandKindCount
 )
 
@@ -44,6 +47,7 @@ type Command struct {
 	ExpectedVersion uint64
 	Locations       Locations
 	Stripe          uint8
+	PreviousWriteID sharing.WriteID
 }
 
 // Code implements [codec.Message].
@@ -56,6 +60,9 @@ func (m *Command) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ExpectedVersion)
 	m.Locations.Code(c)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
+	if m.Kind == CommandRefresh {
+		c.Array(m.PreviousWriteID[:])
+	}
 }
 
 // Status is the result of a command.
@@ -90,7 +97,7 @@ func (s *State) Apply(command *Command) Outcome {
 	case CommandEndHandoff:
 		if s.WriteID == command.WriteID {
 			location := &s.Locations[command.Stripe]
-			*location = StripeLocation{PrimarySpares: location.PrimarySpares}
+			*location = StripeLocation{PrimarySpares: location.PrimarySpares, WasHandedOff: location.IsHandedOff || location.WasHandedOff}
 		}
 	default:
 		return s.applyOnce(command)
@@ -104,9 +111,13 @@ func (s *State) applyOnce(command *Command) Outcome {
 		if command.Birth <= s.Fence {
 			return Outcome{Status: StatusFenced}
 		}
-		isConflict := command.HasCondition && command.ExpectedVersion != s.Version
+		isConflict := command.HasCondition && command.ExpectedVersion != s.Version ||
+			command.Kind == CommandRefresh && !s.IsCurrent(command.PreviousWriteID)
 		switch {
 		case isConflict:
+		case command.Kind == CommandRefresh:
+			s.OriginalWriteID = s.GetPayloadWriteID()
+			s.WriteID, s.RefreshedAt, s.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
 		case command.Kind == CommandPut:
 			s.Value = Value{Version: s.Version + 1, WriteID: command.WriteID, CreatedAt: command.IssuedAt, Locations: command.Locations}
 		case s.HasSecret():

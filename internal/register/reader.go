@@ -186,7 +186,7 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		if !r.evidence.isReturnable(c) {
 			continue
 		}
-		if !c.value.HasSecret() || r.combineShares(c.value.WriteID) {
+		if !c.value.HasSecret() || r.combineShares(&c.value) {
 			r.result.IsAnswered, r.result.Value = true, c.value
 			r.Abort()
 			return nil
@@ -198,20 +198,20 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 	return target
 }
 
-func (r *Reader) combineShares(writeID sharing.WriteID) bool {
+func (r *Reader) combineShares(value *Value) bool {
 	if len(r.shares) < placement.ShareThreshold || len(r.shares) == r.failedShareCount {
 		return false
 	}
 	shares := make([]sharing.Share, 0, len(r.shares))
 	for _, share := range r.shares {
-		if share.WriteID == writeID {
+		if share.WriteID == value.WriteID {
 			shares = append(shares, sharing.Share{Stripe: int(share.Stripe), Slot: share.Slot, Data: share.Data})
 		}
 	}
 	if len(shares) < placement.ShareThreshold {
 		return false
 	}
-	secret, err := sharing.CombineShares(r.path, writeID, shares)
+	secret, err := sharing.CombineShares(r.path, value.GetPayloadWriteID(), shares)
 	if err != nil && !errors.Is(err, sharing.ErrTooFewShares) {
 		r.failedShareCount = len(r.shares)
 		r.sources.addStripe()

@@ -57,7 +57,9 @@ func (s *SpareSlots) Code(c *codec.Codec) {
 // StripeLocation records where the writer sent one stripe.
 type StripeLocation struct {
 	// IsHandedOff is true while HandoffGroup holds the stripe for its primary group.
-	IsHandedOff   bool
+	IsHandedOff bool
+	// WasHandedOff is true once the stripe has returned from a handoff group.
+	WasHandedOff  bool
 	HandoffGroup  placement.GroupID
 	PrimarySpares SpareSlots
 	HandoffSpares SpareSlots
@@ -66,7 +68,7 @@ type StripeLocation struct {
 // Code implements [codec.Message].
 func (l *StripeLocation) Code(c *codec.Codec) {
 	l.PrimarySpares.Code(c)
-	c.Bool(&l.IsHandedOff)
+	c.Flags(&l.IsHandedOff, &l.WasHandedOff)
 	if l.IsHandedOff {
 		codec.Uint(c, &l.HandoffGroup)
 		l.HandoffSpares.Code(c)
@@ -92,6 +94,17 @@ type Value struct {
 	// DeletedAt is nonzero in a tombstone.
 	DeletedAt Timestamp
 	Locations Locations
+	// RefreshedAt is nonzero if WriteID names a refresh of the write OriginalWriteID.
+	RefreshedAt     Timestamp
+	OriginalWriteID sharing.WriteID
+}
+
+// GetPayloadWriteID returns the write ID that the payload of v is bound to.
+func (v *Value) GetPayloadWriteID() sharing.WriteID {
+	if v.RefreshedAt != 0 {
+		return v.OriginalWriteID
+	}
+	return v.WriteID
 }
 
 // HasSecret reports whether v names a write that is not deleted.
@@ -105,7 +118,15 @@ func (v *Value) Code(c *codec.Codec) {
 	codec.Uint(c, &v.Version)
 	c.Array(v.WriteID[:])
 	codec.Uint(c, &v.CreatedAt)
-	codec.Uint(c, &v.DeletedAt)
+	isDeleted, isRefreshed := v.DeletedAt != 0, v.RefreshedAt != 0
+	if c.Flags(&isDeleted, &isRefreshed); isDeleted {
+		codec.Uint(c, &v.DeletedAt)
+	}
+	if isRefreshed {
+		codec.Uint(c, &v.RefreshedAt)
+		c.Array(v.OriginalWriteID[:])
+		c.Require(v.RefreshedAt != 0)
+	}
 	v.Locations.Code(c)
 }
 

@@ -25,7 +25,7 @@ var mutations = []struct {
 	expected     error
 }{
 	{"combine two writes", []replacement{
-		{"register/reader.go", "if share.WriteID == writeID {", "if true {"},
+		{"register/reader.go", "if share.WriteID == value.WriteID {", "if true {"},
 		{"sharing/payload.go", "hmac.Equal(", "(func(a, b []byte) bool { return hmac.Equal(a, a) })("},
 	}, errWrongSecret},
 	{"commit a repair without reconfirmation", []replacement{
