@@ -147,7 +147,7 @@ func (t *transfer) Code(c *codec.Codec) {
 	t.key.Code(c)
 	t.sender.Code(c)
 	t.receiver.Code(c)
-	codec.Index(c, &t.purpose, msglog.PurposeRead+1)
+	codec.Index(c, &t.purpose, purposeNextRefresh+1)
 	codec.Uint(c, &t.evidence)
 	c.Array(t.digest[:])
 	codec.Uint(c, &t.unixMicroseconds)

@@ -76,6 +76,8 @@ func (s *scanner) visitMaterial(material *msglog.Material) {
 		return
 	case t.purpose == msglog.PurposeRepair:
 		s.visitRepairContribution(material)
+	case t.purpose == msglog.PurposeRefresh:
+		s.addPreviousItem(material)
 	case t.purpose == msglog.PurposeRebuild:
 		t.specDigest = hashMessage(&material.Rebuild)
 		s.addMasks(material, len(material.Rebuild.Helpers), func(index uint8) party {

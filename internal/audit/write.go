@@ -75,8 +75,8 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 // checkDigests requires one digest for each item. Otherwise some payload is not the
 // linear form that its record names.
 func (e *evaluator) checkDigests() {
-	var digests [itemCount]*msglog.Digest
-	checkDigest := func(named item, digest *msglog.Digest, holder *party) {
+	var itemDigests, deltaDigests [itemCount]*msglog.Digest
+	checkDigest := func(digests *[itemCount]*msglog.Digest, named item, digest *msglog.Digest, holder *party) {
 		if first := &digests[named.getIndex()]; *first == nil {
 			*first = digest
 		} else if **first != *digest {
@@ -84,13 +84,17 @@ func (e *evaluator) checkDigests() {
 		}
 	}
 	for index := range e.write.transfers {
-		if t := &e.write.transfers[index]; !t.purpose.IsContribution() && !t.evidence.contains(evidenceSettled) {
-			checkDigest(t.item, &t.digest, &t.receiver)
+		switch t := &e.write.transfers[index]; {
+		case t.purpose.IsContribution() || t.purpose == purposeNextRefresh || t.evidence.contains(evidenceSettled):
+		case t.purpose == msglog.PurposeRefresh:
+			checkDigest(&deltaDigests, t.item, &t.digest, &t.receiver)
+		default:
+			checkDigest(&itemDigests, t.item, &t.digest, &t.receiver)
 		}
 	}
 	for index := range e.write.commits {
 		stored := &e.write.commits[index]
-		checkDigest(stored.item, &stored.digest, &stored.target)
+		checkDigest(&itemDigests, stored.item, &stored.digest, &stored.target)
 	}
 }
 
@@ -156,9 +160,12 @@ func compareReceivers(a, b *transfer) int {
 }
 
 func (e *evaluator) checkTransfer(t *transfer) {
-	if t.purpose.IsContribution() {
+	switch {
+	case t.purpose == purposeNextRefresh:
+		return // The new write checks and counts the delta.
+	case t.purpose.IsContribution():
 		e.counts.ContributionCount++
-	} else {
+	default:
 		e.counts.ItemCount++
 	}
 	switch {
@@ -218,6 +225,7 @@ const maxHoldingCount = 1024
 
 var purposeDescriptions = map[msglog.Purpose]string{
 	msglog.PurposeStore: "store", msglog.PurposeReturn: "return", msglog.PurposeRepair: "repair", msglog.PurposeRebuild: "rebuild", msglog.PurposeRead: "read",
+	msglog.PurposeRefresh: "delta", purposeNextRefresh: "refresh",
 }
 
 func (e *evaluator) explainWrite(worst Exposures, reads []transfer) {

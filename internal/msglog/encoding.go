@@ -132,6 +132,9 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 		e.key, e.writeID = material.Key, material.WriteID
 		data = append(append(data, e.key[:]...), e.writeID[:]...)
 	}
+	if material.Purpose == PurposeRefresh {
+		data = append(data, material.PreviousWriteID[:]...)
+	}
 	if e.data = data; material.Purpose.IsContribution() {
 		// The copy keeps the material of an item from escaping to the heap.
 		details := contributionDetails(*material)
@@ -247,6 +250,9 @@ func (d *blockDecoder) readMaterial(tag byte, material *Material) {
 	if tag&materialSameWrite == 0 {
 		copy(d.key[:], d.readBytes(len(d.key)))
 		copy(d.writeID[:], d.readBytes(len(d.writeID)))
+	}
+	if material.Purpose == PurposeRefresh {
+		copy(material.PreviousWriteID[:], d.readBytes(len(material.PreviousWriteID)))
 	}
 	if material.Key, material.WriteID = d.key, d.writeID; material.Purpose.IsContribution() {
 		d.readBody((*contributionDetails)(material))

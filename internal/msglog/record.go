@@ -74,6 +74,9 @@ const (
 	PurposeRebuild
 	// PurposeRead is a share in a reply to a client. Only the sender logs it.
 	PurposeRead
+	// PurposeRefresh is a delta from a dealer to a holder: the item of
+	// Material.PreviousWriteID plus that of Material.WriteID.
+	PurposeRefresh
 	purposeCount
 )
 
@@ -109,6 +112,8 @@ type Material struct {
 	// Repair is valid for PurposeRepair, and Rebuild for PurposeRebuild.
 	Repair  sharing.RepairSpec
 	Rebuild sharing.RebuildSpec
+	// PreviousWriteID is valid for PurposeRefresh.
+	PreviousWriteID sharing.WriteID
 	// Size is the length of the payload in bytes.
 	Size   uint32
 	Digest Digest

@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"testing"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// createRefresh returns the deltas for the holders of [fixture.storeWrite].
+func (f *fixture) createRefresh(previous sharing.WriteID) (deltas []payload) {
+	id := generateID()
+	for index := range itemCount {
+		stripe, slot := index/placement.SlotsPerStripe, index%placement.SlotsPerStripe
+		delta := f.createItem(id, stripe, slot, f.getNode(stripe, slot))
+		delta.Purpose, delta.PreviousWriteID = msglog.PurposeRefresh, previous
+		delta.SetPayload([]byte("delta"))
+		deltas = append(deltas, delta)
+	}
+	return deltas
+}
+
+func TestRefreshClearsTheHistoryOfASpare(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.options.StateDirectory = t.TempDir()
+	id, spare := f.storeWrite(), f.getNode(1, spareMember)
+	f.logPayloads(f.createItem(id, 1, 3, spare))
+	f.logPayloads(f.createRefresh(id)[:9]...) // This dealer dies.
+	deltas := f.createRefresh(id)
+	f.logPayloads(deltas...)
+	f.logPayloads(deltas...)
+	f.logRepair(f.createRepair(deltas[0].WriteID, spare))
+	f.logPayloads(f.createRefresh(deltas[0].WriteID)...)
+	f.closeLogs()
+	// The second run has only the saved state.
+	for range 2 {
+		report := f.runAudit()
+		checkReport(t, report, statuses{ClaimSecrecy: StatusProved, ClaimOneSlotPerNode: StatusProved, ClaimMatching: StatusProved})
+		if worst := report.Worst; report.History.WriteCount != 4 || worst.Node.Rank != 1 || worst.Site.Rank != 4 {
+			t.Errorf("history = %+v and worst = %+v, expected 4 writes and ranks 1 and 4", report.History, worst)
+		}
+	}
+}
+
+func TestSeededRefreshViolations(t *testing.T) {
+	t.Parallel()
+	testCases := []struct {
+		name     string
+		violated []ClaimName
+		log      func(f *fixture, previous sharing.WriteID, deltas []payload)
+	}{
+		// The spare kept the previous slot 3. With the new slot 0 and its delta it has the previous slot 0 too.
+		{"delta for a former holder of another slot", []ClaimName{ClaimOneSlotPerNode}, func(f *fixture, previous sharing.WriteID, deltas []payload) {
+			deltas[0].receiver = f.getNode(0, spareMember)
+			f.logPayloads(append(deltas, f.createItem(previous, 0, 3, deltas[0].receiver))...)
+		}},
+		{"another new slot for a holder", []ClaimName{ClaimOneSlotPerNode}, func(f *fixture, _ sharing.WriteID, deltas []payload) {
+			f.logPayloads(deltas...)
+			f.logRepair(f.createRepair(deltas[0].WriteID, f.getNode(1, 3)))
+		}},
+		{"deltas of a second stripe for a site", []ClaimName{ClaimSecrecy, ClaimOneStripe}, func(f *fixture, _ sharing.WriteID, deltas []payload) {
+			for slot := range placement.SlotsPerStripe {
+				deltas[placement.SlotsPerStripe+slot].receiver = f.getNode(4, slot)
+			}
+			f.logPayloads(deltas[placement.SlotsPerStripe : 2*placement.SlotsPerStripe]...)
+		}},
+		{"a node deals", []ClaimName{ClaimSecrecy, ClaimOneSlotPerNode, ClaimOneStripe}, func(f *fixture, _ sharing.WriteID, deltas []payload) {
+			for _, delta := range deltas {
+				delta.sender = f.getNode(4, 0)
+				f.logPayloads(delta)
+			}
+		}},
+		{"receipt without a send", []ClaimName{ClaimMatching}, func(f *fixture, _ sharing.WriteID, deltas []payload) { f.logReceipt(deltas[0]) }},
+		{"two deltas for one slot", []ClaimName{ClaimMatching}, func(f *fixture, _ sharing.WriteID, deltas []payload) {
+			f.logPayloads(deltas...)
+			deltas[0].SetPayload([]byte("another delta"))
+			f.logPayloads(deltas[0])
+		}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			f, expected := newFixture(t), statuses{}
+			previous := f.storeWrite()
+			testCase.log(f, previous, f.createRefresh(previous))
+			f.closeLogs()
+			for _, name := range testCase.violated {
+				expected[name] = StatusViolated
+			}
+			checkReport(t, f.runAudit(), expected)
+		})
+	}
+}
