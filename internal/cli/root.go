@@ -53,7 +53,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRecoverCommand())
+	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
 	root.AddCommand(newCertificateCommand(), newTokenCommand())
 	root.AddCommand(newListCommand())

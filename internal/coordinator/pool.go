@@ -50,6 +50,9 @@ func (c *Coordinator) GetMap() *placement.Map { return c.clusterMap }
 // GetPool returns the pool through which c sends.
 func (c *Coordinator) GetPool() *transport.Pool { return c.pool }
 
+// GetMessageLog returns the log of all that c sends, or nil unless c is from [Open].
+func (c *Coordinator) GetMessageLog() *msglog.Writer { return c.messageLog }
+
 // CheckMessageLog returns an error while the log cannot be written, so no item can be sent.
 func (c *Coordinator) CheckMessageLog() error { return c.messageLog.CheckAvailability() }
 

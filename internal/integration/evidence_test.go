@@ -285,12 +285,12 @@ func (f *evidenceFixture) attemptReconstruction(t *testing.T) {
 	}
 }
 
-func (f *evidenceFixture) runAudit(t *testing.T) *audit.Report {
+func (c *cluster) runAudit(t *testing.T) *audit.Report {
 	authorities := x509.NewCertPool()
-	certificate, err := os.ReadFile(f.getFile("ca.pem"))
+	certificate, err := os.ReadFile(c.getFile("ca.pem"))
 	checkError(t, err)
 	authorities.AppendCertsFromPEM(certificate)
-	report, err := audit.Run(t.Context(), audit.Options{Map: f.clusterMap, Authorities: authorities, LogDirectories: []string{f.directory}})
+	report, err := audit.Run(t.Context(), audit.Options{Map: c.clusterMap, Authorities: authorities, LogDirectories: []string{c.directory}})
 	checkError(t, err)
 	return report
 }

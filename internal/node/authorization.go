@@ -56,6 +56,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return !isNode
 	case protocol.TypeStore, protocol.TypePrepare, protocol.TypeAccept, protocol.TypeCommit, protocol.TypeWithdraw:
 		return true
+	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList:
+		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords:
 		return isNode
 	case protocol.TypeStatus:
@@ -195,6 +197,8 @@ func authorizeCommand(peer *identity.Peer, path string, command *register.Comman
 	}
 	var sufficient access.Permission
 	switch {
+	case command.Kind == register.CommandRefresh && mayRefresh(peer, path):
+		return nil
 	case command.Kind == register.CommandPut:
 		sufficient = access.Write
 	case command.Kind == register.CommandDelete:

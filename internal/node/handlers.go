@@ -63,6 +63,8 @@ func (n *node) handleRequest(request *transport.Request) {
 		})
 	case protocol.TypeScanPaths, protocol.TypeProbePaths:
 		n.serveListing(request)
+	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList:
+		n.serveRefresh(request)
 	case protocol.TypeMembership:
 		n.epochs.Deliver(request.Peer, request.SigningKey, request.Body)
 	case protocol.TypeLodgeCheckpoint:

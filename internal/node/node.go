@@ -20,6 +20,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/rebuild"
+	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
@@ -52,6 +53,7 @@ type node struct {
 	scheduler   *repair.Scheduler
 	rebuild     *rebuild.Service
 	listing     *listingServer
+	holder      *refresh.Holder
 	delegate    *coordinator.Delegate
 	revocations *revocation.List
 
@@ -170,6 +172,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.replica.Pieces = n.epochs
 	n.createServices(settings)
 	n.createRebuildService(credentials)
+	n.holder = &refresh.Holder{Replica: n.replica, DiskCreatedAt: refresh.LoadDiskCreationTime(n.store, time.Now())}
 	if err := consumeNewClusterMarker(settings.DataDirectory, func() error { return n.catchUp.CompleteCatchUp(n.ctx) }); err != nil {
 		n.stop(err)
 		return err

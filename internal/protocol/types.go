@@ -46,6 +46,10 @@ const (
 
 	TypeScanPaths  Type = 64
 	TypeProbePaths Type = 65
+
+	TypeRefreshLocate Type = 72
+	TypeRefreshDeal   Type = 73
+	TypeRefreshList   Type = 74
 )
 
 // IsRepair reports whether messages of type t belong to local repair.

@@ -1,0 +1,174 @@
+package refresh
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+// maxAttemptCount bounds the sharings of zero that one [Dealer.RefreshPath] deals.
+const maxAttemptCount = 3
+
+// ErrUnavailable reports a refresh that is not known to have taken effect. The secret
+// is unharmed, and a later refresh may succeed.
+var ErrUnavailable = errors.New("refresh is unavailable")
+
+// errRetry marks a failure that a concurrent change of the register or of a holder explains.
+var errRetry = fmt.Errorf("%w", ErrUnavailable)
+
+// Outcome is the result of a refresh that did not fail.
+type Outcome string
+
+const (
+	// OutcomeRefreshed means that the secret has new items.
+	OutcomeRefreshed Outcome = "refreshed"
+	// OutcomeSuperseded means that a put, a delete or another refresh replaced the items.
+	OutcomeSuperseded Outcome = "superseded"
+	// OutcomeNoSecret means that the path was never written, or is deleted.
+	OutcomeNoSecret Outcome = "no_secret"
+	// OutcomeDeferred means that [Target.RequiresHomes] prevented the refresh.
+	OutcomeDeferred Outcome = "deferred"
+)
+
+// Target names the secret to refresh.
+type Target struct {
+	Path string
+	// WriteID, unless it is zero, restricts the refresh to that write.
+	WriteID sharing.WriteID
+	// RequiresHomes defers the refresh while an item is on a spare or in a handoff group.
+	// The new item would be there too, so the new write would have a history again.
+	RequiresHomes bool
+}
+
+// Dealer refreshes single paths. It is safe for concurrent use if its fields are.
+type Dealer struct {
+	Map *placement.Map
+	// Call sends request to node and decodes its answer into reply, or fails after a timeout.
+	Call func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+	// RunAll calls task for each index below count, possibly concurrently, and waits.
+	RunAll func(count int, task func(index int))
+	// Submit passes command to a delegate of path.
+	Submit func(ctx context.Context, path string, command register.Command) register.Status
+	// NewTimestamp returns the present time, or a later one that is above floor.
+	NewTimestamp func(floor register.Timestamp) register.Timestamp
+	// Random must be cryptographically secure.
+	Random io.Reader
+	// MessageLog may be nil.
+	MessageLog *msglog.Writer
+}
+
+// RefreshPath gives the secret of target new items on the nodes that hold the present
+// ones. It needs all 28, and otherwise fails with [ErrUnavailable].
+func (d *Dealer) RefreshPath(ctx context.Context, target Target) (outcome Outcome, err error) {
+	for range maxAttemptCount {
+		if outcome, err = d.attemptRefresh(ctx, target); !errors.Is(err, errRetry) || ctx.Err() != nil {
+			break
+		}
+	}
+	return outcome, err
+}
+
+func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, error) {
+	s, err := d.locateValue(ctx, target.Path)
+	if err != nil {
+		return "", err
+	}
+	value := &s.latest.Value
+	switch {
+	case target.WriteID != sharing.WriteID{} && !value.IsCurrent(target.WriteID):
+		return OutcomeSuperseded, nil
+	case !value.HasSecret():
+		return OutcomeNoSecret, nil
+	}
+	if err := d.locateItems(ctx, target.Path, s); err != nil {
+		return "", err
+	}
+	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations()}
+	if target.RequiresHomes && command.Locations != (register.Locations{}) {
+		return OutcomeDeferred, nil
+	}
+	command.IssuedAt, command.Birth = d.NewTimestamp(0), d.NewTimestamp(s.latest.Fence)
+	if _, err := io.ReadFull(d.Random, command.WriteID[:]); err != nil {
+		return "", fmt.Errorf("read the random source: %w", err)
+	}
+	if err := d.storeItems(ctx, target.Path, s, &command); err != nil {
+		return "", err
+	}
+	switch status := d.Submit(ctx, target.Path, command); {
+	case status == register.StatusApplied:
+		return OutcomeRefreshed, nil
+	case status == register.StatusConflict && s.latest.IsCommitted:
+		return OutcomeSuperseded, nil
+	case status == register.StatusConflict || status == register.StatusFenced:
+		// A value that was only accepted may never have been chosen.
+		return "", fmt.Errorf("%w: the register changed", errRetry)
+	default:
+		return "", fmt.Errorf("%w: no write quorum confirmed the new write", ErrUnavailable)
+	}
+}
+
+// storeItems returns nil once the 28 items of command's write are durable.
+func (d *Dealer) storeItems(ctx context.Context, path string, s *survey, command *register.Command) error {
+	deltas, err := sharing.SplitZero(d.Random, command.WriteID, s.itemSize)
+	if err != nil {
+		return err
+	}
+	defer deltas.Clear()
+	var requests [itemCount]DealRequest
+	for index := range requests {
+		stripe, slot := index/placement.SlotsPerStripe, sharing.Slot(index%placement.SlotsPerStripe)
+		requests[index] = DealRequest{
+			Path: path, PreviousWriteID: command.PreviousWriteID, Delta: deltas.Items[stripe][slot], DeltaDigest: deltas.Digests[stripe][slot],
+			Header: register.ItemHeader{Key: s.layout.Key, WriteID: command.WriteID, Birth: command.Birth, Stripe: uint8(stripe), Slot: slot},
+		}
+	}
+	digests, err := d.sendDeltas(ctx, s, &requests)
+	if err != nil {
+		return err
+	}
+	for index := range requests {
+		requests[index].Digests = &digests[requests[index].Header.Stripe]
+	}
+	_, err = d.sendDeltas(ctx, s, &requests)
+	return err
+}
+
+// sendDeltas returns the digests that the holders report, if all of them succeed.
+func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount]DealRequest) (*[placement.StripeCount]sharing.StripeDigests, error) {
+	getHolder := func(request *DealRequest) placement.NodeID {
+		return s.holders[request.Header.Stripe][request.Header.Slot]
+	}
+	for index := range requests {
+		material := requests[index].DescribeDelta(identity.Peer{Role: identity.RoleNode, Node: getHolder(&requests[index])})
+		material.IsSent = true
+		if err := d.MessageLog.AppendMaterial(&material); err != nil {
+			return nil, fmt.Errorf("log a delta: %w", err)
+		}
+	}
+	if err := d.MessageLog.Sync(ctx); err != nil {
+		return nil, fmt.Errorf("log the deltas: %w", err)
+	}
+	var digests [placement.StripeCount]sharing.StripeDigests
+	var failures [itemCount]error
+	d.RunAll(itemCount, func(index int) {
+		var reply DealReply
+		request := &requests[index]
+		if err := d.Call(ctx, getHolder(request), request, &reply); err != nil {
+			failures[index] = fmt.Errorf("%w: node %v: %w", ErrUnavailable, getHolder(request), err)
+		} else if !reply.IsAdded {
+			failures[index] = fmt.Errorf("%w: node %v no longer has its item, or cannot store one", errRetry, getHolder(request))
+		}
+		digests[request.Header.Stripe][request.Header.Slot] = reply.Digest
+	})
+	return &digests, cmp.Or(failures[:]...)
+}

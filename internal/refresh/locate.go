@@ -1,0 +1,137 @@
+package refresh
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+const itemCount = placement.StripeCount * placement.SlotsPerStripe
+
+// survey is what the nodes reported about the latest write of one path.
+type survey struct {
+	layout placement.Layout
+	// latest is the reply with the highest ballot.
+	latest LocateReply
+	// holders holds the node that stores each slot of found.
+	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
+	found    [placement.StripeCount]sharing.SlotSet
+	itemSize int
+}
+
+// locateValue asks the 28 homes of path, and the spares if those are no read quorum.
+// The value of a read quorum's highest ballot is not older than any acknowledged one.
+func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) {
+	s := &survey{layout: d.Map.GetLayout(d.Map.HashPath(path))}
+	var answered placement.VoterSet
+	var callErr error
+	for _, positionCount := range []int{placement.SlotsPerStripe, placement.GroupSize} {
+		var nodes []placement.NodeID
+		for stripe := range placement.StripeCount {
+			for position := range positionCount {
+				nodes = append(nodes, s.layout.GetNode(stripe, position))
+			}
+		}
+		var replies []LocateReply
+		replies, callErr = d.callLocate(ctx, nodes, &LocateRequest{Path: path})
+		for index, reply := range replies {
+			if stripe := index / positionCount; reply.IsReady {
+				answered[stripe] = answered[stripe].Add(nodes[index].Member)
+			}
+			if !s.latest.Ballot.IsAbove(reply.Ballot) && (reply.Ballot != s.latest.Ballot || reply.IsCommitted) {
+				s.latest = reply
+			}
+		}
+		if !s.layout.IsReadQuorum(answered) {
+			continue
+		}
+		for index := range replies {
+			if replies[index].Value.WriteID == s.latest.Value.WriteID {
+				s.addHolder(nodes[index], &replies[index])
+			}
+		}
+		return s, nil
+	}
+	return nil, fmt.Errorf("%w: no read quorum answered: %w", ErrUnavailable, callErr)
+}
+
+// locateItems completes s.holders from all members of each group that holds an incomplete stripe.
+func (d *Dealer) locateItems(ctx context.Context, path string, s *survey) error {
+	var nodes []placement.NodeID
+	for stripe, found := range s.found {
+		if group := s.getGroup(stripe); found != sharing.AllSlots && d.Map.HasGroup(group) {
+			// Homes precede spares, which give their copies back.
+			for _, member := range placement.GetPositions(s.layout.Key, group) {
+				nodes = append(nodes, placement.NodeID{Group: group, Member: member})
+			}
+		}
+	}
+	replies, _ := d.callLocate(ctx, nodes, &LocateRequest{Path: path, WriteID: s.latest.Value.WriteID}) // A failure leaves a slot without a holder.
+	for index, reply := range replies {
+		s.addHolder(nodes[index], &reply)
+	}
+	for stripe, found := range s.found {
+		if found != sharing.AllSlots {
+			return fmt.Errorf("%w: group %d has %d of the %d items of stripe %d", ErrUnavailable, s.getGroup(stripe), found.Count(), placement.SlotsPerStripe, stripe)
+		}
+	}
+	return nil
+}
+
+// callLocate returns the reply of each of nodes, which is zero if the call failed, and the first failure.
+func (d *Dealer) callLocate(ctx context.Context, nodes []placement.NodeID, request *LocateRequest) ([]LocateReply, error) {
+	replies, failures := make([]LocateReply, len(nodes)), make([]error, len(nodes))
+	d.RunAll(len(nodes), func(index int) {
+		if err := d.Call(ctx, nodes[index], request, &replies[index]); err != nil || !replies[index].IsReady {
+			replies[index], failures[index] = LocateReply{}, fmt.Errorf("node %v: %w", nodes[index], cmp.Or(err, errNotReady))
+		}
+	})
+	return replies, cmp.Or(failures...)
+}
+
+// getGroup returns the group that holds stripe.
+func (s *survey) getGroup(stripe int) placement.GroupID {
+	if location := &s.latest.Value.Locations[stripe]; location.IsHandedOff {
+		return location.HandoffGroup
+	}
+	return s.layout.Primaries[stripe]
+}
+
+// addHolder records the item of reply if it is the first of its slot, has the size of
+// the others, and is on a node that may hold the slot and reported no other.
+func (s *survey) addHolder(node placement.NodeID, reply *LocateReply) {
+	stripe, size := int(reply.Stripe), int(reply.ItemSize)
+	position := placement.GetPositions(s.layout.Key, node.Group).FindPosition(node.Member)
+	if size == 0 || s.itemSize != 0 && size != s.itemSize || node.Group != s.getGroup(stripe) || s.found[stripe].Contains(reply.Slot) ||
+		position < placement.SlotsPerStripe && position != int(reply.Slot) {
+		return
+	}
+	for slot := range s.found[stripe].All() {
+		if s.holders[stripe][slot] == node {
+			return
+		}
+	}
+	s.holders[stripe][reply.Slot], s.found[stripe], s.itemSize = node, s.found[stripe].Add(reply.Slot), size
+}
+
+// getLocations returns the locations of a write whose items have been on s.holders only.
+func (s *survey) getLocations() (locations register.Locations) {
+	for stripe, holders := range s.holders {
+		location, group := &locations[stripe], s.getGroup(stripe)
+		spares := &location.PrimarySpares
+		if s.latest.Value.Locations[stripe].IsHandedOff {
+			location.IsHandedOff, location.HandoffGroup, spares = true, group, &location.HandoffSpares
+		}
+		positions := placement.GetPositions(s.layout.Key, group)
+		for slot, holder := range holders {
+			if spare := positions.FindPosition(holder.Member) - placement.SlotsPerStripe; spare >= 0 {
+				spares[spare] = spares[spare].Add(sharing.Slot(slot))
+			}
+		}
+	}
+	return locations
+}

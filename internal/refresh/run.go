@@ -1,0 +1,218 @@
+package refresh
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"sharevault/internal/register"
+)
+
+// Defaults of [Options].
+const (
+	DefaultSecretsPerSecond = 100
+	DefaultMaxAge           = 30 * 24 * time.Hour
+	DefaultScanInterval     = 10 * time.Minute
+)
+
+const (
+	// maxConcurrentCount bounds the refreshes in progress. Each takes 6 round trips, so
+	// at 100 ms for each this allows 850 a second.
+	maxConcurrentCount = 512
+	// burstSeconds lets a high rate make up for timers that fire late.
+	burstSeconds = 0.01
+	// A batch holds the refreshes of one scan interval, within these bounds.
+	minBatchSize = 1000
+	maxBatchSize = 1 << 19
+)
+
+// Options control a run.
+type Options struct {
+	// Paths, unless it is empty, replaces the scan for secrets that are due.
+	Paths            []string
+	SecretsPerSecond float64
+	// Items are due if they are older than MaxAge, or than DealtBefore, or have been on
+	// a spare, in a handoff group or on a replaced disk.
+	MaxAge      time.Duration
+	DealtBefore time.Time
+	// IsContinuous repeats the pass until the context ends.
+	IsContinuous bool
+	// ScanInterval is the wait between passes. During a pass, a scan follows each batch
+	// of about this duration, and moves newly exposed secrets to the front.
+	ScanInterval time.Duration
+	// OnProgress, if not nil, receives the report after each change. Calls are not concurrent.
+	OnProgress func(Report)
+}
+
+func (o *Options) validateLimits() error {
+	switch {
+	case !(o.SecretsPerSecond > 0) || math.IsInf(o.SecretsPerSecond, 0):
+		return fmt.Errorf("rate is %v secrets per second, expected a positive number", o.SecretsPerSecond)
+	case o.MaxAge < 0:
+		return fmt.Errorf("maximum age is %v, expected no negative duration", o.MaxAge)
+	case o.ScanInterval <= 0:
+		return fmt.Errorf("scan interval is %v, expected a positive duration", o.ScanInterval)
+	case o.DealtBefore.After(time.Now()):
+		return fmt.Errorf("items are due if dealt before %s, expected a time in the past", o.DealtBefore.Format(time.RFC3339))
+	case o.IsContinuous && len(o.Paths) > 0:
+		return fmt.Errorf("continuous refresh has %d paths, expected none", len(o.Paths))
+	}
+	return nil
+}
+
+// Report counts the secrets of one pass.
+type Report struct {
+	Pass       int  `json:"pass"`
+	IsFinished bool `json:"finished"`
+	// SelectedCount counts the secrets that the scans have queued so far.
+	SelectedCount  int `json:"selected"`
+	RefreshedCount int `json:"refreshed"`
+	// ExposedCount is the part of RefreshedCount that was due for another reason than age.
+	ExposedCount    int `json:"exposed"`
+	SupersededCount int `json:"superseded"`
+	NoSecretCount   int `json:"no_secret"`
+	DeferredCount   int `json:"deferred"`
+	FailedCount     int `json:"failed"`
+	// FailedScanCount counts the scans of a group that were incomplete.
+	FailedScanCount int     `json:"failed_scans"`
+	LastError       string  `json:"last_error,omitempty"`
+	ElapsedSeconds  float64 `json:"elapsed_seconds"`
+}
+
+// GetPendingCount returns the number of selected secrets without a result.
+func (r *Report) GetPendingCount() int {
+	return r.SelectedCount - r.RefreshedCount - r.SupersededCount - r.NoSecretCount - r.DeferredCount - r.FailedCount
+}
+
+// IsComplete reports whether the pass left no secret that was due at its start.
+func (r *Report) IsComplete() bool {
+	return r.IsFinished && r.DeferredCount+r.FailedCount+r.FailedScanCount == 0
+}
+
+// pass is one traversal of the secrets that are due.
+type pass struct {
+	*Options
+	getDealer func() *Dealer
+	limiter   *rate.Limiter
+	batchSize int
+	startTime time.Time
+
+	mutex  sync.Mutex
+	report Report
+}
+
+// Run refreshes the secrets that are due, the exposed ones first and then the oldest,
+// and returns the report of its last pass. It keeps no state, so a later run resumes an
+// interrupted one, and concurrent runs only waste work.
+func (s *Session) Run(ctx context.Context, options Options) (Report, error) {
+	if err := options.validateLimits(); err != nil {
+		return Report{}, err
+	}
+	limiter := rate.NewLimiter(rate.Limit(options.SecretsPerSecond), 1+int(min(options.SecretsPerSecond*burstSeconds, maxConcurrentCount)))
+	batchSize := int(min(max(options.SecretsPerSecond*options.ScanInterval.Seconds(), minBatchSize), maxBatchSize))
+	for number := 1; ; number++ {
+		p := &pass{Options: &options, getDealer: s.GetDealer, limiter: limiter, batchSize: batchSize, startTime: time.Now(), report: Report{Pass: number}}
+		if p.runPass(ctx); !options.IsContinuous || ctx.Err() != nil {
+			return p.report, ctx.Err()
+		}
+		select {
+		case <-ctx.Done():
+			return p.report, ctx.Err()
+		case <-time.After(options.ScanInterval):
+		}
+	}
+}
+
+func (p *pass) runPass(ctx context.Context) {
+	if len(p.Paths) > 0 {
+		batch := make([]Candidate, len(p.Paths))
+		for index, path := range p.Paths {
+			batch[index] = Candidate{Path: path, Reasons: ReasonAge}
+		}
+		p.refreshBatch(ctx, batch)
+	} else {
+		p.refreshDueSecrets(ctx)
+	}
+	if ctx.Err() == nil {
+		p.updateReport(func(report *Report) { report.IsFinished = true })
+	}
+}
+
+func convertTime(instant time.Time) register.Timestamp {
+	return register.Timestamp(max(instant.UnixMicro(), 0))
+}
+
+func (p *pass) refreshDueSecrets(ctx context.Context) {
+	due := newBacklog(p.batchSize)
+	cutoff := max(convertTime(p.startTime.Add(-p.MaxAge)), convertTime(p.DealtBefore))
+	for end := convertTime(p.startTime); ctx.Err() == nil; {
+		failures := (&scan{dealer: p.getDealer(), cutoff: cutoff, end: end, backlog: due}).scanGroups(ctx)
+		if len(failures) > 0 && ctx.Err() == nil {
+			p.updateReport(func(report *Report) {
+				report.FailedScanCount, report.LastError = report.FailedScanCount+len(failures), failures[0].Error()
+			})
+		}
+		batch, isExposedExhausted, isLast := due.takeBatch()
+		if p.refreshBatch(ctx, batch); isLast {
+			return
+		}
+		if p.IsContinuous && isExposedExhausted {
+			// A disk that is replaced during a long pass exposes secrets of every age.
+			due.exposed.cursor, end = Candidate{}, convertTime(time.Now())
+		}
+	}
+}
+
+func (p *pass) refreshBatch(ctx context.Context, batch []Candidate) {
+	p.updateReport(func(report *Report) { report.SelectedCount += len(batch) })
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentCount)
+	for _, candidate := range batch {
+		select {
+		case <-time.After(p.limiter.Reserve().Delay()):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		tasks.Go(func() error {
+			outcome, err := p.getDealer().RefreshPath(ctx, Target{Path: candidate.Path, WriteID: candidate.WriteID, RequiresHomes: candidate.Reasons.requiresHomes()})
+			if err == nil || ctx.Err() == nil {
+				p.updateReport(func(report *Report) { report.addResult(&candidate, outcome, err) })
+			}
+			return nil
+		})
+	}
+	_ = tasks.Wait() // No task returns an error.
+}
+
+func (r *Report) addResult(candidate *Candidate, outcome Outcome, err error) {
+	switch outcome {
+	case OutcomeRefreshed:
+		if r.RefreshedCount++; candidate.Reasons.isExposed() {
+			r.ExposedCount++
+		}
+	case OutcomeSuperseded:
+		r.SupersededCount++
+	case OutcomeNoSecret:
+		r.NoSecretCount++
+	case OutcomeDeferred:
+		r.DeferredCount++
+	default:
+		r.FailedCount, r.LastError = r.FailedCount+1, fmt.Sprintf("path %q: %v", candidate.Path, err)
+	}
+}
+
+func (p *pass) updateReport(update func(*Report)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(&p.report)
+	if p.report.ElapsedSeconds = time.Since(p.startTime).Seconds(); p.OnProgress != nil {
+		p.OnProgress(p.report)
+	}
+}

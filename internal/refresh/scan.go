@@ -1,0 +1,91 @@
+package refresh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+// scan collects the candidates of all groups once.
+type scan struct {
+	dealer *Dealer
+	// cutoff is the DealtAt from which a write lacks [ReasonAge], and end that from which it is ignored.
+	cutoff, end register.Timestamp
+
+	mutex   sync.Mutex
+	backlog *backlog
+}
+
+// scanGroups returns the error of each group that it could not scan completely.
+func (s *scan) scanGroups(ctx context.Context) (failures []error) {
+	errs := make([]error, len(s.dealer.Map.Groups))
+	s.dealer.RunAll(len(errs), func(group int) {
+		// A second attempt gives the keys of a member that has just failed to another.
+		if errs[group] = s.scanGroup(ctx, placement.GroupID(group)); errs[group] != nil {
+			errs[group] = s.scanGroup(ctx, placement.GroupID(group))
+		}
+	})
+	for group, err := range errs {
+		if err != nil {
+			failures = append(failures, fmt.Errorf("scan group %d: %w", group, err))
+		}
+	}
+	return failures
+}
+
+func (s *scan) scanGroup(ctx context.Context, group placement.GroupID) error {
+	var diskTimes [placement.GroupSize]register.Timestamp
+	var errs [placement.GroupSize]error
+	getNode := func(member int) placement.NodeID {
+		return placement.NodeID{Group: group, Member: placement.MemberIndex(member)}
+	}
+	s.dealer.RunAll(placement.GroupSize, func(member int) {
+		var reply ListReply
+		if errs[member] = s.dealer.Call(ctx, getNode(member), &ListRequest{FirstBucket: replica.BucketCount}, &reply); errs[member] == nil {
+			diskTimes[member] = reply.DiskCreatedAt
+		}
+	})
+	if diskTimes == [placement.GroupSize]register.Timestamp{} {
+		return fmt.Errorf("no member answered: %w", errs[0])
+	}
+	s.dealer.RunAll(placement.GroupSize, func(member int) {
+		if errs[member] = nil; diskTimes[member] != 0 {
+			errs[member] = s.scanNode(ctx, getNode(member), &ListRequest{DiskTimes: diskTimes})
+		}
+	})
+	return errors.Join(errs[:]...)
+}
+
+func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *ListRequest) error {
+	for request.DealtBefore = s.addCandidates(nil); request.FirstBucket < replica.BucketCount; {
+		var reply ListReply
+		if err := s.dealer.Call(ctx, node, request, &reply); err != nil {
+			return fmt.Errorf("node %v: %w", node, err)
+		}
+		if reply.NextBucket <= request.FirstBucket {
+			return fmt.Errorf("node %v continued at bucket %d, expected more than %d", node, reply.NextBucket, request.FirstBucket)
+		}
+		request.FirstBucket, request.DealtBefore = reply.NextBucket, s.addCandidates(reply.Candidates)
+	}
+	return nil
+}
+
+// addCandidates returns the DealtBefore of the next request.
+func (s *scan) addCandidates(candidates []Candidate) register.Timestamp {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range candidates {
+		if candidate.DealtAt < s.cutoff {
+			candidate.Reasons |= ReasonAge
+		}
+		if candidate.DealtAt < s.end {
+			s.backlog.addCandidate(candidate)
+		}
+	}
+	return s.backlog.aged.limitCutoff(s.cutoff)
+}

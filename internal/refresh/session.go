@@ -1,0 +1,90 @@
+package refresh
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/transport"
+)
+
+// callTimeout bounds one exchange with a node, and the submission of a command. It
+// is below the age at which nodes fence an undecided item.
+const callTimeout = 10 * time.Second
+
+var errUnreachable = errors.New("node is unreachable")
+
+// Session is a dealer's connection to a cluster. It is safe for concurrent use.
+type Session struct {
+	coordinator *coordinator.Coordinator
+}
+
+// OpenSession connects to the cluster of settings, which must name the certificate of
+// an operator, or of a client that may write the paths to refresh.
+func OpenSession(settings *config.Client) (*Session, error) {
+	opened, err := coordinator.Open(settings)
+	if err != nil {
+		return nil, err
+	}
+	return NewSession(opened), nil
+}
+
+// NewSession returns a session that uses opened, a result of [coordinator.Open].
+func NewSession(opened *coordinator.Coordinator) *Session { return &Session{coordinator: opened} }
+
+// Close closes the session's coordinator.
+func (s *Session) Close() error { return s.coordinator.Close() }
+
+// GetDealer returns a dealer for the session's present cluster map.
+func (s *Session) GetDealer() *Dealer {
+	return &Dealer{
+		Map: s.coordinator.GetMap(), Call: s.callNode, RunAll: runAll, Submit: s.submitCommand,
+		NewTimestamp: s.coordinator.NewTimestamp, Random: rand.Reader, MessageLog: s.coordinator.GetMessageLog(),
+	}
+}
+
+// RefreshPath is [Dealer.RefreshPath].
+func (s *Session) RefreshPath(ctx context.Context, target Target) (Outcome, error) {
+	return s.GetDealer().RefreshPath(ctx, target)
+}
+
+func (s *Session) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	pool := s.coordinator.GetPool()
+	if !pool.GetPeerState(node).IsReachable {
+		return errUnreachable
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	encoded := codec.Encode(request)
+	defer clear(encoded) // It may hold a delta.
+	body, err := pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, encoded)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(body, reply)
+}
+
+func (s *Session) submitCommand(ctx context.Context, path string, command register.Command) register.Status {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return s.coordinator.Write(ctx, func(environment register.Environment) *register.Writer {
+		// A contended writer runs no ballot of its own, so it needs no right to propose.
+		return register.NewWriter(environment, s.coordinator.GetMap(), path, command, nil, true)
+	}).Status
+}
+
+func runAll(count int, task func(index int)) {
+	var tasks sync.WaitGroup
+	for index := range count {
+		tasks.Go(func() { task(index) })
+	}
+	tasks.Wait()
+}
