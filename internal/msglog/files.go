@@ -15,10 +15,11 @@ import (
 	"time"
 
 	"sharevault/internal/atomicfile"
+	"sharevault/internal/diskio"
 	"sharevault/internal/identity"
 )
 
-// segmentFile is the part of [os.File] that an open segment uses.
+// segmentFile is the part of [diskio.File] that an open segment uses.
 type segmentFile interface {
 	io.WriterAt
 	Sync() error
@@ -235,7 +236,7 @@ func createSegmentFile(directory, name string, header []byte) (segmentFile, erro
 	if err := atomicfile.Write(path, header); err != nil {
 		return nil, err
 	}
-	return os.OpenFile(path, os.O_WRONLY, 0)
+	return diskio.OpenFile(path, os.O_WRONLY)
 }
 
 // createDirectory durably creates directory and its missing parents.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"sharevault/internal/diskio"
 )
 
 // FS is the file system under a store. The creation or removal of a file is
@@ -69,7 +71,7 @@ func (o osFS) CreateDirectory(directory string) error {
 }
 
 func (osFS) LockDirectory(directory string, isReadOnly bool) (io.Closer, error) {
-	file, err := os.Open(directory)
+	file, err := diskio.OpenFile(directory, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +79,7 @@ func (osFS) LockDirectory(directory string, isReadOnly bool) (io.Closer, error) 
 	if isReadOnly {
 		mode = unix.LOCK_SH
 	}
-	err = osFile{file}.runSystemCall("flock", func(descriptor int) error {
+	err = file.RunSystemCall("flock", func(descriptor int) error {
 		return unix.Flock(descriptor, mode|unix.LOCK_NB)
 	})
 	if errors.Is(err, unix.EWOULDBLOCK) {
@@ -119,21 +121,18 @@ func (osFS) OpenFile(path string, isReadOnly bool) (File, error) {
 
 func (osFS) RemoveFile(path string) error { return os.Remove(path) }
 
-type osFile struct{ *os.File }
+type osFile struct{ *diskio.File }
 
 func openOSFile(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, flags, 0o600)
+	file, err := diskio.OpenFile(path, flags)
 	if err != nil {
 		return nil, err
 	}
 	return osFile{file}, nil
 }
 
-// Sync omits timestamps, so an overwrite needs no file system journal commit.
-func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
-
 func (f osFile) DropCache() error {
-	return f.runSystemCall("fadvise", func(descriptor int) error {
+	return f.RunSystemCall("fadvise", func(descriptor int) error {
 		return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
 	})
 }
@@ -144,22 +143,4 @@ func (f osFile) GetSize() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
-}
-
-// runSystemCall keeps the descriptor open during call and retries after EINTR.
-func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
-	connection, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	callError := error(unix.EINTR)
-	err = connection.Control(func(descriptor uintptr) {
-		for errors.Is(callError, unix.EINTR) {
-			callError = call(int(descriptor))
-		}
-	})
-	if err == nil && callError != nil {
-		return &fs.PathError{Op: name, Path: f.Name(), Err: callError}
-	}
-	return err
 }
