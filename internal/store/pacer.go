@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -19,8 +20,9 @@ const (
 // fsyncs. See journal/cpu-per-operation.md.
 type syncPacer struct {
 	// nextSyncAt belongs to the writer goroutine.
-	nextSyncAt  time.Time
-	bypassCount atomic.Int32
+	nextSyncAt   time.Time
+	meanDuration time.Duration
+	bypassCount  atomic.Int32
 	// bypassSignal has capacity 1.
 	bypassSignal chan struct{}
 }
@@ -29,10 +31,27 @@ func newSyncPacer() *syncPacer { return &syncPacer{bypassSignal: make(chan struc
 
 func (p *syncPacer) recordSync(startedAt time.Time, duration time.Duration, batchSize int) {
 	p.nextSyncAt = time.Time{}
-	if duration >= minSlowSyncDuration && batchSize <= maxPacedBatchSize {
-		p.nextSyncAt = startedAt.Add(minSyncInterval)
+	if batchSize > maxPacedBatchSize {
+		return
+	}
+	p.meanDuration += (min(duration, minSyncInterval) - p.meanDuration) / 8
+	switch pacingPolicy {
+	case "immediate":
+	case "times2":
+		p.nextSyncAt = startedAt.Add(min(2*p.meanDuration, minSyncInterval))
+	case "times4":
+		p.nextSyncAt = startedAt.Add(min(4*p.meanDuration, minSyncInterval))
+	case "times8":
+		p.nextSyncAt = startedAt.Add(min(8*p.meanDuration, minSyncInterval))
+	default:
+		if duration >= minSlowSyncDuration {
+			p.nextSyncAt = startedAt.Add(minSyncInterval)
+		}
 	}
 }
+
+// pacingPolicy selects a variant of the experiment in journal/fsync.md.
+var pacingPolicy = os.Getenv("SHAREVAULT_EXPERIMENT_PACING")
 
 // waitUntilDue returns at nextSyncAt, during a bypass, or when ctx ends.
 func (p *syncPacer) waitUntilDue(ctx context.Context) {
