@@ -10,13 +10,6 @@ import (
 	"sharevault/internal/node"
 )
 
-const (
-	// nodeHeapGrowthPercent bounds the memory of a node with a large index.
-	nodeHeapGrowthPercent = 50
-	// minNodeHeapGrowthBytes bounds the collection rate of a node with a small index.
-	minNodeHeapGrowthBytes = 24 << 20
-)
-
 func newNodeCommand() *cobra.Command {
 	var configFile string
 	var isVerbose bool
@@ -31,7 +24,7 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			heap.SetGrowth(nodeHeapGrowthPercent, minNodeHeapGrowthBytes)
+			heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
 			options := &slog.HandlerOptions{}
 			if isVerbose {
 				options.Level = slog.LevelDebug

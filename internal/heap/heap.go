@@ -6,6 +6,13 @@ import (
 	"runtime/debug"
 )
 
+const (
+	// NodeGrowthPercent bounds the memory of a node with a large index.
+	NodeGrowthPercent = 50
+	// MinNodeGrowthBytes bounds the collection rate of a node with a small index.
+	MinNodeGrowthBytes = 24 << 20
+)
+
 // ballast is never touched, so it occupies address space but no memory.
 var ballast []byte //nolint:unused // The garbage collector is its reader.
 

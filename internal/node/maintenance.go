@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -112,9 +111,11 @@ func (n *node) runSweeps() {
 
 func (n *node) scanItems() {
 	removedCount := 0
-	for prefix := 0; prefix <= math.MaxUint16 && n.ctx.Err() == nil; prefix++ {
-		removedCount += n.replica.ScanItems(uint16(prefix))
-	}
+	n.repeatAttempts("scan the items", nil, func() (bool, error) {
+		count, err := n.replica.ScanItems(n.ctx)
+		removedCount += count
+		return err == nil, err
+	})
 	if removedCount > 0 {
 		n.logger.Warn("removed unreadable items", "count", removedCount)
 		n.scheduler.RequestScan()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -76,8 +77,13 @@ func (r *Replica) loadItem(writeID sharing.WriteID) (*register.Item, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.decodeItem(writeID, data)
+}
+
+func (r *Replica) decodeItem(writeID sharing.WriteID, data []byte) (*register.Item, error) {
 	item := new(register.Item)
-	if err = codec.Decode(data, item); err == nil && !item.IsShare() {
+	err := codec.Decode(data, item)
+	if err == nil && !item.IsShare() {
 		item.Data, err = r.Pieces.OpenPiece(writeID[:], item.Data)
 	}
 	return item, err
@@ -167,12 +173,16 @@ func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID)
 	return err == nil && codec.Decode(data, &item) == nil && item.Key != key
 }
 
-// ScanItems classifies the stored items whose write IDs start with prefix. Over
-// all prefixes, it finds what was undecided or retired before a restart, and
-// removes unreadable items.
-func (r *Replica) ScanItems(prefix uint16) (removedCount int) {
-	for _, id := range r.Storage.ListIDs(TableItems, prefix) {
-		item, err := r.loadItem(sharing.WriteID(id))
+// ScanItems classifies the stored items. It finds what was undecided or retired
+// before a restart, and removes unreadable items.
+func (r *Replica) ScanItems(ctx context.Context) (removedCount int, err error) {
+	// One worker leaves the other processors to requests.
+	err = r.Storage.VisitValues(ctx, TableItems, 1, func(id store.ID, data []byte, err error) error {
+		defer clear(data)
+		var item *register.Item
+		if err == nil {
+			item, err = r.decodeItem(sharing.WriteID(id), data)
+		}
 		if err == nil {
 			clear(item.Data)
 			// A record that cannot be read has already stopped the replica.
@@ -180,11 +190,12 @@ func (r *Replica) ScanItems(prefix uint16) (removedCount int) {
 				r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
 				return nil
 			})
-		} else if !errors.Is(err, store.ErrNotFound) && r.Storage.Delete(TableItems, id) == nil {
+		} else if r.Storage.Delete(TableItems, id) == nil {
 			removedCount++
 		}
-	}
-	return removedCount
+		return nil
+	})
+	return removedCount, err
 }
 
 // retireItems applies the newly committed state of a key to its items.

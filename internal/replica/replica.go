@@ -4,8 +4,10 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,7 @@ type Storage interface {
 	Put(table store.Table, id store.ID, value []byte) error
 	Delete(table store.Table, id store.ID) error
 	ListIDs(table store.Table, prefix uint16) []store.ID
+	VisitValues(ctx context.Context, table store.Table, workerCount int, visit store.Visitor) error
 	OnDurable(callback func())
 }
 
@@ -106,6 +109,12 @@ type undecidedItem struct {
 	storedAt time.Duration
 }
 
+// Several workers overlap the disk reads of Open. Each needs a few MiB.
+const (
+	minOpenWorkerCount = 4
+	maxOpenWorkerCount = 8
+)
+
 // Open indexes the records in options.Storage. The replica does not vote or
 // answer reads until [Replica.MarkReady].
 func Open(options Options) (*Replica, error) {
@@ -113,28 +122,26 @@ func Open(options Options) (*Replica, error) {
 	if err := r.loadMetadata(); err != nil {
 		return nil, err
 	}
-	for bucket := range BucketCount {
-		for _, key := range r.ListKeys(Bucket(bucket)) {
-			if err := r.indexRecord(key); err != nil {
-				return nil, err
-			}
-		}
+	workerCount := min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)
+	if err := r.Storage.VisitValues(context.Background(), TableRecords, workerCount, r.indexRecord); err != nil {
+		return nil, err
 	}
 	return r, nil
 }
 
-// indexRecord adds the record of key to the digests. It removes an unreadable
+// indexRecord adds a record to the digests. It removes an unreadable
 // record, which catch-up then restores.
-func (r *Replica) indexRecord(key placement.KeyID) error {
+func (r *Replica) indexRecord(id store.ID, data []byte, readError error) error {
+	if readError != nil {
+		return errors.Join(r.SetComplete(false), r.Storage.Delete(TableRecords, id))
+	}
+	key := placement.KeyID(id)
+	state := &keyState{key: key}
+	if err := codec.Decode(data, &state.record); err != nil {
+		return fmt.Errorf("read register record: %w", err)
+	}
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
-	state, err := r.decodeKey(key)
-	if errors.Is(err, store.ErrCorrupt) {
-		return errors.Join(r.SetComplete(false), r.Storage.Delete(TableRecords, store.ID(key)))
-	}
-	if err != nil {
-		return err
-	}
 	keys.toggleDigest(key, state.record.Committed.Ballot)
 	// The disk may be a snapshot from before a life that lacked this proposal and
 	// promised a higher ballot. The proposal is a vote only once it is accepted again.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -82,9 +81,7 @@ func (n *node) handleReadiness() {
 	}
 	n.scheduleSynchronization(memberSyncInterval, n.catchUp.SynchronizeMember)
 	n.scheduleSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner)
-	for _, id := range n.machine.disk.tables.listIDs(replica.TableItems) {
-		n.replica.ScanItems(binary.BigEndian.Uint16(id[:]))
-	}
+	_, _ = n.replica.ScanItems(context.Background()) // The simulated disk's visit never fails.
 	n.wakeRepair()
 }
 

@@ -21,6 +21,9 @@ const (
 	maxSmallSegmentCount = 16
 )
 
+// errVisitInProgress postpones a copy, which VisitValues would miss.
+var errVisitInProgress = errors.New("a visit is in progress")
+
 // runCompactor sleeps until a segment is due for compaction.
 func (s *Store) runCompactor() {
 	for s.lifetime.Err() == nil {
@@ -36,7 +39,7 @@ func (s *Store) runCompactor() {
 		switch {
 		case isSealed:
 			err := s.compactSegment(victim)
-			if errors.Is(err, ErrFull) {
+			if errors.Is(err, ErrFull) || errors.Is(err, errVisitInProgress) {
 				s.sleepFor(spaceRetryInterval)
 			} else if err != nil && s.lifetime.Err() == nil && !errors.Is(err, ErrClosed) {
 				s.stopWithError(err)
@@ -212,6 +215,9 @@ func (s *Store) copyRecord(victim *segment, reader *segmentReader, original *rec
 	defer s.mutex.Unlock()
 	if !s.isRecordCurrent(victim, original) {
 		return 0, nil
+	}
+	if s.visitCount > 0 {
+		return 0, errVisitInProgress
 	}
 	if err := s.appendRecord(header, value); err != nil {
 		return 0, err

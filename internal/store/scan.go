@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 )
 
@@ -23,8 +24,8 @@ type segmentReader struct {
 // readBytes returns a slice that is valid until the next call.
 func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 	if offset < r.bufferOffset || offset+int64(size) > r.bufferOffset+int64(len(r.buffer)) {
-		r.buffer = append(r.buffer[:0], make([]byte, max(size, int(min(readAheadSize, r.size-offset))))...)
-		r.bufferOffset = offset
+		bufferSize := max(size, int(min(readAheadSize, r.size-offset)))
+		r.buffer, r.bufferOffset = slices.Grow(r.buffer[:0], bufferSize)[:bufferSize], offset
 		if err := r.fillBuffer(); err != nil {
 			r.buffer = nil
 			return nil, err
@@ -36,6 +37,7 @@ func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 func (r *segmentReader) fillBuffer() error {
 	for start := 0; start < len(r.buffer); {
 		count, err := r.file.ReadAt(r.buffer[start:], r.bufferOffset+int64(start))
+		clear(r.buffer[start+count:])
 		if err == nil || errors.Is(err, io.EOF) {
 			break
 		}

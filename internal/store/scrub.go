@@ -40,13 +40,19 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(
 	return ctx.Err()
 }
 
-func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {
+// createReader returns a reader of the durable part of source.
+func (s *Store) createReader(source *segment) segmentReader {
 	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	reader := segmentReader{file: source.file, size: source.size}
 	if i := slices.IndexFunc(s.queue, func(queued *batch) bool { return queued.segment == source }); i >= 0 {
-		reader.size = s.queue[i].offset // excludes the records that are not yet durable
+		reader.size = s.queue[i].offset
 	}
-	s.mutex.RUnlock()
+	return reader
+}
+
+func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {
+	reader := s.createReader(source)
 	records, err := s.listRecords(source)
 	if err != nil {
 		return err

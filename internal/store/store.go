@@ -115,6 +115,7 @@ type Store struct {
 	lazySyncTimer     *time.Timer // nil while the store is idle
 	hasRecentAppend   bool        // since lazySyncTimer last expired
 	statistics        Statistics  // DiskBytes is computed on demand
+	visitCount        int         // calls of VisitValues in progress
 	isReadOnly        bool
 	isClosed          bool
 	fatalError        error

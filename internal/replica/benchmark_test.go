@@ -1,0 +1,204 @@
+package replica_test
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/heap"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+	"sharevault/internal/store"
+)
+
+var (
+	recordCount        = flag.Int("replica.records", 10_000, "register records of the benchmarked node; a full node has 2670000")
+	benchmarkDirectory = flag.String("replica.directory", "", "data directory that the benchmarks load once and keep")
+)
+
+const meanItemSize = 1500
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+type pieceCipher struct{ cipher.AEAD }
+
+func (c pieceCipher) SealPiece(associatedData, plaintext []byte) ([]byte, error) {
+	return c.Seal(nil, nil, plaintext, associatedData), nil
+}
+
+func (c pieceCipher) OpenPiece(associatedData, ciphertext []byte) ([]byte, error) {
+	return c.Open(nil, nil, ciphertext, associatedData)
+}
+
+// benchmarkNode writes what a node's votes write, without their digest checks.
+type benchmarkNode struct {
+	options   replica.Options
+	directory string
+	storage   *store.Store
+}
+
+func openBenchmarkNode(b *testing.B) *benchmarkNode {
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4),
+		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
+	requireNoError(b, err)
+	block, err := aes.NewCipher(make([]byte, 32))
+	requireNoError(b, err)
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	requireNoError(b, err)
+	heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
+	n := &benchmarkNode{directory: *benchmarkDirectory}
+	n.options = replica.Options{Map: clusterMap, Pieces: pieceCipher{aead}, GetTime: func() time.Duration { return 0 }}
+	if n.directory == "" {
+		n.directory = b.TempDir()
+	}
+	n.openStore(b)
+	b.Cleanup(func() { requireNoError(b, n.storage.Close()) })
+	for number := n.storage.Count(replica.TableRecords); number < *recordCount; number++ {
+		n.writeSecret(b, number)
+	}
+	return n
+}
+
+func (n *benchmarkNode) openStore(b *testing.B) {
+	var err error
+	n.storage, err = store.Open(store.Options{Directory: n.directory})
+	requireNoError(b, err)
+	n.options.Storage = n.storage
+}
+
+// writeSecret writes a new version of a secret. The node holds a share of 4 in 10
+// secrets, and a piece of 3 in 10.
+func (n *benchmarkNode) writeSecret(b *testing.B, number int) {
+	path := fmt.Sprintf("production/service-%08d/database-password", number)
+	key := n.options.Map.HashPath(path)
+	key[0] &= 0x0f // One of 60 groups is primary for 1 in 15 key ranges.
+	var previous register.Record
+	if data, err := n.storage.Get(replica.TableRecords, store.ID(key)); err == nil {
+		requireNoError(b, codec.Decode(data, &previous))
+	}
+	now, nonce := register.Timestamp(time.Now().UnixMicro()), sha256.Sum256(binary.BigEndian.AppendUint64(nil, rand.Uint64()))
+	value := register.Value{Version: previous.Committed.State.Version + 1, WriteID: sharing.WriteID(nonce[:]), CreatedAt: now}
+	proposal := register.Proposal{
+		Ballot: register.Ballot{Time: now, Proposer: rand.Uint64()},
+		State:  register.State{Value: value, Fence: now - 1, Decisions: []register.Decision{{Tag: rand.Uint64(), Birth: now, Version: value.Version}}},
+	}
+	putValue := func(table store.Table, id store.ID, message codec.Message) {
+		requireNoError(b, n.storage.Put(table, id, codec.Encode(message)))
+	}
+	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: previous.Committed, Promises: []register.Ballot{proposal.Ballot}})
+	if slot := number % placement.GroupSize; slot < placement.SlotsPerStripe {
+		item := n.createItem(b, number, register.ItemHeader{Key: key, WriteID: value.WriteID, Birth: now, Slot: sharing.Slot(slot)})
+		requireNoError(b, n.storage.Put(msglog.ReceiptTable, store.ID(value.WriteID), make([]byte, 80)))
+		putValue(replica.TableItems, store.ID(value.WriteID), item)
+		requireNoError(b, n.storage.Delete(msglog.ReceiptTable, store.ID(value.WriteID)))
+		requireNoError(b, n.storage.Delete(replica.TableItems, store.ID(previous.Committed.State.WriteID)))
+	}
+	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: previous.Committed, Accepted: &proposal})
+	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: proposal})
+	if rand.IntN(256) == 0 {
+		requireNoError(b, n.storage.Sync(b.Context()))
+	}
+}
+
+func (n *benchmarkNode) createItem(b *testing.B, number int, header register.ItemHeader) *register.Item {
+	item := &register.Item{ItemHeader: header, Data: make([]byte, meanItemSize/2+number%meanItemSize)}
+	if !item.IsShare() {
+		var err error
+		item.Data, err = n.options.Pieces.SealPiece(item.WriteID[:], item.Data)
+		requireNoError(b, err)
+	}
+	return item
+}
+
+func evictPageCache(b *testing.B, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	requireNoError(b, err)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		requireNoError(b, err)
+		requireNoError(b, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+	}
+}
+
+// resetPeakMemory starts the interval that reportPeakMemory covers.
+func resetPeakMemory(b *testing.B) {
+	debug.FreeOSMemory()
+	requireNoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0o600))
+}
+
+func reportPeakMemory(b *testing.B) {
+	status, err := os.ReadFile("/proc/self/status")
+	requireNoError(b, err)
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes float64
+	_, err = fmt.Sscan(field, &kibibytes)
+	requireNoError(b, err)
+	b.ReportMetric(kibibytes/1024, "peak-RSS-MiB")
+}
+
+// BenchmarkStart times each phase of a start with a cold page cache. Run it with -benchtime 1x.
+func BenchmarkStart(b *testing.B) {
+	n := openBenchmarkNode(b)
+	requireNoError(b, n.storage.Close())
+	n.storage, n.options.Storage = nil, nil
+	evictPageCache(b, n.directory)
+	resetPeakMemory(b)
+	measurePhase := func(name string, runPhase func()) {
+		start := time.Now()
+		runPhase()
+		b.ReportMetric(time.Since(start).Seconds(), name+"-s")
+	}
+	var opened *replica.Replica
+	var err error
+	b.ResetTimer()
+	measurePhase("store-open", func() { n.openStore(b) })
+	measurePhase("replica-open", func() { opened, err = replica.Open(n.options) })
+	requireNoError(b, err)
+	measurePhase("item-scan", func() { _, err = opened.ScanItems(b.Context()) })
+	requireNoError(b, err)
+	reportPeakMemory(b)
+	if actual := n.storage.Count(replica.TableRecords); actual != *recordCount {
+		b.Errorf("record count = %d, expected %d", actual, *recordCount)
+	}
+}
+
+// BenchmarkOverwrite overwrites random secrets, and reports the largest disk use
+// relative to the encoded items, and the bytes that compaction copies per write.
+func BenchmarkOverwrite(b *testing.B) {
+	n := openBenchmarkNode(b)
+	emptyItemSize := len(codec.Encode(&register.Item{}))
+	itemBytes := float64(n.storage.Count(replica.TableItems) * (meanItemSize + emptyItemSize))
+	resetPeakMemory(b)
+	initial, maxDiskBytes := n.storage.GetStatistics(), int64(0)
+	for number := 0; b.Loop(); number++ {
+		if n.writeSecret(b, rand.IntN(*recordCount)); number%256 == 0 {
+			maxDiskBytes = max(maxDiskBytes, n.storage.GetStatistics().DiskBytes)
+		}
+	}
+	b.ReportMetric(float64(maxDiskBytes)/itemBytes, "max-disk/item-bytes")
+	b.ReportMetric(float64(initial.LiveBytes)/itemBytes, "live/item-bytes")
+	b.ReportMetric(float64(n.storage.GetStatistics().CompactedBytes-initial.CompactedBytes)/float64(b.N), "compacted-B/op")
+	reportPeakMemory(b)
+}

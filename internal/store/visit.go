@@ -1,0 +1,98 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Visitor receives a record's value, which is valid during the call, or the
+// [ErrCorrupt] that Get would return. It may use the store. An error ends the visit.
+type Visitor func(id ID, value []byte, readError error) error
+
+// VisitValues calls visit once for each record of table that no Put or Delete
+// changes meanwhile, and at most once for any other. It reads in disk order, which
+// is many times faster than Get, and calls visit from workerCount goroutines.
+// Compaction copies no record until it returns.
+func (s *Store) VisitValues(ctx context.Context, table Table, workerCount int, visit Visitor) error {
+	if err := checkTable(table); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.visitCount++
+	segments := make([]visitedSegment, 0, len(s.segments))
+	for _, number := range slices.Sorted(maps.Keys(s.segments)) {
+		segments = append(segments, visitedSegment{s.segments[number], s.segments[number].size})
+	}
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		s.visitCount--
+		s.mutex.Unlock()
+	}()
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(max(workerCount, 1))
+	for _, source := range segments {
+		workers.Go(func() error { return s.visitSegment(ctx, source, table, visit) })
+	}
+	return workers.Wait()
+}
+
+// visitedSegment is a segment and its size at the start of a visit.
+type visitedSegment struct {
+	*segment
+	initialSize int64
+}
+
+func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table Table, visit Visitor) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	reader := s.createReader(source.segment)
+	records, err := s.listRecords(source.segment)
+	if err != nil {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		if source.liveBytes == 0 {
+			return nil // Compaction may have removed the files.
+		}
+		return err
+	}
+	candidates := make([]record, 0, prefetchCount)
+	for len(records) > 0 && err == nil {
+		for candidates = candidates[:0]; len(records) > 0 && len(candidates) < prefetchCount; records = records[1:] {
+			if next := &records[0]; next.table == table && !next.isTombstone && int64(next.offset) < source.initialSize {
+				candidates = append(candidates, *next)
+			}
+		}
+		s.mutex.RLock()
+		prefetchEntries(&s.tables, candidates)
+		candidates = slices.DeleteFunc(candidates, func(candidate record) bool { return !s.isRecordCurrent(source.segment, &candidate) })
+		s.mutex.RUnlock()
+		for i := 0; i < len(candidates) && err == nil; i++ {
+			err = s.visitRecord(source.segment, &reader, &candidates[i], visit)
+		}
+		err = errors.Join(err, ctx.Err())
+	}
+	return err
+}
+
+func (s *Store) visitRecord(source *segment, reader *segmentReader, visited *record, visit Visitor) error {
+	if visited.getEndOffset() <= reader.size {
+		if value, isAuthentic, _ := reader.readValue(source.cipher, visited); isAuthentic {
+			return visit(visited.id, value, nil)
+		}
+	}
+	// The record is queued, corrupt or superseded, and Get distinguishes these.
+	value, err := s.Get(visited.table, visited.id)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return nil
+	case err != nil && !errors.Is(err, ErrCorrupt):
+		return err
+	}
+	return visit(visited.id, value, err)
+}
