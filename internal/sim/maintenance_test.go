@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"sharevault/internal/register"
-	"sharevault/internal/replica"
 )
 
 // The constants and loops of this file follow package node. A loop that would

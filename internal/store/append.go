@@ -52,10 +52,14 @@ func (s *Store) OnDurable(callback func()) {
 }
 
 // Sync waits until all earlier writes are durable. Unlike [Store.OnDurable], it
-// does not wait for the minimum interval between the fsyncs of a slow disk.
+// is never paced: its commit starts as soon as the one in progress ends.
 func (s *Store) Sync(ctx context.Context) error {
 	s.pacer.beginBypass()
 	defer s.pacer.endBypass()
+	return s.waitUntilDurable(ctx)
+}
+
+func (s *Store) waitUntilDurable(ctx context.Context) error {
 	durable := make(chan struct{})
 	s.OnDurable(func() { close(durable) })
 	select {
@@ -188,7 +192,7 @@ func (s *Store) applyRecord(owner *segment, applied *record) {
 	if previousOwner.rewriteTime.IsZero() {
 		previousOwner.rewriteTime = s.getErasureDeadline(owner)
 		sendSignal(s.compactorSignal)
-	} else if s.hasExcessGarbage(targetGarbagePercent) {
+	} else if s.hasExcessGarbage(0) {
 		sendSignal(s.compactorSignal)
 	}
 }

@@ -7,10 +7,14 @@ import (
 )
 
 const (
-	// Compaction starts when garbage exceeds targetGarbagePercent of the live
-	// bytes, and stops yielding to other writes above urgentGarbagePercent.
-	targetGarbagePercent = 30
-	urgentGarbagePercent = 35
+	// Compaction starts when garbage exceeds garbageAllowance, limited to the range
+	// from minGarbagePercent to maxGarbagePercent of the live bytes. A small store
+	// therefore saves processor time, and a large one disk space.
+	garbageAllowance  = 512 << 20
+	minGarbagePercent = 15
+	maxGarbagePercent = 30
+	// urgentMarginPercent is the further garbage at which compaction stops yielding to other writes.
+	urgentMarginPercent = 5
 
 	// Compaction waits for a sync after each step, so a step is the most that it
 	// adds to the group commit of other writes.
@@ -77,10 +81,12 @@ func (s *Store) getErasureDeadline(source *segment) time.Time {
 }
 
 // hasExcessGarbage reports whether the bytes of obsolete values and tombstones
-// exceed percent of the live bytes plus one small segment. The caller holds mutex.
-func (s *Store) hasExcessGarbage(percent int64) bool {
+// exceed their limit by marginPercent of the live bytes plus one small segment.
+// The caller holds mutex.
+func (s *Store) hasExcessGarbage(marginPercent int64) bool {
 	liveBytes := s.statistics.LiveBytes
-	return s.usedBytes-liveBytes > liveBytes*percent/100+s.options.minSegmentSize
+	limit := min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
+	return s.usedBytes-liveBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
 }
 
 // findTombstoneHorizon returns the number of the oldest segment, other than
@@ -129,9 +135,9 @@ func (s *Store) chooseVictim(now time.Time) (victim *segment, nextRewriteTime ti
 			}
 		}
 	}
-	hasExcess := s.hasExcessGarbage(targetGarbagePercent)
+	hasExcess := s.hasExcessGarbage(0)
 	switch {
-	case earliest != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentGarbagePercent):
+	case earliest != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentMarginPercent):
 		return earliest, time.Time{}
 	case hasExcess && retainedBytes > (s.usedBytes-s.statistics.LiveBytes)/2:
 		return s.segments[horizon], time.Time{} // makes the retained tombstones removable
@@ -169,12 +175,12 @@ func (s *Store) compactSegment(victim *segment) error {
 			continue
 		}
 		s.mutex.RLock()
-		isUrgent := s.hasExcessGarbage(urgentGarbagePercent)
+		isUrgent := s.hasExcessGarbage(urgentMarginPercent)
 		s.mutex.RUnlock()
 		if isUrgent && stepBytes < urgentCompactionStepSize {
 			continue
 		}
-		if err := s.Sync(s.lifetime); err != nil {
+		if err := s.waitUntilDurable(s.lifetime); err != nil {
 			return err
 		}
 		if !isUrgent {
@@ -184,7 +190,7 @@ func (s *Store) compactSegment(victim *segment) error {
 	}
 	// The copies must be durable, and so must the writes that made the other
 	// records obsolete.
-	if err := s.Sync(s.lifetime); err != nil {
+	if err := s.waitUntilDurable(s.lifetime); err != nil {
 		return err
 	}
 	return s.removeSegment(victim)

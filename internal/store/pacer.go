@@ -2,24 +2,27 @@ package store
 
 import (
 	"context"
-	"os"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// minSyncInterval separates the start of a slow fsync from the start of the next.
-	minSyncInterval = 10 * time.Millisecond
-	// minSlowSyncDuration is the duration from which an fsync counts as slow.
-	minSlowSyncDuration = time.Millisecond
+	// syncIntervalFactor is the least time between the starts of two commits, as a
+	// multiple of the mean duration of a commit.
+	syncIntervalFactor = 6
+	// maxSyncInterval bounds the delay that pacing adds to a write.
+	maxSyncInterval = 10 * time.Millisecond
+	// durationSampleCount is the number of commits that the mean duration reflects.
+	durationSampleCount = 8
 	// maxPacedBatchSize exempts bulk writes, whose throughput pacing would limit.
 	maxPacedBatchSize = 256 << 10
 )
 
-// A syncPacer makes batches larger on a slow or contended disk by spacing their
-// fsyncs. See journal/cpu-per-operation.md.
+// A syncPacer spaces commits in proportion to their duration, which grows with
+// the load on the disk and on the processors. Batches are then large under load,
+// and an idle store commits at once. See journal/fsync.md.
 type syncPacer struct {
-	// nextSyncAt belongs to the writer goroutine.
+	// nextSyncAt and meanDuration belong to the writer goroutine.
 	nextSyncAt   time.Time
 	meanDuration time.Duration
 	bypassCount  atomic.Int32
@@ -31,27 +34,11 @@ func newSyncPacer() *syncPacer { return &syncPacer{bypassSignal: make(chan struc
 
 func (p *syncPacer) recordSync(startedAt time.Time, duration time.Duration, batchSize int) {
 	p.nextSyncAt = time.Time{}
-	if batchSize > maxPacedBatchSize {
-		return
-	}
-	p.meanDuration += (min(duration, minSyncInterval) - p.meanDuration) / 8
-	switch pacingPolicy {
-	case "immediate":
-	case "times2":
-		p.nextSyncAt = startedAt.Add(min(2*p.meanDuration, minSyncInterval))
-	case "times4":
-		p.nextSyncAt = startedAt.Add(min(4*p.meanDuration, minSyncInterval))
-	case "times8":
-		p.nextSyncAt = startedAt.Add(min(8*p.meanDuration, minSyncInterval))
-	default:
-		if duration >= minSlowSyncDuration {
-			p.nextSyncAt = startedAt.Add(minSyncInterval)
-		}
+	if batchSize <= maxPacedBatchSize {
+		p.meanDuration += (min(duration, maxSyncInterval) - p.meanDuration) / durationSampleCount
+		p.nextSyncAt = startedAt.Add(min(syncIntervalFactor*p.meanDuration, maxSyncInterval))
 	}
 }
-
-// pacingPolicy selects a variant of the experiment in journal/fsync.md.
-var pacingPolicy = os.Getenv("SHAREVAULT_EXPERIMENT_PACING")
 
 // waitUntilDue returns at nextSyncAt, during a bypass, or when ctx ends.
 func (p *syncPacer) waitUntilDue(ctx context.Context) {
@@ -71,10 +58,7 @@ func (p *syncPacer) waitUntilDue(ctx context.Context) {
 // beginBypass disables pacing until the matching endBypass.
 func (p *syncPacer) beginBypass() {
 	p.bypassCount.Add(1)
-	select {
-	case p.bypassSignal <- struct{}{}:
-	default:
-	}
+	sendSignal(p.bypassSignal)
 }
 
 func (p *syncPacer) endBypass() { p.bypassCount.Add(-1) }

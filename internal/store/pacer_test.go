@@ -6,28 +6,30 @@ import (
 	"time"
 )
 
-func TestPacerDelaysOnlyAfterSlowSmallSync(t *testing.T) {
+func TestPacerDelaysInProportionToSyncDuration(t *testing.T) {
 	for name, test := range map[string]struct {
 		syncDuration, idleTime, bypassAfter, expectedDelay time.Duration
 		batchSize                                          int
 	}{
-		"slow disk":   {syncDuration: 2 * time.Millisecond, expectedDelay: minSyncInterval - 2*time.Millisecond},
-		"fast disk":   {syncDuration: minSlowSyncDuration - 1},
-		"idle disk":   {syncDuration: 2 * time.Millisecond, idleTime: minSyncInterval},
+		"slow disk":   {syncDuration: 2 * time.Millisecond, expectedDelay: maxSyncInterval - 2*time.Millisecond},
+		"fast disk":   {syncDuration: 200 * time.Microsecond, expectedDelay: (syncIntervalFactor - 1) * 200 * time.Microsecond},
+		"idle disk":   {syncDuration: 2 * time.Millisecond, idleTime: maxSyncInterval},
 		"large batch": {syncDuration: 2 * time.Millisecond, batchSize: maxPacedBatchSize + 1},
 		"bypass":      {syncDuration: 2 * time.Millisecond, bypassAfter: time.Millisecond, expectedDelay: time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				pacer := newSyncPacer()
-				pacer.recordSync(time.Now(), test.syncDuration, test.batchSize)
+				for range 20 * durationSampleCount {
+					pacer.recordSync(time.Now(), test.syncDuration, test.batchSize)
+				}
 				time.Sleep(test.syncDuration + test.idleTime)
 				if test.bypassAfter > 0 {
 					time.AfterFunc(test.bypassAfter, pacer.beginBypass)
 				}
 				startedAt := time.Now()
 				pacer.waitUntilDue(t.Context())
-				if delay := time.Since(startedAt); delay != test.expectedDelay {
+				if delay := time.Since(startedAt).Round(time.Microsecond); delay != test.expectedDelay {
 					t.Fatalf("simulated delay = %s, expected %s", delay, test.expectedDelay)
 				}
 			})

@@ -48,18 +48,13 @@ type visitedSegment struct {
 }
 
 func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table Table, visit Visitor) error {
-	if err := ctx.Err(); err != nil {
-		return err
+	if ctx.Err() != nil || !s.hasLiveRecords(source.segment) {
+		return ctx.Err()
 	}
 	reader := s.createReader(source.segment)
 	records, err := s.listRecords(source.segment)
-	if err != nil {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
-		if source.liveBytes == 0 {
-			return nil // Compaction may have removed the files.
-		}
-		return err
+	if err != nil && !s.hasLiveRecords(source.segment) {
+		return nil // Compaction may have removed the files.
 	}
 	candidates := make([]record, 0, prefetchCount)
 	for len(records) > 0 && err == nil {
@@ -78,6 +73,12 @@ func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table T
 		err = errors.Join(err, ctx.Err())
 	}
 	return err
+}
+
+func (s *Store) hasLiveRecords(source *segment) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return source.liveBytes > 0
 }
 
 func (s *Store) visitRecord(source *segment, reader *segmentReader, visited *record, visit Visitor) error {

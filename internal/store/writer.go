@@ -13,17 +13,20 @@ const (
 	// zeros after the last record. The remainder also lets queued writes commit
 	// after the disk has become full.
 	preallocationSize = 512 << 10
+	// zeroChunkSize bounds the page cache folios under the zeros. Each later write
+	// and fsync iterates over all blocks of the folios that it touches.
+	zeroChunkSize = 64 << 10
 
 	spaceRetryInterval = 250 * time.Millisecond
 )
 
-var zeros [preallocationSize]byte
+var zeros [zeroChunkSize]byte
 
 // errNoSpace reports an operation that had no effect on durability and that the
 // writer retries.
 var errNoSpace = errors.New("no disk space")
 
-// runWriter commits the due batches in order. It alone writes segment files.
+// runWriter commits the due batches in order. It alone writes records.
 func (s *Store) runWriter() {
 	for {
 		// Close makes the last batch due before it cancels lifetime.
@@ -56,9 +59,15 @@ func (s *Store) runWriter() {
 
 func (s *Store) commitDueBatches() error {
 	for {
+		s.mutex.RLock()
+		isDue := len(s.queue) > 0 && s.queue[0].isDue
+		s.mutex.RUnlock()
+		if !isDue {
+			return nil
+		}
 		s.pacer.waitUntilDue(s.lifetime)
 		s.mutex.Lock()
-		if len(s.queue) == 0 || !s.queue[0].isDue || s.fatalError != nil {
+		if s.fatalError != nil {
 			s.mutex.Unlock()
 			return nil
 		}
@@ -100,18 +109,24 @@ func (s *Store) writeBatch(current *batch) error {
 	if current.isFinal {
 		// The next segment's first batch tests for space again.
 		s.setDiskFull(false)
-	} else if err := s.preallocateSpace(target, endOffset); err != nil && !errors.Is(err, errNoSpace) {
+	} else if err := s.preallocateSpace(target, endOffset, len(current.data)); err != nil && !errors.Is(err, errNoSpace) {
 		return err
 	}
 	return target.file.Sync()
 }
 
 // preallocateSpace extends the zeros after endOffset if too few remain.
-func (s *Store) preallocateSpace(target *segment, endOffset int64) error {
+func (s *Store) preallocateSpace(target *segment, endOffset int64, batchSize int) error {
 	size := min(preallocationSize, s.options.minSegmentSize)
-	if remainder := target.fileSize - endOffset; remainder < size/4 {
-		if err := s.writeBytes(target, zeros[remainder:size], target.fileSize); err != nil {
-			return err
+	if target.fileSize-endOffset < size/4 {
+		if int64(batchSize) > size {
+			size /= 4 // Another batch of this size extends the file in any case.
+		}
+		for target.fileSize < endOffset+size {
+			chunkSize := min(zeroChunkSize-target.fileSize%zeroChunkSize, endOffset+size-target.fileSize)
+			if err := s.writeBytes(target, zeros[:chunkSize], target.fileSize); err != nil {
+				return err
+			}
 		}
 	}
 	s.setDiskFull(false)
@@ -135,7 +150,7 @@ func (s *Store) probeDiskSpace() error {
 		s.setDiskFull(false)
 		return nil
 	}
-	return s.preallocateSpace(active, endOffset)
+	return s.preallocateSpace(active, endOffset, 0)
 }
 
 func (s *Store) writeBytes(target *segment, data []byte, offset int64) error {
@@ -192,8 +207,9 @@ func (s *Store) completeBatch(current *batch) {
 	for _, callback := range current.callbacks {
 		callback()
 	}
-	if current.isFinal {
-		s.finishSegment(current.segment)
+	if finished := current.segment; current.isFinal {
+		// A truncation can wait for the disk, and the next commit must not.
+		s.workers.Go(func() { s.finishSegment(finished) })
 	}
 	clear(current.callbacks)
 	current.segment = nil
