@@ -16,6 +16,10 @@ import (
 const maxConcurrentCallCount = 128
 
 func runAll(count int, task func(index int)) {
+	if count == 1 {
+		task(0)
+		return
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCallCount)
 	for index := range count {
@@ -25,6 +29,19 @@ func runAll(count int, task func(index int)) {
 		})
 	}
 	_ = group.Wait() // No task returns an error.
+}
+
+// callMember is callNode for repair, which serves a call to this node in place.
+func (n *node) callMember(ctx context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
+	envelope, isRepair := request.(*repair.Envelope)
+	if !isRepair || peer != n.self.Node {
+		return n.callNode(ctx, peer, request, reply)
+	}
+	answer, err := n.agent.HandleEnvelope(ctx, peer.Member, n.self.Incarnation, envelope)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(codec.Encode(answer), reply)
 }
 
 // callNode performs one background exchange, or an urgent one for a waiting read.

@@ -179,9 +179,11 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 // rebuilds the share first, which is faster than the client's trip to a third site.
 func (n *node) serveRead(request *transport.Request, message *register.ReadRequest) {
 	reply := n.replica.HandleRead(message)
-	if reply.IsReady && len(reply.Shares) == 0 && n.agent.IsResponsible(message.Key, message.MissingSlots) {
-		n.scheduler.RepairNow(message.Key, func() { n.sendReadReply(request, message.Key, n.replica.HandleRead(message)) })
-		return
+	if reply.IsReady && len(reply.Shares) == 0 {
+		if demand, isFound := n.agent.FindDemand(message.Key, message.MissingSlots); isFound {
+			n.scheduler.RepairNow(demand, func() { n.sendReadReply(request, message.Key, n.replica.HandleRead(message)) })
+			return
+		}
 	}
 	n.sendReadReply(request, message.Key, reply)
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"sharevault/internal/background"
 	"sharevault/internal/catchup"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
@@ -63,6 +64,8 @@ type node struct {
 	parked    parkedRequests
 	progress  maintenanceProgress
 	resources resourceReader
+	// gate runs repair and catch-up below the priority of requests.
+	gate *background.Gate
 	// taskSlots bounds the goroutines that serve repair and catch-up requests.
 	taskSlots chan struct{}
 	// viewChanged wakes the catch-up loop.
@@ -127,6 +130,10 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.resources = resourceReader{startedAt: time.Now(), dataDirectory: settings.DataDirectory}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
+	if n.gate, err = background.NewGate(); err != nil {
+		return err
+	}
+	defer n.gate.Close()
 
 	n.store, err = store.Open(store.Options{Directory: settings.DataDirectory, NodeKey: nodeKey, FS: options.FS, OnFatal: n.stop, Logger: logger})
 	if err != nil {
@@ -221,9 +228,9 @@ func (n *node) createServices(settings *config.Node) {
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
-		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
-		SynchronizeMembers: n.catchUp.SynchronizeMembers,
-		IsReachable:        func(peer placement.NodeID) bool { return n.pool.GetPeerState(peer).IsReachable },
+		Call: n.callMember, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
+		SynchronizeMembers: n.catchUp.SynchronizeMembers, RunInBackground: n.gate.RunEach,
+		IsReachable: func(peer placement.NodeID) bool { return peer == n.self.Node || n.pool.GetPeerState(peer).IsReachable },
 	})
 	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)
 	if settings.RepairBytesPerSecond > 0 {

@@ -46,6 +46,9 @@ type Options struct {
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
 	RunAll func(count int, task func(index int))
+	// RunInBackground calls task for each index below count, in order and below the
+	// priority of reads. If it is nil, the tasks run at once.
+	RunInBackground func(count int, task func(index int))
 	// Submit applies command to the register of path and reports success.
 	Submit func(ctx context.Context, path string, command register.Command) bool
 	// SynchronizeMembers merges the committed records of the epoch's members. A scan
@@ -66,6 +69,8 @@ type Agent struct {
 	rebuiltCounts [placement.SharesPerStripe + 1]atomic.Uint64
 	// digestMismatchCount counts the sums that failed the writer's digest.
 	digestMismatchCount atomic.Uint64
+	// lastView is the latest active epoch that the scheduler saw.
+	lastView atomic.Pointer[View]
 }
 
 // NewAgent returns the agent of one life of a node.
@@ -74,6 +79,9 @@ func NewAgent(options Options) *Agent { return &Agent{Options: options} }
 // ErrEpochMismatch reports a message from outside the receiver's active epoch.
 var ErrEpochMismatch = errors.New("repair message is not from the active epoch")
 
+// exchangeOverheadBytes is the size of two frame headers and two envelopes without payload.
+const exchangeOverheadBytes = 2 * (11 + 19)
+
 var errNotReady = errors.New("member is catching up")
 
 // session is the context of the exchanges of one step.
@@ -81,6 +89,28 @@ type session struct {
 	*Agent
 	view     *View
 	isUrgent bool
+	// wireBytes, if set, accumulates the size of the exchanges with other members.
+	wireBytes *atomic.Int64
+}
+
+// runEach calls task for each index below count, at the priority of the session.
+func (s session) runEach(count int, task func(index int)) {
+	if s.RunInBackground != nil && !s.isUrgent {
+		s.RunInBackground(count, task)
+		return
+	}
+	for index := range count {
+		task(index)
+	}
+}
+
+func (s session) getReachableMembers() (members placement.MemberSet) {
+	for member := range s.view.Members.All() {
+		if s.IsReachable(placement.NodeID{Group: s.Self.Group, Member: member}) {
+			members = members.Add(member)
+		}
+	}
+	return members
 }
 
 func (s session) isCurrent() bool {
@@ -98,19 +128,23 @@ func getAssociatedData(messageType protocol.Type, requester, responder placement
 
 func (s session) sealMessage(messageType protocol.Type, associatedData []byte, message codec.Message) *Envelope {
 	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch, IsUrgent: s.isUrgent}
-	codec.UseEncoding(message, func(plaintext []byte) { envelope.Sealed = s.view.Keys.SealRepair(associatedData, plaintext) })
+	s.runEach(1, func(int) {
+		codec.UseEncoding(message, func(plaintext []byte) { envelope.Sealed = s.view.Keys.SealRepair(associatedData, plaintext) })
+	})
 	return envelope
 }
 
-func (s session) openMessage(envelope *Envelope, associatedData []byte, message codec.Message) error {
+func (s session) openMessage(envelope *Envelope, associatedData []byte, message codec.Message) (err error) {
 	if envelope.Epoch != s.view.Epoch || !s.isCurrent() {
 		return ErrEpochMismatch
 	}
-	plaintext, err := s.view.Keys.OpenRepair(associatedData, envelope.Sealed)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(plaintext, message)
+	s.runEach(1, func(int) {
+		var plaintext []byte
+		if plaintext, err = s.view.Keys.OpenRepair(associatedData, envelope.Sealed); err == nil {
+			err = codec.Decode(plaintext, message)
+		}
+	})
+	return err
 }
 
 // callMembers sends each of members its batch, and returns the replies of those
@@ -118,6 +152,17 @@ func (s session) openMessage(envelope *Envelope, associatedData []byte, message 
 func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
 	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
 ) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
+	return callMembersUntil[Reply, ReplyPointer, Request, RequestPointer](ctx, s, messageType, members, getBatch, func([]Reply) bool { return false })
+}
+
+// callMembersUntil is like callMembers, but stops waiting once isSufficient returns
+// true for a reply. The calls of isSufficient may be concurrent.
+func callMembersUntil[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
+	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
+	isSufficient func([]Reply) bool,
+) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var targets []placement.MemberIndex
 	for member := range (members & s.view.Members).All() {
 		if s.isCurrent() && s.IsReachable(placement.NodeID{Group: s.Self.Group, Member: member}) {
@@ -135,6 +180,12 @@ func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPoi
 			s.openMessage(&envelope, getAssociatedData(messageType, s.Self.Member, member, true), &reply) == nil &&
 			len(reply.elements) == len(request.elements) {
 			replies[member], hasAnswered[member] = reply.elements, true
+			if isSufficient(reply.elements) {
+				cancel()
+			}
+		}
+		if s.wireBytes != nil && member != s.Self.Member {
+			s.wireBytes.Add(int64(len(sealed.Sealed) + len(envelope.Sealed) + exchangeOverheadBytes))
 		}
 	})
 	for _, member := range targets {
@@ -167,8 +218,8 @@ func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPo
 	if err := s.openMessage(envelope, getAssociatedData(envelope.Type, requester, s.Self.Member, false), &request); err != nil {
 		return nil, err
 	}
-	if len(request.elements) > maxBatchSize*placement.SlotsPerStripe {
-		return nil, fmt.Errorf("repair batch has %d elements, the limit is %d", len(request.elements), maxBatchSize*placement.SlotsPerStripe)
+	if len(request.elements) > maxElementCount {
+		return nil, fmt.Errorf("repair batch has %d elements, the limit is %d", len(request.elements), maxElementCount)
 	}
 	replies, err := handle(request.elements)
 	if err != nil {

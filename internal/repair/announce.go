@@ -9,6 +9,9 @@ import (
 	"sharevault/internal/replica"
 )
 
+// announcementBatchSize bounds the concurrent ballots of the announcements.
+const announcementBatchSize = 128
+
 // announcement is a key whose record a handoff group may have lost.
 type announcement struct {
 	path  string
@@ -28,7 +31,7 @@ func (s *Scheduler) runAnnouncements(ctx context.Context) {
 		pending := s.listAnnouncements(view, generations)
 		for len(pending) > 0 && ctx.Err() == nil {
 			var failed []announcement
-			for batch := range slices.Chunk(pending, maxBatchSize) {
+			for batch := range slices.Chunk(pending, announcementBatchSize) {
 				failed = append(failed, s.sendAnnouncements(ctx, batch)...)
 			}
 			if pending = failed; len(pending) > 0 {

@@ -17,11 +17,11 @@ func (s session) getPosition(key placement.KeyID) int {
 
 func (s session) serveInventory(names []WriteName) ([]Holding, error) {
 	holdings := make([]Holding, len(names))
-	for index, name := range names {
-		holding := &holdings[index]
+	s.runEach(len(names), func(index int) {
+		name, holding := &names[index], &holdings[index]
 		holding.Bindings = s.Replica.GetBindings(name.WriteID)
 		if !s.Replica.HasItem(name.WriteID) {
-			continue
+			return
 		}
 		// A home stores no slot but its own, so only a spare reads the disk.
 		if position := s.getPosition(name.Key); position < placement.SlotsPerStripe {
@@ -30,7 +30,7 @@ func (s session) serveInventory(names []WriteName) ([]Holding, error) {
 			holding.HasItem, holding.Slot = true, item.Slot
 			clear(item.Data)
 		}
-	}
+	})
 	return holdings, nil
 }
 
@@ -38,18 +38,20 @@ func (s session) serveInventory(names []WriteName) ([]Holding, error) {
 // knew. Its reply also proves that the member's items are durable.
 func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]result, error) {
 	results := make([]result, len(requests))
-	for index, request := range requests {
+	s.runEach(len(requests), func(index int) {
+		request := &requests[index]
 		merged, err := s.Replica.MergeBindings(request.Key, request.WriteID, request.bindings)
 		results[index].isSuccess = err == nil && merged == request.bindings
-	}
+	})
 	return results, s.Sync(ctx)
 }
 
 func (s session) serveRelease(names []WriteName) ([]result, error) {
 	results := make([]result, len(names))
-	for index, name := range names {
+	s.runEach(len(names), func(index int) {
+		name := &names[index]
 		results[index].isSuccess = s.getPosition(name.Key) >= placement.SlotsPerStripe && s.Replica.RemoveItem(name.Key, name.WriteID) == nil
-	}
+	})
 	return results, nil
 }
 
@@ -72,7 +74,8 @@ func (s session) getSpec(order *Order) *sharing.RepairSpec {
 		return sharing.Participant{Member: holder.Member, Incarnation: s.view.Incarnations[holder.Member]}
 	}
 	spec := &sharing.RepairSpec{
-		Epoch: s.view.Epoch, RepairID: order.RepairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
+		Helpers: make([]sharing.Helper, 0, len(order.Helpers)),
+		Epoch:   s.view.Epoch, RepairID: order.RepairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
 		TargetSlot: order.Target.Slot, Target: getParticipant(order.Target),
 	}
 	for _, helper := range order.Helpers {
@@ -83,17 +86,16 @@ func (s session) getSpec(order *Order) *sharing.RepairSpec {
 
 func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
-	for index := range orders {
-		if order := &orders[index]; byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
+	var err error
+	s.runEach(len(orders), func(index int) {
+		if order := &orders[index]; err == nil && byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
 			contributions[index] = s.computeContribution(order)
 			byteCount += len(contributions[index].data)
-			if err := s.logContribution(order, s.Self.Member, &contributions[index]); err != nil {
-				return nil, err
-			}
+			err = s.logContribution(order, s.Self.Member, &contributions[index])
 		}
-	}
-	if byteCount == 0 {
-		return contributions, nil
+	})
+	if err != nil || byteCount == 0 {
+		return contributions, err
 	}
 	return contributions, s.MessageLog.Sync(ctx)
 }

@@ -83,7 +83,7 @@ func (r *bindRequest) Code(c *codec.Codec) {
 // result reports whether one element of a request succeeded.
 type result struct {
 	isSuccess bool
-	// byteCount is the size of the contributions or the item that moved.
+	// byteCount is the traffic that the element caused beyond this exchange.
 	byteCount uint32
 }
 

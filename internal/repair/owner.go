@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"slices"
+	"sync/atomic"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -11,8 +13,12 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// maxBatchSize is the number of keys in one step.
-const maxBatchSize = 128
+const (
+	// maxBatchSize is the number of keys in one step.
+	maxBatchSize = 512
+	// maxElementCount bounds the elements of one request.
+	maxElementCount = maxBatchSize * placement.SlotsPerStripe
+)
 
 // Finding is the state of one key's stripe after a step.
 type Finding struct {
@@ -50,7 +56,7 @@ func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.Key
 	keys := a.Replica.ListKeys(bucket)
 	owned := keys[:0]
 	for _, key := range keys {
-		if positions := placement.GetPositions(key, a.Self.Group); getOwner(&positions, view.Members) == a.Self.Member {
+		if positions := placement.GetPositions(key, a.Self.Group); GetOwner(&positions, view.Members) == a.Self.Member {
 			owned = append(owned, key)
 		}
 	}
@@ -66,7 +72,7 @@ func (a *Agent) NeedsInspection(key placement.KeyID, stripe replica.Stripe, isNo
 		return true
 	}
 	view := a.GetView()
-	if view == nil || getOwner(&positions, view.Members) != a.Self.Member {
+	if view == nil || GetOwner(&positions, view.Members) != a.Self.Member {
 		return false
 	}
 	var absentSlots, spareSlots sharing.SlotSet
@@ -81,33 +87,6 @@ func (a *Agent) NeedsInspection(key placement.KeyID, stripe replica.Stripe, isNo
 		}
 	}
 	return !isNotice || stripe.IsHandoff || absentSlots != spareSlots
-}
-
-// IsResponsible reports whether this member should hold a share of key that it
-// lacks: as its home, or as the spare for one of missingSlots.
-func (a *Agent) IsResponsible(key placement.KeyID, missingSlots sharing.SlotSet) bool {
-	s := session{Agent: a, view: a.GetView()}
-	stripe, isHeld := a.Replica.GetStripe(key)
-	if s.view == nil || !isHeld || a.Replica.HasItem(stripe.WriteID) {
-		return false
-	}
-	position := s.getPosition(key)
-	if position < placement.SlotsPerStripe {
-		return position < placement.SharesPerStripe
-	}
-	history := s.getSpareHistory(key, &stripe)
-	candidates := s.view.Members
-	for slot := range sharing.Slot(placement.SharesPerStripe) {
-		if !missingSlots.Contains(slot) {
-			continue
-		}
-		spare, isFound := history.chooseSpare(slot, candidates)
-		if isFound && spare == position-placement.SlotsPerStripe {
-			return true
-		}
-		candidates = candidates.Remove(history.positions[placement.SlotsPerStripe+spare])
-	}
-	return false
 }
 
 // IsGroupReady reports whether every member of view has caught up.
@@ -131,16 +110,16 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	findings = make([]Finding, len(keys))
 	var names []WriteName
 	var held []*stripeTask
-	for index, key := range keys {
+	s.runEach(len(keys), func(index int) {
+		key := keys[index]
 		stripe, isHeld := s.Replica.GetStripe(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
-			findings[index].MissingShareCount = placement.SharesPerStripe // Until the inventory succeeds.
 			task := &stripeTask{finding: &findings[index], status: StripeStatus{
 				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group), Incarnations: s.view.Incarnations,
 			}}
 			held, names = append(held, task), append(names, task.getWriteName())
 		}
-	}
+	})
 	var preference [4]byte
 	if _, err := io.ReadFull(s.Random, preference[:]); err != nil || len(held) == 0 {
 		return findings, nil
@@ -149,7 +128,8 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	if answered.Count() < placement.MinActiveMemberCount {
 		return findings, nil
 	}
-	for index, task := range held {
+	s.runEach(len(held), func(index int) {
+		task := held[index]
 		task.status.Answered, task.status.IsUrgent = answered, s.isUrgent
 		if !s.isUrgent {
 			task.status.Awaited = s.view.Members &^ answered
@@ -161,37 +141,33 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
 		finding.MissingShareCount = plan.GetMissingShareCount()
-		finding.IsOwned = getOwner(&task.status.Positions, s.view.Members) == s.Self.Member
+		finding.IsOwned = GetOwner(&task.status.Positions, s.view.Members) == s.Self.Member
 		finding.IsHandoff = task.status.Stripe.IsHandoff
 		finding.AwaitsReturn = finding.IsHandoff && finding.MissingCount == 0
 		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {
 			tasks = append(tasks, task)
 		}
-	}
+	})
 	return findings, tasks
 }
 
 // RepairStripes performs one step for each of keys. It returns their findings,
-// and the number of item bytes that moved. isUrgent means that a read is waiting.
+// and the number of bytes that it moved between nodes. isUrgent means that a read is waiting.
 func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.KeyID, isUrgent bool) (findings []Finding, byteCount int) {
 	return session{Agent: a, view: view, isUrgent: isUrgent}.repairStripes(ctx, keys, !isUrgent)
 }
 
 // repairStripes also returns whole handoff stripes if mayReturn is true.
 func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayReturn bool) (findings []Finding, byteCount int) {
+	s.wireBytes = new(atomic.Int64)
 	findings, tasks := s.planStripes(ctx, keys)
 	tasks = s.bindSpares(ctx, tasks)
 
-	var orders memberBatches[Order]
 	var releases memberBatches[WriteName]
-	var orderTasks, releaseTasks memberBatches[*stripeTask]
+	var releaseTasks memberBatches[*stripeTask]
 	var returns, undecodable []*stripeTask
 	for _, task := range tasks {
 		task.finding.IsComplete = task.plan.IsFinal && !task.status.Stripe.IsHandoff
-		for _, order := range task.plan.Orders {
-			orders.addElement(order.Target.Member, order)
-			orderTasks.addElement(order.Target.Member, task)
-		}
 		for _, spare := range task.plan.Releases {
 			releases.addElement(spare.Member, task.getWriteName())
 			releaseTasks.addElement(spare.Member, task)
@@ -203,12 +179,25 @@ func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayR
 			undecodable = append(undecodable, task)
 		}
 	}
-	results, answered := callMembers[result](ctx, s, protocol.TypeRebuild, orders.members, orders.getBatch)
-	byteCount = applyResults(&orderTasks, &results, answered, func(finding *Finding) { finding.AwaitingCount-- })
-	results, answered = callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
+	byteCount = s.sendOrders(ctx, tasks)
+	results, answered := callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
 	applyResults(&releaseTasks, &results, answered, func(*Finding) {})
 	s.learnStates(ctx, undecodable)
-	return findings, byteCount + s.returnStripes(ctx, returns)
+	return findings, byteCount + s.returnStripes(ctx, returns) + int(s.wireBytes.Load())
+}
+
+// sendOrders has the targets rebuild the items of tasks.
+func (s session) sendOrders(ctx context.Context, tasks []*stripeTask) (byteCount int) {
+	var orders memberBatches[Order]
+	var orderTasks memberBatches[*stripeTask]
+	for _, task := range tasks {
+		for _, order := range task.plan.Orders {
+			orders.addElement(order.Target.Member, order)
+			orderTasks.addElement(order.Target.Member, task)
+		}
+	}
+	results, answered := callMembers[result](ctx, s, protocol.TypeRebuild, orders.members, orders.getBatch)
+	return applyResults(&orderTasks, &results, answered, func(finding *Finding) { finding.AwaitingCount-- })
 }
 
 // applyResults updates the finding of each task from its result, and returns the
@@ -246,7 +235,13 @@ func (s session) bindSpares(ctx context.Context, tasks []*stripeTask) (proceedin
 	if len(binding) == 0 {
 		return proceeding
 	}
-	results, answered := callMembers[result](ctx, s, protocol.TypeBind, binding[0].status.Answered, func(placement.MemberIndex) []bindRequest { return requests })
+	// A waiting read does not wait for the slowest disks.
+	var boundCount atomic.Int32
+	isSufficient := func(results []result) bool {
+		return s.isUrgent && !slices.Contains(results, result{}) && boundCount.Add(1) == placement.MinActiveMemberCount
+	}
+	getRequests := func(placement.MemberIndex) []bindRequest { return requests }
+	results, answered := callMembersUntil(ctx, s, protocol.TypeBind, binding[0].status.Answered, getRequests, isSufficient)
 	for index, task := range binding {
 		var bound placement.MemberSet
 		for member := range answered.All() {

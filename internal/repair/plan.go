@@ -115,16 +115,18 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 		target, hasTarget = p.bindSpare(status, slot)
 	}
 	if canDecode && hasTarget {
-		order := Order{Key: status.Key, WriteID: status.Stripe.WriteID, Stripe: status.Stripe.Index, Target: Holder{Member: target, Slot: slot}}
-		for helperSlot := range sharing.Slot(placement.SlotsPerStripe) {
-			if helperSlots.Contains(helperSlot) {
-				order.Helpers = append(order.Helpers, Holder{Member: p.Holders[helperSlot], Slot: helperSlot})
-			}
-		}
-		p.Orders = append(p.Orders, order)
+		p.addOrder(status, Holder{Member: target, Slot: slot}, helperSlots)
 	}
 	p.IsFinal = p.IsFinal && canDecode && hasTarget && !isAvailable
 	return canDecode && !isAvailable
+}
+
+func (p *Plan) addOrder(status *StripeStatus, target Holder, helperSlots sharing.SlotSet) {
+	helpers := make([]Holder, 0, helperSlots.Count())
+	for slot := range helperSlots.All() {
+		helpers = append(helpers, Holder{Member: p.Holders[slot], Slot: slot})
+	}
+	p.Orders = append(p.Orders, Order{Key: status.Key, WriteID: status.Stripe.WriteID, Stripe: status.Stripe.Index, Target: target, Helpers: helpers})
 }
 
 // deferFourHelperOrders keeps an order with 4 helpers only as the last resort: a
@@ -187,10 +189,13 @@ func (h spareHistory) mayReceive(target Holder) bool {
 	return h.getSlots(position-placement.SlotsPerStripe) == sharing.SlotSet(0).Add(target.Slot)
 }
 
-// getOwner returns the member that reconciles a key: the last of members in
-// position order, which is usually a spare.
-func getOwner(positions *placement.Positions, members placement.MemberSet) placement.MemberIndex {
-	position := placement.GroupSize - 1
+// GetOwner returns the member that reconciles a key: the first spare among members,
+// which is usually also the target of a repair, or else the last home.
+func GetOwner(positions *placement.Positions, members placement.MemberSet) placement.MemberIndex {
+	if spare := slices.IndexFunc(positions[placement.SlotsPerStripe:], members.Contains); spare >= 0 {
+		return positions[placement.SlotsPerStripe+spare]
+	}
+	position := placement.SlotsPerStripe - 1
 	for position > 0 && !members.Contains(positions[position]) {
 		position--
 	}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,7 @@ import (
 const (
 	// DefaultBytesPerSecondPerGroup is the default repair budget of a site,
 	// divided by its number of groups. It rebuilds a full node in under a minute.
-	DefaultBytesPerSecondPerGroup = 200_000_000
+	DefaultBytesPerSecondPerGroup = 300_000_000
 	// DefaultDelay is how long a member may be absent before spares take its slots.
 	DefaultDelay = 2 * time.Second
 
@@ -28,13 +29,16 @@ const (
 	// readinessTimeout bounds the wait of a scan for members that are catching up.
 	readinessTimeout = 10 * time.Second
 	stepTimeout      = 10 * time.Second
-	// inventoryBytesPerKey approximates the traffic of inspecting one key.
-	inventoryBytesPerKey = 48 * placement.GroupSize
+	// stepWorkerCount steps run at once, so that one computes while others wait for
+	// a disk.
+	stepWorkerCount = 3
+	// scanBatchSize is the number of keys in one inventory of a scan.
+	scanBatchSize = 2048
+	// stepBudgetTime is the part of the budget that the concurrent steps aim to use. A
+	// step is charged after its bytes have moved, so this is the burst at the helpers.
+	stepBudgetTime = 250 * time.Millisecond
 	// budgetBurstBytes is the largest charge that the limiter takes at once.
 	budgetBurstBytes = 64 << 10
-	// stepBudgetTime is the part of the budget that one step aims to use. A step is
-	// charged after its bytes have moved, so its size is the burst at the helpers.
-	stepBudgetTime = 250 * time.Millisecond
 	// maxBytesPerKey is the traffic of rebuilding the largest item from 3 helpers.
 	maxBytesPerKey = 3 * sharing.MaxItemSize
 )
@@ -48,8 +52,8 @@ type Scheduler struct {
 	groupBytesPerSecond float64
 	delay               time.Duration
 	limiter             *rate.Limiter
-	// bytesPerKey is a decaying peak of the item bytes that recent steps moved per key.
-	bytesPerKey int
+	// bytesPerKey is a decaying peak of the bytes that recent steps moved per key.
+	bytesPerKey atomic.Int64
 	// returns holds the whole stripes that await the move to their primary group.
 	queue, returns queue
 	urgent         urgentQueue
@@ -63,7 +67,8 @@ type Scheduler struct {
 // NewScheduler returns a scheduler that moves at most groupBytesPerSecond for the
 // whole group, and waits for delay after a member leaves the epoch.
 func NewScheduler(agent *Agent, groupBytesPerSecond float64, delay time.Duration) *Scheduler {
-	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, delay: delay, bytesPerKey: maxBytesPerKey}
+	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, delay: delay}
+	s.bytesPerKey.Store(maxBytesPerKey)
 	s.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
 	s.urgent.wakeup = make(chan struct{}, 1)
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
@@ -128,14 +133,35 @@ func (s *Scheduler) Run(ctx context.Context) {
 			resumeAt = time.Now().Add(s.delay)
 		}
 		members = view.Members
+		s.agent.lastView.Store(view)
 		s.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / float64(members.Count())))
 		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || time.Since(scannedAt) > rescanInterval {
 			s.scanKeys(ctx, view)
 			scannedAt = time.Now()
-		} else if time.Now().Before(resumeAt) || !s.runStep(ctx, view) {
-			sleep(ctx, idleInterval)
+			continue
 		}
+		if !time.Now().Before(resumeAt) && s.runStep(ctx, view) {
+			s.runFullSteps(ctx, view)
+		}
+		sleep(ctx, idleInterval)
 	}
+}
+
+// runFullSteps runs concurrent steps until the queue is short or a scan is due.
+func (s *Scheduler) runFullSteps(ctx context.Context, view *View) {
+	s.runWorkers(ctx, view, func() bool { return !s.isScanRequested.Load() && s.runStep(ctx, view) })
+}
+
+// runWorkers has each of stepWorkerCount workers call work until it returns false.
+// It reports whether view is still current.
+func (s *Scheduler) runWorkers(ctx context.Context, view *View, work func() bool) bool {
+	isCurrent := func() bool { return ctx.Err() == nil && session{Agent: s.agent, view: view}.isCurrent() }
+	s.agent.RunAll(stepWorkerCount, func(int) {
+		for hasWork := true; hasWork && isCurrent(); {
+			hasWork = work()
+		}
+	})
+	return isCurrent()
 }
 
 func sleep(ctx context.Context, duration time.Duration) {
@@ -163,36 +189,47 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View) {
 	synchronizationContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	s.agent.SynchronizeMembers(synchronizationContext)
 	cancel()
-	var keys []placement.KeyID
-	for bucket := range replica.BucketCount {
-		keys = append(keys, listKeys(replica.Bucket(bucket))...)
-		for len(keys) >= maxBatchSize || len(keys) > 0 && bucket == replica.BucketCount-1 {
-			if !isCurrent() {
-				return
-			}
-			count := min(len(keys), maxBatchSize)
-			s.inspectKeys(ctx, view, keys[:count])
-			keys = keys[count:]
+	var nextBucket atomic.Int64
+	isComplete := s.runWorkers(ctx, view, func() (hasBuckets bool) {
+		var keys []placement.KeyID
+		for hasBuckets = true; hasBuckets && len(keys) < scanBatchSize; {
+			session{Agent: s.agent}.runEach(replica.BucketsPerRange, func(int) {
+				if len(keys) >= scanBatchSize {
+					return
+				}
+				bucket := nextBucket.Add(1) - 1
+				if hasBuckets = bucket < replica.BucketCount; hasBuckets {
+					keys = append(keys, listKeys(replica.Bucket(bucket))...)
+				}
+			})
 		}
+		for batch := range slices.Chunk(keys, maxElementCount) {
+			s.inspectKeys(ctx, view, batch)
+		}
+		return hasBuckets
+	})
+	if isComplete {
+		s.scannedEpoch.Store(&view.Epoch)
 	}
-	s.scannedEpoch.Store(&view.Epoch)
 }
 
 func (s *Scheduler) inspectKeys(ctx context.Context, view *View, keys []placement.KeyID) {
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	for _, finding := range s.agent.InspectStripes(stepContext, view, keys) {
-		if !finding.IsComplete {
-			s.queue.addKey(&finding)
+	inspection := session{Agent: s.agent, view: view, wireBytes: new(atomic.Int64)}
+	findings, _ := inspection.planStripes(stepContext, keys)
+	for index := range findings {
+		if !findings[index].IsComplete {
+			s.queue.addKey(&findings[index])
 		}
 	}
-	s.chargeBudget(ctx, len(keys)*inventoryBytesPerKey)
+	s.chargeBudget(ctx, int(inspection.wireBytes.Load()))
 }
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.
 func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
-	stepBytes := float64(s.limiter.Limit()) * stepBudgetTime.Seconds()
-	batchSize := int(min(max(stepBytes/float64(s.bytesPerKey), 1), maxBatchSize))
+	stepBytes := float64(s.limiter.Limit()) * stepBudgetTime.Seconds() / stepWorkerCount
+	batchSize := int(min(max(stepBytes/float64(s.bytesPerKey.Load()), 1), maxBatchSize))
 	keys := s.queue.takeKeys(time.Now(), batchSize)
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
@@ -206,10 +243,10 @@ func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 		}
 		s.queue.finishStep(finding, time.Now())
 	}
-	if byteCount > 0 {
-		s.bytesPerKey = max(byteCount/len(keys), s.bytesPerKey/2, 1)
+	if slices.ContainsFunc(findings, func(finding Finding) bool { return finding.HasProgressed }) {
+		s.bytesPerKey.Store(max(int64(byteCount/len(keys)), s.bytesPerKey.Load()/2, 1))
 	}
-	s.chargeBudget(ctx, byteCount+len(keys)*inventoryBytesPerKey)
+	s.chargeBudget(ctx, byteCount)
 	return len(keys) == batchSize
 }
 

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"io"
+	"sync/atomic"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -20,26 +21,23 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 	var requests memberBatches[Order]
 	// batchIndexes holds the index of each order in the batch of each of its helpers.
 	batchIndexes := make([][]int, len(orders))
-	for index := range orders {
+	s.runEach(len(orders), func(index int) {
 		order := &orders[index]
 		order.RepairID = repairID
 		if order.Target.Member != s.Self.Member || !s.isOrderValid(order) || s.getSpec(order).Validate() != nil {
-			continue
+			return
 		}
 		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); results[index].isSuccess {
-			continue
+			return
 		}
 		for _, helper := range order.Helpers {
 			batchIndexes[index] = append(batchIndexes[index], requests.addElement(helper.Member, *order))
 		}
-	}
+	})
+	s.wireBytes = new(atomic.Int64)
 	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
-	for member := range answered.All() {
-		for index := range replies[member] {
-			if err := s.logContribution(&requests.batches[member][index], member, &replies[member][index]); err != nil {
-				return nil, err
-			}
-		}
+	if err := s.logReplies(&requests, &replies); err != nil {
+		return nil, err
 	}
 	waitForLog := s.MessageLog.StartSync()
 
@@ -52,23 +50,37 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
-	for index := range orders {
-		var terms []contribution
+	s.runEach(len(orders), func(index int) {
+		terms := make([]contribution, 0, len(batchIndexes[index]))
 		for helperIndex, batchIndex := range batchIndexes[index] {
 			if member := orders[index].Helpers[helperIndex].Member; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
 				terms = append(terms, replies[member][batchIndex])
-				results[index].byteCount += uint32(len(replies[member][batchIndex].data))
 			}
 		}
 		if len(terms) > 0 && len(terms) == len(orders[index].Helpers) {
 			results[index].isSuccess = s.storeSum(&orders[index], terms, confirmed)
 		}
+	})
+	if len(results) > 0 {
+		results[0].byteCount = uint32(s.wireBytes.Load())
 	}
 	if s.isUrgent {
 		// A read is waiting, and the item can be rebuilt again if it is lost.
 		return results, nil
 	}
 	return results, s.Sync(ctx)
+}
+
+// logReplies logs the contributions that this member received for requests.
+func (s session) logReplies(requests *memberBatches[Order], replies *[placement.GroupSize][]contribution) (err error) {
+	for member := range requests.members.All() {
+		s.runEach(len(replies[member]), func(index int) {
+			if err == nil {
+				err = s.logContribution(&requests.batches[member][index], member, &replies[member][index])
+			}
+		})
+	}
+	return err
 }
 
 // storeSum stores the sum of terms if it matches the writer's digest.

@@ -9,11 +9,16 @@ import (
 )
 
 const (
-	urgentWorkerCount = 4
+	urgentWorkerCount = 8
+	urgentBatchSize   = 64
 	// maxUrgentKeyCount bounds the keys that wait. A read beyond it is answered at
 	// once without the share, and its client asks another site.
-	maxUrgentKeyCount = 4 * maxBatchSize
+	maxUrgentKeyCount = urgentWorkerCount * urgentBatchSize
 	urgentStepTimeout = 500 * time.Millisecond
+	// maxRekeyWait is how long a read waits for the next epoch, which it checks for
+	// at each rekeyPollInterval. Its client asks another site meanwhile.
+	maxRekeyWait      = 50 * time.Millisecond
+	rekeyPollInterval = time.Millisecond
 )
 
 // urgentQueue holds the keys for which reads are waiting.
@@ -21,14 +26,14 @@ type urgentQueue struct {
 	mutex sync.Mutex
 	// waiters has an entry for each key that is queued or in a step.
 	waiters map[placement.KeyID][]func()
-	keys    []placement.KeyID
+	demands []Demand
 	wakeup  chan struct{}
 }
 
-// RepairNow repairs the stripe of key outside the budget, and then calls onDone,
+// RepairNow rebuilds the share of demand outside the budget, and then calls onDone,
 // whether it succeeded or not. It does not block.
-func (s *Scheduler) RepairNow(key placement.KeyID, onDone func()) {
-	q := &s.urgent
+func (s *Scheduler) RepairNow(demand Demand, onDone func()) {
+	q, key := &s.urgent, demand.Key
 	q.mutex.Lock()
 	waiters, isQueued := q.waiters[key]
 	if !isQueued && len(q.waiters) >= maxUrgentKeyCount {
@@ -40,7 +45,7 @@ func (s *Scheduler) RepairNow(key placement.KeyID, onDone func()) {
 		q.waiters = map[placement.KeyID][]func(){}
 	}
 	if q.waiters[key] = append(waiters, onDone); !isQueued {
-		q.keys = append(q.keys, key)
+		q.demands = append(q.demands, demand)
 	}
 	q.mutex.Unlock()
 	select {
@@ -49,13 +54,13 @@ func (s *Scheduler) RepairNow(key placement.KeyID, onDone func()) {
 	}
 }
 
-func (q *urgentQueue) takeKeys() []placement.KeyID {
+func (q *urgentQueue) takeDemands() []Demand {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := min(len(q.keys), maxBatchSize)
-	keys := q.keys[:count:count]
-	q.keys = q.keys[count:]
-	return keys
+	count := min(len(q.demands), urgentBatchSize)
+	demands := q.demands[:count:count]
+	q.demands = q.demands[count:]
+	return demands
 }
 
 func (q *urgentQueue) releaseWaiters(key placement.KeyID) {
@@ -75,21 +80,51 @@ func (s *Scheduler) runUrgentSteps(ctx context.Context) {
 			return
 		case <-s.urgent.wakeup:
 		}
-		for keys := s.urgent.takeKeys(); len(keys) > 0; keys = s.urgent.takeKeys() {
-			if view := s.agent.GetView(); view != nil {
-				stepContext, cancel := context.WithTimeout(ctx, urgentStepTimeout)
-				findings, _ := s.agent.RepairStripes(stepContext, view, keys, true)
-				cancel()
-				// The home may have been alive. The owner's scan would then miss the spare's copy.
-				for _, finding := range findings {
-					if finding.HasProgressed {
-						s.AddKey(finding.Key)
-					}
-				}
-			}
-			for _, key := range keys {
-				s.urgent.releaseWaiters(key)
+		for demands := s.urgent.takeDemands(); len(demands) > 0; demands = s.urgent.takeDemands() {
+			s.serveDemands(ctx, demands)
+		}
+	}
+}
+
+// serveDemands tries a direct rebuild, and then a step with an inventory.
+func (s *Scheduler) serveDemands(ctx context.Context, demands []Demand) {
+	ctx, cancel := context.WithTimeout(ctx, urgentStepTimeout)
+	defer cancel()
+	isStored := make([]bool, len(demands))
+	if view := s.waitForView(ctx); view != nil {
+		isStored = s.agent.RebuildDirectly(ctx, view, demands)
+	}
+	var remaining []placement.KeyID
+	for index, demand := range demands {
+		if isStored[index] {
+			s.urgent.releaseWaiters(demand.Key)
+			// The home may have been alive. The owner's scan would then miss the spare's copy.
+			s.AddKey(demand.Key)
+		} else {
+			remaining = append(remaining, demand.Key)
+		}
+	}
+	if len(remaining) == 0 {
+		return
+	}
+	if view := s.waitForView(ctx); view != nil {
+		findings, _ := s.agent.RepairStripes(ctx, view, remaining, true)
+		for _, finding := range findings {
+			if finding.HasProgressed {
+				s.AddKey(finding.Key)
 			}
 		}
 	}
+	for _, key := range remaining {
+		s.urgent.releaseWaiters(key)
+	}
+}
+
+// waitForView returns the active epoch, or nil if there is none within maxRekeyWait.
+func (s *Scheduler) waitForView(ctx context.Context) *View {
+	view := s.agent.GetView()
+	for deadline := time.Now().Add(maxRekeyWait); view == nil && ctx.Err() == nil && time.Now().Before(deadline); view = s.agent.GetView() {
+		sleep(ctx, rekeyPollInterval)
+	}
+	return view
 }

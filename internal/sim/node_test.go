@@ -281,9 +281,11 @@ func (n *node) serveRead(x *exchange, request *register.ReadRequest) {
 		n.world.sendReply(x, reply)
 	}
 	reply := n.replica.HandleRead(request)
-	if reply.IsReady && len(reply.Shares) == 0 && n.agent.IsResponsible(request.Key, request.MissingSlots) {
-		n.repairNow(request.Key, func() { sendReply(n.replica.HandleRead(request)) })
-		return
+	if reply.IsReady && len(reply.Shares) == 0 {
+		if demand, isFound := n.agent.FindDemand(request.Key, request.MissingSlots); isFound {
+			n.repairNow(demand, func() { sendReply(n.replica.HandleRead(request)) })
+			return
+		}
 	}
 	sendReply(reply)
 }

@@ -84,12 +84,12 @@ func (n *node) listOwnedKeys(view *repair.View) (keys []placement.KeyID) {
 	return keys
 }
 
-// mayOwnKey reports whether n is the last member of view in the position order of
-// some path. The scan of any other node has no effect, and is omitted for speed.
+// mayOwnKey reports whether n owns some path in view. The scan of any other node
+// has no effect, and is omitted for speed.
 func (n *node) mayOwnKey(view *repair.View) bool {
 	return slices.ContainsFunc(n.world.paths, func(path *pathRecord) bool {
 		positions := placement.GetPositions(path.key, n.identity.Group)
-		return !slices.ContainsFunc(positions[positions.FindPosition(n.identity.Member)+1:], view.Members.Contains)
+		return repair.GetOwner(&positions, view.Members) == n.identity.Member
 	})
 }
 
@@ -151,8 +151,9 @@ func (n *node) finishRepairStep(finding *repair.Finding) {
 	}
 }
 
-// repairNow repairs key for a waiting read, and then calls onDone.
-func (n *node) repairNow(key placement.KeyID, onDone func()) {
+// repairNow rebuilds a share for a waiting read, and then calls onDone.
+func (n *node) repairNow(demand repair.Demand, onDone func()) {
+	key := demand.Key
 	if n.urgentWaiters == nil {
 		n.urgentWaiters = map[placement.KeyID][]func(){}
 	}
@@ -160,7 +161,10 @@ func (n *node) repairNow(key placement.KeyID, onDone func()) {
 		return
 	}
 	n.startTask(func() {
-		if view := n.agent.GetView(); view != nil {
+		if view := n.agent.GetView(); view != nil && n.agent.RebuildDirectly(context.Background(), view, []repair.Demand{demand})[0] {
+			n.world.logEvent("direct rebuild on %v: %+v", n.identity, demand)
+			n.queueKey(&repair.Finding{Key: key})
+		} else if view := n.agent.GetView(); view != nil {
 			findings, _ := n.agent.RepairStripes(context.Background(), view, []placement.KeyID{key}, true)
 			if n.world.logEvent("urgent step on %v: %+v", n.identity, findings[0]); findings[0].HasProgressed {
 				n.queueKey(&repair.Finding{Key: key})
