@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/devcluster"
 	"sharevault/internal/identity"
+	"sharevault/internal/revocation"
 )
 
 // certificateFlags are the flags of every certificate command.
@@ -42,12 +43,12 @@ func (f *certificateFlags) loadAuthority() (*config.Client, *identity.Authority,
 func newCertificateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "certificate",
-		Short: "Issue and renew certificates",
-		Long:  "Issue and renew certificates with the authority's private key. No node is contacted.",
+		Short: "Issue, renew and revoke certificates",
+		Long:  "Issue and renew certificates with the authority's private key, offline. Revoke them as an operator.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newCertificateIssueCommand(), newCertificateRenewCommand())
+	command.AddCommand(newCertificateIssueCommand(), newCertificateRenewCommand(), newCertificateRevokeCommand(), newCertificateRevocationsCommand())
 	return command
 }
 
@@ -90,7 +91,9 @@ func newCertificateIssueCommand() *cobra.Command {
 			if err := errors.Join(credentials.Save(base+".pem", base+".key"), config.Save(base+".toml", *settings)); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s.toml: %v, expires at %s\n", base, peer, credentials.GetSnapshot().Certificate.NotAfter.Format(time.RFC3339))
+			certificate := credentials.GetSnapshot().Certificate
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s.toml: %v, expires at %s, public key %v\n",
+				base, peer, certificate.NotAfter.Format(time.RFC3339), revocation.GetPublicKey(certificate))
 			return err
 		},
 	}

@@ -102,7 +102,7 @@ func (a *Authority) RenewCertificate(authorityFile, certificateFile string, life
 	if err != nil {
 		return nil, err
 	}
-	previous, err := loadCertificate(certificateFile)
+	previous, err := LoadCertificate(certificateFile)
 	if err != nil {
 		return nil, err
 	}

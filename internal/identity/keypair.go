@@ -16,7 +16,8 @@ func EncodeCertificate(certificate *x509.Certificate) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
 }
 
-func loadCertificate(file string) (*x509.Certificate, error) {
+// LoadCertificate returns the first certificate in a PEM file, without verifying it.
+func LoadCertificate(file string) (*x509.Certificate, error) {
 	content, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err

@@ -56,7 +56,8 @@ func (s *Server) newHandler() http.Handler {
 	mux.Handle("POST "+documentPath, newOperatorRoute(s.applyUpdate))
 	mux.Handle("POST "+bootstrapPath, newOperatorRoute(s.bootstrapService))
 	mux.Handle("POST "+membersPath, newOperatorRoute(s.setVoters))
-	return http.MaxBytesHandler(mux, maxBodySize)
+	mux.Handle("POST "+revocationsPath, newOperatorRoute(s.addRevocations))
+	return http.MaxBytesHandler(s.refuseRevokedPeers(mux), maxBodySize)
 }
 
 // newRoute serves every holder of a cluster certificate.

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/revocation"
 )
 
 const (
@@ -56,6 +57,7 @@ type Server struct {
 	transport  *raft.NetworkTransport
 	consensus  *raft.Raft
 	httpServer *http.Server
+	denylist   *revocation.Denylist
 	// appliedTerm is the latest term in which this server, as the leader, has applied
 	// all entries of earlier terms.
 	appliedTerm atomic.Uint64
@@ -74,6 +76,9 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	}
 	if err := s.openDatabase(options.DataDirectory); err != nil {
 		return nil, fmt.Errorf("open %s: %w", filepath.Join(options.DataDirectory, databaseFileName), err)
+	}
+	if s.denylist, err = revocation.OpenDenylist(options.Credentials, filepath.Join(options.DataDirectory, revocation.DenylistFileName)); err != nil {
+		return nil, err
 	}
 	warnings := slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
 	raftLogger := hclog.FromStandardLogger(warnings, &hclog.LoggerOptions{Name: "raft", Level: hclog.Warn})

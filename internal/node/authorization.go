@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/revocation"
 	"sharevault/internal/sharing"
 	"sharevault/internal/transport"
 )
@@ -60,6 +61,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords:
 		return isNode
+	case protocol.TypeRevocationOrders:
+		return isNode || peer.Role == identity.RoleOperator
 	case protocol.TypeStatus:
 		return peer.Role == identity.RoleOperator
 	default:
@@ -86,6 +89,10 @@ func (n *node) authorizeMessage(peer *identity.Peer, message codec.Message) erro
 		return n.authorizeBallot(peer, m.Path, m.Ballot, m.State)
 	case *register.SubmitRequest:
 		return authorizeCommand(peer, m.Path, &m.Command)
+	case *revocation.OrderRequest:
+		if len(m.Orders) > 0 && peer.Role != identity.RoleOperator {
+			return newDenial(peer, "deliver revocations")
+		}
 	case *catchup.CompareRequest:
 		for _, known := range m.Ranges {
 			if !n.sharesRange(peer, known.Index) {

@@ -29,11 +29,13 @@ const (
 // ErrReplaced ends a node that has learned of a higher incarnation of itself.
 var ErrReplaced = errors.New("node is replaced")
 
-// createRevocationList must precede the creation of the pool, which reports to it.
-func (n *node) createRevocationList(credentials *identity.Credentials, dataDirectory string) {
+// openRevocationLists must precede the creation of the pool, which reports to them.
+func (n *node) openRevocationLists(credentials *identity.Credentials, dataDirectory string) (err error) {
 	n.revocations = revocation.NewList(revocation.Options{
 		Map: n.clusterMap, Credentials: credentials, File: filepath.Join(dataDirectory, revocationFileName), OnRevocation: n.applyRevocation,
 	})
+	n.denylist, err = revocation.OpenDenylist(credentials, filepath.Join(dataDirectory, revocation.DenylistFileName))
+	return err
 }
 
 // startCredentialTasks applies the saved revocations, and keeps pulling new ones.
@@ -46,14 +48,24 @@ func (n *node) startCredentialTasks() error {
 	}
 	n.pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) {
 		n.logFailure("pull revocations", n.revocations.PullFromConnectedNode(ctx, n.pool))
+		if donors := n.pool.ListConnectedNodes(); len(donors) > 0 {
+			n.pullRevokedKeys(ctx, donors[rand.N(len(donors))], transport.PriorityClient)
+		}
 	})
 	n.pool.StartPeriodicTask(remotePullInterval, func(ctx context.Context) {
 		donor := placement.NodeID{Group: placement.GroupID(rand.N(len(n.clusterMap.Groups))), Member: n.self.Node.Member}
 		n.logFailure("pull revocations", n.revocations.PullFromNode(ctx, n.pool, donor, transport.PriorityBackground))
+		n.pullRevokedKeys(ctx, donor, transport.PriorityBackground)
 	})
 	n.warnOfExpiry(n.ctx)
 	n.pool.StartPeriodicTask(expiryWarningInterval, n.warnOfExpiry)
 	return nil
+}
+
+func (n *node) pullRevokedKeys(ctx context.Context, donor placement.NodeID, priority transport.Priority) {
+	ctx, cancel := context.WithTimeout(ctx, revocation.PullInterval)
+	defer cancel()
+	n.logFailure("pull revoked keys", n.denylist.ExchangeWithNode(ctx, n.pool, donor, priority, nil))
 }
 
 func (n *node) recordReplacement(certificate *x509.Certificate) {

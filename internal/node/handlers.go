@@ -32,7 +32,7 @@ func (n *node) handleRequest(request *transport.Request) {
 		}
 	}
 	messageType := protocol.Type(request.Type)
-	if !n.isAllowed(&request.Peer, messageType) {
+	if !n.isAllowed(&request.Peer, messageType) || n.denylist.IsRevoked(request.Peer.Role, request.SigningKey) {
 		request.Fail(newDenial(&request.Peer, "send message type %d to this node", messageType).Error())
 		return
 	}
@@ -83,6 +83,10 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeRevocations:
 		serveTask(n, request, func(_ context.Context, message *revocation.Request) (codec.Message, error) {
 			return n.revocations.HandleRequest(message), nil
+		})
+	case protocol.TypeRevocationOrders:
+		serveTask(n, request, func(_ context.Context, message *revocation.OrderRequest) (codec.Message, error) {
+			return n.denylist.HandleRequest(message)
 		})
 	case protocol.TypeStatus:
 		request.Reply(codec.Encode(n.getStatus()))

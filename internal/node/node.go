@@ -57,6 +57,7 @@ type node struct {
 	holder      *refresh.Holder
 	delegate    *coordinator.Delegate
 	revocations *revocation.List
+	denylist    *revocation.Denylist
 
 	messageLog *msglog.Writer
 	receipts   *msglog.Receipts
@@ -153,7 +154,9 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	n.createListingServer(settings.DataDirectory)
-	n.createRevocationList(credentials, settings.DataDirectory)
+	if err := n.openRevocationLists(credentials, settings.DataDirectory); err != nil {
+		return err
+	}
 	n.pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
 		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
@@ -162,7 +165,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if err := n.startCredentialTasks(); err != nil {
 		return err
 	}
-	serverOptions := transport.ServerOptions{Observer: observer, MaxClientBodySize: maxClientBodySize}
+	serverOptions := transport.ServerOptions{Observer: observer, MaxClientBodySize: maxClientBodySize, IsRevoked: n.denylist.IsCertificateRevoked}
 	if n.server, err = transport.ListenWithOptions(settings.ListenAddress, credentials, n.handleRequest, serverOptions); err != nil {
 		return err
 	}

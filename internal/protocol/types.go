@@ -33,6 +33,8 @@ const (
 	TypeStatus      Type = 48
 	TypeRevocations Type = 49
 
+	TypeRevocationOrders Type = 112
+
 	TypeLodgeCheckpoint Type = 52
 
 	TypeRebuildList       Type = 56

@@ -81,15 +81,19 @@ func (l *List) PullFromNode(ctx context.Context, pool *transport.Pool, node plac
 	}
 	ctx, cancel := context.WithTimeout(ctx, PullInterval)
 	defer cancel()
+	var reply Reply
+	if err := callNode(ctx, pool, node, priority, request, &reply); err != nil {
+		return err
+	}
+	return l.AddCertificates(reply.Certificates...)
+}
+
+func callNode(ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority, request protocol.Request, reply codec.Message) error {
 	body, err := pool.Call(ctx, node, uint8(request.GetType()), priority, codec.Encode(request))
 	if err != nil {
 		return err
 	}
-	var reply Reply
-	if err := codec.Decode(body, &reply); err != nil {
-		return err
-	}
-	return l.AddCertificates(reply.Certificates...)
+	return codec.Decode(body, reply)
 }
 
 // PullFromConnectedNode adds the evidence of a random node that pool is connected

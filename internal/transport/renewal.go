@@ -131,11 +131,23 @@ func (p *Pool) checkCertificates(context.Context) {
 	}
 }
 
+// isRevoked requires the mutex of conn's stream, if it has one.
+func (s *Server) isRevoked(conn *secureConn) bool {
+	return s.options.IsRevoked != nil && s.options.IsRevoked(conn.peer, conn.certificate)
+}
+
+func (s *Server) mustEndSession(session *inboundSession) bool {
+	session.mutex.Lock()
+	isRevoked := session.conn != nil && s.isRevoked(session.conn)
+	session.mutex.Unlock()
+	return isRevoked || session.checkCertificates(s.credentials.GetSnapshot()) != nil
+}
+
 func (s *Server) checkCertificates(context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for conn, session := range s.conns {
-		if session != nil && session.checkCertificates(s.credentials.GetSnapshot()) != nil {
+		if session != nil && s.mustEndSession(session) {
 			session.closeQueues()
 			_ = conn.Close()
 		}

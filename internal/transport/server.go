@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/netip"
@@ -25,6 +26,9 @@ type ServerOptions struct {
 	MaxClientBodySize uint32
 	// Observer, if set, sees every message.
 	Observer Observer
+	// IsRevoked, if set, selects the peers whose connections are refused. An open
+	// connection of such a peer ends within certificateCheckInterval.
+	IsRevoked func(identity.Peer, *x509.Certificate) bool
 	// maxConnectionCount replaces defaultMaxConnectionCount.
 	maxConnectionCount int
 }
@@ -156,7 +160,7 @@ func (s *Server) startSession(conn *net.TCPConn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.handshakes.releaseUnit(getSourceAddress(conn))
-	if err != nil || !s.sessions.acquireUnit(secure.peer) {
+	if err != nil || s.isRevoked(secure) || !s.sessions.acquireUnit(secure.peer) {
 		_ = conn.Close()
 		delete(s.conns, conn)
 		return

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/keyadmin"
+	"sharevault/internal/revocation"
+)
+
+// operatorFlags are the flags of a command that runs as a [keyadmin.Operator].
+type operatorFlags struct {
+	clientFlags
+	isJSON bool
+}
+
+func (f *operatorFlags) addFlags(command *cobra.Command) {
+	f.clientFlags.addFlags(command)
+	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
+}
+
+func (f *operatorFlags) runAsOperator(operation func(*keyadmin.Operator) error) error {
+	settings, err := config.LoadClient(f.getOperatorConfigFile())
+	if err != nil {
+		return err
+	}
+	operator, err := keyadmin.OpenOperator(settings)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	return operation(operator)
+}
+
+func newCertificateRevokeCommand() *cobra.Command {
+	var flags operatorFlags
+	var publicKeys []string
+	command := &cobra.Command{
+		Use:   "revoke (FILE... | --public-key HEX)",
+		Short: "Permanently revoke client, operator and monitor certificates",
+		Long: "Revoke the key of each certificate FILE, with all its renewals. It needs an operator\n" +
+			"certificate, not the authority's key. Each node that confirms refuses the key at once and\n" +
+			"closes its connections within 1 s. The other nodes learn it from their peers.\n" +
+			"Exit code 4 means that a map server, or over 3 members of a group, did not confirm: repeat the command.",
+		Example: "  sharevault certificate revoke billing.pem",
+		RunE: func(command *cobra.Command, files []string) error {
+			subjects, err := parseRevocationSubjects(files, publicKeys)
+			if err != nil {
+				return err
+			}
+			return flags.runAsOperator(func(operator *keyadmin.Operator) error {
+				delivery, err := operator.RevokeKeys(command.Context(), subjects...)
+				if delivery.NodeCount == 0 {
+					return err
+				}
+				text := fmt.Sprintf("%d of %d nodes confirmed the revocation\n", delivery.NodeCount-len(delivery.UnconfirmedNodes), delivery.NodeCount)
+				if len(delivery.UnconfirmedNodes) > 0 {
+					text += "unconfirmed: " + strings.Join(delivery.UnconfirmedNodes, " ") + "\n"
+				}
+				return errors.Join(err, printReport(command.OutOrStdout(), flags.isJSON, delivery, text))
+			})
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().StringArrayVar(&publicKeys, "public-key", nil, "public key that \"certificate issue\" printed; repeatable")
+	return command
+}
+
+func parseRevocationSubjects(files, publicKeys []string) (subjects []revocation.PublicKey, err error) {
+	for _, file := range files {
+		certificate, err := identity.LoadCertificate(file)
+		if err != nil {
+			return nil, err
+		}
+		peer, err := identity.ParsePeer(certificate)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+		if !revocation.IsRevocable(peer.Role) {
+			return nil, fmt.Errorf("%s names %v, expected a client, operator or monitor; replace a node to end its identity", file, peer)
+		}
+		subjects = append(subjects, revocation.GetPublicKey(certificate))
+	}
+	for _, text := range publicKeys {
+		subject, err := revocation.ParsePublicKey(text)
+		if err != nil {
+			return nil, err
+		}
+		subjects = append(subjects, subject)
+	}
+	if len(subjects) == 0 {
+		return nil, errors.New("expected a certificate FILE or --public-key")
+	}
+	return subjects, nil
+}
+
+func newCertificateRevocationsCommand() *cobra.Command {
+	var flags operatorFlags
+	command := &cobra.Command{
+		Use:     "revocations",
+		Short:   "List the revoked keys and the operators that revoked them",
+		Example: "  sharevault certificate revocations --json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.runAsOperator(func(operator *keyadmin.Operator) error {
+				type row struct {
+					PublicKey revocation.PublicKey `json:"public_key"`
+					RevokedBy string               `json:"revoked_by"`
+				}
+				orders, err := operator.ListRevocations(command.Context())
+				rows := []row{}
+				var text strings.Builder
+				for _, order := range orders {
+					signer, _ := order.VerifySigner(operator.GetAuthorities()) // ListRevocations has verified it.
+					rows = append(rows, row{order.Subject, signer.Name})
+					fmt.Fprintf(&text, "%v revoked by %v\n", order.Subject, signer)
+				}
+				return errors.Join(err, printReport(command.OutOrStdout(), flags.isJSON, rows, text.String()))
+			})
+		},
+	}
+	flags.addFlags(command)
+	return command
+}

@@ -1,0 +1,89 @@
+package integration
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/keyadmin"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/revocation"
+	"sharevault/internal/transport"
+)
+
+// waitForDisconnection waits until each of ids has closed the connection of pool.
+// It fails at once if a node answers.
+func (c *cluster) waitForDisconnection(pool *transport.Pool, ids ...placement.NodeID) {
+	c.t.Helper()
+	for _, id := range ids {
+		waitUntil(c.t, fmt.Sprintf("node %v closes the connection", id), func() error {
+			_, err := pool.Call(c.t.Context(), id, uint8(protocol.TypeRead), transport.PriorityClient, codec.Encode(new(register.ReadRequest)))
+			if err == nil {
+				c.t.Fatalf("node %v answered a revoked certificate", id)
+			}
+			if _, isRefusal := errors.AsType[*transport.RemoteError](err); isRefusal {
+				return errors.New("the connection is open")
+			}
+			return nil
+		})
+	}
+}
+
+func TestRevokedCertificateIsRefusedByEveryNode(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	secrets := c.createSecrets("app", 2, smallSecretSize)
+	stolen := c.openPeerPool(c.createRestrictedPeer("read:app"))
+	subject := revocation.GetPublicKey(stolen.GetCredentials().GetSnapshot().Certificate)
+	for _, id := range c.listNodes() {
+		c.callForReply(stolen, id, new(register.ReadRequest), new(register.ReadReply))
+	}
+	stopped, restarted := placement.NodeID{Group: 1, Member: 2}, placement.NodeID{Group: 2, Member: 3}
+
+	// Only an operator's connection delivers an order, even a valid one.
+	request := &revocation.OrderRequest{Orders: []revocation.Order{revocation.SignOrder(c.issueCredentials(getTestPeer(identity.RoleOperator)).GetSnapshot(), subject)}}
+	c.verifyFailure(stolen, restarted, request, denialMessage)
+	c.verifyFailure(c.openPool(getNodePeer(stopped)), restarted, request, denialMessage)
+
+	// The load's certificate has the same name and role, but another key.
+	operations := c.startLoad(c.client)
+	c.killNodes(stopped)
+	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
+	checkError(t, err)
+	t.Cleanup(operator.Close)
+	waitUntil(t, "all running nodes confirm", func() error {
+		delivery, err := operator.RevokeKeys(t.Context(), subject)
+		if len(delivery.UnconfirmedNodes) != 1 {
+			return fmt.Errorf("unconfirmed nodes are %v", delivery.UnconfirmedNodes)
+		}
+		return err
+	})
+	revokedAt := time.Now()
+	c.waitForDisconnection(stolen, c.listRunningNodes()...)
+	t.Logf("all connections are closed %v after the revocation", time.Since(revokedAt))
+
+	c.startNodes(stopped)
+	startedAt, prober := time.Now(), c.openPeerPool(getTestPeer(identity.RoleOperator))
+	waitUntil(t, "the stopped node has pulled the order", func() error {
+		var reply revocation.OrderReply
+		if c.callForReply(prober, stopped, new(revocation.OrderRequest), &reply); len(reply.Orders) != 1 {
+			return fmt.Errorf("it has %d orders", len(reply.Orders))
+		}
+		return nil
+	})
+	t.Logf("the stopped node has the order %v after its start", time.Since(startedAt))
+	c.waitForDisconnection(c.openPool(stolen.GetCredentials().GetPeer()), stopped)
+	operations.waitForProgress()
+	operations.verifyHistories(secrets)
+	c.verifySecrets(c.client, secrets)
+
+	// With all other nodes down, a restarted node has only its own file.
+	c.killNodes(c.listNodes()...)
+	c.startNodes(restarted)
+	c.callForReply(prober, restarted, new(revocation.OrderRequest), new(revocation.OrderReply))
+	c.waitForDisconnection(c.openPool(stolen.GetCredentials().GetPeer()), restarted)
+}

@@ -1,0 +1,123 @@
+// Package keyadmin implements the operator's tasks on keys and certificates:
+// revocation, rotation, backup and restore. docs/operations/keys.md is its runbook.
+package keyadmin
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/identity"
+	"sharevault/internal/mapservice"
+	"sharevault/internal/placement"
+	"sharevault/internal/revocation"
+	"sharevault/internal/transport"
+)
+
+// exchangeTimeout is the time after which a node counts as unreachable.
+const exchangeTimeout = 10 * time.Second
+
+// Operator is a session with an operator's certificate.
+type Operator struct {
+	settings    *config.Client
+	clusterMap  *placement.Map
+	pool        *transport.Pool
+	credentials *identity.Credentials
+	// denylist holds the union of the nodes' lists, in memory.
+	denylist *revocation.Denylist
+}
+
+// OpenOperator returns a session. settings must name an operator's certificate.
+func OpenOperator(settings *config.Client) (*Operator, error) {
+	clusterMap, pool, err := coordinator.OpenPool(settings)
+	if err != nil {
+		return nil, err
+	}
+	o := &Operator{settings: settings, clusterMap: clusterMap, pool: pool, credentials: pool.GetCredentials()}
+	if peer := o.credentials.GetPeer(); peer.Role != identity.RoleOperator {
+		err = fmt.Errorf("%w: certificate names %v, expected an operator", client.ErrPermissionDenied, peer)
+	} else {
+		o.denylist, err = revocation.OpenDenylist(o.credentials, "")
+	}
+	if err != nil {
+		pool.Close()
+		return nil, err
+	}
+	return o, nil
+}
+
+// Close closes the session's connections.
+func (o *Operator) Close() { o.pool.Close() }
+
+// Delivery reports which servers have confirmed a set of revocations.
+type Delivery struct {
+	NodeCount int `json:"node_count"`
+	// UnconfirmedNodes learn the revocations from other nodes.
+	UnconfirmedNodes []string `json:"unconfirmed_nodes"`
+}
+
+// exchangeOrders exchanges orders with every node. It fails unless a majority of
+// each group confirms, so that a later exchange finds the orders.
+func (o *Operator) exchangeOrders(ctx context.Context, orders []revocation.Order) (delivery Delivery, err error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	failures := make([][placement.GroupSize]error, len(o.clusterMap.Groups))
+	var calls sync.WaitGroup
+	for node := range o.clusterMap.AllNodes() {
+		calls.Go(func() {
+			failures[node.Group][node.Member] = o.denylist.ExchangeWithNode(ctx, o.pool, node, transport.PriorityClient, orders)
+		})
+	}
+	calls.Wait()
+	delivery.UnconfirmedNodes = []string{}
+	failureCounts := make([]int, len(failures))
+	for node := range o.clusterMap.AllNodes() {
+		delivery.NodeCount++
+		if failure := failures[node.Group][node.Member]; failure != nil {
+			delivery.UnconfirmedNodes = append(delivery.UnconfirmedNodes, node.String())
+			if failureCounts[node.Group]++; failureCounts[node.Group] > placement.GroupSize-placement.MinActiveMemberCount {
+				err = fmt.Errorf("%w: fewer than %d members of group %d answered; node %v: %w",
+					client.ErrUnavailable, placement.MinActiveMemberCount, node.Group, node, failure)
+			}
+		}
+	}
+	return delivery, err
+}
+
+// ListRevocations returns the orders of all nodes that answer.
+func (o *Operator) ListRevocations(ctx context.Context) ([]revocation.Order, error) {
+	_, err := o.exchangeOrders(ctx, nil)
+	return o.denylist.ListOrders(), err
+}
+
+// GetAuthorities returns the trusted authorities.
+func (o *Operator) GetAuthorities() *x509.CertPool { return o.credentials.GetAuthorities() }
+
+// RevokeKeys revokes subjects on every node and map server. It is idempotent, and it
+// also gives the map servers all earlier revocations. After an error the revocation
+// still holds on each server that it reached, and spreads among the nodes.
+func (o *Operator) RevokeKeys(ctx context.Context, subjects ...revocation.PublicKey) (Delivery, error) {
+	signer := o.credentials.GetSnapshot()
+	if slices.Contains(subjects, revocation.GetPublicKey(signer.Certificate)) {
+		return Delivery{}, errors.New("an operator cannot revoke its own certificate; use the configuration of another operator")
+	}
+	orders := make([]revocation.Order, len(subjects))
+	for index, subject := range subjects {
+		orders[index] = revocation.SignOrder(signer, subject)
+	}
+	if err := o.denylist.AddOrders(orders...); err != nil {
+		return Delivery{}, err
+	}
+	delivery, err := o.exchangeOrders(ctx, orders)
+	for _, failure := range mapservice.NewClient(o.credentials, o.settings.MapServiceAddresses).SendRevocations(ctx, o.denylist.ListOrders()) {
+		err = errors.Join(err, fmt.Errorf("%w: a map server did not confirm: %w", client.ErrUnavailable, failure))
+	}
+	return delivery, err
+}
