@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newListCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newMapServiceCommand())
+	root.AddCommand(newRepairBenchCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }
