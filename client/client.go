@@ -166,7 +166,7 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 		case register.StatusConflict:
 			return Metadata{}, &ConflictError{ExpectedVersion: command.ExpectedVersion, CurrentVersion: result.Version}
 		case register.StatusIndeterminate:
-			return Metadata{}, fmt.Errorf("%w: read %q to learn whether the write took effect", ErrIndeterminate, path)
+			return Metadata{}, &indeterminateError{path: path, command: result.Command}
 		case register.StatusFenced:
 			fence = result.Fence + fenceMargin
 		default:

@@ -76,5 +76,5 @@ func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount 
 		return err
 	}
 	logger.Info("gateway is serving", "address", listener.Addr().String())
-	return gateway.ServeHTTPS(ctx, listener, getCertificate, gateway.NewHandler(vault, tokens, accessLog, maxInFlightCount), logger)
+	return gateway.ServeHTTPS(ctx, listener, getCertificate, gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount), logger)
 }

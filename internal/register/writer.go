@@ -34,6 +34,8 @@ type WriterResult struct {
 	Fence Timestamp
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
+	// Command includes the locations of the items, so that it can be submitted again.
+	Command Command
 }
 
 // NewWriter returns a writer of command. split holds the items of a put and is
@@ -51,7 +53,11 @@ func NewWriter(environment Environment, clusterMap *placement.Map, path string, 
 }
 
 // GetResult returns the result once IsDone is true.
-func (w *Writer) GetResult() WriterResult { return w.result }
+func (w *Writer) GetResult() WriterResult {
+	result := w.result
+	result.Command = w.command
+	return result
+}
 
 // IsDone implements [Operation].
 func (w *Writer) IsDone() bool { return w.isDone }

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"sharevault/internal/register"
+)
+
+// settleRetryDelay is the wait after an attempt that found no write quorum.
+const settleRetryDelay = 100 * time.Millisecond
+
+// indeterminateError is the [ErrIndeterminate] of a write whose items are durable.
+type indeterminateError struct {
+	path    string
+	command register.Command
+}
+
+func (e *indeterminateError) Error() string {
+	return fmt.Sprintf("%v: read %q to learn whether the write took effect", ErrIndeterminate, e.path)
+}
+
+func (e *indeterminateError) Unwrap() error { return ErrIndeterminate }
+
+// SettleWrite finishes the put, check-and-set or delete that failed with writeErr,
+// an [ErrIndeterminate], and returns what that call would have returned. The write
+// takes effect at most once, however often it is settled.
+//
+// It returns writeErr if that is another error, if no write quorum decides before
+// ctx ends, or if the write is so old that its outcome is no longer recorded.
+func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, error) {
+	write, isIndeterminate := errors.AsType[*indeterminateError](writeErr)
+	if !isIndeterminate {
+		return Metadata{}, writeErr
+	}
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		// A contended writer without items passes its command to a delegate.
+		result := c.coordinator.Write(ctx, func(environment register.Environment) *register.Writer {
+			return register.NewWriter(environment, c.coordinator.GetMap(), write.path, write.command, nil, true)
+		})
+		switch result.Status {
+		case register.StatusApplied:
+			return Metadata{Version: result.Version, CreatedAt: convertTimestamp(write.command.IssuedAt)}, nil
+		case register.StatusConflict:
+			return Metadata{}, &ConflictError{ExpectedVersion: write.command.ExpectedVersion, CurrentVersion: result.Version}
+		case register.StatusFenced:
+			return Metadata{}, writeErr
+		default:
+		}
+		select {
+		case <-ctx.Done():
+			return Metadata{}, writeErr
+		case <-time.After(settleRetryDelay):
+		}
+	}
+}
