@@ -4,20 +4,34 @@ package atomicfile
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 )
 
 // Write durably creates or replaces file with mode 0600. It creates missing
 // parent directories with mode 0700.
-func Write(file string, data []byte) error { return publishFile(file, data, os.Rename) }
+func Write(file string, data []byte) error { return publishFile(file, newDataWriter(data), os.Rename) }
 
 // Create is like [Write], but returns an error that matches [os.ErrExist] if
 // file exists.
-func Create(file string, data []byte) error { return publishFile(file, data, os.Link) }
+func Create(file string, data []byte) error { return CreateFromStream(file, newDataWriter(data)) }
 
-// publishFile syncs data to a temporary file and gives it the name file with assignName.
-func publishFile(file string, data []byte, assignName func(oldName, newName string) error) error {
+// CreateFromStream is [Create] for the content that write produces. If write
+// fails, it leaves no file.
+func CreateFromStream(file string, write func(io.Writer) error) error {
+	return publishFile(file, write, os.Link)
+}
+
+func newDataWriter(data []byte) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	}
+}
+
+// publishFile syncs the output of write to a temporary file and gives it the name file with assignName.
+func publishFile(file string, write func(io.Writer) error, assignName func(oldName, newName string) error) error {
 	directory := filepath.Dir(file)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -26,8 +40,7 @@ func publishFile(file string, data []byte, assignName func(oldName, newName stri
 	if err != nil {
 		return err
 	}
-	_, err = temporary.Write(data)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+	if err = errors.Join(write(temporary), temporary.Sync(), temporary.Close()); err == nil {
 		err = assignName(temporary.Name(), file)
 	}
 	_ = os.Remove(temporary.Name()) // Absent after a successful rename.

@@ -56,7 +56,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
 	root.AddCommand(newCertificateCommand(), newTokenCommand())
-	root.AddCommand(newListCommand())
+	root.AddCommand(newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newMapServiceCommand())
 	root.AddCommand(newRepairBenchCommand())

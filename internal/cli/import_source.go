@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/migrate"
+)
+
+// importSource is an opened source of an import.
+type importSource struct {
+	readRecords migrate.Source
+	// description identifies the source in a state file. It is empty for a pipe,
+	// which can be read only once.
+	description string
+	// file or vault is set, unless the source is standard input.
+	file  *os.File
+	vault *migrate.VaultSource
+}
+
+func (f *importFlags) openFileSource(command *cobra.Command, name string) (*importSource, error) {
+	options := migrate.FileOptions{CSVOptions: f.csv}
+	if f.identityFile != "" {
+		identityFile, err := os.Open(f.identityFile)
+		if err != nil {
+			return nil, err
+		}
+		defer identityFile.Close()
+		if options.Identities, err = age.ParseIdentities(identityFile); err != nil {
+			// The library's message can quote a line of the file.
+			return nil, fmt.Errorf("--identity %s is not a file of age private keys (AGE-SECRET-KEY-...)", f.identityFile)
+		}
+	}
+	if name == "-" {
+		return &importSource{readRecords: migrate.NewFileSource(func() (io.Reader, error) { return command.InOrStdin(), nil }, options)}, nil
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	information, statErr := file.Stat()
+	absoluteName, err := filepath.Abs(name)
+	if err := errors.Join(statErr, err); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	isRegular := information.Mode().IsRegular()
+	source := &importSource{file: file, readRecords: migrate.NewFileSource(func() (_ io.Reader, err error) {
+		if isRegular {
+			_, err = file.Seek(0, io.SeekStart)
+		}
+		return file, err
+	}, options)}
+	if isRegular {
+		// A digest of the content would let a reader of the state file confirm guessed secrets.
+		source.description = fmt.Sprintf("%s, %d bytes, modified %s, CSV options %q",
+			absoluteName, information.Size(), information.ModTime().UTC().Format(time.RFC3339Nano), f.csv)
+	}
+	return source, nil
+}
+
+func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, error) {
+	options := migrate.VaultOptions{
+		Limits: f.Limits, Location: f.vaultLocation, TLS: &tls.Config{MinVersion: tls.VersionTLS12},
+		Address: os.Getenv("VAULT_ADDR"), Token: os.Getenv("VAULT_TOKEN"), Namespace: os.Getenv("VAULT_NAMESPACE"),
+	}
+	if options.Address == "" || options.Token == "" {
+		return nil, errors.New("--from-vault needs the environment variables VAULT_ADDR and VAULT_TOKEN")
+	}
+	if file := os.Getenv("VAULT_CACERT"); file != "" {
+		content, err := os.ReadFile(file)
+		if err != nil {
+			return nil, fmt.Errorf("VAULT_CACERT: %w", err)
+		}
+		if options.TLS.RootCAs = x509.NewCertPool(); !options.TLS.RootCAs.AppendCertsFromPEM(content) {
+			return nil, fmt.Errorf("VAULT_CACERT %s holds no PEM certificate", file)
+		}
+	}
+	vault, err := migrate.OpenVaultSource(command.Context(), options)
+	if err != nil {
+		return nil, err
+	}
+	description := fmt.Sprintf("%q of %s, namespace %q", options.Location, options.Address, options.Namespace)
+	return &importSource{readRecords: vault.ReadRecords, description: description, vault: vault}, nil
+}

@@ -1,0 +1,72 @@
+package migrate
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"sharevault/internal/atomicfile"
+)
+
+const (
+	stateFormatVersion = 1
+	stateSaveInterval  = time.Second
+)
+
+// StateFile records how far an import has come. It holds a count and one path,
+// and nothing that is derived from a secret.
+type StateFile struct {
+	file    string
+	content stateContent
+	savedAt time.Time
+}
+
+type stateContent struct {
+	FormatVersion int    `json:"format_version"`
+	Description   string `json:"import"`
+	Position
+}
+
+// OpenStateFile loads or creates file. description names the source, the cluster
+// and the options; a file with another description is refused.
+func OpenStateFile(file, description string) (*StateFile, error) {
+	state := &StateFile{file: file}
+	data, err := os.ReadFile(file)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		state.content = stateContent{FormatVersion: stateFormatVersion, Description: description}
+		return state, state.SaveState()
+	case err != nil:
+		return nil, err
+	case json.Unmarshal(data, &state.content) != nil || state.content.FormatVersion != stateFormatVersion || state.content.RecordCount < 0:
+		return nil, fmt.Errorf("%s is not an import state file of format version %d", file, stateFormatVersion)
+	case state.content.Description != description:
+		return nil, fmt.Errorf("%s belongs to another import; remove it to start from the first record, which is safe\n  saved: %s\n  given: %s",
+			file, state.content.Description, description)
+	}
+	return state, nil
+}
+
+// GetPosition returns the end of the finished records.
+func (s *StateFile) GetPosition() Position { return s.content.Position }
+
+// SetPosition records finished, and saves it at most once a second.
+func (s *StateFile) SetPosition(finished Position) error {
+	if s.content.Position = finished; time.Since(s.savedAt) < stateSaveInterval {
+		return nil
+	}
+	return s.SaveState()
+}
+
+// SaveState writes the file.
+func (s *StateFile) SaveState() error {
+	data, err := json.Marshal(s.content)
+	if err == nil {
+		err = atomicfile.Write(s.file, append(data, '\n'))
+	}
+	s.savedAt = time.Now()
+	return err
+}
