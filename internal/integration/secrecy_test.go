@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"testing"
 
@@ -78,15 +79,20 @@ func TestDisksAndLogsHoldNoPathSecretOrShare(t *testing.T) {
 	}
 }
 
-// readShare returns the share of path that holder gives to a client.
-func (c *cluster) readShare(clientPool *transport.Pool, holder placement.NodeID, path string) []byte {
+// readShare returns the share of path that holder gives to a client. It waits until
+// holder has learned the commit, before which it has no share or two to give.
+func (c *cluster) readShare(clientPool *transport.Pool, holder placement.NodeID, path string) (share []byte) {
 	c.t.Helper()
-	var reply register.ReadReply
-	body, refusal := c.callNode(clientPool, holder, protocol.TypeRead, codec.Encode(&register.ReadRequest{Key: c.clusterMap.HashPath(path)}))
-	if refusal != nil || codec.Decode(body, &reply) != nil || len(reply.Shares) != 1 {
-		c.t.Fatalf("node %v gave a client %d shares and the refusal %v, expected 1 share", holder, len(reply.Shares), refusal)
-	}
-	return reply.Shares[0].Data
+	waitUntil(c.t, "the holder has the share of a committed write", func() error {
+		var reply register.ReadReply
+		c.callForReply(clientPool, holder, &register.ReadRequest{Key: c.clusterMap.HashPath(path)}, &reply)
+		if reply.Accepted != nil || len(reply.Shares) != 1 {
+			return fmt.Errorf("node %v gave %d shares and has the accepted proposal %v, expected 1 share and none", holder, len(reply.Shares), reply.Accepted)
+		}
+		share = reply.Shares[0].Data
+		return nil
+	})
+	return share
 }
 
 func TestOnlyAClientCertificateReadsShares(t *testing.T) {

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"container/heap"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -11,30 +10,8 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/sim/eventqueue"
 )
-
-type event struct {
-	time     time.Duration
-	sequence int
-	run      func()
-}
-
-type eventQueue []event
-
-func (q *eventQueue) Len() int      { return len(*q) }
-func (q *eventQueue) Swap(i, j int) { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *eventQueue) Push(e any)    { *q = append(*q, e.(event)) }
-
-func (q *eventQueue) Less(i, j int) bool {
-	a, b := &(*q)[i], &(*q)[j]
-	return a.time < b.time || a.time == b.time && a.sequence < b.sequence
-}
-
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
 
 // simulatedNode is one member index: a disk, and a process while machine is set.
 type simulatedNode struct {
@@ -56,7 +33,7 @@ type simulator struct {
 	entropy *rand.ChaCha8
 	random  *rand.Rand
 	now     time.Duration
-	events  eventQueue
+	events  eventqueue.Queue[func()]
 	nodes   [placement.GroupSize]simulatedNode
 	checker *checker
 	trace   hash.Hash
@@ -65,7 +42,7 @@ type simulator struct {
 	blocked                      [placement.GroupSize]placement.MemberSet
 	lossRate, replayRate         float64
 	maxLatency, maxScheduleDelay time.Duration
-	eventCount, sentMessageCount int
+	sentMessageCount             int
 	// beforeStep and rewritePacket inject seeded bugs and corruption.
 	beforeStep    func(*Machine, *Input)
 	rewritePacket func(*Packet)
@@ -102,8 +79,7 @@ func (s *simulator) drawMember() placement.MemberIndex {
 }
 
 func (s *simulator) schedule(delay time.Duration, run func()) {
-	s.eventCount++
-	heap.Push(&s.events, event{s.now + delay, s.eventCount, run})
+	s.events.AddEvent(s.now+delay, run)
 }
 
 // provision gives member an empty disk and the certificate of incarnation.
@@ -242,13 +218,11 @@ func (s *simulator) send(sender placement.MemberIndex, message Message) {
 func (s *simulator) runUntil(timeout time.Duration, isDone func() bool) bool {
 	end := s.now + timeout
 	for !isDone() {
-		if len(s.events) == 0 || s.events[0].time > end {
-			s.now = end
+		run, at, isFound := s.events.TakeEvent(end)
+		if s.now = at; !isFound {
 			return false
 		}
-		next := heap.Pop(&s.events).(event)
-		s.now = next.time
-		next.run()
+		run()
 	}
 	return true
 }

@@ -35,8 +35,6 @@ var (
 	errPanic            = errors.New("panic")
 )
 
-const allSlots sharing.SlotSet = 1<<placement.SlotsPerStripe - 1
-
 // pathRecord is what the checker knows about one path.
 type pathRecord struct {
 	name       string
@@ -144,7 +142,7 @@ func (c *checker) checkReceipt(m *machine, item *register.Item) {
 func (c *checker) checkDispersal(writeID sharing.WriteID) {
 	var isDurable [placement.StripeCount]bool
 	for _, group := range c.writes[writeID].groups {
-		isDurable[group.stripe] = isDurable[group.stripe] || group.durable == allSlots
+		isDurable[group.stripe] = isDurable[group.stripe] || group.durable == sharing.AllSlots
 	}
 	if isDurable != [...]bool{true, true, true, true} {
 		c.reportViolation(errNotDurable, "write %x, durable stripes %v", writeID[:4], isDurable)

@@ -118,7 +118,7 @@ func (w *world) admitLoss(machines []*machine, destroyed map[*writeRecord]sharin
 // isDecodable reports whether the other slots of stripe determine the missing ones.
 func isDecodable(stripe uint8, missing sharing.SlotSet) bool {
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
-		if _, isFound := sharing.ChooseHelpers(int(stripe), slot, allSlots&^missing, 0); missing.Contains(slot) && !isFound {
+		if _, isFound := sharing.ChooseHelpers(int(stripe), slot, sharing.AllSlots&^missing, 0); missing.Contains(slot) && !isFound {
 			return false
 		}
 	}

@@ -1,52 +1,30 @@
 package sim
 
 import (
-	"container/heap"
 	"iter"
 	"slices"
 	"time"
+
+	"sharevault/internal/sim/eventqueue"
 )
 
 type event struct {
-	at       time.Duration
-	sequence uint64
 	// owner is nil for an event of the environment.
 	owner *process
 	run   func()
 }
 
-// eventQueue is a heap. Its users call only heap.Fix, which does not allocate.
-type eventQueue []event
-
-func (q *eventQueue) Len() int      { return len(*q) }
-func (q *eventQueue) Swap(i, j int) { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *eventQueue) Push(e any)    { *q = append(*q, e.(event)) }
-
-func (q *eventQueue) Less(i, j int) bool {
-	a, b := &(*q)[i], &(*q)[j]
-	return a.at < b.at || a.at == b.at && a.sequence < b.sequence
-}
-
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
 // scheduler runs events in the order of virtual time.
 type scheduler struct {
-	now        time.Duration
-	eventCount uint64
-	events     eventQueue
+	now    time.Duration
+	events eventqueue.Queue[event]
 	// currentTask is nil while an event runs outside a coroutine.
 	currentTask *task
 	idleTasks   []*task
 }
 
 func (s *scheduler) addEvent(at time.Duration, owner *process, run func()) {
-	s.eventCount++
-	s.events = append(s.events, event{at: at, sequence: s.eventCount, owner: owner, run: run})
-	heap.Fix(&s.events, len(s.events)-1)
+	s.events.AddEvent(at, event{owner: owner, run: run})
 }
 
 func (s *scheduler) scheduleEvent(delay time.Duration, run func()) { s.addEvent(s.now+delay, nil, run) }
@@ -54,16 +32,10 @@ func (s *scheduler) scheduleEvent(delay time.Duration, run func()) { s.addEvent(
 // runUntil runs events until isDone is true or timeout has passed.
 func (s *scheduler) runUntil(timeout time.Duration, isDone func() bool) {
 	for end := s.now + timeout; !isDone(); {
-		if len(s.events) == 0 || s.events[0].at > end {
-			s.now = end
+		next, at, isFound := s.events.TakeEvent(end)
+		switch s.now = at; {
+		case !isFound:
 			return
-		}
-		next, last := s.events[0], len(s.events)-1
-		s.events[0], s.events = s.events[last], s.events[:last]
-		if last > 0 {
-			heap.Fix(&s.events, 0)
-		}
-		switch s.now = next.at; {
 		case next.owner == nil:
 			next.run()
 		case next.owner.isDead:
