@@ -10,6 +10,7 @@ import (
 	"sharevault/internal/history"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
 	"sharevault/internal/store"
@@ -60,6 +61,8 @@ type writeRecord struct {
 	value  uint64
 	secret []byte
 	split  *sharing.Split
+	// previous is the write that this one refreshes, or nil.
+	previous *writeRecord
 	// version is 0 until a proposal of the write is announced as chosen.
 	version uint64
 	slots   map[recipient]sharing.Slot
@@ -109,6 +112,8 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 	switch request := request.(type) {
 	case *register.StoreRequest:
 		c.checkReceipt(c.world.getMachine(target), &request.Item)
+	case *refresh.DealRequest:
+		c.checkDelta(c.world.getMachine(target), request)
 	case *register.AcceptRequest:
 		c.proposals[request.Proposal.Ballot] = &request.Proposal.State
 		if request.Proposal.State.HasSecret() {
@@ -150,10 +155,10 @@ func (c *checker) checkDispersal(writeID sharing.WriteID) {
 }
 
 func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, state *register.State) {
-	if writeID, isKnown := path.versions[state.Version]; isKnown && writeID != state.WriteID {
+	if writeID, isKnown := path.versions[state.Version]; isKnown && writeID != state.GetPayloadWriteID() {
 		c.reportViolation(errDivergentState, "version %d of %s is write %x and write %x", state.Version, path.name, writeID[:4], state.WriteID[:4])
 	}
-	path.versions[state.Version] = state.WriteID
+	path.versions[state.Version] = state.GetPayloadWriteID()
 	write := c.writes[state.WriteID]
 	if write != nil {
 		write.version = state.Version
@@ -166,6 +171,7 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 	if previous := &path.chosen.State; state.Version < previous.Version || state.Version == previous.Version && state.HasSecret() && !previous.HasSecret() {
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
+	c.checkLineage(&path.chosen.State, state)
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
 	c.checkQuorums(path)
 	if write != nil {

@@ -127,8 +127,8 @@ func (w *world) findSpareCopy() error {
 	return nil
 }
 
-// checkAvailability requires a read, a put and another read of each path to
-// succeed at the first attempt.
+// checkAvailability requires a read, a put, a refresh and another read of each path
+// to succeed at the first attempt.
 func (w *world) checkAvailability() {
 	c := &client{endpoint: w.newEndpoint(hostIndex(len(w.machines)))}
 	for _, kind := range []history.Kind{history.Get, history.Put, history.Get} {
@@ -140,6 +140,8 @@ func (w *world) checkAvailability() {
 				}
 			})
 		}
-		w.runUntil(2*defaultTimeout, func() bool { return pendingCount == 0 })
+		if w.runUntil(2*defaultTimeout, func() bool { return pendingCount == 0 }); kind == history.Put {
+			w.checkRefreshAvailability(c.endpoint)
+		}
 	}
 }

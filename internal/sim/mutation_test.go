@@ -42,6 +42,8 @@ var mutations = []struct {
 	{"apply a fenced command", []replacement{{"register/command.go", "if command.Birth <= s.Fence {", "if false {"}}, errErasedCurrent},
 	{"reuse a spare", []replacement{{"register/dispersal.go", "attempt.spares[spare] == 0 &&", "attempt.spares[spare].Count() < 2 &&"}}, errSecondSlot},
 	{"reuse a handoff site", []replacement{{"register/dispersal.go", "d.findAttempt(group) == nil &&", "exhausted.group != group &&"}}, errSecondStripe},
+	{"refresh a superseded write", []replacement{{"register/command.go", "!s.IsCurrent(command.PreviousWriteID)", "!s.HasSecret()"}}, errDivergentState},
+	{"commit a refresh without all items", []replacement{{"refresh/dealer.go", "_, err = d.sendDeltas(", "_, _ = d.sendDeltas("}}, errNotDurable},
 	{"store a wrong sum", []replacement{
 		{"repair/target.go", "item.Data, err = sharing.SumContributions(summands)", "item.Data, err = sharing.SumContributions(summands[1:])"},
 		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},

@@ -167,18 +167,18 @@ func (n *node) syncDisk(context.Context) error {
 	return nil
 }
 
-func (n *node) callNode(_ context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
+func (e *endpoint) callNode(_ context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
 	err := errCallFailed
-	n.awaitCallback(func(callback func()) {
-		n.sendMessage(peer, request, func(body []byte, isSuccess bool) {
+	e.awaitCallback(func(callback func()) {
+		e.sendMessage(peer, request, func(body []byte, isSuccess bool) {
 			if isSuccess {
 				err = codec.Decode(body, reply)
 			}
 			callback()
 		})
 	})
-	if served := n.scheduler.currentTask.request; served != nil && err == nil && request.GetType() == protocol.TypeContribute {
-		served.contributedAt = n.world.now
+	if served := e.scheduler.currentTask.request; served != nil && err == nil && request.GetType() == protocol.TypeContribute {
+		served.contributedAt = e.world.now
 	}
 	return err
 }
@@ -216,6 +216,8 @@ func (n *node) handleRequest(x *exchange) {
 	case protocol.TypeSubmit:
 		request := decodeRequest[register.SubmitRequest](x)
 		n.submitCommand(request.Path, request.Command, func(reply *register.SubmitReply) { w.sendReply(x, reply) })
+	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal:
+		n.serveRefresh(x)
 	case protocol.TypeCompareRanges:
 		n.serveTask(x, func() (codec.Message, error) {
 			return n.catchUp.HandleCompare(context.Background(), x.caller.identity, decodeRequest[catchup.CompareRequest](x))

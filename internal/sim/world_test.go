@@ -89,6 +89,7 @@ type world struct {
 	random     *rand.Rand
 	clusterMap *placement.Map
 	machines   []*machine
+	dealers    []*endpoint
 	paths      []*pathRecord
 	epochs     epochSource
 	checker    checker
@@ -150,11 +151,14 @@ func runSeed(options runOptions) (result runResult) {
 	for index := range w.clientCount {
 		w.startClient(hostIndex(len(w.machines) + index))
 	}
+	for index := range w.random.IntN(maxDealerCount + 1) {
+		w.startDealer(hostIndex(len(w.machines) + w.clientCount + index))
+	}
 	w.scheduleFaults()
 	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
-	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 })
+	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 && !w.hasActiveDealer() })
 	w.waitForConvergence(w.findDivergence)
 	w.checkSpareRelease()
 	if w.checker.violation == nil {
@@ -173,6 +177,9 @@ func (w *world) stopTasks() {
 		if m.life != nil {
 			m.life.killProcess()
 		}
+	}
+	for _, dealer := range w.dealers {
+		dealer.killProcess()
 	}
 	for _, t := range w.idleTasks {
 		t.stop()

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/protocol"
+	"sharevault/internal/refresh"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+const (
+	counterRefreshes           counter = "refreshes"
+	counterSupersededRefreshes counter = "superseded refreshes"
+	counterFailedRefreshes     counter = "failed refreshes"
+	counterDealerDeaths        counter = "dealer deaths"
+)
+
+// maxDealerCount exceeds 1, so that refreshes also race with each other.
+const maxDealerCount = 2
+
+// startDealer starts a process on host that refreshes paths until the faults end.
+func (w *world) startDealer(host hostIndex) {
+	e, deathCountdown := w.newEndpoint(host), 0
+	e.beforeSend = func() {
+		if deathCountdown--; deathCountdown == 0 {
+			w.logEvent("dealer %d dies", host)
+			w.counters[counterDealerDeaths]++
+			e.isDead = true
+			w.scheduleEvent(0, func() { w.startDealer(host) })
+		}
+	}
+	dealer := e.newDealer()
+	e.startTask(func() {
+		for e.sleepFor(w.drawDuration(w.thinkTime)); w.now < faultPeriod; e.sleepFor(w.drawDuration(w.thinkTime)) {
+			if deathCountdown = 0; w.drawEvent(w.deathRate) {
+				// A refresh sends 28 requests in each of 3 exchanges, and one command.
+				deathCountdown = 1 + w.random.IntN(90)
+			}
+			path := drawElement(w, w.paths)
+			outcome, err := dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name})
+			switch w.logEvent("dealer %d returns %s %q, error %v", host, path.name, outcome, err); {
+			case outcome == refresh.OutcomeRefreshed:
+				w.counters[counterRefreshes]++
+			case outcome == refresh.OutcomeSuperseded:
+				w.counters[counterSupersededRefreshes]++
+			case err != nil:
+				w.counters[counterFailedRefreshes]++
+			}
+		}
+	})
+}
+
+func (e *endpoint) newDealer() *refresh.Dealer {
+	w := e.world
+	w.dealers = append(w.dealers, e)
+	return &refresh.Dealer{Map: w.clusterMap, Call: e.callNode, RunAll: e.runAll, Submit: e.submitRefresh, NewTimestamp: e.newTimestamp, Random: w.entropy}
+}
+
+func (w *world) hasActiveDealer() bool {
+	return slices.ContainsFunc(w.dealers, func(e *endpoint) bool { return !e.isDead && len(e.tasks) > 0 })
+}
+
+// checkRefreshAvailability requires a refresh of each path to succeed. All must have a whole secret.
+func (w *world) checkRefreshAvailability(e *endpoint) {
+	dealer, pendingCount := e.newDealer(), len(w.paths)
+	for _, path := range w.paths {
+		e.startTask(func() {
+			if outcome, err := dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name}); outcome != refresh.OutcomeRefreshed {
+				w.checker.reportViolation(errUnavailable, "refresh of %s is %q: %v", path.name, outcome, err)
+			}
+			pendingCount--
+		})
+	}
+	if w.runUntil(time.Minute, func() bool { return pendingCount == 0 }); pendingCount > 0 {
+		w.checker.reportViolation(errUnavailable, "%d refreshes did not return", pendingCount)
+	}
+}
+
+func (e *endpoint) submitRefresh(_ context.Context, path string, command register.Command) register.Status {
+	execution := e.newExecution()
+	writer := register.NewWriter(execution, e.world.clusterMap, path, command, nil, true)
+	e.awaitCallback(func(callback func()) { execution.runOperation(writer, 10*time.Second, callback) })
+	return writer.GetResult().Status
+}
+
+func (n *node) serveRefresh(x *exchange) {
+	holder, reply := &refresh.Holder{Replica: n.replica}, func(message codec.Message) { n.world.sendReply(x, message) }
+	if x.messageType == protocol.TypeRefreshLocate {
+		reply(holder.HandleLocate(decodeRequest[refresh.LocateRequest](x)))
+	} else {
+		holder.HandleDeal(decodeRequest[refresh.DealRequest](x), func(added *refresh.DealReply) { reply(added) })
+	}
+}
+
+// checkDelta derives the item that m must store for request, and counts it as received.
+func (c *checker) checkDelta(m *machine, request *refresh.DealRequest) {
+	header, previous := &request.Header, c.writes[request.PreviousWriteID]
+	if c.writes[header.WriteID] == nil {
+		c.addWrite(&writeRecord{id: header.WriteID, path: previous.path, value: previous.value, secret: previous.secret, split: new(sharing.Split), previous: previous})
+	}
+	sum, split := bytes.Clone(previous.split.Items[header.Stripe][header.Slot]), c.writes[header.WriteID].split
+	sharing.AddDelta(sum, request.Delta)
+	split.Items[header.Stripe][header.Slot] = sum
+	split.Digests[header.Stripe][header.Slot] = sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, sum)
+	c.checkReceipt(m, &register.Item{ItemHeader: *header})
+}
+
+// checkLineage requires that state, which follows previous, names a write that descends
+// by refreshes from its put, and from the write of previous if the version is the same.
+func (c *checker) checkLineage(previous, state *register.State) {
+	isDescendant, original := state.Version != previous.Version, sharing.WriteID{}
+	for write := c.writes[state.WriteID]; write != nil; write = write.previous {
+		isDescendant, original = isDescendant || write.id == previous.WriteID, write.id
+	}
+	if state.Version != 0 && (!isDescendant || original != state.GetPayloadWriteID()) {
+		c.reportViolation(errDivergentState, "value %+v is no refresh of its put or of %+v", state.Value, previous.Value)
+	}
+}
