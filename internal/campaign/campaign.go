@@ -22,6 +22,7 @@ const (
 	planStream = iota
 	loadStream
 	diskStream
+	refreshStream
 )
 
 const healthPollInterval = 250 * time.Millisecond
@@ -39,6 +40,9 @@ type Options struct {
 	FaultKinds []FaultKind
 	// RoundInterval is the mean time from one round of faults to the next.
 	RoundInterval time.Duration
+	// RefreshRate is the arrival rate of refreshes per second. Unless it is 0, Refresher must be set.
+	RefreshRate float64
+	Refresher   Refresher
 	// CheckHealth returns nil if every node is caught up and every stripe is whole.
 	CheckHealth func(context.Context) error
 	// HealthTimeout bounds each wait for a healthy cluster.
@@ -57,6 +61,8 @@ func (o *Options) Validate() error {
 			o.Duration, o.Timeout, o.RoundInterval, o.HealthTimeout)
 	case !(o.Rate > 0) || math.IsInf(o.Rate, 1):
 		return fmt.Errorf("rate is %g, expected a positive number", o.Rate)
+	case !(o.RefreshRate >= 0) || math.IsInf(o.RefreshRate, 1):
+		return fmt.Errorf("refresh rate is %g, expected 0 or a positive number", o.RefreshRate)
 	case o.KeyCount < 1:
 		return fmt.Errorf("key count is %d, expected 1 or more", o.KeyCount)
 	case len(o.FaultKinds) == 0:
@@ -117,6 +123,7 @@ func (r *runner) runFaultsUnderLoad(ctx context.Context) error {
 	loadContext, stopLoad := context.WithTimeout(ctx, r.options.Duration)
 	var loadTask sync.WaitGroup
 	loadTask.Go(func() { r.load.generateLoad(loadContext) })
+	loadTask.Go(func() { r.report.Refreshes = r.load.generateRefreshes(loadContext) })
 	plan := newPlanner(r.clusterMap, r.options)
 	var err error
 	for next := plan.drawRound(); err == nil && workload.Sleep(loadContext, next.recoveryDuration) == nil; next = plan.drawRound() {

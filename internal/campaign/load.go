@@ -48,6 +48,7 @@ type load struct {
 	runID        uint64
 	startedAt    time.Time
 	keys         []keyHistory
+	arrivalCount atomic.Int64
 	writeCount   atomic.Uint64
 	availability atomic.Pointer[availability]
 	counters     counters
@@ -75,16 +76,20 @@ func drawKind(random *rand.Rand) history.Kind {
 	}
 }
 
+// drawKey prefers the keys that are hot after arrivalCount operations.
+func (l *load) drawKey(random *rand.Rand, arrivalCount int) *keyHistory {
+	index := random.IntN(len(l.keys))
+	if random.IntN(100) < hotPercent {
+		index = (arrivalCount/hotWindowSize*hotKeyCount + random.IntN(hotKeyCount)) % len(l.keys)
+	}
+	return &l.keys[index]
+}
+
 // generateLoad returns after ctx has ended and every operation has completed.
 func (l *load) generateLoad(ctx context.Context) {
 	random := rand.New(rand.NewPCG(l.options.Seed, loadStream))
-	operationCount := 0
 	workload.RunOpenLoop(ctx, l.options.Rate, random, func(time.Time) func() {
-		index := random.IntN(len(l.keys))
-		if operationCount++; random.IntN(100) < hotPercent {
-			index = (operationCount/hotWindowSize*hotKeyCount + random.IntN(hotKeyCount)) % len(l.keys)
-		}
-		key, kind := &l.keys[index], drawKind(random)
+		key, kind := l.drawKey(random, int(l.arrivalCount.Add(1))), drawKind(random)
 		site, size := random.IntN(len(l.siteStores)), workload.ReferenceSizes.DrawSize(random)
 		return func() {
 			hadQuorum := l.availability.Load().hasQuorum(site, key.path, kind != history.Get)

@@ -74,6 +74,7 @@ type Report struct {
 	FormatVersion int    `json:"format_version"`
 	Seed          uint64 `json:"seed"`
 	Counts
+	Refreshes       RefreshCounts `json:"refreshes"`
 	SuccessRatio    float64       `json:"success_ratio"`
 	MinSuccessRatio float64       `json:"min_success_ratio"`
 	LoadSeconds     float64       `json:"load_seconds"`
@@ -112,6 +113,9 @@ func (r *Report) FormatText() string {
 	fmt.Fprintf(&text, "seed %d: %d faults in %d rounds over %.0f s\n", r.Seed, r.FaultCount, len(r.Rounds), r.LoadSeconds)
 	fmt.Fprintf(&text, "operations: %d (%d refused, %d indeterminate)\n", r.OperationCount, r.RefusedCount, r.IndeterminateCount)
 	fmt.Fprintf(&text, "answered while quorums existed: %d of %d (%.3f%%)\n", r.QuorumAnsweredCount, r.QuorumCount, 100*r.SuccessRatio)
+	if refreshes := r.Refreshes; refreshes != (RefreshCounts{}) {
+		fmt.Fprintf(&text, "refreshes: %d (%d superseded or without a secret, %d failed)\n", refreshes.RefreshedCount, refreshes.SkippedCount, refreshes.FailedCount)
+	}
 	fmt.Fprintf(&text, "final read: %d of %d keys\n", r.KeyCount-r.UnreadableCount, r.KeyCount)
 	fmt.Fprintf(&text, "linearizable histories: %d of %d, checked in %.1f s\n", r.KeyCount-len(r.Violations), r.KeyCount, r.CheckSeconds)
 	for _, violation := range r.Violations {

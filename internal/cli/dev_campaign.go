@@ -12,6 +12,8 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/campaign"
+	"sharevault/internal/config"
+	"sharevault/internal/refresh"
 	"sharevault/internal/status"
 )
 
@@ -26,7 +28,8 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 		Use:   "campaign",
 		Short: "Inject random faults under load, and check linearizability",
 		Long: "Inject seeded random faults into the running local cluster while clients in all sites put, get,\n" +
-			"check-and-set and delete. Then wait for health, read every key, and check every history with Porcupine.",
+			"check-and-set and delete, and a dealer refreshes shares.\n" +
+			"Then wait for health, read every key, and check every history with Porcupine.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, name := range kindNames {
@@ -46,6 +49,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 	set.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and requests (default: random)")
 	set.DurationVar(&options.Duration, "duration", time.Minute, "length of the load")
 	set.Float64Var(&options.Rate, "rate", 500, "open-loop operations per second")
+	set.Float64Var(&options.RefreshRate, "refresh-rate", 25, "share refreshes per second, on the paths of the load; 0 for none")
 	set.IntVar(&options.KeyCount, "keys", 5000, "number of paths")
 	set.DurationVar(&options.Timeout, "timeout", client.DefaultTimeout, "timeout of each operation")
 	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault")
@@ -79,6 +83,16 @@ func runCampaign(ctx context.Context, directory string, options campaign.Options
 		defer vault.Close()
 		stores = append(stores, vault)
 	}
+	settings, err := config.LoadClient(cluster.GetOperatorConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	session, err := refresh.OpenSession(settings)
+	if err != nil {
+		return nil, err
+	}
+	defer session.Close()
+	options.Refresher = session
 	options.Logger.Info("starting campaign", "seed", options.Seed)
 	return campaign.Run(ctx, cluster, clusterMap, stores, options)
 }

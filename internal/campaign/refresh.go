@@ -1,0 +1,63 @@
+package campaign
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"sharevault/internal/refresh"
+	"sharevault/internal/workload"
+)
+
+// Refresher is the part of [refresh.Session] that a campaign uses.
+type Refresher interface {
+	RefreshPath(ctx context.Context, target refresh.Target) (refresh.Outcome, error)
+}
+
+// RefreshCounts classifies the refreshes of a campaign. A refresh needs all 28 items,
+// so most faults make it fail.
+type RefreshCounts struct {
+	RefreshedCount int `json:"refreshed"`
+	SkippedCount   int `json:"skipped"`
+	FailedCount    int `json:"failed"`
+}
+
+// Each refresh has a chance of 1 in abandonmentPeriod that its dealer gives up within
+// maxAbandonmentDelay, like one that dies.
+const (
+	abandonmentPeriod   = 10
+	maxAbandonmentDelay = 200 * time.Millisecond
+)
+
+// generateRefreshes refreshes the paths of the load until ctx ends. No history records
+// them, so any effect that a client can see fails the check.
+func (l *load) generateRefreshes(ctx context.Context) (counts RefreshCounts) {
+	if l.options.RefreshRate == 0 {
+		return counts
+	}
+	var mutex sync.Mutex
+	random := rand.New(rand.NewPCG(l.options.Seed, refreshStream))
+	workload.RunOpenLoop(ctx, l.options.RefreshRate, random, func(time.Time) func() {
+		path, timeout := l.drawKey(random, int(l.arrivalCount.Load())).path, l.options.Timeout
+		if random.IntN(abandonmentPeriod) == 0 {
+			timeout = time.Duration(random.Int64N(int64(maxAbandonmentDelay)))
+		}
+		return func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			outcome, err := l.options.Refresher.RefreshPath(ctx, refresh.Target{Path: path})
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case err != nil:
+				counts.FailedCount++
+			case outcome == refresh.OutcomeRefreshed:
+				counts.RefreshedCount++
+			default:
+				counts.SkippedCount++
+			}
+		}
+	})
+	return counts
+}
