@@ -1,0 +1,15 @@
+package refresh
+
+import (
+	"testing"
+
+	"sharevault/internal/codec/codectest"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+func FuzzMessages(f *testing.F) {
+	codectest.FuzzMessages(f, nil, &LocateRequest{Path: "a"}, &LocateReply{IsReady: true, Value: register.Value{RefreshedAt: 1, DeletedAt: 1}},
+		&DealRequest{Delta: []byte{1}, Digests: new(sharing.StripeDigests)}, &DealReply{IsAdded: true}, new(ListRequest),
+		&ListReply{Candidates: []Candidate{{Path: "a", Reasons: ReasonAge}}}, new(diskRecord))
+}
