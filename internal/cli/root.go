@@ -58,8 +58,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newCertificateCommand(), newTokenCommand())
 	root.AddCommand(newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())
-	root.AddCommand(newMapServiceCommand())
 	root.AddCommand(newRepairBenchCommand())
+	root.AddCommand(newInitCommand(), newBootstrapCommand(), newMapServiceCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	return root
 }
@@ -81,11 +81,11 @@ func getExitCode(err error) int {
 	}
 }
 
-// addDirectoryFlag adds --dir, the directory of a local cluster, to command and
+// addDirectoryFlag adds --dir, the cluster directory, to command and
 // its subcommands.
 func addDirectoryFlag(command *cobra.Command, directory *string) {
 	command.PersistentFlags().StringVar(directory, "dir", cmp.Or(os.Getenv("SHAREVAULT_DIR"), ".sharevault"),
-		"directory of a local cluster (environment: SHAREVAULT_DIR)")
+		"cluster directory, from dev up or init (environment: SHAREVAULT_DIR)")
 }
 
 // clientFlags selects the client configuration of a command.

@@ -123,7 +123,7 @@ func FuzzDecodeFiles(f *testing.F) {
 	f.Add([]byte(`{"format_version":1,"groups":[{"site":3}],"ranges":[[1,2,3,4]]}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var document nodeDocument
-		if decodeDocument(data, &document) == nil && document.FormatVersion != FormatVersion {
+		if DecodeDocument(data, &document) == nil && document.FormatVersion != FormatVersion {
 			t.Errorf("decodeDocument accepted format_version %d", document.FormatVersion)
 		}
 		if clusterMap, err := decodeMap(data); err == nil && len(clusterMap.Ranges) != placement.RangeCount {

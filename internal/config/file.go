@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -108,6 +109,9 @@ func newDocument(settings any) any {
 // absolute directory of file.
 func loadDocument(file string, document any, resolveFields func(directory string) error) error {
 	data, err := os.ReadFile(file)
+	if _, directoryErr := os.Stat(filepath.Dir(file)); errors.Is(directoryErr, fs.ErrNotExist) {
+		return fmt.Errorf("read configuration: %w; name a cluster directory with --dir, or create one with `sharevault dev up` or `sharevault init`", err)
+	}
 	if err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}
@@ -115,7 +119,7 @@ func loadDocument(file string, document any, resolveFields func(directory string
 	if err != nil {
 		return err
 	}
-	if err = decodeDocument(data, document); err == nil {
+	if err = DecodeDocument(data, document); err == nil {
 		err = resolveFields(directory)
 	}
 	if err != nil {
@@ -124,8 +128,16 @@ func loadDocument(file string, document any, resolveFields func(directory string
 	return nil
 }
 
-// decodeDocument checks the version first, because another version has other keys.
-func decodeDocument(data []byte, document any) error {
+// byteOrderMark is what some editors put at the start of a UTF-8 file.
+var byteOrderMark = []byte("\uFEFF")
+
+// DecodeDocument decodes TOML and rejects unknown keys. It checks format_version
+// first, because another version has other keys.
+func DecodeDocument(data []byte, document any) error {
+	if bytes.HasPrefix(data, []byte{0xff, 0xfe}) || bytes.HasPrefix(data, []byte{0xfe, 0xff}) {
+		return errors.New("the file is encoded in UTF-16, expected UTF-8")
+	}
+	data = bytes.TrimPrefix(data, byteOrderMark)
 	var actual header
 	if err := toml.Unmarshal(data, &actual); err != nil {
 		return describeDecodeError(err)

@@ -12,6 +12,7 @@ import (
 	"sharevault/internal/audit"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
+	"sharevault/internal/provision"
 )
 
 // archiveDirectory stands in for storage that outlives the disk of a node.
@@ -27,7 +28,7 @@ func (c *Cluster) declareLogEnd(node Node) error {
 	if _, err := os.Stat(c.getMessageLogDirectory(node)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	operator, err := getTLSFiles(c.directory, operatorName).LoadCredentials()
+	operator, err := provision.GetTLSFiles(c.directory, provision.OperatorName).LoadCredentials()
 	if err == nil {
 		_, err = audit.Declare(audit.Declaration{
 			Subject: identity.Peer{Role: identity.RoleNode, Node: c.GetNodeID(node)}, Operator: operator,

@@ -14,31 +14,23 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"sharevault/internal/devcluster/sitenet"
+	"sharevault/internal/provision"
 	"sharevault/internal/topology"
 )
 
 // Files and subdirectories of a cluster directory.
 const (
-	settingsFile     = "dev.json"
-	mapFile          = "cluster.json"
-	topologyFile     = "topology.json"
-	authorityFile    = "ca.pem"
-	tokenFile        = "token"
-	clientFile       = "client.toml"
-	operatorFile     = "operator.toml"
-	configDirectory  = "config"
-	keyDirectory     = "keys"
-	dataDirectory    = "data"
-	logDirectory     = "logs"
-	runDirectory     = "run"
-	snapshotRoot     = "snapshots"
-	authorityKeyFile = keyDirectory + "/ca.key"
-	writerKeyFile    = keyDirectory + "/writer.keys"
-	partitionFile    = runDirectory + "/partitions.json"
-	counterFile      = runDirectory + "/traffic"
+	settingsFile  = "dev.json"
+	topologyFile  = "topology.json"
+	tokenFile     = "token"
+	dataDirectory = "data"
+	logDirectory  = "logs"
+	runDirectory  = "run"
+	snapshotRoot  = "snapshots"
+	partitionFile = runDirectory + "/partitions.json"
+	counterFile   = runDirectory + "/traffic"
 )
 
 // Each process has its own address, so the ports are constants. They are below
@@ -132,19 +124,19 @@ func (c *Cluster) GetToken() string { return c.token }
 func (c *Cluster) GetTopology() *topology.Topology { return c.topology }
 
 // GetAuthorityFile returns the certificate that signs those of the gateways.
-func (c *Cluster) GetAuthorityFile() string { return c.getPath(authorityFile) }
+func (c *Cluster) GetAuthorityFile() string { return c.getPath(provision.AuthorityFile) }
 
 // GetClientConfigFile returns the configuration of a client that has no delay
 // and is outside every partitioned target.
-func (c *Cluster) GetClientConfigFile() string { return c.getPath(clientFile) }
+func (c *Cluster) GetClientConfigFile() string { return c.getPath(provision.ClientFile) }
 
 // GetOperatorConfigFile is like [Cluster.GetClientConfigFile] with the operator role.
-func (c *Cluster) GetOperatorConfigFile() string { return c.getPath(operatorFile) }
+func (c *Cluster) GetOperatorConfigFile() string { return c.getPath(provision.OperatorFile) }
 
 // GetSiteClientConfigFile returns the configuration with which a client in the
 // calling process has the delays and partitions of site.
 func (c *Cluster) GetSiteClientConfigFile(site int) string {
-	return c.getPath(configDirectory, fmt.Sprintf("client-%d.toml", site))
+	return c.getPath(provision.ConfigDirectory, fmt.Sprintf("client-%d.toml", site))
 }
 
 // GetGatewayURLs returns the base URL of each site's gateway.
@@ -184,17 +176,4 @@ func (c *Cluster) getListenAddress(s server) netip.AddrPort {
 		return netip.AddrPortFrom(c.settings.Block.GetMapServerAddress(s.Site), mapServerPort)
 	}
 	return netip.AddrPortFrom(c.settings.Block.GetNodeAddress(s.Site, s.Group, s.Member), nodePort)
-}
-
-// runLocked calls operation while it holds the lock of directory.
-func runLocked(directory string, operation func() error) error {
-	lock, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", directory, err)
-	}
-	return operation()
 }

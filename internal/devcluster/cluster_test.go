@@ -13,6 +13,7 @@ import (
 
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/identity"
+	"sharevault/internal/provision"
 	"sharevault/internal/topology"
 )
 
@@ -83,14 +84,14 @@ func TestDiskFaults(t *testing.T) {
 	c.requireState(newNode(node), process.Exited)
 	requireMarker("initial")
 
-	keyFile := getNodeKeyFile(c.directory, newNode(node))
+	keyFile := provision.GetNodeKeyFile(c.directory, newNode(node).getName())
 	initialKey, err := identity.LoadNodeKey(keyFile)
 	requireNoError(t, err)
 	requireIdentity := func(expectedIncarnation int, isInitialKey bool) {
 		t.Helper()
 		key, err := identity.LoadNodeKey(keyFile)
 		requireNoError(t, err)
-		credentials, err := getTLSFiles(c.directory, newNode(node).getName()).LoadCredentials()
+		credentials, err := provision.GetTLSFiles(c.directory, newNode(node).getName()).LoadCredentials()
 		requireNoError(t, err)
 		if peer := credentials.GetPeer(); int(peer.Incarnation) != expectedIncarnation || (key == initialKey) != isInitialKey {
 			t.Errorf("peer is %v with the initial key: %t, expected incarnation %d and %t", peer, key == initialKey, expectedIncarnation, isInitialKey)

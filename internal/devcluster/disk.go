@@ -11,6 +11,7 @@ import (
 
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/msglog"
+	"sharevault/internal/provision"
 )
 
 // SnapshotData copies the data directory of node to the snapshot name, which it
@@ -31,7 +32,7 @@ func (c *Cluster) RollBackData(node Node, name string) error {
 	if err != nil {
 		return err
 	}
-	return runLocked(c.directory, func() error {
+	return provision.RunLocked(c.directory, func() error {
 		if _, err := os.Stat(snapshot); err != nil {
 			return fmt.Errorf("snapshot %q of %s: %w", name, NewNodeTarget(node), err)
 		}
@@ -59,7 +60,7 @@ func (c *Cluster) runWhilePaused(node Node, operation func() error) error {
 	if _, err := c.listServers(NewNodeTarget(node)); err != nil {
 		return err
 	}
-	return runLocked(c.directory, func() error {
+	return provision.RunLocked(c.directory, func() error {
 		handle := c.getProcess(newNode(node))
 		state, _, err := handle.GetState()
 		if err != nil {

@@ -3,6 +3,8 @@ package devcluster
 import (
 	"context"
 	"os"
+
+	"sharevault/internal/provision"
 )
 
 // Kill sends SIGKILL to the processes of target and waits until they have
@@ -13,7 +15,7 @@ func (c *Cluster) Kill(target Target, wipe bool) error {
 	if err != nil {
 		return err
 	}
-	return runLocked(c.directory, func() error { return c.killServers(servers, wipe) })
+	return provision.RunLocked(c.directory, func() error { return c.killServers(servers, wipe) })
 }
 
 func (c *Cluster) killServers(servers []server, wipe bool) error {

@@ -13,6 +13,7 @@ import (
 
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/devcluster/sitenet"
+	"sharevault/internal/provision"
 )
 
 const (
@@ -43,11 +44,15 @@ func startCluster(ctx context.Context, options Options, product services) (*Clus
 	if err != nil {
 		return nil, err
 	}
+	if _, err := os.Lstat(options.Directory); err != nil {
+		// It removes only an empty directory, which a refused start leaves.
+		defer os.Remove(options.Directory) //nolint:errcheck // It fails if the cluster was created.
+	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
 	var c *Cluster
-	err = runLocked(options.Directory, func() (err error) {
+	err = provision.RunLocked(options.Directory, func() (err error) {
 		c, err = Open(options.Directory)
 		switch {
 		case errors.Is(err, ErrNoCluster):
@@ -200,7 +205,7 @@ func (c *Cluster) checkGateways(ctx context.Context) error {
 }
 
 // Down stops all processes and removes the network. The data stays.
-func (c *Cluster) Down() error { return runLocked(c.directory, c.stopAll) }
+func (c *Cluster) Down() error { return provision.RunLocked(c.directory, c.stopAll) }
 
 func (c *Cluster) stopAll() error {
 	err := runInParallel(c.listAllServers(), func(s server) error { return c.getProcess(s).Terminate(terminationTimeout) })

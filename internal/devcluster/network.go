@@ -13,6 +13,7 @@ import (
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/devcluster/sitenet"
 	"sharevault/internal/partition"
+	"sharevault/internal/provision"
 )
 
 const routerName = "router"
@@ -150,7 +151,7 @@ func (c *Cluster) isUp() bool {
 
 // runWhileUp calls operation under the lock, unless the cluster is down.
 func (c *Cluster) runWhileUp(operation func() error) error {
-	return runLocked(c.directory, func() error {
+	return provision.RunLocked(c.directory, func() error {
 		if !c.isUp() {
 			return fmt.Errorf("the cluster is down; start it with `sharevault dev up --dir %s`", c.directory)
 		}

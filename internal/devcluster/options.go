@@ -11,6 +11,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/devcluster/sitenet"
 	"sharevault/internal/placement"
+	"sharevault/internal/provision"
 	"sharevault/internal/topology"
 )
 
@@ -121,7 +122,7 @@ func (c *Cluster) checkTopology(requested *topology.Topology) error {
 	if err != nil {
 		return err
 	}
-	clusterMap, err := config.LoadMap(c.getPath(mapFile))
+	clusterMap, err := config.LoadMap(c.getPath(provision.MapFile))
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return isNode
 	case protocol.TypeRevocationOrders:
 		return isNode || peer.Role == identity.RoleOperator
-	case protocol.TypeStatus:
+	case protocol.TypeStatus, protocol.TypeBootstrap:
 		return peer.Role == identity.RoleOperator
 	default:
 		// The rebuild service checks the role for each of its types.

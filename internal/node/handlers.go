@@ -88,6 +88,8 @@ func (n *node) handleRequest(request *transport.Request) {
 		serveTask(n, request, func(_ context.Context, message *revocation.OrderRequest) (codec.Message, error) {
 			return n.denylist.HandleRequest(message)
 		})
+	case protocol.TypeBootstrap:
+		n.serveBootstrap(request)
 	case protocol.TypeStatus:
 		request.Reply(codec.Encode(n.getStatus()))
 	default:

@@ -46,6 +46,8 @@ const (
 	TypeRebuildContribute Type = 62
 	TypeRebuildClose      Type = 63
 
+	TypeBootstrap Type = 96
+
 	TypeScanPaths  Type = 64
 	TypeProbePaths Type = 65
 

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/inventory"
+	"sharevault/internal/provision"
+)
+
+func newInitCommand() *cobra.Command {
+	var options provision.Options
+	var isJSON, isCheckOnly bool
+	command := &cobra.Command{
+		Use:   "init INVENTORY",
+		Short: "Write the map, keys and host bundles of a cluster from an inventory",
+		Long: "Check the inventory, and write to --dir the cluster map, the certificates and keys, the\n" +
+			"configurations, and bundles/HOST with all that one host needs. No host is contacted.\n\n" +
+			"In an existing --dir it adds what is new and refreshes the bundles. It never replaces a key,\n" +
+			"and new groups receive no key ranges.",
+		Example: "  sharevault init inventory.toml --dir cluster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if options.Inventory, err = inventory.Load(arguments[0]); err != nil || isCheckOnly {
+				return err
+			}
+			if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+				return err
+			}
+			return provision.RunLocked(options.Directory, func() error {
+				result, err := provision.WriteFiles(options)
+				if err != nil {
+					return err
+				}
+				return printReport(command.OutOrStdout(), isJSON, result, formatInitResult(options.Directory, result))
+			})
+		},
+	}
+	addDirectoryFlag(command, &options.Directory)
+	addAuthorityKeyFlag(command, &options.AuthorityKeyFile)
+	command.Flags().BoolVar(&isCheckOnly, "check", false, "only check the inventory")
+	command.Flags().BoolVar(&isJSON, "json", false, "print the processes and the changed hosts as JSON")
+	return command
+}
+
+func addAuthorityKeyFlag(command *cobra.Command, file *string) {
+	command.Flags().StringVar(file, "authority-key", "", "private key of the cluster's existing authority (default: keys/ca.key in --dir)")
+}
+
+func formatInitResult(directory string, result *provision.Result) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d processes, %d of them new; %d bundles written to %s\n",
+		len(result.Processes), len(result.AddedProcesses), len(result.ChangedHosts), filepath.Join(directory, provision.BundleDirectory))
+	if result.IsNewCluster {
+		fmt.Fprintf(&text, "Install each bundle on its host, start its units, and run: sharevault bootstrap --dir %s\n", quoteShellWord(directory))
+	}
+	if len(result.AddedGroups) > 0 {
+		fmt.Fprintf(&text, "The groups %v are new and hold no key range.\n", result.AddedGroups)
+	}
+	return text.String()
+}

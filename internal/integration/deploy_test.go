@@ -1,0 +1,50 @@
+package integration
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestInventoryDeploysACluster(t *testing.T) {
+	d := deployCluster(buildBinary(t))
+	const lateNode = "node-2-0-5"
+	checkError(t, d.getHandle(lateNode).Kill())
+	if result := d.runCommand(nil, "bootstrap", "--timeout", "2s"); !strings.Contains(result.stderr.String(), "a bootstrap needs every node") {
+		t.Fatalf("a bootstrap without %s printed %q, expected a refusal", lateNode, &result.stderr)
+	}
+	d.expectExitCode(exitUnavailable, "get", "absent", "--timeout", "500ms")
+	d.startProcess(lateNode, d.executable)
+	l := d.startLoad()
+	d.expectExitCode(exitSuccess, "map-service", "configure")
+
+	// A repeated init and bootstrap change nothing, and a wiped node still catches up.
+	if result := d.runInit(); len(result.AddedProcesses)+len(result.ChangedHosts) > 0 {
+		t.Errorf("a repeated init added %v and changed %v", result.AddedProcesses, result.ChangedHosts)
+	}
+	checkError(t, d.getHandle("node-1-0-1").Terminate(waitTimeout))
+	checkError(t, os.Rename(d.getHostDirectory("node-1-0-1"), filepath.Join(d.root, "previous-disk")))
+	d.installBundle("node-1-0-1")
+	d.startProcess("node-1-0-1", d.executable)
+	d.expectExitCode(exitSuccess, "bootstrap")
+
+	// The data path does not use the map service, whose lost server is replaceable.
+	checkError(t, d.getHandle("map-1").Kill())
+	checkError(t, d.getHandle("map-2").Kill())
+	l.waitForProgress()
+	d.expectExitCode(exitFailure, "map-service", "status")
+	d.startProcess("map-2", d.executable)
+	d.hosts.Sites[1].MapServer = newAddress(d.block.GetNodeAddress(1, 1, 0))
+	d.runInit()
+	d.installBundle("map-1")
+	d.startProcess("map-1", d.executable)
+	for _, subcommand := range []string{"configure", "status"} {
+		waitUntil(t, "map-service "+subcommand+" succeeds", func() error { return d.checkCommand("map-service", subcommand) })
+	}
+
+	l.verifyHistories(secretSet{})
+	d.getStatus(exitSuccess)
+	d.expectExitCode(exitSuccess, "audit", "declare", "--node", "1/1", "--lost", "--logs", d.directory, "--logs", d.root)
+	d.runAudit()
+}

@@ -1,0 +1,156 @@
+package integration
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"sharevault/client"
+	"sharevault/internal/config"
+	"sharevault/internal/devcluster/process"
+	"sharevault/internal/devcluster/sitenet"
+	"sharevault/internal/history"
+	"sharevault/internal/inventory"
+	"sharevault/internal/placement"
+	"sharevault/internal/provision"
+)
+
+// deployment is a cluster from `sharevault init`. Each host is a loopback address
+// and a directory that holds only a copy of its bundle.
+type deployment struct {
+	*binary
+	block     sitenet.Block
+	hosts     *inventory.Inventory
+	root      string
+	processes map[string]provision.Process
+	// handles holds every process that was started.
+	handles []process.Handle
+}
+
+var subcommands = map[provision.Kind]string{provision.KindNode: "node", provision.KindGateway: "gateway", provision.KindMapServer: "map-service"}
+
+// deployCluster runs 4 sites of one group, so no handoff group hides a refusal.
+func deployCluster(b *binary) *deployment {
+	block, reservation, err := sitenet.AllocateBlock()
+	checkError(b.t, err)
+	d := &deployment{binary: b, block: block, root: b.t.TempDir(), processes: map[string]provision.Process{}}
+	b.t.Cleanup(func() {
+		for _, handle := range d.handles {
+			checkError(b.t, handle.Kill())
+		}
+		_ = reservation.Close()
+	})
+	d.hosts = &inventory.Inventory{FormatVersion: config.FormatVersion, StateDirectory: "state"}
+	for index := range placement.StripeCount {
+		site := inventory.Site{Name: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index), Groups: make([]inventory.Group, 1)}
+		for member := range placement.GroupSize {
+			site.Groups[0].Members = append(site.Groups[0].Members,
+				inventory.Member{Rack: fmt.Sprint("rack-", member), Address: newAddress(block.GetNodeAddress(index, 0, member))})
+		}
+		if index == 0 {
+			site.Gateways = []inventory.Address{newAddress(block.GetGatewayAddress(index))}
+		} else {
+			site.MapServer = newAddress(block.GetMapServerAddress(index))
+		}
+		d.hosts.Sites = append(d.hosts.Sites, site)
+	}
+	for _, name := range d.runInit().AddedProcesses {
+		d.installBundle(name)
+		d.startProcess(name, b.executable)
+	}
+	return d
+}
+
+func newAddress(host netip.Addr) inventory.Address {
+	return inventory.Address(netip.AddrPortFrom(host, publicPort).String())
+}
+
+func (d *deployment) getInventoryFile() string { return filepath.Join(d.root, "inventory.toml") }
+
+func (d *deployment) saveInventory() {
+	content, err := toml.Marshal(d.hosts)
+	checkError(d.t, err)
+	checkError(d.t, os.WriteFile(d.getInventoryFile(), content, 0o600))
+}
+
+func (d *deployment) runInit() (result provision.Result) {
+	d.saveInventory()
+	checkError(d.t, json.Unmarshal(d.expectExitCode(exitSuccess, "init", d.getInventoryFile(), "--json"), &result))
+	for _, server := range result.Processes {
+		d.processes[server.Name] = server
+	}
+	return result
+}
+
+func (d *deployment) getHostDirectory(name string) string {
+	return filepath.Join(d.root, d.processes[name].Address.GetHost())
+}
+
+// installBundle gives the host of the process name an empty disk and its bundle.
+func (d *deployment) installBundle(name string) {
+	checkError(d.t, os.RemoveAll(d.getHostDirectory(name)))
+	bundle := provision.GetBundleDirectory(d.directory, d.processes[name].Address.GetHost())
+	if output, err := exec.Command("cp", "-a", bundle, d.getHostDirectory(name)).CombinedOutput(); err != nil {
+		d.t.Fatalf("copy %s: %v: %s", bundle, err, output)
+	}
+}
+
+func (d *deployment) getHandle(name string) process.Handle {
+	host := d.getHostDirectory(name)
+	return process.Handle{PIDFile: host + ".pid", LogFile: host + ".log"}
+}
+
+func (d *deployment) startProcess(name, executable string) {
+	command := exec.Command(executable, subcommands[d.processes[name].Kind], "--config", provision.GetConfigFile(d.getHostDirectory(name), name))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1")
+	d.handles = append(d.handles, d.getHandle(name))
+	checkError(d.t, d.getHandle(name).Start(command))
+}
+
+func (d *deployment) openClient() *client.Client {
+	vault, err := client.Open(filepath.Join(d.directory, provision.ClientFile))
+	checkError(d.t, err)
+	d.t.Cleanup(func() { _ = vault.Close() })
+	vault.Connect(d.t.Context())
+	return vault
+}
+
+// startLoad bootstraps the cluster first.
+func (d *deployment) startLoad() *load {
+	d.expectExitCode(exitSuccess, "bootstrap")
+	c := &cluster{t: d.t, client: d.openClient()}
+	return c.startLoad(c.client, d.openClient())
+}
+
+// verifyNoRefusal stops l, and requires linearizable histories in which every operation was answered.
+func (l *load) verifyNoRefusal() {
+	l.cluster.t.Helper()
+	l.verifyHistories(secretSet{})
+	for path, operations := range l.histories {
+		index := slices.IndexFunc(operations, func(operation history.Operation) bool {
+			return operation.Outcome == history.Refused || operation.Outcome == history.Indeterminate
+		})
+		if index >= 0 {
+			l.cluster.t.Errorf("an operation on %s was not answered: %+v", path, operations[index])
+		}
+	}
+	l.cluster.t.Logf("%d reads and %d writes succeeded", l.readCount.Load(), l.writeCount.Load())
+}
+
+func (d *deployment) runAudit() {
+	d.expectExitCode(exitSuccess, "audit", "--logs", d.directory, "--logs", d.root)
+}
+
+// checkCommand returns the error output of a command that fails.
+func (d *deployment) checkCommand(arguments ...string) error {
+	if result := d.runCommand(nil, arguments...); result.exitCode != exitSuccess {
+		return fmt.Errorf("exit code %d: %s", result.exitCode, &result.stderr)
+	}
+	return nil
+}

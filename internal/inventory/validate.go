@@ -1,0 +1,181 @@
+package inventory
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"time"
+
+	"sharevault/internal/placement"
+)
+
+const (
+	maxHostNameSize = 253
+	// maxMistakeCount bounds the length of an error.
+	maxMistakeCount = 50
+)
+
+var (
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	// hostNamePattern requires a letter in the last label, so that a mistyped IP
+	// address is no host name. Lower case gives each host one spelling.
+	hostNamePattern = regexp.MustCompile(`^([a-z0-9][a-z0-9-]{0,62}\.)*([a-z0-9][a-z0-9-]*)?[a-z][a-z0-9-]*$`)
+)
+
+// location is the site and rack of a host, and the first entry that states them.
+type location struct {
+	site, rack, entry string
+	isGateway         bool
+}
+
+type validator struct {
+	allowsSharedHosts bool
+	mistakes          []error
+	entriesByAddress  map[Address]string
+	locationsByHost   map[string]location
+}
+
+func (v *validator) addMistake(entry, format string, arguments ...any) {
+	v.mistakes = append(v.mistakes, fmt.Errorf("%s: %s", entry, fmt.Sprintf(format, arguments...)))
+}
+
+// Validate returns an error with one line for each mistake, which names its entry.
+func (i *Inventory) Validate() error {
+	v := &validator{allowsSharedHosts: i.AllowsSharedHosts, entriesByAddress: map[Address]string{}, locationsByHost: map[string]location{}}
+	if i.StateDirectory == "" {
+		v.addMistake("state_directory", "is empty")
+	}
+	if delay, err := time.ParseDuration(i.RepairDelay); i.RepairDelay != "" && (err != nil || delay < 0) {
+		v.addMistake("repair_delay", "is %q, expected a non-negative duration such as \"30s\"", i.RepairDelay)
+	}
+	if i.RepairBytesPerSecond < 0 {
+		v.addMistake("repair_bytes_per_second", "is %d, expected at least 0", i.RepairBytesPerSecond)
+	}
+	siteNames, storingSiteCount := map[string]bool{}, 0
+	for index, site := range i.Sites {
+		entry := fmt.Sprintf("site %q", site.Name)
+		if site.Name == "" {
+			entry = fmt.Sprintf("site %d", index)
+		} else if siteNames[site.Name] {
+			v.addMistake(entry, "two sites have this name")
+		}
+		siteNames[site.Name] = true
+		storingSiteCount += min(len(site.Groups), 1)
+		v.checkSite(entry, site)
+	}
+	if storingSiteCount < placement.StripeCount {
+		v.addMistake("site", "%d sites have a group, expected at least %d", storingSiteCount, placement.StripeCount)
+	}
+	if count := len(i.ListMapServers()); count != 3 && count != 5 {
+		v.addMistake("map_server", "%d sites have a map server, expected 3 or 5", count)
+	}
+	if excessCount := len(v.mistakes) - maxMistakeCount; excessCount > 0 {
+		v.mistakes = append(v.mistakes[:maxMistakeCount], fmt.Errorf("and %d more mistakes", excessCount))
+	}
+	return errors.Join(v.mistakes...)
+}
+
+// ListMapServers returns the address of each map server.
+func (i *Inventory) ListMapServers() (addresses []string) {
+	for _, site := range i.Sites {
+		if site.MapServer != "" {
+			addresses = append(addresses, string(site.MapServer))
+		}
+	}
+	return addresses
+}
+
+func (v *validator) checkSite(entry string, site Site) {
+	v.checkName(entry, "name", site.Name)
+	v.checkName(entry, "region", site.Region)
+	for index, group := range site.Groups {
+		v.checkGroup(fmt.Sprintf("%s, group %d", entry, index), site.Name, group)
+	}
+	for index, address := range site.Gateways {
+		v.checkProcess(address, location{site: site.Name, isGateway: true, entry: fmt.Sprintf("%s, gateway %d", entry, index)})
+	}
+	for _, name := range site.GatewayNames {
+		if err := validateHost(name); err != nil {
+			v.addMistake(entry, "gateway_names: %v", err)
+		}
+	}
+	if site.MapServer != "" {
+		v.checkProcess(site.MapServer, location{site: site.Name, entry: entry + ", map_server"})
+	}
+}
+
+func (v *validator) checkName(entry, key, name string) {
+	if !namePattern.MatchString(name) {
+		v.addMistake(entry, "%s is %q, expected 1 to 63 letters, digits, dots, hyphens and underscores", key, name)
+	}
+}
+
+func (v *validator) checkGroup(groupEntry, siteName string, group Group) {
+	if len(group.Members) != placement.GroupSize {
+		v.addMistake(groupEntry, "has %d members, expected %d", len(group.Members), placement.GroupSize)
+	}
+	membersByRack := map[string]int{}
+	for index, member := range group.Members {
+		entry := fmt.Sprintf("%s, member %d", groupEntry, index)
+		v.checkName(entry, "rack", member.Rack)
+		if other, isUsed := membersByRack[member.Rack]; isUsed && member.Rack != "" {
+			v.addMistake(entry, "rack %q also holds member %d of this group, expected one member in each rack", member.Rack, other)
+		}
+		membersByRack[member.Rack] = index
+		v.checkProcess(member.Address, location{site: siteName, rack: member.Rack, entry: entry})
+	}
+}
+
+// checkProcess checks the address of a process at actual, whose rack may be unknown.
+func (v *validator) checkProcess(address Address, actual location) {
+	if err := address.Validate(); err != nil {
+		v.addMistake(actual.entry, "%v", err)
+		return
+	}
+	if other, isUsed := v.entriesByAddress[address]; isUsed {
+		v.addMistake(actual.entry, "address %q is also that of %s", address, other)
+		return
+	}
+	v.entriesByAddress[address] = actual.entry
+	host := address.GetHost()
+	switch known, isKnown := v.locationsByHost[host]; {
+	case !isKnown:
+		v.locationsByHost[host] = actual
+	case v.allowsSharedHosts:
+	case known.site != actual.site:
+		v.addMistake(actual.entry, "host %q is in another site at %s", host, known.entry)
+	case actual.isGateway && known.rack != "":
+		v.addMistake(actual.entry, "host %q also runs %s, but a gateway sees whole secrets and needs a host without a node", host, known.entry)
+	case actual.rack != "" && known.rack != actual.rack:
+		v.addMistake(actual.entry, "host %q is in rack %q here, and in rack %q at %s", host, actual.rack, known.rack, known.entry)
+	}
+}
+
+// Validate accepts only the canonical spelling, so that equal addresses compare equal.
+func (a Address) Validate() error {
+	host, portText, err := net.SplitHostPort(string(a))
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if err != nil || portErr != nil || port == 0 || net.JoinHostPort(host, strconv.FormatUint(port, 10)) != string(a) {
+		return fmt.Errorf("address is %q, expected host:port with a port from 1 to 65535", a)
+	}
+	return validateHost(host)
+}
+
+func validateHost(host string) error {
+	ip, err := netip.ParseAddr(host)
+	switch {
+	case err != nil && (len(host) > maxHostNameSize || !hostNamePattern.MatchString(host)):
+		return fmt.Errorf("host is %q, expected an IP address or a DNS name in lower case", host)
+	case err != nil:
+		return nil
+	case ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "":
+		return fmt.Errorf("host is %q, expected an address that other hosts can dial", host)
+	case ip.Unmap().String() != host:
+		return fmt.Errorf("host is %q, expected the spelling %q", host, ip.Unmap())
+	default:
+		return nil
+	}
+}

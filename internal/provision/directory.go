@@ -1,0 +1,72 @@
+// Package provision writes the files of a cluster from an inventory: the cluster
+// map, certificates, keys, configurations and one bundle for each host.
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"sharevault/internal/config"
+)
+
+// Entries of a cluster directory. A bundle has the same layout, with only the
+// files that the processes of its host read.
+const (
+	MapFile          = "cluster.json"
+	AuthorityFile    = "ca.pem"
+	ClientFile       = ClientName + ".toml"
+	OperatorFile     = OperatorName + ".toml"
+	ConfigDirectory  = "config"
+	KeyDirectory     = "keys"
+	BundleDirectory  = "bundles"
+	AuthorityKeyFile = KeyDirectory + "/ca.key"
+	WriterKeyFile    = KeyDirectory + "/writer.keys"
+)
+
+// Base names of the credentials that belong to no server.
+const (
+	ClientName   = "client"
+	OperatorName = "operator"
+)
+
+// GetTLSFiles returns the files of the credentials name in the cluster directory root.
+func GetTLSFiles(root, name string) config.TLS {
+	return config.TLS{
+		AuthorityFile:   filepath.Join(root, AuthorityFile),
+		CertificateFile: filepath.Join(root, KeyDirectory, name+".pem"),
+		KeyFile:         filepath.Join(root, KeyDirectory, name+".key"),
+	}
+}
+
+// GetNodeKeyFile returns the node key of the node name in the cluster directory root.
+func GetNodeKeyFile(root, name string) string {
+	return filepath.Join(root, KeyDirectory, name+".nodekey")
+}
+
+// GetConfigFile returns the configuration of the process name in the cluster directory root.
+func GetConfigFile(root, name string) string {
+	return filepath.Join(root, ConfigDirectory, name+".toml")
+}
+
+// RunLocked calls operation while it holds the lock of directory.
+func RunLocked(directory string, operation func() error) error {
+	lock, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", directory, err)
+	}
+	return operation()
+}
+
+// hasFile is also true after an error other than absence, which keeps the file from being replaced.
+func hasFile(file string) bool {
+	_, err := os.Lstat(file)
+	return !errors.Is(err, fs.ErrNotExist)
+}

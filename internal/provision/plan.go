@@ -1,0 +1,151 @@
+package provision
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"sharevault/internal/inventory"
+	"sharevault/internal/placement"
+)
+
+// Kind is the program that a process runs, and the prefix of its name.
+type Kind string
+
+// Kinds of processes.
+const (
+	KindNode      Kind = "node"
+	KindGateway   Kind = "gateway"
+	KindMapServer Kind = "map"
+)
+
+// Process is one server of a cluster.
+type Process struct {
+	// Name is the base name of the process's files.
+	Name    string            `json:"name"`
+	Kind    Kind              `json:"kind"`
+	Address inventory.Address `json:"address"`
+	// node is set for KindNode, and httpsNames for KindGateway.
+	node       placement.NodeID
+	httpsNames []string
+}
+
+// GetNodeName returns node-SITE-GROUP-MEMBER, where GROUP counts within the site.
+func GetNodeName(clusterMap *placement.Map, node placement.NodeID) string {
+	site := clusterMap.GetSite(node.Group)
+	return fmt.Sprintf("%s-%d-%d-%d", KindNode, site, slices.Index(clusterMap.ListSiteGroups(site), node.Group), node.Member)
+}
+
+// FindNodes returns the nodes that selector names: GROUP/MEMBER, a node's name,
+// its address or its host.
+func FindNodes(clusterMap *placement.Map, selector string) ([]placement.NodeID, error) {
+	var nodes []placement.NodeID
+	for node := range clusterMap.AllNodes() {
+		address := clusterMap.GetAddress(node)
+		if slices.Contains([]string{node.String(), GetNodeName(clusterMap, node), address, inventory.Address(address).GetHost()}, selector) {
+			nodes = append(nodes, node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("the cluster map has no node %q; expected GROUP/MEMBER, node-SITE-GROUP-MEMBER, host:port or a host", selector)
+	}
+	return nodes, nil
+}
+
+// planMap returns the map of hosts. If current is not nil, the result keeps its
+// indexes and key ranges, and new groups follow its groups without key ranges.
+func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map, error) {
+	var planned placement.Map
+	if current != nil {
+		planned = *current
+		planned.Sites, planned.Groups = slices.Clone(current.Sites), slices.Clone(current.Groups)
+	}
+	var mistakes error
+	for _, site := range hosts.Sites {
+		siteIndex := findSite(&planned, site.Name)
+		if siteIndex < 0 {
+			siteIndex = len(planned.Sites)
+			planned.Sites = append(planned.Sites, placement.Site{Name: site.Name, Region: site.Region})
+		} else if region := planned.Sites[siteIndex].Region; region != site.Region {
+			mistakes = errors.Join(mistakes, fmt.Errorf("site %q: region is %q, but the cluster map has %q", site.Name, site.Region, region))
+		}
+		mistakes = errors.Join(mistakes, planGroups(&planned, siteIndex, site))
+	}
+	if mistakes = errors.Join(mistakes, checkDistinctAddresses(&planned)); mistakes != nil {
+		return nil, mistakes
+	}
+	if current != nil {
+		return &planned, planned.Validate()
+	}
+	salt := make([]byte, placement.SaltSize)
+	rand.Read(salt)
+	return placement.NewMap(salt, planned.Sites, planned.Groups)
+}
+
+func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (mistakes error) {
+	knownGroups := planned.ListSiteGroups(siteIndex)
+	for groupIndex, group := range site.Groups {
+		added := placement.Group{Site: siteIndex}
+		for memberIndex, member := range group.Members {
+			added.Addresses[memberIndex] = string(member.Address)
+		}
+		if groupIndex >= len(knownGroups) {
+			planned.Groups = append(planned.Groups, added)
+			continue
+		}
+		for memberIndex, known := range planned.Groups[knownGroups[groupIndex]].Addresses {
+			if actual := added.Addresses[memberIndex]; actual != known {
+				mistakes = errors.Join(mistakes, fmt.Errorf(
+					"site %q, group %d, member %d: address is %q, but the cluster map has %q; append new groups, and move a node with `sharevault node replace`",
+					site.Name, groupIndex, memberIndex, actual, known))
+			}
+		}
+	}
+	return mistakes
+}
+
+// checkDistinctAddresses detects a renamed site, whose groups would be added again.
+func checkDistinctAddresses(planned *placement.Map) error {
+	sitesByAddress := map[string]string{}
+	for node := range planned.AllNodes() {
+		address, site := planned.GetAddress(node), planned.Sites[planned.GetSite(node.Group)].Name
+		if other, isUsed := sitesByAddress[address]; isUsed {
+			return fmt.Errorf("site %q: address %q already belongs to a node of site %q in the cluster map", site, address, other)
+		}
+		sitesByAddress[address] = site
+	}
+	return nil
+}
+
+func findSite(clusterMap *placement.Map, name string) int {
+	return slices.IndexFunc(clusterMap.Sites, func(site placement.Site) bool { return site.Name == name })
+}
+
+// listProcesses returns the processes of hosts, whose map is clusterMap.
+func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (processes []Process) {
+	for _, site := range hosts.Sites {
+		siteIndex := findSite(clusterMap, site.Name)
+		for _, group := range clusterMap.ListSiteGroups(siteIndex)[:len(site.Groups)] {
+			for member := range placement.AllMembers.All() {
+				node := placement.NodeID{Group: group, Member: member}
+				processes = append(processes, Process{
+					Name: GetNodeName(clusterMap, node), Kind: KindNode, Address: inventory.Address(clusterMap.GetAddress(node)), node: node,
+				})
+			}
+		}
+		for index, address := range site.Gateways {
+			name := fmt.Sprintf("%s-%d", KindGateway, siteIndex)
+			if index > 0 {
+				name = fmt.Sprintf("%s-%d", name, index)
+			}
+			processes = append(processes, Process{
+				Name: name, Kind: KindGateway, Address: address, httpsNames: append([]string{address.GetHost()}, site.GatewayNames...),
+			})
+		}
+		if site.MapServer != "" {
+			processes = append(processes, Process{Name: fmt.Sprintf("%s-%d", KindMapServer, siteIndex), Kind: KindMapServer, Address: site.MapServer})
+		}
+	}
+	return processes
+}

@@ -1,0 +1,185 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/inventory"
+	"sharevault/internal/placement"
+	"sharevault/internal/writerkey"
+)
+
+// maxParallelism bounds the processes whose files are written at a time.
+const maxParallelism = 64
+
+// createdEntries are the names that a new cluster takes in its directory.
+var createdEntries = []string{MapFile, AuthorityFile, ClientFile, OperatorFile, ConfigDirectory, KeyDirectory, BundleDirectory}
+
+// Options configures [WriteFiles].
+type Options struct {
+	// Directory must exist, and the caller holds its lock.
+	Directory string
+	Inventory *inventory.Inventory
+	// AuthorityKeyFile defaults to the one in Directory. It is read only to issue a certificate.
+	AuthorityKeyFile string
+	// Local is nil unless all processes run from Directory, on this machine.
+	Local *LocalOptions
+}
+
+// LocalOptions describes a local cluster, which has no bundles, and whose processes
+// dial from their own addresses. Its paths are relative to the cluster directory.
+type LocalOptions struct {
+	// PartitionFile may be empty.
+	PartitionFile string
+	LogDirectory  string
+}
+
+// Result reports a run of [WriteFiles].
+type Result struct {
+	IsNewCluster bool `json:"is_new_cluster"`
+	// AddedGroups are the groups of an existing cluster that had no files.
+	AddedGroups    []placement.GroupID `json:"added_groups"`
+	AddedProcesses []string            `json:"added_processes"`
+	// ChangedHosts are the hosts whose bundles were created or changed.
+	ChangedHosts []string  `json:"changed_hosts"`
+	Processes    []Process `json:"processes"`
+}
+
+// generator writes the files of one cluster directory.
+type generator struct {
+	Options
+	getAuthority func() (*identity.Authority, error)
+}
+
+func newGenerator(options Options) *generator {
+	return &generator{Options: options, getAuthority: sync.OnceValues(func() (*identity.Authority, error) {
+		return identity.LoadAuthority(filepath.Join(options.Directory, AuthorityFile),
+			cmp.Or(options.AuthorityKeyFile, filepath.Join(options.Directory, AuthorityKeyFile)))
+	})}
+}
+
+func (g *generator) getPath(elements ...string) string {
+	return filepath.Join(g.Directory, filepath.Join(elements...))
+}
+
+// WriteFiles creates the files of the inventory that the directory lacks. It never
+// replaces a key, and it assigns key ranges only in a new cluster. It is idempotent.
+func WriteFiles(options Options) (*Result, error) {
+	if err := options.Inventory.Validate(); err != nil {
+		return nil, err
+	}
+	g := newGenerator(options)
+	if !hasFile(g.getPath(MapFile)) {
+		return g.createCluster()
+	}
+	current, err := config.LoadMap(g.getPath(MapFile))
+	if err != nil {
+		return nil, err
+	}
+	return g.writeProcesses(current)
+}
+
+// createCluster leaves no file after an error.
+func (g *generator) createCluster() (result *Result, err error) {
+	if g.AuthorityKeyFile != "" {
+		return nil, fmt.Errorf("%s holds no cluster, and a new cluster has a new authority; omit --authority-key", g.Directory)
+	}
+	for _, entry := range createdEntries {
+		if hasFile(g.getPath(entry)) {
+			return nil, fmt.Errorf("%s exists, but %s does not; restore that file, or use an empty directory for a new cluster", g.getPath(entry), MapFile)
+		}
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, RemoveFiles(g.Directory))
+		}
+	}()
+	authority, err := identity.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	g.getAuthority = func() (*identity.Authority, error) { return authority, nil }
+	err = errors.Join(
+		authority.Save(g.getPath(AuthorityFile), g.getPath(AuthorityKeyFile)),
+		writerkey.CreateRing(g.getPath(WriterKeyFile)),
+		g.issueCertificate(newClientPeer(ClientName), ClientName),
+		g.issueCertificate(identity.Peer{Role: identity.RoleOperator, Name: OperatorName}, OperatorName),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return g.writeProcesses(nil)
+}
+
+// RemoveFiles deletes all that [WriteFiles] creates, for a cluster that never ran.
+func RemoveFiles(directory string) (err error) {
+	for _, entry := range createdEntries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry)))
+	}
+	return err
+}
+
+// writeProcesses saves the map after the keys, so a node that the map names has
+// received its identity, and is never given the same one again.
+func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
+	planned, err := planMap(g.Inventory, current)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{IsNewCluster: current == nil, Processes: listProcesses(g.Inventory, planned)}
+	var tasks errgroup.Group
+	tasks.SetLimit(maxParallelism)
+	for _, process := range result.Processes {
+		isKnownNode := process.Kind == KindNode && current != nil && current.HasGroup(process.node.Group)
+		needsKeys := !isKnownNode && !hasFile(GetTLSFiles(g.Directory, process.Name).CertificateFile)
+		if needsKeys {
+			result.AddedProcesses = append(result.AddedProcesses, process.Name)
+		}
+		tasks.Go(func() error {
+			if err := g.writeProcess(process, needsKeys); err != nil {
+				return fmt.Errorf("%s: %w", process.Name, err)
+			}
+			return nil
+		})
+	}
+	err = errors.Join(tasks.Wait(),
+		saveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
+		saveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
+	for group := range placement.GroupID(len(planned.Groups)) {
+		if current != nil && !current.HasGroup(group) {
+			result.AddedGroups = append(result.AddedGroups, group)
+		}
+	}
+	if err == nil && (current == nil || len(planned.Sites)+len(planned.Groups) > len(current.Sites)+len(current.Groups)) {
+		err = config.SaveMap(g.getPath(MapFile), planned)
+	}
+	if err == nil && g.Local == nil {
+		result.ChangedHosts, err = writeBundles(g.Directory, result.Processes)
+	}
+	return result, err
+}
+
+func (g *generator) writeProcess(process Process, needsKeys bool) error {
+	if needsKeys {
+		if err := g.createKeys(process); err != nil {
+			return err
+		}
+	}
+	file := GetConfigFile(g.Directory, process.Name)
+	switch process.Kind {
+	case KindNode:
+		return saveConfig(file, g.newNodeConfig(process))
+	case KindGateway:
+		return errors.Join(g.ensureHTTPSCertificate(process), saveConfig(file, g.newGatewayConfig(process)))
+	default:
+		return saveConfig(file, g.newMapServerConfig(process))
+	}
+}

@@ -1,0 +1,100 @@
+package provision
+
+import (
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"sharevault/internal/config"
+	"sharevault/internal/inventory"
+)
+
+// configRoot is the path of the cluster directory from [ConfigDirectory]. Relative
+// paths let a cluster directory or a bundle move.
+const configRoot = ".."
+
+// inventoryKeys are the keys of an existing configuration that follow the inventory.
+// The operator's changes of all other keys stay.
+var inventoryKeys = []string{"listen_address", "advertised_address", "map_service_addresses", "repair_delay", "repair_bytes_per_second"}
+
+func saveConfig[T config.Node | config.Client | config.Gateway | config.MapServer](file string, settings T) error {
+	if hasFile(file) {
+		return config.UpdateKeys(file, settings, inventoryKeys)
+	}
+	return config.Save(file, settings)
+}
+
+// NewClientConfig returns a configuration with the credentials name, for a file
+// from which root is the path of the cluster directory.
+func (o Options) NewClientConfig(root, name string) config.Client {
+	client := config.Client{
+		MapFile: filepath.Join(root, MapFile), WriterKeyFile: filepath.Join(root, WriterKeyFile),
+		MapServiceAddresses: o.Inventory.ListMapServers(), TLS: GetTLSFiles(root, name),
+	}
+	if o.Local != nil && o.Local.PartitionFile != "" {
+		client.PartitionFile = filepath.Join(root, o.Local.PartitionFile)
+	}
+	return client
+}
+
+func (o Options) newServerClientConfig(process Process) config.Client {
+	client := o.NewClientConfig(configRoot, process.Name)
+	if o.Local != nil {
+		client.SourceAddress = process.Address.GetHost()
+	}
+	return client
+}
+
+func (o Options) getStateDirectory(process Process) string {
+	if filepath.IsAbs(o.Inventory.StateDirectory) {
+		return filepath.Join(o.Inventory.StateDirectory, process.Name)
+	}
+	return filepath.Join(configRoot, o.Inventory.StateDirectory, process.Name)
+}
+
+// getListenAddress selects all interfaces for a DNS name, which may resolve to an
+// address that no interface has.
+func getListenAddress(address inventory.Address) string {
+	if _, err := netip.ParseAddrPort(string(address)); err == nil {
+		return string(address)
+	}
+	_, port, _ := net.SplitHostPort(string(address))
+	return ":" + port
+}
+
+func (o Options) newNodeConfig(node Process) config.Node {
+	client := o.newServerClientConfig(node)
+	repairDelay, _ := time.ParseDuration(o.Inventory.RepairDelay) // It is valid or empty.
+	return config.Node{
+		MapFile: client.MapFile, ListenAddress: getListenAddress(node.Address),
+		DataDirectory: o.getStateDirectory(node), NodeKeyFile: GetNodeKeyFile(configRoot, node.Name),
+		RepairDelay: repairDelay, RepairBytesPerSecond: o.Inventory.RepairBytesPerSecond,
+		SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,
+	}
+}
+
+func (o Options) newGatewayConfig(gateway Process) config.Gateway {
+	https := GetTLSFiles(configRoot, gateway.Name+httpsSuffix)
+	settings := config.Gateway{
+		ListenAddress: getListenAddress(gateway.Address), HTTPSCertificateFile: https.CertificateFile, HTTPSKeyFile: https.KeyFile,
+		Client: o.newServerClientConfig(gateway),
+	}
+	if o.Local != nil {
+		settings.AccessLogDirectory = filepath.Join(configRoot, o.Local.LogDirectory, gateway.Name+"-access")
+		return settings
+	}
+	// A bundle is read-only to its processes.
+	state := o.getStateDirectory(gateway)
+	settings.AccessLogDirectory = filepath.Join(state, "access")
+	settings.Client.MessageLogDirectory = filepath.Join(state, config.DefaultMessageLogDirectory)
+	settings.Client.RevocationFile = filepath.Join(state, "revocations.pem")
+	return settings
+}
+
+func (o Options) newMapServerConfig(server Process) config.MapServer {
+	return config.MapServer{
+		ListenAddress: getListenAddress(server.Address), AdvertisedAddress: string(server.Address),
+		DataDirectory: o.getStateDirectory(server), TLS: GetTLSFiles(configRoot, server.Name),
+	}
+}
