@@ -17,6 +17,7 @@ import (
 const timeSlice = 200 * time.Microsecond
 
 // Gate admits one background task per processor. It is safe for concurrent use.
+// A nil Gate runs each task at once.
 type Gate struct {
 	idleSlots chan *slot
 	slots     []*slot
@@ -59,6 +60,12 @@ func (g *Gate) Close() (err error) {
 // RunEach calls task for each index below count, in order, and lets requests run
 // in between. task must not wait for a peer or a sync, or call RunEach.
 func (g *Gate) RunEach(count int, task func(index int)) {
+	if g == nil || count == 0 {
+		for index := range count {
+			task(index)
+		}
+		return
+	}
 	s := <-g.idleSlots
 	defer func() { g.idleSlots <- s }()
 	resumedAt := time.Now().Add(-s.runTime)

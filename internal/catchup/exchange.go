@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,9 +12,10 @@ import (
 )
 
 const (
-	// maxFetchBucketCount and maxFetchDigestCount bound one request.
+	// maxFetchBucketCount bounds one request. A pull starts with minFetchBucketCount,
+	// and then asks for twice as many buckets as the last reply covered.
 	maxFetchBucketCount = 2048
-	maxFetchDigestCount = 8192
+	minFetchBucketCount = 64
 	// maxFetchReplySize is the estimated size after which a reply ends with the
 	// current bucket.
 	maxFetchReplySize = 512 << 10
@@ -55,14 +57,18 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 	return reply, nil
 }
 
-// HandleFetch returns the records that the requester lacks.
+// HandleFetch returns the records of the sections that differ from the requester's.
 func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 	reply, size := &FetchReply{Life: s.Life}, 0
 	for _, known := range request.Buckets {
-		slices.Sort(known.Digests)
-		err := s.Replica.VisitRecords(known.Bucket, request.Scope, func(digest replica.Digest, record *register.Record) {
-			if _, isKnown := slices.BinarySearch(known.Digests, digest); !isKnown {
-				reply.Records, size = append(reply.Records, *record), size+estimateSize(record)
+		var keys []placement.KeyID
+		var err error
+		s.Gate.RunEach(1, func(int) { keys = s.Replica.ListDifferingKeys(known.Bucket, request.Scope, &known.Digests) })
+		reply.Records = slices.Grow(reply.Records, len(keys))
+		s.Gate.RunEach(len(keys), func(index int) {
+			record, isEmpty, readError := s.Replica.GetRecordInScope(keys[index], request.Scope)
+			if err = cmp.Or(err, readError); !isEmpty {
+				reply.Records, size = append(reply.Records, record), size+estimateSize(&record)
 			}
 		})
 		if err != nil {
@@ -109,30 +115,21 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 			}
 		}
 	}
-	for len(buckets) > 0 {
-		count, err := s.fetchBuckets(ctx, donor, reply.Life, buckets, scope)
+	for limit := minFetchBucketCount; len(buckets) > 0; {
+		count, err := s.fetchBuckets(ctx, donor, reply.Life, buckets[:min(len(buckets), limit)], scope)
 		if err != nil {
 			return DonorStatus{}, err
 		}
-		buckets = buckets[count:]
+		buckets, limit = buckets[count:], min(2*count, maxFetchBucketCount)
 	}
 	return reply.DonorStatus, nil
 }
 
 // fetchBuckets merges a prefix of buckets and returns its length.
 func (s *Service) fetchBuckets(ctx context.Context, donor placement.NodeID, donorLife uint64, buckets []replica.Bucket, scope replica.Scope) (int, error) {
-	request, digestCount := &FetchRequest{Scope: scope}, 0
-	for _, bucket := range buckets[:min(len(buckets), maxFetchBucketCount)] {
-		known := KnownRecords{Bucket: bucket}
-		if err := s.Replica.VisitRecords(bucket, scope, func(digest replica.Digest, _ *register.Record) {
-			known.Digests = append(known.Digests, digest)
-		}); err != nil {
-			return 0, err
-		}
-		request.Buckets = append(request.Buckets, known)
-		if digestCount += len(known.Digests); digestCount > maxFetchDigestCount {
-			break
-		}
+	request := &FetchRequest{Scope: scope}
+	for _, bucket := range buckets {
+		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: s.Replica.GetSectionDigests(bucket, scope)})
 	}
 	var reply FetchReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
@@ -141,10 +138,14 @@ func (s *Service) fetchBuckets(ctx context.Context, donor placement.NodeID, dono
 	if reply.Life != donorLife || reply.BucketCount == 0 || int(reply.BucketCount) > len(request.Buckets) {
 		return 0, errDonorRestarted
 	}
-	for index := range reply.Records {
-		if err := s.Replica.MergeRecord(&reply.Records[index]); err != nil {
-			return 0, err
+	var err error
+	s.Gate.RunEach(len(reply.Records), func(index int) {
+		if err == nil {
+			err = s.Replica.MergeRecord(&reply.Records[index])
 		}
+	})
+	if err != nil {
+		return 0, err
 	}
 	if len(reply.Records) > maxUnsyncedRecordCount {
 		return int(reply.BucketCount), s.Sync(ctx)

@@ -93,19 +93,21 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	codec.List(c, &m.Ranges, (*RangeBuckets).Code)
 }
 
-// KnownRecords holds the digests of the requester's records in one bucket.
+// KnownRecords holds the requester's digests of the sections of one bucket.
 type KnownRecords struct {
 	Bucket  replica.Bucket
-	Digests []replica.Digest
+	Digests replica.SectionDigests
 }
 
 // Code implements [codec.Message].
 func (k *KnownRecords) Code(c *codec.Codec) {
 	codec.Uint(c, &k.Bucket)
-	codec.List(c, &k.Digests, codeUint[replica.Digest])
+	for index := range k.Digests {
+		codec.Uint(c, &k.Digests[index])
+	}
 }
 
-// FetchRequest asks for the records in Buckets that the requester lacks.
+// FetchRequest asks for the records in the sections of Buckets that differ.
 type FetchRequest struct {
 	Scope   replica.Scope
 	Buckets []KnownRecords

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"sharevault/internal/background"
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -47,6 +48,8 @@ type Options struct {
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
 	RunAll func(count int, task func(index int))
+	// Gate may be nil.
+	Gate *background.Gate
 	// GetGenerationHint returns a number that tends to grow over time, such as the clock.
 	GetGenerationHint func() uint64
 	Logger            *slog.Logger
@@ -103,6 +106,9 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 	// An earlier attempt can have merged enough donors and then failed on a full disk.
 	isCaughtUp := s.recoveredView.Load().containsLife(s.Self.Member, s.Life) || s.donors.Count() >= placement.MinActiveMemberCount
 	candidates := view.Members.Remove(s.Self.Member) | s.donors
+	if !isCaughtUp && s.donors == 0 {
+		s.prefetchRecords(ctx, candidates, isDonor)
+	}
 	for member := range (candidates &^ s.donors).All() {
 		if isCaughtUp {
 			break
@@ -130,6 +136,24 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 		return s.Call(ctx, s.getMember(leader), new(RecoverRequest), new(protocol.Empty))
 	}
 	return nil
+}
+
+// prefetchRecords pulls a part of the ranges from each of members at once. It
+// proves nothing, but leaves little to the pulls of all ranges that follow.
+func (s *Service) prefetchRecords(ctx context.Context, members placement.MemberSet, isDonor func(DonorStatus) bool) {
+	donors := slices.Collect(members.All())
+	parts := make([][]placement.RangeIndex, len(donors))
+	rangeCount := 0
+	for _, index := range s.allRanges {
+		if slices.Contains(s.Map.Ranges[index][:], s.Self.Group) {
+			parts[rangeCount%len(parts)], rangeCount = append(parts[rangeCount%len(parts)], index), rangeCount+1
+		}
+	}
+	s.RunAll(len(donors), func(index int) {
+		if _, err := s.pullRecords(ctx, s.getMember(donors[index]), parts[index], replica.ScopeCommitted, isDonor); err != nil {
+			s.Logger.Debug("pull from member failed", "member", donors[index], "error", err)
+		}
+	})
 }
 
 // CompleteCatchUp makes the merged records durable and marks the replica ready.

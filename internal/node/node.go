@@ -226,13 +226,13 @@ func (n *node) createServices(settings *config.Node) {
 	n.delegate = coordinator.New(n.clusterMap, n.pool).NewDelegate(n.getBallotFloor, n.learnProposal)
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
-		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Logger: n.logger,
+		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Gate: n.gate, Logger: n.logger,
 		GetGenerationHint: func() uint64 { return uint64(time.Now().Unix()) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
 		Call: n.callMember, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
-		SynchronizeMembers: n.catchUp.SynchronizeMembers, RunInBackground: n.gate.RunEach,
+		SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
 		IsReachable: func(peer placement.NodeID) bool { return peer == n.self.Node || n.pool.GetPeerState(peer).IsReachable },
 	})
 	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)

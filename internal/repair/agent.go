@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"sharevault/internal/background"
 	"sharevault/internal/codec"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -46,9 +47,8 @@ type Options struct {
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
 	RunAll func(count int, task func(index int))
-	// RunInBackground calls task for each index below count, in order and below the
-	// priority of reads. If it is nil, the tasks run at once.
-	RunInBackground func(count int, task func(index int))
+	// Gate runs all work for which no read waits. It may be nil.
+	Gate *background.Gate
 	// Submit applies command to the register of path and reports success.
 	Submit func(ctx context.Context, path string, command register.Command) bool
 	// SynchronizeMembers merges the committed records of the epoch's members. A scan
@@ -95,13 +95,11 @@ type session struct {
 
 // runEach calls task for each index below count, at the priority of the session.
 func (s session) runEach(count int, task func(index int)) {
-	if s.RunInBackground != nil && !s.isUrgent {
-		s.RunInBackground(count, task)
-		return
+	gate := s.Gate
+	if s.isUrgent {
+		gate = nil
 	}
-	for index := range count {
-		task(index)
-	}
+	gate.RunEach(count, task)
 }
 
 func (s session) getReachableMembers() (members placement.MemberSet) {

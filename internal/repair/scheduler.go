@@ -193,7 +193,7 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View) {
 	isComplete := s.runWorkers(ctx, view, func() (hasBuckets bool) {
 		var keys []placement.KeyID
 		for hasBuckets = true; hasBuckets && len(keys) < scanBatchSize; {
-			session{Agent: s.agent}.runEach(replica.BucketsPerRange, func(int) {
+			s.agent.Gate.RunEach(replica.BucketsPerRange, func(int) {
 				if len(keys) >= scanBatchSize {
 					return
 				}

@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
@@ -13,6 +14,9 @@ import (
 const (
 	BucketCount     = 1 << 16
 	BucketsPerRange = BucketCount / placement.RangeCount
+	// SectionsPerBucket divides a bucket by the next bits of the key. One difference
+	// then costs a full node 38 reads of a record instead of 611.
+	SectionsPerBucket = 16
 )
 
 // Bucket is the first two bytes of a key.
@@ -23,6 +27,15 @@ type Digest uint64
 
 // BucketDigests holds the digest of each bucket of one range.
 type BucketDigests [BucketsPerRange]Digest
+
+// SectionDigests holds the digest of each section of one bucket.
+type SectionDigests [SectionsPerBucket]Digest
+
+// rangeDigests holds the XOR of the committed digests in each bucket and section.
+type rangeDigests struct {
+	buckets  BucketDigests
+	sections [BucketsPerRange]SectionDigests
+}
 
 // GetRangeDigest returns the digest of the whole range.
 func (d *BucketDigests) GetRangeDigest() Digest {
@@ -79,12 +92,16 @@ func getBucketIndex(key placement.KeyID) int {
 	return int(binary.BigEndian.Uint16(key[:])) % BucketsPerRange
 }
 
+func getSectionIndex(key placement.KeyID) int { return int(key[2]) % SectionsPerBucket }
+
 // toggleDigest adds or removes the committed ballot of key.
 func (k *keyRange) toggleDigest(key placement.KeyID, ballot register.Ballot) {
-	if k.bucketDigests == nil {
-		k.bucketDigests = new(BucketDigests)
+	if k.digests == nil {
+		k.digests = new(rangeDigests)
 	}
-	k.bucketDigests[getBucketIndex(key)] ^= hashBallot(key, roleCommitted, ballot)
+	digest, bucketIndex := hashBallot(key, roleCommitted, ballot), getBucketIndex(key)
+	k.digests.buckets[bucketIndex] ^= digest
+	k.digests.sections[bucketIndex][getSectionIndex(key)] ^= digest
 }
 
 // GetBucketDigests returns the digests of one range.
@@ -92,8 +109,8 @@ func (r *Replica) GetBucketDigests(rangeIndex placement.RangeIndex, scope Scope)
 	keys := &r.ranges[rangeIndex]
 	keys.mutex.Lock()
 	defer keys.mutex.Unlock()
-	if keys.bucketDigests != nil {
-		digests = *keys.bucketDigests
+	if keys.digests != nil {
+		digests = keys.digests.buckets
 	}
 	if scope == ScopeAll {
 		for key, state := range keys.active {
@@ -103,22 +120,38 @@ func (r *Replica) GetBucketDigests(rangeIndex placement.RangeIndex, scope Scope)
 	return digests
 }
 
-// VisitRecords calls visit with the part of each record of bucket that scope
-// covers, unless that part is empty.
-func (r *Replica) VisitRecords(bucket Bucket, scope Scope, visit func(Digest, *register.Record)) error {
-	for _, key := range r.ListKeys(bucket) {
-		record, err := r.GetRecord(key)
-		if err != nil {
-			return err
-		}
-		if scope == ScopeCommitted {
-			record = register.Record{Path: record.Path, Committed: record.Committed}
-		}
-		if digest := hashBallot(key, roleCommitted, record.Committed.Ballot) ^ hashUnsettled(key, &record); digest != 0 {
-			visit(digest, &record)
+// GetSectionDigests returns the digests of one bucket.
+func (r *Replica) GetSectionDigests(bucket Bucket, scope Scope) (digests SectionDigests) {
+	keys, bucketIndex := &r.ranges[bucket/BucketsPerRange], int(bucket%BucketsPerRange)
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	if keys.digests != nil {
+		digests = keys.digests.sections[bucketIndex]
+	}
+	if scope == ScopeAll {
+		for key, state := range keys.active {
+			if getBucketIndex(key) == bucketIndex {
+				digests[getSectionIndex(key)] ^= hashUnsettled(key, &state.record)
+			}
 		}
 	}
-	return nil
+	return digests
+}
+
+// ListDifferingKeys returns the keys in those sections of bucket whose digests differ from known.
+func (r *Replica) ListDifferingKeys(bucket Bucket, scope Scope, known *SectionDigests) []placement.KeyID {
+	local := r.GetSectionDigests(bucket, scope)
+	return slices.DeleteFunc(r.ListKeys(bucket), func(key placement.KeyID) bool {
+		return local[getSectionIndex(key)] == known[getSectionIndex(key)]
+	})
+}
+
+// GetRecordInScope returns the part of the record of key that scope covers.
+func (r *Replica) GetRecordInScope(key placement.KeyID, scope Scope) (record register.Record, isEmpty bool, err error) {
+	if record, err = r.GetRecord(key); scope == ScopeCommitted {
+		record = register.Record{Path: record.Path, Committed: record.Committed}
+	}
+	return record, record.GetFloor() == register.Ballot{}, err
 }
 
 // MergeRecord adds a peer's record to the replica.

@@ -82,10 +82,9 @@ type Replica struct {
 // keyRange guards the records of one key range.
 type keyRange struct {
 	mutex sync.Mutex
-	// bucketDigests is the XOR of the committed digests in each bucket, or nil if
-	// the range has no record.
-	bucketDigests *BucketDigests
-	active        map[placement.KeyID]*keyState
+	// digests is nil if the range has no record.
+	digests *rangeDigests
+	active  map[placement.KeyID]*keyState
 }
 
 // keyState is the decoded record of a key. It stays in memory while the key is
