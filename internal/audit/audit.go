@@ -3,7 +3,7 @@
 //
 // [Run] has three phases. It reads each chain in order, checks what one chain can
 // show, and writes facts to shard files. It then evaluates all facts with one
-// key together: a write, a mask, an epoch or a checkpoint. Last, it decides what
+// key together: a write, an epoch, a checkpoint, and then a mask. Last, it decides what
 // the gaps in the logs leave unproved.
 package audit
 
@@ -115,7 +115,7 @@ func (a *auditor) runPhases(ctx context.Context, state *stateDirectory) error {
 		return err
 	}
 	a.checkContinuity()
-	if err := a.evaluateShards(ctx, files, state); err != nil {
+	if err := a.evaluateAllFacts(ctx, files, state); err != nil {
 		return err
 	}
 	a.concludeGaps()

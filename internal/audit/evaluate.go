@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 
 	"sharevault/internal/codec"
 )
@@ -15,15 +17,33 @@ type evaluator struct {
 	reader factReader
 	// output receives the facts that later runs need. It is nil without saved state.
 	output *stateShard
-	counts HistoryCounts
-	worst  Exposures
-	write  write
-	spans  spanCache
+	// masks receives the facts of the mask phase, and maskUse is reused memory.
+	masks   factWriter
+	maskUse maskUse
+	counts  HistoryCounts
+	worst   Exposures
+	write   write
+	spans   spanCache
 }
 
-func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state *stateDirectory) error {
+// evaluateAllFacts evaluates the facts of the logs and of state, and then the masks in them.
+func (a *auditor) evaluateAllFacts(ctx context.Context, spilled *shardFiles, state *stateDirectory) error {
+	directory, err := os.MkdirTemp(spilled.directory, "")
+	if err != nil {
+		return err
+	}
+	masks := &shardFiles{directory: directory}
+	if err := errors.Join(a.evaluateShards(ctx, spilled, state, masks), masks.closeFiles()); err != nil {
+		return err
+	}
+	// The state holds each contribution whole, so it needs no mask facts.
+	return a.evaluateShards(ctx, masks, nil, nil)
+}
+
+// evaluateShards adds the masks of each write to masks, which may be nil if spilled has no write.
+func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state *stateDirectory, masks *shardFiles) error {
 	return runWorkers(ctx, shardCount, func(shards func(func(int) bool)) error {
-		e := &evaluator{auditor: a, reader: factReader{
+		e := &evaluator{auditor: a, masks: factWriter{files: masks}, reader: factReader{
 			maxLoadSize: cmp.Or(a.options.maxLoadSize, defaultMaxLoadSize), spillDirectory: spilled.directory, source: bufio.NewReaderSize(nil, readBufferSize),
 		}}
 		for shard := range shards {
@@ -49,7 +69,7 @@ func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state
 				}
 			}
 		})
-		return nil
+		return e.masks.flushFacts()
 	})
 }
 
@@ -97,9 +117,6 @@ func (e *evaluator) evaluateMask(id factKey, uses []maskUse) {
 			e.addViolation(ClaimUniqueMasks, "mask %x is in two payloads: from %v in write %x, and from %v in write %x", id, first.sender, first.writeID, use.sender, use.writeID)
 			return
 		}
-	}
-	if e.output.addFact(id, kindMaskUse, first); mirror != nil {
-		e.output.addFact(id, kindMaskUse, mirror)
 	}
 }
 

@@ -112,9 +112,7 @@ func (s *scanner) addMasks(material *msglog.Material, helperCount int, getHelper
 			s.addViolation(ClaimUniqueMasks, "mask %x of %v in write %x has no partner in the cluster", added.ID, t.sender, material.WriteID)
 			continue
 		}
-		partner := getHelper(added.Partner)
-		t.masks = append(t.masks, mask{id: added.ID, partner: partner})
-		s.addFact(factKey(added.ID), kindMaskUse, &maskUse{writeID: material.WriteID, specDigest: t.specDigest, sender: t.sender, partner: partner, digest: t.digest})
+		t.masks = append(t.masks, mask{id: added.ID, partner: getHelper(added.Partner)})
 	}
 }
 

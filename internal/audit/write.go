@@ -61,6 +61,7 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 	}
 	e.checkDigests()
 	e.matchTransfers()
+	e.addMaskUses()
 	e.checkCommits()
 	worst := e.computeExposures()
 	if e.pathKey != nil && (len(reads) > 0 || slices.ContainsFunc(w.transfers, func(t transfer) bool { return t.key == *e.pathKey })) {
@@ -177,6 +178,18 @@ func (e *evaluator) checkTransfer(t *transfer) {
 		t.evidence |= evidenceSent
 	default:
 		e.addViolation(ClaimMatching, "%v received stripe %d slot %d of write %x from %v, whose log has no equal send", t.receiver, t.stripe, t.slot, e.write.id, t.sender)
+	}
+}
+
+// addMaskUses passes the masks of the write to the next phase. Matching has merged
+// the two ends of each contribution, so this yields half the facts that the logs would.
+func (e *evaluator) addMaskUses() {
+	for index := range e.write.transfers {
+		t := &e.write.transfers[index]
+		for _, added := range t.masks {
+			e.maskUse = maskUse{writeID: e.write.id, specDigest: t.specDigest, sender: t.sender, partner: added.partner, digest: t.digest}
+			e.masks.addFact(factKey(added.id), kindMaskUse, &e.maskUse)
+		}
 	}
 }
 
