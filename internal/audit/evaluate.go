@@ -17,13 +17,13 @@ type evaluator struct {
 	reader factReader
 	// output receives the facts that later runs need. It is nil without saved state.
 	output *stateShard
-	// masks receives the facts of the mask phase, and maskUse is reused memory.
-	masks   factWriter
-	maskUse maskUse
-	counts  HistoryCounts
-	worst   Exposures
-	write   write
-	spans   spanCache
+	// masks receives the facts of the mask phase, and maskUses is reused memory.
+	masks    factWriter
+	maskUses []maskUse
+	counts   HistoryCounts
+	worst    Exposures
+	write    write
+	spans    spanCache
 }
 
 // evaluateAllFacts evaluates the facts of the logs and of state, and then the masks in them.
@@ -78,22 +78,23 @@ func (e *evaluator) evaluateGroup(group []fact) error {
 	case kindSettledItems:
 		return e.evaluateWrite(group)
 	case kindMaskUse:
-		return evaluateFacts(group, e.evaluateMask)
+		return evaluateFacts(group, &e.maskUses, e.evaluateMask)
 	case kindEpochKey:
-		return evaluateFacts(group, e.evaluateEpoch)
+		return evaluateFacts(group, new([]epochKey), e.evaluateEpoch)
 	case kindCheckpoint:
-		return evaluateFacts(group, e.evaluateCheckpoint)
+		return evaluateFacts(group, new([]checkpoint), e.evaluateCheckpoint)
 	default:
 		return fmt.Errorf("shard has a fact of unknown kind %d", kind)
 	}
 }
 
-// evaluateFacts decodes a group of one kind.
+// evaluateFacts decodes a group of one kind into the memory of buffer.
 func evaluateFacts[T any, P interface {
 	*T
 	codec.Message
-}](group []fact, evaluate func(factKey, []T)) error {
-	values := make([]T, len(group))
+}](group []fact, buffer *[]T, evaluate func(factKey, []T)) error {
+	values := append((*buffer)[:0], make([]T, len(group))...)
+	*buffer = values
 	for index, encoded := range group {
 		if err := encoded.decodeBody(P(&values[index])); err != nil {
 			return fmt.Errorf("decode a fact of kind %d: %w", encoded.getKind(), err)

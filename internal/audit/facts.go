@@ -33,11 +33,13 @@ const (
 func (k factKind) getFamily() factKind { return max(k, kindSettledItems) }
 
 func hashMessage(message codec.Message) (key factKey) {
-	codec.UseEncoding(message, func(encoding []byte) {
-		digest := sha256.Sum256(encoding)
-		key = factKey(digest[:])
-	})
+	codec.UseEncoding(message, func(encoding []byte) { key = hashEncoding(encoding) })
 	return key
+}
+
+func hashEncoding(encoding []byte) factKey {
+	digest := sha256.Sum256(encoding)
+	return factKey(digest[:])
 }
 
 // party is one incarnation of a node, or all processes of a client with one name.

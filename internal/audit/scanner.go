@@ -1,6 +1,9 @@
 package audit
 
 import (
+	"bytes"
+
+	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -17,6 +20,9 @@ type scanner struct {
 	totals   ReadCounts
 	record   msglog.Record
 	transfer transfer
+	// specDigest is the digest of the encoding in hashedSpec. nextSpec is reused memory.
+	specDigest           factKey
+	hashedSpec, nextSpec []byte
 }
 
 func (s *scanner) visitRecord() {
@@ -96,10 +102,18 @@ func (s *scanner) visitRepairContribution(material *msglog.Material) {
 	if material.IsSent {
 		s.checkRepairEpoch(spec, "contributed to")
 	}
-	t.specDigest = hashMessage(spec)
+	t.specDigest = s.hashRepairSpec(spec)
 	s.addMasks(material, len(spec.Helpers), func(index uint8) party {
 		return getNodeParty(placement.NodeID{Group: t.sender.Node.Group, Member: spec.Helpers[index].Member}, spec.Helpers[index].Incarnation)
 	})
+}
+
+// hashRepairSpec reuses the last digest, because a target logs one repair in consecutive records.
+func (s *scanner) hashRepairSpec(spec *sharing.RepairSpec) factKey {
+	if s.nextSpec = codec.Append(s.nextSpec[:0], spec); !bytes.Equal(s.nextSpec, s.hashedSpec) {
+		s.hashedSpec, s.nextSpec, s.specDigest = s.nextSpec, s.hashedSpec, hashEncoding(s.nextSpec)
+	}
+	return s.specDigest
 }
 
 // addMasks completes s.transfer with the form of material.
@@ -120,7 +134,7 @@ func (s *scanner) visitCommit(record *msglog.RepairCommit) {
 	spec := &record.Spec
 	s.checkRepairEpoch(spec, "stored")
 	stored := &commit{
-		item: item{uint8(spec.Stripe), spec.TargetSlot}, target: s.state.Owner, specDigest: hashMessage(spec),
+		item: item{uint8(spec.Stripe), spec.TargetSlot}, target: s.state.Owner, specDigest: s.hashRepairSpec(spec),
 		digest: record.Digest, unixMicroseconds: s.state.EndedAt,
 	}
 	for _, helper := range spec.Helpers {

@@ -22,6 +22,8 @@ const (
 	spillSize = 64 << 10
 	// defaultMaxLoadSize bounds the facts that one worker holds in memory.
 	defaultMaxLoadSize = 32 << 20
+	// typicalFactSize is a little below the mean size of a fact.
+	typicalFactSize = 80
 	// readBufferSize exceeds the size of any fact.
 	readBufferSize = 128 << 10
 
@@ -91,6 +93,9 @@ type factWriter struct {
 
 func (w *factWriter) addFact(key factKey, kind factKind, body codec.Message) {
 	shard := int(key[0]) % shardCount
+	if w.buffers[shard] == nil {
+		w.buffers[shard] = make([]byte, 0, spillSize+spillSize/16)
+	}
 	w.setBuffer(shard, appendFact(w.buffers[shard], key, kind, body))
 }
 
@@ -180,6 +185,7 @@ func (r *factReader) visitGroups(files []string, keyIndex int, visit func([]fact
 		return r.visitParts(files, keyIndex, visit)
 	}
 	r.data, r.entries = slices.Grow(r.data[:0], int(totalSize)), r.entries[:0]
+	r.entries = slices.Grow(r.entries, int(totalSize/typicalFactSize))
 	err := r.visitFacts(files, func(f fact) {
 		key := [2]uint64{binary.BigEndian.Uint64(f), binary.BigEndian.Uint64(f[8:])}
 		r.entries = append(r.entries, factEntry{key, f.getKind().getFamily(), len(r.data), len(r.data) + len(f)})

@@ -187,8 +187,8 @@ func (e *evaluator) addMaskUses() {
 	for index := range e.write.transfers {
 		t := &e.write.transfers[index]
 		for _, added := range t.masks {
-			e.maskUse = maskUse{writeID: e.write.id, specDigest: t.specDigest, sender: t.sender, partner: added.partner, digest: t.digest}
-			e.masks.addFact(factKey(added.id), kindMaskUse, &e.maskUse)
+			e.maskUses = append(e.maskUses[:0], maskUse{writeID: e.write.id, specDigest: t.specDigest, sender: t.sender, partner: added.partner, digest: t.digest})
+			e.masks.addFact(factKey(added.id), kindMaskUse, &e.maskUses[0])
 		}
 	}
 }

@@ -33,9 +33,20 @@ type Codec struct {
 
 // Append appends the encoding of message to buffer. It does not modify message.
 func Append(buffer []byte, message Message) []byte {
-	c := Codec{buffer: buffer}
-	message.Code(&c)
-	return c.buffer
+	return runCodec(Codec{buffer: buffer}, message).buffer
+}
+
+var cursorPool = sync.Pool{New: func() any { return new(Codec) }}
+
+// runCodec returns the cursor after message. A cursor escapes through the
+// interface call, so without the pool each call would allocate one.
+func runCodec(initial Codec, message Message) (final Codec) {
+	c, _ := cursorPool.Get().(*Codec)
+	*c = initial
+	message.Code(c)
+	final, c.buffer = *c, nil
+	cursorPool.Put(c)
+	return final
 }
 
 // Encode returns the encoding of message.
@@ -59,9 +70,7 @@ func UseEncoding(message Message, use func(encoding []byte)) {
 
 // Decode fills the zero value message from data. Byte strings alias data.
 func Decode(data []byte, message Message) error {
-	c := Codec{buffer: data, isDecoding: true}
-	message.Code(&c)
-	if c.hasFailed || len(c.buffer) != 0 {
+	if c := runCodec(Codec{buffer: data, isDecoding: true}, message); c.hasFailed || len(c.buffer) != 0 {
 		return ErrMalformed
 	}
 	return nil

@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sharevault/internal/codec"
@@ -174,10 +176,11 @@ func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID)
 }
 
 // ScanItems classifies the stored items. It finds what was undecided or retired
-// before a restart, and removes unreadable items.
-func (r *Replica) ScanItems(ctx context.Context) (removedCount int, err error) {
-	// One worker leaves the other processors to requests.
-	err = r.Storage.VisitValues(ctx, TableItems, 1, func(id store.ID, data []byte, err error) error {
+// before a restart, and removes unreadable items, whose number it returns.
+func (r *Replica) ScanItems(ctx context.Context) (int, error) {
+	var removedCount atomic.Int64
+	// Half of the processors remain for requests.
+	err := r.Storage.VisitValues(ctx, TableItems, min(runtime.GOMAXPROCS(0)/2, maxOpenWorkerCount), func(id store.ID, data []byte, err error) error {
 		defer clear(data)
 		var item *register.Item
 		if err == nil {
@@ -191,11 +194,11 @@ func (r *Replica) ScanItems(ctx context.Context) (removedCount int, err error) {
 				return nil
 			})
 		} else if r.Storage.Delete(TableItems, id) == nil {
-			removedCount++
+			removedCount.Add(1)
 		}
 		return nil
 	})
-	return removedCount, err
+	return int(removedCount.Load()), err
 }
 
 // retireItems applies the newly committed state of a key to its items.

@@ -82,12 +82,25 @@ func (s *Store) replayLog() error {
 			return err
 		}
 	}
-	for _, current := range segments {
+	// The next summary is read and decrypted while this one is applied.
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	startLoad := func(index int) func() ([]record, error) {
+		load := sync.OnceValues(func() ([]record, error) { return s.loadSummary(segments[index]) })
+		if index < len(segments) {
+			loads.Go(func() { _, _ = load() }) // The next call returns the same results.
+		}
+		return load
+	}
+	nextLoad := startLoad(0)
+	for index, current := range segments {
+		load := nextLoad
+		nextLoad = startLoad(index + 1)
 		if current.number == s.lastSegmentNumber {
 			return fmt.Errorf("two files have segment number %08x", current.number)
 		}
 		s.segments[current.number], s.lastSegmentNumber = current, current.number
-		if err := s.replaySegment(current); err != nil {
+		if err := s.replaySegment(current, load); err != nil {
 			return err
 		}
 	}
@@ -126,14 +139,14 @@ func (s *Store) listSegments() (segments []*segment, orphanSummaries []segmentNa
 	return segments, orphanSummaries, nil
 }
 
-func (s *Store) replaySegment(current *segment) (err error) {
+func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, error)) (err error) {
 	if current.file, err = s.options.FS.OpenFile(current.logPath, s.isReadOnly); err != nil {
 		return err
 	}
 	if current.fileSize, err = current.file.GetSize(); err != nil {
 		return err
 	}
-	records, err := s.loadSummary(current)
+	records, err := loadSummary()
 	hasSummary := err == nil
 	if !hasSummary {
 		if records, err = s.recoverRecords(current); err != nil {

@@ -15,7 +15,7 @@ type Visitor func(id ID, value []byte, readError error) error
 
 // VisitValues calls visit once for each record of table that no Put or Delete
 // changes meanwhile, and at most once for any other. It reads in disk order, which
-// is many times faster than Get, and calls visit from workerCount goroutines.
+// is many times faster than Get, and calls visit from max(workerCount, 1) goroutines.
 // Compaction copies no record until it returns.
 func (s *Store) VisitValues(ctx context.Context, table Table, workerCount int, visit Visitor) error {
 	if err := checkTable(table); err != nil {
