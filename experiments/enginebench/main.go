@@ -155,7 +155,7 @@ func main() {
 	case "erase":
 		measurePhase("erase", count, func() {
 			if log, isLog := storage.(*store.Store); isLog {
-				for statistics := log.GetStatistics(); statistics.DiskBytes > statistics.LiveBytes*101/100; statistics = log.GetStatistics() {
+				for statistics := log.GetStatistics(); statistics.DiskBytes > statistics.LiveBytes*1015/1000; statistics = log.GetStatistics() {
 					time.Sleep(100 * time.Millisecond)
 				}
 			} else {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"flag"
 	"os"
 	"path/filepath"
 	"testing"
@@ -103,6 +104,8 @@ func TestDamagedStateIsAnError(t *testing.T) {
 	}
 }
 
+var benchmarkScale = flag.Int("audit.scale", 1, "multiple of the logs' size in BenchmarkRun")
+
 // BenchmarkRun audits logs of one kind of record at a time.
 func BenchmarkRun(b *testing.B) {
 	for _, workload := range []struct {
@@ -121,7 +124,7 @@ func BenchmarkRun(b *testing.B) {
 	} {
 		b.Run(workload.name, func(b *testing.B) {
 			f := newFixture(b)
-			for index := range workload.writeCount {
+			for index := range workload.writeCount * *benchmarkScale {
 				if workload.logWrite(f); index%2000 == 0 {
 					f.syncLogs()
 				}

@@ -26,7 +26,9 @@ type Message interface {
 // Codec is the cursor of one encoding or decoding. After a decoding error, all
 // further fields keep their values.
 type Codec struct {
-	buffer     []byte
+	buffer []byte
+	// position is the number of decoded bytes. Advancing it needs no write barrier.
+	position   int
 	isDecoding bool
 	hasFailed  bool
 }
@@ -70,7 +72,7 @@ func UseEncoding(message Message, use func(encoding []byte)) {
 
 // Decode fills the zero value message from data. Byte strings alias data.
 func Decode(data []byte, message Message) error {
-	if c := runCodec(Codec{buffer: data, isDecoding: true}, message); c.hasFailed || len(c.buffer) != 0 {
+	if c := runCodec(Codec{buffer: data, isDecoding: true}, message); c.hasFailed || c.position != len(data) {
 		return ErrMalformed
 	}
 	return nil
@@ -79,7 +81,7 @@ func Decode(data []byte, message Message) error {
 // Require fails the decoding unless isValid is true.
 func (c *Codec) Require(isValid bool) {
 	if c.isDecoding && !isValid {
-		c.hasFailed, c.buffer = true, nil
+		c.hasFailed, c.position = true, len(c.buffer)
 	}
 }
 
@@ -89,10 +91,15 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, value *T) {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
 		return
 	}
-	decoded, size := binary.Uvarint(c.buffer)
+	if c.position < len(c.buffer) && c.buffer[c.position] < 0x80 {
+		*value = T(c.buffer[c.position])
+		c.position++
+		return
+	}
+	decoded, size := binary.Uvarint(c.buffer[c.position:])
 	c.Require(size > 0 && uint64(T(decoded)) == decoded)
 	if !c.hasFailed {
-		*value, c.buffer = T(decoded), c.buffer[size:]
+		*value, c.position = T(decoded), c.position+size
 	}
 }
 
@@ -161,12 +168,12 @@ func (c *Codec) String(value *string) {
 }
 
 func (c *Codec) consumeBytes(length uint64) []byte {
-	c.Require(length <= uint64(len(c.buffer)))
+	c.Require(length <= uint64(len(c.buffer)-c.position))
 	if c.hasFailed {
 		return nil
 	}
-	consumed := c.buffer[:length:length]
-	c.buffer = c.buffer[length:]
+	consumed := c.buffer[c.position:][:length:length]
+	c.position += len(consumed)
 	return consumed
 }
 

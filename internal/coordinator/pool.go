@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
@@ -31,7 +32,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	if err != nil {
 		return nil, err
 	}
-	messageLog, err := msglog.Open(msglog.Options{Directory: settings.GetMessageLogDirectory(), Credentials: credentials})
+	messageLog, err := msglog.Open(msglog.Options{Directory: settings.GetMessageLogDirectory(), Credentials: credentials, Logger: slog.Default()})
 	if err != nil {
 		return nil, fmt.Errorf("%w; set message_log_directory to a writable directory", err)
 	}

@@ -19,6 +19,9 @@ import (
 	"sharevault/internal/identity"
 )
 
+// lowSpacePercent is the available part of the disk below which each rotation logs a warning.
+const lowSpacePercent = 10
+
 // segmentFile is the part of [diskio.File] that an open segment uses.
 type segmentFile interface {
 	io.WriterAt
@@ -69,6 +72,9 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.createFile == nil {
 		options.createFile = createSegmentFile
+	}
+	if options.getFileSystem == nil {
+		options.getFileSystem = syscall.Statfs
 	}
 	f := &chainFiles{options: options, signedAt: time.Now()}
 	binary.BigEndian.PutUint64(f.position.Chain[:], uint64(time.Now().UnixNano()))
@@ -214,6 +220,9 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 	if err != nil {
 		return err
 	}
+	if f.header.SegmentIndex > 0 {
+		f.warnAboutLowSpace()
+	}
 	f.file, f.createdAt, f.hash, f.syncedSize = file, now, hash, int64(len(data))
 	var table blockEncoder
 	for index, peer := range peers {
@@ -225,6 +234,16 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 	}
 	f.deferred = nil
 	return nil
+}
+
+// warnAboutLowSpace precedes the refusals of a full disk. The writer frees no space
+// by itself, because a deleted segment would be a gap in every later audit.
+func (f *chainFiles) warnAboutLowSpace() {
+	var fileSystem syscall.Statfs_t
+	if f.options.getFileSystem(f.options.Directory, &fileSystem) == nil && fileSystem.Bavail*100 < fileSystem.Blocks*lowSpacePercent {
+		f.options.Logger.Warn("the message log's disk is nearly full, and writes stop when it is full; run sharevault log archive",
+			"directory", f.options.Directory, "available_percent", fileSystem.Bavail*100/fileSystem.Blocks)
+	}
 }
 
 // createSegmentFile returns a file that has its name only if header is durable.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"sharevault/internal/codec"
@@ -51,6 +52,8 @@ type Options struct {
 
 	// createFile replaces createSegmentFile.
 	createFile func(directory, name string, header []byte) (segmentFile, error)
+	// getFileSystem replaces syscall.Statfs.
+	getFileSystem func(path string, result *syscall.Statfs_t) error
 }
 
 // Writer appends to one new chain. It is safe for concurrent use, and no Append

@@ -2,11 +2,14 @@ package msglog
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -296,5 +299,23 @@ func TestArchiveMovesFinishedSegments(t *testing.T) {
 	checkError(t, err)
 	if _, records := readSegments(t, archive, options.Directory); !reflect.DeepEqual(records, expectedRecords) || len(listSegments(t, options.Directory)) != 1 {
 		t.Errorf("archive and source have %d records, expected %d with one segment in the source", len(records), len(expectedRecords))
+	}
+}
+
+func TestRotationWarnsOnlyAboutNearlyFullDisk(t *testing.T) {
+	for availableBlockCount, isWarningExpected := range map[uint64]bool{lowSpacePercent - 1: true, lowSpacePercent: false} {
+		var output strings.Builder
+		options := newOptions(t)
+		options.SegmentSize, options.Logger = 1500, slog.New(slog.NewTextHandler(&output, nil))
+		options.getFileSystem = func(_ string, result *syscall.Statfs_t) error {
+			result.Blocks, result.Bavail = 100, availableBlockCount
+			return nil
+		}
+		w := openWriter(t, options)
+		appendItems(t, w, 30)
+		checkError(t, w.Close())
+		if strings.Contains(output.String(), "nearly full") != isWarningExpected {
+			t.Errorf("with %d%% available, the output is %q; expected a warning: %t", availableBlockCount, output.String(), isWarningExpected)
+		}
 	}
 }
