@@ -28,7 +28,7 @@ const DefaultTimeout = 5 * time.Second
 
 // Client is safe for concurrent use. It caches no secret.
 type Client struct {
-	clusterMap                      *placement.Map
+	clusterMap                      *placement.LiveMap
 	pool                            *transport.Pool
 	coordinator                     *coordinator.Coordinator
 	writerKeys                      *writerkey.RingFile
@@ -197,7 +197,7 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 	entry := c.writeContention.getEntry(path)
 	isContended := entry.isContended()
 	result := c.coordinator.Write(ctx, func(environment register.Environment) *register.Writer {
-		return register.NewWriter(environment, c.clusterMap, path, command, split, isContended)
+		return register.NewWriter(environment, c.clusterMap.Get(), path, command, split, isContended)
 	})
 	entry.recordResult(result.IsContended)
 	return result, nil

@@ -128,7 +128,7 @@ func (a *auditor) mergeGaps() {
 // checkContinuity requires a log of every node incarnation, without a missing life
 // and with evidence for the end of each.
 func (a *auditor) checkContinuity() {
-	for node := range a.options.Map.AllNodes() {
+	for node := range a.options.Map.AllNodesWithRemoved() {
 		subject := getNodeParty(node, 0)
 		lives := a.lives[subject]
 		if len(lives) == 0 {

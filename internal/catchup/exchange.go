@@ -23,6 +23,7 @@ const (
 
 var (
 	errDonorRestarted = errors.New("donor restarted or made no progress during the pull")
+	errOtherMap       = errors.New("donor has another version of the cluster map")
 	errDonorDamaged   = errors.New("donor has lost a record and is about to restart")
 )
 
@@ -40,6 +41,7 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 	}
 	reply := &CompareReply{Generations: s.Replica.GetGenerations(), DonorStatus: DonorStatus{
 		Life: s.Life, IsReady: s.Replica.IsReady(), IsComplete: s.Replica.IsComplete(),
+		MapVersion: s.Map.Get().Version, InheritedVersion: s.Replica.GetInheritedVersion(),
 	}}
 	if requester.Group == s.Self.Group {
 		view, recovered := s.GetView(), s.recoveredView.Load()
@@ -94,6 +96,7 @@ func estimateSize(record *register.Record) int {
 func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
 	scope replica.Scope, isEligible func(DonorStatus) bool,
 ) (DonorStatus, error) {
+	mapVersion := s.Map.Get().Version
 	request := &CompareRequest{Life: s.Life, Scope: scope, Generations: s.Replica.GetGenerations()}
 	for _, index := range ranges {
 		digests := s.Replica.GetBucketDigests(index, scope)
@@ -102,6 +105,11 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 	var reply CompareReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
 		return DonorStatus{}, err
+	}
+	if reply.MapVersion != mapVersion && scope == replica.ScopeAll {
+		// The donor must stop voting under an earlier map, and this node must not start to.
+		s.ExchangeMap(ctx, donor)
+		return DonorStatus{}, errOtherMap
 	}
 	if err := s.Replica.MergeGenerations(reply.Generations); err != nil || !isEligible(reply.DonorStatus) {
 		return reply.DonorStatus, err

@@ -55,6 +55,9 @@ type DonorStatus struct {
 	// SharesEpoch is true if the donor's installed epoch contains the requester's
 	// life. The donor then casts no more votes in an epoch of an earlier life.
 	SharesEpoch bool
+	// MapVersion is the version of a cluster map that the donor had installed, durably,
+	// before it compared. InheritedVersion is its [replica.Replica.GetInheritedVersion].
+	MapVersion, InheritedVersion uint64
 	// HasRecoveredGroup is true if the donor has merged the other primary groups
 	// since it shared an epoch with the requester's life.
 	HasRecoveredGroup bool
@@ -89,6 +92,8 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	c.Bool(&m.IsComplete)
 	c.Bool(&m.SharesEpoch)
 	c.Bool(&m.HasRecoveredGroup)
+	codec.Uint(c, &m.MapVersion)
+	codec.Uint(c, &m.InheritedVersion)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	codec.List(c, &m.Ranges, (*RangeBuckets).Code)
 }

@@ -72,26 +72,43 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 	if err := s.Replica.MergeGenerations(generations); err != nil {
 		return err
 	}
-	evidence := make([]groupEvidence, len(s.Map.Groups))
+	clusterMap := s.Map.Get()
+	partners, evidence := listPartners(clusterMap, s.Self.Group), make([]groupEvidence, len(clusterMap.Groups))
 	var err error
 	if evidence[s.Self.Group], err = s.pullOwnGroup(ctx, view); err != nil {
 		return err
 	}
-	s.RunAll(len(s.partners), func(index int) { evidence[s.partners[index]] = s.pullPartner(ctx, s.partners[index]) })
+	s.RunAll(len(partners), func(index int) { evidence[partners[index].group] = s.pullPartner(ctx, partners[index]) })
 	if s.Replica.GetGenerations()[s.Self.Group] != generation {
 		return errGenerationRaised
 	}
-	for index, primaries := range s.Map.Ranges {
-		var rangeEvidence [placement.StripeCount]groupEvidence
-		for stripe, group := range primaries {
-			rangeEvidence[stripe] = evidence[group]
-		}
-		if slices.Contains(primaries[:], s.Self.Group) && !isRangeRecovered(rangeEvidence) {
-			return fmt.Errorf("too few of the primary groups %v of key range %d have 7 reachable members with complete disks", primaries, index)
-		}
+	if err := s.checkEvidence(clusterMap, evidence); err != nil {
+		return err
 	}
+	s.markInherited(getSettledVersion(clusterMap))
 	s.recoveredView.Store(view)
 	s.Logger.Info("recovered the group from the other primary groups", "generation", generation)
+	return nil
+}
+
+// checkEvidence requires each key range of this group to be recovered. Until a move has
+// finished, votes count under the previous primary groups as well as the new ones.
+func (s *Service) checkEvidence(clusterMap *placement.Map, evidence []groupEvidence) error {
+	latest := s.Map.Get()
+	for _, index := range s.allRanges {
+		if latest.KeepsRange(s.Self.Group, index) && latest.GetRangeVersion(index) != clusterMap.GetRangeVersion(index) {
+			return fmt.Errorf("key range %d moved during the recovery", index)
+		}
+		for _, primaries := range [...][placement.StripeCount]placement.GroupID{clusterMap.Ranges[index], clusterMap.GetPreviousPrimaries(index)} {
+			var rangeEvidence [placement.StripeCount]groupEvidence
+			for stripe, group := range primaries {
+				rangeEvidence[stripe] = evidence[group]
+			}
+			if slices.Contains(primaries[:], s.Self.Group) && !isRangeRecovered(rangeEvidence) {
+				return fmt.Errorf("too few of the primary groups %v of key range %d have 7 reachable members with complete disks", primaries, index)
+			}
+		}
+	}
 	return nil
 }
 
@@ -121,8 +138,8 @@ func (s *Service) pullOwnGroup(ctx context.Context, view *View) (groupEvidence, 
 	return classifyGroup(view.Members.Count(), completeCount), nil
 }
 
-// pullPartner merges 7 caught-up members of group, or else all that answer.
-func (s *Service) pullPartner(ctx context.Context, group placement.GroupID) groupEvidence {
+// pullPartner merges 7 caught-up members of source, or else all that answer.
+func (s *Service) pullPartner(ctx context.Context, source partner) groupEvidence {
 	var statuses [placement.GroupSize]DonorStatus
 	var answered placement.MemberSet
 	var readyCount, failedCount int
@@ -130,8 +147,8 @@ func (s *Service) pullPartner(ctx context.Context, group placement.GroupID) grou
 		if readyCount >= placement.MinActiveMemberCount || failedCount > placement.GroupSize-placement.MinActiveMemberCount {
 			break
 		}
-		donor := placement.NodeID{Group: group, Member: member}
-		status, err := s.pullRecords(ctx, donor, s.sharedRanges[group], replica.ScopeAll, func(DonorStatus) bool { return true })
+		donor := placement.NodeID{Group: source.group, Member: member}
+		status, err := s.pullRecords(ctx, donor, source.ranges, replica.ScopeAll, func(DonorStatus) bool { return true })
 		if err != nil {
 			failedCount++
 			continue
@@ -145,7 +162,7 @@ func (s *Service) pullPartner(ctx context.Context, group placement.GroupID) grou
 	// and caught up from members that had not received it yet.
 	var completeCount int
 	for member := range answered.All() {
-		status, err := s.pullRecords(ctx, placement.NodeID{Group: group, Member: member}, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false })
+		status, err := s.pullRecords(ctx, placement.NodeID{Group: source.group, Member: member}, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false })
 		if err != nil || status.Life != statuses[member].Life {
 			return evidenceNone
 		}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"sharevault/internal/background"
@@ -35,7 +36,7 @@ func (v *View) containsLife(member placement.MemberIndex, life uint64) bool {
 
 // Options are the dependencies of a [Service].
 type Options struct {
-	Map     *placement.Map
+	Map     *placement.LiveMap
 	Self    placement.NodeID
 	Replica *replica.Replica
 	// Life identifies this process, and differs at every start.
@@ -44,6 +45,8 @@ type Options struct {
 	GetView func() *View
 	// Call sends request to node and decodes its answer into reply.
 	Call func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+	// ExchangeMap leaves node and this one with the later of their cluster maps, if it can.
+	ExchangeMap func(ctx context.Context, node placement.NodeID)
 	// Sync returns once the replica's earlier changes are durable.
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
@@ -61,11 +64,10 @@ type Options struct {
 type Service struct {
 	Options
 	allRanges []placement.RangeIndex
-	// sharedRanges holds the ranges that each other group has in common with this one.
-	sharedRanges [][]placement.RangeIndex
-	partners     []placement.GroupID
 	// donors holds the caught-up members that this life has merged.
 	donors placement.MemberSet
+	// inheritanceMutex serializes [replica.Replica.MarkInherited].
+	inheritanceMutex sync.Mutex
 	// isRecoveryRequested is set by a member that lacks 7 caught-up donors.
 	isRecoveryRequested atomic.Bool
 	// recoveredView is the latest epoch for which this node recovered the group.
@@ -74,19 +76,9 @@ type Service struct {
 
 // New returns the service of one life of a node.
 func New(options Options) *Service {
-	s := &Service{Options: options, sharedRanges: make([][]placement.RangeIndex, len(options.Map.Groups))}
-	for index, primaries := range s.Map.Ranges {
+	s := &Service{Options: options}
+	for index := range s.Map.Get().Ranges {
 		s.allRanges = append(s.allRanges, placement.RangeIndex(index))
-		for _, group := range primaries {
-			if group != s.Self.Group && slices.Contains(primaries[:], s.Self.Group) {
-				s.sharedRanges[group] = append(s.sharedRanges[group], placement.RangeIndex(index))
-			}
-		}
-	}
-	for group, ranges := range s.sharedRanges {
-		if len(ranges) > 0 {
-			s.partners = append(s.partners, placement.GroupID(group))
-		}
 	}
 	return s
 }
@@ -119,6 +111,7 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 			s.Logger.Debug("pull from member failed", "member", member, "error", err)
 		case isDonor(status):
 			s.donors = s.donors.Add(member)
+			s.markInherited(status.InheritedVersion)
 			isCaughtUp = status.HasRecoveredGroup || s.donors.Count() >= placement.MinActiveMemberCount
 		case !status.IsReady:
 			candidates = candidates.Remove(member)
@@ -194,11 +187,12 @@ func (s *Service) SynchronizeMembers(ctx context.Context) {
 
 // SynchronizePartner merges the committed records of a random other primary group.
 func (s *Service) SynchronizePartner(ctx context.Context, random *rand.Rand) error {
-	if len(s.partners) == 0 {
+	partners := listPartners(s.Map.Get(), s.Self.Group)
+	if len(partners) == 0 {
 		return nil
 	}
-	group := s.partners[random.IntN(len(s.partners))]
-	return s.pullCommitted(ctx, placement.NodeID{Group: group, Member: s.Self.Member}, s.sharedRanges[group])
+	chosen := partners[random.IntN(len(partners))]
+	return s.pullCommitted(ctx, placement.NodeID{Group: chosen.group, Member: s.Self.Member}, chosen.ranges)
 }
 
 func (s *Service) pullCommitted(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex) error {

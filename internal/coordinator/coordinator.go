@@ -25,7 +25,7 @@ const (
 
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
-	clusterMap *placement.Map
+	clusterMap *placement.LiveMap
 	pool       *transport.Pool
 	// messageLog is nil unless the coordinator is from [Open].
 	messageLog *msglog.Writer
@@ -44,10 +44,10 @@ type nodeHint struct {
 }
 
 // New returns a coordinator that sends through pool and logs no item.
-func New(clusterMap *placement.Map, pool *transport.Pool) *Coordinator {
+func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
 	return &Coordinator{
 		clusterMap: clusterMap, pool: pool, startedAt: time.Now(),
-		nodes: make([][placement.GroupSize]nodeHint, len(clusterMap.Groups)),
+		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
 }
 
@@ -65,7 +65,7 @@ func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp 
 // Read runs a [register.Reader] until it finishes or ctx ends.
 func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *register.ReaderResult {
 	execution := c.newExecution(true)
-	reader := register.NewReader(execution, c.clusterMap, path, isContended)
+	reader := register.NewReader(execution, c.clusterMap.Get(), path, isContended)
 	execution.run(ctx, reader)
 	return reader.GetResult()
 }
@@ -81,7 +81,7 @@ func (c *Coordinator) Write(ctx context.Context, newWriter func(register.Environ
 // Propose runs a [register.Proposer] until it finishes or ctx ends.
 func (c *Coordinator) Propose(ctx context.Context, path string, floor register.Timestamp, getCommands func() []register.Command) *register.ProposerResult {
 	execution := c.newExecution(false)
-	proposer := register.NewProposer(execution, c.clusterMap, path, floor, getCommands)
+	proposer := register.NewProposer(execution, c.clusterMap.Get(), path, floor, getCommands)
 	execution.run(ctx, proposer)
 	return proposer.GetResult()
 }

@@ -23,7 +23,7 @@ func OpenPool(settings *config.Client) (*placement.Map, *transport.Pool, error) 
 		return nil, nil, err
 	}
 	pool, err := startPool(settings, clusterMap, credentials, nil)
-	return clusterMap, pool, err
+	return clusterMap.Get(), pool, err
 }
 
 // Open returns the coordinator of a client, which logs all that it sends.
@@ -46,7 +46,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 }
 
 // GetMap returns the cluster map.
-func (c *Coordinator) GetMap() *placement.Map { return c.clusterMap }
+func (c *Coordinator) GetMap() *placement.LiveMap { return c.clusterMap }
 
 // GetPool returns the pool through which c sends.
 func (c *Coordinator) GetPool() *transport.Pool { return c.pool }
@@ -63,16 +63,16 @@ func (c *Coordinator) Close() error {
 	return c.messageLog.Close()
 }
 
-func loadFiles(settings *config.Client) (*placement.Map, *identity.Credentials, error) {
+func loadFiles(settings *config.Client) (*placement.LiveMap, *identity.Credentials, error) {
 	clusterMap, err := config.LoadMap(settings.MapFile)
 	if err != nil {
 		return nil, nil, err
 	}
 	credentials, err := settings.TLS.LoadCredentials()
-	return clusterMap, credentials, err
+	return placement.NewLiveMap(clusterMap), credentials, err
 }
 
-func startPool(settings *config.Client, clusterMap *placement.Map, credentials *identity.Credentials, observer transport.Observer) (*transport.Pool, error) {
+func startPool(settings *config.Client, clusterMap *placement.LiveMap, credentials *identity.Credentials, observer transport.Observer) (*transport.Pool, error) {
 	var pool *transport.Pool
 	revocations := revocation.NewList(revocation.Options{
 		Map: clusterMap, Credentials: credentials, File: settings.GetRevocationFile(),

@@ -49,7 +49,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return messageType == protocol.TypeStatus
 	}
 	isNode := peer.Role == identity.RoleNode
-	if isNode && (!n.clusterMap.HasGroup(peer.Node.Group) || n.revocations.IsRevoked(peer) || n.epochs.IsSuperseded(*peer)) {
+	if isNode && (!n.clusterMap.HasGroup(peer.Node.Group) || n.clusterMap.Get().IsRemoved(peer.Node.Group) || n.revocations.IsRevoked(peer) || n.epochs.IsSuperseded(*peer)) {
 		return false
 	}
 	switch messageType {
@@ -109,9 +109,9 @@ func (n *node) authorizeMessage(peer *identity.Peer, message codec.Message) erro
 	return nil
 }
 
-// sharesRange reports whether peer is in this group or in a primary group of the range.
+// sharesRange reports whether peer is in this group or in another that keeps the range.
 func (n *node) sharesRange(peer *identity.Peer, index placement.RangeIndex) bool {
-	return peer.Node.Group == n.self.Node.Group || slices.Contains(n.clusterMap.Ranges[index][:], peer.Node.Group)
+	return peer.Node.Group == n.self.Node.Group || n.clusterMap.Get().KeepsRange(peer.Node.Group, index)
 }
 
 // authorizeRead does not consult the record, so a denial does not reveal whether
@@ -152,17 +152,19 @@ func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreReques
 		}
 		return nil
 	}
-	layout := n.clusterMap.GetLayout(n.clusterMap.HashPath(request.Path))
-	position := placement.GetPositions(layout.Key, peer.Node.Group).FindPosition(peer.Node.Member)
-	if request.Ballot != (register.Ballot{}) || layout.GetNode(int(item.Stripe), int(item.Slot)) != n.self.Node ||
-		position < placement.SlotsPerStripe && position != int(item.Slot) || !n.isHandoffGroup(layout.Key, peer.Node.Group) {
+	position := placement.GetPositions(item.Key, peer.Node.Group).FindPosition(peer.Node.Member)
+	if request.Ballot != (register.Ballot{}) || placement.GetPositions(item.Key, n.self.Node.Group)[item.Slot] != n.self.Node.Member ||
+		position < placement.SlotsPerStripe && position != int(item.Slot) || !n.replica.AwaitsItem(&item.ItemHeader, peer.Node.Group) {
 		return newDenial(peer, "store an item, except to return its own slot of a handed-off stripe")
 	}
 	return nil
 }
 
-func (n *node) isHandoffGroup(key placement.KeyID, group placement.GroupID) bool {
-	return slices.Contains(n.clusterMap.ListHandoffGroups(key), group)
+// mayHoldKey reports whether group can have an item or a promise of key to resolve. Once
+// the map has changed, that is true of any group, because earlier maps are not kept.
+func (n *node) mayHoldKey(key placement.KeyID, group placement.GroupID) bool {
+	clusterMap := n.clusterMap.Get()
+	return clusterMap.Version > 0 || clusterMap.KeepsRange(group, key.GetRange()) || slices.Contains(clusterMap.ListHandoffGroups(key), group)
 }
 
 // authorizeBallot checks a message of a proposer. state is nil if it carries none.
@@ -175,8 +177,7 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 		return err
 	}
 	if peer.Role == identity.RoleNode {
-		key := n.clusterMap.HashPath(path)
-		if _, isPrimary := n.clusterMap.FindStripe(key, peer.Node.Group); !isPrimary && !n.isHandoffGroup(key, peer.Node.Group) {
+		if !n.mayHoldKey(n.clusterMap.HashPath(path), peer.Node.Group) {
 			return newDenial(peer, "propose for a key that its group cannot hold")
 		}
 		return nil

@@ -53,7 +53,7 @@ func (n *node) startCredentialTasks() error {
 		}
 	})
 	n.pool.StartPeriodicTask(remotePullInterval, func(ctx context.Context) {
-		donor := placement.NodeID{Group: placement.GroupID(rand.N(len(n.clusterMap.Groups))), Member: n.self.Node.Member}
+		donor := placement.NodeID{Group: placement.GroupID(rand.N(len(n.clusterMap.Get().Groups))), Member: n.self.Node.Member}
 		n.logFailure("pull revocations", n.revocations.PullFromNode(ctx, n.pool, donor, transport.PriorityBackground))
 		n.pullRevokedKeys(ctx, donor, transport.PriorityBackground)
 	})
@@ -80,7 +80,7 @@ func (n *node) applyRevocation(replacement identity.Peer, certificate *x509.Cert
 		n.stop(fmt.Errorf("%w: the certificate of %v is revoked by a higher incarnation", ErrReplaced, n.self))
 	} else if n.hasStarted() && replacement.Node.Group == n.self.Node.Group {
 		request := &revocation.Request{Certificate: certificate.Raw}
-		for group := range placement.GroupID(len(n.clusterMap.Groups)) {
+		for group := range placement.GroupID(len(n.clusterMap.Get().Groups)) {
 			if group != n.self.Node.Group {
 				n.pool.Notify(placement.NodeID{Group: group, Member: n.self.Node.Member}, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
 			}

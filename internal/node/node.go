@@ -35,7 +35,7 @@ var errRecordLoss = errors.New("a register record is unreadable")
 
 // node is one life of a member: from a start to the next stop or restart.
 type node struct {
-	clusterMap *placement.Map
+	clusterMap *placement.LiveMap
 	self       identity.Peer
 	logger     *slog.Logger
 	// ctx ends with the life, and stop ends it with a cause.
@@ -125,7 +125,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	n := &node{
-		clusterMap: clusterMap, self: self, logger: logger, started: make(chan struct{}),
+		clusterMap: placement.NewLiveMap(clusterMap), self: self, logger: logger, started: make(chan struct{}),
 		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
 	}
 	n.resources = resourceReader{startedAt: time.Now(), dataDirectory: settings.DataDirectory}
@@ -157,7 +157,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if err := n.openRevocationLists(credentials, settings.DataDirectory); err != nil {
 		return err
 	}
-	n.pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
+	n.pool = transport.NewPool(credentials, n.clusterMap.GetAddress, transport.PoolOptions{
 		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
 	})
@@ -237,7 +237,7 @@ func (n *node) createServices(settings *config.Node) {
 	})
 	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)
 	if settings.RepairBytesPerSecond > 0 {
-		groupCount := len(n.clusterMap.ListSiteGroups(n.clusterMap.GetSite(n.self.Node.Group)))
+		groupCount := max(len(n.clusterMap.Get().ListSiteGroups(n.clusterMap.GetSite(n.self.Node.Group))), 1)
 		groupBytesPerSecond = float64(settings.RepairBytesPerSecond) / float64(groupCount)
 	}
 	delay := settings.RepairDelay

@@ -33,7 +33,7 @@ func (m *Map) FindStripe(key KeyID, group GroupID) (stripe int, isPrimary bool) 
 	return stripe, stripe >= 0
 }
 
-// ListHandoffGroups returns one group in each site that has no primary group of
+// ListHandoffGroups returns one active group in each site that has no primary group of
 // key, in an order that depends on key.
 func (m *Map) ListHandoffGroups(key KeyID) []GroupID {
 	usedSites := make([]bool, len(m.Sites))
@@ -44,7 +44,7 @@ func (m *Map) ListHandoffGroups(key KeyID) []GroupID {
 	start := int(binary.BigEndian.Uint32(key[4:]) % uint32(len(m.Groups)))
 	for offset := range m.Groups {
 		group := GroupID((start + offset) % len(m.Groups))
-		if site := m.GetSite(group); !usedSites[site] {
+		if site := m.GetSite(group); !usedSites[site] && m.Groups[group].State == GroupActive {
 			usedSites[site] = true
 			groups = append(groups, group)
 		}

@@ -1,10 +1,8 @@
 package placement
 
 import (
-	"errors"
 	"fmt"
 	"iter"
-	"math"
 )
 
 // MapFormatVersion is the version of the serialized [Map].
@@ -12,6 +10,12 @@ const MapFormatVersion = 1
 
 // RangeCount is the number of key ranges.
 const RangeCount = 1 << rangeBitCount
+
+// Limits on the groups and sites that a cluster has had, removed ones included.
+const (
+	MaxGroupCount = 512
+	MaxSiteCount  = 64
+)
 
 const (
 	rangeBitCount         = 10
@@ -30,17 +34,25 @@ type Group struct {
 	Site int `json:"site"`
 	// Addresses holds the host:port of each member.
 	Addresses [GroupSize]string `json:"addresses"`
+	State     GroupState        `json:"state,omitempty"`
 }
 
 // Map is the cluster map. It is immutable after [NewMap] or [Map.Validate].
 type Map struct {
 	FormatVersion int `json:"format_version"`
+	// Version is 0 in a new cluster, and rises with each change.
+	Version uint64 `json:"version"`
 	// Salt keys the hash from paths to key identifiers.
 	Salt   []byte  `json:"salt"`
 	Sites  []Site  `json:"sites"`
 	Groups []Group `json:"groups"`
 	// Ranges holds the primary group of each stripe for each key range.
 	Ranges [][StripeCount]GroupID `json:"ranges"`
+	// JoinVersions holds the version at which each element of Ranges last changed.
+	// It is nil before the first move.
+	JoinVersions [][StripeCount]uint64 `json:"join_versions,omitempty"`
+	// Moves is ordered by key range, and has at most one element for each.
+	Moves []Move `json:"moves,omitempty"`
 }
 
 // SaltSize is the length of [Map.Salt] in bytes.
@@ -81,25 +93,31 @@ func (m *Map) Validate() error {
 			return fmt.Errorf("key range %d has two primary groups in one site", rangeIndex)
 		}
 	}
-	return nil
+	return m.validateMoves()
 }
 
 func (m *Map) validateTopology() error {
 	if len(m.Salt) != SaltSize {
 		return fmt.Errorf("cluster map salt has %d bytes, expected %d", len(m.Salt), SaltSize)
 	}
-	if len(m.Groups) >= math.MaxUint16 {
-		return errors.New("cluster map has more than 65534 groups")
+	if len(m.Groups) > MaxGroupCount || len(m.Sites) > MaxSiteCount {
+		return fmt.Errorf("cluster map has %d groups and %d sites, expected at most %d and %d", len(m.Groups), len(m.Sites), MaxGroupCount, MaxSiteCount)
 	}
 	usedSites := map[int]bool{}
 	for index, group := range m.Groups {
 		if group.Site < 0 || group.Site >= len(m.Sites) {
 			return fmt.Errorf("group %d names site %d, but the map has %d sites", index, group.Site, len(m.Sites))
 		}
-		usedSites[group.Site] = true
+		switch group.State {
+		case GroupActive:
+			usedSites[group.Site] = true
+		case GroupDraining, GroupRemoved:
+		default:
+			return fmt.Errorf("group %d has the state %q, expected none, %q or %q", index, group.State, GroupDraining, GroupRemoved)
+		}
 	}
 	if len(usedSites) < StripeCount {
-		return fmt.Errorf("cluster map has groups in %d sites, expected at least %d", len(usedSites), StripeCount)
+		return fmt.Errorf("cluster map has active groups in %d sites, expected at least %d", len(usedSites), StripeCount)
 	}
 	return nil
 }
@@ -113,23 +131,29 @@ func (m *Map) GetSite(group GroupID) int { return m.Groups[group].Site }
 // GetAddress returns the host:port of node.
 func (m *Map) GetAddress(node NodeID) string { return m.Groups[node.Group].Addresses[node.Member] }
 
-// ListSiteGroups returns the groups of site in ascending order.
+// ListSiteGroups returns the groups of site that are not removed, in ascending order.
 func (m *Map) ListSiteGroups(site int) []GroupID {
 	var groups []GroupID
 	for index, group := range m.Groups {
-		if group.Site == site {
+		if group.Site == site && group.State != GroupRemoved {
 			groups = append(groups, GroupID(index))
 		}
 	}
 	return groups
 }
 
-// AllNodes iterates over every node, by group and then by member.
-func (m *Map) AllNodes() iter.Seq[NodeID] {
+// AllNodes iterates over the nodes of the groups that are not removed, by group and
+// then by member.
+func (m *Map) AllNodes() iter.Seq[NodeID] { return m.iterateNodes(false) }
+
+// AllNodesWithRemoved is [Map.AllNodes] with the nodes of removed groups.
+func (m *Map) AllNodesWithRemoved() iter.Seq[NodeID] { return m.iterateNodes(true) }
+
+func (m *Map) iterateNodes(includesRemoved bool) iter.Seq[NodeID] {
 	return func(yield func(NodeID) bool) {
 		for group := range m.Groups {
 			for member := range AllMembers.All() {
-				if !yield(NodeID{Group: GroupID(group), Member: member}) {
+				if (includesRemoved || !m.IsRemoved(GroupID(group))) && !yield(NodeID{Group: GroupID(group), Member: member}) {
 					return
 				}
 			}

@@ -25,14 +25,16 @@ type VoterSet [StripeCount]MemberSet
 
 // Layout holds the voters of one key.
 type Layout struct {
-	Key       KeyID
-	Primaries [StripeCount]GroupID
-	Positions [StripeCount]Positions
+	Key KeyID
+	// RangeVersion is the result of [Map.GetRangeVersion].
+	RangeVersion uint64
+	Primaries    [StripeCount]GroupID
+	Positions    [StripeCount]Positions
 }
 
 // GetLayout returns the voters of key.
 func (m *Map) GetLayout(key KeyID) Layout {
-	layout := Layout{Key: key, Primaries: m.GetPrimaries(key)}
+	layout := Layout{Key: key, RangeVersion: m.GetRangeVersion(key.GetRange()), Primaries: m.GetPrimaries(key)}
 	for stripe, group := range layout.Primaries {
 		layout.Positions[stripe] = GetPositions(key, group)
 	}
@@ -59,6 +61,19 @@ func (l *Layout) FindStripe(group GroupID) (stripe int, isPrimary bool) {
 // count, because catch-up restores only a vote that 7 members cast.
 func (l *Layout) IsWriteQuorum(voters VoterSet) bool {
 	groupCount, shareCount := l.countVoters(voters, MinActiveMemberCount)
+	return groupCount >= WriteGroupCount && shareCount >= writeShareCount
+}
+
+// IsWriteQuorumOfEveryKey reports whether voters is a write quorum wherever a key's share
+// positions are. Each absent member may be at one.
+func IsWriteQuorumOfEveryKey(voters VoterSet) bool {
+	var groupCount, shareCount int
+	for _, members := range voters {
+		if members.Count() >= MinActiveMemberCount {
+			groupCount++
+			shareCount += SharesPerStripe - (GroupSize - members.Count())
+		}
+	}
 	return groupCount >= WriteGroupCount && shareCount >= writeShareCount
 }
 

@@ -124,11 +124,3 @@ func (t *Task) findSlot(target placement.NodeID) (slot sharing.Slot, isTarget bo
 	slot = sharing.Slot(placement.GetPositions(t.Key, target.Group).FindPosition(target.Member))
 	return slot, t.Slots.Contains(slot)
 }
-
-// getHolderGroup returns the group that holds stripe of value.
-func getHolderGroup(clusterMap *placement.Map, key placement.KeyID, value *register.Value, stripe uint8) placement.GroupID {
-	if location := &value.Locations[stripe]; location.IsHandedOff {
-		return location.HandoffGroup
-	}
-	return clusterMap.GetPrimaries(key)[stripe]
-}

@@ -32,23 +32,22 @@ const minWitnessCount = 3
 
 // keyView is what the nodes reported about one key.
 type keyView struct {
-	clusterMap *placement.Map
-	key        placement.KeyID
-	entries    map[placement.NodeID]*Entry
+	key     placement.KeyID
+	entries map[placement.NodeID]*Entry
 	// latest is the entry with the highest ballot, and came from latestNode.
 	latest     *Entry
 	latestNode placement.NodeID
 }
 
 // groupEntries returns a view of each key that a node of inventories reported.
-func groupEntries(clusterMap *placement.Map, inventories map[placement.NodeID]*Inventory) map[placement.KeyID]*keyView {
+func groupEntries(inventories map[placement.NodeID]*Inventory) map[placement.KeyID]*keyView {
 	views := map[placement.KeyID]*keyView{}
 	for node, inventory := range inventories {
 		for index := range inventory.Entries {
 			entry := &inventory.Entries[index]
 			view := views[entry.Key]
 			if view == nil {
-				view = &keyView{clusterMap: clusterMap, key: entry.Key, entries: map[placement.NodeID]*Entry{}}
+				view = &keyView{key: entry.Key, entries: map[placement.NodeID]*Entry{}}
 				views[entry.Key] = view
 			}
 			if view.entries[node] = entry; view.latest == nil || entry.Ballot.IsAbove(view.latest.Ballot) {
@@ -60,7 +59,7 @@ func groupEntries(clusterMap *placement.Map, inventories map[placement.NodeID]*I
 }
 
 func (v *keyView) getHolderGroup(stripe uint8) placement.GroupID {
-	return getHolderGroup(v.clusterMap, v.key, &v.latest.Value, stripe)
+	return v.latest.Value.Locations[stripe].GetHolder()
 }
 
 // isCurrent reports whether entry, which may be nil, has the latest write.

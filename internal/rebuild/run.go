@@ -220,7 +220,7 @@ func (r *runner) collectInventories(ctx context.Context, nodes map[placement.Nod
 		answerCounts[node.Group]++
 	}
 	for group, count := range answerCounts {
-		if count < placement.MinActiveMemberCount {
+		if count < placement.MinActiveMemberCount && !r.Map.IsRemoved(placement.GroupID(group)) {
 			unavailable = append(unavailable, placement.GroupID(group))
 		}
 	}
@@ -232,7 +232,7 @@ func (r *runner) collectInventories(ctx context.Context, nodes map[placement.Nod
 func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inventory) (tasks []*plannedTask) {
 	var suspects []*keyView
 	stripeCount := 0
-	for _, view := range groupEntries(r.Map, lists) {
+	for _, view := range groupEntries(lists) {
 		if view.latest.Value.HasSecret() {
 			if stripeCount += placement.StripeCount; !view.isListedWhole() {
 				suspects = append(suspects, view)
@@ -271,7 +271,7 @@ func (r *runner) describeKeys(ctx context.Context, lists map[placement.NodeID]*I
 
 func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inventory, suspects []*keyView) (tasks []*plannedTask) {
 	descriptions := r.describeKeys(ctx, lists, suspects)
-	views, reasonCounts := groupEntries(r.Map, descriptions), map[Reason]int{}
+	views, reasonCounts := groupEntries(descriptions), map[Reason]int{}
 	announced := map[placement.NodeID][]placement.KeyID{}
 	for _, listed := range suspects {
 		view := views[listed.key]

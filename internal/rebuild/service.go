@@ -49,7 +49,7 @@ type CallFunc func(ctx context.Context, node placement.NodeID, request protocol.
 
 // ServiceOptions are the dependencies of a [Service].
 type ServiceOptions struct {
-	Map         *placement.Map
+	Map         *placement.LiveMap
 	Credentials *identity.Credentials
 	Replica     Replica
 	Call        CallFunc
@@ -283,12 +283,12 @@ func checkTarget(order *Order, target identity.Peer) error {
 func (s *Service) isTaskValid(order *Order, task *Task) bool {
 	record, err := s.Replica.GetRecord(task.Key)
 	value := &record.Committed.State.Value
-	if err != nil || !value.IsCurrent(task.WriteID) || getHolderGroup(s.Map, task.Key, value, task.Stripe) != order.TargetGroup {
+	if err != nil || !value.IsCurrent(task.WriteID) || value.Locations[task.Stripe].GetHolder() != order.TargetGroup {
 		return false
 	}
 	for _, source := range task.Sources {
 		position := placement.GetPositions(task.Key, source.Node.Group).FindPosition(source.Node.Member)
-		if source.Node.Group != getHolderGroup(s.Map, task.Key, value, source.Stripe) || position < placement.SlotsPerStripe && position != int(source.Slot) {
+		if source.Node.Group != value.Locations[source.Stripe].GetHolder() || position < placement.SlotsPerStripe && position != int(source.Slot) {
 			return false
 		}
 	}

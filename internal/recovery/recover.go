@@ -255,10 +255,7 @@ func (s *DiskSet) describeMissingKeys(key placement.KeyID, value *register.Value
 		}
 	}
 	for stripe, slots := range getSlots(shares) {
-		group := s.clusterMap.GetPrimaries(key)[stripe]
-		if location := &value.Locations[stripe]; location.IsHandedOff {
-			group = location.HandoffGroup
-		}
+		group := value.Locations[stripe].GetHolder()
 		for position, member := range placement.GetPositions(key, group) {
 			node := placement.NodeID{Group: group, Member: member}
 			if position < placement.SharesPerStripe && !slots.Contains(sharing.Slot(position)) {

@@ -27,11 +27,15 @@ const (
 	CommandPut
 	// CommandDelete turns the current version into a tombstone.
 	CommandDelete
-	// CommandEndHandoff records that Stripe of WriteID is durable in its primary group.
+	// CommandEndHandoff records that Stripe of WriteID is durable in its primary group,
+	// unless that is no longer Target.PrimaryGroup.
 	CommandEndHandoff
 	// CommandRefresh replaces the items of PreviousWriteID by those of WriteID, which
 	// must be durable, and keeps the version. It conflicts unless PreviousWriteID is current.
 	CommandRefresh
+	// CommandMove replaces the location of Stripe of WriteID by Target, if the locations
+	// still equal Locations. [PlanMove] creates it.
+	CommandMove
 	commandKindCount
 )
 
@@ -48,6 +52,7 @@ type Command struct {
 	Locations       Locations
 	Stripe          uint8
 	PreviousWriteID sharing.WriteID
+	Target          StripeLocation
 }
 
 // Code implements [codec.Message].
@@ -62,6 +67,9 @@ func (m *Command) Code(c *codec.Codec) {
 	codec.Index(c, &m.Stripe, placement.StripeCount)
 	if m.Kind == CommandRefresh {
 		c.Array(m.PreviousWriteID[:])
+	}
+	if m.Kind == CommandEndHandoff || m.Kind == CommandMove {
+		m.Target.Code(c)
 	}
 }
 
@@ -95,9 +103,12 @@ func (s *State) Apply(command *Command) Outcome {
 	case CommandFence:
 		s.Fence = max(s.Fence, command.Birth)
 	case CommandEndHandoff:
-		if s.WriteID == command.WriteID {
-			location := &s.Locations[command.Stripe]
-			*location = StripeLocation{PrimarySpares: location.PrimarySpares, WasHandedOff: location.IsHandedOff || location.WasHandedOff}
+		if location := &s.Locations[command.Stripe]; s.WriteID == command.WriteID && location.PrimaryGroup == command.Target.PrimaryGroup {
+			location.endHandoff()
+		}
+	case CommandMove:
+		if s.WriteID == command.WriteID && s.Locations == command.Locations {
+			s.Locations[command.Stripe] = command.Target
 		}
 	default:
 		return s.applyOnce(command)

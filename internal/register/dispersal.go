@@ -169,7 +169,11 @@ func (d *dispersal) hasFailed() bool {
 
 // getLocations returns where the items were sent. The dispersal must be complete.
 func (d *dispersal) getLocations() Locations {
-	var locations Locations
+	locations := GetHomeLocations(d.layout.Primaries)
+	for _, attempt := range d.attempts[placement.StripeCount:] {
+		location := &locations[attempt.stripe]
+		location.OtherSites = location.OtherSites.Add(d.clusterMap.GetSite(attempt.group))
+	}
 	for stripe, attempt := range d.completed {
 		locations[stripe].PrimarySpares = d.attempts[stripe].spares
 		if attempt != d.attempts[stripe] {

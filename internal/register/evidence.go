@@ -44,7 +44,7 @@ func (e *evidence) addCandidate(ballot Ballot, value *Value) *candidate {
 func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {
 	e.addCandidate(reply.CommittedBallot, &reply.Committed).isChosen = true
 	stripe, isPrimary := e.layout.FindStripe(node.Group)
-	if !isPrimary {
+	if !isPrimary || !reply.Role.IsVoterOf(e.layout) {
 		return
 	}
 	latest := reply.CommittedBallot

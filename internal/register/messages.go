@@ -34,9 +34,30 @@ func (v *Voter) Code(c *codec.Codec) {
 	}
 }
 
+// Role is a node's part in the quorums of one key range, by its own cluster map.
+// Every vote and read reply carries it, refusals included.
+type Role struct {
+	RangeVersion uint64
+	// IsJoining is true in a new primary group until the node has inherited the votes
+	// of the previous ones.
+	IsJoining bool
+}
+
+// IsVoterOf reports whether a reply from a primary group of layout counts toward a quorum.
+func (r Role) IsVoterOf(layout *placement.Layout) bool {
+	return r.RangeVersion == layout.RangeVersion && !r.IsJoining
+}
+
+// Code implements [codec.Message].
+func (r *Role) Code(c *codec.Codec) {
+	codec.Uint(c, &r.RangeVersion)
+	c.Bool(&r.IsJoining)
+}
+
 // Vote is the reply to a store, prepare or accept.
 type Vote struct {
 	Voter
+	Role Role
 	// IsReady is false if the node is catching up, has no usable epoch or cannot
 	// write. If it is true in the reply to a store, the item is durable.
 	IsReady   bool
@@ -49,6 +70,7 @@ type Vote struct {
 // Code implements [codec.Message].
 func (v *Vote) Code(c *codec.Codec) {
 	v.Voter.Code(c)
+	v.Role.Code(c)
 	c.Bool(&v.IsReady)
 	c.Bool(&v.IsGranted)
 	v.Floor.Code(c)
@@ -230,6 +252,7 @@ func (s *Share) Code(c *codec.Codec) {
 type ReadReply struct {
 	// Voter has a nonzero epoch only if Accepted is the node's own durable vote.
 	Voter
+	Role Role
 	// IsReady is false while the node is catching up. All else is then zero.
 	IsReady         bool
 	Floor           Ballot
@@ -274,6 +297,7 @@ func (m *ReadReply) ListWriteIDs(request *ReadRequest) []sharing.WriteID {
 // Code implements [codec.Message].
 func (m *ReadReply) Code(c *codec.Codec) {
 	m.Voter.Code(c)
+	m.Role.Code(c)
 	c.Bool(&m.IsReady)
 	m.Floor.Code(c)
 	m.CommittedBallot.Code(c)

@@ -71,6 +71,10 @@ func (p *Proposer) Start() {
 // HandleReply implements [Operation].
 func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
 	vote, _ := reply.(*Vote)
+	if vote != nil && !vote.Role.IsVoterOf(p.layout) {
+		// Like a preemption, this passes: the map spreads, and a new group inherits.
+		vote = &Vote{IsReady: true}
+	}
 	if _, isAccept := call.(*AcceptRequest); isAccept {
 		p.accepts.handleVote(node, vote)
 	} else if p.accepts == nil {
@@ -144,8 +148,8 @@ func (p *Proposer) sendAccept() {
 	p.accepts.askVoters(placement.MinActiveMemberCount)
 }
 
-// announceCommit informs all voters, and the handoff groups of the previous and
-// the new state.
+// announceCommit informs all voters, and the other groups that the previous or the
+// new state names.
 func (p *Proposer) announceCommit() {
 	proposal := &p.result.Proposal
 	withState := &CommitNotice{Path: p.prepare.Path, Ballot: proposal.Ballot, State: &proposal.State}
@@ -156,9 +160,9 @@ func (p *Proposer) announceCommit() {
 	}
 	p.notifyVoters(others, withState)
 	for _, state := range []*State{&p.previous.State, &proposal.State} {
-		for _, location := range state.Locations {
-			if location.IsHandedOff && p.clusterMap.HasGroup(location.HandoffGroup) {
-				p.notifyMembers(location.HandoffGroup, placement.AllMembers, withState)
+		for group := range state.AllOtherGroups(p.layout.Primaries) {
+			if p.clusterMap.HasGroup(group) && !p.clusterMap.IsRemoved(group) {
+				p.notifyMembers(group, placement.AllMembers, withState)
 			}
 		}
 	}

@@ -117,12 +117,16 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 		r.sources.handleReply(node, request, answer)
 		r.evidence.addReply(node, request, answer)
 		r.addShares(node, answer.Shares)
+		if _, isPrimary := r.layout.FindStripe(node.Group); isPrimary && !answer.Role.IsVoterOf(&r.layout) {
+			hasFailed = true
+			r.sources.handleAbstention(node)
+		}
 		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot
 		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) && !r.hasAskedWriteQuorum {
 			r.askWriteQuorum()
 		}
 	case *AcceptRequest:
-		if vote, _ := reply.(*Vote); vote != nil && vote.IsGranted {
+		if vote, _ := reply.(*Vote); vote != nil && vote.IsGranted && vote.Role.IsVoterOf(&r.layout) {
 			r.evidence.addVote(r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value), node, &vote.Voter)
 		}
 	case *SubmitRequest:

@@ -28,12 +28,16 @@ type shareSources struct {
 
 // sourceGroup is a read's state for one group that may hold a stripe.
 type sourceGroup struct {
-	stripe    int
-	group     placement.GroupID
-	positions placement.Positions
-	roundTrip time.Duration
+	// stripe is that of a primary group in the layout. heldStripe is that of the target of
+	// the last listGroups, and differs if the group became primary after a handoff to it.
+	stripe, heldStripe int
+	group              placement.GroupID
+	positions          placement.Positions
+	roundTrip          time.Duration
 	// failed members are not asked again until the next poll of all nodes.
 	available, pending, failed placement.MemberSet
+	// abstained members are likewise not asked for a vote.
+	abstained placement.MemberSet
 	// answered holds the members that replied to a call without a write ID.
 	answered placement.MemberSet
 	// searched holds the writes for which each member has sent all that it has.
@@ -66,6 +70,10 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 
 func (g *sourceGroup) getUsableMembers() placement.MemberSet { return g.available &^ g.failed }
 
+func (g *sourceGroup) getUsableVoters() placement.MemberSet {
+	return g.getUsableMembers() &^ g.abstained
+}
+
 // compareGroups orders groups by round trip in steps of 2 ms. Ties depend on the key,
 // which spreads the load over groups at equal distance.
 func (s *shareSources) compareGroups(a, b *sourceGroup) int {
@@ -81,16 +89,17 @@ func (s *shareSources) listGroups(target *Value) (groups [placement.StripeCount]
 	for stripe := range groups {
 		groups[stripe] = &s.primaries[stripe]
 		if target == nil {
+			groups[stripe].heldStripe = stripe
 			continue
 		}
-		if location := &target.Locations[stripe]; location.IsHandedOff && s.clusterMap.HasGroup(location.HandoffGroup) {
-			if groups[stripe] = s.findGroup(location.HandoffGroup); groups[stripe] == nil {
-				groups[stripe] = &sourceGroup{group: location.HandoffGroup, positions: placement.GetPositions(s.layout.Key, location.HandoffGroup)}
+		if holder := target.Locations[stripe].GetHolder(); holder != groups[stripe].group && s.clusterMap.HasGroup(holder) {
+			if groups[stripe] = s.findGroup(holder); groups[stripe] == nil {
+				groups[stripe] = &sourceGroup{stripe: stripe, group: holder, positions: placement.GetPositions(s.layout.Key, holder)}
 				s.measureGroup(groups[stripe])
 				s.handoffs = append(s.handoffs, groups[stripe])
 			}
-			groups[stripe].stripe = stripe
 		}
+		groups[stripe].heldStripe = stripe
 	}
 	slices.SortFunc(groups[:], s.compareGroups)
 	return groups
@@ -137,7 +146,7 @@ func (s *shareSources) askShareHolders(target *Value, received []Share) {
 	}
 	for _, source := range s.listGroups(target) {
 		if missingCount > 0 {
-			missingCount -= s.askStripe(source, request, receivedSlots[source.stripe], missingCount)
+			missingCount -= s.askStripe(source, request, receivedSlots[source.heldStripe], missingCount)
 		}
 	}
 }
@@ -204,12 +213,12 @@ func (s *shareSources) askWriteQuorum(answered placement.VoterSet) {
 	var expected placement.VoterSet
 	for _, source := range s.listGroups(nil) {
 		members := answered[source.stripe] | source.pending
-		if s.layout.IsWriteQuorum(expected) || (members|source.getUsableMembers()).Count() < placement.MinActiveMemberCount {
+		if s.layout.IsWriteQuorum(expected) || (members|source.getUsableVoters()).Count() < placement.MinActiveMemberCount {
 			continue
 		}
 		for position, member := range source.positions {
 			isNeeded := position < placement.SharesPerStripe || members.Count() < placement.MinActiveMemberCount
-			if isNeeded && source.getUsableMembers().Contains(member) {
+			if isNeeded && source.getUsableVoters().Contains(member) {
 				members = members.Add(member)
 			}
 		}
@@ -222,7 +231,7 @@ func (s *shareSources) askWriteQuorum(answered placement.VoterSet) {
 func (s *shareSources) askRemainingVoters(answered placement.VoterSet) {
 	request := s.newRequest(nil)
 	for _, source := range s.listGroups(nil) {
-		s.askMembers(source, source.getUsableMembers()&^answered[source.stripe]&^source.pending, request)
+		s.askMembers(source, source.getUsableVoters()&^answered[source.stripe]&^source.pending, request)
 	}
 }
 
@@ -234,7 +243,7 @@ func (s *shareSources) askAllNodes(target *Value) {
 	primaries, holders := s.listGroups(nil), s.listGroups(target)
 	for _, source := range append(primaries[:], holders[:]...) {
 		s.measureGroup(source)
-		source.failed, source.missingSlots = 0, 0
+		source.failed, source.abstained, source.missingSlots = 0, 0, 0
 		s.askMembers(source, source.available&^source.pending, request)
 	}
 }
@@ -245,6 +254,12 @@ func (s *shareSources) addStripe() { s.neededCount += placement.SharesPerStripe 
 func (s *shareSources) handleFailure(node placement.NodeID) {
 	source := s.findGroup(node.Group)
 	source.pending, source.failed = source.pending.Remove(node.Member), source.failed.Add(node.Member)
+}
+
+// handleAbstention records that node is no voter of the layout. It can still supply shares.
+func (s *shareSources) handleAbstention(node placement.NodeID) {
+	source := s.findGroup(node.Group)
+	source.abstained = source.abstained.Add(node.Member)
 }
 
 func (s *shareSources) handleReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {

@@ -43,48 +43,6 @@ func (b *Ballot) Code(c *codec.Codec) {
 	codec.Uint(c, &b.Proposer)
 }
 
-// SpareSlots holds, for each spare position, the slots of one write that were
-// ever sent to that spare.
-type SpareSlots [placement.SpareCount]sharing.SlotSet
-
-// Code implements [codec.Message].
-func (s *SpareSlots) Code(c *codec.Codec) {
-	for index := range s {
-		codec.Index(c, &s[index], 1<<placement.SlotsPerStripe)
-	}
-}
-
-// StripeLocation records where the writer sent one stripe.
-type StripeLocation struct {
-	// IsHandedOff is true while HandoffGroup holds the stripe for its primary group.
-	IsHandedOff bool
-	// WasHandedOff is true once the stripe has returned from a handoff group.
-	WasHandedOff  bool
-	HandoffGroup  placement.GroupID
-	PrimarySpares SpareSlots
-	HandoffSpares SpareSlots
-}
-
-// Code implements [codec.Message].
-func (l *StripeLocation) Code(c *codec.Codec) {
-	l.PrimarySpares.Code(c)
-	c.Flags(&l.IsHandedOff, &l.WasHandedOff)
-	if l.IsHandedOff {
-		codec.Uint(c, &l.HandoffGroup)
-		l.HandoffSpares.Code(c)
-	}
-}
-
-// Locations holds the location of each stripe of one write.
-type Locations [placement.StripeCount]StripeLocation
-
-// Code implements [codec.Message].
-func (l *Locations) Code(c *codec.Codec) {
-	for stripe := range l {
-		l[stripe].Code(c)
-	}
-}
-
 // Value is the part of a register's state that a reader needs.
 type Value struct {
 	// Version is 0 if the path was never written.
@@ -199,11 +157,11 @@ const (
 	FateObsolete
 )
 
-// GetItemFate classifies an item that group holds. s must be chosen.
-func (s *State) GetItemFate(item *ItemHeader, group placement.GroupID, isPrimary bool) ItemFate {
+// GetItemFate classifies an item that group holds. s must be chosen. A group that
+// s does not name is sent no item of the current write until it has learned a state that does.
+func (s *State) GetItemFate(item *ItemHeader, group placement.GroupID) ItemFate {
 	if s.IsCurrent(item.WriteID) {
-		location := &s.Locations[item.Stripe]
-		if isPrimary || location.IsHandedOff && location.HandoffGroup == group {
+		if s.Locations[item.Stripe].NamesGroup(group) {
 			return FateCurrent
 		}
 		return FateObsolete

@@ -21,6 +21,8 @@ type Writer struct {
 	submission *submission
 	// failedBallots holds the writer's own ballot, once that has failed.
 	failedBallots FailedBallots
+	// laterVersionCount counts the stores that a node with a later range version answered.
+	laterVersionCount int
 	// isContended skips the writer's own ballot.
 	isContended bool
 	result      WriterResult
@@ -106,6 +108,14 @@ func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	}
 	if isStore && w.dispersal != nil {
 		vote, _ := reply.(*Vote)
+		if vote != nil && vote.Role.RangeVersion > w.layout.RangeVersion {
+			w.laterVersionCount++
+		}
+		if w.laterVersionCount == placement.ShareThreshold {
+			// The items would stay in former primary groups. Fewer nodes may be lying.
+			w.Abort()
+			return
+		}
 		w.dispersal.handleStoreReply(node, store.Item.Slot, vote != nil && vote.IsReady)
 	}
 	w.advance()

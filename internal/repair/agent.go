@@ -33,7 +33,7 @@ type View struct {
 
 // Options are the dependencies of an [Agent].
 type Options struct {
-	Map     *placement.Map
+	Map     *placement.LiveMap
 	Self    placement.NodeID
 	Replica *replica.Replica
 	// GetView returns the active epoch, or nil if there is none or the node has
@@ -253,7 +253,7 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeRelease:
 		return serveBatch(s, requester, envelope, s.serveRelease)
 	case protocol.TypeReturn:
-		return serveBatch(s, requester, envelope, func(names []WriteName) ([]result, error) { return s.serveReturn(ctx, names), nil })
+		return serveBatch(s, requester, envelope, func(names []returnRequest) ([]result, error) { return s.serveReturn(ctx, names), nil })
 	default:
 		return nil, fmt.Errorf("message type %d is not a repair message", envelope.Type)
 	}

@@ -42,6 +42,14 @@ func (s *Scheduler) runAnnouncements(ctx context.Context) {
 	}
 }
 
+// getGeneration returns 0 for a group that was added after generations was read.
+func getGeneration(generations []uint64, group placement.GroupID) uint64 {
+	if int(group) >= len(generations) {
+		return 0
+	}
+	return generations[group]
+}
+
 func (s *Scheduler) hasAnnounced(generations []uint64) bool {
 	return slices.Equal(generations, *s.announcedGenerations.Load())
 }
@@ -60,7 +68,7 @@ func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (announc
 				continue
 			}
 			for _, location := range value.Locations {
-				if group := location.HandoffGroup; location.IsHandedOff && s.agent.Map.HasGroup(group) && generations[group] != announced[group] {
+				if group := location.HandoffGroup; location.IsHandedOff && getGeneration(generations, group) != getGeneration(announced, group) && !s.agent.Map.Get().IsRemoved(group) {
 					announcements = append(announcements, announcement{path: record.Path, group: group})
 				}
 			}

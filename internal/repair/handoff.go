@@ -3,10 +3,22 @@ package repair
 import (
 	"context"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 )
+
+// returnRequest asks a holder to copy its item to the slot's home in primaryGroup.
+type returnRequest struct {
+	WriteName
+	primaryGroup placement.GroupID
+}
+
+func (r *returnRequest) Code(c *codec.Codec) {
+	r.WriteName.Code(c)
+	codec.Uint(c, &r.primaryGroup)
+}
 
 // CanReturn reports whether the stripe of key is not handed off, or each of its
 // homes in the primary group seems reachable.
@@ -15,9 +27,12 @@ func (a *Agent) CanReturn(key placement.KeyID) bool {
 	if !isHeld || !stripe.IsHandoff {
 		return true
 	}
-	layout := a.Map.GetLayout(key)
-	for slot := range placement.SlotsPerStripe {
-		if !a.IsReachable(layout.GetNode(int(stripe.Index), slot)) {
+	if !a.Map.HasGroup(stripe.PrimaryGroup) {
+		return false
+	}
+	positions := placement.GetPositions(key, stripe.PrimaryGroup)
+	for _, home := range positions[:placement.SlotsPerStripe] {
+		if !a.IsReachable(placement.NodeID{Group: stripe.PrimaryGroup, Member: home}) {
 			return false
 		}
 	}
@@ -28,7 +43,7 @@ func (a *Agent) CanReturn(key placement.KeyID) bool {
 // group, and ends the handoff of each stripe whose 7 copies are durable. This is
 // the one exchange of the package that sends items to another site.
 func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCount int) {
-	var requests memberBatches[WriteName]
+	var requests memberBatches[returnRequest]
 	var requestTasks memberBatches[*stripeTask]
 	var returning []*stripeTask
 	for _, task := range tasks {
@@ -37,7 +52,7 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 		}
 		returning = append(returning, task)
 		for _, holder := range task.plan.Holders {
-			requests.addElement(holder, task.getWriteName())
+			requests.addElement(holder, returnRequest{task.getWriteName(), task.status.Stripe.PrimaryGroup})
 			requestTasks.addElement(holder, task)
 		}
 	}
@@ -51,6 +66,7 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 		if err == nil && copyCounts[task.finding] == placement.SlotsPerStripe {
 			s.Submit(ctx, record.Path, register.Command{
 				Kind: register.CommandEndHandoff, WriteID: task.status.Stripe.WriteID, Stripe: task.status.Stripe.Index,
+				Target: register.StripeLocation{PrimaryGroup: task.status.Stripe.PrimaryGroup},
 			})
 			// The result must be in this node's record, from which the other members
 			// learn it. A full disk can prevent that after a successful ballot.
@@ -72,7 +88,7 @@ func (s session) learnStates(ctx context.Context, tasks []*stripeTask) {
 	})
 }
 
-func (s session) serveReturn(ctx context.Context, names []WriteName) []result {
+func (s session) serveReturn(ctx context.Context, names []returnRequest) []result {
 	results := make([]result, len(names))
 	s.RunAll(len(names), func(index int) {
 		name := names[index]
@@ -82,9 +98,11 @@ func (s session) serveReturn(ctx context.Context, names []WriteName) []result {
 			return
 		}
 		defer clear(item.Data)
-		layout := s.Map.GetLayout(name.Key)
-		home := layout.GetNode(int(item.Stripe), int(item.Slot))
-		if s.logReturn(ctx, home, item) != nil {
+		value := &record.Committed.State.Value
+		primary := value.Locations[item.Stripe].PrimaryGroup
+		home := placement.NodeID{Group: primary, Member: placement.GetPositions(name.Key, primary)[item.Slot]}
+		// A member that is behind the owner must not report a copy in a former primary group.
+		if !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || !s.Map.HasGroup(primary) || s.logReturn(ctx, home, item) != nil {
 			return
 		}
 		request := &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}

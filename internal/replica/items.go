@@ -31,20 +31,22 @@ type Stripe struct {
 	WriteID sharing.WriteID
 	// WriterSpares holds the slots that the writer sent to this group's spares.
 	WriterSpares register.SpareSlots
-	// IsHandoff is true if this group holds the stripe for its primary group.
-	IsHandoff bool
+	// IsHandoff is true if this group holds the stripe for PrimaryGroup.
+	IsHandoff    bool
+	PrimaryGroup placement.GroupID
 }
 
-func (r *Replica) findStripe(key placement.KeyID, value *register.Value) (Stripe, bool) {
-	for index, primary := range r.Map.GetPrimaries(key) {
-		location, stripe := &value.Locations[index], Stripe{Index: uint8(index), WriteID: value.WriteID}
-		holder := primary
-		if stripe.WriterSpares = location.PrimarySpares; location.IsHandedOff {
-			holder, stripe.WriterSpares, stripe.IsHandoff = location.HandoffGroup, location.HandoffSpares, true
+func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
+	for index := range value.Locations {
+		location := &value.Locations[index]
+		if location.GetHolder() != r.Self.Group {
+			continue
 		}
-		if holder == r.Self.Group {
-			return stripe, value.HasSecret()
+		stripe := Stripe{Index: uint8(index), WriteID: value.WriteID, WriterSpares: location.PrimarySpares, PrimaryGroup: location.PrimaryGroup}
+		if location.IsHandedOff {
+			stripe.WriterSpares, stripe.IsHandoff = location.HandoffSpares, true
 		}
+		return stripe, value.HasSecret()
 	}
 	return Stripe{}, false
 }
@@ -55,7 +57,7 @@ func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
 	if err != nil {
 		return Stripe{}, false
 	}
-	return r.findStripe(key, &record.Committed.State.Value)
+	return r.findStripe(&record.Committed.State.Value)
 }
 
 // HasItem reports whether the node stores an item of writeID.
@@ -94,8 +96,7 @@ func (r *Replica) decodeItem(writeID sharing.WriteID, data []byte) (*register.It
 // addItem stores item unless the node already has it.
 func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	position := placement.GetPositions(state.key, r.Self.Group).FindPosition(r.Self.Member)
-	stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group)
-	if item.Key != state.key || position < placement.SlotsPerStripe && position != int(item.Slot) || isPrimary && stripe != int(item.Stripe) {
+	if item.Key != state.key || position < placement.SlotsPerStripe && position != int(item.Slot) || r.belongsToOtherStripe(state, item) {
 		return errMisplacedItem
 	}
 	if !item.MatchesDigest() {
@@ -126,9 +127,29 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	return err
 }
 
+// belongsToOtherStripe reports whether this group has another stripe of item's write:
+// by the committed state if that has the write, and otherwise by the cluster map.
+func (r *Replica) belongsToOtherStripe(state *keyState, item *register.Item) bool {
+	if value := &state.record.Committed.State.Value; value.IsCurrent(item.WriteID) {
+		return value.Locations.NamesGroup(r.Self.Group) && !value.Locations[item.Stripe].NamesGroup(r.Self.Group)
+	}
+	stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group)
+	return isPrimary && stripe != int(item.Stripe)
+}
+
+// AwaitsItem reports whether, by the committed state, sender holds the stripe of header
+// for this group. A node takes a returned item only then: a state from before the stripe's
+// move, learned later, would have it erase the item.
+func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.GroupID) bool {
+	record, err := r.GetRecord(header.Key)
+	value := &record.Committed.State.Value
+	location := &value.Locations[header.Stripe]
+	return err == nil && value.IsCurrent(header.WriteID) && location.PrimaryGroup == r.Self.Group && location.IsHandedOff && location.HandoffGroup == sender
+}
+
 // classifyItem retires item if it is obsolete, and tracks it if it is undecided.
 func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
-	switch state.record.Committed.State.GetItemFate(&item.header, r.Self.Group, r.isVoter(state.key)) {
+	switch state.record.Committed.State.GetItemFate(&item.header, r.Self.Group) {
 	case register.FateUndecided:
 		state.undecided = append(state.undecided, item)
 	case register.FateObsolete:
@@ -204,8 +225,8 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 // retireItems applies the newly committed state of a key to its items.
 func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	current := &state.record.Committed.State.Value
-	_, isHeld := r.findStripe(state.key, current)
-	if previous.HasSecret() && (!current.IsCurrent(previous.WriteID) || !isHeld && !r.isVoter(state.key)) {
+	hasLeft := previous.Locations.NamesGroup(r.Self.Group) && !current.Locations.NamesGroup(r.Self.Group)
+	if previous.HasSecret() && (!current.IsCurrent(previous.WriteID) || hasLeft) {
 		r.retired.addWrite(state.key, previous.WriteID, r.GetTime())
 	}
 	undecided := state.undecided

@@ -55,7 +55,7 @@ func (r *Replica) loadMetadata() error {
 	case record.owner != r.Self:
 		return fmt.Errorf("data directory belongs to node %v, but the certificate names node %v", record.owner, r.Self)
 	}
-	record.generations = append(record.generations, make([]uint64, max(0, len(r.Map.Groups)-len(record.generations)))...)
+	record.generations = append(record.generations, make([]uint64, max(0, len(r.Map.Get().Groups)-len(record.generations)))...)
 	r.metadata.record.Store(record)
 	return nil
 }
@@ -89,13 +89,15 @@ func (r *Replica) SetComplete(isComplete bool) error {
 // MarkReady lets the replica vote and answer reads. The merged records must be durable.
 func (r *Replica) MarkReady() { r.isReady.Store(true) }
 
-// GetGenerations returns the recovery generation of each group. The caller must
-// not modify the result.
+// GetGenerations returns the recovery generation of each group. It may omit the groups
+// that were added since the last [Replica.MergeGenerations]. The caller must not modify
+// the result.
 func (r *Replica) GetGenerations() []uint64 { return r.metadata.record.Load().generations }
 
 // MergeGenerations raises each group's generation to at least that in generations.
 func (r *Replica) MergeGenerations(generations []uint64) error {
 	return r.updateMetadata(func(record *metadataRecord) {
+		record.generations = append(record.generations, make([]uint64, max(0, len(r.Map.Get().Groups)-len(record.generations)))...)
 		for group := range min(len(generations), len(record.generations)) {
 			record.generations[group] = max(record.generations[group], generations[group])
 		}
@@ -105,11 +107,13 @@ func (r *Replica) MergeGenerations(generations []uint64) error {
 // getVoter must be called with the key's range locked. A donor enters the new
 // epoch and generation before it locks a range, so a vote under the old ones is
 // part of what it donates.
-func (r *Replica) getVoter(key placement.KeyID) (voter register.Voter, isActive bool) {
+func (r *Replica) getVoter(clusterMap *placement.Map, key placement.KeyID) (voter register.Voter, isActive bool) {
 	voter.Epoch, isActive = r.GetEpoch()
 	generations := r.GetGenerations()
-	for stripe, group := range r.Map.GetPrimaries(key) {
-		voter.Generations[stripe] = generations[group]
+	for stripe, group := range clusterMap.GetPrimaries(key) {
+		if int(group) < len(generations) {
+			voter.Generations[stripe] = generations[group]
+		}
 	}
 	return voter, isActive
 }

@@ -47,7 +47,7 @@ type PieceCipher interface {
 // Options are the dependencies of a [Replica]. The callbacks must not block or
 // call the replica.
 type Options struct {
-	Map     *placement.Map
+	Map     *placement.LiveMap
 	Self    placement.NodeID
 	Storage Storage
 	Pieces  PieceCipher
@@ -74,9 +74,12 @@ type Replica struct {
 	isReady atomic.Bool
 	// hasLostRecord keeps a replica with an unreadable record from becoming ready.
 	hasLostRecord atomic.Bool
-	ranges        [placement.RangeCount]keyRange
-	metadata      metadata
-	retired       retirementQueue
+	// inheritedVersion is the highest map version up to which the node has inherited the
+	// votes of each key range that its group joined.
+	inheritedVersion atomic.Uint64
+	ranges           [placement.RangeCount]keyRange
+	metadata         metadata
+	retired          retirementQueue
 }
 
 // keyRange guards the records of one key range.

@@ -11,57 +11,52 @@ import (
 // reservationTime is how long a delegate's prepare keeps deferential prepares out.
 const reservationTime = 400 * time.Millisecond
 
-var (
-	errNotVoter = errors.New("node is not in a primary group of the path")
-	errNotReady = errors.New("node is catching up or has no usable epoch")
-)
+var errNotReady = errors.New("node is catching up or has no usable epoch")
 
-// voteFunc changes record and fills vote. It runs with the key's range locked.
-type voteFunc func(state *keyState, record *register.Record, vote *register.Vote) (isChanged bool, err error)
+// voteFunc changes record and fills vote, which it grants only if isVoter is true.
+// It runs with the key's range locked.
+type voteFunc func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (isChanged bool, err error)
 
 // castVote applies apply and passes the vote to reply once it is durable.
 func (r *Replica) castVote(key placement.KeyID, path string, needsActiveEpoch bool, apply voteFunc, reply func(*register.Vote)) {
 	keys := r.lockRange(key)
-	vote, err := r.applyVote(keys, key, path, needsActiveEpoch, apply)
+	clusterMap := r.Map.Get()
+	role, isVoter := r.getRole(clusterMap, key)
+	voter, isActive := r.getVoter(clusterMap, key)
+	vote, err := &register.Vote{Voter: voter, Role: role, IsReady: true}, errNotReady
+	if r.IsReady() && !voter.Epoch.IsZero() && (isActive || !needsActiveEpoch) {
+		err = r.applyVote(keys, key, path, vote, isVoter, apply)
+	}
 	keys.mutex.Unlock()
 	if err != nil {
-		reply(new(register.Vote))
+		reply(&register.Vote{Role: role})
 		return
 	}
 	r.Storage.OnDurable(func() { reply(vote) })
 }
 
-func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, needsActiveEpoch bool, apply voteFunc) (*register.Vote, error) {
-	voter, isActive := r.getVoter(key)
-	if !r.IsReady() || voter.Epoch.IsZero() || needsActiveEpoch && !isActive {
-		return nil, errNotReady
-	}
+func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, vote *register.Vote, isVoter bool, apply voteFunc) error {
 	state, err := r.loadKey(keys, key)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.activateKey(keys, state)
-	record, vote := state.record, &register.Vote{Voter: voter, IsReady: true}
+	record := state.record
 	record.Path = path
-	isChanged, err := apply(state, &record, vote)
+	isChanged, err := apply(state, &record, vote, isVoter)
 	if err == nil && (isChanged || state.record.Path == "") {
 		err = r.saveRecord(keys, state, &record)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	vote.Floor = record.GetFloor()
-	return vote, nil
+	return nil
 }
 
-func (r *Replica) isVoter(key placement.KeyID) bool {
-	_, isPrimary := r.Map.FindStripe(key, r.Self.Group)
-	return isPrimary
-}
-
-func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
-	if !r.isVoter(state.key) {
-		return false, errNotVoter
+func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
+	if !isVoter {
+		return false, nil
 	}
 	now, isRepeated := r.GetTime(), record.GetFloor() == request.Ballot
 	if !request.IsDeferential {
@@ -77,18 +72,18 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 
 // HandlePrepare answers request through reply.
 func (r *Replica) HandlePrepare(request *register.PrepareRequest, reply func(*register.Vote)) {
-	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
-		return r.applyPrepare(request, state, record, vote)
+	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
+		return r.applyPrepare(request, state, record, vote, isVoter)
 	}, reply)
 }
 
 // HandleStore stores the item of request, and answers through reply once it is durable.
 func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*register.Vote)) {
-	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
+	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
 		var isChanged bool
 		var err error
 		if request.Ballot != (register.Ballot{}) {
-			isChanged, err = r.applyPrepare(&request.PrepareRequest, state, record, vote)
+			isChanged, err = r.applyPrepare(&request.PrepareRequest, state, record, vote, isVoter)
 		}
 		// The record precedes the item on disk. An item that survived a crash without
 		// its record would have no path, and so could never be resolved and erased.
@@ -102,7 +97,7 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 			return false, err
 		}
 		// A store that arrives after its commit may have missed the owner's inspection.
-		if stripe, isHeld := r.findStripe(state.key, &record.Committed.State.Value); isHeld && stripe.WriteID == request.Item.WriteID {
+		if stripe, isHeld := r.findStripe(&record.Committed.State.Value); isHeld && stripe.WriteID == request.Item.WriteID {
 			r.OnCommit(state.key, stripe, false)
 		}
 		return false, nil
@@ -113,9 +108,9 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 // a reader can write a proposal back to a group with fewer than 7 members.
 func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*register.Vote)) {
 	var unsynced *keyState
-	r.castVote(r.Map.HashPath(request.Path), request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote) (bool, error) {
-		if !r.isVoter(state.key) {
-			return false, errNotVoter
+	r.castVote(r.Map.HashPath(request.Path), request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
+		if !isVoter {
+			return false, nil
 		}
 		previous := record.Accepted
 		vote.IsGranted = record.Accept(&request.Proposal)
@@ -167,7 +162,7 @@ func (r *Replica) updateRecord(path string, isNotice bool, update func(*register
 		return err
 	}
 	if value := &record.Committed.State.Value; *value != previous && (isNotice || r.IsReady()) {
-		if stripe, isHeld := r.findStripe(key, value); isHeld {
+		if stripe, isHeld := r.findStripe(value); isHeld {
 			r.OnCommit(key, stripe, isNotice)
 		}
 	}
@@ -193,8 +188,11 @@ func (r *Replica) readRecord(request *register.ReadRequest) *register.ReadReply 
 		return new(register.ReadReply)
 	}
 	var voter register.Voter
+	clusterMap := r.Map.Get()
 	if state.record.Accepted != nil && state.unsyncedCount.Load() == 0 {
-		voter, _ = r.getVoter(request.Key)
+		voter, _ = r.getVoter(clusterMap, request.Key)
 	}
-	return register.NewReadReply(&state.record, request, voter)
+	reply := register.NewReadReply(&state.record, request, voter)
+	reply.Role, _ = r.getRole(clusterMap, request.Key)
+	return reply
 }

@@ -26,7 +26,7 @@ import (
 
 // Options are the dependencies of a [List].
 type Options struct {
-	Map         *placement.Map
+	Map         *placement.LiveMap
 	Credentials *identity.Credentials
 	// File holds the evidence as PEM certificates. Several processes may share it.
 	File string

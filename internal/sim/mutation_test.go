@@ -37,7 +37,7 @@ var mutations = []struct {
 	}, errStaleQuorum},
 	{"catch up without accepted proposals", []replacement{{"register/record.go", "if donor.Accepted != nil &&", "if false &&"}}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{
-		{"catchup/recovery.go", "evidence[s.partners[index]] = s.pullPartner(ctx, s.partners[index])", "evidence[s.partners[index]] = evidenceComplete"},
+		{"catchup/recovery.go", "evidence[partners[index].group] = s.pullPartner(ctx, partners[index])", "evidence[partners[index].group] = evidenceComplete"},
 	}, errStaleQuorum},
 	{"apply a fenced command", []replacement{{"register/command.go", "if command.Birth <= s.Fence {", "if false {"}}, errErasedCurrent},
 	{"reuse a spare", []replacement{{"register/dispersal.go", "attempt.spares[spare] == 0 &&", "attempt.spares[spare].Count() < 2 &&"}}, errSecondSlot},

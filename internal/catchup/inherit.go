@@ -1,0 +1,153 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+)
+
+// A group that joins a key range takes the place of another acceptor, so each member
+// must hold every vote that counted before. It merges a write quorum of the previous
+// primary groups, from donors that have installed the new map. That quorum intersects
+// every quorum of the previous range version, which therefore can neither hide a vote
+// from the member nor form again. docs/map-changes.md has the argument.
+
+// getSettledVersion returns the highest version up to which every move has finished.
+func getSettledVersion(clusterMap *placement.Map) uint64 {
+	version := clusterMap.Version
+	for _, move := range clusterMap.Moves {
+		version = min(version, clusterMap.GetRangeVersion(move.Range)-1)
+	}
+	return version
+}
+
+func (s *Service) markInherited(version uint64) {
+	s.inheritanceMutex.Lock()
+	defer s.inheritanceMutex.Unlock()
+	// A lying donor must not cover the moves of later maps.
+	if version = min(version, s.Map.Get().Version); version > s.Replica.GetInheritedVersion() {
+		s.Replica.MarkInherited(version)
+	}
+}
+
+// listJoinedRanges returns the key ranges that this group joined after the map version
+// since, and the highest version at which it joined one.
+func (s *Service) listJoinedRanges(clusterMap *placement.Map, since uint64) (ranges []placement.RangeIndex, highestVersion uint64) {
+	for _, index := range s.allRanges {
+		if stripe := slices.Index(clusterMap.Ranges[index][:], s.Self.Group); stripe >= 0 && clusterMap.GetJoinVersion(index, stripe) > since {
+			ranges, highestVersion = append(ranges, index), max(highestVersion, clusterMap.GetJoinVersion(index, stripe))
+		}
+	}
+	return ranges, highestVersion
+}
+
+// NeedsInheritance reports whether the node abstains in a key range that its group joined.
+func (s *Service) NeedsInheritance() bool {
+	clusterMap, since := s.Map.Get(), s.Replica.GetInheritedVersion()
+	if since >= clusterMap.Version {
+		return false
+	}
+	ranges, _ := s.listJoinedRanges(clusterMap, since)
+	return len(ranges) > 0
+}
+
+// AttemptInheritance makes one attempt to inherit the votes of the key ranges that the
+// group joined. It merges a member that has them. If there is none and mayUseOtherGroups is
+// true, it merges the previous primary groups. Calls must not be concurrent.
+func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool) error {
+	clusterMap, view := s.Map.Get(), s.GetView()
+	ranges, joinVersion := s.listJoinedRanges(clusterMap, s.Replica.GetInheritedVersion())
+	if len(ranges) == 0 || view == nil || !s.Replica.IsReady() {
+		return nil
+	}
+	isDonor := func(status DonorStatus) bool {
+		return status.IsReady && status.InheritedVersion > s.Replica.GetInheritedVersion()
+	}
+	for member := range view.Members.Remove(s.Self.Member).All() {
+		status, err := s.pullRecords(ctx, s.getMember(member), ranges, replica.ScopeAll, isDonor)
+		if err == nil && isDonor(status) {
+			if err := s.completeInheritance(ctx, min(status.InheritedVersion, clusterMap.Version)); err != nil || status.InheritedVersion >= joinVersion {
+				return err
+			}
+		}
+	}
+	if !mayUseOtherGroups {
+		return nil
+	}
+	ranges, _ = s.listJoinedRanges(clusterMap, s.Replica.GetInheritedVersion())
+	if err := s.pullPreviousPrimaries(ctx, clusterMap, ranges); err != nil {
+		return err
+	}
+	return s.completeInheritance(ctx, clusterMap.Version)
+}
+
+func (s *Service) completeInheritance(ctx context.Context, version uint64) error {
+	if err := s.Sync(ctx); err != nil {
+		return err
+	}
+	s.markInherited(version)
+	return nil
+}
+
+// pullPreviousPrimaries merges a write quorum of the previous primary groups of each of ranges.
+func (s *Service) pullPreviousPrimaries(ctx context.Context, clusterMap *placement.Map, ranges []placement.RangeIndex) error {
+	shared := make([][]placement.RangeIndex, len(clusterMap.Groups))
+	for _, index := range ranges {
+		if move, isMoving := clusterMap.FindMove(index); !isMoving || clusterMap.Ranges[index][move.Stripe] != s.Self.Group {
+			return fmt.Errorf("the move of key range %d has finished, and no member that has its votes answers", index)
+		}
+		for _, group := range clusterMap.GetPreviousPrimaries(index) {
+			shared[group] = append(shared[group], index)
+		}
+	}
+	donors := make([]placement.MemberSet, len(shared))
+	s.RunAll(len(shared), func(index int) {
+		if group := placement.GroupID(index); len(shared[group]) > 0 && !clusterMap.IsRemoved(group) {
+			donors[group] = s.pullVoters(ctx, clusterMap, partner{group: group, ranges: shared[group]})
+		}
+	})
+	for _, index := range ranges {
+		var voters placement.VoterSet
+		for stripe, group := range clusterMap.GetPreviousPrimaries(index) {
+			voters[stripe] = donors[group]
+		}
+		if !placement.IsWriteQuorumOfEveryKey(voters) {
+			return fmt.Errorf("too few members of the previous primary groups %v of key range %d answer", clusterMap.GetPreviousPrimaries(index), index)
+		}
+	}
+	return nil
+}
+
+// pullVoters merges every member of source that votes on its ranges, and returns them.
+func (s *Service) pullVoters(ctx context.Context, clusterMap *placement.Map, source partner) placement.MemberSet {
+	var joinVersion uint64
+	for _, index := range source.ranges {
+		if stripe := slices.Index(clusterMap.Ranges[index][:], source.group); stripe >= 0 {
+			joinVersion = max(joinVersion, clusterMap.GetJoinVersion(index, stripe))
+		} else {
+			move, _ := clusterMap.FindMove(index)
+			joinVersion = max(joinVersion, move.FromJoinVersion)
+		}
+	}
+	isVoter := func(status DonorStatus) bool { return status.IsReady && status.InheritedVersion >= joinVersion }
+	var lives [placement.GroupSize]uint64
+	var donors placement.MemberSet
+	for member := range placement.AllMembers.All() {
+		donor := placement.NodeID{Group: source.group, Member: member}
+		if status, err := s.pullRecords(ctx, donor, source.ranges, replica.ScopeAll, isVoter); err == nil && isVoter(status) {
+			donors, lives[member] = donors.Add(member), status.Life
+		}
+	}
+	// A donor that restarted during these pulls may have lost the new map, and caught up
+	// from members that had not installed it yet.
+	for member := range donors.All() {
+		donor := placement.NodeID{Group: source.group, Member: member}
+		if status, err := s.pullRecords(ctx, donor, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false }); err != nil || status.Life != lives[member] {
+			donors = donors.Remove(member)
+		}
+	}
+	return donors
+}

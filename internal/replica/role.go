@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+)
+
+// getRole needs a clusterMap that was read with the key's range locked. A donor installs a new map
+// before it locks a range, so a vote under the old one is part of what it donates.
+func (r *Replica) getRole(clusterMap *placement.Map, key placement.KeyID) (role register.Role, isVoter bool) {
+	stripe, isPrimary := clusterMap.FindStripe(key, r.Self.Group)
+	role.RangeVersion = clusterMap.GetRangeVersion(key.GetRange())
+	role.IsJoining = isPrimary && clusterMap.GetJoinVersion(key.GetRange(), stripe) > r.inheritedVersion.Load()
+	return role, isPrimary && !role.IsJoining
+}
+
+// GetRole returns the role with which the node would answer for key.
+func (r *Replica) GetRole(key placement.KeyID) register.Role {
+	role, _ := r.getRole(r.Map.Get(), key)
+	return role
+}
+
+// GetInheritedVersion returns the highest argument of [Replica.MarkInherited] in this life.
+func (r *Replica) GetInheritedVersion() uint64 { return r.inheritedVersion.Load() }
+
+// MarkInherited lets the replica vote on each key range that its group joined at or
+// before version. The inherited records must be durable. Calls must not be concurrent.
+func (r *Replica) MarkInherited(version uint64) {
+	clusterMap, previous := r.Map.Get(), r.inheritedVersion.Load()
+	for index, primaries := range clusterMap.Ranges {
+		for stripe, group := range primaries {
+			if group == r.Self.Group && clusterMap.GetJoinVersion(placement.RangeIndex(index), stripe) > previous {
+				r.ranges[index].discardVotes()
+			}
+		}
+	}
+	r.inheritedVersion.Store(max(previous, version))
+}
+
+// discardVotes keeps the accepted proposals, but not as votes. A group that returns to a
+// range may have accepted them after it left, unaware of a higher ballot.
+func (k *keyRange) discardVotes() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, state := range k.active {
+		state.record.IsInherited = state.record.Accepted != nil
+	}
+}
