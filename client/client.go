@@ -168,7 +168,7 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 		case register.StatusIndeterminate:
 			return Metadata{}, &indeterminateError{path: path, command: result.Command}
 		case register.StatusFenced:
-			fence = result.Fence + fenceMargin
+			fence = max(fence, result.Fence+fenceMargin)
 		default:
 			if err := c.coordinator.CheckMessageLog(); err != nil && command.Kind == register.CommandPut {
 				return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -196,8 +196,8 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 	}
 	entry := c.writeContention.getEntry(path)
 	isContended := entry.isContended()
-	result := c.coordinator.Write(ctx, func(environment register.Environment) *register.Writer {
-		return register.NewWriter(environment, c.clusterMap.Get(), path, command, split, isContended)
+	result := c.coordinator.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
+		return register.NewWriter(environment, clusterMap, path, command, split, isContended)
 	})
 	entry.recordResult(result.IsContended)
 	return result, nil

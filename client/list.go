@@ -74,9 +74,8 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	lister := listing.Lister{Map: c.coordinator.GetMap(), GetPeerState: c.getPeerState, Call: c.callInBackground, ReadPresence: c.readPresence}
 	scope := listing.Scope{Prefix: prefix, IsRecursive: options.IsRecursive}
-	paths, hasMore, err := lister.ListEntries(ctx, scope, options.After, cmp.Or(options.Limit, DefaultListLimit))
+	paths, hasMore, err := c.listEntries(ctx, scope, options.After, cmp.Or(options.Limit, DefaultListLimit))
 	if err != nil {
 		return Page{}, fmt.Errorf("%w: list %q: %w", ErrUnavailable, prefix, err)
 	}
@@ -84,6 +83,30 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 		return Page{Paths: paths, Next: paths[len(paths)-1]}, nil
 	}
 	return Page{Paths: paths}, nil
+}
+
+// listEntries starts again whenever the cluster map changes.
+func (c *Client) listEntries(ctx context.Context, scope listing.Scope, after string, limit int) (paths []string, hasMore bool, err error) {
+	for {
+		clusterMap, superseded := c.clusterMap.Watch()
+		attemptContext, cancel := context.WithCancel(ctx)
+		go func() {
+			select {
+			case <-superseded:
+				cancel()
+			case <-attemptContext.Done():
+			}
+		}()
+		lister := listing.Lister{
+			Map: clusterMap, GetPeerState: c.getPeerState, Call: c.callInBackground, ReadPresence: c.readPresence,
+			// The lister asks the node again after a failed exchange.
+			OnOtherMap: func(node placement.NodeID) { go func() { _ = c.coordinator.GetExchanger().ExchangeMap(ctx, node) }() },
+		}
+		paths, hasMore, err = lister.ListEntries(attemptContext, scope, after, limit)
+		if cancel(); err == nil || ctx.Err() != nil || c.clusterMap.Get() == clusterMap {
+			return paths, hasMore, err
+		}
+	}
 }
 
 func (c *Client) getPeerState(node placement.NodeID) register.PeerState {

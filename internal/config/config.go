@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"sharevault/internal/identity"
@@ -97,6 +98,11 @@ const DefaultMessageLogDirectory = "message-logs"
 // GetMessageLogDirectory returns MessageLogDirectory or its default.
 func (c *Client) GetMessageLogDirectory() string {
 	return cmp.Or(c.MessageLogDirectory, filepath.Join(filepath.Dir(c.MapFile), DefaultMessageLogDirectory))
+}
+
+// GetMapCacheFile returns the file that keeps the latest cluster map across restarts.
+func (c *Client) GetMapCacheFile() string {
+	return strings.TrimSuffix(c.GetRevocationFile(), ".revocations") + ".map"
 }
 
 // GetRevocationFile returns RevocationFile or its default.

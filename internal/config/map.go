@@ -17,14 +17,15 @@ func LoadMap(file string) (*placement.Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read cluster map: %w", err)
 	}
-	clusterMap, err := decodeMap(data)
+	clusterMap, err := DecodeMap(data)
 	if err != nil {
 		return nil, fmt.Errorf("load cluster map %s: %w", file, err)
 	}
 	return clusterMap, nil
 }
 
-func decodeMap(data []byte) (*placement.Map, error) {
+// DecodeMap parses and validates a cluster map in JSON.
+func DecodeMap(data []byte) (*placement.Map, error) {
 	var clusterMap placement.Map
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -29,8 +30,10 @@ type Coordinator struct {
 	pool       *transport.Pool
 	// messageLog is nil unless the coordinator is from [Open].
 	messageLog *msglog.Writer
-	startedAt  time.Time
-	nodes      [][placement.GroupSize]nodeHint
+	// exchanger is nil if the map never changes.
+	exchanger *mapsync.Exchanger
+	startedAt time.Time
+	nodes     [][placement.GroupSize]nodeHint
 	// lastTimestamp is the state of the hybrid logical clock.
 	lastTimestamp         atomic.Uint64
 	readDelay, writeDelay delayEstimator
@@ -64,24 +67,34 @@ func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp 
 
 // Read runs a [register.Reader] until it finishes or ctx ends.
 func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *register.ReaderResult {
-	execution := c.newExecution(true)
-	reader := register.NewReader(execution, c.clusterMap.Get(), path, isContended)
-	execution.run(ctx, reader)
-	return reader.GetResult()
+	for {
+		execution := c.newExecution(true)
+		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
+		// A read ends unanswered before ctx only if its key range has moved.
+		if execution.run(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
+			return reader.GetResult()
+		}
+	}
 }
 
-// Write runs the [register.Writer] that newWriter returns until it finishes or ctx ends.
-func (c *Coordinator) Write(ctx context.Context, newWriter func(register.Environment) *register.Writer) register.WriterResult {
+// Write runs the [register.Writer] that newWriter returns for path, until it finishes or
+// ctx ends. A write that a map change defeated has the result of a fenced one: it did not
+// take effect, and a new command may.
+func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
 	execution := c.newExecution(false)
-	writer := newWriter(execution)
+	writer := newWriter(execution, execution.useMap(path))
 	execution.run(ctx, writer)
-	return writer.GetResult()
+	result := writer.GetResult()
+	if result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx) {
+		result.Status = register.StatusFenced
+	}
+	return result
 }
 
 // Propose runs a [register.Proposer] until it finishes or ctx ends.
 func (c *Coordinator) Propose(ctx context.Context, path string, floor register.Timestamp, getCommands func() []register.Command) *register.ProposerResult {
 	execution := c.newExecution(false)
-	proposer := register.NewProposer(execution, c.clusterMap.Get(), path, floor, getCommands)
+	proposer := register.NewProposer(execution, execution.useMap(path), path, floor, getCommands)
 	execution.run(ctx, proposer)
 	return proposer.GetResult()
 }

@@ -20,6 +20,7 @@ type execution struct {
 	startedAt   time.Time
 	done        chan struct{}
 	closeDone   sync.Once
+	mapUse
 
 	mutex     sync.Mutex
 	operation register.Operation
@@ -115,6 +116,7 @@ func (e *execution) sendMessage(message outgoingMessage) {
 			reply = nil
 		} else if messageType != protocol.TypeSubmit {
 			e.coordinator.recordRefusal(node, reply)
+			e.observeRole(node, reply)
 			e.getEstimator().addSample(time.Since(e.startedAt) - sentAt - pool.GetPeerState(node).RoundTripTime)
 		}
 		isHandled := false

@@ -16,14 +16,20 @@ import (
 )
 
 // OpenPool loads the cluster map and the credentials that settings names, and
-// returns a connection pool for them. The pool refuses replaced nodes.
-func OpenPool(settings *config.Client) (*placement.Map, *transport.Pool, error) {
+// returns a connection pool for them. The pool refuses replaced nodes, and keeps
+// the map current.
+func OpenPool(settings *config.Client) (*placement.LiveMap, *transport.Pool, error) {
 	clusterMap, credentials, err := loadFiles(settings)
 	if err != nil {
 		return nil, nil, err
 	}
 	pool, err := startPool(settings, clusterMap, credentials, nil)
-	return clusterMap.Get(), pool, err
+	if err != nil {
+		return nil, nil, err
+	}
+	exchanger := startExchanger(settings, clusterMap, credentials, pool)
+	fetchLatestMap(context.Background(), exchanger)
+	return clusterMap, pool, nil
 }
 
 // Open returns the coordinator of a client, which logs all that it sends.
@@ -41,7 +47,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 		return nil, errors.Join(err, messageLog.Close())
 	}
 	c := New(clusterMap, pool)
-	c.messageLog = messageLog
+	c.messageLog, c.exchanger = messageLog, startExchanger(settings, clusterMap, credentials, pool)
 	return c, nil
 }
 

@@ -1,8 +1,10 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -29,6 +31,8 @@ type Lister struct {
 	Map          *placement.Map
 	GetPeerState func(node placement.NodeID) register.PeerState
 	Call         func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+	// OnOtherMap, if set, receives each node that answered under another map version. It must not block.
+	OnOtherMap func(node placement.NodeID)
 	// ReadPresence reports whether path has a secret, by a linearizable read.
 	ReadPresence func(ctx context.Context, path string) (bool, error)
 }
@@ -81,7 +85,7 @@ func (l *Lister) scanNodes(ctx context.Context, request ScanRequest) (candidates
 		if err := l.Call(ctx, node, &request, reply); err != nil {
 			return nil, nil, err
 		}
-		return reply, &reply.Ranges, validateScanReply(&request, reply)
+		return reply, &reply.Ranges, cmp.Or(l.checkMapVersion(node, reply.MapVersion), validateScanReply(&request, reply))
 	}}
 	for index := range placement.RangeIndex(placement.RangeCount) {
 		call.ranges = append(call.ranges, index)
@@ -96,6 +100,17 @@ func (l *Lister) scanNodes(ctx context.Context, request ScanRequest) (candidates
 		}
 	}
 	return l.mergeReplies(request.Scope, replies, end), end, nil
+}
+
+// checkMapVersion rejects a reply under another map, whose quorums may not intersect this one's.
+func (l *Lister) checkMapVersion(node placement.NodeID, version uint64) error {
+	if version == l.Map.Version {
+		return nil
+	}
+	if l.OnOtherMap != nil {
+		l.OnOtherMap(node)
+	}
+	return fmt.Errorf("node has cluster map version %d, expected %d", version, l.Map.Version)
 }
 
 // validateScanReply also rejects a reply of a node that serves no range yet, so
@@ -208,6 +223,9 @@ func (l *Lister) probeNode(ctx context.Context, node placement.NodeID, candidate
 		request.Paths = append(request.Paths, current.path)
 	}
 	if err := l.Call(ctx, node, &request, &reply); err != nil {
+		return nil, nil, err
+	}
+	if err := l.checkMapVersion(node, reply.MapVersion); err != nil {
 		return nil, nil, err
 	}
 	if len(reply.States) != len(candidates) {

@@ -90,6 +90,7 @@ type Entry struct {
 
 // ScanReply answers a [ScanRequest].
 type ScanReply struct {
+	MapVersion uint64
 	// Ranges holds the key ranges for which the node answers as a voter.
 	Ranges  RangeSet
 	Entries []Entry
@@ -99,6 +100,7 @@ type ScanReply struct {
 
 // Code implements [codec.Message].
 func (m *ScanReply) Code(c *codec.Codec) {
+	codec.Uint(c, &m.MapVersion)
 	c.Array(m.Ranges[:])
 	codec.List(c, &m.Entries, func(entry *Entry, c *codec.Codec) {
 		c.String(&entry.Path)
@@ -139,10 +141,14 @@ type PathState struct {
 }
 
 // ProbeReply holds the state of each path of a [ProbeRequest].
-type ProbeReply struct{ States []PathState }
+type ProbeReply struct {
+	MapVersion uint64
+	States     []PathState
+}
 
 // Code implements [codec.Message].
 func (m *ProbeReply) Code(c *codec.Codec) {
+	codec.Uint(c, &m.MapVersion)
 	codec.List(c, &m.States, func(state *PathState, c *codec.Codec) {
 		c.Bool(&state.IsVoter)
 		for _, observation := range [...]*Observation{&state.Committed, &state.Latest} {

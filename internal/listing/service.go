@@ -19,18 +19,30 @@ type Service struct {
 	GetRecord func(key placement.KeyID) (register.Record, error)
 	// GetRanges returns the key ranges of which the node is a caught-up voter.
 	GetRanges func() RangeSet
+	// GetMapVersion, if set, returns the version of the node's cluster map.
+	GetMapVersion func() uint64
 }
 
-// retainCurrentRanges removes the ranges that the node has stopped serving.
-func (s *Service) retainCurrentRanges(ranges *RangeSet) {
+func (s *Service) getMapVersion() uint64 {
+	if s.GetMapVersion == nil {
+		return 0
+	}
+	return s.GetMapVersion()
+}
+
+// retainCurrentRanges removes the ranges that the node has stopped serving under mapVersion.
+func (s *Service) retainCurrentRanges(ranges *RangeSet, mapVersion uint64) {
 	for index, bits := range s.GetRanges() {
 		ranges[index] &= bits
+	}
+	if s.getMapVersion() != mapVersion {
+		*ranges = RangeSet{}
 	}
 }
 
 // HandleScan answers request. A scan from the root omits the reserved paths.
 func (s *Service) HandleScan(request *ScanRequest) (*ScanReply, error) {
-	reply := &ScanReply{Ranges: s.GetRanges()}
+	reply := &ScanReply{MapVersion: s.getMapVersion(), Ranges: s.GetRanges()}
 	err := s.Index.Scan(max(request.Start, request.Prefix), func(cursor *pathindex.Cursor) {
 		for visitCount := 0; cursor.IsValid(); visitCount++ {
 			pathBytes, presence := cursor.GetEntry()
@@ -55,13 +67,14 @@ func (s *Service) HandleScan(request *ScanRequest) (*ScanReply, error) {
 			}
 		}
 	})
-	s.retainCurrentRanges(&reply.Ranges)
+	s.retainCurrentRanges(&reply.Ranges, reply.MapVersion)
 	return reply, err
 }
 
 // HandleProbe answers request.
 func (s *Service) HandleProbe(request *ProbeRequest) (*ProbeReply, error) {
-	ranges, reply := s.GetRanges(), &ProbeReply{States: make([]PathState, len(request.Paths))}
+	reply := &ProbeReply{MapVersion: s.getMapVersion(), States: make([]PathState, len(request.Paths))}
+	ranges := s.GetRanges()
 	keys := make([]placement.KeyID, len(request.Paths))
 	for index, path := range request.Paths {
 		keys[index] = s.HashPath(path)
@@ -71,7 +84,7 @@ func (s *Service) HandleProbe(request *ProbeRequest) (*ProbeReply, error) {
 		}
 		reply.States[index] = PathState{Committed: observeProposal(&record.Committed), Latest: observeProposal(record.GetLatest())}
 	}
-	s.retainCurrentRanges(&ranges)
+	s.retainCurrentRanges(&ranges, reply.MapVersion)
 	for index, key := range keys {
 		reply.States[index].IsVoter = ranges.HasRange(key.GetRange())
 	}

@@ -42,8 +42,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	if peer.Role == identity.RoleMapServer {
 		return false
 	}
-	if messageType == protocol.TypeRevocations {
-		return true // This is how a replaced node learns that it must stop.
+	if messageType == protocol.TypeRevocations || messageType == protocol.TypeExchangeMap {
+		return true // This is how a replaced node learns that it must stop, and a new group becomes known.
 	}
 	if peer.Role == identity.RoleMonitor {
 		return messageType == protocol.TypeStatus

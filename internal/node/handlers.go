@@ -7,6 +7,7 @@ import (
 
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -90,6 +91,8 @@ func (n *node) handleRequest(request *transport.Request) {
 		})
 	case protocol.TypeBootstrap:
 		n.serveBootstrap(request)
+	case protocol.TypeExchangeMap:
+		serveTask(n, request, func(_ context.Context, offer *mapsync.Offer) (codec.Message, error) { return n.maps.HandleOffer(offer) })
 	case protocol.TypeStatus:
 		request.Reply(codec.Encode(n.getStatus()))
 	default:

@@ -40,6 +40,8 @@ type maintenanceProgress struct {
 func (n *node) startLoops(loops *sync.WaitGroup) {
 	loops.Go(func() { n.scheduler.Run(n.ctx) })
 	loops.Go(n.runSweeps)
+	loops.Go(n.runMapExchanges)
+	loops.Go(n.runInheritance)
 	loops.Go(func() {
 		n.repeatAttempts("recover the group", nil, func() (bool, error) { return false, n.catchUp.AttemptGroupRecovery(n.ctx) })
 	})

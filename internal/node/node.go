@@ -17,6 +17,7 @@ import (
 	"sharevault/internal/coordinator"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -58,6 +59,7 @@ type node struct {
 	delegate    *coordinator.Delegate
 	revocations *revocation.List
 	denylist    *revocation.Denylist
+	maps        *mapsync.Exchanger
 
 	messageLog *msglog.Writer
 	receipts   *msglog.Receipts
@@ -71,6 +73,8 @@ type node struct {
 	taskSlots chan struct{}
 	// viewChanged wakes the catch-up loop.
 	viewChanged chan struct{}
+	// mapChanged wakes the inheritance loop.
+	mapChanged chan struct{}
 	// onRepairView may be nil.
 	onRepairView func(*epochs.View)
 }
@@ -145,6 +149,9 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 			logger.Error("closing the store failed", "error", err)
 		}
 	}()
+	if err := n.loadSavedMap(); err != nil {
+		return err
+	}
 	if err := n.openMessageLog(settings, credentials); err != nil {
 		return err
 	}
@@ -162,6 +169,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
 	})
 	defer n.pool.Close()
+	n.createExchanger(credentials)
 	if err := n.startCredentialTasks(); err != nil {
 		return err
 	}
@@ -223,10 +231,12 @@ func (n *node) openReplica() error {
 }
 
 func (n *node) createServices(settings *config.Node) {
-	n.delegate = coordinator.New(n.clusterMap, n.pool).NewDelegate(n.getBallotFloor, n.learnProposal)
+	proposers := coordinator.New(n.clusterMap, n.pool)
+	proposers.SetExchanger(n.maps)
+	n.delegate = proposers.NewDelegate(n.getBallotFloor, n.learnProposal)
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
-		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Gate: n.gate, Logger: n.logger,
+		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
 		GetGenerationHint: func() uint64 { return uint64(time.Now().Unix()) },
 	})
 	n.agent = repair.NewAgent(repair.Options{

@@ -9,22 +9,34 @@ import (
 //
 // Each lookup uses the map of that moment. Code that needs two lookups to agree
 // calls [LiveMap.Get] once. A later map keeps the salt and the site of each group.
-type LiveMap struct{ current atomic.Pointer[Map] }
+type LiveMap struct{ current atomic.Pointer[installedMap] }
+
+type installedMap struct {
+	*Map
+	superseded chan struct{}
+}
 
 // NewLiveMap returns a holder of initial.
 func NewLiveMap(initial *Map) *LiveMap {
 	live := new(LiveMap)
-	live.current.Store(initial)
+	live.current.Store(&installedMap{initial, make(chan struct{})})
 	return live
 }
 
 // Get returns the latest map.
-func (l *LiveMap) Get() *Map { return l.current.Load() }
+func (l *LiveMap) Get() *Map { return l.current.Load().Map }
+
+// Watch returns the latest map, and a channel that is closed when a later one is installed.
+func (l *LiveMap) Watch() (*Map, <-chan struct{}) {
+	current := l.current.Load()
+	return current.Map, current.superseded
+}
 
 // Install replaces the map by next if that has a higher version, and reports whether it did.
 func (l *LiveMap) Install(next *Map) bool {
-	for current := l.Get(); next.Version > current.Version; current = l.Get() {
-		if l.current.CompareAndSwap(current, next) {
+	for current := l.current.Load(); next.Version > current.Version; current = l.current.Load() {
+		if l.current.CompareAndSwap(current, &installedMap{next, make(chan struct{})}) {
+			close(current.superseded)
 			return true
 		}
 	}

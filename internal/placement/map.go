@@ -53,6 +53,15 @@ type Map struct {
 	JoinVersions [][StripeCount]uint64 `json:"join_versions,omitempty"`
 	// Moves is ordered by key range, and has at most one element for each.
 	Moves []Move `json:"moves,omitempty"`
+	// Signature is nil at version 0.
+	Signature *Signature `json:"signature,omitempty"`
+}
+
+// Signature is an operator's signature of the other fields of a [Map].
+type Signature struct {
+	// Certificate is in DER form.
+	Certificate []byte `json:"certificate"`
+	Value       []byte `json:"value"`
 }
 
 // SaltSize is the length of [Map.Salt] in bytes.

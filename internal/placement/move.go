@@ -87,7 +87,7 @@ func (m *Map) KeepsRange(group GroupID, index RangeIndex) bool {
 // CreateSuccessor returns a modifiable copy of m with the next version.
 func (m *Map) CreateSuccessor() *Map {
 	next := *m
-	next.Version++
+	next.Version, next.Signature = m.Version+1, nil
 	next.Sites, next.Groups, next.Ranges = slices.Clone(m.Sites), slices.Clone(m.Groups), slices.Clone(m.Ranges)
 	next.JoinVersions, next.Moves = slices.Clone(m.JoinVersions), slices.Clone(m.Moves)
 	return &next

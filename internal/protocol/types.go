@@ -46,7 +46,9 @@ const (
 	TypeRebuildContribute Type = 62
 	TypeRebuildClose      Type = 63
 
-	TypeBootstrap Type = 96
+	TypeBootstrap   Type = 96
+	TypeExchangeMap Type = 80
+	TypeScanMoves   Type = 81
 
 	TypeScanPaths  Type = 64
 	TypeProbePaths Type = 65

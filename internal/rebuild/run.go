@@ -89,7 +89,7 @@ func Run(ctx context.Context, settings *config.Client, options Options) (*Report
 		}
 		return codec.Decode(body, reply)
 	}
-	return newRunner(options, clusterMap, credentials, call).runPasses(ctx)
+	return newRunner(options, clusterMap.Get(), credentials, call).runPasses(ctx)
 }
 
 func newRunner(options Options, clusterMap *placement.Map, credentials *identity.Credentials, call CallFunc) *runner {

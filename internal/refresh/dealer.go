@@ -93,8 +93,8 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 	if err := d.locateItems(ctx, target.Path, s); err != nil {
 		return "", err
 	}
-	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations()}
-	if target.RequiresHomes && command.Locations != (register.Locations{}) {
+	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations(d.Map)}
+	if target.RequiresHomes && command.Locations != register.GetHomeLocations(s.layout.Primaries) {
 		return OutcomeDeferred, nil
 	}
 	command.IssuedAt, command.Birth = d.NewTimestamp(0), d.NewTimestamp(s.latest.Fence)

@@ -179,7 +179,7 @@ func (h *Holder) examineRecord(request *ListRequest, key placement.KeyID, record
 	if location.PrimarySpares != (register.SpareSlots{}) {
 		candidate.Reasons |= ReasonWriterSpare
 	}
-	if location.IsHandedOff || location.WasHandedOff {
+	if location.OtherSites != 0 {
 		candidate.Reasons |= ReasonHandoff
 	}
 	for _, home := range positions[:placement.SlotsPerStripe] {

@@ -95,10 +95,7 @@ func (d *Dealer) callLocate(ctx context.Context, nodes []placement.NodeID, reque
 
 // getGroup returns the group that holds stripe.
 func (s *survey) getGroup(stripe int) placement.GroupID {
-	if location := &s.latest.Value.Locations[stripe]; location.IsHandedOff {
-		return location.HandoffGroup
-	}
-	return s.layout.Primaries[stripe]
+	return s.latest.Value.Locations[stripe].GetHolder()
 }
 
 // addHolder records the item of reply if it is the first of its slot, has the size of
@@ -119,12 +116,14 @@ func (s *survey) addHolder(node placement.NodeID, reply *LocateReply) {
 }
 
 // getLocations returns the locations of a write whose items have been on s.holders only.
-func (s *survey) getLocations() (locations register.Locations) {
+func (s *survey) getLocations(clusterMap *placement.Map) (locations register.Locations) {
 	for stripe, holders := range s.holders {
 		location, group := &locations[stripe], s.getGroup(stripe)
+		location.PrimaryGroup = s.latest.Value.Locations[stripe].PrimaryGroup
 		spares := &location.PrimarySpares
 		if s.latest.Value.Locations[stripe].IsHandedOff {
 			location.IsHandedOff, location.HandoffGroup, spares = true, group, &location.HandoffSpares
+			location.OtherSites = location.OtherSites.Add(clusterMap.GetSite(group))
 		}
 		positions := placement.GetPositions(s.layout.Key, group)
 		for slot, holder := range holders {

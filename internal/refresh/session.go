@@ -34,6 +34,7 @@ func OpenSession(settings *config.Client) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened.FetchLatestMap(context.Background())
 	return NewSession(opened), nil
 }
 
@@ -46,7 +47,7 @@ func (s *Session) Close() error { return s.coordinator.Close() }
 // GetDealer returns a dealer for the session's present cluster map.
 func (s *Session) GetDealer() *Dealer {
 	return &Dealer{
-		Map: s.coordinator.GetMap(), Call: s.callNode, RunAll: runAll, Submit: s.submitCommand,
+		Map: s.coordinator.GetMap().Get(), Call: s.callNode, RunAll: runAll, Submit: s.submitCommand,
 		NewTimestamp: s.coordinator.NewTimestamp, Random: rand.Reader, MessageLog: s.coordinator.GetMessageLog(),
 	}
 }
@@ -75,9 +76,9 @@ func (s *Session) callNode(ctx context.Context, node placement.NodeID, request p
 func (s *Session) submitCommand(ctx context.Context, path string, command register.Command) register.Status {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return s.coordinator.Write(ctx, func(environment register.Environment) *register.Writer {
+	return s.coordinator.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
 		// A contended writer runs no ballot of its own, so it needs no right to propose.
-		return register.NewWriter(environment, s.coordinator.GetMap(), path, command, nil, true)
+		return register.NewWriter(environment, clusterMap, path, command, nil, true)
 	}).Status
 }
 

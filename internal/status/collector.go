@@ -24,7 +24,7 @@ const (
 
 // Collector keeps its connections between reports.
 type Collector struct {
-	clusterMap *placement.Map
+	clusterMap *placement.LiveMap
 	pool       *transport.Pool
 	history    ScanHistory
 }
@@ -55,9 +55,10 @@ func Collect(ctx context.Context, settings *config.Client) (*Report, error) {
 func (c *Collector) Collect(ctx context.Context) (*Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	nodes := make([][placement.GroupSize]*Node, len(c.clusterMap.Groups))
+	clusterMap := c.clusterMap.Get()
+	nodes := make([][placement.GroupSize]*Node, len(clusterMap.Groups))
 	var calls errgroup.Group
-	for id := range c.clusterMap.AllNodes() {
+	for id := range clusterMap.AllNodes() {
 		calls.Go(func() error {
 			body, err := c.pool.Call(ctx, id, uint8(protocol.TypeStatus), transport.PriorityClient, nil)
 			if _, isRefused := errors.AsType[*transport.RemoteError](err); isRefused {
@@ -72,7 +73,7 @@ func (c *Collector) Collect(ctx context.Context) (*Report, error) {
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	report := NewReport(c.clusterMap, nodes)
+	report := NewReport(clusterMap, nodes)
 	c.history.RefineReport(report)
 	return report, nil
 }

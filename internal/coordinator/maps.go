@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/codec"
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/mapsync"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/transport"
+)
+
+const (
+	// fetchTimeout bounds the search for a later map at the start of a command.
+	fetchTimeout = time.Second
+	// mapRetryDelay separates the attempts of a write while a new map spreads.
+	mapRetryDelay = 20 * time.Millisecond
+)
+
+// startExchanger installs the cached map of a client, and keeps clusterMap current.
+func startExchanger(settings *config.Client, clusterMap *placement.LiveMap, credentials *identity.Credentials, pool *transport.Pool) *mapsync.Exchanger {
+	exchanger := &mapsync.Exchanger{Map: clusterMap, Credentials: credentials, Pool: pool}
+	// Without a usable cache, nodes supply the map again.
+	if document, err := os.ReadFile(settings.GetMapCacheFile()); err == nil {
+		_ = exchanger.InstallDocument(document)
+	}
+	exchanger.OnInstall = func(installed *placement.Map) {
+		_ = atomicfile.Write(settings.GetMapCacheFile(), mapsync.EncodeMap(installed))
+	}
+	pool.StartPeriodicTask(mapsync.Interval, func(ctx context.Context) {
+		_ = exchanger.ExchangeWithRandomNode(ctx) // The next exchange asks another node.
+	})
+	return exchanger
+}
+
+// SetExchanger lets c follow map changes. It must precede the first operation.
+func (c *Coordinator) SetExchanger(exchanger *mapsync.Exchanger) { c.exchanger = exchanger }
+
+// GetExchanger returns the exchanger of a coordinator from [Open].
+func (c *Coordinator) GetExchanger() *mapsync.Exchanger { return c.exchanger }
+
+// FetchLatestMap asks some nodes for a later map, and returns the latest.
+func (c *Coordinator) FetchLatestMap(ctx context.Context) *placement.Map {
+	return fetchLatestMap(ctx, c.exchanger)
+}
+
+func fetchLatestMap(ctx context.Context, exchanger *mapsync.Exchanger) *placement.Map {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	exchanger.FetchLatest(ctx)
+	return exchanger.Map.Get()
+}
+
+// mapUse is what an execution knows about the map of its operation.
+type mapUse struct {
+	clusterMap   *placement.Map
+	path         string
+	rangeVersion uint64
+	// otherVersionNode is a node that answered with another range version, or nil.
+	otherVersionNode atomic.Pointer[placement.NodeID]
+}
+
+func (u *mapUse) getRangeVersion(clusterMap *placement.Map) uint64 {
+	return clusterMap.GetRangeVersion(clusterMap.HashPath(u.path).GetRange())
+}
+
+// hasRangeMoved reports whether latest gives the path other primary groups than the operation's map.
+func (u *mapUse) hasRangeMoved(latest *placement.Map) bool {
+	return latest != u.clusterMap && u.getRangeVersion(latest) != u.rangeVersion
+}
+
+func getRole(reply codec.Message) (role register.Role, hasRole bool) {
+	switch reply := reply.(type) {
+	case *register.Vote:
+		return reply.Role, reply.IsReady
+	case *register.ReadReply:
+		return reply.Role, reply.IsReady
+	default:
+		return register.Role{}, false
+	}
+}
+
+// observeRole exchanges maps with a node whose reply has another range version than the
+// operation. It ends a read whose map is superseded, so that its caller starts again. A
+// reply alone ends nothing, because the node may be lying.
+func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
+	role, hasRole := getRole(reply)
+	if !hasRole || role.RangeVersion == e.rangeVersion || e.coordinator.exchanger == nil {
+		return
+	}
+	e.otherVersionNode.Store(new(node))
+	go func() {
+		if !e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
+			_ = e.coordinator.exchanger.ExchangeMap(context.Background(), node) // The next reply retries it.
+		}
+		if e.isRead && e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
+			e.stepOperation(e.operation.Abort)
+		}
+	}()
+}
+
+// useMap selects the latest map for the operation on path.
+func (e *execution) useMap(path string) *placement.Map {
+	clusterMap := e.coordinator.clusterMap.Get()
+	if e.clusterMap, e.path = clusterMap, path; clusterMap.JoinVersions != nil {
+		e.rangeVersion = e.getRangeVersion(clusterMap)
+	}
+	return clusterMap
+}
+
+// awaitMapChange reports whether a map change may explain the failure of a finished write,
+// and then waits briefly for the new map to spread.
+func (e *execution) awaitMapChange(ctx context.Context) bool {
+	node := e.otherVersionNode.Load()
+	if node == nil {
+		return e.hasRangeMoved(e.coordinator.clusterMap.Get())
+	}
+	_ = e.coordinator.exchanger.ExchangeMap(ctx, *node) // The next attempt meets other nodes.
+	if !e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(mapRetryDelay):
+		}
+	}
+	return true
+}

@@ -1,0 +1,172 @@
+package mapsync
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/transport"
+)
+
+const (
+	// Interval is the period of [Exchanger.ExchangeWithRandomNode].
+	Interval = 2 * time.Second
+	// exchangeTimeout bounds one exchange.
+	exchangeTimeout = 2 * time.Second
+	// surveyNodeCount is the number of nodes that [Exchanger.FetchLatest] asks at once.
+	surveyNodeCount = 8
+)
+
+// Offer is both the request and the reply of an exchange.
+type Offer struct {
+	// Version is that of the sender's map.
+	Version uint64
+	// Document is the sender's map if the receiver is known to have an earlier one.
+	Document []byte
+}
+
+// GetType implements [protocol.Request].
+func (*Offer) GetType() protocol.Type { return protocol.TypeExchangeMap }
+
+// Code implements [codec.Message].
+func (m *Offer) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Version)
+	c.Bytes(&m.Document)
+}
+
+// Exchanger keeps the map of one process current. It is safe for concurrent use.
+type Exchanger struct {
+	Map         *placement.LiveMap
+	Credentials *identity.Credentials
+	Pool        *transport.Pool
+	// Save, if set, receives each later map before it takes effect, and can prevent that.
+	Save func(document []byte) error
+	// OnInstall, if set, runs after a later map has taken effect.
+	OnInstall func(*placement.Map)
+
+	installMutex sync.Mutex
+	exchanges    singleflight.Group
+}
+
+// InstallDocument adopts the map in document if it is signed and later than the present one.
+func (e *Exchanger) InstallDocument(document []byte) error {
+	next, err := DecodeSignedMap(e.Credentials.GetAuthorities(), document)
+	if err != nil {
+		return err
+	}
+	e.installMutex.Lock()
+	defer e.installMutex.Unlock()
+	current := e.Map.Get()
+	if next.Version <= current.Version {
+		return nil
+	}
+	if err := current.CheckSuccessor(next); err != nil {
+		return err
+	}
+	if e.Save != nil {
+		if err := e.Save(EncodeMap(next)); err != nil {
+			return fmt.Errorf("save cluster map version %d: %w", next.Version, err)
+		}
+	}
+	if e.Map.Install(next); e.OnInstall != nil {
+		e.OnInstall(next)
+	}
+	return nil
+}
+
+// HandleOffer installs the map of offer, and returns this one's if the sender's is earlier.
+func (e *Exchanger) HandleOffer(offer *Offer) (*Offer, error) {
+	if len(offer.Document) > 0 && offer.Version > e.Map.Get().Version {
+		if err := e.InstallDocument(offer.Document); err != nil {
+			return nil, err
+		}
+	}
+	return e.createOffer(offer.Version), nil
+}
+
+func (e *Exchanger) createOffer(peerVersion uint64) *Offer {
+	current := e.Map.Get()
+	if current.Version <= peerVersion {
+		return &Offer{Version: current.Version}
+	}
+	return &Offer{Version: current.Version, Document: EncodeMap(current)}
+}
+
+// SendOffer sends the map to node if peerVersion is earlier, and installs a later one from
+// its reply. It returns the version that node reports.
+func (e *Exchanger) SendOffer(ctx context.Context, node placement.NodeID, peerVersion uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	offer := e.createOffer(peerVersion)
+	body, err := e.Pool.Call(ctx, node, uint8(offer.GetType()), transport.PriorityClient, codec.Encode(offer))
+	if err != nil {
+		return 0, err
+	}
+	var reply Offer
+	if err := codec.Decode(body, &reply); err != nil {
+		return 0, err
+	}
+	if len(reply.Document) > 0 && reply.Version > e.Map.Get().Version {
+		err = e.InstallDocument(reply.Document)
+	}
+	return reply.Version, err
+}
+
+// ExchangeMap leaves node and this process with the later of their maps, unless ctx ends
+// or the exchange fails. Concurrent calls for one node share an exchange.
+func (e *Exchanger) ExchangeMap(ctx context.Context, node placement.NodeID) error {
+	results := e.exchanges.DoChan(strconv.Itoa(int(node.Group)*placement.GroupSize+int(node.Member)), func() (any, error) {
+		peerVersion, err := e.SendOffer(context.Background(), node, e.Map.Get().Version)
+		if err == nil && peerVersion < e.Map.Get().Version {
+			_, err = e.SendOffer(context.Background(), node, peerVersion)
+		}
+		return nil, err
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// ExchangeWithRandomNode exchanges maps with a connected node. It does nothing if there is none.
+func (e *Exchanger) ExchangeWithRandomNode(ctx context.Context) error {
+	nodes := e.Pool.ListConnectedNodes()
+	if len(nodes) == 0 {
+		return nil
+	}
+	return e.ExchangeMap(ctx, nodes[rand.N(len(nodes))])
+}
+
+// FetchLatest exchanges maps with random nodes of the map, and returns once two have
+// answered or all have failed. It finds a later map while any of them is in the cluster.
+func (e *Exchanger) FetchLatest(ctx context.Context) {
+	nodes := slices.Collect(e.Map.AllNodes())
+	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	answerCount := 0
+	for chunk := range slices.Chunk(nodes, surveyNodeCount) {
+		results := make(chan error, len(chunk))
+		for _, node := range chunk {
+			go func() { results <- e.ExchangeMap(ctx, node) }()
+		}
+		for range chunk {
+			if <-results == nil {
+				answerCount++
+			}
+			if answerCount == 2 || ctx.Err() != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/mapsync"
+	"sharevault/internal/placement"
+	"sharevault/internal/store"
+)
+
+const (
+	// tableMap holds the latest cluster map that the node has installed.
+	tableMap store.Table = 6
+	// inheritanceStagger is how long each member leaves the other groups to the members
+	// before it. Usually one merges them, and the rest merge it inside the site.
+	inheritanceStagger = time.Second
+)
+
+// loadSavedMap installs the store's map if it is later than that of the map file. Its
+// signature was verified when it was saved, possibly under an earlier authority.
+func (n *node) loadSavedMap() error {
+	document, err := n.store.Get(tableMap, store.ID{})
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+		return nil // Catch-up restores it, as after a rollback.
+	}
+	var saved *placement.Map
+	if err == nil {
+		saved, err = config.DecodeMap(document)
+	}
+	if err == nil && saved.Version > n.clusterMap.Get().Version {
+		if err = n.clusterMap.Get().CheckSuccessor(saved); err == nil {
+			n.clusterMap.Install(saved)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("load the cluster map of the data directory: %w", err)
+	}
+	return nil
+}
+
+func (n *node) createExchanger(credentials *identity.Credentials) {
+	n.mapChanged = make(chan struct{}, 1)
+	n.maps = &mapsync.Exchanger{
+		Map: n.clusterMap, Credentials: credentials, Pool: n.pool,
+		Save: func(document []byte) error {
+			if err := n.store.Put(tableMap, store.ID{}, document); err != nil {
+				return err
+			}
+			return n.store.Sync(n.ctx)
+		},
+		OnInstall: func(installed *placement.Map) {
+			n.logger.Info("installed a cluster map", "version", installed.Version, "moves", len(installed.Moves))
+			select {
+			case n.mapChanged <- struct{}{}:
+			default:
+			}
+		},
+	}
+}
+
+func (n *node) exchangeMap(ctx context.Context, peer placement.NodeID) {
+	n.logFailure("exchange cluster maps", n.maps.ExchangeMap(ctx, peer))
+}
+
+// runMapExchanges alternates between connected nodes and a member of any group, so that a
+// map also reaches a group that shares no key range.
+func (n *node) runMapExchanges() {
+	for n.waitFor(mapsync.Interval/2, nil) {
+		n.logFailure("exchange cluster maps", n.maps.ExchangeWithRandomNode(n.ctx))
+		clusterMap := n.clusterMap.Get()
+		if group := placement.GroupID(rand.N(len(clusterMap.Groups))); n.waitFor(mapsync.Interval/2, nil) && !clusterMap.IsRemoved(group) {
+			n.exchangeMap(n.ctx, placement.NodeID{Group: group, Member: n.self.Node.Member})
+		}
+	}
+}
+
+// runInheritance makes the node a voter of each key range that its group joins.
+func (n *node) runInheritance() {
+	for n.waitFor(mapsync.Interval, n.mapChanged) {
+		if !n.catchUp.NeedsInheritance() {
+			continue
+		}
+		startedAt := time.Now()
+		n.repeatAttempts("inherit key ranges", nil, func() (bool, error) {
+			err := n.catchUp.AttemptInheritance(n.ctx, time.Since(startedAt) >= time.Duration(n.self.Node.Member)*inheritanceStagger)
+			return !n.catchUp.NeedsInheritance(), err
+		})
+	}
+}
