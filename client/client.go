@@ -168,8 +168,11 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 		case register.StatusIndeterminate:
 			return Metadata{}, &indeterminateError{path: path, command: result.Command}
 		case register.StatusFenced:
-			fence = max(fence, result.Fence+fenceMargin)
+			fence = result.Fence + fenceMargin
 		default:
+			if result.HasMapChanged {
+				continue
+			}
 			if err := c.coordinator.CheckMessageLog(); err != nil && command.Kind == register.CommandPut {
 				return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}

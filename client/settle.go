@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
 
@@ -39,8 +40,8 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 	defer cancel()
 	for {
 		// A contended writer without items passes its command to a delegate.
-		result := c.coordinator.Write(ctx, func(environment register.Environment) *register.Writer {
-			return register.NewWriter(environment, c.coordinator.GetMap(), write.path, write.command, nil, true)
+		result := c.coordinator.Write(ctx, write.path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
+			return register.NewWriter(environment, clusterMap, write.path, write.command, nil, true)
 		})
 		switch result.Status {
 		case register.StatusApplied:

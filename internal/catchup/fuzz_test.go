@@ -26,12 +26,12 @@ func FuzzMessages(f *testing.F) {
 	}
 	defer storage.Close()
 	records, err := replica.Open(replica.Options{
-		Map: clusterMap, Storage: storage, GetTime: func() time.Duration { return 0 }, OnRecordLoss: func(err error) { panic(err) },
+		Map: placement.NewLiveMap(clusterMap), Storage: storage, GetTime: func() time.Duration { return 0 }, OnRecordLoss: func(err error) { panic(err) },
 	})
 	if err != nil {
 		f.Fatal(err)
 	}
-	service := New(Options{Map: clusterMap, Replica: records, GetView: func() *View { return nil }, Sync: func(context.Context) error { return nil }})
+	service := New(Options{Map: placement.NewLiveMap(clusterMap), Replica: records, GetView: func() *View { return nil }, Sync: func(context.Context) error { return nil }})
 	useMessage := func(t *testing.T, message codec.Message) {
 		// A full write queue is the only expected error.
 		switch message := message.(type) {

@@ -77,17 +77,13 @@ func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *
 	}
 }
 
-// Write runs the [register.Writer] that newWriter returns for path, until it finishes or
-// ctx ends. A write that a map change defeated has the result of a fenced one: it did not
-// take effect, and a new command may.
+// Write runs the [register.Writer] that newWriter returns for path, until it finishes or ctx ends.
 func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
 	execution := c.newExecution(false)
 	writer := newWriter(execution, execution.useMap(path))
 	execution.run(ctx, writer)
 	result := writer.GetResult()
-	if result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx) {
-		result.Status = register.StatusFenced
-	}
+	result.HasMapChanged = result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx)
 	return result
 }
 

@@ -19,13 +19,15 @@ import (
 
 const itemsPerWrite = placement.StripeCount * placement.SlotsPerStripe
 
-// homeLocations describes a write that used no spare and no handoff group.
-var homeLocations register.Locations
+// getHomeLocations describes a write of path that used no spare and no handoff group.
+func (c *cluster) getHomeLocations(path string) register.Locations {
+	return register.GetHomeLocations(c.clusterMap.GetPrimaries(c.clusterMap.HashPath(path)))
+}
 
 // getCoordinator returns a coordinator with the client role.
 func (c *cluster) getCoordinator() *coordinator.Coordinator {
 	if c.coordinator == nil {
-		c.coordinator = coordinator.New(c.clusterMap, c.openPool(getTestPeer(identity.RoleClient)))
+		c.coordinator = coordinator.New(placement.NewLiveMap(c.clusterMap), c.openPool(getTestPeer(identity.RoleClient)))
 	}
 	return c.coordinator
 }

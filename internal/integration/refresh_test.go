@@ -193,7 +193,7 @@ func TestRefreshSelectsExposedSecrets(t *testing.T) {
 	// Members of site 0 start one after another, so repair may bind spares for other secrets too.
 	c.refreshExposedSecrets(session, secrets)
 	for path, value := range c.readValues(handedOff) {
-		if value.RefreshedAt == 0 || value.Locations != homeLocations {
+		if value.RefreshedAt == 0 || value.Locations != c.getHomeLocations(path) {
 			t.Errorf("%s has the value %+v, expected a refreshed one without history", path, value)
 		}
 	}

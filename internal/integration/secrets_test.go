@@ -103,7 +103,7 @@ func (c *cluster) createSecrets(prefix string, count, size int) secretSet {
 	waitUntil(c.t, "all items are written to their homes", func() error {
 		c.writeSecrets(c.client, remaining)
 		values := c.readValues(remaining)
-		maps.DeleteFunc(remaining, func(path string, _ []byte) bool { return values[path].Locations == homeLocations })
+		maps.DeleteFunc(remaining, func(path string, _ []byte) bool { return values[path].Locations == c.getHomeLocations(path) })
 		if len(remaining) > 0 {
 			return fmt.Errorf("%d writes used a spare or a handoff group", len(remaining))
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,14 +36,15 @@ type listingServer struct {
 func (n *node) createListingServer(dataDirectory string) {
 	n.listing = &listingServer{slot: make(chan struct{}, 1), Service: listing.Service{
 		Index: pathindex.New(dataDirectory), HashPath: n.clusterMap.HashPath, GetRecord: n.replica.GetRecord, GetRanges: n.getListedRanges,
+		GetMapVersion: func() uint64 { return n.clusterMap.Get().Version },
 	}}
 	n.replica.OnPresenceChange = n.listing.Index.SetPresence
 }
 
 func (n *node) getListedRanges() (ranges listing.RangeSet) {
-	for index, primaries := range n.clusterMap.Ranges {
-		if n.replica.IsReady() && slices.Contains(primaries[:], n.self.Node.Group) {
-			ranges.AddRange(placement.RangeIndex(index))
+	for index := range placement.RangeIndex(placement.RangeCount) {
+		if n.replica.IsReady() && n.replica.IsVoter(index) {
+			ranges.AddRange(index)
 		}
 	}
 	return ranges

@@ -120,7 +120,7 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 		checkError(t, err)
 		c.replicas[node] = &memoryReplica{records: map[placement.KeyID]register.Record{}, items: map[sharing.WriteID]register.Item{}}
 		c.services[node] = NewService(ServiceOptions{
-			Map: c.clusterMap, Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
+			Map: placement.NewLiveMap(c.clusterMap), Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
 			Sync: func(context.Context) error { return nil }, IsActive: func() bool { return true },
 			OnStore: func(placement.KeyID) {}, Logger: slog.New(slog.DiscardHandler),
 		})
@@ -174,7 +174,7 @@ func (c *memoryCluster) writeSecret(path string, version uint64) *write {
 			checkError(c.t, c.replicas[w.layout.GetNode(stripe, slot)].AddRebuiltItem(w.getItem(stripe, slot)))
 		}
 	}
-	c.commitValue(w.Key, register.Value{Version: version, WriteID: w.WriteID})
+	c.commitValue(w.Key, register.Value{Version: version, WriteID: w.WriteID, Locations: register.GetHomeLocations(w.layout.Primaries)})
 	return w
 }
 

@@ -63,11 +63,11 @@ func TestEndHandoffMovesOnlyItsWrite(t *testing.T) {
 	put.Locations[2] = StripeLocation{IsHandedOff: true, HandoffGroup: handoff, PrimarySpares: SpareSlots{1}}
 	state.Apply(&put)
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: makeWriteID(2), Stripe: 2})
-	if state.GetItemFate(item, handoff, false) != FateCurrent || state.GetItemFate(item, handoff+1, false) != FateObsolete {
+	if state.GetItemFate(item, handoff) != FateCurrent || state.GetItemFate(item, handoff+1) != FateObsolete {
 		t.Errorf("location is %+v, expected only group %d to hold the stripe", state.Locations[2], handoff)
 	}
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: put.WriteID, Stripe: 2})
-	if state.GetItemFate(item, handoff, false) != FateObsolete || state.GetItemFate(item, primary, true) != FateCurrent ||
+	if state.GetItemFate(item, handoff) != FateObsolete || state.GetItemFate(item, primary) != FateCurrent ||
 		state.Locations[2].PrimarySpares != put.Locations[2].PrimarySpares {
 		t.Errorf("location is %+v, expected the primary group with its spares", state.Locations[2])
 	}
@@ -90,7 +90,7 @@ func TestCommandsApplyAtMostOnce(t *testing.T) {
 			}
 			for other, birth := range births {
 				item := &ItemHeader{WriteID: makeWriteID(uint64(other) + 1), Birth: Timestamp(birth) * decisionRetention}
-				fate := state.GetItemFate(item, 0, true)
+				fate := state.GetItemFate(item, 0)
 				if (isApplied[other] || isObsolete[other]) && fate == FateUndecided {
 					t.Fatalf("the items of command %d became undecided again", other)
 				}

@@ -12,24 +12,24 @@ import (
 // listSampleMessages returns each wire and disk type with every field set.
 func listSampleMessages() []codec.Message {
 	ballot, key, writeID := Ballot{Time: 1 << 50, Proposer: 1 << 63}, placement.KeyID{1, 15: 2}, sharing.WriteID{3, 15: 4}
-	locations := Locations{{PrimarySpares: SpareSlots{1, 2, 64}}, 3: {IsHandedOff: true, HandoffGroup: 300, HandoffSpares: SpareSlots{4, 8, 16}}}
+	locations := Locations{{PrimarySpares: SpareSlots{1, 2, 64}}, 3: {PrimaryGroup: 200, OtherSites: 1 << 63, IsHandedOff: true, HandoffGroup: 300, HandoffSpares: SpareSlots{4, 8, 16}}}
 	value := Value{Version: 5, WriteID: writeID, CreatedAt: 6, DeletedAt: 7, Locations: locations}
 	proposal := Proposal{Ballot: ballot, State: State{Value: value, Fence: 8, Decisions: []Decision{{Tag: 9, Birth: 10, Version: 11, IsConflict: true}}}}
 	voter := Voter{Epoch: placement.Epoch{Number: 12, Nonce: 13}, Generations: Generations{14, 15, 16, 17}}
 	prepare := PrepareRequest{Path: "a/b", Ballot: ballot, IsDeferential: true}
 	item := Item{ItemHeader: ItemHeader{Key: key, WriteID: writeID, Birth: 18, Stripe: 3, Slot: 6}, Digests: sharing.StripeDigests{{19}, 6: {20}}, Data: []byte{21}}
-	command := Command{Kind: CommandEndHandoff, WriteID: writeID, Birth: 22, IssuedAt: 23, HasCondition: true, ExpectedVersion: 24, Locations: locations, Stripe: 3}
+	command := Command{Kind: CommandEndHandoff, WriteID: writeID, Birth: 22, IssuedAt: 23, HasCondition: true, ExpectedVersion: 24, Locations: locations, Stripe: 3, Target: locations[3]}
 	return []codec.Message{
 		&prepare, &item,
 		&StoreRequest{PrepareRequest: prepare, Item: item},
 		&AcceptRequest{Path: "a/b", Proposal: proposal},
-		&Vote{Voter: voter, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal},
+		&Vote{Voter: voter, Role: Role{RangeVersion: 27, IsJoining: true}, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal},
 		&CommitNotice{Path: "a/b", Ballot: ballot, State: &proposal.State},
 		&WithdrawNotice{Path: "a/b", Ballot: ballot},
 		&SubmitRequest{Path: "a/b", Command: command},
 		&SubmitReply{Outcome: Outcome{Status: StatusFenced, Version: 25}, Ballot: ballot, Value: value, Fence: 26},
 		&ReadRequest{Key: key, WriteID: writeID, MissingSlots: 15, NeedsState: true},
-		&ReadReply{
+		&ReadReply{Role: Role{RangeVersion: 27, IsJoining: true},
 			Voter: voter, IsReady: true, Floor: ballot, CommittedBallot: Ballot{Time: 27, Proposer: 28}, Committed: value, Accepted: &proposal,
 			Shares: []Share{{WriteID: writeID, Stripe: 3, Slot: 3, Data: []byte{29}}},
 		},

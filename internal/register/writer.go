@@ -34,6 +34,9 @@ type Writer struct {
 type WriterResult struct {
 	Outcome
 	Fence Timestamp
+	// HasMapChanged is set by the writer's caller if a map change may have caused a
+	// refusal, so that a new attempt may succeed.
+	HasMapChanged bool
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
 	// Command includes the locations of the items, so that it can be submitted again.

@@ -35,16 +35,16 @@ func TestHelperContributesOnlyToTheRequestersOwnSlot(t *testing.T) {
 	storage, err := store.Open(store.Options{Directory: t.TempDir(), FS: storetest.NewFS()})
 	checkError(err)
 	defer storage.Close()
-	records, err := replica.Open(replica.Options{Map: clusterMap, Self: self, Storage: storage, GetTime: func() time.Duration { return 0 }})
+	records, err := replica.Open(replica.Options{Map: placement.NewLiveMap(clusterMap), Self: self, Storage: storage, GetTime: func() time.Duration { return 0 }})
 	checkError(err)
 	split, err := sharing.SplitSecret(rand.Reader, path, writeID, []byte("secret"))
 	checkError(err)
-	state := register.State{Value: register.Value{Version: 1, WriteID: writeID}}
+	state := register.State{Value: register.Value{Version: 1, WriteID: writeID, Locations: register.GetHomeLocations(layout.Primaries)}}
 	checkError(records.MergeRecord(&register.Record{Path: path, Committed: register.Proposal{Ballot: register.Ballot{Time: 1}, State: state}}))
 	checkError(records.AddRebuiltItem(&register.Item{
 		ItemHeader: register.ItemHeader{Key: layout.Key, WriteID: writeID, Slot: 1}, Digests: split.Digests[0], Data: split.Items[0][1],
 	}))
-	helper := session{Agent: NewAgent(Options{Map: clusterMap, Self: self, Replica: records}), view: &View{
+	helper := session{Agent: NewAgent(Options{Map: placement.NewLiveMap(clusterMap), Self: self, Replica: records}), view: &View{
 		Epoch: placement.Epoch{Number: 1}, Members: placement.AllMembers, Keys: constantKeys{},
 	}}
 	slots, _ := sharing.ChooseHelpers(0, 0, 0b11110, 0)

@@ -69,7 +69,7 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 	requireNoError(b, err)
 	heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
 	n := &benchmarkNode{directory: *benchmarkDirectory}
-	n.options = replica.Options{Map: clusterMap, Pieces: pieceCipher{aead}, GetTime: func() time.Duration { return 0 }}
+	n.options = replica.Options{Map: placement.NewLiveMap(clusterMap), Pieces: pieceCipher{aead}, GetTime: func() time.Duration { return 0 }}
 	if n.directory == "" {
 		n.directory = b.TempDir()
 	}

@@ -1,23 +1,26 @@
 package replica
 
 import (
+	"slices"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
 
-// getRole needs a clusterMap that was read with the key's range locked. A donor installs a new map
+// getRole needs a clusterMap that was read with the range locked. A donor installs a new map
 // before it locks a range, so a vote under the old one is part of what it donates.
-func (r *Replica) getRole(clusterMap *placement.Map, key placement.KeyID) (role register.Role, isVoter bool) {
-	stripe, isPrimary := clusterMap.FindStripe(key, r.Self.Group)
-	role.RangeVersion = clusterMap.GetRangeVersion(key.GetRange())
-	role.IsJoining = isPrimary && clusterMap.GetJoinVersion(key.GetRange(), stripe) > r.inheritedVersion.Load()
-	return role, isPrimary && !role.IsJoining
+func (r *Replica) getRole(clusterMap *placement.Map, index placement.RangeIndex) (role register.Role, isVoter bool) {
+	stripe := slices.Index(clusterMap.Ranges[index][:], r.Self.Group)
+	role.RangeVersion = clusterMap.GetRangeVersion(index)
+	role.IsJoining = stripe >= 0 && clusterMap.GetJoinVersion(index, stripe) > r.inheritedVersion.Load()
+	return role, stripe >= 0 && !role.IsJoining
 }
 
-// GetRole returns the role with which the node would answer for key.
-func (r *Replica) GetRole(key placement.KeyID) register.Role {
-	role, _ := r.getRole(r.Map.Get(), key)
-	return role
+// IsVoter reports whether the node's group is a primary group of a key range, and the
+// node has inherited its votes.
+func (r *Replica) IsVoter(index placement.RangeIndex) bool {
+	_, isVoter := r.getRole(r.Map.Get(), index)
+	return isVoter
 }
 
 // GetInheritedVersion returns the highest argument of [Replica.MarkInherited] in this life.

@@ -21,7 +21,7 @@ type voteFunc func(state *keyState, record *register.Record, vote *register.Vote
 func (r *Replica) castVote(key placement.KeyID, path string, needsActiveEpoch bool, apply voteFunc, reply func(*register.Vote)) {
 	keys := r.lockRange(key)
 	clusterMap := r.Map.Get()
-	role, isVoter := r.getRole(clusterMap, key)
+	role, isVoter := r.getRole(clusterMap, key.GetRange())
 	voter, isActive := r.getVoter(clusterMap, key)
 	vote, err := &register.Vote{Voter: voter, Role: role, IsReady: true}, errNotReady
 	if r.IsReady() && !voter.Epoch.IsZero() && (isActive || !needsActiveEpoch) {
@@ -193,6 +193,6 @@ func (r *Replica) readRecord(request *register.ReadRequest) *register.ReadReply 
 		voter, _ = r.getVoter(clusterMap, request.Key)
 	}
 	reply := register.NewReadReply(&state.record, request, voter)
-	reply.Role, _ = r.getRole(clusterMap, request.Key)
+	reply.Role, _ = r.getRole(clusterMap, request.Key.GetRange())
 	return reply
 }

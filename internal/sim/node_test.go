@@ -50,6 +50,7 @@ type node struct {
 	promised placement.Epoch
 	member   *memberDriver
 
+	liveMap *placement.LiveMap
 	replica *replica.Replica
 	catchUp *catchup.Service
 	agent   *repair.Agent
@@ -110,8 +111,9 @@ func (m *machine) crashNode() {
 func (n *node) createServices() {
 	w, startedAt := n.world, n.world.now
 	var err error
+	n.liveMap = placement.NewLiveMap(w.clusterMap)
 	n.replica, err = replica.Open(replica.Options{
-		Map: w.clusterMap, Self: n.identity, Storage: w.bug.wrapStorage(&n.machine.disk), Pieces: plaintextCipher{},
+		Map: n.liveMap, Self: n.identity, Storage: w.bug.wrapStorage(&n.machine.disk), Pieces: plaintextCipher{},
 		GetTime: func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) },
 		GetEpoch: func() (placement.Epoch, bool) {
 			if n.view == nil {
@@ -129,12 +131,12 @@ func (n *node) createServices() {
 	})
 	requireNoError(err)
 	n.catchUp = catchup.New(catchup.Options{
-		Map: w.clusterMap, Self: n.identity, Replica: n.replica, Life: n.lifeID, GetView: n.getCatchUpView,
+		Map: n.liveMap, Self: n.identity, Replica: n.replica, Life: n.lifeID, GetView: n.getCatchUpView,
 		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, Logger: slog.New(slog.DiscardHandler),
 		GetGenerationHint: func() uint64 { return uint64(n.getWallClock() / time.Second) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
-		Map: w.clusterMap, Self: n.identity, Replica: n.replica, GetView: w.bug.wrapGetView(n.getRepairView),
+		Map: n.liveMap, Self: n.identity, Replica: n.replica, GetView: w.bug.wrapGetView(n.getRepairView),
 		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, IsReachable: n.isReachable, Random: w.entropy,
 		Submit: func(_ context.Context, path string, command register.Command) (isApplied bool) {
 			n.awaitCallback(func(callback func()) {

@@ -9,6 +9,9 @@ import (
 
 // Report is the state of a cluster.
 type Report struct {
+	MapVersion uint64 `json:"map_version"`
+	// MovingRangeCount counts the key ranges with an unfinished move.
+	MovingRangeCount int `json:"moving_ranges"`
 	// IsServing is true if every group has an active epoch of exactly its
 	// reachable nodes, and all of them have caught up.
 	IsServing bool `json:"is_serving"`
@@ -46,9 +49,13 @@ type Group struct {
 
 // NewReport judges the replies of the nodes, by group and member.
 func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *Report {
-	report := &Report{IsServing: true, IsHealthy: true, NodeCount: len(nodes) * placement.GroupSize}
+	report := &Report{IsServing: true, IsHealthy: true, MapVersion: clusterMap.Version, MovingRangeCount: len(clusterMap.Moves)}
 	for index := range nodes {
 		id := placement.GroupID(index)
+		if clusterMap.IsRemoved(id) {
+			continue
+		}
+		report.NodeCount += placement.GroupSize
 		group := Group{ID: id, Site: clusterMap.Sites[clusterMap.GetSite(id)].Name, Members: []int{}, Nodes: nodes[index]}
 		group.SiteIndex = clusterMap.GetSite(id)
 		group.Region = clusterMap.Sites[group.SiteIndex].Region

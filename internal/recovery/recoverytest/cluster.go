@@ -90,7 +90,7 @@ func (c *Cluster) getReplica(node placement.NodeID) *replica.Replica {
 	c.checkError(err)
 	c.stores = append(c.stores, storage)
 	opened, err := replica.Open(replica.Options{
-		Map: c.Map, Self: node, Storage: storage,
+		Map: placement.NewLiveMap(c.Map), Self: node, Storage: storage,
 		GetEpoch: func() (placement.Epoch, bool) { return placement.Epoch{Number: 1}, true },
 		GetTime:  func() time.Duration { return 0 },
 		OnCommit: func(placement.KeyID, replica.Stripe, bool) {},
@@ -131,6 +131,7 @@ func (c *Cluster) NewCommand(kind register.CommandKind) register.Command {
 func (c *Cluster) Accept(path string, previous register.State, command register.Command, voters []placement.NodeID) register.Proposal {
 	c.clock++
 	proposal := register.Proposal{Ballot: register.Ballot{Time: c.clock}, State: previous}
+	command.Locations = register.GetHomeLocations(c.Map.GetPrimaries(c.Map.HashPath(path)))
 	proposal.State.Apply(&command)
 	for _, node := range voters {
 		c.getReplica(node).HandleAccept(&register.AcceptRequest{Path: path, Proposal: proposal}, func(*register.Vote) {})
