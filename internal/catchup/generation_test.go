@@ -29,10 +29,10 @@ func recoverEmptyGroup(t *testing.T, life uint64, getLife func(placement.NodeID)
 	storage, err := store.Open(store.Options{Directory: t.TempDir()})
 	checkError(err)
 	defer func() { checkError(storage.Close()) }()
-	local, err := replica.Open(replica.Options{Map: clusterMap, Storage: storage})
+	local, err := replica.Open(replica.Options{Map: placement.NewLiveMap(clusterMap), Storage: storage})
 	checkError(err)
 	service := catchup.New(catchup.Options{
-		Map: clusterMap, Replica: local, Life: life, Sync: storage.Sync, Logger: slog.New(slog.DiscardHandler),
+		Map: placement.NewLiveMap(clusterMap), Replica: local, Life: life, Sync: storage.Sync, Logger: slog.New(slog.DiscardHandler),
 		GetView:           func() *catchup.View { return &catchup.View{Members: placement.AllMembers} },
 		GetGenerationHint: func() uint64 { return 1_800_000_000 },
 		RunAll: func(count int, task func(int)) {

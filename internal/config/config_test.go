@@ -112,8 +112,8 @@ func TestSaveAndLoadMap(t *testing.T) {
 		"format version 2":       strings.Replace(valid, `"format_version": 1`, `"format_version": 2`, 1),
 		"groups[1].addresses[2]": strings.Replace(valid, ":7102", "", 1),
 	} {
-		if _, err := decodeMap([]byte(content)); err == nil || !strings.Contains(err.Error(), expectedError) {
-			t.Errorf("decodeMap = %v, expected %q", err, expectedError)
+		if _, err := DecodeMap([]byte(content)); err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("DecodeMap = %v, expected %q", err, expectedError)
 		}
 	}
 }
@@ -126,8 +126,8 @@ func FuzzDecodeFiles(f *testing.F) {
 		if DecodeDocument(data, &document) == nil && document.FormatVersion != FormatVersion {
 			t.Errorf("decodeDocument accepted format_version %d", document.FormatVersion)
 		}
-		if clusterMap, err := decodeMap(data); err == nil && len(clusterMap.Ranges) != placement.RangeCount {
-			t.Errorf("decodeMap accepted %d key ranges", len(clusterMap.Ranges))
+		if clusterMap, err := DecodeMap(data); err == nil && len(clusterMap.Ranges) != placement.RangeCount {
+			t.Errorf("DecodeMap accepted %d key ranges", len(clusterMap.Ranges))
 		}
 	})
 }

@@ -26,8 +26,8 @@ func (c *cluster) runWriter(ctx context.Context, path string, value []byte, birt
 	command := register.Command{Kind: register.CommandPut, WriteID: sharing.WriteID(generateValue(len(sharing.WriteID{}))), Birth: timestamp, IssuedAt: timestamp}
 	split, err := sharing.SplitSecret(rand.Reader, path, command.WriteID, c.loadWriterKeys().SealValue(path, command.WriteID, value))
 	checkError(c.t, err)
-	return c.getCoordinator().Write(ctx, func(environment register.Environment) *register.Writer {
-		return register.NewWriter(wrap(environment), c.clusterMap, path, command, split, false)
+	return c.getCoordinator().Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
+		return register.NewWriter(wrap(environment), clusterMap, path, command, split, false)
 	})
 }
 

@@ -40,7 +40,7 @@ func OpenOperator(settings *config.Client) (*Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Operator{settings: settings, clusterMap: clusterMap, pool: pool, credentials: pool.GetCredentials()}
+	o := &Operator{settings: settings, clusterMap: clusterMap.Get(), pool: pool, credentials: pool.GetCredentials()}
 	if peer := o.credentials.GetPeer(); peer.Role != identity.RoleOperator {
 		err = fmt.Errorf("%w: certificate names %v, expected an operator", client.ErrPermissionDenied, peer)
 	} else {

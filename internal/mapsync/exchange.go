@@ -2,6 +2,7 @@ package mapsync
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -49,6 +50,8 @@ type Exchanger struct {
 	Map         *placement.LiveMap
 	Credentials *identity.Credentials
 	Pool        *transport.Pool
+	// IsRevoked, if set, reports whether the certificate of a signer is revoked.
+	IsRevoked func(identity.Peer, *x509.Certificate) bool
 	// Save, if set, receives each later map before it takes effect, and can prevent that.
 	Save func(document []byte) error
 	// OnInstall, if set, runs after a later map has taken effect.
@@ -63,6 +66,11 @@ func (e *Exchanger) InstallDocument(document []byte) error {
 	next, err := DecodeSignedMap(e.Credentials.GetAuthorities(), document)
 	if err != nil {
 		return err
+	}
+	if e.IsRevoked != nil {
+		if signer, certificate, err := parseSigner(e.Credentials.GetAuthorities(), next); err != nil || e.IsRevoked(signer, certificate) {
+			return fmt.Errorf("signer %v of cluster map version %d is revoked", signer, next.Version)
+		}
 	}
 	e.installMutex.Lock()
 	defer e.installMutex.Unlock()

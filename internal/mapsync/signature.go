@@ -39,19 +39,27 @@ func SignMap(operator *identity.Credentials, clusterMap *placement.Map) {
 	clusterMap.Signature = &placement.Signature{Certificate: certificate.Leaf.Raw, Value: signature}
 }
 
-// VerifyMap returns an error unless an operator of authorities signed clusterMap. The
-// operator's certificate may have expired, because a map stays in use for years.
-func VerifyMap(authorities *x509.CertPool, clusterMap *placement.Map) error {
+func parseSigner(authorities *x509.CertPool, clusterMap *placement.Map) (identity.Peer, *x509.Certificate, error) {
 	if clusterMap.Signature == nil {
-		return errors.New("cluster map has no signature")
+		return identity.Peer{}, nil, errors.New("cluster map has no signature")
 	}
 	certificate, err := x509.ParseCertificate(clusterMap.Signature.Certificate)
 	if err != nil {
-		return fmt.Errorf("parse the certificate of the cluster map's signer: %w", err)
+		return identity.Peer{}, nil, fmt.Errorf("parse the certificate of the cluster map's signer: %w", err)
 	}
 	signer, err := identity.VerifyIssuer(authorities, certificate)
 	if err != nil {
-		return fmt.Errorf("verify the certificate of the cluster map's signer: %w", err)
+		return identity.Peer{}, nil, fmt.Errorf("verify the certificate of the cluster map's signer: %w", err)
+	}
+	return signer, certificate, nil
+}
+
+// VerifyMap returns an error unless an operator of authorities signed clusterMap. The
+// operator's certificate may have expired, because a map stays in use for years.
+func VerifyMap(authorities *x509.CertPool, clusterMap *placement.Map) error {
+	signer, certificate, err := parseSigner(authorities, clusterMap)
+	if err != nil {
+		return err
 	}
 	if signer.Role != identity.RoleOperator {
 		return fmt.Errorf("signer of the cluster map is %v, expected the role %v", signer, identity.RoleOperator)

@@ -25,7 +25,7 @@ func newTestNode(t testing.TB) *node {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &node{clusterMap: clusterMap}
+	return &node{clusterMap: placement.NewLiveMap(clusterMap)}
 }
 
 func TestOnlyPrimaryAndHandoffGroupsPropose(t *testing.T) {

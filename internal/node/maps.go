@@ -47,7 +47,7 @@ func (n *node) loadSavedMap() error {
 func (n *node) createExchanger(credentials *identity.Credentials) {
 	n.mapChanged = make(chan struct{}, 1)
 	n.maps = &mapsync.Exchanger{
-		Map: n.clusterMap, Credentials: credentials, Pool: n.pool,
+		Map: n.clusterMap, Credentials: credentials, Pool: n.pool, IsRevoked: n.denylist.IsCertificateRevoked,
 		Save: func(document []byte) error {
 			if err := n.store.Put(tableMap, store.ID{}, document); err != nil {
 				return err

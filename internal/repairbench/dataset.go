@@ -75,7 +75,7 @@ func (s *secret) getRecord() *register.Record {
 	return &register.Record{Path: s.path, Committed: register.Proposal{
 		Ballot: register.Ballot{Time: s.birth, Proposer: proposer},
 		State: register.State{
-			Value:     register.Value{Version: 1, WriteID: s.writeID, CreatedAt: s.birth},
+			Value:     register.Value{Version: 1, WriteID: s.writeID, CreatedAt: s.birth, Locations: register.GetHomeLocations(s.layout.Primaries)},
 			Decisions: []register.Decision{{Tag: proposer, Birth: s.birth, Version: 1}},
 		},
 	}}

@@ -58,7 +58,7 @@ func openDisk(ctx context.Context, clusterMap *placement.Map, settings *config.N
 		return nil, err
 	}
 	disk.replica, err = replica.Open(replica.Options{
-		Map: clusterMap, Self: credentials.GetPeer().Node, Storage: disk.store, Pieces: pieces, GetTime: func() time.Duration { return 0 },
+		Map: placement.NewLiveMap(clusterMap), Self: credentials.GetPeer().Node, Storage: disk.store, Pieces: pieces, GetTime: func() time.Duration { return 0 },
 	})
 	if err != nil {
 		return nil, errors.Join(err, disk.store.Close())

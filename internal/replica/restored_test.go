@@ -25,7 +25,7 @@ func TestProposalFromAnEarlierLifeIsNoVote(t *testing.T) {
 	defer func() { checkError(storage.Close()) }()
 	startLife := func() *replica.Replica {
 		life, err := replica.Open(replica.Options{
-			Map: clusterMap, Storage: storage, GetTime: func() time.Duration { return 0 },
+			Map: placement.NewLiveMap(clusterMap), Storage: storage, GetTime: func() time.Duration { return 0 },
 			GetEpoch: func() (placement.Epoch, bool) { return placement.Epoch{Number: 1}, true },
 		})
 		checkError(err)
