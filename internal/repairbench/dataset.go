@@ -41,6 +41,7 @@ func newMap(addresses []string) (*placement.Map, error) {
 // secret is a function of its index, so each machine can seed its own members and
 // a reader can verify any share.
 type secret struct {
+	primaries [placement.StripeCount]placement.GroupID
 	path      string
 	key       placement.KeyID
 	stripe    int
@@ -57,6 +58,7 @@ func getSecret(clusterMap *placement.Map, index int) *secret {
 	for attempt, isPrimary := int64(0), false; !isPrimary; attempt++ {
 		s.path = string(strconv.AppendInt(prefix, attempt, 10))
 		s.key = clusterMap.HashPath(s.path)
+		s.primaries = clusterMap.GetPrimaries(s.key)
 		s.stripe, isPrimary = clusterMap.FindStripe(s.key, measuredGroup)
 	}
 	s.positions, s.seed = placement.GetPositions(s.key, measuredGroup), sha256.Sum256([]byte(s.path))
@@ -75,7 +77,7 @@ func (s *secret) getRecord() *register.Record {
 	return &register.Record{Path: s.path, Committed: register.Proposal{
 		Ballot: register.Ballot{Time: s.birth, Proposer: proposer},
 		State: register.State{
-			Value:     register.Value{Version: 1, WriteID: s.writeID, CreatedAt: s.birth, Locations: register.GetHomeLocations(s.layout.Primaries)},
+			Value:     register.Value{Version: 1, WriteID: s.writeID, CreatedAt: s.birth, Locations: register.GetHomeLocations(s.primaries)},
 			Decisions: []register.Decision{{Tag: proposer, Birth: s.birth, Version: 1}},
 		},
 	}}
