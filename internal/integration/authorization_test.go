@@ -288,14 +288,18 @@ func TestNodeCertificateIsLimitedToItsDuties(t *testing.T) {
 		c.verifyFailure(partner, receiver, &repair.Envelope{Type: messageType}, denialMessage)
 	}
 
-	// Only the holder of a slot in a handoff group may store it, and only at its home.
-	withBallot := c.createStoreRequest(path, 0, 0)
-	withBallot.Ballot = newBallot()
-	c.verifyFailure(handoffHolder, receiver, withBallot, denialMessage)
-	c.verifyFailure(handoffHolder, layout.GetNode(0, 1), c.createStoreRequest(path, 0, 1), denialMessage)
-	c.verifyFailure(handoffHolder, layout.GetNode(0, placement.SlotsPerStripe), c.createStoreRequest(path, 0, 0), denialMessage)
-	c.verifyFailure(partner, receiver, c.createStoreRequest(path, 0, 0), denialMessage)
-	c.callForReply(handoffHolder, receiver, c.createStoreRequest(path, 0, 0), new(register.Vote))
+	// Only the holder of a slot in a handoff group may store it, and only at its home,
+	// once that knows of the handoff.
+	returned, otherSlot := c.createStoreRequest(path, 0, 0), c.createStoreRequest(path, 0, 1)
+	c.verifyFailure(handoffHolder, receiver, returned, denialMessage)
+	c.announceHandoff(handoffHolder, path, returned.Item.WriteID, handoffGroup)
+	withBallot := *returned
+	withBallot.Ballot, otherSlot.Item.WriteID = newBallot(), returned.Item.WriteID
+	c.verifyFailure(handoffHolder, receiver, &withBallot, denialMessage)
+	c.verifyFailure(handoffHolder, layout.GetNode(0, 1), otherSlot, denialMessage)
+	c.verifyFailure(handoffHolder, layout.GetNode(0, placement.SlotsPerStripe), returned, denialMessage)
+	c.verifyFailure(partner, receiver, returned, denialMessage)
+	c.callForReply(handoffHolder, receiver, returned, new(register.Vote))
 
 	// Records go only to the primary groups of their range.
 	compare := &catchup.CompareRequest{Ranges: []catchup.RangeDigest{{Index: layout.Key.GetRange()}}}

@@ -26,6 +26,7 @@ func (c *cluster) replaceValue(path string, writeID sharing.WriteID, content []b
 	pool := c.openPeerPool(getNodePeer(spare))
 	split, err := sharing.SplitSecret(rand.Reader, path, writeID, content)
 	checkError(c.t, err)
+	c.announceHandoff(pool, path, writeID, group)
 	for stripe, items := range split.Items {
 		for slot, data := range items {
 			header := register.ItemHeader{Key: layout.Key, WriteID: writeID, Birth: ballot.Time, Stripe: uint8(stripe), Slot: sharing.Slot(slot)}
@@ -35,7 +36,22 @@ func (c *cluster) replaceValue(path string, writeID sharing.WriteID, content []b
 			}, new(register.Vote))
 		}
 	}
-	notice := &register.CommitNotice{Path: path, Ballot: ballot, State: &register.State{Value: register.Value{Version: 2, WriteID: writeID}}}
+	c.announceValue(pool, path, register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)})
+}
+
+// announceHandoff has the voters of path expect each stripe of writeID from group.
+func (c *cluster) announceHandoff(pool *transport.Pool, path string, writeID sharing.WriteID, group placement.GroupID) {
+	value := register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)}
+	for stripe := range value.Locations {
+		value.Locations[stripe].IsHandedOff, value.Locations[stripe].HandoffGroup = true, group
+	}
+	c.announceValue(pool, path, value)
+}
+
+// announceValue tells the voters of path that value is chosen.
+func (c *cluster) announceValue(pool *transport.Pool, path string, value register.Value) {
+	layout := c.getLayout(path)
+	notice := &register.CommitNotice{Path: path, Ballot: newBallot(), State: &register.State{Value: value}}
 	for _, primary := range layout.Primaries {
 		for _, voter := range listSiteNodes(int(primary)) {
 			pool.Notify(voter, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
@@ -89,6 +105,7 @@ func TestHomeRefusesAReturnThatDiffersFromItsItem(t *testing.T) {
 	first.Item.Birth = newBallot().Time
 	second.Item.ItemHeader = first.Item.ItemHeader
 	second.Item.Digests[0] = sharing.HashItem(second.Item.WriteID, 0, 0, second.Item.Data)
+	c.announceHandoff(pool, path, first.Item.WriteID, group)
 	for index, request := range []*register.StoreRequest{first, second, first} {
 		var vote register.Vote
 		if c.callForReply(pool, layout.GetNode(0, 0), request, &vote); vote.IsReady != (request == first) {

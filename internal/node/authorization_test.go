@@ -32,8 +32,8 @@ func TestOnlyPrimaryAndHandoffGroupsPropose(t *testing.T) {
 	n := newTestNode(t)
 	key := n.clusterMap.HashPath(testPath)
 	primaries := n.clusterMap.GetPrimaries(key)
-	permitted := append(n.clusterMap.ListHandoffGroups(key), primaries[:]...)
-	for group := range placement.GroupID(len(n.clusterMap.Groups)) {
+	permitted := append(n.clusterMap.Get().ListHandoffGroups(key), primaries[:]...)
+	for group := range placement.GroupID(len(n.clusterMap.Get().Groups)) {
 		peer := &identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{Group: group}, Incarnation: 1}
 		for _, message := range []codec.Message{
 			&register.PrepareRequest{Path: testPath}, &register.AcceptRequest{Path: testPath},

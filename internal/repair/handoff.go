@@ -63,11 +63,16 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 		task := returning[index]
 		task.finding.HasProgressed = false
 		record, err := s.Replica.GetRecord(task.status.Key)
-		if err == nil && copyCounts[task.finding] == placement.SlotsPerStripe {
-			s.Submit(ctx, record.Path, register.Command{
-				Kind: register.CommandEndHandoff, WriteID: task.status.Stripe.WriteID, Stripe: task.status.Stripe.Index,
-				Target: register.StripeLocation{PrimaryGroup: task.status.Stripe.PrimaryGroup},
-			})
+		if err == nil {
+			// A home refuses an item unless it knows of the handoff. An empty ballot informs
+			// it, or shows this group that the handoff is over.
+			command := register.Command{Kind: register.CommandFence}
+			if stripe := &task.status.Stripe; copyCounts[task.finding] == placement.SlotsPerStripe {
+				command = register.Command{
+					Kind: register.CommandEndHandoff, WriteID: stripe.WriteID, Stripe: stripe.Index, Target: register.StripeLocation{PrimaryGroup: stripe.PrimaryGroup},
+				}
+			}
+			s.Submit(ctx, record.Path, command)
 			// The result must be in this node's record, from which the other members
 			// learn it. A full disk can prevent that after a successful ballot.
 			_, isHeld := s.Replica.GetStripe(task.status.Key)

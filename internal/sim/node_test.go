@@ -206,6 +206,10 @@ func (n *node) handleRequest(x *exchange) {
 	case protocol.TypeRead:
 		n.serveRead(x, decodeRequest[register.ReadRequest](x))
 	case protocol.TypeStore:
+		if x.caller.incarnation != 0 && !n.replica.AwaitsItem(&decodeRequest[register.StoreRequest](x).Item.ItemHeader, x.caller.identity.Group) {
+			w.sendReply(x, nil)
+			return
+		}
 		serveVote(n, x, n.replica.HandleStore)
 	case protocol.TypePrepare:
 		serveVote(n, x, n.replica.HandlePrepare)
