@@ -138,7 +138,7 @@ func (s *Service) prefetchRecords(ctx context.Context, members placement.MemberS
 	parts := make([][]placement.RangeIndex, len(donors))
 	rangeCount := 0
 	for _, index := range s.allRanges {
-		if slices.Contains(s.Map.Ranges[index][:], s.Self.Group) {
+		if slices.Contains(s.Map.Get().Ranges[index][:], s.Self.Group) {
 			parts[rangeCount%len(parts)], rangeCount = append(parts[rangeCount%len(parts)], index), rangeCount+1
 		}
 	}
