@@ -2,8 +2,8 @@
 // only, so none of it, and none of its seeded bugs, can be part of a binary.
 //
 // One seed selects a cluster of 4 or 5 sites, a workload and a fault schedule, and
-// runs the production register, replica, catch-up, repair and membership state
-// machines on one thread under virtual time. The simulation supplies the network,
+// runs the production register, replica, catch-up, repair, refresh and membership
+// state machines on one thread under virtual time. The simulation supplies the network,
 // disks and clocks, and its own versions of the code that needs goroutines: the
 // node's loops, the repair scheduler, the delegate and the client's retry loop.
 //

@@ -1,0 +1,46 @@
+# Share refresh
+
+**Problem.** Items never changed, so an attacker could collect 8 of them over years: from replaced disks, from spares, from a handoff site. A write that had used up its spares or sites could not get them back. A refresh must give a version new items while nobody combines, and three things that a put gets for free were missing: nobody knows the new items, so nobody can compute their digests; the payload is bound to the put's write ID; and the dealer may not propose ballots.
+
+Only one design was built. The alternatives below were rejected on paper.
+
+## Digests
+
+|Option|Verdict|
+|-|-|
+|Holders keep the sum in memory between reporting its digest and storing it|Saves one copy of the delta, but needs a bounded table, timeouts and a story for restarts|
+|Store the sum first, and add the digests later|Items stop being immutable, and an item without digests can commit if the second write is lost|
+|**Send the delta twice**|The holder is stateless, and the second exchange is an ordinary store with the ordinary digest check. Costs twice the bytes of a put. Chosen|
+|Homomorphic digests that the dealer can update|Would also stop a holder from lying. A hash that is linear over GF(2^8) is not collision resistant, and it leaks linear forms of the item; Pedersen commitments need a prime field and a new code|
+
+So a holder can lie about its digest. It can then make its own slot unrepairable until the next put (`TestRefreshWithAFaultyHolderOrDelta`). Checking a digest before the commit means recomputing the item on another node, which spends a spare on every slot. A lying node can already commit a deletion, so this adds no new power.
+
+A corrupt old item is more dangerous than a liar, because an honest holder would certify the wrong sum with a correct digest. Holders check the old digest in every exchange.
+
+A wrong sharing of zero destroys the secret, and the old items are erased 2 s later. Verification by the holders would need an exchange between sites for each refresh, and would protect only against a party that may overwrite the path anyway. The dealer checks its own deltas, and holders check the deltas' digests.
+
+## The register
+
+The command goes to the delegate, as a contended put does, so the dealer needs no right to propose and the write path has no new branch. The price is a separate prepare: 6 round trips and about 180 messages, against 2 and 96 for a put.
+
+The original write ID could live in each item or in the value. In the item it would have to pass through repair and rebuild. In the value, a flags byte replaces the zero byte of `DeletedAt`, so a live, unrefreshed value has its old size and a tombstone has one byte more.
+
+## Finding secrets that were on a dead disk
+
+A marker for each repaired item would add 1.9 million index entries to every replacement node. One timestamp per disk gives the same answer: a home whose disk is newer than the write had a predecessor that held the item. It also covers a wiped disk with the same incarnation.
+
+A refresh onto a spare makes a write that has "been on a spare", so a continuous run would refresh it forever. Such writes are deferred until their items are home. A write whose spare was bound by repair is refreshed at once, because its home may be a dead disk.
+
+## Audit
+
+First guess: a joint elimination over all writes of a version, with 7 more unknowns for each refresh. It is unnecessary. The two polynomials share only their constant term, so a combination that yields the secret yields it from one write alone. A delta is the sum of two items, so counting it as both is an upper bound, and exact for a holder. Writes stay in separate shards.
+
+The bound is loose in one case. If a spare is replaced between two exchanges of a refresh, the new machine gets a delta without having the item. The refresh fails, but if repair later gives that machine another slot of the old write, the audit reports two slots where the truth is one slot and a delta of a write that was never stored. No run has shown it.
+
+## Measurements
+
+The machine was shared, with a load average near 50 on 32 cores, so rates are low and latency under refresh was not measured. [The figures](../docs/refresh.md#cost) give 9.6 to 10.5 ms of node CPU for a refresh against 3.6 to 3.7 ms for a put; the message count predicted a factor of 1.9, not 2.7. The rest was not profiled; a holder reads and hashes its old item three times. At the default 100 a second that is one core of a 600-node cluster, so it was left.
+
+The simulation ran 6,000 seeds with 0 to 2 dealers: 1,804 refreshes committed under faults, 720 were superseded and 16,191 failed, as most faults leave fewer than 28 items. One seed failed a new check, that a refresh succeeds after the faults: a delayed dealer from the fault period had won the race, which is correct. The check now waits for those dealers. The mutations "refresh a superseded write" and "commit a refresh without all items" are caught at seeds 17 and 39.
+
+A 60 s campaign (`--rate 200 --keys 500 --interval 5s --seed 3 --refresh-rate 40`) had 15 faults and 1,445 refreshes, all 500 histories linearizable, and a proved audit.
