@@ -56,17 +56,17 @@ func newCertificateIssueCommand() *cobra.Command {
 	var flags certificateFlags
 	var grants []string
 	var outputDirectory string
-	var isOperator, mayOverwrite bool
+	var isOperator, isMonitor, mayOverwrite bool
 	command := &cobra.Command{
-		Use:   "issue NAME (--allow PERMISSIONS:PREFIX | --operator)",
-		Short: "Issue a client or operator certificate with a new key",
+		Use:   "issue NAME (--allow PERMISSIONS:PREFIX | --operator | --monitor)",
+		Short: "Issue a client, operator or monitor certificate with a new key",
 		Long: "Write NAME.pem, NAME.key and NAME.toml, a copy of the client configuration that\n" +
 			"uses them. A running process adopts overwritten files of the same NAME and role.",
 		Example: "  sharevault certificate issue billing --allow read+write:accounts --allow read:shared --ttl 720h\n" +
 			"  sharevault get accounts/1 --config billing.toml",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			peer, err := parseCertificateHolder(arguments[0], grants, isOperator)
+			peer, err := parseCertificateHolder(arguments[0], grants, isOperator, isMonitor)
 			if err != nil {
 				return err
 			}
@@ -100,20 +100,23 @@ func newCertificateIssueCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().StringArrayVar(&grants, "allow", nil, "a client's rights, such as read+write+delete:app/db or read:*; repeatable")
 	command.Flags().BoolVar(&isOperator, "operator", false, "issue an operator certificate")
+	command.Flags().BoolVar(&isMonitor, "monitor", false, "issue a certificate that can only request the status of nodes")
 	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "directory of the three files")
 	command.Flags().BoolVar(&mayOverwrite, "force", false, "replace existing files")
 	return command
 }
 
-func parseCertificateHolder(name string, grants []string, isOperator bool) (identity.Peer, error) {
+func parseCertificateHolder(name string, grants []string, isOperator, isMonitor bool) (identity.Peer, error) {
 	rights, err := access.ParseRights(grants...)
 	switch {
 	case err != nil:
 		return identity.Peer{}, err
 	case !filepath.IsLocal(name) || name != filepath.Base(name) || name == ".":
 		return identity.Peer{}, fmt.Errorf("NAME is %q, expected a file name without a directory", name)
-	case isOperator != rights.IsZero():
-		return identity.Peer{}, errors.New("expected either --allow or --operator")
+	case (isOperator || isMonitor) != rights.IsZero() || isOperator && isMonitor:
+		return identity.Peer{}, errors.New("expected either --allow or --operator or --monitor")
+	case isMonitor:
+		return identity.Peer{Role: identity.RoleMonitor, Name: name}, nil
 	case isOperator:
 		return identity.Peer{Role: identity.RoleOperator, Name: name}, nil
 	default:

@@ -66,7 +66,8 @@ func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.D
 		command.PrintErrln("Without --netns, --topology sets only the names and regions of the sites, and adds no delay.")
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
-		"%d nodes in %d sites are serving after %.1f s. Logs are in %s.\nFor Vault clients, run: eval \"$(sharevault dev env --dir %s)\"\n",
+		"%d nodes in %d sites are serving after %.1f s. Logs are in %s.\nFor Vault clients, run: eval \"$(sharevault dev env --dir %s)\"\n"+
+			"For the status page, run: sharevault monitor --dir %[5]s\n",
 		len(cluster.ListNodes()), cluster.GetSiteCount(), time.Since(startTime).Seconds(),
 		cluster.GetLogDirectory(), quoteShellWord(options.Directory))
 	return err

@@ -23,6 +23,7 @@ const gatewayConnectTimeout = 2 * time.Second
 
 func newGatewayCommand() *cobra.Command {
 	var configFile string
+	var logging loggingFlags
 	var maxInFlightCount int
 	command := &cobra.Command{
 		Use:   "gateway --config FILE",
@@ -37,11 +38,15 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runGateway(command.Context(), settings, maxInFlightCount, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			if err := validateMonitoringTokens(settings); err != nil {
+				return err
+			}
+			return runGateway(command.Context(), settings, maxInFlightCount, logging.newLogger(command))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "gateway configuration file")
 	command.Flags().IntVar(&maxInFlightCount, "max-in-flight", gateway.DefaultMaxInFlightCount, "concurrent operations above which requests get HTTP 429")
+	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
@@ -76,5 +81,6 @@ func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount 
 		return err
 	}
 	logger.Info("gateway is serving", "address", listener.Addr().String())
-	return gateway.ServeHTTPS(ctx, listener, getCertificate, gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount), logger)
+	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount)
+	return gateway.ServeHTTPS(ctx, listener, getCertificate, instrumentGateway(handler, settings, tokens, credentials, getCertificate), logger)
 }

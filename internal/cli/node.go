@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
@@ -12,7 +10,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var configFile string
-	var isVerbose bool
+	var logging loggingFlags
 	command := &cobra.Command{
 		Use:   "node --config FILE",
 		Short: "Run one storage node",
@@ -25,15 +23,11 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
-			options := &slog.HandlerOptions{}
-			if isVerbose {
-				options.Level = slog.LevelDebug
-			}
-			return node.Run(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)))
+			return node.Run(command.Context(), settings, logging.newLogger(command))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "node configuration file")
-	command.Flags().BoolVar(&isVerbose, "verbose", false, "also log failures that are retried")
+	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }

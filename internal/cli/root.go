@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -36,13 +37,18 @@ func Run(arguments []string) int {
 	root.SetArgs(arguments)
 	// Nearly every command holds a secret or a private key.
 	err := hardening.DisableCoreDumps()
+	command := root
 	if err == nil {
-		err = root.ExecuteContext(ctx)
+		command, err = root.ExecuteContextC(ctx)
 	}
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "sharevault:", err)
+	if logsJSON(command) {
+		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("command failed", "error", err)
+	} else {
+		fmt.Fprintln(os.Stderr, "sharevault:", err)
+	}
 	return getExitCode(err)
 }
 
@@ -57,10 +63,12 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
 	root.AddCommand(newCertificateCommand(), newTokenCommand())
 	root.AddCommand(newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand())
+	root.AddCommand(newMonitorCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newRepairBenchCommand())
 	root.AddCommand(newInitCommand(), newBootstrapCommand(), newMapServiceCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
+	addCompletions(root)
 	return root
 }
 

@@ -131,6 +131,8 @@ type Gateway struct {
 	AccessLogDirectory   string `toml:"access_log_directory"`
 	// AccessLogMaxBytes limits the size of all access log files. 0 selects the default.
 	AccessLogMaxBytes int64 `toml:"access_log_max_bytes,omitempty"`
+	// MonitoringTokenFile holds the tokens that may read /metrics. If it is empty, none may.
+	MonitoringTokenFile string `toml:"monitoring_token_file,omitempty"`
 	// TokenMaxAgeSeconds is the age at which the gateway stops using its copy of
 	// the token table. 0 selects the default.
 	TokenMaxAgeSeconds int64  `toml:"token_max_age_seconds,omitempty"`
@@ -143,6 +145,7 @@ func (g *Gateway) resolveFields(directory string) error {
 		resolvePath(directory, "https_certificate_file", &g.HTTPSCertificateFile),
 		resolvePath(directory, "https_key_file", &g.HTTPSKeyFile),
 		resolvePath(directory, "access_log_directory", &g.AccessLogDirectory),
+		resolveOptionalPath(directory, "monitoring_token_file", &g.MonitoringTokenFile),
 		validateOptionalRange("access_log_max_bytes", g.AccessLogMaxBytes, 1<<20, 1<<50),
 		validateOptionalRange("token_max_age_seconds", g.TokenMaxAgeSeconds, 2, 24*60*60),
 		g.Client.resolveFields(directory, "client."),

@@ -16,6 +16,9 @@ const StatusIndeterminate = http.StatusFailedDependency
 // errorClassHeader carries the errorClass of every error response.
 const errorClassHeader = "X-Sharevault-Error"
 
+// ErrorClassHeader is the response header from which metrics take the outcome of a request.
+const ErrorClassHeader = errorClassHeader
+
 type errorClass string
 
 const (

@@ -72,8 +72,8 @@ func (r *Report) boundShares(previousScans map[placement.GroupID]scanResult) {
 
 // boundShares returns a lower bound on the shares of each stripe of g. After a
 // complete scan, every incomplete stripe is in a repair queue. Otherwise previous
-// applies: a member holds at most one slot of a stripe, so each that has not been
-// running and reachable from then until now costs at most one share.
+// applies: a member holds at most one slot of a stripe, so each that has restarted
+// since then, or is unreachable, costs at most one share.
 func (g *Group) boundShares(previous scanResult) int {
 	queueBound, historyBound := placement.SharesPerStripe, previous.minShareCount
 	for member, node := range g.Nodes {

@@ -107,6 +107,9 @@ func (v *Verifier) isFresh(current *snapshot, now time.Time) bool {
 	return now.Sub(current.readAt) < v.maxAge && now.Round(0).Sub(current.readAt) < v.maxAge
 }
 
+// IsCurrent reports whether the copy is recent enough to verify tokens.
+func (v *Verifier) IsCurrent() bool { return v.isFresh(v.current.Load(), time.Now()) }
+
 // VerifyToken returns the record of text. A known token needs no I/O. Any other
 // waits for one refresh, so a token works as soon as its creation has returned.
 // With an error, the record holds what is known about the token, for the log.

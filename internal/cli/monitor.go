@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/config"
+	"sharevault/internal/gateway"
+	"sharevault/internal/identity"
+	"sharevault/internal/metrics"
+	"sharevault/internal/monitor"
+	"sharevault/internal/token"
+)
+
+const minMonitorInterval = 100 * time.Millisecond
+
+func newMonitorCommand() *cobra.Command {
+	var directory, configFile, listenAddress string
+	var interval time.Duration
+	var logging loggingFlags
+	command := &cobra.Command{
+		Use:   "monitor",
+		Short: "Serve the status page, and the metrics and health of every node",
+		Long: "Poll the nodes and gateways, and serve a read-only status page, Prometheus metrics and health\n" +
+			"probes over HTTPS until SIGTERM. Requests need a token of monitoring_token_file.\n" +
+			"The monitor keeps no data and can read no secret. Run two for redundancy.",
+		Example: "  sharevault monitor\n  sharevault monitor --config /etc/sharevault/monitor.toml --log-format json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if interval < minMonitorInterval || interval > monitor.MaxInterval {
+				return fmt.Errorf("--interval is %v, expected %v to %v", interval, minMonitorInterval, monitor.MaxInterval)
+			}
+			settings, err := config.LoadMonitor(cmp.Or(configFile, filepath.Join(directory, "monitor.toml")))
+			if err != nil {
+				return err
+			}
+			settings.ListenAddress = cmp.Or(listenAddress, settings.ListenAddress)
+			return runMonitor(command, settings, interval, logging.newLogger(command))
+		},
+	}
+	addDirectoryFlag(command, &directory)
+	command.Flags().StringVar(&configFile, "config", "", "monitor configuration file; overrides --dir")
+	command.Flags().StringVar(&listenAddress, "listen", "", "`HOST:PORT` that overrides listen_address")
+	command.Flags().DurationVar(&interval, "interval", monitor.DefaultInterval, "time between two polls")
+	logging.addFlags(command)
+	return command
+}
+
+func runMonitor(command *cobra.Command, settings *config.Monitor, interval time.Duration, logger *slog.Logger) error {
+	getCertificate, err := identity.LoadHTTPSCertificate(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
+	if err != nil {
+		return err
+	}
+	server, err := monitor.Open(settings, logger)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	listener, err := net.Listen("tcp", settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("%w; select another address with --listen", err)
+	}
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	poller.Go(func() { server.Run(ctx, interval) })
+	fmt.Fprintf(command.OutOrStdout(), "Open https://%s/ and sign in with any user name. The password is in %s.\n", listener.Addr(), settings.MonitoringTokenFile)
+	return gateway.ServeHTTPS(ctx, listener, getCertificate, server.NewHandler(), logger)
+}
+
+// validateMonitoringTokens reports at start-up what would otherwise fail every scrape.
+func validateMonitoringTokens(settings *config.Gateway) error {
+	if settings.MonitoringTokenFile == "" {
+		return nil
+	}
+	_, err := metrics.TokenFile(settings.MonitoringTokenFile).ReadTokens()
+	return err
+}
+
+func instrumentGateway(
+	api http.Handler, settings *config.Gateway, tokens *token.Verifier, credentials *identity.Credentials, getCertificate gateway.CertificateSource,
+) http.Handler {
+	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
+		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), IsReady: tokens.IsCurrent,
+		GetCertificateExpiry: func() time.Time {
+			_ = credentials.ReloadFiles() // After an error, the previous certificate is still in use.
+			expiresAt := credentials.GetSnapshot().Certificate.NotAfter
+			if certificate, err := getCertificate(nil); err == nil && certificate.Leaf != nil && certificate.Leaf.NotAfter.Before(expiresAt) {
+				return certificate.Leaf.NotAfter
+			}
+			return expiresAt
+		},
+	})
+}

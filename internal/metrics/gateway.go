@@ -1,0 +1,152 @@
+package metrics
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"sharevault/internal/gateway"
+)
+
+// Names of the gateway's metrics that the monitor reads.
+const (
+	DurationName     = "sharevault_gateway_request_duration_seconds"
+	RequestCountName = "sharevault_gateway_requests_total"
+)
+
+// Values of the label "operation".
+const (
+	OperationRead   = "read"
+	OperationWrite  = "write"
+	operationDelete = "delete"
+	operationOther  = "other"
+)
+
+// outcome is a value of the label "outcome": an error class of the gateway, or success.
+type outcome struct {
+	name string
+	// isTimed is false if the request did not reach the cluster. Its short duration
+	// would lower the percentiles.
+	isTimed   bool
+	isFailure bool
+}
+
+// The last outcome also counts every class that is not listed.
+var outcomes = [...]outcome{
+	{name: "success", isTimed: true},
+	{name: "not-found", isTimed: true},
+	{name: "conflict", isTimed: true},
+	{name: "unavailable", isTimed: true, isFailure: true},
+	{name: "indeterminate", isTimed: true, isFailure: true},
+	{name: "overloaded", isFailure: true},
+	{name: "denied"},
+	{name: "unsupported"},
+	{name: "invalid"},
+}
+
+// IsFailure reports whether the label value outcomeName means that the service
+// failed a valid request.
+func IsFailure(outcomeName string) bool { return outcomes[findOutcome(outcomeName)].isFailure }
+
+func findOutcome(name string) int {
+	if index := slices.IndexFunc(outcomes[:], func(candidate outcome) bool { return candidate.name == name }); index >= 0 {
+		return index
+	}
+	return len(outcomes) - 1
+}
+
+// operationMetrics holds resolved series, so that a request hashes no label.
+type operationMetrics struct {
+	duration prometheus.Observer
+	counts   [len(outcomes)]prometheus.Counter
+}
+
+// GatewayOptions are the sources of a gateway's metrics other than its requests.
+type GatewayOptions struct {
+	Tokens TokenFile
+	// IsReady reports whether the gateway has read from the cluster recently enough to verify tokens.
+	IsReady func() bool
+	// GetCertificateExpiry returns the earliest expiry of the gateway's certificates.
+	GetCertificateExpiry func() time.Time
+}
+
+type gatewayHandler struct {
+	api, scrape                    http.Handler
+	isReady                        func() bool
+	reads, writes, deletes, others operationMetrics
+}
+
+// InstrumentGateway returns a handler that measures each request to api, and also
+// serves [MetricsPath], [LivenessPath] and [ReadinessPath]. All label values are constants.
+func InstrumentGateway(api http.Handler, options GatewayOptions) http.Handler {
+	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: DurationName, Help: "Time from the headers of a request that reached the cluster to its response.",
+		// 0.25 ms to 11 s. A percentile is within 25% of the exact one.
+		Buckets: prometheus.ExponentialBuckets(0.00025, 1.25, 49),
+	}, []string{"operation"})
+	counts := prometheus.NewCounterVec(prometheus.CounterOpts{Name: RequestCountName, Help: "Answered API requests."}, []string{"operation", "outcome"})
+	resolveSeries := func(operation string) operationMetrics {
+		series := operationMetrics{duration: durations.WithLabelValues(operation)}
+		for index, outcome := range outcomes {
+			series.counts[index] = counts.WithLabelValues(operation, outcome.name)
+		}
+		return series
+	}
+	readiness := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sharevault_gateway_ready", Help: "1 if the gateway has a current token table."},
+		func() float64 { return ConvertBool(options.IsReady()) })
+	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "sharevault_gateway_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the gateway's HTTPS and client certificates.",
+	}, func() float64 { return float64(options.GetCertificateExpiry().Unix()) })
+	return &gatewayHandler{
+		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry)), isReady: options.IsReady,
+		reads: resolveSeries(OperationRead), writes: resolveSeries(OperationWrite), deletes: resolveSeries(operationDelete), others: resolveSeries(operationOther),
+	}
+}
+
+func (h *gatewayHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	switch request.URL.Path {
+	case MetricsPath:
+		h.scrape.ServeHTTP(writer, request)
+	case LivenessPath:
+		WriteProbeResult(writer, "")
+	case ReadinessPath:
+		problem := ""
+		if !h.isReady() {
+			problem = "the gateway has no current token table: it cannot read from the cluster"
+		}
+		WriteProbeResult(writer, problem)
+	default:
+		h.measureRequest(writer, request)
+	}
+}
+
+func (h *gatewayHandler) measureRequest(writer http.ResponseWriter, request *http.Request) {
+	series, startedAt := h.selectSeries(request), time.Now()
+	h.api.ServeHTTP(writer, request)
+	index := 0
+	if classes := writer.Header()[gateway.ErrorClassHeader]; len(classes) > 0 {
+		index = findOutcome(classes[0])
+	}
+	if series.counts[index].Inc(); outcomes[index].isTimed {
+		series.duration.Observe(time.Since(startedAt).Seconds())
+	}
+}
+
+func (h *gatewayHandler) selectSeries(request *http.Request) *operationMetrics {
+	if !strings.HasPrefix(request.URL.Path, "/v1/secret/data/") {
+		return &h.others
+	}
+	switch request.Method {
+	case http.MethodGet:
+		return &h.reads
+	case http.MethodPut, http.MethodPost, http.MethodPatch:
+		return &h.writes
+	case http.MethodDelete:
+		return &h.deletes
+	default:
+		return &h.others
+	}
+}

@@ -1,0 +1,194 @@
+package monitor
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"sharevault/internal/metrics"
+)
+
+const (
+	scrapeTimeout = 2 * time.Second
+	maxScrapeSize = 1 << 20
+)
+
+// traffic is what the gateways report.
+type traffic struct {
+	reads, writes latencySummary
+	gateways      []gatewayResult
+}
+
+// gatewayResult is the outcome of one scrape. Err is nil after a success.
+type gatewayResult struct {
+	URL string
+	Err error
+}
+
+// gatewayTotals are the counters of one gateway process.
+type gatewayTotals struct {
+	startTime     float64
+	reads, writes requestCounts
+}
+
+// gatewayScraper turns the counters of all gateways into recent percentiles.
+type gatewayScraper struct {
+	urls      []string
+	tokens    metrics.TokenFile
+	transport *http.Transport
+	// previous is nil for a gateway whose last scrape failed.
+	previous      []*gatewayTotals
+	lastScrapedAt time.Time
+	reads, writes latencyTracker
+}
+
+func newGatewayScraper(urls []string, authorityFile string, tokens metrics.TokenFile) (*gatewayScraper, error) {
+	if _, err := loadAuthorities(authorityFile); err != nil {
+		return nil, err
+	}
+	// Each connection reads the file again, so a new authority needs no restart.
+	transport := &http.Transport{DialTLSContext: newTLSDialer(authorityFile), DisableCompression: true}
+	return &gatewayScraper{urls: urls, tokens: tokens, transport: transport, previous: make([]*gatewayTotals, len(urls))}, nil
+}
+
+func loadAuthorities(file string) (*x509.CertPool, error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("read the authority of the gateways: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", file)
+	}
+	return authorities, nil
+}
+
+func newTLSDialer(authorityFile string) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		authorities, err := loadAuthorities(authorityFile)
+		if err != nil {
+			return nil, err
+		}
+		// The transport does not cancel a dial with its request.
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: scrapeTimeout}, Config: &tls.Config{RootCAs: authorities}}
+		return dialer.DialContext(ctx, network, address)
+	}
+}
+
+func (s *gatewayScraper) closeConnections() { s.transport.CloseIdleConnections() }
+
+func (s *gatewayScraper) scrapeGateways(ctx context.Context, now time.Time) traffic {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	result, totals := traffic{gateways: make([]gatewayResult, len(s.urls))}, make([]*gatewayTotals, len(s.urls))
+	var scrapes sync.WaitGroup
+	for index, url := range s.urls {
+		scrapes.Go(func() {
+			result.gateways[index].URL = url
+			totals[index], result.gateways[index].Err = s.fetchTotals(ctx, url)
+		})
+	}
+	scrapes.Wait()
+	var reads, writes requestCounts
+	for index, current := range totals {
+		previous := s.previous[index]
+		if current == nil || previous == nil {
+			continue
+		}
+		reads.addCounts(current.reads, 1)
+		writes.addCounts(current.writes, 1)
+		if current.startTime == previous.startTime && current.reads.requestCount >= previous.reads.requestCount && current.writes.requestCount >= previous.writes.requestCount {
+			reads.addCounts(previous.reads, -1)
+			writes.addCounts(previous.writes, -1)
+		}
+	}
+	if !s.lastScrapedAt.IsZero() {
+		result.reads, result.writes = s.reads.addInterval(reads, s.lastScrapedAt, now), s.writes.addInterval(writes, s.lastScrapedAt, now)
+	}
+	s.previous, s.lastScrapedAt = totals, now
+	return result
+}
+
+func (s *gatewayScraper) fetchTotals(ctx context.Context, url string) (*gatewayTotals, error) {
+	tokens, err := s.tokens.ReadTokens()
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+metrics.MetricsPath, http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+tokens[0])
+	response, err := s.transport.RoundTrip(request) // No redirect may carry the token elsewhere.
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return parseTotals(io.LimitReader(response.Body, maxScrapeSize))
+	case http.StatusUnauthorized:
+		return nil, errors.New("the gateway's monitoring_token_file lacks the monitor's first token")
+	default:
+		return nil, fmt.Errorf("HTTP status is %d, expected 200", response.StatusCode)
+	}
+}
+
+func parseTotals(text io.Reader) (*gatewayTotals, error) {
+	parser := expfmt.NewTextParser(model.LegacyValidation)
+	families, err := parser.TextToMetricFamilies(text)
+	if err != nil {
+		return nil, err
+	}
+	if families[metrics.DurationName] == nil {
+		return nil, fmt.Errorf("response lacks the metric %s", metrics.DurationName)
+	}
+	totals := &gatewayTotals{reads: sumOperation(families, metrics.OperationRead), writes: sumOperation(families, metrics.OperationWrite)}
+	for _, metric := range families["process_start_time_seconds"].GetMetric() {
+		totals.startTime = metric.GetGauge().GetValue()
+	}
+	return totals, nil
+}
+
+func sumOperation(families map[string]*dto.MetricFamily, operation string) requestCounts {
+	counts := requestCounts{buckets: map[float64]float64{}}
+	for _, metric := range families[metrics.RequestCountName].GetMetric() {
+		if getLabel(metric, "operation") == operation {
+			counts.requestCount += metric.GetCounter().GetValue()
+			if metrics.IsFailure(getLabel(metric, "outcome")) {
+				counts.failureCount += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	for _, metric := range families[metrics.DurationName].GetMetric() {
+		if getLabel(metric, "operation") == operation {
+			for _, bucket := range metric.GetHistogram().GetBucket() {
+				counts.buckets[bucket.GetUpperBound()] = float64(bucket.GetCumulativeCount())
+			}
+			counts.buckets[math.Inf(1)] = float64(metric.GetHistogram().GetSampleCount())
+		}
+	}
+	return counts
+}
+
+func getLabel(metric *dto.Metric, name string) string {
+	for _, label := range metric.GetLabel() {
+		if label.GetName() == name {
+			return label.GetValue()
+		}
+	}
+	return ""
+}

@@ -1,0 +1,129 @@
+// Package monitor polls the nodes and gateways of a cluster, and serves what it
+// learns as a status page, as Prometheus metrics and as health probes.
+//
+// Nodes answer over the cluster's own transport, so they need no second listener.
+// Requests to the monitor read the latest poll and put no load on the cluster.
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/config"
+	"sharevault/internal/metrics"
+	"sharevault/internal/placement"
+	"sharevault/internal/status"
+)
+
+const (
+	// DefaultInterval is the default time between two polls.
+	DefaultInterval = 2 * time.Second
+	// MaxInterval leaves at least two polls in each rateWindow.
+	MaxInterval = 15 * time.Second
+	// rateWindow is the period over which rates and percentiles are computed.
+	rateWindow = 30 * time.Second
+)
+
+// snapshot is the immutable result of one poll.
+type snapshot struct {
+	polledAt time.Time
+	// report is nil if the poll failed with pollError.
+	report    *status.Report
+	pollError error
+	repair    repairProgress
+	traffic   traffic
+}
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	tokens    metrics.TokenFile
+	logger    *slog.Logger
+	collector *status.Collector
+	latest    atomic.Pointer[snapshot]
+
+	// These fields belong to the goroutine of [Monitor.Run].
+	gateways *gatewayScraper
+	repairs  repairTracker
+}
+
+// Open returns a monitor that has no data until [Monitor.Run] has polled once.
+func Open(settings *config.Monitor, logger *slog.Logger) (*Monitor, error) {
+	tokens := metrics.TokenFile(settings.MonitoringTokenFile)
+	if _, err := tokens.ReadTokens(); err != nil {
+		return nil, err
+	}
+	gateways, err := newGatewayScraper(settings.GatewayURLs, cmp.Or(settings.GatewayAuthorityFile, settings.Client.TLS.AuthorityFile), tokens)
+	if err != nil {
+		return nil, err
+	}
+	collector, err := status.OpenCollector(&settings.Client)
+	if err != nil {
+		return nil, err
+	}
+	m := &Monitor{tokens: tokens, logger: logger, collector: collector, gateways: gateways}
+	m.latest.Store(&snapshot{})
+	return m, nil
+}
+
+// Close closes all connections. [Monitor.Run] must have returned.
+func (m *Monitor) Close() { m.collector.Close() }
+
+// Run polls every interval until ctx ends.
+func (m *Monitor) Run(ctx context.Context, interval time.Duration) {
+	defer m.gateways.closeConnections()
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		current := m.pollCluster(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		m.logChanges(m.latest.Swap(current), current)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (m *Monitor) pollCluster(ctx context.Context) *snapshot {
+	current := &snapshot{polledAt: time.Now()}
+	var scrape sync.WaitGroup
+	scrape.Go(func() { current.traffic = m.gateways.scrapeGateways(ctx, current.polledAt) })
+	if current.report, current.pollError = m.collector.Collect(ctx); current.pollError == nil {
+		current.repair = m.repairs.addReport(current.report, current.polledAt)
+	}
+	scrape.Wait()
+	return current
+}
+
+// logChanges records each node that stops or starts answering, and each change of the cluster's state.
+func (m *Monitor) logChanges(previous, current *snapshot) {
+	if current.report == nil {
+		if previous.pollError == nil {
+			m.logger.Error("poll failed", "error", current.pollError)
+		}
+		return
+	}
+	wasUnreachable := map[placement.NodeID]bool{}
+	if previous.report != nil {
+		for node := range iterateNodes(previous.report) {
+			wasUnreachable[node.id] = node.Node == nil
+		}
+	}
+	for node := range iterateNodes(current.report) {
+		if isUnreachable := node.Node == nil; isUnreachable && !wasUnreachable[node.id] {
+			m.logger.Warn("node is unreachable", "node", node.id.String(), "site", node.group.Site)
+		} else if !isUnreachable && wasUnreachable[node.id] {
+			m.logger.Info("node is reachable", "node", node.id.String(), "site", node.group.Site)
+		}
+	}
+	if state := getClusterState(current.report); previous.report == nil || state != getClusterState(previous.report) {
+		m.logger.Info("cluster state changed", "state", state.Label, "fewest_shares_lower_bound", current.report.MinShareCount)
+	}
+}

@@ -1,0 +1,117 @@
+package monitor
+
+import (
+	"iter"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/status"
+)
+
+// state is a judgement for display. Level is a class in style.css.
+type state struct{ Level, Label string }
+
+// Levels of a state.
+const (
+	levelGood     = "good"
+	levelBusy     = "busy"
+	levelWarning  = "warning"
+	levelCritical = "critical"
+)
+
+// reportedNode is one member index of a report. Node is nil if it is unreachable.
+type reportedNode struct {
+	*status.Node
+	id    placement.NodeID
+	group *status.Group
+}
+
+func iterateNodes(report *status.Report) iter.Seq[reportedNode] {
+	return func(yield func(reportedNode) bool) {
+		for index := range report.Groups {
+			for member := range placement.AllMembers.All() {
+				if !yield(getGroupNode(&report.Groups[index], member)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func getGroupNode(group *status.Group, member placement.MemberIndex) reportedNode {
+	return reportedNode{Node: group.Nodes[member], id: placement.NodeID{Group: group.ID, Member: member}, group: group}
+}
+
+// getProblem returns why the node cannot store writes, or "".
+func (n reportedNode) getProblem() string {
+	switch {
+	case n.Node == nil:
+		return "unreachable"
+	case n.Members.Count() < placement.MinActiveMemberCount:
+		return "outside an active epoch"
+	case !n.IsCaughtUp:
+		return "catching up"
+	case n.IsDiskFull:
+		return "disk full"
+	default:
+		return ""
+	}
+}
+
+func (n reportedNode) getState() state {
+	switch problem := n.getProblem(); {
+	case n.Node == nil:
+		return state{levelCritical, problem}
+	case problem != "":
+		return state{levelWarning, problem}
+	default:
+		return state{levelGood, "ready"}
+	}
+}
+
+func countReachable(group *status.Group) (count int) {
+	for _, node := range group.Nodes {
+		if node != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func getGroupState(group *status.Group) state {
+	switch reachableCount := countReachable(group); {
+	case reachableCount < placement.MinActiveMemberCount:
+		return state{levelCritical, "no quorum"}
+	case group.UndecodableStripeCount > 0:
+		return state{levelCritical, "rebuild"}
+	case !group.IsServing:
+		return state{levelWarning, "joining"}
+	case !group.IsScanComplete:
+		return state{levelBusy, "scanning"}
+	case group.IncompleteStripeCount > 0:
+		return state{levelBusy, "repairing"}
+	case reachableCount < placement.GroupSize:
+		return state{levelWarning, "on spares"}
+	default:
+		return state{levelGood, "whole"}
+	}
+}
+
+func getClusterState(report *status.Report) state {
+	hasLevel := map[string]bool{}
+	for index := range report.Groups {
+		hasLevel[getGroupState(&report.Groups[index]).Level] = true
+	}
+	for node := range iterateNodes(report) {
+		hasLevel[levelWarning] = hasLevel[levelWarning] || node.getProblem() != ""
+	}
+	switch {
+	case hasLevel[levelCritical]:
+		return state{levelCritical, "Action required"}
+	case hasLevel[levelBusy] || !report.IsHealthy && report.IsServing:
+		return state{levelBusy, "Repairing"}
+	case hasLevel[levelWarning]:
+		return state{levelWarning, "Degraded"}
+	default:
+		return state{levelGood, "Healthy"}
+	}
+}
