@@ -47,7 +47,8 @@ func newAuditCommand() *cobra.Command {
 		Short: "Prove from the message logs that no node, group or site could derive a secret",
 		Long: "Verify the message logs, and compute what each node, group and site could derive of each write.\n" +
 			"The exit code is 0 only if every claim is proved. The command needs no key and contacts no node.",
-		Args: cobra.NoArgs,
+		Example: "  sharevault audit\n  sharevault audit --logs /srv/message-logs --map cluster.json --authority ca.pem --json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if shouldPrune && options.StateDirectory == "" {
 				return errors.New("--prune needs --state")
@@ -120,9 +121,10 @@ func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
 	var declaration audit.Declaration
 	var nodeName, clientName, configFile string
 	command := &cobra.Command{
-		Use:   "declare {--node GROUP/MEMBER | --client NAME} {--stopped | --lost}",
-		Short: "Sign, as the operator, that a log has ended or was lost with its disk",
-		Args:  cobra.NoArgs,
+		Use:     "declare {--node GROUP/MEMBER | --client NAME} {--stopped | --lost}",
+		Short:   "Sign, as the operator, that a log has ended or was lost with its disk",
+		Example: "  sharevault audit declare --node 0/3 --lost\n  sharevault audit declare --client billing --stopped",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			declaration.Subject = identity.Peer{Role: identity.RoleClient, Name: clientName}
 			if command.Flags().Changed("node") {

@@ -26,6 +26,7 @@ type certificateFlags struct {
 
 func (f *certificateFlags) addFlags(command *cobra.Command) {
 	f.clientFlags.addFlags(command)
+	addJSONFlag(command)
 	command.Flags().StringVar(&f.authorityKeyFile, "authority-key", "", "private key of the first certificate in authority_file; default: the one in --dir")
 	command.Flags().DurationVar(&f.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
 }
@@ -92,9 +93,9 @@ func newCertificateIssueCommand() *cobra.Command {
 				return err
 			}
 			certificate := credentials.GetSnapshot().Certificate
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s.toml: %v, expires at %s, public key %v\n",
-				base, peer, certificate.NotAfter.Format(time.RFC3339), revocation.GetPublicKey(certificate))
-			return err
+			expiresAt, publicKey := certificate.NotAfter.Format(time.RFC3339), fmt.Sprint(revocation.GetPublicKey(certificate))
+			fields := map[string]any{"config_file": base + ".toml", "role": peer.Role.String(), "name": peer.Name, "expires_at": expiresAt, "public_key": publicKey}
+			return printFields(command, fields, "%s.toml: %v, expires at %s, public key %s\n", base, peer, expiresAt, publicKey)
 		},
 	}
 	flags.addFlags(command)
@@ -143,7 +144,10 @@ func newCertificateRenewCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				fmt.Fprintf(command.OutOrStdout(), "%s: expires at %s\n", file, certificate.NotAfter.Format(time.RFC3339))
+				expiresAt := certificate.NotAfter.Format(time.RFC3339)
+				if err := printFields(command, map[string]any{"file": file, "expires_at": expiresAt}, "%s: expires at %s\n", file, expiresAt); err != nil {
+					return err
+				}
 			}
 			return nil
 		},

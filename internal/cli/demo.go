@@ -11,9 +11,10 @@ import (
 
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "demo",
-		Short: "Store secrets in a temporary cluster, lose a rack, and watch the repair",
-		Args:  cobra.NoArgs,
+		Use:     "demo",
+		Short:   "Store secrets in a temporary cluster, lose a rack, and watch the repair",
+		Example: "  sharevault demo",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// The nodes are detached, so a closed terminal or pipe must not end this
 			// process before it has stopped them.

@@ -38,7 +38,7 @@ func newDevCommand() *cobra.Command {
 	router.Hidden = true
 	command.AddCommand(
 		newDevUpCommand(&flags),
-		flags.newClusterCommand("env", "Print shell commands that export the gateway addresses and the token", printEnvironment),
+		newDevEnvironmentCommand(&flags),
 		newDevKillCommand(&flags),
 		flags.newTargetCommand("restart", "Stop TARGET if it runs, and start it with its data", (*devcluster.Cluster).Restart),
 		flags.newTargetCommand("pause", "Suspend TARGET with SIGSTOP", (*devcluster.Cluster).Pause),
@@ -72,9 +72,10 @@ func (f *devFlags) openCluster() (*devcluster.Cluster, error) {
 
 func (f *devFlags) newClusterCommand(name, summary string, run func(*cobra.Command, *devcluster.Cluster) error) *cobra.Command {
 	return &cobra.Command{
-		Use:   name,
-		Short: summary,
-		Args:  cobra.NoArgs,
+		Use:     name,
+		Example: "  sharevault dev " + name,
+		Short:   summary,
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := f.openCluster()
 			if err != nil {
@@ -87,10 +88,11 @@ func (f *devFlags) newClusterCommand(name, summary string, run func(*cobra.Comma
 
 func (f *devFlags) newTargetCommand(name, summary string, run func(*devcluster.Cluster, devcluster.Target) error) *cobra.Command {
 	return &cobra.Command{
-		Use:   name + " TARGET",
-		Short: summary,
-		Long:  summary + ".\n\n" + targetHelp,
-		Args:  cobra.ExactArgs(1),
+		Use:     name + " TARGET",
+		Example: fmt.Sprintf("  sharevault dev %s rack:0/3\n  sharevault dev %[1]s site:2", name),
+		Short:   summary,
+		Long:    summary + ".\n\n" + targetHelp,
+		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			target, err := devcluster.ParseTarget(arguments[0])
 			if err != nil {
@@ -113,13 +115,19 @@ func newDevKillCommand(flags *devFlags) *cobra.Command {
 	return command
 }
 
+func newDevEnvironmentCommand(flags *devFlags) *cobra.Command {
+	command := flags.newClusterCommand("env", "Print shell commands that export the gateway addresses and the token", printEnvironment)
+	command.Example = "  eval \"$(sharevault dev env)\"\n  sharevault dev env --json"
+	addJSONFlag(command)
+	return command
+}
+
 func printEnvironment(command *cobra.Command, cluster *devcluster.Cluster) error {
 	urls := cluster.GetGatewayURLs()
-	_, err := fmt.Fprintf(command.OutOrStdout(),
+	return printFields(command, map[string]any{"gateways": urls, "token": cluster.GetToken(), "authority_file": cluster.GetAuthorityFile()},
 		"export VAULT_ADDR=%s\nexport VAULT_TOKEN=%s\nexport VAULT_CACERT=%s\nexport SHAREVAULT_GATEWAYS=%s\n",
 		quoteShellWord(urls[0]), quoteShellWord(cluster.GetToken()),
 		quoteShellWord(cluster.GetAuthorityFile()), quoteShellWord(strings.Join(urls, ",")))
-	return err
 }
 
 var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)

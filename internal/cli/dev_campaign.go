@@ -30,7 +30,8 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 		Long: "Inject seeded random faults into the running local cluster while clients in all sites put, get,\n" +
 			"check-and-set and delete, and a dealer refreshes shares.\n" +
 			"Then wait for health, read every key, and check every history with Porcupine.",
-		Args: cobra.NoArgs,
+		Example: "  sharevault dev campaign --duration 5m --seed 1\n  sharevault dev campaign --faults kill,partition --json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, name := range kindNames {
 				options.FaultKinds = append(options.FaultKinds, campaign.FaultKind(name))

@@ -26,7 +26,8 @@ func newDevUpCommand(shared *devFlags) *cobra.Command {
 
 If --dir holds a cluster, it keeps its data and settings: processes that have
 exited are started, paused ones continue, and partitions heal.`,
-		Args: cobra.NoArgs,
+		Example: "  sharevault dev up\n  sudo sharevault dev up --netns --sites 12",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			for name, value := range map[string]int{"sites": options.SiteCount, "groups-per-site": options.GroupsPerSite} {
 				if value <= 0 && command.Flags().Changed(name) {

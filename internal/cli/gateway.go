@@ -26,10 +26,11 @@ func newGatewayCommand() *cobra.Command {
 	var logging loggingFlags
 	var maxInFlightCount int
 	command := &cobra.Command{
-		Use:   "gateway --config FILE",
-		Short: "Serve the Vault KV v2 API over HTTPS",
-		Long:  "Serve the Vault KV v2 API over HTTPS until SIGTERM.\nThe gateway splits and combines secrets, so run it on a trusted host.",
-		Args:  cobra.NoArgs,
+		Use:     "gateway --config FILE",
+		Short:   "Serve the Vault KV v2 API over HTTPS",
+		Long:    "Serve the Vault KV v2 API over HTTPS until SIGTERM.\nThe gateway splits and combines secrets, so run it on a trusted host.",
+		Example: "  sharevault gateway --config /etc/sharevault/gateway.toml --log-format json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if maxInFlightCount < 1 {
 				return fmt.Errorf("--max-in-flight is %d, expected 1 or more", maxInFlightCount)

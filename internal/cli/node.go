@@ -16,7 +16,8 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one storage node",
 		Long: "Run one member of a repair group until it receives SIGTERM or its disk fails.\n" +
 			"A node with an empty or old data directory catches up before it serves.",
-		Args: cobra.NoArgs,
+		Example: "  sharevault node --config /etc/sharevault/node.toml --log-format json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.LoadNode(configFile)
 			if err != nil {

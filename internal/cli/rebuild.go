@@ -41,7 +41,8 @@ func newRebuildCommand() *cobra.Command {
 		Short: "Restore a replaced site, or stripes beyond local repair, from other sites",
 		Long: "Restore every stripe that local repair cannot, with masked sums over 8 shares. Neither this command\n" +
 			"nor any node sees a secret. Run it again to resume. The exit code is 0 only if every stripe is whole.",
-		Args: cobra.NoArgs,
+		Example: "  sharevault rebuild\n  sharevault rebuild --config operator.toml --bytes-per-second 50000000 --json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.LoadClient(flags.getOperatorConfigFile())
 			if err != nil {

@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "sharevault",
 		Short:         "Store small secrets split 8-of-16 across machines and sites",
+		Example:       "  sharevault dev up\n  printf secret | sharevault put accounts/42\n  sharevault get accounts/42\n  sharevault monitor",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

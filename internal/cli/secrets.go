@@ -137,10 +137,11 @@ func newGetCommand() *cobra.Command {
 	var flags operationFlags
 	var isJSON bool
 	command := &cobra.Command{
-		Use:   "get PATH",
-		Short: "Write a secret to standard output",
-		Long:  "Write the exact bytes of the latest version of PATH to standard output." + exitCodeHelp,
-		Args:  cobra.ExactArgs(1),
+		Use:     "get PATH",
+		Short:   "Write a secret to standard output",
+		Long:    "Write the exact bytes of the latest version of PATH to standard output." + exitCodeHelp,
+		Example: "  sharevault get accounts/42 > key.bin\n  sharevault get accounts/42 --json",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
 				secret, err := vault.Get(ctx, arguments[0])
@@ -164,10 +165,11 @@ func newGetCommand() *cobra.Command {
 func newDeleteCommand() *cobra.Command {
 	var flags operationFlags
 	command := &cobra.Command{
-		Use:   "delete PATH",
-		Short: "Delete a secret",
-		Long:  "Delete the secret of PATH irreversibly. The path keeps its version number.\nDeleting an absent secret succeeds." + exitCodeHelp,
-		Args:  cobra.ExactArgs(1),
+		Use:     "delete PATH",
+		Short:   "Delete a secret",
+		Long:    "Delete the secret of PATH irreversibly. The path keeps its version number.\nDeleting an absent secret succeeds." + exitCodeHelp,
+		Example: "  sharevault delete accounts/42",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
 				return vault.Delete(ctx, arguments[0])

@@ -21,10 +21,11 @@ func newStatusCommand() *cobra.Command {
 	var isJSON bool
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use:   "status",
-		Short: "Show members, epochs and items awaiting repair",
-		Long:  "Show the state of every repair group. The exit code is 0 only if every stripe is whole.",
-		Args:  cobra.NoArgs,
+		Use:     "status",
+		Short:   "Show members, epochs and items awaiting repair",
+		Long:    "Show the state of every repair group. The exit code is 0 only if every stripe is whole.",
+		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.LoadClient(flags.getOperatorConfigFile())
 			if err != nil {

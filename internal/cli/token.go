@@ -98,7 +98,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		Short: "Revoke a token",
 		Long: fmt.Sprintf("Revoke the token of ACCESSOR, which `token list` and the access log show. Gateways\n"+
 			"refuse it after about %v, and at the latest after token_max_age_seconds (default %v).", token.RefreshInterval, token.DefaultMaxAge) + exitCodeHelp,
-		Args: cobra.ExactArgs(1),
+		Example: "  sharevault token list\n  sharevault token revoke \"$accessor\"",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
 				record, err := registry.RevokeToken(ctx, arguments[0])
@@ -120,9 +121,10 @@ func newTokenRevokeCommand() *cobra.Command {
 func newTokenListCommand() *cobra.Command {
 	var flags tokenFlags
 	command := &cobra.Command{
-		Use:   "list",
-		Short: "List the tokens that have not expired",
-		Args:  cobra.NoArgs,
+		Use:     "list",
+		Short:   "List the tokens that have not expired",
+		Example: "  sharevault token list --json",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
 				records, err := registry.ListTokens(ctx)
