@@ -18,6 +18,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/metrics"
 	"sharevault/internal/monitor"
+	"sharevault/internal/provision"
 	"sharevault/internal/token"
 )
 
@@ -39,7 +40,7 @@ func newMonitorCommand() *cobra.Command {
 			if interval < minMonitorInterval || interval > monitor.MaxInterval {
 				return fmt.Errorf("--interval is %v, expected %v to %v", interval, minMonitorInterval, monitor.MaxInterval)
 			}
-			settings, err := config.LoadMonitor(cmp.Or(configFile, filepath.Join(directory, "monitor.toml")))
+			settings, err := config.LoadMonitor(cmp.Or(configFile, filepath.Join(directory, provision.MonitorFile)))
 			if err != nil {
 				return err
 			}

@@ -77,7 +77,7 @@ func LoadGateway(file string) (*Gateway, error) {
 
 // Save atomically writes settings to file with mode 0600. Paths are written
 // unchanged, so a relative path is relative to the directory of file.
-func Save[T Node | Client | Gateway | MapServer | *Node | *Client | *Gateway](file string, settings T) error {
+func Save[T Node | Client | Gateway | Monitor | MapServer | *Node | *Client | *Gateway](file string, settings T) error {
 	data, err := toml.Marshal(newDocument(settings))
 	if err != nil {
 		return err
@@ -96,6 +96,8 @@ func newDocument(settings any) any {
 		return document
 	case Client:
 		return clientDocument{current, settings}
+	case Monitor:
+		return monitorDocument{current, settings}
 	case Gateway:
 		return gatewayDocument{current, settings}
 	case MapServer:

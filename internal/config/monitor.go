@@ -4,10 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-
-	"github.com/pelletier/go-toml/v2"
-
-	"sharevault/internal/atomicfile"
 )
 
 // Monitor configures the server of the status page and of the nodes' metrics.
@@ -59,13 +55,4 @@ func LoadMonitor(file string) (*Monitor, error) {
 		return nil, err
 	}
 	return &document.Monitor, nil
-}
-
-// SaveMonitor is [Save] for a monitor.
-func SaveMonitor(file string, settings Monitor) error {
-	data, err := toml.Marshal(monitorDocument{header{FormatVersion}, settings})
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(file, data)
 }

@@ -36,7 +36,7 @@ func (p Process) listFiles() []string {
 		return append(files, MapFile, GetNodeKeyFile("", p.Name))
 	case KindGateway:
 		https := GetTLSFiles("", p.Name+httpsSuffix)
-		return append(files, MapFile, WriterKeyFile, https.KeyFile, https.CertificateFile)
+		return append(files, MapFile, WriterKeyFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
 	default:
 		return files
 	}

@@ -21,7 +21,7 @@ import (
 const maxParallelism = 64
 
 // createdEntries are the names that a new cluster takes in its directory.
-var createdEntries = []string{MapFile, AuthorityFile, ClientFile, OperatorFile, ConfigDirectory, KeyDirectory, BundleDirectory}
+var createdEntries = []string{MapFile, AuthorityFile, ClientFile, OperatorFile, MonitorFile, MonitoringTokenFile, ConfigDirectory, KeyDirectory, BundleDirectory}
 
 // Options configures [WriteFiles].
 type Options struct {
@@ -112,6 +112,7 @@ func (g *generator) createCluster() (result *Result, err error) {
 		writerkey.CreateRing(g.getPath(WriterKeyFile)),
 		g.issueCertificate(newClientPeer(ClientName), ClientName),
 		g.issueCertificate(identity.Peer{Role: identity.RoleOperator, Name: OperatorName}, OperatorName),
+		g.createMonitorKeys(),
 	)
 	if err != nil {
 		return nil, err
@@ -151,6 +152,7 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		})
 	}
 	err = errors.Join(tasks.Wait(),
+		g.saveMonitorConfig(result.Processes),
 		saveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
 		saveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
 	for group := range placement.GroupID(len(planned.Groups)) {

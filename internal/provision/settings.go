@@ -78,7 +78,7 @@ func (o Options) newGatewayConfig(gateway Process) config.Gateway {
 	https := GetTLSFiles(configRoot, gateway.Name+httpsSuffix)
 	settings := config.Gateway{
 		ListenAddress: getListenAddress(gateway.Address), HTTPSCertificateFile: https.CertificateFile, HTTPSKeyFile: https.KeyFile,
-		Client: o.newServerClientConfig(gateway),
+		MonitoringTokenFile: filepath.Join(configRoot, MonitoringTokenFile), Client: o.newServerClientConfig(gateway),
 	}
 	if o.Local != nil {
 		settings.AccessLogDirectory = filepath.Join(configRoot, o.Local.LogDirectory, gateway.Name+"-access")

@@ -1,0 +1,41 @@
+package integration
+
+import (
+	"testing"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/status"
+)
+
+// countFewestShares returns the fewest distinct shares of any of values on the running nodes' disks.
+func (c *cluster) countFewestShares(values map[string]register.Value) int {
+	contents, fewestCount := c.readDisks(c.listRunningNodes()...), status.TotalShareCount
+	for _, value := range values {
+		shares := map[[2]int]bool{}
+		for _, item := range contents.items[value.WriteID] {
+			if item.Slot < placement.SharesPerStripe {
+				shares[[2]int{int(item.Stripe), int(item.Slot)}] = true
+			}
+		}
+		fewestCount = min(fewestCount, len(shares))
+	}
+	return fewestCount
+}
+
+func TestFewestSharesMatchesTheDisks(t *testing.T) {
+	c := startCluster(t, clusterOptions{repairDelay: noRepair})
+	secrets := c.createSecrets("shares", 300, smallSecretSize)
+	c.waitUntilSettled(secrets)
+	values := c.readValues(secrets)
+	for _, id := range []placement.NodeID{{Group: 0, Member: 3}, {Group: 0, Member: 7}, {Group: 2, Member: 1}} {
+		c.destroyNodes(id)
+		actualCount := c.countFewestShares(values)
+		c.waitForReport("the bound equals the count on the disks", func(report *status.Report) bool {
+			if report.MinShareCount > actualCount {
+				t.Fatalf("without node %v the lower bound is %d, but a secret has %d shares", id, report.MinShareCount, actualCount)
+			}
+			return report.Groups[id.Group].IsScanComplete && report.MinShareCount == actualCount
+		})
+	}
+}

@@ -1,0 +1,96 @@
+# Example alert rules. docs/operations/monitoring.md says what to do about each.
+# The aggregations merge the series of redundant monitors.
+groups:
+  - name: sharevault
+    rules:
+      - alert: SharevaultSharesLow
+        expr: max(sharevault_cluster_fewest_shares) < 12
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "A secret may have fewer than 12 reachable shares; a read needs 8."}
+      - alert: SharevaultGroupNotServing
+        expr: max by (site, group) (sharevault_group_serving) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} does not serve."}
+      - alert: SharevaultStripesUndecodable
+        expr: max by (site, group) (sharevault_group_undecodable_stripes) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has stripes beyond local repair."}
+      - alert: SharevaultRepairStalled
+        expr: >-
+          max by (site, group) (min_over_time(sharevault_group_items_awaiting_repair[10m])) > 0
+          unless sum by (site, group) (increase(sharevault_node_rebuilt_items_total[10m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has a backlog and rebuilds nothing."}
+      - alert: SharevaultRepairCrossedSites
+        expr: max by (site, group, rack) (sharevault_node_repair_between_sites_bytes_total) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Node {{ $labels.group }}/{{ $labels.rack }} in {{ $labels.site }} sent repair traffic to another site."}
+      - alert: SharevaultDigestMismatch
+        expr: max by (site, group, rack) (increase(sharevault_node_digest_mismatches_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.group }}/{{ $labels.rack }} in {{ $labels.site }} discarded a wrong rebuilt item."}
+      - alert: SharevaultHandoffNotReturning
+        expr: >-
+          max by (site, group) (min_over_time(sharevault_group_handed_off_stripes[10m])) > 0
+          unless max by (site, group) (delta(sharevault_group_handed_off_stripes[10m])) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} cannot return the stripes of another site."}
+      - alert: SharevaultNodesNotReady
+        expr: count by (site) (max by (site, group, rack) (sharevault_node_ready) == 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Nodes in {{ $labels.site }} are unreachable or not ready."}
+      - alert: SharevaultNodeRestarting
+        expr: max by (site, group, rack) (changes(sharevault_node_start_timestamp_seconds[30m])) > 3
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.group }}/{{ $labels.rack }} in {{ $labels.site }} keeps restarting."}
+      - alert: SharevaultDiskSpaceLow
+        expr: min by (site, group, rack) (sharevault_node_file_system_available_bytes / sharevault_node_file_system_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.group }}/{{ $labels.rack }} in {{ $labels.site }} has less than 15% of its disk free."}
+      - alert: SharevaultDiskFull
+        expr: max by (site, group, rack) (sharevault_node_disk_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Node {{ $labels.group }}/{{ $labels.rack }} in {{ $labels.site }} refuses writes for lack of disk space."}
+      - alert: SharevaultNodeCertificateExpiring
+        expr: count by (site) (min by (site, group, rack) (sharevault_node_certificate_expiry_timestamp_seconds) - time() < 21 * 86400)
+        labels: {severity: warning}
+        annotations: {summary: "Node certificates in {{ $labels.site }} expire within 21 days."}
+      - alert: SharevaultGatewayCertificateExpiring
+        expr: min by (instance) (sharevault_gateway_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of gateway {{ $labels.instance }} expires within 21 days."}
+      - alert: SharevaultGatewayDown
+        expr: max by (instance) (up{job="sharevault-gateway"}) unless on (instance) sharevault_gateway_ready == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.instance }} is down or not ready."}
+      - alert: SharevaultRequestsFailing
+        expr: >-
+          sum by (instance) (rate(sharevault_gateway_requests_total{outcome=~"unavailable|indeterminate|overloaded"}[5m]))
+          / sum by (instance) (rate(sharevault_gateway_requests_total{outcome!~"denied|invalid|unsupported"}[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.instance }} fails over 1% of its requests."}
+      - alert: SharevaultReadsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(sharevault_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The read p99 of gateway {{ $labels.instance }} is above 0.25 s."}
+      - alert: SharevaultWritesSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(sharevault_gateway_request_duration_seconds_bucket{operation="write"}[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The write p99 of gateway {{ $labels.instance }} is above 1 s."}
+      - alert: SharevaultMonitorDown
+        expr: absent(sharevault_monitor_poll_success == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No monitor reports on the nodes, so their alerts cannot fire."}

@@ -1,0 +1,193 @@
+# Run with: promtool test rules alerts_test.yml
+# Each series is normal for an hour, close to its threshold, and then has the fault.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_cluster_fewest_shares', values: 12+0x59 11+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultSharesLow, eval_time: 59m}
+      - alertname: SharevaultSharesLow
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A secret may have fewer than 12 reachable shares; a read needs 8."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_group_serving{site="a",group="0"}', values: 1+0x59 0+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultGroupNotServing, eval_time: 59m}
+      - alertname: SharevaultGroupNotServing
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a does not serve."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_group_undecodable_stripes{site="a",group="0"}', values: 0+0x59 5+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultStripesUndecodable, eval_time: 59m}
+      - alertname: SharevaultStripesUndecodable
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a has stripes beyond local repair."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_group_items_awaiting_repair{site="a",group="0"}', values: 100+0x59 100+0x90}
+      - {series: 'sharevault_node_rebuilt_items_total{site="a",group="0",rack="3"}', values: 0+10x59 600+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultRepairStalled, eval_time: 59m}
+      - alertname: SharevaultRepairStalled
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a has a backlog and rebuilds nothing."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_repair_between_sites_bytes_total{site="a",group="0",rack="3"}', values: 0+0x59 64+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultRepairCrossedSites, eval_time: 59m}
+      - alertname: SharevaultRepairCrossedSites
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "a", group: "0", rack: "3"}
+            exp_annotations: {summary: "Node 0/3 in a sent repair traffic to another site."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_digest_mismatches_total{site="a",group="0",rack="3"}', values: 0+0x59 1+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultDigestMismatch, eval_time: 59m}
+      - alertname: SharevaultDigestMismatch
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a", group: "0", rack: "3"}
+            exp_annotations: {summary: "Node 0/3 in a discarded a wrong rebuilt item."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_group_handed_off_stripes{site="a",group="0"}', values: 1000-10x59 400+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultHandoffNotReturning, eval_time: 59m}
+      - alertname: SharevaultHandoffNotReturning
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a cannot return the stripes of another site."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_ready{site="a",group="0",rack="3"}', values: 1+0x59 0+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultNodesNotReady, eval_time: 59m}
+      - alertname: SharevaultNodesNotReady
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a"}
+            exp_annotations: {summary: "Nodes in a are unreachable or not ready."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_start_timestamp_seconds{site="a",group="0",rack="3"}', values: 1+0x39 2+0x19 3+1x90}
+    alert_rule_test:
+      - {alertname: SharevaultNodeRestarting, eval_time: 59m}
+      - alertname: SharevaultNodeRestarting
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a", group: "0", rack: "3"}
+            exp_annotations: {summary: "Node 0/3 in a keeps restarting."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_file_system_available_bytes{site="a",group="0",rack="3"}', values: 16+0x59 14+0x90}
+      - {series: 'sharevault_node_file_system_bytes{site="a",group="0",rack="3"}', values: 100+0x59 100+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultDiskSpaceLow, eval_time: 59m}
+      - alertname: SharevaultDiskSpaceLow
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a", group: "0", rack: "3"}
+            exp_annotations: {summary: "Node 0/3 in a has less than 15% of its disk free."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_disk_full{site="a",group="0",rack="3"}', values: 0+0x59 1+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultDiskFull, eval_time: 59m}
+      - alertname: SharevaultDiskFull
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "a", group: "0", rack: "3"}
+            exp_annotations: {summary: "Node 0/3 in a refuses writes for lack of disk space."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_certificate_expiry_timestamp_seconds{site="a",group="0",rack="3"}', values: 1818000+0x59 1818000+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultNodeCertificateExpiring, eval_time: 59m}
+      - alertname: SharevaultNodeCertificateExpiring
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a"}
+            exp_annotations: {summary: "Node certificates in a expire within 21 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_certificate_expiry_timestamp_seconds{instance="g:8200"}', values: 1818000+0x59 1818000+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultGatewayCertificateExpiring, eval_time: 59m}
+      - alertname: SharevaultGatewayCertificateExpiring
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "g:8200"}
+            exp_annotations: {summary: "A certificate of gateway g:8200 expires within 21 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="sharevault-gateway",instance="g:8200"}', values: 1+0x59 1+0x90}
+      - {series: 'sharevault_gateway_ready{instance="g:8200"}', values: 1+0x59 0+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultGatewayDown, eval_time: 59m}
+      - alertname: SharevaultGatewayDown
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: "g:8200"}
+            exp_annotations: {summary: "Gateway g:8200 is down or not ready."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_requests_total{instance="g:8200",outcome="success"}', values: 0+1000x59 60000+1000x90}
+      - {series: 'sharevault_gateway_requests_total{instance="g:8200",outcome="unavailable"}', values: 0+5x59 300+20x90}
+    alert_rule_test:
+      - {alertname: SharevaultRequestsFailing, eval_time: 59m}
+      - alertname: SharevaultRequestsFailing
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: "g:8200"}
+            exp_annotations: {summary: "Gateway g:8200 fails over 1% of its requests."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_request_duration_seconds_bucket{instance="g:8200",operation="read",le="0.2"}', values: 0+100x59 6000+50x90}
+      - {series: 'sharevault_gateway_request_duration_seconds_bucket{instance="g:8200",operation="read",le="0.4"}', values: 0+100x59 6000+100x90}
+      - {series: 'sharevault_gateway_request_duration_seconds_bucket{instance="g:8200",operation="read",le="+Inf"}', values: 0+100x59 6000+100x90}
+    alert_rule_test:
+      - {alertname: SharevaultReadsSlow, eval_time: 59m}
+      - alertname: SharevaultReadsSlow
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "g:8200"}
+            exp_annotations: {summary: "The read p99 of gateway g:8200 is above 0.25 s."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_request_duration_seconds_bucket{instance="g:8200",operation="write",le="0.8"}', values: 0+100x59 6000+50x90}
+      - {series: 'sharevault_gateway_request_duration_seconds_bucket{instance="g:8200",operation="write",le="1.6"}', values: 0+100x59 6000+100x90}
+      - {series: 'sharevault_gateway_request_duration_seconds_bucket{instance="g:8200",operation="write",le="+Inf"}', values: 0+100x59 6000+100x90}
+    alert_rule_test:
+      - {alertname: SharevaultWritesSlow, eval_time: 59m}
+      - alertname: SharevaultWritesSlow
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "g:8200"}
+            exp_annotations: {summary: "The write p99 of gateway g:8200 is above 1 s."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_monitor_poll_success', values: 1+0x59 0+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultMonitorDown, eval_time: 59m}
+      - alertname: SharevaultMonitorDown
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No monitor reports on the nodes, so their alerts cannot fire."}
