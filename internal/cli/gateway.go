@@ -15,6 +15,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/gateway"
 	"sharevault/internal/identity"
+	"sharevault/internal/metrics"
 	"sharevault/internal/token"
 )
 
@@ -25,11 +26,12 @@ func newGatewayCommand() *cobra.Command {
 	var configFile string
 	var logging loggingFlags
 	var maxInFlightCount int
+	var drainTime time.Duration
 	command := &cobra.Command{
 		Use:     "gateway --config FILE",
 		Short:   "Serve the Vault KV v2 API over HTTPS",
 		Long:    "Serve the Vault KV v2 API over HTTPS until SIGTERM.\nThe gateway splits and combines secrets, so run it on a trusted host.",
-		Example: "  sharevault gateway --config /etc/sharevault/gateway.toml --log-format json",
+		Example: "  sharevault gateway --config /etc/sharevault/config/gateway-0.toml --log-format json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if maxInFlightCount < 1 {
@@ -42,17 +44,19 @@ func newGatewayCommand() *cobra.Command {
 			if err := validateMonitoringTokens(settings); err != nil {
 				return err
 			}
-			return runGateway(command.Context(), settings, maxInFlightCount, logging.newLogger(command))
+			drainer, ctx := gateway.NewDrainer(command.Context(), drainTime, metrics.ReadinessPath)
+			return runGateway(ctx, drainer, settings, maxInFlightCount, logging.newLogger(command))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "gateway configuration file")
 	command.Flags().IntVar(&maxInFlightCount, "max-in-flight", gateway.DefaultMaxInFlightCount, "concurrent operations above which requests get HTTP 429")
+	command.Flags().DurationVar(&drainTime, "drain-time", 0, "after SIGTERM, keep serving this long with failing health and readiness checks")
 	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
 
-func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount int, logger *slog.Logger) error {
+func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.Gateway, maxInFlightCount int, logger *slog.Logger) error {
 	accessLog, err := accesslog.Open(settings.AccessLogDirectory, cmp.Or(settings.AccessLogMaxBytes, accesslog.DefaultMaxSize), logger)
 	if err != nil {
 		return err
@@ -83,5 +87,5 @@ func runGateway(ctx context.Context, settings *config.Gateway, maxInFlightCount 
 	}
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount)
-	return gateway.ServeHTTPS(ctx, listener, getCertificate, instrumentGateway(handler, settings, tokens, credentials, getCertificate), logger)
+	return gateway.ServeHTTPS(ctx, listener, getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)
 }

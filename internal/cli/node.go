@@ -13,10 +13,10 @@ func newNodeCommand() *cobra.Command {
 	var logging loggingFlags
 	command := &cobra.Command{
 		Use:   "node --config FILE",
-		Short: "Run one storage node",
+		Short: "Run, drain or replace a storage node",
 		Long: "Run one member of a repair group until it receives SIGTERM or its disk fails.\n" +
 			"A node with an empty or old data directory catches up before it serves.",
-		Example: "  sharevault node --config /etc/sharevault/node.toml --log-format json",
+		Example: "  sharevault node --config /etc/sharevault/config/node-0-0-3.toml --log-format json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.LoadNode(configFile)
@@ -24,11 +24,12 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
-			return node.Run(command.Context(), settings, logging.newLogger(command))
+			return node.RunWithOptions(command.Context(), settings, node.Options{ShouldDrain: true}, logging.newLogger(command))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "node configuration file")
 	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
+	command.AddCommand(newNodeDrainCommand(), newNodeWaitCommand(), newNodeReplaceCommand())
 	return command
 }

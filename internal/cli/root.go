@@ -16,6 +16,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/hardening"
+	"sharevault/internal/node"
 	"sharevault/internal/token"
 )
 
@@ -27,6 +28,7 @@ const (
 	exitUnavailable      = 4
 	exitIndeterminate    = 5
 	exitPermissionDenied = 6
+	exitReplaced         = 7
 )
 
 // Run executes the command in arguments and returns its exit code.
@@ -67,7 +69,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newMonitorCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newRepairBenchCommand())
-	root.AddCommand(newInitCommand(), newBootstrapCommand(), newMapServiceCommand())
+	root.AddCommand(newVersionCommand(), newInitCommand(), newBootstrapCommand(), newMapServiceCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	addCompletions(root)
 	return root
@@ -85,6 +87,8 @@ func getExitCode(err error) int {
 		return exitIndeterminate
 	case errors.Is(err, client.ErrPermissionDenied):
 		return exitPermissionDenied
+	case errors.Is(err, node.ErrReplaced):
+		return exitReplaced
 	default:
 		return exitFailure
 	}

@@ -98,7 +98,7 @@ func (c *Cluster) getConfigFile(s server) string {
 
 // renewNodeIdentity gives s the identity of the next machine in its position.
 func (c *Cluster) renewNodeIdentity(s server) error {
-	return provision.IssueNextIncarnation(provision.Options{Directory: c.directory}, s.getName())
+	return provision.IssueNextIncarnation(provision.Options{Directory: c.directory}, s.getName(), nil)
 }
 
 func writeJSON(file string, value any) error {

@@ -13,7 +13,7 @@ const compatibleVersion = "1.9.0+sharevault"
 // getPublicStatus returns the response of an endpoint that needs no token, or nil.
 func getPublicStatus(urlPath string) object {
 	switch urlPath {
-	case "/v1/sys/health":
+	case healthPath:
 		return object{
 			"initialized": true, "sealed": false, "standby": false, "performance_standby": false,
 			"version": compatibleVersion, "server_time_utc": time.Now().Unix(),

@@ -1,8 +1,6 @@
 package integration
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -24,9 +22,7 @@ func TestInventoryDeploysACluster(t *testing.T) {
 		t.Errorf("a repeated init added %v and changed %v", result.AddedProcesses, result.ChangedHosts)
 	}
 	checkError(t, d.getHandle("node-1-0-1").Terminate(waitTimeout))
-	checkError(t, os.Rename(d.getHostDirectory("node-1-0-1"), filepath.Join(d.root, "previous-disk")))
-	d.installBundle("node-1-0-1")
-	d.startProcess("node-1-0-1", d.executable)
+	d.startWithEmptyDisk("node-1-0-1", "1/1")
 	d.expectExitCode(exitSuccess, "bootstrap")
 
 	// The data path does not use the map service, whose lost server is replaceable.
@@ -45,6 +41,5 @@ func TestInventoryDeploysACluster(t *testing.T) {
 
 	l.verifyHistories(secretSet{})
 	d.getStatus(exitSuccess)
-	d.expectExitCode(exitSuccess, "audit", "declare", "--node", "1/1", "--lost", "--logs", d.directory, "--logs", d.root)
 	d.runAudit()
 }

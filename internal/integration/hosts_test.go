@@ -2,6 +2,7 @@ package integration
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -99,6 +100,17 @@ func (d *deployment) installBundle(name string) {
 	if output, err := exec.Command("cp", "-a", bundle, d.getHostDirectory(name)).CombinedOutput(); err != nil {
 		d.t.Fatalf("copy %s: %v: %s", bundle, err, output)
 	}
+}
+
+// startWithEmptyDisk starts the stopped node name, which is id, from its bundle alone.
+// It keeps the previous disk, whose message log the audit needs.
+func (d *deployment) startWithEmptyDisk(name, id string) {
+	d.expectExitCode(exitSuccess, "audit", "declare", "--node", id, "--stopped", "--logs", d.directory, "--logs", d.root)
+	if err := os.Rename(d.getHostDirectory(name), filepath.Join(d.root, "previous-"+name)); !errors.Is(err, os.ErrNotExist) {
+		checkError(d.t, err)
+	}
+	d.installBundle(name)
+	d.startProcess(name, d.executable)
 }
 
 func (d *deployment) getHandle(name string) process.Handle {

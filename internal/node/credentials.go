@@ -77,7 +77,7 @@ func (n *node) recordReplacement(certificate *x509.Certificate) {
 func (n *node) applyRevocation(replacement identity.Peer, certificate *x509.Certificate) {
 	n.pool.RaiseIncarnation(replacement.Node, replacement.Incarnation)
 	if n.revocations.IsRevoked(&n.self) {
-		n.stop(fmt.Errorf("%w: the certificate of %v is revoked by a higher incarnation", ErrReplaced, n.self))
+		n.stopAsReplaced(fmt.Errorf("%w: the certificate of %v is revoked by a higher incarnation", ErrReplaced, n.self))
 	} else if n.hasStarted() && replacement.Node.Group == n.self.Node.Group {
 		request := &revocation.Request{Certificate: certificate.Raw}
 		for group := range placement.GroupID(len(n.clusterMap.Get().Groups)) {

@@ -37,6 +37,10 @@ func (n *node) handleRequest(request *transport.Request) {
 		request.Fail(newDenial(&request.Peer, "send message type %d to this node", messageType).Error())
 		return
 	}
+	if n.isRefusedAtStop(messageType) {
+		request.Fail("node is stopping")
+		return
+	}
 	switch messageType {
 	case protocol.TypeRead:
 		decodeRequest(n, request, func(message *register.ReadRequest) { n.serveRead(request, message) })
@@ -60,7 +64,11 @@ func (n *node) handleRequest(request *transport.Request) {
 		})
 	case protocol.TypeSubmit:
 		decodeRequest(n, request, func(message *register.SubmitRequest) {
-			n.delegate.Submit(n.ctx, message.Path, message.Command, func(reply *register.SubmitReply) { request.Reply(codec.Encode(reply)) })
+			n.drain.submittedCount.Add(1)
+			n.delegate.Submit(n.ctx, message.Path, message.Command, func(reply *register.SubmitReply) {
+				request.Reply(codec.Encode(reply))
+				n.drain.submittedCount.Add(-1)
+			})
 		})
 	case protocol.TypeScanPaths, protocol.TypeProbePaths:
 		n.serveListing(request)
@@ -83,6 +91,9 @@ func (n *node) handleRequest(request *transport.Request) {
 		request.Reply(nil)
 	case protocol.TypeRevocations:
 		serveTask(n, request, func(_ context.Context, message *revocation.Request) (codec.Message, error) {
+			if message.NeedsConfirmation {
+				return new(revocation.Reply), n.revocations.ConfirmCertificate(message.Certificate)
+			}
 			return n.revocations.HandleRequest(message), nil
 		})
 	case protocol.TypeRevocationOrders:

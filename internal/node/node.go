@@ -65,6 +65,7 @@ type node struct {
 	receipts   *msglog.Receipts
 
 	parked    parkedRequests
+	drain     drainState
 	progress  maintenanceProgress
 	resources resourceReader
 	// gate runs repair and catch-up below the priority of requests.
@@ -92,6 +93,8 @@ func RunWithFS(ctx context.Context, settings *config.Node, fileSystem store.FS, 
 // Options connect a node to the program that embeds it. The zero value is that of [Run].
 type Options struct {
 	FS store.FS
+	// ShouldDrain makes the node finish its operations in progress when the context ends.
+	ShouldDrain bool
 	// OnRepairView, if set, receives each view before repair uses it, and may be
 	// called concurrently. It can then open the repair messages of that epoch.
 	OnRepairView func(*epochs.View)
@@ -133,7 +136,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
 	}
 	n.resources = resourceReader{startedAt: time.Now(), dataDirectory: settings.DataDirectory}
-	n.ctx, n.stop = context.WithCancelCause(ctx)
+	n.createLifeContext(ctx, options.ShouldDrain)
 	defer n.stop(nil)
 	if n.gate, err = background.NewGate(); err != nil {
 		return err
@@ -201,6 +204,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	var loops sync.WaitGroup
 	n.startLoops(&loops)
 	loops.Wait()
+	n.delayExitIfReplaced()
 	return context.Cause(n.ctx)
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sharevault/internal/buildinfo"
 	"sharevault/internal/identity"
 	"sharevault/internal/protocol"
 	"sharevault/internal/replica"
@@ -11,7 +12,7 @@ func (n *node) getStatus() *status.Node {
 	hasScannedItems := n.progress.hasScannedItems.Load()
 	repairs, disk := n.scheduler.GetStatistics(), n.store.GetStatistics()
 	report := &status.Node{
-		Incarnation: n.self.Incarnation, IsCaughtUp: n.replica.IsReady(), IsScanComplete: repairs.IsScanComplete && hasScannedItems,
+		Version: buildinfo.GetVersion(), Incarnation: n.self.Incarnation, IsCaughtUp: n.replica.IsReady(), IsScanComplete: repairs.IsScanComplete && hasScannedItems,
 		RecordCount: uint64(n.store.Count(replica.TableRecords)), ItemCount: uint64(n.store.Count(replica.TableItems)),
 		LiveBytes: uint64(disk.LiveBytes), DiskBytes: uint64(disk.DiskBytes), SyncCount: uint64(disk.SyncCount), IsDiskFull: disk.IsDiskFull,
 		Counters: status.Counters{

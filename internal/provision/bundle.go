@@ -70,10 +70,23 @@ func writeBundles(root string, processes []Process) ([]string, error) {
 	return changedHosts, err
 }
 
+func readUnitList(bundle string) []string {
+	content, _ := os.ReadFile(filepath.Join(bundle, UnitListFile)) // A new bundle has no list.
+	return strings.Fields(string(content))
+}
+
+func formatUnitList(units []string) (content []byte) {
+	for _, unit := range slices.Compact(slices.Sorted(slices.Values(units))) {
+		content = fmt.Appendln(content, unit)
+	}
+	return content
+}
+
+// writeBundle adds processes to bundle, or updates their files.
 func writeBundle(root, bundle string, processes []Process) (isChanged bool, err error) {
-	contents := map[string][]byte{}
+	contents, units := map[string][]byte{}, readUnitList(bundle)
 	for _, process := range processes {
-		contents[UnitListFile] = fmt.Appendln(contents[UnitListFile], process.getUnitName())
+		units = append(units, process.getUnitName())
 		for _, file := range process.listFiles() {
 			content, err := os.ReadFile(filepath.Join(root, file))
 			// The operator may delete a key here once its host has it.
@@ -86,6 +99,7 @@ func writeBundle(root, bundle string, processes []Process) (isChanged bool, err 
 			contents[file] = content
 		}
 	}
+	contents[UnitListFile] = formatUnitList(units)
 	for file, content := range contents {
 		if previous, err := os.ReadFile(filepath.Join(bundle, file)); err == nil && bytes.Equal(previous, content) {
 			continue

@@ -17,16 +17,24 @@ func newClientPeer(name string) identity.Peer {
 	return identity.Peer{Role: identity.RoleClient, Name: name, Rights: access.GetFullRights()}
 }
 
-// issueCertificate writes the certificate last, so its presence marks complete credentials.
-func (g *generator) issueCertificate(peer identity.Peer, name string) error {
+func (g *generator) issueCredentials(peer identity.Peer) (*identity.Credentials, error) {
 	authority, err := g.getAuthority()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	credentials, err := authority.Issue(peer)
+	return authority.Issue(peer)
+}
+
+func (g *generator) issueCertificate(peer identity.Peer, name string) error {
+	credentials, err := g.issueCredentials(peer)
 	if err != nil {
 		return err
 	}
+	return g.saveCredentials(name, credentials)
+}
+
+// saveCredentials writes the certificate last, so its presence marks complete credentials.
+func (g *generator) saveCredentials(name string, credentials *identity.Credentials) error {
 	files := GetTLSFiles(g.Directory, name)
 	return credentials.Save(files.CertificateFile, files.KeyFile)
 }
@@ -35,7 +43,11 @@ func (g *generator) issueCertificate(peer identity.Peer, name string) error {
 func (g *generator) createKeys(process Process) error {
 	switch process.Kind {
 	case KindNode:
-		return g.createNodeIdentity(process.Name, identity.Peer{Role: identity.RoleNode, Node: process.node, Incarnation: 1})
+		credentials, err := g.issueCredentials(identity.Peer{Role: identity.RoleNode, Node: process.node, Incarnation: 1})
+		if err != nil {
+			return err
+		}
+		return g.saveNodeIdentity(process.Name, credentials)
 	case KindGateway:
 		return g.issueCertificate(newClientPeer(process.Name), process.Name)
 	default:
@@ -43,12 +55,12 @@ func (g *generator) createKeys(process Process) error {
 	}
 }
 
-// createNodeIdentity keeps the node key of an interrupted call.
-func (g *generator) createNodeIdentity(name string, peer identity.Peer) error {
+// saveNodeIdentity keeps the node key of an interrupted call.
+func (g *generator) saveNodeIdentity(name string, credentials *identity.Credentials) error {
 	if _, err := identity.CreateNodeKey(GetNodeKeyFile(g.Directory, name)); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	return g.issueCertificate(peer, name)
+	return g.saveCredentials(name, credentials)
 }
 
 func (g *generator) ensureHTTPSCertificate(gateway Process) error {

@@ -122,16 +122,17 @@ func findSite(clusterMap *placement.Map, name string) int {
 	return slices.IndexFunc(clusterMap.Sites, func(site placement.Site) bool { return site.Name == name })
 }
 
+func newNodeProcess(clusterMap *placement.Map, node placement.NodeID) Process {
+	return Process{Name: GetNodeName(clusterMap, node), Kind: KindNode, Address: inventory.Address(clusterMap.GetAddress(node)), node: node}
+}
+
 // listProcesses returns the processes of hosts, whose map is clusterMap.
 func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (processes []Process) {
 	for _, site := range hosts.Sites {
 		siteIndex := findSite(clusterMap, site.Name)
 		for _, group := range clusterMap.ListSiteGroups(siteIndex)[:len(site.Groups)] {
 			for member := range placement.AllMembers.All() {
-				node := placement.NodeID{Group: group, Member: member}
-				processes = append(processes, Process{
-					Name: GetNodeName(clusterMap, node), Kind: KindNode, Address: inventory.Address(clusterMap.GetAddress(node)), node: node,
-				})
+				processes = append(processes, newNodeProcess(clusterMap, placement.NodeID{Group: group, Member: member}))
 			}
 		}
 		for index, address := range site.Gateways {

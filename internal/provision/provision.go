@@ -165,6 +165,11 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	}
 	if err == nil && g.Local == nil {
 		result.ChangedHosts, err = writeBundles(g.Directory, result.Processes)
+		for _, process := range result.Processes {
+			if process.Kind != KindNode {
+				err = errors.Join(err, removeFromOtherBundles(g.Directory, process))
+			}
+		}
 	}
 	return result, err
 }

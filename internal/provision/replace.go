@@ -7,8 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/config"
 	"sharevault/internal/identity"
+	"sharevault/internal/placement"
 )
 
 // retiredKeyDirectory holds the node keys of replaced machines, which open their disks.
@@ -24,19 +29,26 @@ func LoadNodeCertificate(root, name string) (*x509.Certificate, identity.Peer, e
 	return certificate, peer, err
 }
 
-// IssueNextIncarnation gives the node name a new node key and the certificate of
-// its next incarnation. It leaves the bundles unchanged. A call after an
-// interruption completes the same incarnation.
-func IssueNextIncarnation(options Options, name string) error {
+// IssueNextIncarnation gives the node name a new node key and the certificate of its
+// next incarnation. It first passes that certificate to fence, if that is not nil,
+// and writes nothing if fence fails. It leaves the bundles unchanged. A call after
+// an interruption completes the same incarnation.
+func IssueNextIncarnation(options Options, name string, fence func(*x509.Certificate) error) error {
 	g := newGenerator(options)
-	_, peer, err := LoadNodeCertificate(g.Directory, name)
+	_, previous, err := LoadNodeCertificate(g.Directory, name)
 	if err != nil {
 		return err
 	}
-	if _, err := g.getAuthority(); err != nil {
+	next := previous
+	next.Incarnation++
+	credentials, err := g.issueCredentials(next)
+	if err == nil && fence != nil {
+		err = fence(credentials.GetSnapshot().Certificate)
+	}
+	if err != nil {
 		return err
 	}
-	retiredFile := g.getPath(retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, peer.Incarnation))
+	retiredFile := g.getPath(retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, previous.Incarnation))
 	if err := os.MkdirAll(filepath.Dir(retiredFile), 0o700); err != nil {
 		return err
 	}
@@ -45,6 +57,39 @@ func IssueNextIncarnation(options Options, name string) error {
 			return err
 		}
 	}
-	peer.Incarnation++
-	return g.createNodeIdentity(name, peer)
+	return g.saveNodeIdentity(name, credentials)
+}
+
+// WriteNodeBundle puts the files of node into the bundle of its host in clusterMap,
+// removes its keys from all other bundles, and returns the bundle.
+func WriteNodeBundle(root string, clusterMap *placement.Map, node placement.NodeID) (string, error) {
+	process := newNodeProcess(clusterMap, node)
+	bundle := GetBundleDirectory(root, process.Address.GetHost())
+	settings := config.Node{ListenAddress: getListenAddress(process.Address)}
+	if err := config.UpdateKeys(GetConfigFile(root, process.Name), settings, []string{"listen_address"}); err != nil {
+		return "", err
+	}
+	if _, err := writeBundle(root, bundle, []Process{process}); err != nil {
+		return "", err
+	}
+	return bundle, removeFromOtherBundles(root, process)
+}
+
+// removeFromOtherBundles keeps a host that process has left from starting it again.
+func removeFromOtherBundles(root string, process Process) error {
+	bundles, err := os.ReadDir(filepath.Join(root, BundleDirectory))
+	for _, entry := range bundles {
+		bundle := GetBundleDirectory(root, entry.Name())
+		if err != nil || entry.Name() == process.Address.GetHost() || !entry.IsDir() || !hasFile(GetConfigFile(bundle, process.Name)) {
+			continue
+		}
+		units := slices.DeleteFunc(readUnitList(bundle), func(unit string) bool { return unit == process.getUnitName() })
+		err = atomicfile.Write(filepath.Join(bundle, UnitListFile), formatUnitList(units))
+		for _, file := range slices.Backward(process.listFiles()) {
+			if strings.HasPrefix(filepath.Base(file), process.Name) {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(bundle, file)))
+			}
+		}
+	}
+	return err
 }

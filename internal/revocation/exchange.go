@@ -2,10 +2,13 @@ package revocation
 
 import (
 	"context"
+	"crypto/x509"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/transport"
@@ -35,6 +38,8 @@ func (f *Floor) Code(c *codec.Codec) {
 type Request struct {
 	Floors      []Floor
 	Certificate []byte
+	// NeedsConfirmation asks for no evidence, and for a failure unless Certificate has taken effect.
+	NeedsConfirmation bool
 }
 
 // GetType implements [protocol.Request].
@@ -44,6 +49,7 @@ func (*Request) GetType() protocol.Type { return protocol.TypeRevocations }
 func (m *Request) Code(c *codec.Codec) {
 	codec.List(c, &m.Floors, (*Floor).Code)
 	c.Bytes(&m.Certificate)
+	c.Bool(&m.NeedsConfirmation)
 }
 
 // Reply holds certificates in DER form.
@@ -53,6 +59,21 @@ type Reply struct{ Certificates [][]byte }
 func (m *Reply) Code(c *codec.Codec) {
 	codec.List(c, &m.Certificates, func(certificate *[]byte, c *codec.Codec) { c.Bytes(certificate) })
 	c.Require(len(m.Certificates) <= maxCertificateCount)
+}
+
+// ConfirmCertificate adds certificate, in DER form, and returns nil if the list then
+// revokes the incarnation before it.
+func (l *List) ConfirmCertificate(encoded []byte) error {
+	_ = l.AddCertificates(encoded) // The evidence takes effect even if saving fails.
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return err
+	}
+	peer, err := identity.ParsePeer(certificate)
+	if err == nil && (*l.entries.Load())[peer.Node].incarnation < max(peer.Incarnation, 1) {
+		return fmt.Errorf("the certificate of %v is no evidence of a replacement under a trusted authority", peer)
+	}
+	return err
 }
 
 // HandleRequest returns the evidence that the requester lacks.
@@ -86,6 +107,14 @@ func (l *List) PullFromNode(ctx context.Context, pool *transport.Pool, node plac
 		return err
 	}
 	return l.AddCertificates(reply.Certificates...)
+}
+
+// DeliverCertificate gives node the evidence in certificate, and returns nil only if
+// node has applied it.
+func DeliverCertificate(ctx context.Context, pool *transport.Pool, node placement.NodeID, certificate *x509.Certificate) error {
+	ctx, cancel := context.WithTimeout(ctx, PullInterval)
+	defer cancel()
+	return callNode(ctx, pool, node, transport.PriorityClient, &Request{Certificate: certificate.Raw, NeedsConfirmation: true}, new(Reply))
 }
 
 func callNode(ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority, request protocol.Request, reply codec.Message) error {

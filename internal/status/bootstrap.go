@@ -31,7 +31,7 @@ var ErrClusterHasData = errors.New("the cluster holds records")
 func (c *Collector) BootstrapNodes(ctx context.Context, report *Report) error {
 	var unreachable []string
 	for id := range c.clusterMap.AllNodes() {
-		switch node := report.Groups[id.Group].Nodes[id.Member]; {
+		switch node := report.FindNode(id); {
 		case node == nil:
 			unreachable = append(unreachable, c.clusterMap.GetAddress(id))
 		case node.RecordCount > 0:
@@ -44,7 +44,7 @@ func (c *Collector) BootstrapNodes(ctx context.Context, report *Report) error {
 	}
 	var calls errgroup.Group
 	for id := range c.clusterMap.AllNodes() {
-		request := &BootstrapRequest{StartUnixMicroseconds: report.Groups[id.Group].Nodes[id.Member].StartUnixMicroseconds}
+		request := &BootstrapRequest{StartUnixMicroseconds: report.FindNode(id).StartUnixMicroseconds}
 		calls.Go(func() error {
 			if _, err := c.pool.Call(ctx, id, uint8(request.GetType()), transport.PriorityClient, codec.Encode(request)); err != nil {
 				return fmt.Errorf("bootstrap node %v: %w", id, err)

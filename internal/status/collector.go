@@ -38,6 +38,12 @@ func OpenCollector(settings *config.Client) (*Collector, error) {
 	return &Collector{clusterMap: clusterMap, pool: pool}, nil
 }
 
+// GetMap returns the latest cluster map.
+func (c *Collector) GetMap() *placement.Map { return c.clusterMap.Get() }
+
+// GetPool returns the pool through which c calls the nodes.
+func (c *Collector) GetPool() *transport.Pool { return c.pool }
+
 // Close closes the collector's connections.
 func (c *Collector) Close() { c.pool.Close() }
 

@@ -73,6 +73,8 @@ func (r *Resources) Code(c *codec.Codec) {
 
 // Node is one node's reply to a status request.
 type Node struct {
+	// Version names the build of the node's binary.
+	Version     string                `json:"version"`
 	Incarnation placement.Incarnation `json:"incarnation"`
 	IsCaughtUp  bool                  `json:"is_caught_up"`
 	// Epoch, Members and KeyFingerprint are zero between epochs.
@@ -95,6 +97,7 @@ type Node struct {
 
 // Code implements [codec.Message].
 func (n *Node) Code(c *codec.Codec) {
+	c.String(&n.Version)
 	codec.Uint(c, &n.Incarnation)
 	n.Epoch.Code(c)
 	codec.Index(c, &n.Members, placement.AllMembers+1)

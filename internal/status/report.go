@@ -70,6 +70,16 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	return report
 }
 
+// FindNode returns the reply of node id, or nil if there is none.
+func (r *Report) FindNode(id placement.NodeID) *Node {
+	for index := range r.Groups {
+		if group := &r.Groups[index]; group.ID == id.Group {
+			return group.Nodes[id.Member]
+		}
+	}
+	return nil
+}
+
 // judgeNodes fills g from g.Nodes, and returns the number of reachable nodes.
 func (g *Group) judgeNodes() int {
 	largest := new(Node)

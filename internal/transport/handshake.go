@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// protocolName is the ALPN name of the wire format. It includes the version.
-	protocolName = "sharevault/1"
+	// ProtocolName is the ALPN name of the wire format. It includes the version.
+	ProtocolName = "sharevault/1"
 	// dialTimeout is short, so that the kernel's SYN backoff does not delay
 	// the reconnection after a partition.
 	dialTimeout = time.Second
@@ -51,7 +51,7 @@ func newTLSConfig(credentials *identity.Snapshot) *tls.Config {
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
 		Certificates:                []tls.Certificate{credentials.GetTLSCertificate()},
-		NextProtos:                  []string{protocolName},
+		NextProtos:                  []string{ProtocolName},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
@@ -109,8 +109,8 @@ func performHandshake(ctx context.Context, conn *net.TCPConn, isServer bool, cre
 		state := secure.tlsConn.ConnectionState()
 		secure.certificate = state.PeerCertificates[0]
 		secure.peer, err = identity.ParsePeer(secure.certificate)
-		if state.NegotiatedProtocol != protocolName {
-			err = errors.Join(err, fmt.Errorf("peer negotiated protocol %q, expected %q", state.NegotiatedProtocol, protocolName))
+		if state.NegotiatedProtocol != ProtocolName {
+			err = errors.Join(err, fmt.Errorf("peer negotiated protocol %q, expected %q", state.NegotiatedProtocol, ProtocolName))
 		}
 	}
 	if err == nil {

@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/config"
+	"sharevault/internal/maintenance"
+	"sharevault/internal/placement"
+	"sharevault/internal/provision"
+	"sharevault/internal/status"
+)
+
+const nodeSelectorHelp = "NODE is GROUP/MEMBER, a name such as node-2-0-7, host:port, or a host for all its nodes."
+
+// nodeSelection is the nodes that a command's arguments name, with a collector of their cluster.
+type nodeSelection struct {
+	collector *status.Collector
+	nodes     []placement.NodeID
+}
+
+func runWithNodes(flags *clientFlags, selectors []string, run func(nodeSelection) error) error {
+	settings, err := config.LoadClient(flags.getOperatorConfigFile())
+	if err != nil {
+		return err
+	}
+	var selection nodeSelection
+	if selection.collector, err = status.OpenCollector(settings); err != nil {
+		return err
+	}
+	defer selection.collector.Close()
+	for _, selector := range selectors {
+		nodes, err := provision.FindNodes(selection.collector.GetMap(), selector)
+		if err != nil {
+			return err
+		}
+		selection.nodes = append(selection.nodes, nodes...)
+	}
+	return run(selection)
+}
+
+// waitUntilPassing returns the result of check for the first report that passes, or the last.
+func (s nodeSelection) waitUntilPassing(ctx context.Context, timeout time.Duration, check func(*status.Report, []placement.NodeID) error) (obstacles, err error) {
+	_, err = s.collector.WaitUntil(ctx, timeout, func(report *status.Report) bool {
+		obstacles = check(report, s.nodes)
+		return obstacles == nil
+	})
+	return obstacles, err
+}
+
+// nodeCheck is a command that waits until a condition on nodes holds.
+type nodeCheck struct {
+	// verdict describes nodes that pass check.
+	verdict        string
+	defaultTimeout time.Duration
+	check          func(*status.Report, []placement.NodeID) error
+}
+
+func (c nodeCheck) completeCommand(command *cobra.Command) *cobra.Command {
+	var flags clientFlags
+	var timeout time.Duration
+	var isJSON bool
+	command.Args = cobra.MinimumNArgs(1)
+	command.RunE = func(command *cobra.Command, selectors []string) error {
+		return runWithNodes(&flags, selectors, func(selection nodeSelection) error {
+			obstacles, err := selection.waitUntilPassing(command.Context(), timeout, c.check)
+			if err != nil {
+				return err
+			}
+			report := struct {
+				IsReady   bool   `json:"is_ready"`
+				Obstacles string `json:"obstacles,omitempty"`
+			}{IsReady: true}
+			text := fmt.Sprintf("%v: %s\n", selection.nodes, c.verdict)
+			if obstacles != nil {
+				report.IsReady, report.Obstacles, text = false, obstacles.Error(), ""
+				obstacles = fmt.Errorf("%v: not %s: %w", selection.nodes, c.verdict, obstacles)
+			}
+			if err := printReport(command.OutOrStdout(), isJSON, report, text); err != nil {
+				return err
+			}
+			return obstacles
+		})
+	}
+	flags.addFlags(command)
+	command.Flags().DurationVar(&timeout, "timeout", c.defaultTimeout, "maximum time to wait; 0 checks once")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+func newNodeDrainCommand() *cobra.Command {
+	return nodeCheck{verdict: "safe to stop", defaultTimeout: 10 * time.Minute, check: maintenance.CheckDrain}.completeCommand(&cobra.Command{
+		Use:   "drain NODE...",
+		Short: "Wait until nodes can stop together without a refused request",
+		Long: "Wait until each of their groups is whole and would keep 8 working members. The command\n" +
+			"stops nothing: on exit code 0, send SIGTERM, and the node finishes its operations in progress.\n\n" + nodeSelectorHelp,
+		Example: "  sharevault node drain n3.west-1.example.com && ssh n3.west-1.example.com reboot",
+	})
+}
+
+func newNodeWaitCommand() *cobra.Command {
+	var expected maintenance.Expectation
+	check := func(report *status.Report, nodes []placement.NodeID) error {
+		return maintenance.CheckServing(report, nodes, expected)
+	}
+	command := nodeCheck{verdict: "serving", defaultTimeout: time.Hour, check: check}.completeCommand(&cobra.Command{
+		Use:     "wait NODE...",
+		Short:   "Wait until nodes serve and their groups are whole",
+		Long:    "Wait until the nodes have caught up, and no stripe of their groups awaits repair.\n\n" + nodeSelectorHelp,
+		Example: "  sharevault node wait n3.west-1.example.com --version v1.1.0",
+	})
+	command.Flags().StringVar(&expected.Version, "version", "", "also wait until the nodes run this version")
+	return command
+}
+
+func newNodeReplaceCommand() *cobra.Command {
+	var flags clientFlags
+	var replacement maintenance.Replacement
+	var timeout time.Duration
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "replace NODE --id ID",
+		Short: "Revoke a node's machine, and write the keys and bundle of its replacement",
+		Long: "Revoke the old machine, issue the node's next incarnation with new keys, and update the\n" +
+			"bundle of its host. A running old machine exits. One that does not answer needs --powered-off.\n" +
+			"Repeating the command with the same --id completes the same replacement.\n\n" + nodeSelectorHelp,
+		Example: "  sharevault node replace node-2-0-7 --id ticket-4711 --powered-off --dir cluster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, selectors []string) error {
+			replacement.Files.Directory = flags.directory
+			return runWithNodes(&flags, selectors, func(selection nodeSelection) error {
+				results, err := selection.replaceNodes(command.Context(), replacement)
+				if err != nil {
+					return err
+				}
+				text := ""
+				for _, result := range results {
+					text += fmt.Sprintf("%s (%s) has incarnation %d at %s; install %s on an empty disk\n", result.Name, result.Node, result.Incarnation, result.Address, result.Bundle)
+				}
+				if err := printReport(command.OutOrStdout(), isJSON, results, text); err != nil || timeout == 0 {
+					return err
+				}
+				return selection.waitForReplacements(command.Context(), timeout, results)
+			})
+		},
+	}
+	flags.addFlags(command)
+	addAuthorityKeyFlag(command, &replacement.Files.AuthorityKeyFile)
+	set := command.Flags()
+	set.StringVar(&replacement.ChangeID, "id", "", "name of this replacement, such as a ticket number")
+	set.BoolVar(&replacement.IsPoweredOff, "powered-off", false, "state that the old machine is off or disconnected; if it is not, reads can be stale")
+	set.DurationVar(&timeout, "wait-healthy", 0, "then wait up to this long until the replacement serves and its group is whole")
+	set.BoolVar(&isJSON, "json", false, "print JSON")
+	cobra.CheckErr(command.MarkFlagRequired("id"))
+	return command
+}
+
+func (s nodeSelection) replaceNodes(ctx context.Context, replacement maintenance.Replacement) (results []*maintenance.Result, err error) {
+	err = provision.RunLocked(replacement.Files.Directory, func() error {
+		for _, replacement.Node = range s.nodes {
+			result, err := maintenance.ReplaceNode(ctx, s.collector, replacement)
+			if err != nil {
+				return err
+			}
+			results = append(results, result)
+		}
+		return nil
+	})
+	return results, err
+}
+
+// waitForReplacements takes one result for each of s.nodes.
+func (s nodeSelection) waitForReplacements(ctx context.Context, timeout time.Duration, results []*maintenance.Result) error {
+	obstacles, err := s.waitUntilPassing(ctx, timeout, func(report *status.Report, nodes []placement.NodeID) (err error) {
+		for index, result := range results {
+			err = errors.Join(err, maintenance.CheckServing(report, nodes[index:index+1], maintenance.Expectation{Incarnation: result.Incarnation}))
+		}
+		return err
+	})
+	return errors.Join(err, obstacles)
+}

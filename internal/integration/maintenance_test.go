@@ -1,0 +1,143 @@
+package integration
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"sharevault/internal/devcluster/process"
+	"sharevault/internal/identity"
+	"sharevault/internal/maintenance"
+	"sharevault/internal/placement"
+	"sharevault/internal/transport"
+)
+
+// replaceNode runs the command for one node.
+func (d *deployment) replaceNode(arguments ...string) *maintenance.Result {
+	d.t.Helper()
+	var results []*maintenance.Result
+	checkError(d.t, json.Unmarshal(d.expectExitCode(exitSuccess, append([]string{"node", "replace", "--json"}, arguments...)...), &results))
+	return results[0]
+}
+
+func (d *deployment) waitForExit(handle process.Handle, expectedText string) {
+	d.t.Helper()
+	waitUntil(d.t, "the process exits with "+expectedText, func() error {
+		if state, _, err := handle.GetState(); err != nil || state != process.Exited || !strings.Contains(handle.ReadLastLogLine(), expectedText) {
+			return fmt.Errorf("the state is %d, %v, and the log ends with %q", state, err, handle.ReadLastLogLine())
+		}
+		return nil
+	})
+}
+
+func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
+	d := deployCluster(buildBinary(t))
+	l := d.startLoad()
+
+	// A running machine confirms its revocation and exits.
+	const running = "node-0-0-3"
+	d.expectExitCode(exitSuccess, "node", "drain", running)
+	first := d.replaceNode(running, "--id", "first")
+	d.waitForExit(d.getHandle(running), "node is replaced")
+	d.startWithEmptyDisk(running, first.Node)
+	if repeated := d.replaceNode(running, "--id", "first", "--wait-healthy", waitTimeout.String()); *repeated != *first || first.Incarnation != 2 {
+		t.Errorf("the results are %+v and %+v, expected incarnation 2 twice", first, repeated)
+	}
+
+	// A silent machine may be running, so its replacement gets no key without --powered-off.
+	const silent = "node-1-0-7"
+	checkError(t, d.getHandle(silent).Pause())
+	if result := d.runCommand(nil, "node", "replace", silent, "--id", "second"); !strings.Contains(result.stderr.String(), maintenance.ErrNotFenced.Error()) {
+		t.Fatalf("the replacement of a silent machine printed %q, expected a refusal", &result.stderr)
+	}
+	if second := d.replaceNode(silent, "--id", "second", "--powered-off"); second.Incarnation != 2 {
+		t.Errorf("incarnation is %d, expected that the refused command issued none", second.Incarnation)
+	}
+	// The other nodes hold the evidence before the replacement runs.
+	checkError(t, d.getHandle(silent).Resume())
+	d.waitForExit(d.getHandle(silent), "node is replaced")
+	d.startWithEmptyDisk(silent, "1/7")
+	d.expectExitCode(exitSuccess, "node", "wait", silent)
+
+	l.verifyNoRefusal()
+	d.getStatus(exitSuccess)
+	d.runAudit()
+}
+
+// buildOtherRelease returns a binary with another version and the portable arithmetic,
+// or the one in SHAREVAULT_TEST_PREVIOUS_BINARY.
+func buildOtherRelease(t *testing.T) string {
+	if previous := os.Getenv("SHAREVAULT_TEST_PREVIOUS_BINARY"); previous != "" {
+		return previous
+	}
+	file := filepath.Join(t.TempDir(), "sharevault")
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "noasm",
+		"-ldflags", "-X sharevault/internal/buildinfo.version=v0-portable", "-o", file, "sharevault/cmd/sharevault")
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return file
+}
+
+func TestRollingUpgradeRefusesNoRequest(t *testing.T) {
+	next := buildBinary(t)
+	previous := *next
+	previous.executable = buildOtherRelease(t)
+	d := deployCluster(&previous)
+	d.binary = next
+	var release struct{ Version string }
+	checkError(t, json.Unmarshal(d.expectExitCode(exitSuccess, "version", "--json"), &release))
+	l := d.startLoad()
+	d.expectExitCode(exitFailure, "node", "wait", "0/0", "--version", release.Version, "--timeout", "0")
+	d.expectExitCode(exitFailure, "node", "drain", "0/0", "0/1", "0/2", "--timeout", "0")
+
+	// Two members of every group at a time, which is the most that a drain permits.
+	for member := 0; member < placement.GroupSize; member += 2 {
+		var names []string
+		for site := range d.hosts.Sites {
+			names = append(names, fmt.Sprintf("node-%d-0-%d", site, member), fmt.Sprintf("node-%d-0-%d", site, member+1))
+		}
+		d.expectExitCode(exitSuccess, append([]string{"node", "drain", "--timeout", waitTimeout.String()}, names...)...)
+		var stops sync.WaitGroup
+		for _, name := range names {
+			stops.Go(func() {
+				if err := d.getHandle(name).Terminate(waitTimeout); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		stops.Wait()
+		for _, name := range names {
+			d.startProcess(name, next.executable)
+		}
+		d.expectExitCode(exitSuccess, append([]string{"node", "wait", "--timeout", waitTimeout.String(), "--version", release.Version}, names...)...)
+		l.waitForProgress()
+	}
+	l.verifyNoRefusal()
+	d.runAudit()
+}
+
+// A later release may send a type that this one does not know.
+func TestUnknownMessageTypeFailsOnlyItsCall(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	const unassignedType = 250
+	receiver := placement.NodeID{Group: 0, Member: 1}
+	for _, sender := range []identity.Peer{getTestPeer(identity.RoleClient), getTestPeer(identity.RoleOperator), {Role: identity.RoleNode, Incarnation: 1}} {
+		credentials, err := c.authority.Issue(sender)
+		checkError(t, err)
+		pool := transport.NewPool(credentials, c.clusterMap.GetAddress, transport.PoolOptions{})
+		pool.Notify(receiver, unassignedType, transport.PriorityClient, []byte("notification"))
+		_, err = pool.Call(t.Context(), receiver, unassignedType, transport.PriorityClient, []byte("request"))
+		if _, isFailure := errors.AsType[*transport.RemoteError](err); !isFailure {
+			t.Errorf("the call of %v returned %v, expected a failure reply on the same connection", sender, err)
+		}
+		pool.Close()
+	}
+	c.waitUntilHealthy()
+}

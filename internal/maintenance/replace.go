@@ -1,0 +1,159 @@
+package maintenance
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"time"
+
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/placement"
+	"sharevault/internal/provision"
+	"sharevault/internal/revocation"
+	"sharevault/internal/status"
+)
+
+const (
+	// recordDirectory, in a cluster directory, has one record for each node and change ID.
+	recordDirectory     = "replacements"
+	recordFormatVersion = 1
+	// drainTimeout bounds the wait until a running old machine can stop.
+	drainTimeout = time.Minute
+)
+
+var changeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// ErrNotFenced reports an old machine that may still answer reads.
+var ErrNotFenced = errors.New("the old machine may still be running")
+
+// record is written once the old machine is fenced, and before the new keys.
+type record struct {
+	FormatVersion int                   `json:"format_version"`
+	Incarnation   placement.Incarnation `json:"incarnation"`
+}
+
+// Replacement describes the substitution of one node's machine.
+type Replacement struct {
+	// Files names the cluster directory, whose lock the caller holds.
+	Files provision.Options
+	Node  placement.NodeID
+	// ChangeID makes a repeated replacement complete the first one.
+	ChangeID string
+	// IsPoweredOff is the operator's statement that the old machine cannot run.
+	IsPoweredOff bool
+}
+
+// Result reports a replacement.
+type Result struct {
+	Node        string                `json:"node"`
+	Name        string                `json:"name"`
+	Incarnation placement.Incarnation `json:"incarnation"`
+	Address     string                `json:"address"`
+	Bundle      string                `json:"bundle"`
+}
+
+// ReplaceNode fences the old machine, issues the next incarnation, and writes its bundle.
+//
+// Two running machines with one member index break the intersection of quorums: a
+// write can count the new one while a read counts the old one. So no key of the new
+// one exists until the old one has confirmed its revocation, or is stated to be off.
+func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement) (*Result, error) {
+	if !changeIDPattern.MatchString(r.ChangeID) {
+		return nil, fmt.Errorf("--id is %q, expected 1 to 128 letters, digits, dots, hyphens and underscores", r.ChangeID)
+	}
+	clusterMap := collector.GetMap()
+	name := provision.GetNodeName(clusterMap, r.Node)
+	if err := r.ensureIncarnation(ctx, collector, name); err != nil {
+		return nil, err
+	}
+	certificate, peer, err := provision.LoadNodeCertificate(r.Files.Directory, name)
+	if err != nil {
+		return nil, err
+	}
+	// A node that misses the evidence learns it from the others.
+	var deliveries sync.WaitGroup
+	for node := range clusterMap.AllNodes() {
+		deliveries.Go(func() { _ = revocation.DeliverCertificate(ctx, collector.GetPool(), node, certificate) })
+	}
+	deliveries.Wait()
+	bundle, err := provision.WriteNodeBundle(r.Files.Directory, clusterMap, r.Node)
+	return &Result{Node: r.Node.String(), Name: name, Incarnation: peer.Incarnation, Address: clusterMap.GetAddress(r.Node), Bundle: bundle}, err
+}
+
+// ensureIncarnation leaves the cluster directory with the incarnation of r.ChangeID.
+func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Collector, name string) error {
+	_, current, err := provision.LoadNodeCertificate(r.Files.Directory, name)
+	if err != nil {
+		return err
+	}
+	recordFile := filepath.Join(r.Files.Directory, recordDirectory, name, r.ChangeID+".json")
+	switch saved, err := loadRecord(recordFile); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case saved.Incarnation == current.Incarnation:
+		return nil
+	case saved.Incarnation == current.Incarnation+1:
+		return provision.IssueNextIncarnation(r.Files, name, nil)
+	default:
+		return fmt.Errorf("--id %s issued incarnation %d of %s, which now has incarnation %d; use a new --id", r.ChangeID, saved.Incarnation, name, current.Incarnation)
+	}
+	return provision.IssueNextIncarnation(r.Files, name, func(evidence *x509.Certificate) error {
+		if err := r.fenceOldMachine(ctx, collector, current.Incarnation, evidence); err != nil {
+			return err
+		}
+		content, err := json.Marshal(record{FormatVersion: recordFormatVersion, Incarnation: current.Incarnation + 1})
+		if err != nil {
+			return err
+		}
+		return atomicfile.Write(recordFile, content)
+	})
+}
+
+func loadRecord(file string) (saved record, err error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return record{}, err
+	}
+	if err := json.Unmarshal(content, &saved); err != nil || saved.FormatVersion != recordFormatVersion {
+		return record{}, fmt.Errorf("%s is not a replacement record of format version %d", file, recordFormatVersion)
+	}
+	return saved, nil
+}
+
+// fenceOldMachine returns nil once the machine with incarnation answers no more reads.
+func (r Replacement) fenceOldMachine(ctx context.Context, collector *status.Collector, incarnation placement.Incarnation, evidence *x509.Certificate) error {
+	nodes := []placement.NodeID{r.Node}
+	report, err := collector.WaitUntil(ctx, drainTimeout, func(report *status.Report) bool {
+		return report.FindNode(r.Node) == nil || CheckDrain(report, nodes) == nil
+	})
+	if err != nil {
+		return err
+	}
+	old := report.FindNode(r.Node)
+	if old == nil || old.Incarnation < incarnation {
+		if r.IsPoweredOff {
+			return nil
+		}
+		return fmt.Errorf("%w: node %v does not answer at %s; power the machine off or disconnect it, and repeat with --powered-off",
+			ErrNotFenced, r.Node, collector.GetMap().GetAddress(r.Node))
+	}
+	if old.Incarnation > incarnation {
+		return fmt.Errorf("node %v has incarnation %d, but %s has only incarnation %d; use the latest copy of the cluster directory",
+			r.Node, old.Incarnation, r.Files.Directory, incarnation)
+	}
+	if err := CheckDrain(report, nodes); err != nil {
+		return fmt.Errorf("node %v is running and cannot stop safely; see `sharevault node drain`: %w", r.Node, err)
+	}
+	if err := revocation.DeliverCertificate(ctx, collector.GetPool(), r.Node, evidence); err != nil {
+		return fmt.Errorf("%w: node %v did not confirm its revocation: %w", ErrNotFenced, r.Node, err)
+	}
+	return nil
+}
