@@ -8,6 +8,7 @@ import (
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
+	"sharevault/internal/token"
 )
 
 // scanner is one worker of the first phase. It turns records into facts, and
@@ -63,6 +64,11 @@ func (a *auditor) isClusterNode(peer *party) bool {
 	return peer.isNode() && a.options.Map.HasGroup(peer.Node.Group)
 }
 
+// isPermittedReader permits an operator only the token table, which it maintains.
+func (a *auditor) isPermittedReader(reader *party, key placement.KeyID) bool {
+	return reader.Role == identity.RoleClient || reader.Role == identity.RoleOperator && key == a.options.Map.HashPath(token.TablePath)
+}
+
 func (s *scanner) visitMaterial(material *msglog.Material) {
 	t := &s.transfer
 	*t = transfer{
@@ -73,7 +79,7 @@ func (s *scanner) visitMaterial(material *msglog.Material) {
 		t.sender, t.receiver, t.evidence = t.receiver, t.sender, evidenceSent
 	}
 	switch {
-	case t.purpose == msglog.PurposeRead && t.receiver.Role == identity.RoleClient:
+	case t.purpose == msglog.PurposeRead && s.isPermittedReader(&t.receiver, t.key):
 		if s.counts.ClientShareCount++; s.pathKey == nil || *s.pathKey != t.key {
 			return
 		}
