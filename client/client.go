@@ -131,6 +131,14 @@ func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, exp
 	return c.write(ctx, path, register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion}, value)
 }
 
+// Replace is [Client.CheckAndSet] that also conflicts if expectedVersion is deleted.
+// A delete keeps the version, so only Replace makes a read-modify-write safe
+// against a concurrent delete.
+func (c *Client) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
+	command := register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion, RequiresSecret: true}
+	return c.write(ctx, path, command, value)
+}
+
 // Delete removes the secret of path and keeps its version number. Deleting a path
 // without a secret succeeds.
 func (c *Client) Delete(ctx context.Context, path string) error {

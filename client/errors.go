@@ -34,6 +34,9 @@ type ConflictError struct {
 }
 
 func (e *ConflictError) Error() string {
+	if e.ExpectedVersion == e.CurrentVersion {
+		return fmt.Sprintf("%v: version %d has no secret", ErrConflict, e.CurrentVersion)
+	}
 	return fmt.Sprintf("%v: expected version %d, current version is %d", ErrConflict, e.ExpectedVersion, e.CurrentVersion)
 }
 

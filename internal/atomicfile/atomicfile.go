@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Write durably creates or replaces file with mode 0600. It creates missing
@@ -52,4 +53,29 @@ func publishFile(file string, write func(io.Writer) error, assignName func(oldNa
 		return err
 	}
 	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Replace is like [Write] for an existing file, and keeps its owner, group and
+// permissions, so a service can still read a file that root has replaced. It
+// follows symbolic links, so that no previous content stays behind one.
+func Replace(file string, data []byte) error {
+	file, err := filepath.EvalSymlinks(file)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(file)
+	if err != nil {
+		return err
+	}
+	return publishFile(file, newDataWriter(data), func(temporary, file string) error {
+		if owner, hasOwner := info.Sys().(*syscall.Stat_t); hasOwner {
+			if err := os.Chown(temporary, int(owner.Uid), int(owner.Gid)); err != nil {
+				return err
+			}
+		}
+		if err := os.Chmod(temporary, info.Mode().Perm()); err != nil {
+			return err
+		}
+		return os.Rename(temporary, file)
+	})
 }

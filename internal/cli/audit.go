@@ -92,14 +92,19 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
+// loadAuthorities includes the retired authorities, under which older logs are signed.
 func loadAuthorities(file string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(file)
+	current, err := identity.LoadCertificates(file)
 	if err != nil {
 		return nil, err
 	}
+	retired, err := identity.LoadCertificates(file + identity.RetiredSuffix)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
 	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("authority file %s contains no PEM certificate", file)
+	for _, certificate := range slices.Concat(current, retired) {
+		authorities.AddCert(certificate)
 	}
 	return authorities, nil
 }

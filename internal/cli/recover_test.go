@@ -23,7 +23,7 @@ func TestRecoverCommand(t *testing.T) {
 	directories := cluster.ListDirectories(slices.Collect(cluster.Map.AllNodes())...)
 	outputFile := filepath.Join(t.TempDir(), "secret")
 	ringFile, otherRingFile := filepath.Join(t.TempDir(), "ring"), filepath.Join(t.TempDir(), "ring")
-	if err := errors.Join(cluster.WriterKeys.Save(ringFile), writerkey.CreateRing(otherRingFile)); err != nil {
+	if err := errors.Join(writerkey.CreateRing(ringFile), cluster.WriterKeys.Save(ringFile), writerkey.CreateRing(otherRingFile)); err != nil {
 		t.Fatal(err)
 	}
 	testCases := []struct {

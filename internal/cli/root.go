@@ -64,7 +64,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRecoverCommand())
 	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
-	root.AddCommand(newCertificateCommand(), newTokenCommand())
+	root.AddCommand(newCertificateCommand(), newKeysCommand(), newTokenCommand())
 	root.AddCommand(newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand())
 	root.AddCommand(newMonitorCommand())
 	root.AddCommand(newAuditCommand(), newLogCommand())

@@ -30,6 +30,8 @@ type Options struct {
 	Credentials   *identity.Credentials
 	DataDirectory string
 	NodeKey       [32]byte
+	// PreviousNodeKeys decrypt a state file that Start then encrypts under NodeKey.
+	PreviousNodeKeys [][32]byte
 	// Send may lose the payload, and must not modify it.
 	Send func(placement.MemberIndex, []byte)
 	// OnChange, if set, is called after the result of GetView has changed.
@@ -73,7 +75,7 @@ func Start(options Options) (*Service, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	file := newStateFile(options.DataDirectory, options.NodeKey)
-	state, keys, err := file.load()
+	state, keys, err := file.loadAndRekey(options.DataDirectory, options.PreviousNodeKeys)
 	if errors.Is(err, errCorruptState) {
 		options.Logger.Warn("starting without epoch state", "file", file.path, "error", err)
 	} else if err != nil {

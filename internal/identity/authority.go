@@ -118,7 +118,7 @@ func (a *Authority) RenewCertificate(authorityFile, certificateFile string, life
 	if err != nil {
 		return nil, err
 	}
-	return certificate, atomicfile.Write(certificateFile, EncodeCertificate(certificate))
+	return certificate, atomicfile.Replace(certificateFile, EncodeCertificate(certificate))
 }
 
 func (a *Authority) validateLifetime(lifetime time.Duration) error {

@@ -18,15 +18,11 @@ func EncodeCertificate(certificate *x509.Certificate) []byte {
 
 // LoadCertificate returns the first certificate in a PEM file, without verifying it.
 func LoadCertificate(file string) (*x509.Certificate, error) {
-	content, err := os.ReadFile(file)
+	certificates, err := LoadCertificates(file)
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil {
-		return nil, fmt.Errorf("certificate file %s contains no PEM block", file)
-	}
-	return x509.ParseCertificate(block.Bytes)
+	return certificates[0], nil
 }
 
 func loadAuthorities(file string) (*x509.CertPool, error) {

@@ -56,6 +56,19 @@ func OpenOperator(settings *config.Client) (*Operator, error) {
 // Close closes the session's connections.
 func (o *Operator) Close() { o.pool.Close() }
 
+// callAllNodes runs call concurrently for every node, and returns the errors by group and member.
+func (o *Operator) callAllNodes(ctx context.Context, call func(context.Context, placement.NodeID) error) [][placement.GroupSize]error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	failures := make([][placement.GroupSize]error, len(o.clusterMap.Groups))
+	var calls sync.WaitGroup
+	for node := range o.clusterMap.AllNodes() {
+		calls.Go(func() { failures[node.Group][node.Member] = call(ctx, node) })
+	}
+	calls.Wait()
+	return failures
+}
+
 // Delivery reports which servers have confirmed a set of revocations.
 type Delivery struct {
 	NodeCount int `json:"node_count"`
@@ -66,16 +79,9 @@ type Delivery struct {
 // exchangeOrders exchanges orders with every node. It fails unless a majority of
 // each group confirms, so that a later exchange finds the orders.
 func (o *Operator) exchangeOrders(ctx context.Context, orders []revocation.Order) (delivery Delivery, err error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	failures := make([][placement.GroupSize]error, len(o.clusterMap.Groups))
-	var calls sync.WaitGroup
-	for node := range o.clusterMap.AllNodes() {
-		calls.Go(func() {
-			failures[node.Group][node.Member] = o.denylist.ExchangeWithNode(ctx, o.pool, node, transport.PriorityClient, orders)
-		})
-	}
-	calls.Wait()
+	failures := o.callAllNodes(ctx, func(ctx context.Context, node placement.NodeID) error {
+		return o.denylist.ExchangeWithNode(ctx, o.pool, node, transport.PriorityClient, orders)
+	})
 	delivery.UnconfirmedNodes = []string{}
 	failureCounts := make([]int, len(failures))
 	for node := range o.clusterMap.AllNodes() {

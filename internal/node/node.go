@@ -127,7 +127,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if self.Role != identity.RoleNode || !clusterMap.HasGroup(self.Node.Group) {
 		return fmt.Errorf("certificate %s names %v, which is not a node of the cluster map", settings.TLS.CertificateFile, self)
 	}
-	nodeKey, err := identity.LoadNodeKey(settings.NodeKeyFile)
+	nodeKeys, err := identity.LoadNodeKeys(settings.NodeKeyFile)
 	if err != nil {
 		return err
 	}
@@ -143,7 +143,9 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	}
 	defer n.gate.Close()
 
-	n.store, err = store.Open(store.Options{Directory: settings.DataDirectory, NodeKey: nodeKey, FS: options.FS, OnFatal: n.stop, Logger: logger})
+	n.store, err = store.Open(store.Options{
+		Directory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous, FS: options.FS, OnFatal: n.stop, Logger: logger,
+	})
 	if err != nil {
 		return err
 	}
@@ -182,7 +184,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	}
 	defer n.server.Close()
 	n.epochs, err = epochs.Start(epochs.Options{
-		Credentials: credentials, DataDirectory: settings.DataDirectory, NodeKey: nodeKey,
+		Credentials: credentials, DataDirectory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous,
 		Send: n.sendMembership, OnChange: n.handleViewChange, OnFatal: n.stop, MessageLog: n.messageLog, Logger: logger,
 	})
 	if err != nil {

@@ -24,10 +24,10 @@ const maxKeyFileSize = 1024
 // ErrMissingKey reports a data directory that none of the node keys decrypts.
 var ErrMissingKey = errors.New("needs the node key of its node, which is none of the given keys")
 
-// Key is a node key with the file that holds it.
+// Key is a node key file with its content.
 type Key struct {
-	File    string
-	NodeKey identity.NodeKey
+	File     string
+	NodeKeys identity.NodeKeys
 }
 
 // LoadKeys reads the node key in each file of paths, and all node keys directly
@@ -37,11 +37,11 @@ func LoadKeys(paths []string) ([]Key, error) {
 	for _, path := range paths {
 		entries, err := os.ReadDir(path)
 		if err != nil {
-			nodeKey, err := identity.LoadNodeKey(path)
+			nodeKeys, err := identity.LoadNodeKeys(path)
 			if err != nil {
 				return nil, err
 			}
-			keys = append(keys, Key{File: path, NodeKey: nodeKey})
+			keys = append(keys, Key{File: path, NodeKeys: nodeKeys})
 			continue
 		}
 		previousCount := len(keys)
@@ -50,8 +50,8 @@ func LoadKeys(paths []string) ([]Key, error) {
 			if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() || info.Size() > maxKeyFileSize {
 				continue
 			}
-			if nodeKey, err := identity.LoadNodeKey(file); err == nil {
-				keys = append(keys, Key{File: file, NodeKey: nodeKey})
+			if nodeKeys, err := identity.LoadNodeKeys(file); err == nil {
+				keys = append(keys, Key{File: file, NodeKeys: nodeKeys})
 			}
 		}
 		if len(keys) == previousCount {
@@ -105,7 +105,7 @@ func OpenDisks(directories []string, keys []Key, clusterMap *placement.Map) *Dis
 
 func (d *Disk) openStore(keys []Key) error {
 	for _, key := range keys {
-		opened, err := store.OpenReadOnly(store.Options{Directory: d.Directory, NodeKey: key.NodeKey})
+		opened, err := store.OpenReadOnly(store.Options{Directory: d.Directory, NodeKey: key.NodeKeys.Current, PreviousNodeKeys: key.NodeKeys.Previous})
 		switch {
 		case errors.Is(err, store.ErrWrongKey):
 			continue

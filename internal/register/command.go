@@ -49,6 +49,8 @@ type Command struct {
 	IssuedAt        Timestamp
 	HasCondition    bool
 	ExpectedVersion uint64
+	// RequiresSecret adds the condition that the version is not deleted.
+	RequiresSecret  bool
 	Locations       Locations
 	Stripe          uint8
 	PreviousWriteID sharing.WriteID
@@ -63,6 +65,7 @@ func (m *Command) Code(c *codec.Codec) {
 	codec.Uint(c, &m.IssuedAt)
 	c.Bool(&m.HasCondition)
 	codec.Uint(c, &m.ExpectedVersion)
+	c.Bool(&m.RequiresSecret)
 	m.Locations.Code(c)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
 	if m.Kind == CommandRefresh {
@@ -122,7 +125,7 @@ func (s *State) applyOnce(command *Command) Outcome {
 		if command.Birth <= s.Fence {
 			return Outcome{Status: StatusFenced}
 		}
-		isConflict := command.HasCondition && command.ExpectedVersion != s.Version ||
+		isConflict := command.HasCondition && command.ExpectedVersion != s.Version || command.RequiresSecret && !s.HasSecret() ||
 			command.Kind == CommandRefresh && !s.IsCurrent(command.PreviousWriteID)
 		switch {
 		case isConflict:

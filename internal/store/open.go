@@ -123,12 +123,10 @@ func (s *Store) listSegments() (segments []*segment, orphanSummaries []segmentNa
 		if extension == "" {
 			continue
 		}
-		current, err := newSegment(&s.options, name.number, name.salt)
+		current, err := deriveSegment(&s.options, name, fileName)
 		switch {
 		case err != nil:
 			return nil, nil, err
-		case current.keyCheck != name.keyCheck:
-			return nil, nil, fmt.Errorf("%w: file %s", ErrWrongKey, fileName)
 		case extension == logExtension:
 			segments = append(segments, current)
 		case len(segments) == 0 || segments[len(segments)-1].segmentName != name:
@@ -188,7 +186,7 @@ func (s *Store) recoverRecords(source *segment) ([]record, error) {
 		return nil, err
 	}
 	s.statistics.DamagedRecordCount += result.damagedCount
-	if result.damagedCount > 0 {
+	if result.damagedCount > 0 && source.rewriteTime.IsZero() {
 		// A value with a damaged header is not indexed, but must still be erased.
 		source.rewriteTime = s.getErasureDeadline(source)
 	}

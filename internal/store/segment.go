@@ -98,7 +98,7 @@ type segment struct {
 	tombstoneBytes     int64
 	maxDeletionSegment segmentNumber
 	// rewriteTime is when compaction of the segment is due. It is zero unless the
-	// segment has obsolete values or a corrupt summary.
+	// segment has obsolete values, a corrupt summary or a previous node key.
 	rewriteTime time.Time
 }
 

@@ -57,6 +57,8 @@ type Options struct {
 	Directory string
 	// NodeKey is the root of all segment keys.
 	NodeKey [32]byte
+	// PreviousNodeKeys decrypt older segments, which compaction rewrites at once.
+	PreviousNodeKeys [][32]byte
 	// FS is the file system; nil selects the operating system's.
 	FS FS
 	// OnFatal, if set, is called once when an I/O error stops the store. It must

@@ -65,6 +65,11 @@ func (r Registry) RevokeToken(ctx context.Context, accessor string) (record Reco
 	return record, err
 }
 
+// SignTable writes the table again, with the same tokens, under the current certificate.
+func (r Registry) SignTable(ctx context.Context) error {
+	return r.updateTable(ctx, func(*table) (isChanged bool) { return true })
+}
+
 // ListTokens returns the tokens that have not expired, oldest first.
 func (r Registry) ListTokens(ctx context.Context) ([]Record, error) {
 	current, _, err := r.readTable(ctx)

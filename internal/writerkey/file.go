@@ -37,8 +37,8 @@ func LoadRing(file string) (*Ring, error) {
 	return ring, nil
 }
 
-// Save atomically replaces file with r, with mode 0600.
-func (r *Ring) Save(file string) error { return atomicfile.Write(file, r.encodeKeys()) }
+// Save atomically replaces the ring in file by r. It keeps the owner of file.
+func (r *Ring) Save(file string) error { return atomicfile.Replace(file, r.encodeKeys()) }
 
 // RingFile holds the last valid content of a ring file. It is safe for concurrent use.
 type RingFile struct {

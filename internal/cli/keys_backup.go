@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/keyadmin"
+)
+
+func newKeysIdentityCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "identity FILE",
+		Short:   "Write a new age identity for backups, and print its recipient",
+		Long:    "Write a private key as age-keygen does. It decrypts the backups, so keep it offline.",
+		Example: "  RECIPIENT=$(sharevault keys identity backup.identity)",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			generated, err := age.GenerateHybridIdentity()
+			if err == nil {
+				err = atomicfile.Create(arguments[0], []byte(generated.String()+"\n"))
+			}
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), generated.Recipient())
+			}
+			return err
+		},
+	}
+}
+
+func printFileNames(command *cobra.Command, isJSON bool, names []string) error {
+	return printReport(command.OutOrStdout(), isJSON, map[string][]string{"files": names}, strings.Join(names, "\n")+"\n")
+}
+
+func newKeysBackupCommand() *cobra.Command {
+	var recipientTexts []string
+	var outputFile string
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "backup --recipient AGE_RECIPIENT --output FILE FILE_OR_DIRECTORY...",
+		Short:   "Encrypt key files into one backup, and list them",
+		Long:    "Write an age-encrypted tar archive. The host needs only the public recipient.",
+		Example: `  sharevault keys backup --recipient "$RECIPIENT" --output keys.age .sharevault/keys .sharevault/ca.pem .sharevault/cluster.json`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, sources []string) error {
+			recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(recipientTexts, "\n")))
+			if err != nil {
+				// The cause may quote a private key that was passed by mistake.
+				return errors.New("--recipient is invalid, expected an age public key that starts with age1")
+			}
+			names, err := keyadmin.CreateBackup(outputFile, sources, recipients)
+			if err != nil {
+				return err
+			}
+			return printFileNames(command, isJSON, names)
+		},
+	}
+	command.Flags().StringArrayVar(&recipientTexts, "recipient", nil, "age public key that can decrypt the backup; repeatable")
+	command.Flags().StringVar(&outputFile, "output", "", "new backup file")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("recipient"), command.MarkFlagRequired("output")))
+	return command
+}
+
+func newKeysRestoreCommand() *cobra.Command {
+	var identityFile, outputDirectory string
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "restore BACKUP --identity FILE (--output DIRECTORY | --verify)",
+		Short:   "Decrypt a backup into a new directory, and list its files",
+		Long:    "It authenticates the whole backup before it writes a file, and replaces no file.",
+		Example: "  sharevault keys restore keys.age --identity backup.identity --output restored",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("output") && outputDirectory == "" {
+				return errors.New("--output is empty, expected a new directory")
+			}
+			content, err := os.ReadFile(identityFile)
+			if err != nil {
+				return err
+			}
+			defer clear(content)
+			identities, err := age.ParseIdentities(bytes.NewReader(content))
+			if err != nil {
+				// The cause may quote the file.
+				return fmt.Errorf("%s is not an age identity file", identityFile)
+			}
+			backup, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			names, err := keyadmin.RestoreBackup(backup, identities, outputDirectory)
+			if err != nil {
+				return err
+			}
+			return printFileNames(command, isJSON, names)
+		},
+	}
+	command.Flags().StringVar(&identityFile, "identity", "", "file with an age private key")
+	command.Flags().StringVar(&outputDirectory, "output", "", "new directory")
+	command.Flags().Bool("verify", false, "write no file")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.MarkFlagsOneRequired("output", "verify")
+	command.MarkFlagsMutuallyExclusive("output", "verify")
+	cobra.CheckErr(command.MarkFlagRequired("identity"))
+	return command
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/client"
+	"sharevault/internal/config"
+	"sharevault/internal/keyadmin"
+	"sharevault/internal/writerkey"
+)
+
+const defaultScanConcurrency = 16
+
+// writerKeyFlags are the flags of the commands on the writer_key_file of a client.
+type writerKeyFlags struct {
+	clientFlags
+	concurrency int
+	isJSON      bool
+}
+
+func (f *writerKeyFlags) addScanFlags(command *cobra.Command) {
+	f.addFlags(command)
+	command.Flags().IntVar(&f.concurrency, "concurrency", defaultScanConcurrency, "number of paths in progress")
+}
+
+func (f *writerKeyFlags) loadRing() (*config.Client, *writerkey.Ring, error) {
+	settings, err := config.LoadClient(f.getClientConfigFile())
+	if err != nil {
+		return nil, nil, err
+	}
+	if settings.WriterKeyFile == "" {
+		return nil, nil, fmt.Errorf("configuration %s has no writer_key_file", f.getClientConfigFile())
+	}
+	ring, err := writerkey.LoadRing(settings.WriterKeyFile)
+	return settings, ring, err
+}
+
+func (f *writerKeyFlags) updateRing(change func(*writerkey.Ring) (*writerkey.Ring, error)) error {
+	settings, _, err := f.loadRing()
+	if err != nil {
+		return err
+	}
+	return keyadmin.UpdateWriterKeys(settings.WriterKeyFile, change)
+}
+
+// scanValues returns a nil usage if the scan did not start.
+func (f *writerKeyFlags) scanValues(ctx context.Context, settings *config.Client, rewriteTo string) (*keyadmin.WriterKeyUsage, error) {
+	if f.concurrency < 1 {
+		return nil, fmt.Errorf("--concurrency is %d, expected at least 1", f.concurrency)
+	}
+	vault, err := client.OpenConfig(settings)
+	if err != nil {
+		return nil, err
+	}
+	defer vault.Close()
+	return keyadmin.ScanValues(ctx, vault, keyadmin.ScanOptions{RewriteTo: rewriteTo, Concurrency: f.concurrency})
+}
+
+func newWriterKeyCommand() *cobra.Command {
+	create := &cobra.Command{
+		Use:     "create FILE",
+		Short:   "Write a key ring with one random key to a new file",
+		Example: "  sharevault keys writer create writer.keys",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(_ *cobra.Command, arguments []string) error { return writerkey.CreateRing(arguments[0]) },
+	}
+	return newCommandGroup("writer", "Manage the key ring with which clients authenticate values",
+		newWriterKeyListCommand(), create, newWriterKeyAddCommand(), newWriterKeyActivateCommand(), newWriterKeyRewriteCommand(), newWriterKeyRemoveCommand())
+}
+
+func newWriterKeyListCommand() *cobra.Command {
+	var flags writerKeyFlags
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the IDs of the keys, oldest first",
+		Example: "  sharevault keys writer list",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, ring, err := flags.loadRing()
+			if err != nil {
+				return err
+			}
+			var text strings.Builder
+			for _, id := range ring.ListIDs() {
+				if text.WriteString(id.String()); id == ring.GetActiveID() {
+					text.WriteString(" active")
+				}
+				text.WriteString("\n")
+			}
+			return printReport(command.OutOrStdout(), flags.isJSON, map[string]any{"key_ids": ring.ListIDs(), "active_key_id": ring.GetActiveID()}, text.String())
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	return command
+}
+
+func newWriterKeyAddCommand() *cobra.Command {
+	var flags writerKeyFlags
+	command := &cobra.Command{
+		Use:     "add",
+		Short:   "Add a key for readers, and print its ID",
+		Long:    "Add a key to writer_key_file. Copy the file to every client, gateway and operator before you activate the key.",
+		Example: "  KEY_ID=$(sharevault keys writer add)",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var id writerkey.KeyID
+			err := flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) {
+				ring, id = ring.AddKey()
+				return ring, nil
+			})
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), id)
+			}
+			return err
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
+
+func newWriterKeyActivateCommand() *cobra.Command {
+	var flags writerKeyFlags
+	command := &cobra.Command{
+		Use:     "activate KEY_ID",
+		Short:   "Make writers use a key",
+		Long:    "Mark the key as active in writer_key_file. A running process adopts the file within 1 s.",
+		Example: `  sharevault keys writer activate "$KEY_ID"`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			id, err := writerkey.ParseKeyID(arguments[0])
+			if err != nil {
+				return err
+			}
+			return flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) { return ring.ActivateKey(id) })
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
+
+func newWriterKeyRewriteCommand() *cobra.Command {
+	var flags writerKeyFlags
+	command := &cobra.Command{
+		Use:   "rewrite",
+		Short: "Write each value that is under an older key again",
+		Long: "Write the same bytes under the active key, as the next version of the path. It never undoes a\n" +
+			"concurrent put or delete, and a repeated run skips what is done. It needs read and write on all\n" +
+			"paths. `keys sign` rewrites the token table.",
+		Example: "  sharevault keys writer rewrite --concurrency 64",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, ring, err := flags.loadRing()
+			if err != nil {
+				return err
+			}
+			usage, err := flags.scanValues(command.Context(), settings, ring.GetActiveID().String())
+			if usage == nil {
+				return err
+			}
+			text := fmt.Sprintf("rewrote %d values; %d failed\n", usage.RewrittenCount, usage.FailedCount)
+			for _, id := range ring.ListIDs() {
+				text += fmt.Sprintf("key %v: %d values\n", id, usage.ValueCounts[id.String()])
+			}
+			return errors.Join(err, printReport(command.OutOrStdout(), flags.isJSON, usage, text))
+		},
+	}
+	flags.addScanFlags(command)
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	return command
+}
+
+func newWriterKeyRemoveCommand() *cobra.Command {
+	var flags writerKeyFlags
+	var isForced bool
+	command := &cobra.Command{
+		Use:     "remove KEY_ID",
+		Short:   "Remove a key that no value uses",
+		Long:    "Read every value, and remove the key from writer_key_file if none is under it. It needs read on all paths.",
+		Example: `  sharevault keys writer remove "$OLD_KEY_ID"`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := writerkey.ParseKeyID(arguments[0])
+			if err != nil {
+				return err
+			}
+			settings, ring, err := flags.loadRing()
+			if err == nil {
+				_, err = ring.RemoveKey(id) // Refuses an unknown or active key before the scan.
+			}
+			if err == nil && !isForced {
+				var usage *keyadmin.WriterKeyUsage
+				if usage, err = flags.scanValues(command.Context(), settings, ""); err == nil && usage.ValueCounts[id.String()] > 0 {
+					err = fmt.Errorf("%d values are under key %v; run `keys writer rewrite` and `keys sign`", usage.ValueCounts[id.String()], id)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			return flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) { return ring.RemoveKey(id) })
+		},
+	}
+	flags.addScanFlags(command)
+	command.Flags().BoolVar(&isForced, "force", false, "skip the scan; reads of values under the key then fail")
+	return command
+}

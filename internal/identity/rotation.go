@@ -1,0 +1,80 @@
+package identity
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"sharevault/internal/atomicfile"
+)
+
+// RetiredSuffix, after the name of an authority file, names the file of its retired
+// authorities. Only the audit trusts them, for the message logs of their time.
+const RetiredSuffix = ".retired"
+
+// AddAuthority writes the key of a new authority to keyFile, which must not exist,
+// and then makes its certificate the first one in authorityFile.
+func AddAuthority(authorityFile, keyFile string) error {
+	trusted, err := LoadCertificates(authorityFile)
+	if err != nil {
+		return err
+	}
+	added, err := NewAuthority()
+	if err != nil {
+		return err
+	}
+	_, keyPEM, err := encodeKeyPair(added.certificate, added.key)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Create(keyFile, keyPEM); err != nil {
+		return fmt.Errorf("create the authority key: %w", err)
+	}
+	return atomicfile.Replace(authorityFile, encodeCertificates(slices.Concat([]*x509.Certificate{added.certificate}, trusted)))
+}
+
+// RetireAuthorities moves all but the first certificate of authorityFile to the
+// file of its retired authorities.
+func RetireAuthorities(authorityFile string) error {
+	trusted, err := LoadCertificates(authorityFile)
+	if err != nil {
+		return err
+	}
+	retired, err := LoadCertificates(authorityFile + RetiredSuffix)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := atomicfile.Write(authorityFile+RetiredSuffix, encodeCertificates(slices.Concat(trusted[1:], retired))); err != nil {
+		return err
+	}
+	return atomicfile.Replace(authorityFile, EncodeCertificate(trusted[0]))
+}
+
+// LoadCertificates returns the one or more certificates in a PEM file, unverified.
+func LoadCertificates(file string) (certificates []*x509.Certificate, err error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("certificate file %s: %w", file, err)
+		}
+		certificates = append(certificates, certificate)
+	}
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("certificate file %s contains no PEM block", file)
+	}
+	return certificates, nil
+}
+
+func encodeCertificates(certificates []*x509.Certificate) (content []byte) {
+	for _, certificate := range certificates {
+		content = append(content, EncodeCertificate(certificate)...)
+	}
+	return content
+}

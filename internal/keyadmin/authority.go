@@ -1,0 +1,134 @@
+package keyadmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"sharevault/client"
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/mapservice"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/revocation"
+	"sharevault/internal/token"
+	"sharevault/internal/transport"
+)
+
+func (o *Operator) useRegistry(use func(token.Registry) error) error {
+	vault, err := client.OpenConfig(o.settings)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	return use(token.Registry{Store: vault, Credentials: o.credentials})
+}
+
+// SignRecords signs the token table and all revocations with the session's
+// certificate, and writes the table under the active writer key.
+func (o *Operator) SignRecords(ctx context.Context) (revocationCount int, err error) {
+	orders, err := o.ListRevocations(ctx)
+	if err != nil {
+		return 0, err
+	}
+	subjects := listSubjects(orders)
+	if _, err := o.RevokeKeys(ctx, subjects...); err != nil {
+		return 0, err
+	}
+	return len(subjects), o.useRegistry(func(registry token.Registry) error { return registry.SignTable(ctx) })
+}
+
+// listSubjects returns the distinct subjects of sorted orders.
+func listSubjects(orders []revocation.Order) (subjects []revocation.PublicKey) {
+	for _, order := range orders {
+		subjects = append(subjects, order.Subject)
+	}
+	return slices.Compact(subjects)
+}
+
+// CheckAuthorityRetirement returns an error for each thing that depends on an
+// authority other than the first in the authority file: the certificate of a node, a
+// map server or the session, one in certificateFiles, the token table, or a
+// revocation. It uses a second session that trusts only the first authority.
+func (o *Operator) CheckAuthorityRetirement(ctx context.Context, certificateFiles []string) error {
+	trusted, err := identity.LoadCertificates(o.settings.TLS.AuthorityFile)
+	if err != nil {
+		return err
+	}
+	for _, file := range append(slices.Clone(certificateFiles), o.settings.TLS.CertificateFile) {
+		certificate, loadErr := identity.LoadCertificate(file)
+		if loadErr == nil && certificate.CheckSignatureFrom(trusted[0]) != nil {
+			loadErr = fmt.Errorf("%s is not signed by the new authority; run `certificate renew`", file)
+		}
+		err = errors.Join(err, loadErr)
+	}
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "sharevault-authority-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	settings := *o.settings
+	settings.TLS.AuthorityFile, settings.RevocationFile = filepath.Join(directory, "ca.pem"), filepath.Join(directory, "revocations.pem")
+	if err := atomicfile.Write(settings.TLS.AuthorityFile, identity.EncodeCertificate(trusted[0])); err != nil {
+		return err
+	}
+	orders, err := o.ListRevocations(ctx)
+	if err != nil {
+		return err
+	}
+	return checkCluster(ctx, &settings, listSubjects(orders))
+}
+
+// checkCluster requires that settings suffice to verify every server, the token
+// table and the revocation of each of subjects.
+func checkCluster(ctx context.Context, settings *config.Client, subjects []revocation.PublicKey) error {
+	session, err := OpenOperator(settings)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	// Orders under another authority would fail each exchange, although the node is verified.
+	unverifiedNodes := session.listUnreachableNodes(ctx)
+	if len(unverifiedNodes) > 0 {
+		return fmt.Errorf("nodes %v are down or present a certificate of an old authority", unverifiedNodes)
+	}
+	for _, server := range mapservice.NewClient(session.credentials, settings.MapServiceAddresses).ListServers(ctx) {
+		if server.Error != "" {
+			err = errors.Join(err, fmt.Errorf("a map server is down or presents a certificate of an old authority: %s", server.Error))
+		}
+	}
+	orders, _ := session.ListRevocations(ctx) // An order that is missing causes an error below.
+	signedSubjects := listSubjects(orders)
+	for _, subject := range subjects {
+		if !slices.Contains(signedSubjects, subject) {
+			err = errors.Join(err, fmt.Errorf("the revocation of key %v depends on an old authority; run `keys sign`", subject))
+		}
+	}
+	return errors.Join(err, session.useRegistry(func(registry token.Registry) error {
+		if _, err := registry.ListTokens(ctx); err != nil {
+			return fmt.Errorf("the token table is unreadable under the new authority; run `keys sign`: %w", err)
+		}
+		return nil
+	}))
+}
+
+func (o *Operator) listUnreachableNodes(ctx context.Context) (nodes []placement.NodeID) {
+	failures := o.callAllNodes(ctx, func(ctx context.Context, node placement.NodeID) error {
+		_, err := o.pool.Call(ctx, node, uint8(protocol.TypeStatus), transport.PriorityClient, nil)
+		return err
+	})
+	for node := range o.clusterMap.AllNodes() {
+		if failures[node.Group][node.Member] != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
