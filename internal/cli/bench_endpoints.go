@@ -38,8 +38,10 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 
 // openEndpoints also returns, with an error, the endpoints that it opened.
 func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
-	if f.configFile != "" {
-		vault, err := openConnectedClient(ctx, f.configFile)
+	_, err = devcluster.Open(f.directory)
+	isDeployed := errors.Is(err, devcluster.ErrNoCluster) && !f.useHTTP && len(f.sites)+len(f.addresses) == 0
+	if f.configFile != "" || isDeployed {
+		vault, err := openConnectedClient(ctx, f.getClientConfigFile())
 		if err != nil {
 			return nil, err
 		}

@@ -107,13 +107,22 @@ func newDocument(settings any) any {
 	}
 }
 
+// readFile adds a hint to the error if the directory of file is absent too.
+func readFile(file string) ([]byte, error) {
+	data, err := os.ReadFile(file)
+	if err == nil {
+		return data, nil
+	}
+	if _, directoryErr := os.Stat(filepath.Dir(file)); errors.Is(directoryErr, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; name a cluster directory with --dir, or create one with `sharevault dev up` or `sharevault init`", err)
+	}
+	return nil, err
+}
+
 // loadDocument decodes file into document, then calls resolveFields with the
 // absolute directory of file.
 func loadDocument(file string, document any, resolveFields func(directory string) error) error {
-	data, err := os.ReadFile(file)
-	if _, directoryErr := os.Stat(filepath.Dir(file)); errors.Is(directoryErr, fs.ErrNotExist) {
-		return fmt.Errorf("read configuration: %w; name a cluster directory with --dir, or create one with `sharevault dev up` or `sharevault init`", err)
-	}
+	data, err := readFile(file)
 	if err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/placement"
@@ -13,7 +12,7 @@ import (
 
 // LoadMap reads and validates a cluster map.
 func LoadMap(file string) (*placement.Map, error) {
-	data, err := os.ReadFile(file)
+	data, err := readFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster map: %w", err)
 	}

@@ -45,8 +45,10 @@ func startCluster(ctx context.Context, options Options, product services) (*Clus
 		return nil, err
 	}
 	if _, err := os.Lstat(options.Directory); err != nil {
-		// It removes only an empty directory, which a refused start leaves.
-		defer os.Remove(options.Directory) //nolint:errcheck // It fails if the cluster was created.
+		// Refused options must not leave an empty directory.
+		if _, _, err := options.getInitialSettings(); err != nil {
+			return nil, err
+		}
 	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
@@ -78,9 +80,6 @@ func startCluster(ctx context.Context, options Options, product services) (*Clus
 // address block is reserved.
 func createCluster(options Options, product services, start func(*Cluster) error) error {
 	initial, sites, err := options.getInitialSettings()
-	if err == nil && initial.UseNamespaces {
-		err = sitenet.CheckPrivileges()
-	}
 	if err != nil {
 		return err
 	}

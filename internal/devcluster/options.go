@@ -62,6 +62,11 @@ func (o Options) getInitialSettings() (settings, *topology.Topology, error) {
 	if err := initial.validate(); err != nil {
 		return settings{}, nil, err
 	}
+	if initial.UseNamespaces {
+		if err := sitenet.CheckPrivileges(); err != nil {
+			return settings{}, nil, err
+		}
+	}
 	if sites != nil {
 		selected, err := sites.SelectFirstSites(initial.SiteCount)
 		return initial, selected, err

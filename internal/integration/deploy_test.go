@@ -1,8 +1,17 @@
 package integration
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+
+	"sharevault/internal/provision"
 )
 
 func TestInventoryDeploysACluster(t *testing.T) {
@@ -39,7 +48,36 @@ func TestInventoryDeploysACluster(t *testing.T) {
 		waitUntil(t, "map-service "+subcommand+" succeeds", func() error { return d.checkCommand("map-service", subcommand) })
 	}
 
+	d.expectExitCode(exitSuccess, "bench", "--secrets", "10", "--rate", "20", "--duration", "500ms", "--warmup", "0s")
+	d.verifyGatewayDrain("gateway-0")
+
 	l.verifyHistories(secretSet{})
 	d.getStatus(exitSuccess)
 	d.runAudit()
+}
+
+// verifyGatewayDrain requires that a draining gateway fails its probe and answers other requests.
+func (d *deployment) verifyGatewayDrain(name string) {
+	checkError(d.t, d.getHandle(name).Terminate(waitTimeout))
+	d.startProcess(name, d.executable, "--drain-time", "3s")
+	authority, err := os.ReadFile(filepath.Join(d.directory, provision.AuthorityFile))
+	checkError(d.t, err)
+	authorities := x509.NewCertPool()
+	authorities.AppendCertsFromPEM(authority)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true}}
+	checkStatusCode := func(path string, expected int) error {
+		response, err := httpClient.Get("https://" + string(d.processes[name].Address) + path)
+		if err != nil {
+			return err
+		}
+		if _ = response.Body.Close(); response.StatusCode != expected {
+			return fmt.Errorf("%s returned %d, expected %d", path, response.StatusCode, expected)
+		}
+		return nil
+	}
+	waitUntil(d.t, "the gateway is ready", func() error { return checkStatusCode("/readyz", http.StatusOK) })
+	checkError(d.t, d.getHandle(name).Signal(syscall.SIGTERM))
+	waitUntil(d.t, "the gateway drains", func() error { return checkStatusCode("/readyz", http.StatusServiceUnavailable) })
+	checkError(d.t, checkStatusCode("/v1/sys/seal-status", http.StatusOK))
+	d.waitForExit(d.getHandle(name), "")
 }

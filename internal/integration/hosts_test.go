@@ -118,8 +118,9 @@ func (d *deployment) getHandle(name string) process.Handle {
 	return process.Handle{PIDFile: host + ".pid", LogFile: host + ".log"}
 }
 
-func (d *deployment) startProcess(name, executable string) {
+func (d *deployment) startProcess(name, executable string, flags ...string) {
 	command := exec.Command(executable, subcommands[d.processes[name].Kind], "--config", provision.GetConfigFile(d.getHostDirectory(name), name))
+	command.Args = append(command.Args, flags...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	d.handles = append(d.handles, d.getHandle(name))
 	checkError(d.t, d.getHandle(name).Start(command))
