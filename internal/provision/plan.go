@@ -31,10 +31,16 @@ type Process struct {
 	httpsNames []string
 }
 
-// GetNodeName returns node-SITE-GROUP-MEMBER, where GROUP counts within the site.
+// GetNodeName returns node-SITE-GROUP-MEMBER, where GROUP counts within the site. It
+// counts removed groups too, so a name never changes or returns.
 func GetNodeName(clusterMap *placement.Map, node placement.NodeID) string {
-	site := clusterMap.GetSite(node.Group)
-	return fmt.Sprintf("%s-%d-%d-%d", KindNode, site, slices.Index(clusterMap.ListSiteGroups(site), node.Group), node.Member)
+	site, groupIndex := clusterMap.GetSite(node.Group), 0
+	for _, earlier := range clusterMap.Groups[:node.Group] {
+		if earlier.Site == site {
+			groupIndex++
+		}
+	}
+	return fmt.Sprintf("%s-%d-%d-%d", KindNode, site, groupIndex, node.Member)
 }
 
 // FindNodes returns the nodes that selector names: GROUP/MEMBER, a node's name,
@@ -90,6 +96,12 @@ func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (mis
 		for memberIndex, member := range group.Members {
 			added.Addresses[memberIndex] = string(member.Address)
 		}
+		isRemoved := func(known placement.Group) bool {
+			return known.State == placement.GroupRemoved && known.Addresses == added.Addresses
+		}
+		if id := slices.IndexFunc(planned.Groups, isRemoved); id >= 0 {
+			return fmt.Errorf("site %q, group %d: it was removed from the cluster as group %d; delete the entry, or give it other ports to add it as a new group", site.Name, groupIndex, id)
+		}
 		if groupIndex >= len(knownGroups) {
 			planned.Groups = append(planned.Groups, added)
 			continue
@@ -124,6 +136,25 @@ func findSite(clusterMap *placement.Map, name string) int {
 
 func newNodeProcess(clusterMap *placement.Map, node placement.NodeID) Process {
 	return Process{Name: GetNodeName(clusterMap, node), Kind: KindNode, Address: inventory.Address(clusterMap.GetAddress(node)), node: node}
+}
+
+// FindAddress returns the address that hosts gives to node of clusterMap.
+func FindAddress(hosts *inventory.Inventory, clusterMap *placement.Map, node placement.NodeID) (string, error) {
+	siteIndex := clusterMap.GetSite(node.Group)
+	name, groupIndex := clusterMap.Sites[siteIndex].Name, slices.Index(clusterMap.ListSiteGroups(siteIndex), node.Group)
+	for _, site := range hosts.Sites {
+		if site.Name != name || groupIndex < 0 || groupIndex >= len(site.Groups) {
+			continue
+		}
+		address := string(site.Groups[groupIndex].Members[node.Member].Address)
+		for other := range clusterMap.AllNodes() {
+			if other != node && clusterMap.GetAddress(other) == address {
+				return "", fmt.Errorf("the inventory gives node %v the address %q, which node %v has in the cluster map", node, address, other)
+			}
+		}
+		return address, nil
+	}
+	return "", fmt.Errorf("the inventory has no group %d in site %q, which holds node %v", groupIndex, name, node)
 }
 
 // listProcesses returns the processes of hosts, whose map is clusterMap.

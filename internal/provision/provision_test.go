@@ -11,6 +11,7 @@ import (
 
 	"sharevault/internal/config"
 	"sharevault/internal/inventory"
+	"sharevault/internal/placement"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -96,6 +97,22 @@ func TestGrowthKeepsKeysAndRanges(t *testing.T) {
 	requireNoError(t, err)
 	if !slices.Equal(grownMap.Ranges, initialMap.Ranges) || !slices.Equal(grownMap.Groups[:5], initialMap.Groups) || len(grownMap.Groups) != 6 {
 		t.Error("the grown map is not the initial one with one more group")
+	}
+}
+
+func TestRemovedGroupKeepsItsNames(t *testing.T) {
+	options := createExample(t)
+	clusterMap, err := config.LoadMap(filepath.Join(options.Directory, MapFile))
+	requireNoError(t, err)
+	clusterMap.Groups[0].State = placement.GroupRemoved
+	if _, err := planMap(options.Inventory, clusterMap); err == nil || !strings.Contains(err.Error(), "was removed from the cluster as group 0") {
+		t.Errorf("error is %v, expected one that names the removed group", err)
+	}
+	options.Inventory.Sites[0].Groups[0].Members[0].Address = "n0.west-1.example.com:8202"
+	planned, err := planMap(options.Inventory, clusterMap)
+	requireNoError(t, err)
+	if first := listProcesses(options.Inventory, planned)[0]; first.Name != "node-0-1-0" || first.node.Group != 5 {
+		t.Errorf("the first process is %+v, expected node-0-1-0 in group 5", first)
 	}
 }
 
