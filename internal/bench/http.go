@@ -6,12 +6,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"os"
+
+	"github.com/tidwall/gjson"
 
 	"sharevault/client"
 	"sharevault/internal/gateway"
@@ -71,35 +72,28 @@ func (s *HTTPStore) Close() error {
 	return nil
 }
 
-type versionResponse struct {
-	Version uint64 `json:"version"`
-}
-
 // Get reads a secret that was written as bytes.
-func (s *HTTPStore) Get(ctx context.Context, path string) (client.Secret, error) {
-	var response struct {
-		Data struct {
-			Data struct {
-				Value []byte `json:"value_base64"`
-			} `json:"data"`
-			Metadata versionResponse `json:"metadata"`
-		} `json:"data"`
-	}
-	err := s.sendRequest(ctx, http.MethodGet, path, nil, &response)
-	return client.Secret{Metadata: client.Metadata{Version: response.Data.Metadata.Version}, Value: response.Data.Data.Value}, err
+func (s *HTTPStore) Get(ctx context.Context, path string) (secret client.Secret, err error) {
+	err = s.sendRequest(ctx, http.MethodGet, path, nil, func(data gjson.Result) (err error) {
+		secret.Version = data.Get("metadata.version").Uint()
+		secret.Value, err = base64.StdEncoding.DecodeString(data.Get("data.value_base64").Str)
+		return err
+	})
+	return secret, err
 }
 
 // Put writes value as bytes.
-func (s *HTTPStore) Put(ctx context.Context, path string, value []byte) (client.Metadata, error) {
+func (s *HTTPStore) Put(ctx context.Context, path string, value []byte) (metadata client.Metadata, err error) {
 	body := append(base64.StdEncoding.AppendEncode([]byte(`{"data":{"value_base64":"`), value), `"}}`...)
-	var response struct {
-		Data versionResponse `json:"data"`
-	}
-	err := s.sendRequest(ctx, http.MethodPost, path, body, &response)
-	return client.Metadata{Version: response.Data.Version}, err
+	err = s.sendRequest(ctx, http.MethodPost, path, body, func(data gjson.Result) error {
+		metadata.Version = data.Get("version").Uint()
+		return nil
+	})
+	return metadata, err
 }
 
-func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body []byte, result any) error {
+// sendRequest passes the "data" member of a successful response to parseData.
+func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body []byte, parseData func(gjson.Result) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, s.dataURL.JoinPath(path).String(), bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -116,7 +110,7 @@ func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body [
 	}
 	switch {
 	case response.StatusCode == http.StatusOK:
-		return json.Unmarshal(content.Bytes(), result)
+		return parseData(gjson.GetBytes(content.Bytes(), "data"))
 	case response.StatusCode == http.StatusNotFound:
 		return client.ErrNotFound
 	case gateway.IsRefusal(response):

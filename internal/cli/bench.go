@@ -17,6 +17,7 @@ import (
 	"sharevault/internal/bench"
 	"sharevault/internal/config"
 	"sharevault/internal/devcluster"
+	"sharevault/internal/heap"
 	"sharevault/internal/status"
 	"sharevault/internal/workload"
 )
@@ -76,6 +77,7 @@ func newBenchCommand() *cobra.Command {
 
 func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 	f.options.Seed = getSeed(command, f.options.Seed)
+	heap.SetGrowth(clientHeapGrowthPercent, minClientHeapGrowthBytes)
 	if _, err := unix.IoctlGetWinsize(int(os.Stderr.Fd()), unix.TIOCGWINSZ); err == nil {
 		f.options.ProgressOutput = os.Stderr
 	}

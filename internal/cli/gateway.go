@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/accesslog"
 	"sharevault/internal/config"
 	"sharevault/internal/gateway"
+	"sharevault/internal/heap"
 	"sharevault/internal/identity"
 	"sharevault/internal/metrics"
 	"sharevault/internal/token"
@@ -21,6 +22,12 @@ import (
 
 // gatewayConnectTimeout bounds the delay that unresponsive nodes add to a start.
 const gatewayConnectTimeout = 2 * time.Second
+
+// A client's live heap is small, but each collection scans a stack per connection.
+const (
+	clientHeapGrowthPercent  = 100
+	minClientHeapGrowthBytes = 128 << 20
+)
 
 func newGatewayCommand() *cobra.Command {
 	var configFile string
@@ -41,6 +48,7 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			heap.SetGrowth(clientHeapGrowthPercent, minClientHeapGrowthBytes)
 			if err := validateMonitoringTokens(settings); err != nil {
 				return err
 			}

@@ -13,6 +13,7 @@ import (
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/quantile"
 	"sharevault/internal/register"
 	"sharevault/internal/transport"
 )
@@ -23,6 +24,9 @@ const (
 	// probeInterval is the least time between checks of a node that is catching up.
 	probeInterval = 100 * time.Millisecond
 )
+
+// queueingDelayOptions track the 99.5th percentile of the reply times, less their round trips.
+var queueingDelayOptions = quantile.Options{Min: time.Millisecond, Max: time.Second, UpwardDivisor: 20, DownwardDivisor: 4000}
 
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
@@ -36,7 +40,7 @@ type Coordinator struct {
 	nodes     [][placement.GroupSize]nodeHint
 	// lastTimestamp is the state of the hybrid logical clock.
 	lastTimestamp         atomic.Uint64
-	readDelay, writeDelay delayEstimator
+	readDelay, writeDelay quantile.Tracker
 }
 
 // nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
@@ -50,6 +54,7 @@ type nodeHint struct {
 func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
 	return &Coordinator{
 		clusterMap: clusterMap, pool: pool, startedAt: time.Now(),
+		readDelay: quantile.Tracker{Options: queueingDelayOptions}, writeDelay: quantile.Tracker{Options: queueingDelayOptions},
 		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
 }

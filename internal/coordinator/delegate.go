@@ -103,7 +103,7 @@ func (d *Delegate) decideBatch(ctx context.Context, path string) {
 	}
 	floor := d.getFloor(path)
 	for attempt := range maxBallotCount {
-		queueingDelay := d.coordinator.writeDelay.getEstimate()
+		queueingDelay := d.coordinator.writeDelay.GetEstimate()
 		ballotContext, cancel := context.WithTimeout(ctx, minBallotTimeout+ballotDelayFactor*queueingDelay)
 		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
 		cancel()

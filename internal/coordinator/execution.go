@@ -8,8 +8,8 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/quantile"
 	"sharevault/internal/register"
-	"sharevault/internal/transport"
 )
 
 // execution is the [register.Environment] of one operation. Replies step the
@@ -18,6 +18,7 @@ type execution struct {
 	coordinator *Coordinator
 	isRead      bool
 	startedAt   time.Time
+	batchDelay  time.Duration
 	done        chan struct{}
 	closeDone   sync.Once
 	mapUse
@@ -45,10 +46,12 @@ type outgoingMessage struct {
 	node    placement.NodeID
 	request protocol.Request
 	body    []byte
+	// slack is the delay that the operation tolerates without ending later.
+	slack time.Duration
 }
 
 func (c *Coordinator) newExecution(isRead bool) *execution {
-	return &execution{coordinator: c, isRead: isRead, startedAt: time.Now(), done: make(chan struct{})}
+	return &execution{coordinator: c, isRead: isRead, startedAt: time.Now(), batchDelay: c.getBatchDelay(), done: make(chan struct{})}
 }
 
 func (e *execution) run(ctx context.Context, operation register.Operation) {
@@ -72,6 +75,7 @@ func (e *execution) stepOperation(step func()) {
 	hasStores, logErr := e.logStoresLocked()
 	outbox, isDone := e.outbox, e.operation.IsDone()
 	e.outbox = nil
+	e.coordinator.assignSlack(outbox)
 	e.senderCount++
 	if isDone && e.timer != nil {
 		e.timer.Stop()
@@ -98,7 +102,7 @@ func (e *execution) finishSending() {
 		return
 	}
 	for _, notice := range e.notices {
-		e.coordinator.pool.NotifyLazily(notice.node, uint8(notice.request.GetType()), notice.body)
+		e.coordinator.pool.NotifyWithin(getNoticeDelay(notice.request), notice.node, uint8(notice.request.GetType()), notice.body)
 	}
 	e.notices = nil
 	if isDone {
@@ -109,15 +113,15 @@ func (e *execution) finishSending() {
 func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
-	sentAt := time.Since(e.startedAt)
-	pool.Send(node, uint8(messageType), transport.PriorityClient, message.body, func(body []byte, err error) {
+	sentAt := time.Since(e.startedAt) + message.slack
+	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
 		reply := call.NewReply()
 		if err != nil || codec.Decode(body, reply) != nil {
 			reply = nil
 		} else if messageType != protocol.TypeSubmit {
 			e.coordinator.recordRefusal(node, reply)
 			e.observeRole(node, reply)
-			e.getEstimator().addSample(time.Since(e.startedAt) - sentAt - pool.GetPeerState(node).RoundTripTime)
+			e.getEstimator().AddSample(time.Since(e.startedAt) - sentAt - pool.GetPeerState(node).RoundTripTime)
 		}
 		isHandled := false
 		e.stepOperation(func() { e.operation.HandleReply(node, call, reply); isHandled = true })
@@ -130,7 +134,7 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	}
 }
 
-func (e *execution) getEstimator() *delayEstimator {
+func (e *execution) getEstimator() *quantile.Tracker {
 	if e.isRead {
 		return &e.coordinator.readDelay
 	}
@@ -145,7 +149,7 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	}
 }
 
-func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().getEstimate() }
+func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().GetEstimate() }
 
 func (e *execution) GetElapsedTime() time.Duration {
 	if e.pendingSyncCount > 0 {

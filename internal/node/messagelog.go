@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"path/filepath"
+	"time"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
@@ -18,6 +19,9 @@ import (
 // lodgingOffsets select the members, counted from this one, that log its
 // checkpoints. Truncation stays hidden only if all of them lose their logs too.
 var lodgingOffsets = [...]placement.MemberIndex{1, 4, 7}
+
+// lodgingDelay lets a checkpoint share a packet with a heartbeat.
+const lodgingDelay = 100 * time.Millisecond
 
 // openMessageLog needs the open store, whose lock keeps other lives out of the directory.
 func (n *node) openMessageLog(settings *config.Node, credentials *identity.Credentials) (err error) {
@@ -47,7 +51,7 @@ func (n *node) lodgeCheckpoint(checkpoint *msglog.Checkpoint) {
 	body := codec.Encode(checkpoint)
 	for _, offset := range lodgingOffsets {
 		peer := placement.NodeID{Group: n.self.Node.Group, Member: (n.self.Node.Member + offset) % placement.GroupSize}
-		n.pool.NotifyLazily(peer, uint8(checkpoint.GetType()), body)
+		n.pool.NotifyWithin(lodgingDelay, peer, uint8(checkpoint.GetType()), body)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sharevault/internal/identity"
 )
@@ -101,7 +102,7 @@ func TestCloseDeliversQueuedMessagesInOrder(t *testing.T) {
 	for index := range uint32(messageCount) {
 		switch body := binary.BigEndian.AppendUint32(nil, index); index % 3 {
 		case 0:
-			pool.NotifyLazily(testNode, 0, body)
+			pool.NotifyWithin(10*time.Millisecond, testNode, 0, body)
 		case 1:
 			pool.Notify(testNode, 0, PriorityClient, body)
 		default:
@@ -116,13 +117,13 @@ func TestCloseDeliversQueuedMessagesInOrder(t *testing.T) {
 	}
 }
 
-func TestLazyNotificationLeavesWithoutOtherTraffic(t *testing.T) {
+func TestDelayedNotificationLeavesWithoutOtherTraffic(t *testing.T) {
 	flusher := newFlusher()
 	defer flusher.stopWorkers()
 	var s stream
 	s.initializeStream(flusher, new(trafficCounters))
 	s.mutex.Lock()
-	err := s.enqueueLocked(frame{kind: kindNotification, priority: PriorityClient}, true)
+	err := s.enqueueLocked(frame{kind: kindNotification, priority: PriorityClient}, 10*time.Millisecond)
 	isImmediate := s.needsFlush
 	s.mutex.Unlock()
 	if err != nil || isImmediate {

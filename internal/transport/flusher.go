@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 )
 
 const (
@@ -12,8 +11,6 @@ const (
 	// worker sends the fan-out of a typical operation after a single wake-up.
 	maxStreamsPerWorker = 32
 	maxWorkerCount      = 8
-	// A lazy frame waits for 1 to 2 times lazyFlushInterval.
-	lazyFlushInterval = 5 * time.Millisecond
 )
 
 // A flusher writes the queues of all streams of a Pool or a Server. Its workers
@@ -28,21 +25,12 @@ type flusher struct {
 	activeWorkerCount, workerCount int
 	isClosed                       bool
 
-	// One timer serves all streams. It flushes olderBatches, and newerBatches replaces them.
-	lazyTimer                  *time.Timer
-	newerBatches, olderBatches []lazyBatch
-}
-
-type lazyBatch struct {
-	stream      *stream
-	batchNumber uint64
+	deadlines deadlineWheel
 }
 
 func newFlusher() *flusher {
 	f := &flusher{}
 	f.hasWork.L = &f.mutex
-	f.lazyTimer = time.AfterFunc(time.Hour, f.flushLazyBatches)
-	f.lazyTimer.Stop()
 	return f
 }
 
@@ -83,28 +71,6 @@ func (f *flusher) runWorker() {
 		f.mutex.Unlock()
 		next.flushBatch(false)
 		f.mutex.Lock()
-	}
-}
-
-func (f *flusher) scheduleLazyFlush(s *stream, batchNumber uint64) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if len(f.newerBatches)+len(f.olderBatches) == 0 {
-		f.lazyTimer.Reset(lazyFlushInterval)
-	}
-	f.newerBatches = append(f.newerBatches, lazyBatch{s, batchNumber})
-}
-
-func (f *flusher) flushLazyBatches() {
-	f.mutex.Lock()
-	dueBatches := f.olderBatches
-	f.olderBatches, f.newerBatches = f.newerBatches, make([]lazyBatch, 0, len(f.newerBatches))
-	if len(f.olderBatches) > 0 {
-		f.lazyTimer.Reset(lazyFlushInterval)
-	}
-	f.mutex.Unlock()
-	for _, batch := range dueBatches {
-		batch.stream.flushLazyFrames(batch.batchNumber)
 	}
 }
 

@@ -107,7 +107,7 @@ func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodyS
 func (s *inboundSession) sendFrame(f frame) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.enqueueLocked(f, false)
+	return s.enqueueLocked(f, 0)
 }
 
 // corkQueues defers flushes until flushBeforeRead. First it waits while the
@@ -130,7 +130,7 @@ func (s *inboundSession) flushBeforeRead() {
 	s.mutex.Lock()
 	if !s.needsFlush && receivedByteCount-s.reportedByteCount >= progressInterval {
 		s.isCorked = true
-		_ = s.enqueueLocked(frame{kind: kindProgress}, false) // Fails only on a closed stream.
+		_ = s.enqueueLocked(frame{kind: kindProgress}, 0) // Fails only on a closed stream.
 	}
 	s.isCorked = false
 	isFlushOwner := s.needsFlush && !s.isFlushing

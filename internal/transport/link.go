@@ -98,11 +98,11 @@ func (l *link) getSession() (*outboundSession, error) {
 	return session, nil
 }
 
-func (l *link) sendMessage(f frame, isLazy bool, onReply replyCallback) error {
+func (l *link) sendMessage(f frame, maxDelay time.Duration, onReply replyCallback) error {
 	for {
 		session, err := l.getSession()
 		if err == nil {
-			err = session.sendMessage(f, isLazy, onReply)
+			err = session.sendMessage(f, maxDelay, onReply)
 		}
 		if !errors.Is(err, errIdle) {
 			return err

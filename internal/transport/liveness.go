@@ -57,7 +57,7 @@ func (s *outboundSession) recordSendLocked(now time.Duration, isCall bool) {
 
 func (s *outboundSession) sendPingLocked(now time.Duration) {
 	s.liveness.isPingOutstanding, s.liveness.pingSentAt, s.liveness.waitTime = true, now, 0
-	_ = s.enqueueLocked(frame{kind: kindPing}, false) // Fails only on a closed stream, whose reader ends the session.
+	_ = s.enqueueLocked(frame{kind: kindPing}, 0) // Fails only on a closed stream, whose reader ends the session.
 }
 
 func (s *outboundSession) recordPongLocked(now time.Duration) {
@@ -74,7 +74,11 @@ func (s *outboundSession) recordPongLocked(now time.Duration) {
 		return
 	}
 	s.link.recordRoundTrip(now - state.pingSentAt)
-	s.link.pool.overload.addSample(now, now-state.pingSentAt-time.Duration(s.link.roundTripTime.Load()))
+	delay := now - state.pingSentAt - time.Duration(s.link.roundTripTime.Load())
+	s.link.pool.overload.addSample(now, delay)
+	if !s.link.isBackground {
+		s.link.pool.congestion.addSample(now, delay)
+	}
 }
 
 func (s *outboundSession) isIdleLocked(now time.Duration) bool {

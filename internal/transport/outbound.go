@@ -40,7 +40,7 @@ func newOutboundSession(link *link) *outboundSession {
 
 // sendMessage queues f. onReply is nil for a notification. If the result is an
 // error, the session never calls onReply.
-func (s *outboundSession) sendMessage(f frame, isLazy bool, onReply replyCallback) error {
+func (s *outboundSession) sendMessage(f frame, maxDelay time.Duration, onReply replyCallback) error {
 	now := readClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -52,12 +52,13 @@ func (s *outboundSession) sendMessage(f frame, isLazy bool, onReply replyCallbac
 		s.lastCallID++
 		f.callID = s.lastCallID
 	}
-	if err := s.enqueueLocked(f, isLazy); err != nil {
+	if err := s.enqueueLocked(f, maxDelay); err != nil {
 		return err
 	}
 	s.recordSendLocked(now, onReply != nil)
 	if onReply != nil {
 		s.calls[f.callID] = outstandingCall{onReply, now}
+		s.probeCongestionLocked(now)
 	}
 	return nil
 }
@@ -178,7 +179,7 @@ func (s *outboundSession) endSession(cause error) {
 	}
 }
 
-// requestFinalFlush flushes lazy frames. It returns true if nothing remains to
+// requestFinalFlush flushes delayed frames. It returns true if nothing remains to
 // transmit or the node is not expected to receive it.
 func (s *outboundSession) requestFinalFlush() (isComplete bool) {
 	s.mutex.Lock()

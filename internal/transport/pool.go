@@ -58,6 +58,7 @@ type Pool struct {
 	flusher     *flusher
 	monitor     monitor
 	overload    overloadEstimator
+	congestion  congestionEstimator
 	// ctx ends when the Pool closes.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -79,6 +80,7 @@ func NewPool(credentials *identity.Credentials, getAddress func(placement.NodeID
 
 func newPoolWithTimeouts(credentials *identity.Credentials, getAddress func(placement.NodeID) string, options PoolOptions, timeouts timeouts) *Pool {
 	p := &Pool{credentials: credentials, getAddress: getAddress, options: options, timeouts: timeouts, flusher: newFlusher()}
+	p.congestion.median.Options = congestionOptions
 	p.partitions = newPartitionFilter(options)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.groups.Store(new([]*groupPeers))
@@ -95,7 +97,7 @@ func newPoolWithTimeouts(credentials *identity.Credentials, getAddress func(plac
 // Send fails at once from a connection's failure until a redial succeeds. While
 // a ping is only overdue, Send still queues the request.
 func (p *Pool) Send(node placement.NodeID, messageType uint8, priority Priority, body []byte, onReply func(body []byte, err error)) {
-	if err := p.sendMessage(node, frame{kind: kindRequest, messageType: messageType, priority: priority, body: body}, false, onReply); err != nil {
+	if err := p.sendMessage(node, frame{kind: kindRequest, messageType: messageType, priority: priority, body: body}, 0, onReply); err != nil {
 		onReply(nil, err)
 	}
 }
@@ -103,14 +105,27 @@ func (p *Pool) Send(node placement.NodeID, messageType uint8, priority Priority,
 // Notify sends a message that has no reply. It discards the message where
 // [Pool.Send] would fail.
 func (p *Pool) Notify(node placement.NodeID, messageType uint8, priority Priority, body []byte) {
-	_ = p.sendMessage(node, frame{kind: kindNotification, messageType: messageType, priority: priority, body: body}, false, nil)
+	_ = p.sendMessage(node, frame{kind: kindNotification, messageType: messageType, priority: priority, body: body}, 0, nil)
 }
 
-// NotifyLazily is like [Pool.Notify] with PriorityClient, but the message waits
-// up to 10 ms to share a system call with a later message.
-func (p *Pool) NotifyLazily(node placement.NodeID, messageType uint8, body []byte) {
-	_ = p.sendMessage(node, frame{kind: kindNotification, messageType: messageType, priority: PriorityClient, body: body}, true, nil)
+// SendWithin is like [Pool.Send] with PriorityClient, but the request waits up to
+// maxDelay, and at most [MaxCallDelay], to share a packet with a later message.
+func (p *Pool) SendWithin(maxDelay time.Duration, node placement.NodeID, messageType uint8, body []byte, onReply func(body []byte, err error)) {
+	request := frame{kind: kindRequest, messageType: messageType, priority: PriorityClient, body: body}
+	if err := p.sendMessage(node, request, min(maxDelay, MaxCallDelay), onReply); err != nil {
+		onReply(nil, err)
+	}
 }
+
+// NotifyWithin is like [Pool.Notify] with PriorityClient, but the message waits
+// up to maxDelay to share a packet with a later message.
+func (p *Pool) NotifyWithin(maxDelay time.Duration, node placement.NodeID, messageType uint8, body []byte) {
+	_ = p.sendMessage(node, frame{kind: kindNotification, messageType: messageType, priority: PriorityClient, body: body}, maxDelay, nil)
+}
+
+// GetCongestion returns the median time that recent pings spent in queues, in
+// this process, the network and the nodes. It is 0 unless the Pool is busy.
+func (p *Pool) GetCongestion() time.Duration { return p.congestion.getMedian(readClock()) }
 
 // Call is like [Pool.Send], but waits for the reply or the end of ctx.
 func (p *Pool) Call(ctx context.Context, node placement.NodeID, messageType uint8, priority Priority, body []byte) ([]byte, error) {
@@ -195,18 +210,18 @@ func (p *Pool) checkSessions() (isWaiting bool) {
 	return isWaiting
 }
 
-func (p *Pool) sendMessage(node placement.NodeID, f frame, isLazy bool, onReply replyCallback) error {
+func (p *Pool) sendMessage(node placement.NodeID, f frame, maxDelay time.Duration, onReply replyCallback) error {
 	if node.Member >= placement.GroupSize || f.priority > PriorityBackground {
 		return fmt.Errorf("member index %d or priority %d is out of range", node.Member, f.priority)
 	}
 	peer := p.ensurePeer(node)
 	if f.priority != PriorityBackground {
-		return peer.foreground.sendMessage(f, isLazy, onReply)
+		return peer.foreground.sendMessage(f, maxDelay, onReply)
 	}
 	if err := peer.foreground.getFailure(); err != nil {
 		return err
 	}
-	return peer.background.sendMessage(f, isLazy, onReply)
+	return peer.background.sendMessage(f, maxDelay, onReply)
 }
 
 // findPeer returns nil if no node of the group has been used.

@@ -73,7 +73,7 @@ func (s *stream) checkCertificates(current *identity.Snapshot) error {
 	}
 	conn.presented = current
 	body := append(current.SignMessage(conn.localChallenge), current.Certificate.Raw...)
-	_ = s.enqueueLocked(frame{kind: kindCertificate, body: body}, false) // Fails only on a closed stream.
+	_ = s.enqueueLocked(frame{kind: kindCertificate, body: body}, 0) // Fails only on a closed stream.
 	return nil
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	// maxInlineBatchSize bounds the work of a goroutine that must not block.
 	// It is also the amount of plaintext encrypted for one system call.
 	maxInlineBatchSize = 256 << 10
+	// maxDelayedSize is the batch beyond which a delay saves nothing more.
+	maxDelayedSize = 48 << 10
 )
 
 // A stream is the sending half of a connection: two queues of encoded frames.
@@ -30,10 +33,11 @@ type stream struct {
 	controlQueue, dataQueue *buffer
 	// batchNumber counts the times that a flush took the queues.
 	batchNumber uint64
-	// needsFlush is false if the queues are empty or hold only lazy frames.
-	needsFlush    bool
-	hasLazyFrames bool
-	isFlushing    bool
+	// needsFlush is false if the queues are empty or hold only delayed frames.
+	needsFlush bool
+	// flushTick is the earliest deadline of the delayed frames, or 0 if there are none.
+	flushTick  tick
+	isFlushing bool
 	// isCorked is true while the reader will flush before its next system call.
 	isCorked bool
 	// closeErr is not nil once the stream refuses frames.
@@ -48,8 +52,9 @@ func (s *stream) getQueuedSizeLocked() int {
 	return len(s.controlQueue.getBytes()) + len(s.dataQueue.getBytes())
 }
 
-// enqueueLocked copies f into its queue. Unless isLazy is true, it requests a flush.
-func (s *stream) enqueueLocked(f frame, isLazy bool) error {
+// enqueueLocked copies f into its queue. The frame leaves with the next
+// flush, which it requests after at most maxDelay.
+func (s *stream) enqueueLocked(f frame, maxDelay time.Duration) error {
 	slot, limit := &s.dataQueue, maxDataQueueSize
 	if f.priority == PriorityControl {
 		slot, limit = &s.controlQueue, maxControlQueueSize
@@ -72,11 +77,11 @@ func (s *stream) enqueueLocked(f frame, isLazy bool) error {
 	}
 	queue.data = appendFrame(queue.data, f)
 	s.traffic.countSent(f)
-	if !isLazy {
+	if maxDelay < tickDuration || len(queue.data) >= maxDelayedSize {
 		s.requestFlushLocked()
-	} else if !s.hasLazyFrames && !s.needsFlush {
-		s.hasLazyFrames = true
-		s.flusher.scheduleLazyFlush(s, s.batchNumber)
+	} else if deadline := getDeadlineTick(maxDelay); !s.needsFlush && (s.flushTick == 0 || deadline < s.flushTick) {
+		s.flushTick = deadline
+		s.flusher.deadlines.addBatch(deadline, delayedBatch{s, s.batchNumber})
 	}
 	return nil
 }
@@ -89,8 +94,8 @@ func (s *stream) requestFlushLocked() {
 	}
 }
 
-// flushLazyFrames requests a flush unless batch batchNumber has already left.
-func (s *stream) flushLazyFrames(batchNumber uint64) {
+// flushDelayedFrames requests a flush unless batch batchNumber has already left.
+func (s *stream) flushDelayedFrames(batchNumber uint64) {
 	s.mutex.Lock()
 	if s.batchNumber == batchNumber {
 		s.requestFlushLocked()
@@ -108,7 +113,7 @@ func (s *stream) flushBatch(mayBlock bool) {
 		return
 	}
 	queues := [...]*buffer{s.controlQueue, s.dataQueue}
-	s.controlQueue, s.dataQueue, s.needsFlush, s.hasLazyFrames = nil, nil, false, false
+	s.controlQueue, s.dataQueue, s.needsFlush, s.flushTick = nil, nil, false, 0
 	s.batchNumber++
 	s.queueShrunk.Broadcast()
 	s.mutex.Unlock()

@@ -28,6 +28,10 @@ const (
 // MaxBodySize is the largest message body in bytes.
 const MaxBodySize = 8 << 20
 
+// MaxCallDelay limits [Pool.SendWithin], so that a delayed request does not pass
+// for a silent node.
+const MaxCallDelay = minPingDelay / 2
+
 // Errors of calls that were not sent.
 var (
 	ErrUnreachable  = errors.New("node is unreachable")

@@ -1,0 +1,84 @@
+package coordinator
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+)
+
+// A packet costs far more CPU time than the message in it, so each message waits
+// for others on its connection for as long as that delays no operation, and
+// longer when the cluster is congested. See journal/batching.md.
+const (
+	// slackMargin keeps a delayed call from becoming the last one to be answered.
+	slackMargin = 3 * time.Millisecond
+	// No reader needs a commit notice, because it recognizes a chosen proposal by its votes.
+	// A withdrawal is more urgent, because the promise that it removes slows reads.
+	withdrawalDelay = 5 * time.Millisecond
+	// congestionAllowance is the queueing of an unsaturated cluster.
+	congestionAllowance = time.Millisecond
+)
+
+func env(name string, value int) time.Duration {
+	if parsed, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		value = parsed
+	}
+	return time.Duration(value)
+}
+
+var (
+	commitDelay   = env("X_COMMIT", 100) * time.Millisecond
+	slackPercent  = env("X_SLACK", 75)
+	batchPercent  = env("X_BATCH", 200)
+	maxBatchDelay = env("X_MAXBATCH", 20) * time.Millisecond
+)
+
+func getNoticeDelay(notice protocol.Request) time.Duration {
+	if notice.GetType() == protocol.TypeCommit {
+		return commitDelay
+	}
+	return withdrawalDelay
+}
+
+// getBatchDelay returns the delay that every call accepts. Larger batches relieve
+// the congestion, which in turn shortens the delay.
+func (c *Coordinator) getBatchDelay() time.Duration {
+	return min(max(c.pool.GetCongestion()-congestionAllowance, 0)*batchPercent/100, maxBatchDelay)
+}
+
+// assignSlack sets the slack of the calls of one step from the round trip of the
+// group whose replies end the step: for votes the third-nearest, and otherwise
+// the farthest.
+func (c *Coordinator) assignSlack(calls []outgoingMessage) {
+	if len(calls) < placement.ShareThreshold {
+		return
+	}
+	roundTrips := make([]time.Duration, 0, placement.StripeCount)
+	for index := range calls {
+		if index == 0 || calls[index].node.Group != calls[index-1].node.Group {
+			roundTrips = append(roundTrips, c.pool.GetPeerState(calls[index].node).RoundTripTime)
+		}
+		calls[index].slack = roundTrips[len(roundTrips)-1]
+	}
+	slices.Sort(roundTrips)
+	messageType, critical := calls[0].request.GetType(), roundTrips[len(roundTrips)-1]
+	isVote := messageType == protocol.TypeAccept || messageType == protocol.TypePrepare
+	if isVote && len(roundTrips) > placement.WriteGroupCount {
+		critical = roundTrips[placement.WriteGroupCount-1]
+	}
+	for index := range calls {
+		call := &calls[index]
+		roundTrip := call.slack
+		if read, isRead := call.request.(*register.ReadRequest); roundTrip == 0 || isRead && read.MissingSlots != 0 {
+			call.slack = 0
+		} else {
+			// A group beyond the critical one is needed only after a failure.
+			call.slack = max((critical-roundTrip).Abs()*slackPercent/100-slackMargin, 0)
+		}
+	}
+}
