@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"sharevault/internal/access"
+	"sharevault/internal/admission"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/placement"
@@ -31,6 +32,7 @@ type Client struct {
 	clusterMap                      *placement.LiveMap
 	pool                            *transport.Pool
 	coordinator                     *coordinator.Coordinator
+	limiter                         *admission.Limiter
 	writerKeys                      *writerkey.RingFile
 	readContention, writeContention *contentionTable
 }
@@ -60,6 +62,7 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 	})
 	return &Client{
 		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
+		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
 		readContention: newContentionTable(), writeContention: newContentionTable(),
 	}, nil
 }
@@ -99,13 +102,17 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
+	if err := c.acquireSlot(ctx); err != nil {
+		return Secret{}, err
+	}
+	defer c.limiter.ReleaseSlot()
 	entry := c.readContention.getEntry(path)
 	result := c.coordinator.Read(ctx, path, entry.isContended())
 	entry.recordResult(result.IsContended)
 	metadata := Metadata{Version: result.Value.Version, CreatedAt: convertTimestamp(result.Value.CreatedAt)}
 	switch {
 	case !result.IsAnswered:
-		return Secret{}, fmt.Errorf("%w: no read quorum with 8 shares of %q answered: %w", ErrUnavailable, path, context.Cause(ctx))
+		return Secret{}, fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)", ErrUnavailable, path, context.Cause(ctx))
 	case result.Value.Version == 0:
 		return Secret{}, ErrNotFound
 	case !result.Value.HasSecret():
@@ -161,6 +168,10 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
+	if err := c.acquireSlot(ctx); err != nil {
+		return Metadata{}, err
+	}
+	defer c.limiter.ReleaseSlot()
 	var fence register.Timestamp
 	for ctx.Err() == nil {
 		command.IssuedAt, command.Birth = register.Timestamp(time.Now().UnixMicro()), c.coordinator.NewTimestamp(fence)
@@ -212,6 +223,13 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 	})
 	entry.recordResult(result.IsContended)
 	return result, nil
+}
+
+func (c *Client) acquireSlot(ctx context.Context) error {
+	if err := c.limiter.AcquireSlot(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
 }
 
 func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"sharevault/internal/admission"
 )
 
 // Errors of the operations of [Client]. Match them with [errors.Is].
@@ -14,6 +16,9 @@ var (
 	ErrConflict = errors.New("check-and-set conflict")
 	// ErrUnavailable reports a refusal. A refused write never takes effect.
 	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrOverloaded accompanies [ErrUnavailable] if the operation was refused before it
+	// started, because the cluster cannot keep up with the load.
+	ErrOverloaded = admission.ErrOverloaded
 	// ErrUnauthenticated accompanies [ErrUnavailable] if a read finds a value that no
 	// key in writer_key_file authenticates: a node forged it, or the file is outdated.
 	ErrUnauthenticated = errors.New("unauthenticated value")

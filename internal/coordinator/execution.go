@@ -10,6 +10,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/quantile"
 	"sharevault/internal/register"
+	"sharevault/internal/transport"
 )
 
 // execution is the [register.Environment] of one operation. Replies step the
@@ -40,6 +41,8 @@ type execution struct {
 	// overtook its prepare would leave a promise, which can block reads.
 	notices     []outgoingMessage
 	senderCount int
+	// readBodies holds the replies that the shares of the operation alias.
+	readBodies [][]byte
 }
 
 type outgoingMessage struct {
@@ -55,13 +58,18 @@ func (c *Coordinator) newExecution(isRead bool) *execution {
 }
 
 func (e *execution) run(ctx context.Context, operation register.Operation) {
-	e.operation = operation
+	if e.operation = operation; e.isRead {
+		e.readBodies = make([][]byte, 0, placement.ShareThreshold)
+	}
 	e.stepOperation(operation.Start)
 	select {
 	case <-e.done:
 	case <-ctx.Done():
 		e.stepOperation(operation.Abort)
 		<-e.done
+	}
+	for _, body := range e.readBodies {
+		transport.ReleaseBody(body)
 	}
 }
 
@@ -124,9 +132,14 @@ func (e *execution) sendMessage(message outgoingMessage) {
 			e.getEstimator().AddSample(time.Since(e.startedAt) - sentAt - pool.GetPeerState(node).RoundTripTime)
 		}
 		isHandled := false
-		e.stepOperation(func() { e.operation.HandleReply(node, call, reply); isHandled = true })
+		e.stepOperation(func() {
+			if isHandled = true; messageType == protocol.TypeRead {
+				e.readBodies = append(e.readBodies, body)
+			}
+			e.operation.HandleReply(node, call, reply)
+		})
 		if !isHandled {
-			clear(body) // A reader clears only the shares that reach it.
+			transport.ReleaseBody(body)
 		}
 	})
 	if message.isStore() {

@@ -80,6 +80,8 @@ func classifyError(err error, isWrite bool) *responseError {
 		return &responseError{http.StatusBadRequest, classConflict, message}
 	case errors.Is(err, client.ErrInvalidPath), errors.Is(err, client.ErrInvalidSize):
 		return &responseError{http.StatusBadRequest, classInvalid, err.Error()}
+	case errors.Is(err, client.ErrOverloaded):
+		return &responseError{http.StatusTooManyRequests, classOverloaded, err.Error()}
 	case errors.Is(err, client.ErrUnavailable), !isWrite:
 		return &responseError{http.StatusServiceUnavailable, classUnavailable, err.Error()}
 	default:

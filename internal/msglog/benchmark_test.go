@@ -9,6 +9,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 	"sharevault/internal/store"
 	"sharevault/internal/transport"
 )
@@ -44,7 +45,7 @@ func BenchmarkMessage(b *testing.B) {
 }
 
 func BenchmarkSentShare(b *testing.B) {
-	w, share := openMemoryWriter(b), &register.Share{Data: make([]byte, 1088)}
+	w, share := openMemoryWriter(b), &register.Share{Data: make([]byte, 1088), Digest: new(sharing.Digest)}
 	runLoop(b, w, func() {
 		share.WriteID[0]++
 		w.AppendSentShare(testClient, placement.KeyID{}, share)

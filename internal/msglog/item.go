@@ -28,9 +28,10 @@ func newItemMaterial(purpose Purpose, peer identity.Peer, item *register.Item) M
 	}
 }
 
-// AppendSentShare logs share in a reply to the client peer.
+// AppendSentShare logs share in a reply to the client peer. The node verified
+// its digest when it stored it.
 func (w *Writer) AppendSentShare(peer identity.Peer, key placement.KeyID, share *register.Share) {
 	material := Material{Purpose: PurposeRead, IsSent: true, Peer: peer, Key: key, WriteID: share.WriteID, Stripe: share.Stripe, Slot: share.Slot}
-	material.SetPayload(share.Data)
+	material.Size, material.Digest = uint32(len(share.Data)), Digest(share.Digest[:])
 	_ = w.AppendMaterial(&material) // It never fails for PurposeRead.
 }

@@ -238,6 +238,8 @@ type Share struct {
 	Stripe  uint8
 	Slot    sharing.Slot
 	Data    []byte
+	// Digest is the stored digest of Data, for the sender's log. It is not sent.
+	Digest *sharing.Digest
 }
 
 // Code implements [codec.Message].

@@ -172,9 +172,15 @@ func (r *Replica) updateRecord(path string, isNotice bool, update func(*register
 // HandleRead returns the record and shares that request asks for.
 func (r *Replica) HandleRead(request *register.ReadRequest) *register.ReadReply {
 	reply := r.readRecord(request)
+	position := placement.GetPositions(request.Key, r.Self.Group).FindPosition(r.Self.Member)
+	if !reply.IsReady || position >= placement.SharesPerStripe && position < placement.SlotsPerStripe {
+		return reply
+	}
 	for _, writeID := range reply.ListWriteIDs(request) {
-		if item, isPresent := r.GetItem(request.Key, writeID); reply.IsReady && isPresent && item.IsShare() {
-			reply.Shares = append(reply.Shares, register.Share{WriteID: writeID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data})
+		if item, isPresent := r.GetItem(request.Key, writeID); isPresent && item.IsShare() {
+			reply.Shares = append(reply.Shares, register.Share{
+				WriteID: writeID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot],
+			})
 		}
 	}
 	return reply

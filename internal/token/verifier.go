@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"sharevault/internal/admission"
 )
 
 const (
@@ -86,7 +88,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 
 func (v *Verifier) refreshSnapshot(ctx context.Context) error {
 	previous, readAt := v.current.Load(), time.Now()
-	latest, version, err := v.registry.readTable(ctx)
+	latest, version, err := v.registry.readTable(admission.WithExemption(ctx))
 	if err != nil {
 		return err
 	}

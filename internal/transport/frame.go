@@ -46,7 +46,7 @@ func appendFrame(buffer []byte, f frame) []byte {
 	return append(buffer, f.body...)
 }
 
-// readFrame uses header as scratch space. The body is a new allocation.
+// readFrame uses header as scratch space. The body belongs to the caller.
 func readFrame(reader io.Reader, header *[headerSize]byte, maxBodySize uint32) (frame, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return frame{}, err
@@ -71,7 +71,7 @@ func readFrame(reader io.Reader, header *[headerSize]byte, maxBodySize uint32) (
 	case !f.kind.hasMessage() && f.kind != kindCertificate:
 		return frame{}, fmt.Errorf("frame of kind %d declares %d body bytes, expected 0", f.kind, bodySize)
 	}
-	f.body = make([]byte, bodySize)
+	f.body = allocateBody(int(bodySize))
 	_, err := io.ReadFull(reader, f.body)
 	return f, err
 }

@@ -75,6 +75,9 @@ func (l *link) recordRoundTrip(sample time.Duration) {
 	}
 }
 
+// raiseRoundTrip has the same caller as recordRoundTrip.
+func (l *link) raiseRoundTrip(increase time.Duration) { l.roundTripTime.Add(int64(increase)) }
+
 // getSession returns the current session, and starts a dial if l is inactive.
 func (l *link) getSession() (*outboundSession, error) {
 	if err := l.getFailure(); err != nil {

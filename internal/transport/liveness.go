@@ -21,6 +21,9 @@ const (
 	// They are probeInterval apart, so that one CPU burst does not inflate all.
 	probeCount    = 4
 	probeInterval = 2 * time.Second
+	// The round trip estimate rises by up to 1 ms per second, so that a longer route
+	// does not pass for congestion for as long as the connection lasts.
+	roundTripDriftDivisor = 1000
 	// expiryCheckCount is the number of scans for expired calls in one call timeout.
 	expiryCheckCount = 16
 )
@@ -35,7 +38,7 @@ type liveness struct {
 	// hasUnconfirmedSend is true if a notification follows the last receipt.
 	hasUnconfirmedSend bool
 	isPingOutstanding  bool
-	pingSentAt         time.Duration
+	pingSentAt, pongAt time.Duration
 	pongCount          int
 	// waitTime is the silence during a dial or a ping. It counts the monitor's
 	// checks, so a pause of this process does not make a node appear silent.
@@ -70,12 +73,15 @@ func (s *outboundSession) recordPongLocked(now time.Duration) {
 		// The route may differ from the previous connection's. This sample
 		// includes the end of the server's handshake, so another follows at once.
 		s.link.roundTripTime.Store(int64(now - state.pingSentAt))
+		state.pongAt = now
 		s.sendPingLocked(now)
 		return
 	}
 	s.link.recordRoundTrip(now - state.pingSentAt)
 	delay := now - state.pingSentAt - time.Duration(s.link.roundTripTime.Load())
 	s.link.pool.overload.addSample(now, delay)
+	s.link.raiseRoundTrip(min(delay, (now-state.pongAt)/roundTripDriftDivisor))
+	state.pongAt = now
 	if !s.link.isBackground {
 		s.link.pool.congestion.addSample(now, delay)
 	}

@@ -43,7 +43,7 @@ type PeerState struct {
 	// IsReachable is false from a failure until a redial succeeds, and while a
 	// ping or the first dial is overdue. It is true for a node never dialed.
 	IsReachable bool
-	// RoundTripTime is the minimum on the latest connection, or 0 if unknown.
+	// RoundTripTime is the recent minimum on the latest connection, or 0 if unknown.
 	RoundTripTime time.Duration
 }
 

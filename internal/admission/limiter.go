@@ -1,0 +1,117 @@
+// Package admission bounds the operations that a client runs at once, so that
+// overload causes quick refusals instead of timeouts, hedges and retries.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// MaxQueueingTime is the wait of the oldest queued operation at which new ones are refused.
+const MaxQueueingTime = 500 * time.Millisecond
+
+const (
+	minLimit = 64
+	maxLimit = 4096
+	// maxQueueLength bounds the memory of a burst that arrives within MaxQueueingTime.
+	maxQueueLength = 1 << 16
+	// targetCongestion is far above the queueing of a cluster below its capacity,
+	// and far below the timeouts that send items to spares.
+	targetCongestion = 30 * time.Millisecond
+	// The limit changes by 1/adjustmentDivisor at most once per adjustmentInterval.
+	adjustmentInterval = 100 * time.Millisecond
+	adjustmentDivisor  = 8
+)
+
+// ErrOverloaded reports an operation that was refused before it started.
+var ErrOverloaded = fmt.Errorf("the cluster is overloaded, and earlier operations have waited for %s", MaxQueueingTime)
+
+// Limiter lowers its limit while the cluster is congested and raises it otherwise.
+// Operations above the limit wait in arrival order. It is safe for concurrent use.
+type Limiter struct {
+	getCongestion func() time.Duration
+
+	mutex               sync.Mutex
+	limit, runningCount int
+	adjustedAt          time.Time
+	waiters             list.List
+}
+
+type waiter struct {
+	queuedAt time.Time
+	admitted chan struct{}
+}
+
+// NewLimiter returns a limiter that reads the cluster's queueing delay from getCongestion.
+func NewLimiter(getCongestion func() time.Duration) *Limiter {
+	return &Limiter{getCongestion: getCongestion, limit: maxLimit}
+}
+
+type exemptionKey struct{}
+
+// WithExemption returns a context whose operations never wait. It is for rare
+// operations on which all others depend.
+func WithExemption(ctx context.Context) context.Context {
+	return context.WithValue(ctx, exemptionKey{}, true)
+}
+
+// AcquireSlot returns nil once the operation may start; the caller must then call
+// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded].
+func (l *Limiter) AcquireSlot(ctx context.Context) error {
+	l.mutex.Lock()
+	oldest := l.waiters.Front()
+	if oldest == nil && l.runningCount < l.limit || ctx.Value(exemptionKey{}) != nil {
+		l.runningCount++
+		l.mutex.Unlock()
+		return nil
+	}
+	now := time.Now()
+	if oldest != nil && now.Sub(oldest.Value.(*waiter).queuedAt) >= MaxQueueingTime || l.waiters.Len() >= maxQueueLength {
+		l.mutex.Unlock()
+		return ErrOverloaded
+	}
+	queued := &waiter{queuedAt: now, admitted: make(chan struct{})}
+	element := l.waiters.PushBack(queued)
+	l.mutex.Unlock()
+	select {
+	case <-queued.admitted:
+		return nil
+	case <-ctx.Done():
+		return l.cancelWait(element)
+	}
+}
+
+// cancelWait returns nil if the waiter was admitted in the meantime.
+func (l *Limiter) cancelWait(element *list.Element) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	select {
+	case <-element.Value.(*waiter).admitted:
+		return nil
+	default:
+		l.waiters.Remove(element)
+		return ErrOverloaded
+	}
+}
+
+// ReleaseSlot ends an operation.
+func (l *Limiter) ReleaseSlot() {
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now.Sub(l.adjustedAt) >= adjustmentInterval {
+		l.adjustedAt = now
+		if l.getCongestion() > targetCongestion {
+			used := min(l.limit, l.runningCount)
+			l.limit = max(used-used/adjustmentDivisor, minLimit)
+		} else {
+			l.limit = min(l.limit+l.limit/adjustmentDivisor, maxLimit)
+		}
+	}
+	for l.runningCount--; l.runningCount < l.limit && l.waiters.Len() > 0; l.runningCount++ {
+		close(l.waiters.Remove(l.waiters.Front()).(*waiter).admitted)
+	}
+}

@@ -1,0 +1,115 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// cluster serves one operation per serviceTime, after a round trip.
+type cluster struct {
+	mutex  sync.Mutex
+	idleAt time.Time
+}
+
+const (
+	serviceTime = time.Millisecond
+	roundTrip   = 100 * time.Millisecond
+)
+
+func (c *cluster) getCongestion() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(time.Until(c.idleAt), 0)
+}
+
+func (c *cluster) runOperation() {
+	c.mutex.Lock()
+	delay := max(time.Until(c.idleAt), 0) + serviceTime
+	c.idleAt = time.Now().Add(delay)
+	c.mutex.Unlock()
+	time.Sleep(delay + roundTrip)
+}
+
+// offerLoad returns the outcomes of the last 10 of 20 seconds.
+func offerLoad(t *testing.T, interval time.Duration) (servedCount, refusedCount int64, maxLatency time.Duration) {
+	t.Helper()
+	server := new(cluster)
+	limiter := NewLimiter(server.getCongestion)
+	var mutex sync.Mutex
+	var operations sync.WaitGroup
+	for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += interval {
+		time.Sleep(interval)
+		operations.Go(func() {
+			startedAt := time.Now()
+			err := limiter.AcquireSlot(t.Context())
+			if err == nil {
+				server.runOperation()
+				limiter.ReleaseSlot()
+			} else if time.Since(startedAt) > 0 {
+				t.Errorf("a refusal took %s, expected no wait", time.Since(startedAt))
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case elapsed < 10*time.Second:
+			case err == nil:
+				servedCount, maxLatency = servedCount+1, max(maxLatency, time.Since(startedAt))
+			default:
+				refusedCount++
+			}
+		})
+	}
+	operations.Wait()
+	return servedCount, refusedCount, maxLatency
+}
+
+func TestLoadBelowCapacityNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, refusedCount, maxLatency := offerLoad(t, serviceTime*5/4); refusedCount != 0 || maxLatency != roundTrip+serviceTime {
+			t.Errorf("%d refusals and a latency of %s, expected none and %s", refusedCount, maxLatency, roundTrip+serviceTime)
+		}
+	})
+}
+
+func TestTwiceTheCapacityIsServedAtCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servedCount, refusedCount, maxLatency := offerLoad(t, serviceTime/2)
+		if servedCount < 9000 || refusedCount < 8000 || maxLatency > 3*MaxQueueingTime {
+			t.Errorf("served %d and refused %d with a latency of up to %s, expected about 10000 of each within %s",
+				servedCount, refusedCount, maxLatency, 3*MaxQueueingTime)
+		}
+	})
+}
+
+func TestFullLimiterHonorsDeadlinesAndExemptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewLimiter(func() time.Duration { return 0 })
+		for range maxLimit {
+			if err := limiter.AcquireSlot(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := limiter.AcquireSlot(ctx); !errors.Is(err, ErrOverloaded) {
+			t.Fatalf("AcquireSlot = %v, expected ErrOverloaded at the deadline", err)
+		}
+		var isAdmitted atomic.Bool
+		go func() { isAdmitted.Store(limiter.AcquireSlot(t.Context()) == nil) }()
+		time.Sleep(MaxQueueingTime)
+		if err := limiter.AcquireSlot(WithExemption(t.Context())); err != nil {
+			t.Fatalf("exempt AcquireSlot = %v, expected nil", err)
+		}
+		for _, expected := range []bool{false, true} {
+			limiter.ReleaseSlot()
+			if synctest.Wait(); isAdmitted.Load() != expected {
+				t.Fatalf("waiter is admitted: %t, expected %t", !expected, expected)
+			}
+		}
+	})
+}
