@@ -82,6 +82,9 @@ func (c *Cluster) startServer(s server) error {
 	default:
 		processorCount := max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
+		if count := os.Getenv("X_GWP"); count != "" {
+			command.Env = append(command.Env, "GOMAXPROCS="+count)
+		}
 	}
 	return c.runInSite(s.Site, func() error {
 		return process.RunWithTimerSlack(serverTimerSlack, func() error { return handle.Start(command) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 	"time"
 	"unsafe"
 
@@ -18,7 +19,7 @@ const (
 	// firstInheritedDescriptor is the descriptor of exec.Cmd.ExtraFiles[0].
 	firstInheritedDescriptor = 3
 	// maxReadBatch bounds the time for which reading postpones due packets.
-	maxReadBatch   = 32
+	maxReadBatch   = 128
 	routerNiceness = -15
 )
 
@@ -103,7 +104,14 @@ func (w *routerWorker) forwardPackets(inputs ...int) error {
 		descriptors = append(descriptors, unix.PollFd{Fd: int32(input), Events: unix.POLLIN})
 	}
 	var remainingTime unix.Timespec
+	tickMicroseconds, _ := strconv.Atoi(os.Getenv("X_TICK"))
+	tick, isBusy := time.Duration(tickMicroseconds)*time.Microsecond, false
 	for {
+		if isBusy && tick > 0 {
+			remainingTime = unix.NsecToTimespec(int64(tick - w.getTime()%tick))
+			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&remainingTime)), 0, 0)
+		}
+		isBusy = true
 		var timeout *unix.Timespec
 		if deliveryTime, ok := w.queue.getNextDeliveryTime(); ok {
 			remainingTime = unix.NsecToTimespec(int64(max(deliveryTime-w.getTime(), 0)))
