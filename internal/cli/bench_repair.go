@@ -67,6 +67,7 @@ func newRepairBenchCommand() *cobra.Command {
 	set := command.Flags()
 	set.StringVar(&options.Directory, "dir", "", "new directory for the nodes' files")
 	set.BoolVar(&options.KeepsFiles, "keep", false, "keep --dir at the end")
+	set.StringVar(&options.CacheDirectory, "cache-dir", "", "directory that keeps the seeded stores for later runs, on the file system of --dir")
 	set.StringVar(&options.AuthorityDirectory, "authority-dir", "", "directory of the certificate authority, created if absent (default: --dir)")
 	set.StringVar(&options.Executable, "node-binary", "", "sharevault binary of the nodes (default: this one)")
 	set.StringSliceVar(&options.Addresses, "addresses", defaultAddresses, "host:port of each of the 10 members")

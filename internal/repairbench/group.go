@@ -15,6 +15,8 @@ import (
 	"sharevault/internal/placement"
 )
 
+const nodeKeySuffix = ".nodekey"
+
 // group is the files and processes of the members on this machine.
 type group struct {
 	Options
@@ -50,7 +52,7 @@ func (g *group) getNodeSettings(member placement.MemberIndex) *config.Node {
 		address = net.JoinHostPort("0.0.0.0", port)
 	}
 	return &config.Node{
-		MapFile: g.getPath("cluster.json"), ListenAddress: address, DataDirectory: base, NodeKeyFile: base + ".nodekey",
+		MapFile: g.getPath("cluster.json"), ListenAddress: address, DataDirectory: base, NodeKeyFile: base + nodeKeySuffix,
 		RepairBytesPerSecond: g.BytesPerSecond * groupsPerSite,
 		TLS:                  config.TLS{AuthorityFile: g.getAuthorityFile(), CertificateFile: base + ".pem", KeyFile: base + ".key"},
 	}

@@ -54,6 +54,9 @@ type Options struct {
 	// Directory must not exist. It is removed at the end unless KeepsFiles is set.
 	Directory  string
 	KeepsFiles bool
+	// CacheDirectory, if set, keeps the seeded stores for later runs. It must be on
+	// the file system of Directory.
+	CacheDirectory string
 	// AuthorityDirectory receives a new authority unless it has one. The default is Directory.
 	AuthorityDirectory string
 	// Executable is the sharevault binary of the nodes.
@@ -81,7 +84,10 @@ func (o *Options) validate() error {
 			return fmt.Errorf("--addresses: %w", err)
 		}
 	}
-	for _, scenario := range o.Scenarios {
+	for index, scenario := range o.Scenarios {
+		if scenario == ScenarioQuiet && index > 0 && o.Scenarios[index-1] == ScenarioKill {
+			return errors.New("--scenarios has quiet after kill, but quiet needs all members")
+		}
 		if !slices.Contains(AllScenarios, scenario) {
 			return fmt.Errorf("--scenarios has %q, expected one of %v", scenario, AllScenarios)
 		}
@@ -147,7 +153,7 @@ func (g *group) createFiles(ctx context.Context) (err error) {
 		}
 	}
 	startedAt := time.Now()
-	if err := g.seedDisks(ctx); err != nil {
+	if err := g.prepareDisks(ctx); err != nil {
 		return fmt.Errorf("seed the stores: %w", err)
 	}
 	g.Logger.Info("seeded the local members", "secrets", g.SecretCount, "duration", time.Since(startedAt))
