@@ -71,7 +71,10 @@ func (g *Gate) RunEach(count int, task func(index int)) {
 	resumedAt := time.Now().Add(-s.runTime)
 	for index := range count {
 		if time.Since(resumedAt) >= timeSlice {
-			s.yieldProcessor()
+			// An idle processor polls the network. A quarter may be collecting garbage.
+			if len(g.idleSlots) <= cap(g.idleSlots)/4 {
+				s.yieldProcessor()
+			}
 			resumedAt = time.Now()
 		}
 		task(index)

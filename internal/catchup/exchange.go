@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
@@ -16,9 +17,9 @@ const (
 	// and then asks for twice as many buckets as the last reply covered.
 	maxFetchBucketCount = 2048
 	minFetchBucketCount = 64
-	// maxFetchReplySize is the estimated size after which a reply ends with the
+	// maxFetchReplySize is the size after which a reply ends with the
 	// current bucket.
-	maxFetchReplySize = 512 << 10
+	maxFetchReplySize = 256 << 10
 )
 
 var (
@@ -62,15 +63,18 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 // HandleFetch returns the records of the sections that differ from the requester's.
 func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 	reply, size := &FetchReply{Life: s.Life}, 0
+	var record register.Record
 	for _, known := range request.Buckets {
 		var keys []placement.KeyID
 		var err error
 		s.Gate.RunEach(1, func(int) { keys = s.Replica.ListDifferingKeys(known.Bucket, request.Scope, &known.Digests) })
-		reply.Records = slices.Grow(reply.Records, len(keys))
 		s.Gate.RunEach(len(keys), func(index int) {
-			record, isEmpty, readError := s.Replica.GetRecordInScope(keys[index], request.Scope)
+			var isEmpty bool
+			var readError error
+			record, isEmpty, readError = s.Replica.GetRecordInScope(keys[index], request.Scope)
 			if err = cmp.Or(err, readError); !isEmpty {
-				reply.Records, size = append(reply.Records, record), size+estimateSize(&record)
+				encoding := codec.Encode(&record)
+				reply.Records, size = append(reply.Records, encoding), size+len(encoding)
 			}
 		})
 		if err != nil {
@@ -84,11 +88,6 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 		return nil, errDonorDamaged
 	}
 	return reply, nil
-}
-
-func estimateSize(record *register.Record) int {
-	const fixedSize, decisionSize = 128, 48
-	return fixedSize + len(record.Path) + decisionSize*len(record.GetLatest().State.Decisions)
 }
 
 // pullRecords merges every record in ranges that donor had when it compared them.
@@ -146,19 +145,26 @@ func (s *Service) fetchBuckets(ctx context.Context, donor placement.NodeID, dono
 	if reply.Life != donorLife || reply.BucketCount == 0 || int(reply.BucketCount) > len(request.Buckets) {
 		return 0, errDonorRestarted
 	}
-	var err error
-	s.Gate.RunEach(len(reply.Records), func(index int) {
-		if err == nil {
-			err = s.Replica.MergeRecord(&reply.Records[index])
-		}
-	})
-	if err != nil {
+	if err := s.mergeRecords(reply.Records); err != nil {
 		return 0, err
 	}
 	if len(reply.Records) > maxUnsyncedRecordCount {
 		return int(reply.BucketCount), s.Sync(ctx)
 	}
 	return int(reply.BucketCount), nil
+}
+
+func (s *Service) mergeRecords(encodings [][]byte) (err error) {
+	var record register.Record
+	s.Gate.RunEach(len(encodings), func(index int) {
+		if record = (register.Record{}); err == nil {
+			err = codec.Decode(encodings[index], &record)
+		}
+		if err == nil {
+			err = s.Replica.MergeRecord(&record)
+		}
+	})
+	return err
 }
 
 // maxUnsyncedRecordCount is the batch size above which a pull waits for the disk,

@@ -33,21 +33,19 @@ func FuzzMessages(f *testing.F) {
 	}
 	service := New(Options{Map: placement.NewLiveMap(clusterMap), Replica: records, GetView: func() *View { return nil }, Sync: func(context.Context) error { return nil }})
 	useMessage := func(t *testing.T, message codec.Message) {
-		// A full write queue is the only expected error.
+		// A full write queue and a malformed record are the only expected errors.
 		switch message := message.(type) {
 		case *CompareRequest:
 			_, _ = service.HandleCompare(t.Context(), placement.NodeID{}, message)
 		case *FetchRequest:
 			_, _ = service.HandleFetch(message)
 		case *FetchReply:
-			for index := range message.Records {
-				_ = records.MergeRecord(&message.Records[index])
-			}
+			_ = service.mergeRecords(message.Records)
 		}
 	}
 	codectest.FuzzMessages(f, useMessage,
 		&CompareRequest{Scope: replica.ScopeAll, Generations: []uint64{1}, Ranges: []RangeDigest{{Index: 1, Digest: 2}}},
 		&CompareReply{Generations: []uint64{1}, Ranges: make([]RangeBuckets, 1)},
 		&FetchRequest{Buckets: []KnownRecords{{Bucket: 1, Digests: replica.SectionDigests{2}}}},
-		&FetchReply{Records: []register.Record{{Path: "a", Accepted: &register.Proposal{Ballot: register.Ballot{Time: 1}}, Promises: make([]register.Ballot, 1)}}})
+		&FetchReply{Records: [][]byte{codec.Encode(&register.Record{Path: "a", Accepted: &register.Proposal{Ballot: register.Ballot{Time: 1}}, Promises: make([]register.Ballot, 1)})}})
 }

@@ -4,7 +4,6 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/register"
 	"sharevault/internal/replica"
 )
 
@@ -132,14 +131,15 @@ func (m *FetchRequest) Code(c *codec.Codec) {
 type FetchReply struct {
 	Life        uint64
 	BucketCount uint32
-	Records     []register.Record
+	// Records holds encodings of [register.Record], which is several times larger decoded.
+	Records [][]byte
 }
 
 // Code implements [codec.Message].
 func (m *FetchReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Life)
 	codec.Uint(c, &m.BucketCount)
-	codec.List(c, &m.Records, (*register.Record).Code)
+	codec.List(c, &m.Records, func(record *[]byte, c *codec.Codec) { c.Bytes(record) })
 }
 
 // RecoverRequest asks a member to merge the other primary groups on behalf of

@@ -135,16 +135,18 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 // proves nothing, but leaves little to the pulls of all ranges that follow.
 func (s *Service) prefetchRecords(ctx context.Context, members placement.MemberSet, isDonor func(DonorStatus) bool) {
 	donors := slices.Collect(members.All())
-	parts := make([][]placement.RangeIndex, len(donors))
+	// With two parts each, a donor reads one batch while this node merges another.
+	parts := make([][]placement.RangeIndex, 2*len(donors))
 	rangeCount := 0
 	for _, index := range s.allRanges {
 		if slices.Contains(s.Map.Get().Ranges[index][:], s.Self.Group) {
 			parts[rangeCount%len(parts)], rangeCount = append(parts[rangeCount%len(parts)], index), rangeCount+1
 		}
 	}
-	s.RunAll(len(donors), func(index int) {
-		if _, err := s.pullRecords(ctx, s.getMember(donors[index]), parts[index], replica.ScopeCommitted, isDonor); err != nil {
-			s.Logger.Debug("pull from member failed", "member", donors[index], "error", err)
+	s.RunAll(len(parts), func(index int) {
+		donor := donors[index%len(donors)]
+		if _, err := s.pullRecords(ctx, s.getMember(donor), parts[index], replica.ScopeCommitted, isDonor); err != nil {
+			s.Logger.Debug("pull from member failed", "member", donor, "error", err)
 		}
 	})
 }

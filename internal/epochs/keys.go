@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -61,10 +62,15 @@ func (r *keyRing) seal(associatedData, plaintext []byte) []byte {
 }
 
 func (r *keyRing) open(associatedData, ciphertext []byte) ([]byte, error) {
+	return r.openInPlace(associatedData, bytes.Clone(ciphertext))
+}
+
+func (r *keyRing) openInPlace(associatedData, ciphertext []byte) ([]byte, error) {
 	if len(ciphertext) < keyRingHeaderSize || ciphertext[0] != keyRingFormat || ciphertext[1] >= keyRingSize {
 		return nil, ErrDecryption
 	}
-	plaintext, err := r[ciphertext[1]].Open(nil, nil, ciphertext[keyRingHeaderSize:], associatedData)
+	sealed := ciphertext[keyRingHeaderSize:]
+	plaintext, err := r[ciphertext[1]].Open(sealed[:0], nil, sealed, associatedData)
 	if err != nil {
 		return nil, ErrDecryption
 	}
@@ -142,6 +148,11 @@ func (v *View) SealRepair(associatedData, plaintext []byte) []byte {
 // OpenRepair decrypts a repair message of this epoch, or returns [ErrDecryption].
 func (v *View) OpenRepair(associatedData, ciphertext []byte) ([]byte, error) {
 	return v.keys.repair.open(associatedData, ciphertext)
+}
+
+// OpenRepairInPlace is [View.OpenRepair], but overwrites ciphertext with the result.
+func (v *View) OpenRepairInPlace(associatedData, ciphertext []byte) ([]byte, error) {
+	return v.keys.repair.openInPlace(associatedData, ciphertext)
 }
 
 // GetPairwiseKey returns the key that only this node and member share in this

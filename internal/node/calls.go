@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/repair"
@@ -31,13 +33,33 @@ func runAll(count int, task func(index int)) {
 	_ = group.Wait() // No task returns an error.
 }
 
+// newRebuildSlots bounds the batches that a node rebuilds at once. All 9 owners send
+// theirs to a replacement. Unbounded, they would fill the queues of its store and
+// its message log, which would then refuse writes.
+func newRebuildSlots() chan struct{} {
+	const maxRebuildCount = 16
+	return make(chan struct{}, min(2+2*runtime.GOMAXPROCS(0), maxRebuildCount))
+}
+
+func (n *node) serveEnvelope(ctx context.Context, peer *identity.Peer, envelope *repair.Envelope) (*repair.Envelope, error) {
+	if envelope.Type == protocol.TypeRebuild && !envelope.IsUrgent {
+		select {
+		case n.rebuildSlots <- struct{}{}:
+			defer func() { <-n.rebuildSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return n.agent.HandleEnvelope(ctx, peer.Node.Member, peer.Incarnation, envelope)
+}
+
 // callMember is callNode for repair, which serves a call to this node in place.
 func (n *node) callMember(ctx context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
 	envelope, isRepair := request.(*repair.Envelope)
 	if !isRepair || peer != n.self.Node {
 		return n.callNode(ctx, peer, request, reply)
 	}
-	answer, err := n.agent.HandleEnvelope(ctx, peer.Member, n.self.Incarnation, envelope)
+	answer, err := n.serveEnvelope(ctx, &n.self, envelope)
 	if err != nil {
 		return err
 	}

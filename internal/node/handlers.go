@@ -113,7 +113,7 @@ func (n *node) handleRequest(request *transport.Request) {
 		}
 		serveTask(n, request, func(ctx context.Context, envelope *repair.Envelope) (codec.Message, error) {
 			envelope.Type = messageType
-			return n.agent.HandleEnvelope(ctx, request.Peer.Node.Member, request.Peer.Incarnation, envelope)
+			return n.serveEnvelope(ctx, &request.Peer, envelope)
 		})
 	}
 }
@@ -190,7 +190,7 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 		if reply, err := handle(ctx); err != nil {
 			request.Fail(err.Error())
 		} else {
-			request.Reply(codec.Encode(reply))
+			codec.UseEncoding(reply, request.Reply)
 		}
 	}()
 }

@@ -69,7 +69,8 @@ type node struct {
 	progress  maintenanceProgress
 	resources resourceReader
 	// gate runs repair and catch-up below the priority of requests.
-	gate *background.Gate
+	gate         *background.Gate
+	rebuildSlots chan struct{}
 	// taskSlots bounds the goroutines that serve repair and catch-up requests.
 	taskSlots chan struct{}
 	// viewChanged wakes the catch-up loop.
@@ -142,6 +143,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	defer n.gate.Close()
+	n.rebuildSlots = newRebuildSlots()
 
 	n.store, err = store.Open(store.Options{
 		Directory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous, FS: options.FS, OnFatal: n.stop, Logger: logger,

@@ -19,7 +19,7 @@ import (
 // EpochKeys are the keys of one epoch.
 type EpochKeys interface {
 	SealRepair(associatedData, plaintext []byte) []byte
-	OpenRepair(associatedData, ciphertext []byte) ([]byte, error)
+	OpenRepairInPlace(associatedData, ciphertext []byte) ([]byte, error)
 	GetPairwiseKey(member placement.MemberIndex) [32]byte
 }
 
@@ -138,7 +138,7 @@ func (s session) openMessage(envelope *Envelope, associatedData []byte, message 
 	}
 	s.runEach(1, func(int) {
 		var plaintext []byte
-		if plaintext, err = s.view.Keys.OpenRepair(associatedData, envelope.Sealed); err == nil {
+		if plaintext, err = s.view.Keys.OpenRepairInPlace(associatedData, envelope.Sealed); err == nil {
 			err = codec.Decode(plaintext, message)
 		}
 	})
@@ -230,7 +230,7 @@ func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPo
 	return s.sealMessage(envelope.Type, getAssociatedData(envelope.Type, requester, s.Self.Member, true), reply), nil
 }
 
-// HandleEnvelope serves one request of a member of this group.
+// HandleEnvelope serves one request of a member of this group. It overwrites envelope.Sealed.
 func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIndex, incarnation placement.Incarnation, envelope *Envelope) (*Envelope, error) {
 	s := session{Agent: a, view: a.GetView(), isUrgent: envelope.IsUrgent}
 	if s.view == nil || !s.view.Members.Contains(requester) || s.view.Incarnations[requester] != incarnation {

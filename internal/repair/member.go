@@ -61,9 +61,12 @@ func (s session) getSpareHistory(key placement.KeyID, stripe *replica.Stripe) sp
 	return spareHistory{stripe: stripe, positions: &positions, incarnations: &s.view.Incarnations, bindings: &bindings}
 }
 
-// isOrderValid reports whether order rebuilds a slot of the current write on the
-// one member that may receive it.
+// isOrderValid reports whether order names a member that may receive its slot: the
+// home, or a spare that is bound to that slot of the current write.
 func (s session) isOrderValid(order *Order) bool {
+	if position := placement.GetPositions(order.Key, s.Self.Group).FindPosition(order.Target.Member); position < placement.SlotsPerStripe {
+		return position == int(order.Target.Slot)
+	}
 	stripe, isHeld := s.Replica.GetStripe(order.Key)
 	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
 		s.getSpareHistory(order.Key, &stripe).mayReceive(order.Target)
@@ -106,6 +109,9 @@ func (s session) computeContribution(order *Order) contribution {
 		return contribution{}
 	}
 	defer clear(item.Data)
+	if item.Stripe != order.Stripe {
+		return contribution{}
+	}
 	for _, helper := range order.Helpers {
 		// A helper outside the epoch has no pairwise key, so its mask would be known.
 		if !s.view.Members.Contains(helper.Member) || helper.Member == s.Self.Member && helper.Slot != item.Slot {

@@ -161,6 +161,13 @@ func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.
 func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayReturn bool) (findings []Finding, byteCount int) {
 	s.wireBytes = new(atomic.Int64)
 	findings, tasks := s.planStripes(ctx, keys)
+	byteCount = s.executePlans(ctx, tasks, mayReturn)
+	return findings, byteCount + int(s.wireBytes.Load())
+}
+
+// executePlans updates the findings of tasks, and returns the bytes that other
+// members moved for them.
+func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayReturn bool) (byteCount int) {
 	tasks = s.bindSpares(ctx, tasks)
 
 	var releases memberBatches[WriteName]
@@ -183,7 +190,7 @@ func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayR
 	results, answered := callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
 	applyResults(&releaseTasks, &results, answered, func(*Finding) {})
 	s.learnStates(ctx, undecodable)
-	return findings, byteCount + s.returnStripes(ctx, returns) + int(s.wireBytes.Load())
+	return byteCount + s.returnStripes(ctx, returns)
 }
 
 // sendOrders has the targets rebuild the items of tasks.

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"sharevault/internal/placement"
-	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -27,13 +26,11 @@ const (
 	// rescanInterval is the period of scans in an unchanged epoch.
 	rescanInterval = 30 * time.Minute
 	// readinessTimeout bounds the wait of a scan for members that are catching up.
-	readinessTimeout = 10 * time.Second
+	readinessTimeout = 20 * time.Second
 	stepTimeout      = 10 * time.Second
 	// stepWorkerCount steps run at once, so that one computes while others wait for
 	// a disk.
-	stepWorkerCount = 3
-	// scanBatchSize is the number of keys in one inventory of a scan.
-	scanBatchSize = 2048
+	stepWorkerCount = 4
 	// stepBudgetTime is the part of the budget that the concurrent steps aim to use. A
 	// step is charged after its bytes have moved, so this is the burst at the helpers.
 	stepBudgetTime = 250 * time.Millisecond
@@ -43,9 +40,9 @@ const (
 	maxBytesPerKey = 3 * sharing.MaxItemSize
 )
 
-// Scheduler runs an [Agent]: a scan of the owned keys in each new epoch, a
-// throttled worker for the queue that scans and commits feed, and unthrottled
-// steps for reads.
+// Scheduler runs an [Agent]: a throttled scan and repair of the owned keys in each
+// new epoch, throttled workers for the queue that scans and commits feed, and
+// unthrottled steps for reads.
 type Scheduler struct {
 	agent *Agent
 	// groupBytesPerSecond is the budget that the members of an epoch share.
@@ -60,6 +57,8 @@ type Scheduler struct {
 	// scannedEpoch is the epoch of the last complete scan.
 	scannedEpoch    atomic.Pointer[placement.Epoch]
 	isScanRequested atomic.Bool
+	// activeScan is nil between scans.
+	activeScan atomic.Pointer[scan]
 	// announcedGenerations holds the recovery generations that runAnnouncements has handled.
 	announcedGenerations atomic.Pointer[[]uint64]
 }
@@ -89,6 +88,7 @@ func (s *Scheduler) RequestScan() { s.isScanRequested.Store(true) }
 type Statistics struct {
 	Backlog
 	// IsScanComplete is true if Backlog covers every owned key in the active epoch.
+	// Until then, its ItemCount includes an estimate.
 	IsScanComplete bool
 	// RebuiltFromThreeCount and RebuiltFromFourCount count the items that this
 	// process rebuilt, by number of helpers.
@@ -106,6 +106,9 @@ func (s *Scheduler) GetStatistics() Statistics {
 	returnCount := s.returns.getBacklog().StripeCount
 	backlog := s.queue.getBacklog()
 	backlog.ReturnCount = max(returnCount, s.returns.getBacklog().StripeCount)
+	if active := s.activeScan.Load(); active != nil {
+		backlog.ItemCount += active.estimateRemainingItems()
+	}
 	return Statistics{
 		IsScanComplete: isScanComplete, Backlog: backlog, DigestMismatchCount: s.agent.digestMismatchCount.Load(),
 		RebuiltFromThreeCount: s.agent.rebuiltCounts[3].Load(), RebuiltFromFourCount: s.agent.rebuiltCounts[4].Load(),
@@ -136,7 +139,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		s.agent.lastView.Store(view)
 		s.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / float64(members.Count())))
 		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || time.Since(scannedAt) > rescanInterval {
-			s.scanKeys(ctx, view)
+			s.scanKeys(ctx, view, resumeAt)
 			scannedAt = time.Now()
 			continue
 		}
@@ -171,65 +174,15 @@ func sleep(ctx context.Context, duration time.Duration) {
 	}
 }
 
-// scanKeys queues every owned key whose stripe is not known to be complete. It
-// stops early if the epoch ends.
-func (s *Scheduler) scanKeys(ctx context.Context, view *View) {
-	listKeys := func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListOwnedKeys(view, bucket) }
-	if s.isScanRequested.Load() {
-		s.scannedEpoch.Store(nil)
-		s.isScanRequested.Store(false)
-		listKeys = s.agent.Replica.ListKeys
-	}
-	isCurrent := func() bool { return ctx.Err() == nil && session{Agent: s.agent, view: view}.isCurrent() }
-	readinessContext, cancel := context.WithTimeout(ctx, readinessTimeout)
-	for readinessContext.Err() == nil && isCurrent() && !s.agent.IsGroupReady(readinessContext, view) {
-		sleep(readinessContext, idleInterval)
-	}
-	cancel()
-	synchronizationContext, cancel := context.WithTimeout(ctx, stepTimeout)
-	s.agent.SynchronizeMembers(synchronizationContext)
-	cancel()
-	var nextBucket atomic.Int64
-	isComplete := s.runWorkers(ctx, view, func() (hasBuckets bool) {
-		var keys []placement.KeyID
-		for hasBuckets = true; hasBuckets && len(keys) < scanBatchSize; {
-			s.agent.Gate.RunEach(replica.BucketsPerRange, func(int) {
-				if len(keys) >= scanBatchSize {
-					return
-				}
-				bucket := nextBucket.Add(1) - 1
-				if hasBuckets = bucket < replica.BucketCount; hasBuckets {
-					keys = append(keys, listKeys(replica.Bucket(bucket))...)
-				}
-			})
-		}
-		for batch := range slices.Chunk(keys, maxElementCount) {
-			s.inspectKeys(ctx, view, batch)
-		}
-		return hasBuckets
-	})
-	if isComplete {
-		s.scannedEpoch.Store(&view.Epoch)
-	}
-}
-
-func (s *Scheduler) inspectKeys(ctx context.Context, view *View, keys []placement.KeyID) {
-	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	inspection := session{Agent: s.agent, view: view, wireBytes: new(atomic.Int64)}
-	findings, _ := inspection.planStripes(stepContext, keys)
-	for index := range findings {
-		if !findings[index].IsComplete {
-			s.queue.addKey(&findings[index])
-		}
-	}
-	s.chargeBudget(ctx, int(inspection.wireBytes.Load()))
+// getBatchSize returns the number of keys that one step may repair.
+func (s *Scheduler) getBatchSize() int {
+	stepBytes := float64(s.limiter.Limit()) * stepBudgetTime.Seconds() / stepWorkerCount
+	return int(min(max(stepBytes/float64(s.bytesPerKey.Load()), 1), maxBatchSize))
 }
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.
 func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
-	stepBytes := float64(s.limiter.Limit()) * stepBudgetTime.Seconds() / stepWorkerCount
-	batchSize := int(min(max(stepBytes/float64(s.bytesPerKey.Load()), 1), maxBatchSize))
+	batchSize := s.getBatchSize()
 	keys := s.queue.takeKeys(time.Now(), batchSize)
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
@@ -244,10 +197,14 @@ func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 		s.queue.finishStep(finding, time.Now())
 	}
 	if slices.ContainsFunc(findings, func(finding Finding) bool { return finding.HasProgressed }) {
-		s.bytesPerKey.Store(max(int64(byteCount/len(keys)), s.bytesPerKey.Load()/2, 1))
+		s.recordBytesPerKey(byteCount / len(keys))
 	}
 	s.chargeBudget(ctx, byteCount)
 	return len(keys) == batchSize
+}
+
+func (s *Scheduler) recordBytesPerKey(byteCount int) {
+	s.bytesPerKey.Store(max(int64(byteCount), s.bytesPerKey.Load()/2, 1))
 }
 
 // chargeBudget waits until the budget covers byteCount bytes that were just moved.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 
 	"sharevault/internal/codec"
@@ -46,24 +47,35 @@ var errNotCurrent = errors.New("write is not the committed value on this node")
 // GetBindings returns the node's record of the spares of writeID. An unreadable
 // record counts as empty, because 6 other members hold it too.
 func (r *Replica) GetBindings(writeID sharing.WriteID) Bindings {
+	data, err := r.Storage.Get(TableBindings, store.ID(writeID))
+	if err != nil {
+		return Bindings{} // Before the declaration of bindings, which is a heap allocation.
+	}
 	var bindings Bindings
-	if data, err := r.Storage.Get(TableBindings, store.ID(writeID)); err != nil || codec.Decode(data, &bindings) != nil {
+	if codec.Decode(data, &bindings) != nil {
 		return Bindings{}
 	}
 	return bindings
 }
 
-// MergeBindings adds bindings to the record of key's current write, and returns the result.
-func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, bindings Bindings) (merged Bindings, err error) {
-	err = r.trackItem(key, func(state *keyState) error {
-		if !state.record.Committed.State.IsCurrent(writeID) {
-			return errNotCurrent
+// MergeBindings adds bindings to the record of a write of key, and returns the result.
+// The record must be erased with the write, so the write must be current or have an
+// item here. The second check needs no disk read.
+func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, bindings Bindings) (Bindings, error) {
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	// Erasure removes the item first, so with an item this read preceded it.
+	stored := r.GetBindings(writeID)
+	if !r.HasItem(writeID) {
+		if state, err := r.loadKey(keys, key); err != nil || !state.record.Committed.State.IsCurrent(writeID) {
+			return Bindings{}, cmp.Or(err, errNotCurrent)
 		}
-		stored := r.GetBindings(writeID)
-		if merged = stored.Merge(bindings); merged == stored {
-			return nil
-		}
-		return r.Storage.Put(TableBindings, store.ID(writeID), codec.Encode(&merged))
-	})
+	}
+	merged := stored.Merge(bindings)
+	if merged == stored {
+		return merged, nil
+	}
+	var err error
+	codec.UseEncoding(&merged, func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) })
 	return merged, err
 }

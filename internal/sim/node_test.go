@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -237,7 +238,7 @@ func (n *node) handleRequest(x *exchange) {
 	default:
 		n.serveTask(x, func() (codec.Message, error) {
 			envelope := decodeRequest[repair.Envelope](x)
-			envelope.Type = x.messageType
+			envelope.Type, envelope.Sealed = x.messageType, bytes.Clone(envelope.Sealed) // A replay needs the original.
 			if x.messageType == protocol.TypeRebuild {
 				w.currentTask.request = &repairRequest{epoch: envelope.Epoch}
 				w.interruptRepair(n.machine)

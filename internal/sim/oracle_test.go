@@ -170,8 +170,8 @@ func (k oracleKeys) SealRepair(associatedData, plaintext []byte) []byte {
 	return k.getSealer().SealRepair(associatedData, plaintext)
 }
 
-func (k oracleKeys) OpenRepair(associatedData, ciphertext []byte) ([]byte, error) {
-	return k.getSealer().OpenRepair(associatedData, ciphertext)
+func (k oracleKeys) OpenRepairInPlace(associatedData, ciphertext []byte) ([]byte, error) {
+	return k.getSealer().OpenRepairInPlace(associatedData, ciphertext)
 }
 
 func (k oracleKeys) GetPairwiseKey(member placement.MemberIndex) [32]byte {

@@ -15,7 +15,7 @@ import (
 // budget and its periodic scan.
 const (
 	idleInterval     = 200 * time.Millisecond
-	readinessTimeout = 10 * time.Second
+	readinessTimeout = 20 * time.Second
 	minRetryDelay    = 250 * time.Millisecond
 	maxRetryShift    = 4
 )

@@ -112,7 +112,10 @@ func formatNonce(buffer []byte, offset uint32) []byte {
 func (c recordCipher) sealRecord(buffer []byte, r *record, value []byte) []byte {
 	start := len(buffer)
 	end := start + int(r.getEncodedSize())
-	buffer = slices.Grow(buffer, end-start+nonceSize)
+	if end+nonceSize > cap(buffer) {
+		// Doubling copies less than append does, and the caller holds the store's mutex.
+		buffer = slices.Grow(buffer, max(end-start+nonceSize, start))
+	}
 	scratch := buffer[end : end+nonceSize]
 	plaintext := appendHeader(buffer, &r.recordHeader)[start:]
 	buffer = c.aead.Seal(buffer, formatNonce(scratch, r.offset), plaintext, nil)

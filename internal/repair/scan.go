@@ -1,0 +1,120 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+)
+
+const (
+	// scanBatchSize is the least number of keys in one inventory of a scan, but the last.
+	scanBatchSize = 640
+	// maxPlanAge bounds the use of one inventory when the budget is small.
+	maxPlanAge = time.Second
+)
+
+// scan is one pass over the keys in one epoch, shared by the workers.
+type scan struct {
+	*Scheduler
+	view     *View
+	listKeys func(replica.Bucket) []placement.KeyID
+	// resumeAt is the time before which the scan repairs nothing.
+	resumeAt   time.Time
+	nextBucket atomic.Int64
+	// awaitingCount counts the items that the scan has found awaiting repair.
+	awaitingCount atomic.Int64
+	// hasEndangeredStripes is true once a stripe lacked two items. The scan then only
+	// queues keys, so that all such stripes are repaired before the others.
+	hasEndangeredStripes atomic.Bool
+}
+
+// scanKeys repairs or queues every owned key whose stripe is not known to be
+// complete. It stops early if the epoch ends.
+func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time) {
+	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
+	pass.listKeys = func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListOwnedKeys(view, bucket) }
+	if s.isScanRequested.Load() {
+		s.scannedEpoch.Store(nil)
+		s.isScanRequested.Store(false)
+		pass.listKeys = s.agent.Replica.ListKeys
+	}
+	readinessContext, cancel := context.WithTimeout(ctx, readinessTimeout)
+	for readinessContext.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && !s.agent.IsGroupReady(readinessContext, view) {
+		sleep(readinessContext, idleInterval)
+	}
+	cancel()
+	synchronizationContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	s.agent.SynchronizeMembers(synchronizationContext)
+	cancel()
+	s.activeScan.Store(pass)
+	defer s.activeScan.Store(nil)
+	if s.runWorkers(ctx, view, func() bool { return pass.scanBatch(ctx) }) {
+		s.scannedEpoch.Store(&view.Epoch)
+	}
+}
+
+// estimateRemainingItems extrapolates to the buckets that the scan has not reached.
+func (s *scan) estimateRemainingItems() int {
+	scannedCount := min(max(s.nextBucket.Load(), 1), replica.BucketCount)
+	return int(s.awaitingCount.Load() * (replica.BucketCount - scannedCount) / scannedCount)
+}
+
+// scanBatch takes the next buckets, and reports whether any remain.
+func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
+	var keys []placement.KeyID
+	for hasBuckets = true; hasBuckets && len(keys) < scanBatchSize; {
+		s.agent.Gate.RunEach(replica.BucketsPerRange, func(int) {
+			if len(keys) >= scanBatchSize {
+				return
+			}
+			bucket := s.nextBucket.Add(1) - 1
+			if hasBuckets = bucket < replica.BucketCount; hasBuckets {
+				keys = append(keys, s.listKeys(replica.Bucket(bucket))...)
+			}
+		})
+	}
+	for batch := range slices.Chunk(keys, maxElementCount) {
+		s.inspectKeys(ctx, batch)
+	}
+	return hasBuckets
+}
+
+// inspectKeys repairs from its own inventory if it may, which saves the queue and a
+// second inventory. It queues what remains.
+func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
+	step := session{Agent: s.agent, view: s.view, wireBytes: new(atomic.Int64)}
+	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	findings, tasks := step.planStripes(stepContext, keys)
+	cancel()
+	for _, task := range tasks {
+		if s.awaitingCount.Add(int64(task.finding.AwaitingCount)); task.finding.MissingCount > 1 {
+			s.hasEndangeredStripes.Store(true)
+		}
+	}
+	s.chargeBudget(ctx, int(step.wireBytes.Swap(0)))
+	for deadline := time.Now().Add(maxPlanAge); len(tasks) > 0 && s.mayRepair(deadline); {
+		count := min(len(tasks), s.getBatchSize())
+		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		byteCount := step.executePlans(stepContext, tasks[:count], false) + int(step.wireBytes.Swap(0))
+		cancel()
+		if slices.ContainsFunc(tasks[:count], func(task *stripeTask) bool { return task.finding.HasProgressed }) {
+			s.recordBytesPerKey(byteCount / count)
+		}
+		tasks = tasks[count:]
+		s.chargeBudget(ctx, byteCount)
+	}
+	for index := range findings {
+		if !findings[index].IsComplete {
+			s.queue.addKey(&findings[index])
+		}
+	}
+}
+
+func (s *scan) mayRepair(deadline time.Time) bool {
+	now := time.Now()
+	return now.After(s.resumeAt) && now.Before(deadline) && !s.hasEndangeredStripes.Load()
+}
