@@ -28,9 +28,9 @@ const (
 	// readinessTimeout bounds the wait of a scan for members that are catching up.
 	readinessTimeout = 20 * time.Second
 	stepTimeout      = 10 * time.Second
-	// stepWorkerCount steps run at once, so that one computes while others wait for
-	// a disk.
-	stepWorkerCount = 4
+	// Up to maxWorkerCount steps run at once, so that one computes while others wait
+	// for a disk.
+	maxWorkerCount = 4
 	// stepBudgetTime is the part of the budget that the concurrent steps aim to use. A
 	// step is charged after its bytes have moved, so this is the burst at the helpers.
 	stepBudgetTime = 250 * time.Millisecond
@@ -155,11 +155,11 @@ func (s *Scheduler) runFullSteps(ctx context.Context, view *View) {
 	s.runWorkers(ctx, view, func() bool { return !s.isScanRequested.Load() && s.runStep(ctx, view) })
 }
 
-// runWorkers has each of stepWorkerCount workers call work until it returns false.
+// runWorkers has each worker call work until it returns false.
 // It reports whether view is still current.
 func (s *Scheduler) runWorkers(ctx context.Context, view *View, work func() bool) bool {
 	isCurrent := func() bool { return ctx.Err() == nil && session{Agent: s.agent, view: view}.isCurrent() }
-	s.agent.RunAll(stepWorkerCount, func(int) {
+	s.agent.RunAll(s.getWorkerCount(), func(int) {
 		for hasWork := true; hasWork && isCurrent(); {
 			hasWork = work()
 		}
@@ -174,9 +174,18 @@ func sleep(ctx context.Context, duration time.Duration) {
 	}
 }
 
+func (s *Scheduler) getBurstBytes() float64 {
+	return float64(s.limiter.Limit()) * stepBudgetTime.Seconds()
+}
+
+// getWorkerCount keeps the burst within a small budget, although each step takes a key.
+func (s *Scheduler) getWorkerCount() int {
+	return int(min(max(s.getBurstBytes()/maxBytesPerKey, 1), maxWorkerCount))
+}
+
 // getBatchSize returns the number of keys that one step may repair.
 func (s *Scheduler) getBatchSize() int {
-	stepBytes := float64(s.limiter.Limit()) * stepBudgetTime.Seconds() / stepWorkerCount
+	stepBytes := s.getBurstBytes() / float64(s.getWorkerCount())
 	return int(min(max(stepBytes/float64(s.bytesPerKey.Load()), 1), maxBatchSize))
 }
 
