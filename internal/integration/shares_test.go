@@ -1,11 +1,15 @@
 package integration
 
 import (
+	"strings"
 	"testing"
 
+	"sharevault/internal/identity"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/status"
+	"sharevault/internal/transport"
 )
 
 // countFewestShares returns the fewest distinct shares of any of values on the running nodes' disks.
@@ -37,5 +41,18 @@ func TestFewestSharesMatchesTheDisks(t *testing.T) {
 			}
 			return report.Groups[id.Group].IsScanComplete && report.MinShareCount == actualCount
 		})
+	}
+}
+
+func TestMonitorCertificateRequestsOnlyStatus(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	pool := c.openPool(getTestPeer(identity.RoleMonitor))
+	if _, err := pool.Call(t.Context(), placement.NodeID{}, uint8(protocol.TypeStatus), transport.PriorityClient, nil); err != nil {
+		t.Errorf("status request failed: %v", err)
+	}
+	for _, messageType := range []protocol.Type{protocol.TypeRead, protocol.TypeStore, protocol.TypeAccept, protocol.TypeSubmit, protocol.TypeFetchRecords, protocol.TypeRebuildList} {
+		if _, err := pool.Call(t.Context(), placement.NodeID{}, uint8(messageType), transport.PriorityClient, nil); err == nil || !strings.Contains(err.Error(), "may not send message type") {
+			t.Errorf("message type %d has the result %v, expected a denial", messageType, err)
+		}
 	}
 }

@@ -48,7 +48,9 @@ func formatDuration(duration time.Duration) string {
 	switch seconds := max(int(duration.Round(time.Second).Seconds()), 1); {
 	case seconds >= 3600:
 		return fmt.Sprintf("%d h %d min", seconds/3600, seconds/60%60)
-	case seconds >= 60:
+	case seconds%60 == 0:
+		return fmt.Sprintf("%d min", seconds/60)
+	case seconds > 60:
 		return fmt.Sprintf("%d min %d s", seconds/60, seconds%60)
 	default:
 		return fmt.Sprintf("%d s", seconds)

@@ -39,12 +39,7 @@ func TestPageShows600NodesInABrowser(t *testing.T) {
 	if browsertest.Evaluate[bool](page, `document.querySelector("img") != null || "hasRun" in window`) {
 		t.Error("a site name became markup")
 	}
-	for _, width := range []int64{390, 800, 1480} {
-		page.SetViewport(width, 600)
-		if browsertest.Evaluate[bool](page, `[document.documentElement, ...document.querySelectorAll(".card")].some(box => box.scrollWidth > box.clientWidth)`) {
-			t.Errorf("content overflows at a width of %d pixels", width)
-		}
-	}
+	verifyLayout(t, page)
 
 	for group := range 5 {
 		for member := range placement.AllMembers.All() {
@@ -54,6 +49,7 @@ func TestPageShows600NodesInABrowser(t *testing.T) {
 	m.latest.Store(&snapshot{polledAt: now, report: c.newReport(), traffic: traffic{gateways: []gatewayResult{{"https://gateway:8200", errors.New("connection refused")}}}})
 	page.WaitUntil(`state.innerText == "Action required" && shares.innerText.includes("at least 11") && problems.innerText.includes("All 50 nodes")`)
 	page.SaveScreenshot("600-site-loss")
+	verifyLayout(t, page)
 	if browserErrors := page.ListErrors(); len(browserErrors) > 0 {
 		t.Errorf("the browser reports %q", browserErrors)
 	}
@@ -63,4 +59,14 @@ func TestPageShows600NodesInABrowser(t *testing.T) {
 
 	server.Close()
 	page.WaitUntil(`stale.checkVisibility() && document.title.startsWith("Out of date")`)
+}
+
+func verifyLayout(t *testing.T, page *browsertest.Page) {
+	t.Helper()
+	for _, width := range []int64{390, 800, 1480} {
+		page.SetViewport(width, 600)
+		if browsertest.Evaluate[bool](page, `[document.documentElement, ...document.querySelectorAll(".card")].some(box => box.scrollWidth > box.clientWidth)`) {
+			t.Errorf("content overflows at a width of %d pixels", width)
+		}
+	}
 }

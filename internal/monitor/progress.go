@@ -7,6 +7,9 @@ import (
 	"sharevault/internal/status"
 )
 
+// minEstimateTime exceeds one poll, of which the first with a rebuild covers mostly the time before it.
+const minEstimateTime = 3 * time.Second
+
 // repairProgress describes the current repair, or the last one if IsActive is false.
 type repairProgress struct {
 	IsActive bool
@@ -94,7 +97,8 @@ func (t *repairTracker) countRebuiltItems(report *status.Report) map[placement.G
 
 // estimateRemainingTime takes the slowest group, because groups repair independently.
 func (t *repairTracker) estimateRemainingTime(progress *repairProgress, report *status.Report, now time.Time) {
-	progress.AwaitingCount, progress.HasEstimate = report.AwaitingRepairCount, report.AwaitingRepairCount > 0
+	progress.AwaitingCount = report.AwaitingRepairCount
+	progress.HasEstimate = progress.AwaitingCount > 0 && len(t.intervals) > 0 && now.Sub(t.intervals[0].startedAt) >= minEstimateTime
 	for index := range report.Groups {
 		group := &report.Groups[index]
 		progress.IsCounting = progress.IsCounting || !group.IsScanComplete && countReachable(group) >= placement.MinActiveMemberCount

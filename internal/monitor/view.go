@@ -10,6 +10,9 @@ import (
 	"sharevault/internal/status"
 )
 
+// epochDigitCount is the number of final digits that the page shows of an epoch number, which has 13.
+const epochDigitCount = 4
+
 // pageView is the data of page.html. Only State and Error are set without a report.
 type pageView struct {
 	State    state
@@ -106,6 +109,9 @@ func newSiteViews(report *status.Report) (sites []*siteView) {
 		}
 		view := groupView{Group: group, State: getGroupState(group)}
 		view.EpochNumber, _, _ = strings.Cut(group.Epoch, "-")
+		if excess := len(view.EpochNumber) - epochDigitCount; excess > 0 {
+			view.EpochNumber = "…" + view.EpochNumber[excess:]
+		}
 		for member := range placement.AllMembers.All() {
 			view.Cells = append(view.Cells, getGroupNode(group, member).getState())
 		}

@@ -114,6 +114,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		key := keys[index]
 		stripe, isHeld := s.Replica.GetStripe(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
+			findings[index].MissingShareCount = placement.SharesPerStripe // Until the inventory succeeds.
 			task := &stripeTask{finding: &findings[index], status: StripeStatus{
 				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group), Incarnations: s.view.Incarnations,
 			}}
