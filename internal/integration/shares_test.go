@@ -46,6 +46,7 @@ func TestFewestSharesMatchesTheDisks(t *testing.T) {
 
 func TestMonitorCertificateRequestsOnlyStatus(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
+	c.createCertificate(getTestPeer(identity.RoleMonitor))
 	pool := c.openPool(getTestPeer(identity.RoleMonitor))
 	if _, err := pool.Call(t.Context(), placement.NodeID{}, uint8(protocol.TypeStatus), transport.PriorityClient, nil); err != nil {
 		t.Errorf("status request failed: %v", err)
