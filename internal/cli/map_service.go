@@ -18,6 +18,7 @@ import (
 
 func newMapServiceCommand() *cobra.Command {
 	var configFile string
+	var logging loggingFlags
 	command := &cobra.Command{
 		Use:   "map-service --config FILE",
 		Short: "Run one of the servers that keep the cluster map",
@@ -30,12 +31,13 @@ func newMapServiceCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runMapServer(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			return runMapServer(command.Context(), settings, logging.newLogger(command))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "map server configuration file")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	command.AddCommand(newMapServiceConfigureCommand(), newMapServiceStatusCommand())
+	logging.addFlags(command)
 	return command
 }
 
