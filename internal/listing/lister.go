@@ -170,7 +170,8 @@ func (l *Lister) decideCandidates(ctx context.Context, scope Scope, candidates [
 		return err
 	}
 	// The first path of a directory can be deleted while a later one is not.
-	directories := slices.DeleteFunc(disputed, func(current *candidate) bool {
+	// A probe that lost to a hedge may still be reading disputed.
+	directories := slices.DeleteFunc(slices.Clone(disputed), func(current *candidate) bool {
 		return current.isPresent || scope.getEntryName(current.path) == current.path
 	})
 	return runConcurrently(ctx, directories, func(ctx context.Context, current *candidate) error {

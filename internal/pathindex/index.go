@@ -43,8 +43,8 @@ type entry struct {
 }
 
 // LoadFunc passes each path that is not [Absent] to add, with a presence at least
-// as new as at the start of the call.
-type LoadFunc func(add func(path string, presence Presence) error) error
+// as new as at the start of the call, unless it calls [Index.SetPresence] for it.
+type LoadFunc func(ctx context.Context, add func(path string, presence Presence) error) error
 
 // Index is safe for concurrent use.
 type Index struct {
@@ -187,7 +187,7 @@ func (x *Index) loadRuns(ctx context.Context, load LoadFunc) error {
 		x.runsMutex.Unlock()
 		return errors.Join(x.mergeRuns(ctx), ctx.Err())
 	}
-	err := load(func(path string, presence Presence) error {
+	err := load(ctx, func(path string, presence Presence) error {
 		if entries = append(entries, entry{path, presence}); len(entries) < maxPendingCount {
 			return nil
 		}

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"context"
+
+	"sharevault/internal/codec"
 	"sharevault/internal/pathindex"
 	"sharevault/internal/register"
+	"sharevault/internal/store"
 )
 
 func getPresence(record *register.Record) pathindex.Presence {
@@ -19,26 +23,32 @@ func getPresence(record *register.Record) pathindex.Presence {
 // reportPresence must be called with the key's range locked, after the store has
 // the change from previous to current.
 func (r *Replica) reportPresence(path string, previous, current *register.Record) {
-	if presence := getPresence(current); r.OnPresenceChange != nil && presence != getPresence(previous) {
+	if presence := getPresence(current); r.OnPresenceChange != nil && (presence != getPresence(previous) || r.isLoadingPresences.Load()) {
 		r.OnPresenceChange(path, presence)
 	}
 }
 
-// LoadPresences is a [pathindex.LoadFunc].
-func (r *Replica) LoadPresences(add func(path string, presence pathindex.Presence) error) error {
-	for bucket := range BucketCount {
-		for _, key := range r.ListKeys(Bucket(bucket)) {
-			// Without the range's lock, so that a slow disk read delays no request.
-			state, err := r.decodeKey(key)
-			if err != nil {
-				return err
-			}
-			if presence := getPresence(&state.record); presence != pathindex.Absent {
-				if err := add(state.record.Path, presence); err != nil {
-					return err
-				}
-			}
+// LoadPresences is a [pathindex.LoadFunc]. The store's visit may skip a record
+// that is rewritten meanwhile, so during it every change is reported to
+// OnPresenceChange, also one that keeps the presence.
+func (r *Replica) LoadPresences(ctx context.Context, add func(path string, presence pathindex.Presence) error) error {
+	r.isLoadingPresences.Store(true)
+	defer func() {
+		// A change that the visit skipped is reported before its range is unlocked.
+		for index := range r.ranges {
+			r.ranges[index].mutex.Lock()
+			r.ranges[index].mutex.Unlock() //nolint:staticcheck // The lock is a barrier.
 		}
-	}
-	return nil
+		r.isLoadingPresences.Store(false)
+	}()
+	return r.Storage.VisitValues(ctx, TableRecords, 1, func(_ store.ID, data []byte, err error) error {
+		var record register.Record
+		if err == nil {
+			err = codec.Decode(data, &record)
+		}
+		if presence := getPresence(&record); err == nil && presence != pathindex.Absent {
+			err = add(record.Path, presence)
+		}
+		return err
+	})
 }

@@ -74,6 +74,8 @@ type Replica struct {
 	isReady atomic.Bool
 	// hasLostRecord keeps a replica with an unreadable record from becoming ready.
 	hasLostRecord atomic.Bool
+	// isLoadingPresences is true during [Replica.LoadPresences].
+	isLoadingPresences atomic.Bool
 	// inheritedVersion is the highest map version up to which the node has inherited the
 	// votes of each key range that its group joined.
 	inheritedVersion atomic.Uint64
