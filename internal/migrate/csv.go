@@ -126,7 +126,7 @@ type csvLayout struct {
 func parseHeader(header []string, options CSVOptions) (*csvLayout, error) {
 	layout := &csvLayout{CSVOptions: options, header: header, pathIndex: findColumn(header, options.PathColumn)}
 	if layout.pathIndex < 0 {
-		return nil, fmt.Errorf("the first row has no column %q: it must be the header, with no title above it, and --path-column selects another name", options.PathColumn)
+		return nil, fmt.Errorf("expected a JSON object, or a CSV header with the column %q; remove any title or comment above it, or name the column with --path-column", options.PathColumn)
 	}
 	valueNames := []string{textName, base64Name, objectName}
 	if options.ValueColumn != "" {

@@ -98,8 +98,11 @@ func splitMembers(text []byte) (map[string]json.RawMessage, error) {
 			members[name] = value
 		}
 	}
-	if _, err := decoder.Token(); err != nil || decoder.InputOffset() != int64(len(text)) {
+	if _, err := decoder.Token(); err != nil {
 		return nil, newSyntaxError()
+	}
+	if offset := decoder.InputOffset(); offset != int64(len(text)) {
+		return nil, fmt.Errorf("text follows the object at byte %d, expected one object per line, ended by LF or CR LF and no comma", offset)
 	}
 	return members, nil
 }
