@@ -1,0 +1,75 @@
+package integration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"sharevault/client"
+	"sharevault/internal/gateway"
+	"sharevault/internal/identity"
+	"sharevault/internal/protocol"
+)
+
+// loseVotes runs write with a context that ends when the client's first accept is
+// answered. No vote on an accept reaches the client, so write cannot learn its outcome.
+func (c *cluster) loseVotes(write func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	c.interceptReplies(func(e *exchange) {
+		if e.getType() == protocol.TypeAccept && e.request.Peer.Role == identity.RoleClient {
+			cancel()
+		} else {
+			e.deliverReply()
+		}
+	})
+	defer c.endInterception()
+	return repeatWhileUnavailable(ctx, func() error { return write(ctx) })
+}
+
+func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
+	// A capture puts every node behind a proxy.
+	c := startCluster(t, clusterOptions{capture: new(capture)})
+	var path string
+	var writeErr error
+	// A write that goes to a delegate sends no accept, and succeeds.
+	for attempt := 0; attempt < 10 && writeErr == nil; attempt++ {
+		path = fmt.Sprint("library/", attempt)
+		writeErr = c.loseVotes(func(ctx context.Context) error {
+			_, err := c.client.Put(ctx, path, []byte("first"))
+			return err
+		})
+	}
+	if !errors.Is(writeErr, client.ErrIndeterminate) {
+		t.Fatalf("the put returned %v, expected an indeterminate result", writeErr)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	for _, next := range []string{"second", "third"} {
+		if metadata, err := c.client.SettleWrite(ctx, writeErr); err != nil || metadata.Version != 1 {
+			t.Fatalf("SettleWrite returned version %d and error %v, expected version 1", metadata.Version, err)
+		}
+		c.writeSecrets(c.client, secretSet{path: []byte(next)})
+	}
+	if secret, err := c.client.Get(ctx, path); err != nil || secret.Version != 3 {
+		t.Fatalf("the path has version %d and error %v after 3 puts", secret.Version, err)
+	}
+
+	store := gateway.NewSettlingStore(t.Context(), c.client)
+	var metadata client.Metadata
+	checkError(t, c.loseVotes(func(ctx context.Context) (err error) {
+		metadata, err = store.Put(ctx, "gateway", []byte("value"))
+		return err
+	}))
+	err := c.loseVotes(func(ctx context.Context) error {
+		_, err := store.CheckAndSet(ctx, "gateway", []byte("other"), 0)
+		return err
+	})
+	if conflict, isConflict := errors.AsType[*client.ConflictError](err); metadata.Version != 1 || !isConflict || conflict.CurrentVersion != 1 {
+		t.Fatalf("the put returned version %d and the check-and-set %v, expected version 1 and a conflict", metadata.Version, err)
+	}
+	c.verifySecrets(c.client, secretSet{"gateway": []byte("value")})
+	checkError(t, c.loseVotes(func(ctx context.Context) error { return store.Delete(ctx, "gateway") }))
+	c.verifySecrets(c.client, secretSet{"gateway": nil})
+}
