@@ -12,24 +12,13 @@ import (
 	"testing"
 
 	"sharevault/internal/devcluster/sitenet"
+	"sharevault/internal/programtest"
 )
 
 const (
 	compatibilityDirectory = "../../compatibility"
-	// requireClientsVariable, if set, makes a missing external program a failure.
-	requireClientsVariable = "SHAREVAULT_REQUIRE_CLIENTS"
 	systemPython           = "/usr/bin/python3"
 )
-
-// requireProgram skips t unless check succeeds.
-func requireProgram(t *testing.T, description string, check *exec.Cmd) {
-	t.Helper()
-	if output, err := check.CombinedOutput(); err != nil && os.Getenv(requireClientsVariable) != "" {
-		t.Fatalf("%s is required: %v\n%s", description, err, output)
-	} else if err != nil {
-		t.Skipf("%s is not available: %v", description, err)
-	}
-}
 
 // kvServer holds the environment variables with which a client reaches a server.
 type kvServer []string
@@ -53,7 +42,7 @@ func (s kvServer) newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 
 // startReferenceVault runs `vault server -dev` on a loopback address of its own.
 func startReferenceVault(t *testing.T) kvServer {
-	requireProgram(t, "vault", exec.Command("vault", "version"))
+	programtest.FindProgram(t, "vault")
 	block, reservation, err := sitenet.AllocateBlock()
 	checkError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
@@ -96,7 +85,7 @@ func TestExistingClients(t *testing.T) {
 	compareTranscripts := func(t *testing.T, server kvServer) {
 		for _, external := range clients {
 			t.Run(external.name, func(t *testing.T) {
-				requireProgram(t, external.name, exec.Command(external.check[0], external.check[1:]...))
+				programtest.RequireCommand(t, external.check...)
 				expected, err := os.ReadFile(filepath.Join(compatibilityDirectory, external.name+".expected"))
 				checkError(t, err)
 				if actual := server.runProgram(t, external.program...); actual != string(expected) {
@@ -107,7 +96,7 @@ func TestExistingClients(t *testing.T) {
 	}
 	t.Run("gateway", func(t *testing.T) { compareTranscripts(t, gateway) })
 	t.Run("unsupported calls", func(t *testing.T) {
-		requireProgram(t, "vault", exec.Command("vault", "version"))
+		programtest.FindProgram(t, "vault")
 		for _, value := range []string{"v=older", "v=latest"} {
 			gateway.runProgram(t, "vault", "kv", "put", "secret/versions", value)
 		}

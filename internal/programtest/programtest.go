@@ -22,3 +22,15 @@ func FindProgram(t testing.TB, name string) string {
 	}
 	return file
 }
+
+// RequireCommand skips t, or in CI fails it, unless the command in arguments succeeds.
+func RequireCommand(t testing.TB, arguments ...string) {
+	t.Helper()
+	output, err := exec.Command(FindProgram(t, arguments[0]), arguments[1:]...).CombinedOutput()
+	if err != nil && os.Getenv(requirementVariable) != "" {
+		t.Fatalf("%s is set: %q: %v\n%s", requirementVariable, arguments, err, output)
+	}
+	if err != nil {
+		t.Skipf("this test needs %q to succeed: %v", arguments, err)
+	}
+}
