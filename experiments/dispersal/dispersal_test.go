@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"sharevault/internal/codec"
@@ -16,6 +17,21 @@ func requireNoError(b *testing.B, err error) {
 	if err != nil {
 		b.Fatal(err)
 	}
+}
+
+func getCPUMicroseconds(b *testing.B) float64 {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+}
+
+// runBenchmark also reports CPU time, which other load on the machine affects less.
+func runBenchmark(b *testing.B, name string, benchmark func(*testing.B)) {
+	b.Run(name, func(b *testing.B) {
+		start := getCPUMicroseconds(b)
+		benchmark(b)
+		b.ReportMetric((getCPUMicroseconds(b)-start)/float64(b.N), "CPU-µs")
+	})
 }
 
 func BenchmarkSchemes(b *testing.B) {
@@ -35,13 +51,13 @@ func runScheme(b *testing.B, name string, size int, splitSecret func(string, sha
 	_, _ = rand.Read(secret)
 	split, err := splitSecret("path", sharing.WriteID{}, secret)
 	requireNoError(b, err)
-	b.Run(name+"split", func(b *testing.B) {
+	runBenchmark(b, name+"split", func(b *testing.B) {
 		for b.Loop() {
 			_, err := splitSecret("path", sharing.WriteID{}, secret)
 			requireNoError(b, err)
 		}
 	})
-	b.Run(name+"combine", func(b *testing.B) {
+	runBenchmark(b, name+"combine", func(b *testing.B) {
 		var shares []sharing.Share
 		for index := 8; index < 16; index++ {
 			shares = append(shares, sharing.Share{Stripe: index / 4, Slot: sharing.Slot(index % 4), Data: split.Items[index/4][index%4]})
@@ -56,7 +72,7 @@ func runScheme(b *testing.B, name string, size int, splitSecret func(string, sha
 	storage, err := store.Open(store.Options{Directory: b.TempDir()})
 	requireNoError(b, err)
 	defer storage.Close()
-	b.Run(name+"node-put", func(b *testing.B) {
+	runBenchmark(b, name+"node-put", func(b *testing.B) {
 		for number := 0; b.Loop(); number++ {
 			if !item.MatchesDigest() {
 				b.Fatal("digest differs")
@@ -69,7 +85,7 @@ func runScheme(b *testing.B, name string, size int, splitSecret func(string, sha
 		b.ReportMetric(float64(len(item.Data)), "item-B")
 		b.ReportMetric(float64(storage.GetStatistics().LiveBytes)/float64(storage.Count(0)), "disk-B")
 	})
-	b.Run(name+"node-get", func(b *testing.B) {
+	runBenchmark(b, name+"node-get", func(b *testing.B) {
 		for number := 0; b.Loop(); number++ {
 			_, err := storage.Get(0, store.ID{byte(number)})
 			requireNoError(b, err)

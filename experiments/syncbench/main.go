@@ -79,6 +79,8 @@ func runChild(method string, rate, size int) {
 			*block = controlBlock{opcode: 3, descriptor: uint32(descriptor), flags: 1, resultDescriptor: uint32(eventDescriptor)}
 			if isDirect {
 				block.opcode, block.buffer, block.size, block.offset = 1, uint64(uintptr(unsafe.Pointer(&buffer[0]))), uint64(size), uint64(offset)
+			} else if strings.Contains(method, "pwrite") {
+				requireValue(unix.Pwrite(descriptor, buffer[:size], int64(offset)))
 			} else {
 				syscall.RawSyscall6(unix.SYS_PWRITE64, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(size), uintptr(offset), 0, 0)
 			}
