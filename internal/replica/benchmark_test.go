@@ -30,6 +30,7 @@ import (
 
 var (
 	recordCount        = flag.Int("replica.records", 10_000, "register records of the benchmarked node; a full node has 2670000")
+	overwriteRate      = flag.Int("replica.rate", 10_000, "writes per second in BenchmarkOverwrite")
 	benchmarkDirectory = flag.String("replica.directory", "", "data directory that the benchmarks load once and keep")
 )
 
@@ -190,10 +191,15 @@ func BenchmarkOverwrite(b *testing.B) {
 	n := openBenchmarkNode(b)
 	emptyItemSize := len(codec.Encode(&register.Item{}))
 	itemBytes := float64(n.storage.Count(replica.TableItems) * (meanItemSize + emptyItemSize))
+	// The load has no rate limit, so it leaves compaction behind.
+	for copiedBytes := int64(-1); copiedBytes != n.storage.GetStatistics().CompactedBytes; time.Sleep(time.Second) {
+		copiedBytes = n.storage.GetStatistics().CompactedBytes
+	}
 	resetPeakMemory(b)
 	initial, maxDiskBytes := n.storage.GetStatistics(), int64(0)
-	for number := 0; b.Loop(); number++ {
+	for number, start := 0, time.Now(); b.Loop(); number++ {
 		if n.writeSecret(b, rand.IntN(*recordCount)); number%256 == 0 {
+			time.Sleep(time.Until(start.Add(time.Duration(number) * time.Second / time.Duration(*overwriteRate))))
 			maxDiskBytes = max(maxDiskBytes, n.storage.GetStatistics().DiskBytes)
 		}
 	}

@@ -163,11 +163,9 @@ func (s *Store) compactSegment(victim *segment) error {
 	s.mutex.RUnlock()
 	reader := segmentReader{file: victim.file, size: victim.size}
 	stepBytes, stepStart := 0, time.Now()
-	for i := range records {
-		if records[i].isTombstone && records[i].deletionSegment <= horizon {
-			continue
-		}
-		size, err := s.copyRecord(victim, &reader, &records[i])
+	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > horizon }
+	for original := range s.selectCurrentRecords(victim, records, isNeeded) {
+		size, err := s.copyRecord(victim, &reader, original)
 		if err != nil {
 			return err
 		}
@@ -202,12 +200,6 @@ func (s *Store) copyRecord(victim *segment, reader *segmentReader, original *rec
 	header := original.recordHeader
 	var value []byte
 	if !original.isTombstone {
-		s.mutex.RLock()
-		isCurrent := s.isRecordCurrent(victim, original)
-		s.mutex.RUnlock()
-		if !isCurrent {
-			return 0, nil
-		}
 		var isAuthentic bool
 		var err error
 		if value, isAuthentic, err = reader.readValue(victim.cipher, original); err != nil {

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
@@ -53,26 +55,42 @@ func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table T
 	}
 	reader := s.createReader(source.segment)
 	records, err := s.listRecords(source.segment)
-	if err != nil && !s.hasLiveRecords(source.segment) {
-		return nil // Compaction may have removed the files.
+	if err != nil && s.hasLiveRecords(source.segment) {
+		return err // Otherwise compaction may have removed the files.
 	}
-	candidates := make([]record, 0, prefetchCount)
-	for len(records) > 0 && err == nil {
-		for candidates = candidates[:0]; len(records) > 0 && len(candidates) < prefetchCount; records = records[1:] {
-			if next := &records[0]; next.table == table && !next.isTombstone && int64(next.offset) < source.initialSize {
-				candidates = append(candidates, *next)
+	isVisited := func(r *record) bool {
+		return r.table == table && !r.isTombstone && int64(r.offset) < source.initialSize
+	}
+	for current := range s.selectCurrentRecords(source.segment, records, isVisited) {
+		if err := cmp.Or(ctx.Err(), s.visitRecord(source.segment, &reader, current, visit)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectCurrentRecords yields the records of owner that isSelected accepts and that
+// were current a moment ago. It looks them up in groups, so that cache misses overlap.
+func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelected func(*record) bool) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		group := make([]record, 0, prefetchCount)
+		for index := 0; index < len(records); {
+			for group = group[:0]; index < len(records) && len(group) < prefetchCount; index++ {
+				if isSelected(&records[index]) {
+					group = append(group, records[index])
+				}
+			}
+			s.mutex.RLock()
+			prefetchEntries(&s.tables, group)
+			group = slices.DeleteFunc(group, func(candidate record) bool { return !s.isRecordCurrent(owner, &candidate) })
+			s.mutex.RUnlock()
+			for i := range group {
+				if !yield(&group[i]) {
+					return
+				}
 			}
 		}
-		s.mutex.RLock()
-		prefetchEntries(&s.tables, candidates)
-		candidates = slices.DeleteFunc(candidates, func(candidate record) bool { return !s.isRecordCurrent(source.segment, &candidate) })
-		s.mutex.RUnlock()
-		for i := 0; i < len(candidates) && err == nil; i++ {
-			err = s.visitRecord(source.segment, &reader, &candidates[i], visit)
-		}
-		err = errors.Join(err, ctx.Err())
 	}
-	return err
 }
 
 func (s *Store) hasLiveRecords(source *segment) bool {
