@@ -153,13 +153,15 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 	chains := slices.Collect(maps.Values(a.chains))
 	err := runWorkers(ctx, len(chains), func(indexes func(func(int) bool)) error {
 		s := &scanner{auditor: a, factWriter: factWriter{files: files}}
+		s.contributions.auditor, s.contributions.facts.files = a, files
+		defer s.contributions.worker.Wait()
 		for index := range indexes {
 			if err := s.scanChain(ctx, chains[index]); err != nil {
 				return err
 			}
 		}
 		a.updateReport(func(report *Report) { report.Read.addCounts(&s.totals) })
-		return s.flushFacts()
+		return errors.Join(s.flushFacts(), s.contributions.flushContributions())
 	})
 	return errors.Join(err, files.closeFiles())
 }

@@ -1,9 +1,6 @@
 package audit
 
 import (
-	"bytes"
-
-	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -18,12 +15,10 @@ type scanner struct {
 	factWriter
 	// segmentScan is that of the current segment.
 	*segmentScan
-	totals   ReadCounts
-	record   msglog.Record
-	transfer transfer
-	// specDigest is the digest of the encoding in hashedSpec. nextSpec is reused memory.
-	specDigest           factKey
-	hashedSpec, nextSpec []byte
+	totals        ReadCounts
+	record        msglog.Record
+	transfer      transfer
+	contributions contributionWriter
 }
 
 func (s *scanner) visitRecord() {
@@ -73,7 +68,7 @@ func (s *scanner) visitMaterial(material *msglog.Material) {
 	t := &s.transfer
 	*t = transfer{
 		item: item{material.Stripe, material.Slot}, key: material.Key, sender: getParty(material.Peer), receiver: s.state.Owner, purpose: material.Purpose,
-		evidence: evidenceReceived, digest: material.Digest, unixMicroseconds: s.state.EndedAt, masks: t.masks[:0],
+		evidence: evidenceReceived, digest: material.Digest, unixMicroseconds: s.state.EndedAt,
 	}
 	if material.IsSent {
 		t.sender, t.receiver, t.evidence = t.receiver, t.sender, evidenceSent
@@ -87,19 +82,18 @@ func (s *scanner) visitMaterial(material *msglog.Material) {
 		s.addViolation(ClaimSecrecy, "%v sent material of write %x to %v; expected nodes of the cluster map, or a client's read", t.sender, material.WriteID, t.receiver)
 		return
 	case t.purpose == msglog.PurposeRepair:
-		s.visitRepairContribution(material)
+		s.checkRepairContribution(material)
 	case t.purpose == msglog.PurposeRefresh:
 		s.addPreviousItem(material)
-	case t.purpose == msglog.PurposeRebuild:
-		t.specDigest = hashMessage(&material.Rebuild)
-		s.addMasks(material, len(material.Rebuild.Helpers), func(index uint8) party {
-			return getNodeParty(material.Rebuild.Helpers[index].Node, material.Rebuild.Helpers[index].Incarnation)
-		})
 	}
-	s.addFact(factKey(material.WriteID), kindTransfer, t)
+	if t.purpose.IsContribution() {
+		s.contributions.addContribution(material, t)
+	} else {
+		s.addFact(factKey(material.WriteID), kindTransfer, t)
+	}
 }
 
-func (s *scanner) visitRepairContribution(material *msglog.Material) {
+func (s *scanner) checkRepairContribution(material *msglog.Material) {
 	t, spec := &s.transfer, &material.Repair
 	if !s.isInGroup(&material.Peer) {
 		s.addViolation(ClaimRepairLocality, "%v sent a repair contribution of write %x to %v", t.sender, material.WriteID, t.receiver)
@@ -108,39 +102,13 @@ func (s *scanner) visitRepairContribution(material *msglog.Material) {
 	if material.IsSent {
 		s.checkRepairEpoch(spec, "contributed to")
 	}
-	t.specDigest = s.hashRepairSpec(spec)
-	s.addMasks(material, len(spec.Helpers), func(index uint8) party {
-		return getNodeParty(placement.NodeID{Group: t.sender.Node.Group, Member: spec.Helpers[index].Member}, spec.Helpers[index].Incarnation)
-	})
-}
-
-// hashRepairSpec reuses the last digest, because a target logs one repair in consecutive records.
-func (s *scanner) hashRepairSpec(spec *sharing.RepairSpec) factKey {
-	if s.nextSpec = codec.Append(s.nextSpec[:0], spec); !bytes.Equal(s.nextSpec, s.hashedSpec) {
-		s.hashedSpec, s.nextSpec, s.specDigest = s.nextSpec, s.hashedSpec, hashEncoding(s.nextSpec)
-	}
-	return s.specDigest
-}
-
-// addMasks completes s.transfer with the form of material.
-func (s *scanner) addMasks(material *msglog.Material, helperCount int, getHelper func(index uint8) party) {
-	t := &s.transfer
-	t.coefficient = material.Coefficient
-	for _, added := range material.Masks {
-		// A mask without a partner in the cluster counts as public, so it is left out.
-		if int(added.Partner) >= helperCount || !s.isClusterNode(new(getHelper(added.Partner))) {
-			s.addViolation(ClaimUniqueMasks, "mask %x of %v in write %x has no partner in the cluster", added.ID, t.sender, material.WriteID)
-			continue
-		}
-		t.masks = append(t.masks, mask{id: added.ID, partner: getHelper(added.Partner)})
-	}
 }
 
 func (s *scanner) visitCommit(record *msglog.RepairCommit) {
 	spec := &record.Spec
 	s.checkRepairEpoch(spec, "stored")
 	stored := &commit{
-		item: item{uint8(spec.Stripe), spec.TargetSlot}, target: s.state.Owner, specDigest: s.hashRepairSpec(spec),
+		item: item{uint8(spec.Stripe), spec.TargetSlot}, target: s.state.Owner, specDigest: hashMessage(spec),
 		digest: record.Digest, unixMicroseconds: s.state.EndedAt,
 	}
 	for _, helper := range spec.Helpers {
