@@ -43,12 +43,17 @@ func (s *MemoryStore) Get(_ context.Context, path string) (client.Secret, error)
 
 // Put stores value as the next version of path.
 func (s *MemoryStore) Put(_ context.Context, path string, value []byte) (client.Metadata, error) {
-	return s.storeValue(path, value, nil)
+	return s.storeValue(path, value, nil, false)
 }
 
 // CheckAndSet is Put if the current version of path is expectedVersion.
 func (s *MemoryStore) CheckAndSet(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	return s.storeValue(path, value, &expectedVersion)
+	return s.storeValue(path, value, &expectedVersion, false)
+}
+
+// Replace is CheckAndSet that also conflicts if the version is deleted.
+func (s *MemoryStore) Replace(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
+	return s.storeValue(path, value, &expectedVersion, true)
 }
 
 // Delete marks the latest version of path as deleted, if there is one.
@@ -65,7 +70,7 @@ func (s *MemoryStore) Delete(_ context.Context, path string) error {
 	return nil
 }
 
-func (s *MemoryStore) storeValue(path string, value []byte, expectedVersion *uint64) (client.Metadata, error) {
+func (s *MemoryStore) storeValue(path string, value []byte, expectedVersion *uint64, requiresSecret bool) (client.Metadata, error) {
 	if err := client.ValidatePath(path); err != nil {
 		return client.Metadata{}, err
 	}
@@ -75,7 +80,8 @@ func (s *MemoryStore) storeValue(path string, value []byte, expectedVersion *uin
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	currentVersion := s.records[path].secret.Version
-	if expectedVersion != nil && *expectedVersion != currentVersion {
+	hasSecret := currentVersion > 0 && s.records[path].deletedAt.IsZero()
+	if expectedVersion != nil && *expectedVersion != currentVersion || requiresSecret && !hasSecret {
 		return client.Metadata{}, &client.ConflictError{ExpectedVersion: *expectedVersion, CurrentVersion: currentVersion}
 	}
 	if s.records == nil {

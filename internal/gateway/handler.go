@@ -25,6 +25,7 @@ type Store interface {
 	Get(ctx context.Context, path string) (client.Secret, error)
 	Put(ctx context.Context, path string, value []byte) (client.Metadata, error)
 	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
+	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	Delete(ctx context.Context, path string) error
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 }

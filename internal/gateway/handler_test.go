@@ -169,6 +169,24 @@ func TestInFlightLimitRefusesAtOnce(t *testing.T) {
 	}
 }
 
+// deletingStore deletes a path directly after each read of it.
+type deletingStore struct{ clienttest.MemoryStore }
+
+func (s *deletingStore) Get(ctx context.Context, path string) (client.Secret, error) {
+	secret, err := s.MemoryStore.Get(ctx, path)
+	return secret, errors.Join(err, s.Delete(ctx, path))
+}
+
+func TestPatchDoesNotUndoAConcurrentDelete(t *testing.T) {
+	store := new(deletingStore)
+	handler := NewHandler(store, testTokens, &gatewaytest.Log{}, 1)
+	sendRequest(handler, "PUT", "secret/data/a", `{"data":{"password":"deleted"}}`)
+	response := sendRequest(handler, "PATCH", "secret/data/a", `{"data":{"k":1}}`)
+	if _, err := store.MemoryStore.Get(t.Context(), "a"); response.Code != http.StatusNotFound || !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("status is %d and a read returns the error %v, expected 404 and ErrNotFound", response.Code, err)
+	}
+}
+
 func TestConcurrentPatchesLoseNoMember(t *testing.T) {
 	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 100)
 	sendRequest(handler, "PUT", "secret/data/a", `{"data":{}}`)

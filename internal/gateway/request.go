@@ -20,6 +20,8 @@ var errBodyTooLarge = &responseError{http.StatusRequestEntityTooLarge, classInva
 
 // writeRequest is the body of a put or patch.
 type writeRequest struct {
+	// requiresSecret makes the write conflict unless expectedVersion is current and not deleted.
+	requiresSecret     bool
 	data               json.RawMessage
 	hasExpectedVersion bool
 	expectedVersion    uint64

@@ -100,6 +100,9 @@ func (h *Handler) storeData(ctx context.Context, path string, body writeRequest)
 		return client.Metadata{}, newInvalidError("%v", err)
 	}
 	defer clear(value)
+	if body.requiresSecret {
+		return h.store.Replace(ctx, path, value, body.expectedVersion)
+	}
 	if body.hasExpectedVersion {
 		return h.store.CheckAndSet(ctx, path, value, body.expectedVersion)
 	}
@@ -145,7 +148,7 @@ func (h *Handler) applyPatch(ctx context.Context, path string, patch writeReques
 	if err != nil {
 		return client.Metadata{}, newInvalidError("%v", err)
 	}
-	return h.storeData(ctx, path, writeRequest{data: data, hasExpectedVersion: true, expectedVersion: secret.Version})
+	return h.storeData(ctx, path, writeRequest{data: data, requiresSecret: true, expectedVersion: secret.Version})
 }
 
 func (e *exchange) serveDelete() error {

@@ -42,6 +42,10 @@ func (s settlingStore) CheckAndSet(ctx context.Context, path string, value []byt
 	return s.settleResult(s.Client.CheckAndSet(ctx, path, value, expectedVersion))
 }
 
+func (s settlingStore) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
+	return s.settleResult(s.Client.Replace(ctx, path, value, expectedVersion))
+}
+
 func (s settlingStore) Delete(ctx context.Context, path string) error {
 	_, err := s.settleResult(client.Metadata{}, s.Client.Delete(ctx, path))
 	return err
