@@ -104,5 +104,21 @@ could not show it, because it has its own environment.
 **`TestConcurrentUseDuringCompaction` ran for 7 minutes once**, beside 20 test clusters on one disk.
 It writes until compaction has copied a record. The stack showed the compactor at work and the
 directory held 13 MB, so the inferred cause is that it only ever removed fully dead segments. The
-writers now slow down after their 2,000 steps; the assertions are the same. No independent helper
-has checked this change.
+writers now slow down after their 2,000 steps; the assertions are the same.
+
+*Independent check, by a helper that did not write the change: the test is as strict as before.* The
+first 2,000 steps, the assertions and the exit condition are unchanged, and the sleep applies only
+while compaction has copied nothing. That was reached in 8 of 500 runs, with the directory in memory
+on a shared machine; in the rest every worker saw a copy by its last step. The slow disk of the
+original failure was not reproduced. Seeded with `go test -overlay`:
+
+| Seeded bug | Failed runs without the sleep | With it |
+|-|-|-|
+| None | 0 of 500 | 0 of 500 |
+| Compaction copies superseded records | 100 of 100 | 100 of 100 |
+| Compaction drops the records that it should copy | The first run, by a panic | The same |
+| No second check of a record before its copy is appended | 6 of 500 | 6 of 500 |
+| `Get` does not retry after compaction closed the file | 0 of 500 | 2 of 500 |
+
+Both versions are thus weak on the two narrow races. `interleaving_test.go` now forces each from
+inside a file read, and fails on its seeded bug.

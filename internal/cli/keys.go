@@ -20,7 +20,7 @@ func newKeysCommand() *cobra.Command {
 	return newCommandGroup("keys", "Create, back up, restore and rotate keys",
 		newCommandGroup("node", "Manage the key that encrypts a node's disk", newNodeKeyCreateCommand(), newNodeKeyRotateCommand(), newNodeKeyRetireCommand()),
 		newCommandGroup("authority", "Rotate the certificate authority", newAuthorityAddCommand(), newAuthorityRetireCommand()),
-		newWriterKeyCommand(), newKeysSignCommand(), newKeysIdentityCommand(), newKeysBackupCommand(), newKeysRestoreCommand())
+		newWriterKeyCommand(), newKeysSignCommand(), newKeysBackupCommand(), newKeysRestoreCommand())
 }
 
 func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {

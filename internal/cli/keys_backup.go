@@ -10,49 +10,27 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
-	"sharevault/internal/atomicfile"
 	"sharevault/internal/keyadmin"
 )
-
-func newKeysIdentityCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "identity FILE",
-		Short:   "Write a new age identity for backups, and print its recipient",
-		Long:    "Write a private key as age-keygen does. It decrypts the backups, so keep it offline.",
-		Example: "  RECIPIENT=$(sharevault keys identity backup.identity)",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			generated, err := age.GenerateHybridIdentity()
-			if err == nil {
-				err = atomicfile.Create(arguments[0], []byte(generated.String()+"\n"))
-			}
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), generated.Recipient())
-			}
-			return err
-		},
-	}
-}
 
 func printFileNames(command *cobra.Command, isJSON bool, names []string) error {
 	return printReport(command.OutOrStdout(), isJSON, map[string][]string{"files": names}, strings.Join(names, "\n")+"\n")
 }
 
 func newKeysBackupCommand() *cobra.Command {
-	var recipientTexts []string
+	var recipientTexts, recipientFiles []string
 	var outputFile string
 	var isJSON bool
 	command := &cobra.Command{
-		Use:     "backup --recipient AGE_RECIPIENT --output FILE FILE_OR_DIRECTORY...",
+		Use:     "backup --recipients-file FILE --output FILE FILE_OR_DIRECTORY...",
 		Short:   "Encrypt key files into one backup, and list them",
-		Long:    "Write an age-encrypted tar archive. The host needs only the public recipient.",
-		Example: `  sharevault keys backup --recipient "$RECIPIENT" --output keys.age .sharevault/keys .sharevault/ca.pem .sharevault/cluster.json`,
+		Long:    "Write an age-encrypted tar archive. The host needs only the public key that `backup-key` prints.",
+		Example: `  sharevault keys backup --recipients-file backup.pub --output keys.age .sharevault/keys .sharevault/ca.pem .sharevault/cluster.json`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, sources []string) error {
-			recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(recipientTexts, "\n")))
+			recipients, err := parseRecipients(recipientTexts, recipientFiles)
 			if err != nil {
-				// The cause may quote a private key that was passed by mistake.
-				return errors.New("--recipient is invalid, expected an age public key that starts with age1")
+				return err
 			}
 			names, err := keyadmin.CreateBackup(outputFile, sources, recipients)
 			if err != nil {
@@ -62,9 +40,10 @@ func newKeysBackupCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringArrayVar(&recipientTexts, "recipient", nil, "age public key that can decrypt the backup; repeatable")
+	command.Flags().StringArrayVar(&recipientFiles, "recipients-file", nil, "file with one age public key per line; repeatable")
 	command.Flags().StringVar(&outputFile, "output", "", "new backup file")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("recipient"), command.MarkFlagRequired("output")))
+	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }
 
@@ -75,7 +54,7 @@ func newKeysRestoreCommand() *cobra.Command {
 		Use:     "restore BACKUP --identity FILE (--output DIRECTORY | --verify)",
 		Short:   "Decrypt a backup into a new directory, and list its files",
 		Long:    "It authenticates the whole backup before it writes a file, and replaces no file.",
-		Example: "  sharevault keys restore keys.age --identity backup.identity --output restored",
+		Example: "  sharevault keys restore keys.age --identity backup.key --output restored",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("output") && outputDirectory == "" {

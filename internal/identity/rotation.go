@@ -11,7 +11,7 @@ import (
 	"sharevault/internal/atomicfile"
 )
 
-// RetiredSuffix, after the name of an authority file, names the file of its retired
+// RetiredSuffix follows the name of an authority file in the name of the file of its retired
 // authorities. Only the audit trusts them, for the message logs of their time.
 const RetiredSuffix = ".retired"
 

@@ -227,7 +227,7 @@ func (f *keyFixture) restoreLostKeys() {
 			"--key", f.getFile(fmt.Sprintf("old-%d.nodekey", rack)), f.local.GetDataDirectory(devcluster.Node{Member: rack}))
 	}
 	identityFile, backup := f.getFile("backup.identity"), f.getFile("keys.age")
-	f.runStep("keys", "backup", "--recipient", f.runStep("keys", "identity", identityFile), "--output", backup, f.getFile("keys"))
+	f.runStep("keys", "backup", "--recipient", f.runStep("backup-key", identityFile), "--output", backup, f.getFile("keys"))
 	checkError(f.t, os.RemoveAll(f.getFile("keys")))
 	f.runStep("keys", "restore", backup, "--identity", identityFile, "--output", f.getFile("restored"))
 	checkError(f.t, os.Rename(f.getFile("restored", "keys"), f.getFile("keys")))

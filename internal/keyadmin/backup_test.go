@@ -24,8 +24,8 @@ func checkError(t testing.TB, err error) {
 func TestBackupRestoresOnlyIntactFilesForItsIdentity(t *testing.T) {
 	directory, content := t.TempDir(), []byte("private key material")
 	getFile := func(name string) string { return filepath.Join(directory, name) }
-	owner, err := age.GenerateX25519Identity()
-	stranger, strangerErr := age.GenerateX25519Identity()
+	owner, err := age.GenerateHybridIdentity()
+	stranger, strangerErr := age.GenerateHybridIdentity()
 	checkError(t, errors.Join(err, strangerErr, atomicfile.Write(getFile("keys/site/a.key"), content), atomicfile.Write(getFile("ca.pem"), content)))
 	sources, recipients := []string{getFile("keys"), getFile("ca.pem")}, []age.Recipient{owner.Recipient()}
 	names, err := CreateBackup(getFile("backup"), sources, recipients)

@@ -77,7 +77,7 @@ func TestRotationSteps(t *testing.T) {
 	steps := []*Ring{initial, extended, activated, final}
 	for writerStep, writer := range steps {
 		for readerStep, reader := range steps {
-			isExpected := !(readerStep == 0 && writerStep >= 2 || readerStep == 3 && writerStep < 2)
+			isExpected := writerStep < 2 && readerStep < 3 || writerStep >= 2 && readerStep > 0
 			if err := verifyEncoded(reader, writer.SealValue(testPath, testWriteID, nil)); (err == nil) != isExpected {
 				t.Errorf("writer at step %d, reader at step %d: error is %v, expected success: %t", writerStep, readerStep, err, isExpected)
 			}
@@ -132,4 +132,18 @@ func FuzzParsers(f *testing.F) {
 			checkError(t, verifyEncoded(decoded, decoded.SealValue(testPath, testWriteID, data)))
 		}
 	})
+}
+
+func BenchmarkVerifyEnvelope(b *testing.B) {
+	for _, size := range []int{256, 1400, 4096} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			ring := NewRing()
+			encoded := ring.SealValue(testPath, testWriteID, make([]byte, size))
+			for b.Loop() {
+				if err := verifyEncoded(ring, encoded); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }
