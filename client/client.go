@@ -173,6 +173,7 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 	}
 	defer c.limiter.ReleaseSlot()
 	var fence register.Timestamp
+	retryCount := 0
 	for ctx.Err() == nil {
 		command.IssuedAt, command.Birth = register.Timestamp(time.Now().UnixMicro()), c.coordinator.NewTimestamp(fence)
 		result, err := c.attemptWrite(ctx, path, command, value)
@@ -195,11 +196,20 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 			if err := c.coordinator.CheckMessageLog(); err != nil && command.Kind == register.CommandPut {
 				return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
+			if result.HasAvoidedNode && retryCount < maxRefusalRetryCount {
+				retryCount++
+				coordinator.AwaitRefusalExpiry(ctx)
+				continue
+			}
 			return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)
 		}
 	}
 	return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(ctx))
 }
+
+// maxRefusalRetryCount bounds the retries of a write that nodes refused during a
+// restart in their group. See journal/deployment.md.
+const maxRefusalRetryCount = 2
 
 // fenceMargin, in microseconds, keeps the retry of a client with a slow clock
 // ahead of the fence of a hot key, which advances while the retry runs.

@@ -89,7 +89,17 @@ func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(reg
 	execution.run(ctx, writer)
 	result := writer.GetResult()
 	result.HasMapChanged = result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx)
+	result.HasAvoidedNode = execution.hasAvoidedNode
 	return result
+}
+
+// AwaitRefusalExpiry waits until the refusals that a write has met no longer count,
+// and the probes that it sent have returned. It returns early when ctx ends.
+func AwaitRefusalExpiry(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(refusalBackoff + probeInterval):
+	}
 }
 
 // Propose runs a [register.Proposer] until it finishes or ctx ends.

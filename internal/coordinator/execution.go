@@ -41,6 +41,8 @@ type execution struct {
 	// overtook its prepare would leave a promise, which can block reads.
 	notices     []outgoingMessage
 	senderCount int
+	// hasAvoidedNode is true if the operation skipped a reachable node for its recent refusal.
+	hasAvoidedNode bool
 	// readBodies holds the replies that the shares of the operation alias.
 	readBodies [][]byte
 }
@@ -156,8 +158,10 @@ func (e *execution) getEstimator() *quantile.Tracker {
 
 func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	state := e.coordinator.pool.GetPeerState(node)
+	isRefusing := state.IsReachable && e.coordinator.isRefusing(node, e.isRead)
+	e.hasAvoidedNode = e.hasAvoidedNode || isRefusing
 	return register.PeerState{
-		IsAvailable:   state.IsReachable && !e.coordinator.isRefusing(node, e.isRead),
+		IsAvailable:   state.IsReachable && !isRefusing,
 		RoundTripTime: state.RoundTripTime,
 	}
 }

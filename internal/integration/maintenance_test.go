@@ -15,6 +15,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/maintenance"
 	"sharevault/internal/placement"
+	"sharevault/internal/status"
 	"sharevault/internal/transport"
 )
 
@@ -140,4 +141,24 @@ func TestUnknownMessageTypeFailsOnlyItsCall(t *testing.T) {
 		pool.Close()
 	}
 	c.waitUntilHealthy()
+}
+
+// A client avoids a node that it has seen catching up, and checks it only during an operation.
+func TestIdleClientWritesAtTheNextStepOfAnUpgrade(t *testing.T) {
+	c := startCluster(t, clusterOptions{repairDelay: noRepair})
+	secrets := c.createSecrets("idle", 40, smallSecretSize)
+	restarted, stopped := listSiteNodes(0)[:2], listSiteNodes(0)[2:4]
+	c.killNodes(restarted...)
+	c.setPartitions(c.listAddresses(restarted...), c.listAddresses(c.listRunningNodes()...))
+	c.startNodes(restarted...)
+	c.waitForReport("the restarted nodes answer", func(report *status.Report) bool { return report.ReachableNodeCount == report.NodeCount })
+	idle := c.openClient("")
+	c.verifySecrets(idle, secrets)
+	c.setPartitions()
+	c.waitUntilServing()
+	c.killNodes(stopped...)
+	c.waitUntilServing()
+	if _, err := idle.Put(t.Context(), "idle/next", generateValue(smallSecretSize)); err != nil {
+		t.Errorf("a put with 8 serving members returned %v, expected success", err)
+	}
 }

@@ -37,6 +37,9 @@ type WriterResult struct {
 	// HasMapChanged is set by the writer's caller if a map change may have caused a
 	// refusal, so that a new attempt may succeed.
 	HasMapChanged bool
+	// HasAvoidedNode is set by the writer's caller if a reachable node was between
+	// epochs or last seen catching up, so that a later attempt may succeed.
+	HasAvoidedNode bool
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
 	// Command includes the locations of the items, so that it can be submitted again.
