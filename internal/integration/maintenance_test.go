@@ -30,8 +30,10 @@ func (d *deployment) replaceNode(arguments ...string) *maintenance.Result {
 func (d *deployment) waitForExit(handle process.Handle, expectedText string) {
 	d.t.Helper()
 	waitUntil(d.t, "the process exits with "+expectedText, func() error {
-		if state, _, err := handle.GetState(); err != nil || state != process.Exited || !strings.Contains(handle.ReadLastLogLine(), expectedText) {
-			return fmt.Errorf("the state is %d, %v, and the log ends with %q", state, err, handle.ReadLastLogLine())
+		state, _, err := handle.GetState()
+		checkError(d.t, err)
+		if state != process.Exited || !strings.Contains(handle.ReadLastLogLine(), expectedText) {
+			return fmt.Errorf("the state is %d, and the log ends with %q", state, handle.ReadLastLogLine())
 		}
 		return nil
 	})

@@ -31,6 +31,8 @@ func TestParseAcceptsEditorVariants(t *testing.T) {
 func TestParseNamesEachMistake(t *testing.T) {
 	example := readExample(t)
 	const address = "n3.west-2.example.com:8201"
+	const eastHeader = "[[site]]\nname = \"east-1\""
+	_, eastSites, _ := strings.Cut(example, eastHeader)
 	testCases := []struct{ old, replacement, expectedText string }{
 		{`rack = "r3"`, `rack = "r1"`, `site "west-1", group 0, member 3: rack "r1" also holds member 1`},
 		{`rack = "r3", `, ``, `member 3: rack is ""`},
@@ -52,7 +54,7 @@ func TestParseNamesEachMistake(t *testing.T) {
 		{address, "../keys:8201", `expected an IP address or a DNS name`},
 		{address, "0.0.0.0:8201", `an address that other hosts can dial`},
 		{address, "[FD00::1]:8201", `expected the spelling "fd00::1"`},
-		{example[strings.Index(example, "[[site]]\nname = \"east-1\""):], ``, `3 sites have a group, expected at least 4`},
+		{eastHeader + eastSites, ``, `3 sites have a group, expected at least 4`},
 		{"# The", "\xff\xfe#", "UTF-16"},
 	}
 	for _, testCase := range testCases {

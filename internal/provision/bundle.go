@@ -16,7 +16,7 @@ import (
 	"sharevault/internal/atomicfile"
 )
 
-// UnitListFile, in a bundle, has one line with the systemd unit of each process.
+// UnitListFile is the file of a bundle that has one line with the systemd unit of each process.
 const UnitListFile = "units"
 
 // GetBundleDirectory returns the bundle of host in the cluster directory root.
