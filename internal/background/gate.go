@@ -2,7 +2,7 @@
 //
 // The Go scheduler has no priorities, and polls the network only when a processor
 // has nothing to run or after 10 ms. A busy goroutine therefore delays every
-// request of a process with few processors, even if it calls [runtime.Gosched].
+// request unless a processor is left, even if it calls [runtime.Gosched].
 package background
 
 import (
@@ -13,87 +13,89 @@ import (
 	"time"
 )
 
-// timeSlice is the run time after which a task lets requests run.
+// timeSlice is the run time after which a task on the only processor lets requests run.
 const timeSlice = 200 * time.Microsecond
 
-// Gate admits one background task per processor. It is safe for concurrent use.
-// A nil Gate runs each task at once.
+// Gate keeps one processor free of background tasks, or shares the only one in
+// short slices. It is safe for concurrent use. A nil Gate runs each task at once.
 type Gate struct {
-	idleSlots chan *slot
-	slots     []*slot
+	// slots has an element for each running task.
+	slots chan struct{}
+	// yielder is nil with several processors. It belongs to the running task.
+	yielder *yielder
 }
 
-// slot is the right to run. Its pipe passes the holder through the network poller.
-type slot struct {
+// yielder passes its caller through the network poller, by means of a pipe.
+type yielder struct {
 	reader, writer *os.File
 	poller         syscall.RawConn
-	// runTime is the time that holders have run since the last yield.
+	// runTime is the time that tasks have run since the last yield.
 	runTime time.Duration
 }
 
-// NewGate returns a gate for the current GOMAXPROCS.
-func NewGate() (*Gate, error) {
-	g := &Gate{idleSlots: make(chan *slot, runtime.GOMAXPROCS(0))}
-	for range cap(g.idleSlots) {
-		s := new(slot)
-		var err error
-		if s.reader, s.writer, err = os.Pipe(); err == nil {
-			g.slots = append(g.slots, s)
-			s.poller, err = s.reader.SyscallConn()
-		}
-		if err != nil {
-			return nil, errors.Join(err, g.Close())
-		}
-		g.idleSlots <- s
+// NewGate returns a gate for a process with processorCount as its GOMAXPROCS.
+func NewGate(processorCount int) (g *Gate, err error) {
+	if g = (&Gate{slots: make(chan struct{}, max(processorCount-1, 1))}); processorCount > 1 {
+		return g, nil
+	}
+	g.yielder = new(yielder)
+	if g.yielder.reader, g.yielder.writer, err = os.Pipe(); err != nil {
+		return nil, err
+	}
+	if g.yielder.poller, err = g.yielder.reader.SyscallConn(); err != nil {
+		return nil, errors.Join(err, g.Close())
 	}
 	return g, nil
 }
 
-// Close releases the pipes. Later tasks still run, without polling the network.
-func (g *Gate) Close() (err error) {
-	for _, s := range g.slots {
-		err = errors.Join(err, s.reader.Close(), s.writer.Close())
+// Close releases the pipe. Later tasks still run, without polling the network.
+func (g *Gate) Close() error {
+	if g.yielder == nil {
+		return nil
 	}
-	return err
+	return errors.Join(g.yielder.reader.Close(), g.yielder.writer.Close())
 }
 
 // RunEach calls task for each index below count, in order, and lets requests run
 // in between. task must not wait for a peer or a sync, or call RunEach.
 func (g *Gate) RunEach(count int, task func(index int)) {
-	if g == nil || count == 0 {
-		for index := range count {
-			task(index)
+	if g != nil && count > 0 {
+		g.slots <- struct{}{}
+		defer func() { <-g.slots }()
+		if g.yielder != nil {
+			g.yielder.runInSlices(count, task)
+			return
 		}
-		return
 	}
-	s := <-g.idleSlots
-	defer func() { g.idleSlots <- s }()
-	resumedAt := time.Now().Add(-s.runTime)
+	for index := range count {
+		task(index)
+	}
+}
+
+func (y *yielder) runInSlices(count int, task func(index int)) {
+	resumedAt := time.Now().Add(-y.runTime)
 	for index := range count {
 		if time.Since(resumedAt) >= timeSlice {
-			// An idle processor polls the network. A quarter may be collecting garbage.
-			if len(g.idleSlots) <= cap(g.idleSlots)/4 {
-				s.yieldProcessor()
-			}
+			y.yieldProcessor()
 			resumedAt = time.Now()
 		}
 		task(index)
 	}
-	s.runTime = time.Since(resumedAt)
+	y.runTime = time.Since(resumedAt)
 }
 
 // yieldProcessor parks until the poller has run, and then queues behind the other
 // goroutines that it woke. A timer would idle the processor for a millisecond.
-func (s *slot) yieldProcessor() {
+func (y *yielder) yieldProcessor() {
 	var buffer [1]byte
 	isWritten := false
 	// An error means that the gate is closed.
-	_ = s.poller.Read(func(descriptor uintptr) (isDone bool) {
+	_ = y.poller.Read(func(descriptor uintptr) (isDone bool) {
 		if isWritten {
 			_, _ = syscall.Read(int(descriptor), buffer[:])
 			return true
 		}
-		_, err := s.writer.Write(buffer[:])
+		_, err := y.writer.Write(buffer[:])
 		isWritten = true
 		return err != nil
 	})

@@ -1,7 +1,6 @@
 package background
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,8 +8,13 @@ import (
 	"time"
 )
 
-func TestGateRunsEachIndexWithOneTaskPerProcessor(t *testing.T) {
-	gate, err := NewGate()
+func TestGateRunsEachIndexAndLeavesOneProcessor(t *testing.T) {
+	checkGate(t, 1, 1)
+	checkGate(t, 4, 3)
+}
+
+func checkGate(t *testing.T, processorCount int, maxRunningCount int64) {
+	gate, err := NewGate(processorCount)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -18,8 +22,8 @@ func TestGateRunsEachIndexWithOneTaskPerProcessor(t *testing.T) {
 	runTasks := func() {
 		var indexes []int
 		gate.RunEach(3, func(index int) {
-			if count := runningCount.Add(1); count > int64(runtime.GOMAXPROCS(0)) {
-				t.Errorf("%d tasks are running, expected at most GOMAXPROCS", count)
+			if count := runningCount.Add(1); count > maxRunningCount {
+				t.Errorf("%d tasks are running, expected at most %d", count, maxRunningCount)
 			}
 			time.Sleep(timeSlice)
 			indexes = append(indexes, index)
@@ -30,7 +34,7 @@ func TestGateRunsEachIndexWithOneTaskPerProcessor(t *testing.T) {
 		}
 	}
 	var callers sync.WaitGroup
-	for range 3 * runtime.GOMAXPROCS(0) {
+	for range 3 * processorCount {
 		callers.Go(runTasks)
 	}
 	callers.Wait()

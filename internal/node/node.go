@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -139,7 +140,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.resources = resourceReader{startedAt: time.Now(), dataDirectory: settings.DataDirectory}
 	n.createLifeContext(ctx, options.ShouldDrain)
 	defer n.stop(nil)
-	if n.gate, err = background.NewGate(); err != nil {
+	if n.gate, err = background.NewGate(runtime.GOMAXPROCS(0)); err != nil {
 		return err
 	}
 	defer n.gate.Close()

@@ -102,6 +102,17 @@ func (s session) runEach(count int, task func(index int)) {
 	gate.RunEach(count, task)
 }
 
+// processBytes calls process, whose cost is proportional to byteCount. A small
+// message does not queue behind whole batches.
+func (s session) processBytes(byteCount int, process func()) {
+	const maxUngatedBytes = 32 << 10
+	if byteCount <= maxUngatedBytes {
+		process()
+	} else {
+		s.runEach(1, func(int) { process() })
+	}
+}
+
 func (s session) getReachableMembers() (members placement.MemberSet) {
 	for member := range s.view.Members.All() {
 		if s.IsReachable(placement.NodeID{Group: s.Self.Group, Member: member}) {
@@ -126,8 +137,8 @@ func getAssociatedData(messageType protocol.Type, requester, responder placement
 
 func (s session) sealMessage(messageType protocol.Type, associatedData []byte, message codec.Message) *Envelope {
 	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch, IsUrgent: s.isUrgent}
-	s.runEach(1, func(int) {
-		codec.UseEncoding(message, func(plaintext []byte) { envelope.Sealed = s.view.Keys.SealRepair(associatedData, plaintext) })
+	codec.UseEncoding(message, func(plaintext []byte) {
+		s.processBytes(len(plaintext), func() { envelope.Sealed = s.view.Keys.SealRepair(associatedData, plaintext) })
 	})
 	return envelope
 }
@@ -136,7 +147,7 @@ func (s session) openMessage(envelope *Envelope, associatedData []byte, message 
 	if envelope.Epoch != s.view.Epoch || !s.isCurrent() {
 		return ErrEpochMismatch
 	}
-	s.runEach(1, func(int) {
+	s.processBytes(len(envelope.Sealed), func() {
 		var plaintext []byte
 		if plaintext, err = s.view.Keys.OpenRepairInPlace(associatedData, envelope.Sealed); err == nil {
 			err = codec.Decode(plaintext, message)

@@ -30,7 +30,7 @@ const (
 	stepTimeout      = 10 * time.Second
 	// Up to maxWorkerCount steps run at once, so that one computes while others wait
 	// for a disk.
-	maxWorkerCount = 4
+	maxWorkerCount = 6
 	// stepBudgetTime is the part of the budget that the concurrent steps aim to use. A
 	// step is charged after its bytes have moved, so this is the burst at the helpers.
 	stepBudgetTime = 250 * time.Millisecond

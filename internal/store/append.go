@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
 	"time"
 )
 
@@ -31,7 +30,9 @@ type batch struct {
 	isFinal bool
 }
 
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
+// maxIdleBatchCount bounds the batches that a busy store keeps for reuse. A sync.Pool
+// loses them at each collection, and the buffers then grow again under the mutex.
+const maxIdleBatchCount = 3
 
 // OnDurable requests a sync and calls callback once all earlier writes are
 // durable, before it returns if they already are. The callback must not block.
@@ -98,7 +99,7 @@ func (s *Store) handleLazySyncTimeout() {
 				s.options.Logger.Debug("commit marker is omitted", "error", err)
 			}
 		}
-		s.lazySyncTimer = nil
+		s.lazySyncTimer, s.idleBatches = nil, nil
 	}
 	s.requestSync()
 }
@@ -226,7 +227,12 @@ func (s *Store) getOpenBatch() *batch {
 			return last
 		}
 	}
-	open, _ := batchPool.Get().(*batch)
+	var open *batch
+	if last := len(s.idleBatches) - 1; last >= 0 {
+		open, s.idleBatches = s.idleBatches[last], s.idleBatches[:last]
+	} else {
+		open = new(batch)
+	}
 	*open = batch{segment: s.activeSegment, offset: s.activeSegment.size, data: open.data[:0], callbacks: open.callbacks[:0]}
 	s.queue = append(s.queue, open)
 	return open

@@ -112,6 +112,7 @@ type Store struct {
 	activeSegment     *segment // nil until the next append
 	lastSegmentNumber segmentNumber
 	queue             []*batch // not yet durable, in log order
+	idleBatches       []*batch // nil while the store is idle
 	queuedBytes       int
 	usedBytes         int64       // sum over segments
 	lazySyncTimer     *time.Timer // nil while the store is idle

@@ -213,5 +213,9 @@ func (s *Store) completeBatch(current *batch) {
 	}
 	clear(current.callbacks)
 	current.segment = nil
-	batchPool.Put(current)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lazySyncTimer != nil && len(s.idleBatches) < maxIdleBatchCount {
+		s.idleBatches = append(s.idleBatches, current)
+	}
 }
