@@ -1,0 +1,67 @@
+package integration
+
+import (
+	"fmt"
+	"testing"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/status"
+)
+
+func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasProxies: true, repairDelay: noRepair})
+	secrets := c.createSecrets("accounts", 1, smallSecretSize)
+	c.waitUntilSettled(secrets)
+	path := secrets.listPaths()[0]
+	layout := c.getLayout(path)
+	stripe, _ := layout.FindStripe(0)
+	home, spare := layout.GetNode(stripe, 0), layout.GetNode(stripe, placement.SlotsPerStripe)
+
+	var urgent exchangeList
+	c.interceptReplies(func(e *exchange) {
+		if e.getType().IsRepair() && e.getEnvelope().IsUrgent {
+			urgent.addExchange(e)
+		}
+		e.deliverReply()
+	})
+	countExchanges := func(messageType protocol.Type) (count int) {
+		for _, e := range urgent.listExchanges() {
+			if e.getType() == messageType {
+				count++
+			}
+		}
+		return count
+	}
+	pool := c.openPool(getTestPeer(identity.RoleClient))
+	readShares := func() []register.Share {
+		body, _ := c.callNode(pool, spare, protocol.TypeRead, codec.Encode(&register.ReadRequest{Key: layout.Key, Path: path, MissingSlots: 1}))
+		var reply register.ReadReply
+		checkError(t, codec.Decode(body, &reply))
+		return reply.Shares
+	}
+	if shares, bindCount := readShares(), countExchanges(protocol.TypeBind); len(shares) > 0 || bindCount > 0 {
+		t.Fatalf("the spare returned %d shares after %d bindings while the home was up, expected none", len(shares), bindCount)
+	}
+
+	c.killNodes(home)
+	c.waitForReport("the home has left the epoch", func(report *status.Report) bool {
+		return report.IsServing && len(report.Groups[0].Members) == placement.GroupSize-1
+	})
+	inventoryCount := countExchanges(protocol.TypeInventory)
+	waitUntil(t, "the spare returns the share", func() error {
+		if shares := readShares(); len(shares) != 1 || shares[0].Slot != 0 {
+			return fmt.Errorf("the reply has %d shares, expected slot 0", len(shares))
+		}
+		return nil
+	})
+	if count := countExchanges(protocol.TypeInventory) - inventoryCount; count > 0 {
+		t.Errorf("the read caused %d inventory requests, expected none", count)
+	}
+	if count := countExchanges(protocol.TypeBind); count < placement.MinActiveMemberCount-1 {
+		t.Errorf("%d other members answered a binding, expected at least 6", count)
+	}
+}
