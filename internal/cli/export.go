@@ -22,6 +22,7 @@ import (
 func newExportCommand() *cobra.Command {
 	var flags migrationFlags
 	var recipientTexts, recipientFiles []string
+	var shouldSkipUnreadable bool
 	command := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write an age-encrypted backup of all secrets",
@@ -36,12 +37,13 @@ func newExportCommand() *cobra.Command {
 			if err := cmp.Or(flags.validateLimits(), err); err != nil {
 				return err
 			}
-			return runExport(command, &flags, recipients, arguments[0])
+			return runExport(command, &flags, recipients, arguments[0], shouldSkipUnreadable)
 		},
 	}
 	flags.addFlags(command, "export only the secrets below this directory")
 	command.Flags().StringArrayVar(&recipientTexts, "recipient", nil, "age public key (age1...) that can decrypt the backup; repeatable")
 	command.Flags().StringArrayVar(&recipientFiles, "recipients-file", nil, "file with one age public key per line; repeatable")
+	command.Flags().BoolVar(&shouldSkipUnreadable, "skip-unreadable", false, "name and omit the secrets that cannot be read, keep the backup, and exit with 4")
 	return command
 }
 
@@ -60,10 +62,10 @@ func parseRecipients(texts, files []string) ([]age.Recipient, error) {
 	case strings.Contains(text, "AGE-SECRET-KEY-"):
 		return nil, errors.New("a recipient is a private key, expected a public key (age1...)")
 	}
-	return age.ParseRecipients(strings.NewReader(text))
+	return age.ParseRecipients(strings.NewReader(text)) //nolint:staticcheck // An operator may already have an X25519 key.
 }
 
-func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.Recipient, file string) error {
+func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.Recipient, file string, shouldSkipUnreadable bool) error {
 	if access.IsReserved(flags.prefix) {
 		return fmt.Errorf("--prefix names the reserved prefix %s/, which import does not restore", access.ReservedPrefix)
 	}
@@ -78,7 +80,13 @@ func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.R
 	vault.Connect(command.Context())
 	progress := newProgressLog(command.ErrOrStderr(), 0, 0)
 	exporter := migrate.Exporter{Limits: flags.Limits, Store: vault, Prefix: flags.prefix, Recipients: recipients, OnProgress: progress.reportCount}
-	var secretCount int
+	var secretCount, unreadableCount int
+	if shouldSkipUnreadable {
+		exporter.OnUnreadable = func(err error) {
+			unreadableCount++
+			fmt.Fprintln(command.ErrOrStderr(), err)
+		}
+	}
 	writeBackup := func(output io.Writer) (err error) {
 		secretCount, err = exporter.WriteBackup(command.Context(), output)
 		return err
@@ -94,9 +102,13 @@ func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.R
 	}
 	elapsedTime := time.Since(progress.startedAt)
 	if flags.isJSON {
-		return json.NewEncoder(summaryOutput).Encode(map[string]any{"exported": secretCount, "seconds": elapsedTime.Seconds()})
+		err = json.NewEncoder(summaryOutput).Encode(map[string]any{"exported": secretCount, "unreadable": unreadableCount, "seconds": elapsedTime.Seconds()})
+	} else {
+		_, err = fmt.Fprintf(summaryOutput, "exported %d secrets in %v\n", secretCount, elapsedTime.Round(time.Millisecond))
 	}
-	_, err = fmt.Fprintf(summaryOutput, "exported %d secrets in %v\n", secretCount, elapsedTime.Round(time.Millisecond))
+	if err == nil && unreadableCount > 0 {
+		return fmt.Errorf("%w: the backup lacks the %d secrets named above", client.ErrUnavailable, unreadableCount)
+	}
 	return err
 }
 
@@ -104,13 +116,13 @@ func newBackupKeyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup-key FILE",
 		Short: "Create an age key for backups",
-		Long: "Write a new age private key to the new file FILE, and print its public key. The private\n" +
+		Long: "Write a post-quantum age key to the new file FILE, and print its public key. The private\n" +
 			"key and a backup together reveal every secret, so keep it offline; export needs only the\n" +
 			"public key. Keys from age-keygen work too.",
 		Example: "  sharevault backup-key backup.key > backup.pub",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			key, err := age.GenerateX25519Identity()
+			key, err := age.GenerateHybridIdentity()
 			if err != nil {
 				return err
 			}

@@ -39,6 +39,9 @@ type Exporter struct {
 	Recipients []age.Recipient
 	// OnProgress is called after each secret.
 	OnProgress func(secretCount int)
+	// OnUnreadable, if set, receives the error of each secret that stays unavailable,
+	// which is then omitted. Otherwise such a secret fails the export.
+	OnUnreadable func(error)
 }
 
 // WriteBackup writes every secret whose put was acknowledged before the call and
@@ -51,14 +54,20 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 	}
 	buffered := bufio.NewWriter(encrypted)
 	_, _ = buffered.WriteString(backupHeader + "\n") // The writer repeats its first error.
-	err = runPipeline(ctx, e.Concurrency, e.listPaths, e.encodeSecret, func(line []byte) error {
-		if line == nil {
+	err = runPipeline(ctx, e.Concurrency, e.listPaths, e.encodeSecret, func(secret encodedSecret) error {
+		switch {
+		case errors.Is(secret.readErr, client.ErrNotFound):
+			return nil // It was deleted after it was listed.
+		case errors.Is(secret.readErr, client.ErrUnavailable) && e.OnUnreadable != nil:
+			e.OnUnreadable(secret.readErr)
 			return nil
+		case secret.readErr != nil:
+			return secret.readErr
 		}
-		defer clear(line)
+		defer clear(secret.line)
 		secretCount++
 		e.OnProgress(secretCount)
-		_, _ = buffered.Write(line)
+		_, _ = buffered.Write(secret.line)
 		return buffered.WriteByte('\n')
 	})
 	if err == nil {
@@ -88,15 +97,18 @@ func (e *Exporter) listPaths(ctx context.Context, emit func(path string) error) 
 	}
 }
 
-// encodeSecret returns nil for a secret that was deleted after it was listed.
-func (e *Exporter) encodeSecret(ctx context.Context, path string) ([]byte, error) {
+// encodedSecret is a line of the backup, or the reason why a path has none.
+type encodedSecret struct {
+	line    []byte
+	readErr error
+}
+
+func (e *Exporter) encodeSecret(ctx context.Context, path string) (encodedSecret, error) {
 	secret, err := retryOperation(ctx, e.RetryTimeout, func() (client.Secret, error) { return e.Store.Get(ctx, path) })
-	defer clear(secret.Value)
-	switch {
-	case errors.Is(err, client.ErrNotFound):
-		return nil, nil
-	case err != nil:
-		return nil, fmt.Errorf("read %q: %w", path, err)
+	if err != nil {
+		return encodedSecret{readErr: fmt.Errorf("read %q: %w", path, err)}, nil
 	}
-	return json.Marshal(backupRecord{Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value})
+	defer clear(secret.Value)
+	line, err := json.Marshal(backupRecord{Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value})
+	return encodedSecret{line: line}, err
 }

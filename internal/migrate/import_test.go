@@ -168,7 +168,7 @@ func (s unreadableStore) Get(ctx context.Context, path string) (client.Secret, e
 
 func TestBackupRestoresOrIsRefused(t *testing.T) {
 	const count = client.MaxListLimit + 10
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	checkError(t, err)
 	exporter := Exporter{Limits: Limits{Concurrency: 8}, Store: newFilledStore(t, count), Recipients: []age.Recipient{key.Recipient()}, OnProgress: func(int) {}}
 	var backup, unfinished bytes.Buffer
@@ -182,6 +182,11 @@ func TestBackupRestoresOrIsRefused(t *testing.T) {
 	exporter.Store = unreadableStore{exporter.Store}
 	if _, err := exporter.WriteBackup(t.Context(), &unfinished); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("export of an unreadable secret returned %v", err)
+	}
+	var unreadable []error
+	exporter.OnUnreadable = func(err error) { unreadable = append(unreadable, err) }
+	if secretCount, err := exporter.WriteBackup(t.Context(), new(bytes.Buffer)); err != nil || secretCount != count-1 || len(unreadable) != 1 {
+		t.Errorf("export that skips unreadable secrets wrote %d, skipped %v and returned %v", secretCount, unreadable, err)
 	}
 	header, err := age.ExtractHeader(bytes.NewReader(backup.Bytes()))
 	checkError(t, err)
