@@ -1,0 +1,34 @@
+# Listing paths that are stored by hash
+
+## Problem
+
+A full node has 2.67M records, keyed by a salted hash, with the path inside the encrypted value. A page must be in byte order, complete, and cheap; the node can spend about 60 MiB, which is 23 B a path. All numbers are from 16 vCPUs shared with other work, at a load average of 35 to 85.
+
+## The node's index
+
+|Option|Result|
+|-|-|
+|Scan all records for each page|A pass over 2.67M records in disk order, with sorting, takes 7.8 s. Not built as a design.|
+|Sorted, prefix-compressed paths in memory|2.67M paths of the form `accounts/<32 hex digits>/recovery` encode to 101 MiB (`runs-MiB` of `BenchmarkCreate`). Sequential names would fit; the users' names decide. Not built as a design.|
+|Sorted key IDs in memory|43 MB before slack, and one store read per listed path on each of 8 nodes. Rejected by argument.|
+|A durable index in the store|It must stay consistent with the records through crashes, rollbacks and scrubs, and adds writes to each commit. Rejected by argument.|
+|**A merge tree in nameless files under a key in memory** (chosen)|3.0 MiB of heap, 0.40 ms per 1,000 paths, 0.4–0.7 µs per created secret. It has no format and no recovery. The cost is the 7.8 s load after each start, during which other members answer.|
+
+The first loader (f88620d) read each record with `Get`. Its replacement visits the store in disk order, which has a trap: the visit may skip a record that is rewritten meanwhile, and an overwrite does not change a path's presence, so nothing would have reported it. That would have dropped exactly the busy paths from one node's index. During a load, every change is now reported (`TestLoadPresencesMissesNoRewrittenRecord`).
+
+## Completeness
+
+Asking one member per group is 8 times cheaper, but a member can miss a write and a lost commit notice leaves only an accepted proposal. A read quorum of every range, with accepted proposals included, intersects every acknowledged write.
+
+Ballots in the index would decide disagreements in one round, but every overwrite would then update it. The index holds three states instead, and a second round fetches ballots for the disputed paths only. A full read for each of those was rejected because it combines the secret, and because with many groups nearly every subdirectory is disputed: each group represents it by a different first path.
+
+With 60 groups in one process and 4M paths: 216 calls per page of 10,000 and 123,000 paths/s; 68,000/s when each entry is a subdirectory.
+
+## What the tests found
+
+- The randomized test crashed the first version: a probe that had lost to a hedge still read a slice that the lister had compacted.
+- Three seeded bugs (a scan without accepted puts, without accepted deletes, a probe without accepted proposals) each make that test's comparison fail.
+
+## Effect on reads
+
+Three alternating runs at 500 operations/s on 50 nodes with 200,000 paths, without and with two recursive listings in a loop: read p99 5.5 / 12.4, 11.5 / 12.4 and 6.7 / 6.8 ms. The other work on the machine varies by as much.
