@@ -97,6 +97,9 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, clusterMap *placeme
 	shared := make([][]placement.RangeIndex, len(clusterMap.Groups))
 	for _, index := range ranges {
 		if move, isMoving := clusterMap.FindMove(index); !isMoving || clusterMap.Ranges[index][move.Stripe] != s.Self.Group {
+			// A group that lost its disks can have recovered under a map without the range.
+			s.hasLostRanges.Store(true)
+			s.HandleRecover()
 			return fmt.Errorf("the move of key range %d has finished, and no member that has its votes answers", index)
 		}
 		for _, group := range clusterMap.GetPreviousPrimaries(index) {

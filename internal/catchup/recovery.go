@@ -61,7 +61,8 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 	if !s.isRecoveryRequested.Swap(false) || view == nil || view.Members.Count() < placement.MinActiveMemberCount {
 		return nil
 	}
-	if recovered := s.recoveredView.Load(); recovered != nil && *recovered == *view {
+	hasLostRanges := s.hasLostRanges.Swap(false)
+	if recovered := s.recoveredView.Load(); recovered != nil && *recovered == *view && !hasLostRanges {
 		return nil
 	}
 	// Donors echo the new generation in their votes. A proposer then discards the
@@ -77,6 +78,9 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 	var err error
 	if evidence[s.Self.Group], err = s.pullOwnGroup(ctx, view); err != nil {
 		return err
+	}
+	if hasLostRanges {
+		evidence[s.Self.Group] = min(evidence[s.Self.Group], evidenceDamaged)
 	}
 	s.RunAll(len(partners), func(index int) { evidence[partners[index].group] = s.pullPartner(ctx, partners[index]) })
 	if s.Replica.GetGenerations()[s.Self.Group] != generation {

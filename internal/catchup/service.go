@@ -70,6 +70,8 @@ type Service struct {
 	inheritanceMutex sync.Mutex
 	// isRecoveryRequested is set by a member that lacks 7 caught-up donors.
 	isRecoveryRequested atomic.Bool
+	// hasLostRanges is true from a failed inheritance until the next attempt to recover the group.
+	hasLostRanges atomic.Bool
 	// recoveredView is the latest epoch for which this node recovered the group.
 	recoveredView atomic.Pointer[View]
 }

@@ -59,7 +59,7 @@ func formatInitResult(directory string, result *provision.Result) string {
 		fmt.Fprintf(&text, "Install each bundle on its host, start its units, and run: sharevault bootstrap --dir %s\n", quoteShellWord(directory))
 	}
 	if len(result.AddedGroups) > 0 {
-		fmt.Fprintf(&text, "The groups %v are new and hold no key range.\n", result.AddedGroups)
+		fmt.Fprintf(&text, "The groups %v are new. Start their nodes, and run: sharevault rebalance --dir %s\n", result.AddedGroups, quoteShellWord(directory))
 	}
 	return text.String()
 }

@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newAuditCommand(), newLogCommand())
 	root.AddCommand(newRepairBenchCommand())
 	root.AddCommand(newVersionCommand(), newInitCommand(), newBootstrapCommand(), newMapServiceCommand())
+	root.AddCommand(newRebalanceCommand(), newMapCommand())
 	root.AddCommand(newDevCommand(), newDemoCommand())
 	addCompletions(root)
 	return root

@@ -10,8 +10,17 @@ import (
 	"sharevault/internal/placement"
 )
 
-// LoadMap reads and validates a cluster map.
+// LoadMap reads and validates a cluster map. It omits the sites and groups that are not published yet.
 func LoadMap(file string) (*placement.Map, error) {
+	clusterMap, err := LoadMapWithAdditions(file)
+	if err != nil {
+		return nil, err
+	}
+	return clusterMap.GetPublished(), nil
+}
+
+// LoadMapWithAdditions is [LoadMap] with the sites and groups that are not published yet.
+func LoadMapWithAdditions(file string) (*placement.Map, error) {
 	data, err := readFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster map: %w", err)
@@ -41,7 +50,10 @@ func DecodeMap(data []byte) (*placement.Map, error) {
 			}
 		}
 	}
-	return &clusterMap, clusterMap.Validate()
+	if err := clusterMap.Validate(); err != nil || clusterMap.Published == nil {
+		return &clusterMap, err
+	}
+	return &clusterMap, clusterMap.GetPublished().Validate()
 }
 
 // SaveMap atomically writes clusterMap to file with mode 0600.

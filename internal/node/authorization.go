@@ -61,6 +61,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords:
 		return isNode
+	case protocol.TypeScanMoves:
+		return peer.Role == identity.RoleOperator
 	case protocol.TypeRevocationOrders:
 		return isNode || peer.Role == identity.RoleOperator
 	case protocol.TypeStatus, protocol.TypeBootstrap:

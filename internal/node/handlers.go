@@ -11,8 +11,10 @@ import (
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/rebalance"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
+	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
 	"sharevault/internal/transport"
 )
@@ -104,6 +106,10 @@ func (n *node) handleRequest(request *transport.Request) {
 		n.serveBootstrap(request)
 	case protocol.TypeExchangeMap:
 		serveTask(n, request, func(_ context.Context, offer *mapsync.Offer) (codec.Message, error) { return n.maps.HandleOffer(offer) })
+	case protocol.TypeScanMoves:
+		serveTask(n, request, func(_ context.Context, message *rebalance.ScanRequest) (codec.Message, error) {
+			return rebalance.HandleScan(n.replica, n.store.Count(replica.TableItems), message)
+		})
 	case protocol.TypeStatus:
 		request.Reply(codec.Encode(n.getStatus()))
 	default:

@@ -17,9 +17,9 @@ import (
 const (
 	// tableMap holds the latest cluster map that the node has installed.
 	tableMap store.Table = 6
-	// inheritanceStagger is how long each member leaves the other groups to the members
-	// before it. Usually one merges them, and the rest merge it inside the site.
-	inheritanceStagger = time.Second
+	// inheritanceStagger is how long each member of an epoch leaves the other groups to
+	// the one before it. Usually one merges them, and the rest merge it inside the site.
+	inheritanceStagger = 10 * time.Second
 )
 
 // loadSavedMap installs the store's map if it is later than that of the map file. Its
@@ -88,7 +88,11 @@ func (n *node) runInheritance() {
 		}
 		startedAt := time.Now()
 		n.repeatAttempts("inherit key ranges", nil, func() (bool, error) {
-			err := n.catchUp.AttemptInheritance(n.ctx, time.Since(startedAt) >= time.Duration(n.self.Node.Member)*inheritanceStagger)
+			rank := 0
+			if view := n.epochs.GetView(); view != nil {
+				rank = (view.Members & (1<<n.self.Node.Member - 1)).Count()
+			}
+			err := n.catchUp.AttemptInheritance(n.ctx, time.Since(startedAt) >= time.Duration(rank)*inheritanceStagger)
 			return !n.catchUp.NeedsInheritance(), err
 		})
 	}

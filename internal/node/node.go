@@ -117,7 +117,7 @@ func RunWithOptions(ctx context.Context, settings *config.Node, options Options,
 }
 
 func runLife(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
-	clusterMap, err := config.LoadMap(settings.MapFile)
+	clusterMap, err := config.LoadMapWithAdditions(settings.MapFile)
 	if err != nil {
 		return err
 	}
@@ -128,6 +128,9 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	self := credentials.GetPeer()
 	if self.Role != identity.RoleNode || !clusterMap.HasGroup(self.Node.Group) {
 		return fmt.Errorf("certificate %s names %v, which is not a node of the cluster map", settings.TLS.CertificateFile, self)
+	}
+	if published := clusterMap.GetPublished(); published.HasGroup(self.Node.Group) {
+		clusterMap = published
 	}
 	nodeKeys, err := identity.LoadNodeKeys(settings.NodeKeyFile)
 	if err != nil {
@@ -256,7 +259,7 @@ func (n *node) createServices(settings *config.Node) {
 	})
 	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)
 	if settings.RepairBytesPerSecond > 0 {
-		groupCount := max(len(n.clusterMap.Get().ListSiteGroups(n.clusterMap.GetSite(n.self.Node.Group))), 1)
+		groupCount := max(n.clusterMap.Get().CountActiveGroups(n.clusterMap.GetSite(n.self.Node.Group)), 1)
 		groupBytesPerSecond = float64(settings.RepairBytesPerSecond) / float64(groupCount)
 	}
 	delay := settings.RepairDelay

@@ -41,7 +41,7 @@ func assignRanges(m *Map) [][StripeCount]GroupID {
 func getRegionLimit(m *Map) int {
 	siteCounts := map[string]int{}
 	for index, site := range m.Sites {
-		if len(m.ListSiteGroups(index)) > 0 {
+		if m.CountActiveGroups(index) > 0 {
 			siteCounts[site.Region]++
 		}
 	}

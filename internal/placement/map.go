@@ -53,8 +53,17 @@ type Map struct {
 	JoinVersions [][StripeCount]uint64 `json:"join_versions,omitempty"`
 	// Moves is ordered by key range, and has at most one element for each.
 	Moves []Move `json:"moves,omitempty"`
+	// Published is set in a map file to which sites or groups were appended that the
+	// cluster does not have yet.
+	Published *Extent `json:"published,omitempty"`
 	// Signature is nil at version 0.
 	Signature *Signature `json:"signature,omitempty"`
+}
+
+// Extent is a prefix of the sites and groups of a [Map].
+type Extent struct {
+	SiteCount  int `json:"site_count"`
+	GroupCount int `json:"group_count"`
 }
 
 // Signature is an operator's signature of the other fields of a [Map].
@@ -102,6 +111,9 @@ func (m *Map) Validate() error {
 			return fmt.Errorf("key range %d has two primary groups in one site", rangeIndex)
 		}
 	}
+	if p := m.Published; p != nil && (uint(p.SiteCount) > uint(len(m.Sites)) || uint(p.GroupCount) > uint(len(m.Groups))) {
+		return fmt.Errorf("cluster map has published %d sites and %d groups, expected at most %d and %d", p.SiteCount, p.GroupCount, len(m.Sites), len(m.Groups))
+	}
 	return m.validateMoves()
 }
 
@@ -140,15 +152,25 @@ func (m *Map) GetSite(group GroupID) int { return m.Groups[group].Site }
 // GetAddress returns the host:port of node.
 func (m *Map) GetAddress(node NodeID) string { return m.Groups[node.Group].Addresses[node.Member] }
 
-// ListSiteGroups returns the groups of site that are not removed, in ascending order.
+// ListSiteGroups returns the groups of site in ascending order, removed ones included.
 func (m *Map) ListSiteGroups(site int) []GroupID {
 	var groups []GroupID
 	for index, group := range m.Groups {
-		if group.Site == site && group.State != GroupRemoved {
+		if group.Site == site {
 			groups = append(groups, GroupID(index))
 		}
 	}
 	return groups
+}
+
+// CountActiveGroups returns the number of groups of site that are neither draining nor removed.
+func (m *Map) CountActiveGroups(site int) (count int) {
+	for _, group := range m.Groups {
+		if group.Site == site && group.State == GroupActive {
+			count++
+		}
+	}
+	return count
 }
 
 // AllNodes iterates over the nodes of the groups that are not removed, by group and

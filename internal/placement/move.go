@@ -93,6 +93,16 @@ func (m *Map) CreateSuccessor() *Map {
 	return &next
 }
 
+// GetPublished returns m without the sites and groups that the cluster does not have yet.
+func (m *Map) GetPublished() *Map {
+	if m.Published == nil {
+		return m
+	}
+	published := *m
+	published.Sites, published.Groups, published.Published = m.Sites[:m.Published.SiteCount], m.Groups[:m.Published.GroupCount], nil
+	return &published
+}
+
 // StartMove makes target the primary group of stripe of a key range, in a map from
 // [Map.CreateSuccessor]. It may replace an unfinished move of the same stripe only.
 func (m *Map) StartMove(index RangeIndex, stripe int, target GroupID) {
@@ -135,5 +145,16 @@ func (m *Map) CheckSuccessor(next *Map) error {
 			return fmt.Errorf("cluster map version %d lacks group %d of site %d", next.Version, index, group.Site)
 		}
 	}
+	return nil
+}
+
+// SetAddress changes the address of node in a map from [Map.CreateSuccessor].
+func (m *Map) SetAddress(node NodeID, address string) error {
+	for other := range m.AllNodes() {
+		if other != node && m.GetAddress(other) == address {
+			return fmt.Errorf("address %q belongs to node %v", address, other)
+		}
+	}
+	m.Groups[node.Group].Addresses[node.Member] = address
 	return nil
 }

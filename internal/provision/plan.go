@@ -66,6 +66,9 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 	if current != nil {
 		planned = *current
 		planned.Sites, planned.Groups = slices.Clone(current.Sites), slices.Clone(current.Groups)
+		if planned.Published == nil {
+			planned.Published = &placement.Extent{SiteCount: len(current.Sites), GroupCount: len(current.Groups)}
+		}
 	}
 	var mistakes error
 	for _, site := range hosts.Sites {
@@ -162,6 +165,9 @@ func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (proce
 	for _, site := range hosts.Sites {
 		siteIndex := findSite(clusterMap, site.Name)
 		for _, group := range clusterMap.ListSiteGroups(siteIndex)[:len(site.Groups)] {
+			if clusterMap.IsRemoved(group) {
+				continue
+			}
 			for member := range placement.AllMembers.All() {
 				processes = append(processes, newNodeProcess(clusterMap, placement.NodeID{Group: group, Member: member}))
 			}

@@ -80,7 +80,7 @@ func WriteFiles(options Options) (*Result, error) {
 	if !hasFile(g.getPath(MapFile)) {
 		return g.createCluster()
 	}
-	current, err := config.LoadMap(g.getPath(MapFile))
+	current, err := config.LoadMapWithAdditions(g.getPath(MapFile))
 	if err != nil {
 		return nil, err
 	}

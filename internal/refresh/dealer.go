@@ -48,6 +48,9 @@ type Target struct {
 	// RequiresHomes defers the refresh while an item is on a spare or in a handoff group.
 	// The new item would be there too, so the new write would have a history again.
 	RequiresHomes bool
+	// IsBeforeMove makes each holder the primary group of its stripe, so that the new write
+	// has no history in other sites. A stripe in a removed group gets no new items.
+	IsBeforeMove bool
 }
 
 // Dealer refreshes single paths. It is safe for concurrent use if its fields are.
@@ -90,10 +93,14 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 	case !value.HasSecret():
 		return OutcomeNoSecret, nil
 	}
+	for stripe := range s.isSkipped {
+		group := s.getGroup(stripe)
+		s.isSkipped[stripe] = target.IsBeforeMove && d.Map.HasGroup(group) && d.Map.IsRemoved(group)
+	}
 	if err := d.locateItems(ctx, target.Path, s); err != nil {
 		return "", err
 	}
-	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations(d.Map)}
+	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations(d.Map, target.IsBeforeMove)}
 	if target.RequiresHomes && command.Locations != register.GetHomeLocations(s.layout.Primaries) {
 		return OutcomeDeferred, nil
 	}
@@ -149,6 +156,9 @@ func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount
 		return s.holders[request.Header.Stripe][request.Header.Slot]
 	}
 	for index := range requests {
+		if s.isSkipped[requests[index].Header.Stripe] {
+			continue
+		}
 		material := requests[index].DescribeDelta(identity.Peer{Role: identity.RoleNode, Node: getHolder(&requests[index])})
 		material.IsSent = true
 		if err := d.MessageLog.AppendMaterial(&material); err != nil {
@@ -163,6 +173,9 @@ func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount
 	d.RunAll(itemCount, func(index int) {
 		var reply DealReply
 		request := &requests[index]
+		if s.isSkipped[request.Header.Stripe] {
+			return
+		}
 		if err := d.Call(ctx, getHolder(request), request, &reply); err != nil {
 			failures[index] = fmt.Errorf("%w: node %v: %w", ErrUnavailable, getHolder(request), err)
 		} else if !reply.IsAdded {

@@ -21,6 +21,8 @@ type survey struct {
 	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
 	found    [placement.StripeCount]sharing.SlotSet
 	itemSize int
+	// isSkipped is true for a lost stripe, which a rebuild restores after the refresh.
+	isSkipped [placement.StripeCount]bool
 }
 
 // locateValue asks the 28 homes of path, and the spares if those are no read quorum.
@@ -63,7 +65,7 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 func (d *Dealer) locateItems(ctx context.Context, path string, s *survey) error {
 	var nodes []placement.NodeID
 	for stripe, found := range s.found {
-		if group := s.getGroup(stripe); found != sharing.AllSlots && d.Map.HasGroup(group) {
+		if group := s.getGroup(stripe); found != sharing.AllSlots && !s.isSkipped[stripe] && d.Map.HasGroup(group) {
 			// Homes precede spares, which give their copies back.
 			for _, member := range placement.GetPositions(s.layout.Key, group) {
 				nodes = append(nodes, placement.NodeID{Group: group, Member: member})
@@ -75,7 +77,7 @@ func (d *Dealer) locateItems(ctx context.Context, path string, s *survey) error 
 		s.addHolder(nodes[index], &reply)
 	}
 	for stripe, found := range s.found {
-		if found != sharing.AllSlots {
+		if found != sharing.AllSlots && !s.isSkipped[stripe] {
 			return fmt.Errorf("%w: group %d has %d of the %d items of stripe %d", ErrUnavailable, s.getGroup(stripe), found.Count(), placement.SlotsPerStripe, stripe)
 		}
 	}
@@ -116,12 +118,18 @@ func (s *survey) addHolder(node placement.NodeID, reply *LocateReply) {
 }
 
 // getLocations returns the locations of a write whose items have been on s.holders only.
-func (s *survey) getLocations(clusterMap *placement.Map) (locations register.Locations) {
+func (s *survey) getLocations(clusterMap *placement.Map, endsHandoffs bool) (locations register.Locations) {
 	for stripe, holders := range s.holders {
 		location, group := &locations[stripe], s.getGroup(stripe)
 		location.PrimaryGroup = s.latest.Value.Locations[stripe].PrimaryGroup
 		spares := &location.PrimarySpares
-		if s.latest.Value.Locations[stripe].IsHandedOff {
+		if endsHandoffs {
+			location.PrimaryGroup = group
+		}
+		if s.isSkipped[stripe] {
+			continue
+		}
+		if location.PrimaryGroup != group {
 			location.IsHandedOff, location.HandoffGroup, spares = true, group, &location.HandoffSpares
 			location.OtherSites = location.OtherSites.Add(clusterMap.GetSite(group))
 		}

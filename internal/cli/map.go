@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/inventory"
+	"sharevault/internal/placement"
+	"sharevault/internal/provision"
+	"sharevault/internal/rebalance"
+)
+
+func newMapCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "map",
+		Short:   "Show or change the cluster map",
+		Example: "  sharevault map show",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newMapShowCommand(), newMapSetAddressCommand(), newMapSignCommand())
+	return command
+}
+
+func newMapShowCommand() *cobra.Command {
+	var flags clientFlags
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "show",
+		Short:   "Print the latest cluster map that the nodes have",
+		Long:    "Print the latest cluster map that the nodes have. It needs no map service. The output of --json is a map file.",
+		Example: "  sharevault map show\n  sharevault map show --json > latest.json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.LoadClient(flags.getOperatorConfigFile())
+			if err != nil {
+				return err
+			}
+			clusterMap, pool, err := coordinator.OpenPool(settings)
+			if err != nil {
+				return err
+			}
+			defer pool.Close()
+			return printReport(command.OutOrStdout(), isJSON, clusterMap.Get(), formatMap(clusterMap.Get()))
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print the whole map as JSON")
+	return command
+}
+
+func formatMap(clusterMap *placement.Map) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "GROUP\tSITE\tSTATE\tRANGES\tMEMBER 0")
+	for index, count := range clusterMap.CountRanges() {
+		group := &clusterMap.Groups[index]
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", index, clusterMap.Sites[group.Site].Name, cmp.Or(group.State, "active"), count, group.Addresses[0])
+	}
+	_ = table.Flush() // A strings.Builder never fails.
+	fmt.Fprintf(&text, "version %d, %d unfinished moves\n", clusterMap.Version, len(clusterMap.Moves))
+	return text.String()
+}
+
+// publishMap publishes the next version of the map, with the changes of edit.
+func publishMap(command *cobra.Command, flags *clientFlags, edit func(*placement.Map) error) error {
+	return runMapSession(command, flags, func(session *rebalance.Session) error {
+		next, err := session.CreateSuccessor()
+		if err == nil {
+			err = edit(next)
+		}
+		if err == nil {
+			err = session.Publish(command.Context(), next)
+		}
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "published cluster map version %d\n", next.Version)
+		}
+		return err
+	})
+}
+
+func newMapSetAddressCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:   "set-address NODE HOST:PORT",
+		Short: "Change the address of one node",
+		Long: "Publish a cluster map in which NODE has a new address. NODE is GROUP/MEMBER, a node's name or its address.\n" +
+			"Then change the address in the inventory, run `sharevault init`, and start the node there.",
+		Example: "  sharevault map set-address 3/7 10.3.7.2:18201",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := inventory.Address(arguments[1]).Validate(); err != nil {
+				return err
+			}
+			return publishMap(command, &flags, func(next *placement.Map) error {
+				nodes, err := provision.FindNodes(next, arguments[0])
+				if err != nil {
+					return err
+				}
+				if len(nodes) != 1 {
+					return fmt.Errorf("%q names the nodes %v, expected one", arguments[0], nodes)
+				}
+				return next.SetAddress(nodes[0], arguments[1])
+			})
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
+
+func newMapSignCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:   "sign",
+		Short: "Publish the cluster map again under this operator's signature",
+		Long: "Publish the cluster map again under this operator's signature. Run it after the last signer's certificate\n" +
+			"was revoked or its authority replaced: a process with an earlier map accepts only a signature that it trusts.",
+		Example: "  sharevault map sign",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return publishMap(command, &flags, func(*placement.Map) error { return nil })
+		},
+	}
+	flags.addFlags(command)
+	return command
+}

@@ -1,0 +1,112 @@
+package rebalance
+
+import (
+	"fmt"
+	"slices"
+
+	"sharevault/internal/placement"
+)
+
+// Selection names groups, singly or by site.
+type Selection struct {
+	Groups []placement.GroupID
+	Sites  []string
+}
+
+func (s Selection) listGroups(clusterMap *placement.Map) ([]placement.GroupID, error) {
+	groups := slices.Clone(s.Groups)
+	for _, group := range groups {
+		if !clusterMap.HasGroup(group) {
+			return nil, fmt.Errorf("group is %d, expected 0 to %d", group, len(clusterMap.Groups)-1)
+		}
+	}
+	for _, name := range s.Sites {
+		site := slices.IndexFunc(clusterMap.Sites, func(site placement.Site) bool { return site.Name == name })
+		if site < 0 {
+			return nil, fmt.Errorf("the cluster map has no site %q", name)
+		}
+		groups = append(groups, clusterMap.ListSiteGroups(site)...)
+	}
+	return groups, nil
+}
+
+// Change holds the new states of groups. The map records them, so a resumed run needs none.
+type Change struct {
+	// Drained groups give up their data and are then removed. Kept groups stop draining.
+	Drained, Kept Selection
+	// Lost groups are removed at once, and their stripes are rebuilt in other groups.
+	Lost Selection
+}
+
+// applyTo changes next, and refuses a result in which key ranges could not move.
+func (c Change) applyTo(next *placement.Map) error {
+	for _, part := range []struct {
+		selection Selection
+		state     placement.GroupState
+	}{{c.Kept, placement.GroupActive}, {c.Drained, placement.GroupDraining}, {c.Lost, placement.GroupRemoved}} {
+		groups, err := part.selection.listGroups(next)
+		if err != nil {
+			return err
+		}
+		for _, group := range groups {
+			if !next.IsRemoved(group) {
+				next.Groups[group].State = part.state
+			} else if part.state == placement.GroupActive && slices.Contains(part.selection.Groups, group) {
+				return fmt.Errorf("group %d is removed and cannot return; add a new group instead", group)
+			}
+		}
+	}
+	for index := range placement.RangeIndex(len(next.Ranges)) {
+		// Until a move has finished, its new group may lack the votes of the previous one.
+		move, isMoving := next.FindMove(index)
+		var lost []placement.GroupID
+		for stripe, group := range next.Ranges[index] {
+			if next.IsRemoved(group) {
+				lost = append(lost, group)
+			} else if isMoving && stripe == int(move.Stripe) && next.IsRemoved(move.From) {
+				lost = append(lost, move.From)
+			}
+		}
+		if len(lost) > 1 {
+			return fmt.Errorf("key range %d would have lost the groups %v, and so its write quorum; replace the hardware of all but one, and run `sharevault rebuild`", index, lost)
+		}
+	}
+	return next.Validate()
+}
+
+// selectLostMoves returns the moves from removed groups that can start beside the unfinished ones.
+func selectLostMoves(clusterMap *placement.Map, plan []placement.PlannedMove) []placement.PlannedMove {
+	return slices.DeleteFunc(slices.Clone(plan), func(planned placement.PlannedMove) bool {
+		move, isMoving := clusterMap.FindMove(planned.Range)
+		return !clusterMap.IsRemoved(planned.From) || isMoving && int(move.Stripe) != planned.Stripe
+	})
+}
+
+// selectBatch returns up to limit moves of plan, the first of each key range.
+func selectBatch(plan []placement.PlannedMove, limit int) (batch []placement.PlannedMove) {
+	var isUsed [placement.RangeCount]bool
+	for _, planned := range plan {
+		if !isUsed[planned.Range] && len(batch) < limit {
+			isUsed[planned.Range], batch = true, append(batch, planned)
+		}
+	}
+	return batch
+}
+
+func listGroupsInState(clusterMap *placement.Map, state placement.GroupState) (groups []placement.GroupID) {
+	for index, group := range clusterMap.Groups {
+		if group.State == state {
+			groups = append(groups, placement.GroupID(index))
+		}
+	}
+	return groups
+}
+
+func listMembers(groups []placement.GroupID) (nodes []placement.NodeID) {
+	for _, group := range slices.Compact(slices.Sorted(slices.Values(groups))) {
+		for member := range placement.AllMembers.All() {
+			nodes = append(nodes, placement.NodeID{Group: group, Member: member})
+		}
+	}
+	return nodes
+}

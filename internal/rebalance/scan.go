@@ -1,0 +1,175 @@
+package rebalance
+
+import (
+	"errors"
+	"slices"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+// A reply ends with the bucket in which it reaches either limit.
+const (
+	maxEntryCount = 256
+	maxVisitCount = 20_000
+)
+
+// ScanRequest asks a node for the keys that are not in their primary groups.
+type ScanRequest struct {
+	// Ranges is in ascending order. If it is empty, the reply only describes the node.
+	Ranges      []placement.RangeIndex
+	FirstBucket uint32
+	// IsExhaustive makes the node report every such key. Otherwise one node reports each.
+	IsExhaustive bool
+	// ListsTransits adds the keys in transit to the entries.
+	ListsTransits bool
+}
+
+// GetType implements [protocol.Request].
+func (*ScanRequest) GetType() protocol.Type { return protocol.TypeScanMoves }
+
+// Code implements [codec.Message].
+func (m *ScanRequest) Code(c *codec.Codec) {
+	codec.List(c, &m.Ranges, func(index *placement.RangeIndex, c *codec.Codec) { codec.Index(c, index, placement.RangeCount) })
+	c.Require(len(m.Ranges) <= placement.RangeCount)
+	codec.Index(c, &m.FirstBucket, replica.BucketCount)
+	c.Bool(&m.IsExhaustive)
+	c.Bool(&m.ListsTransits)
+}
+
+// Entry is a key that needs a ballot.
+type Entry struct {
+	Path  string
+	Value register.Value
+	// ItemSize is 0 if the node has no item of the value.
+	ItemSize uint32
+}
+
+// Code implements [codec.Message].
+func (e *Entry) Code(c *codec.Codec) {
+	c.String(&e.Path)
+	e.Value.Code(c)
+	codec.Uint(c, &e.ItemSize)
+}
+
+// ScanReply is one page of a scan.
+type ScanReply struct {
+	MapVersion, InheritedVersion uint64
+	// ItemCount counts all items of the node.
+	ItemCount uint64
+	Entries   []Entry
+	// TransitCount counts the keys with a stripe that its holder has yet to copy.
+	TransitCount uint32
+	// NextBucket is the FirstBucket of the next page, or 0 after the last.
+	NextBucket uint32
+}
+
+// Code implements [codec.Message].
+func (m *ScanReply) Code(c *codec.Codec) {
+	codec.Uint(c, &m.MapVersion)
+	codec.Uint(c, &m.InheritedVersion)
+	codec.Uint(c, &m.ItemCount)
+	codec.List(c, &m.Entries, (*Entry).Code)
+	codec.Uint(c, &m.TransitCount)
+	codec.Index(c, &m.NextBucket, replica.BucketCount)
+}
+
+var errNotReady = errors.New("node is catching up")
+
+// HandleScan answers request from the records of a node that stores itemCount items. The
+// caller checks that an operator sent it.
+func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (*ScanReply, error) {
+	if !records.IsReady() {
+		return nil, errNotReady
+	}
+	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
+	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}
+	visitCount := 0
+	for _, index := range request.Ranges {
+		first := uint32(index) * replica.BucketsPerRange
+		for bucket := max(first, request.FirstBucket); bucket < first+replica.BucketsPerRange; bucket++ {
+			if len(s.reply.Entries) >= maxEntryCount || visitCount >= maxVisitCount {
+				s.reply.NextBucket = bucket
+				return &s.reply, nil
+			}
+			for _, key := range records.ListKeys(replica.Bucket(bucket)) {
+				if !request.IsExhaustive && placement.GetPositions(key, records.Self.Group)[0] != records.Self.Member {
+					continue
+				}
+				if visitCount++; !s.scanKey(key) {
+					return nil, errNotReady
+				}
+			}
+		}
+	}
+	return &s.reply, nil
+}
+
+type scanner struct {
+	records    *replica.Replica
+	clusterMap *placement.Map
+	request    *ScanRequest
+	reply      ScanReply
+}
+
+// scanKey returns false if the record is unreadable, which stops the node.
+func (s *scanner) scanKey(key placement.KeyID) bool {
+	record, err := s.records.GetRecord(key)
+	for _, value := range []*register.Value{&record.GetLatest().State.Value, &record.Committed.State.Value} {
+		// A group that has left the range keeps records that nobody updates.
+		if !value.HasSecret() || !s.clusterMap.KeepsRange(s.records.Self.Group, key.GetRange()) && !value.Locations.NamesGroup(s.records.Self.Group) {
+			continue
+		}
+		step, command := register.PlanMove(s.clusterMap, key, value)
+		stripe, isInTransit := int(command.Stripe), false
+		if step == register.MoveNone {
+			if stripe = s.findTransit(key, value); stripe < 0 {
+				continue
+			}
+			isInTransit = true
+		}
+		if !s.request.IsExhaustive && s.getReporter(key, value, stripe) != s.records.Self.Group {
+			break
+		}
+		if isInTransit {
+			s.reply.TransitCount++
+		}
+		if !isInTransit || s.request.ListsTransits {
+			s.addEntry(key, record.Path, value)
+		}
+		break
+	}
+	return err == nil
+}
+
+// findTransit returns a stripe that a source of a move or a draining group has yet to copy, or -1.
+func (s *scanner) findTransit(key placement.KeyID, value *register.Value) int {
+	move, isMoving := s.clusterMap.FindMove(key.GetRange())
+	return slices.IndexFunc(value.Locations[:], func(location register.StripeLocation) bool {
+		if !location.IsHandedOff || !s.clusterMap.HasGroup(location.HandoffGroup) || !s.clusterMap.HasGroup(location.PrimaryGroup) {
+			return false
+		}
+		isLeaving := isMoving && move.From == location.HandoffGroup || s.clusterMap.Groups[location.HandoffGroup].State == placement.GroupDraining
+		return isLeaving && !s.clusterMap.IsRemoved(location.PrimaryGroup)
+	})
+}
+
+// getReporter prefers the holder of stripe, which knows the size of its items.
+func (s *scanner) getReporter(key placement.KeyID, value *register.Value, stripe int) placement.GroupID {
+	if holder := value.Locations[stripe].GetHolder(); !s.clusterMap.IsRemoved(holder) && s.clusterMap.KeepsRange(holder, key.GetRange()) {
+		return holder
+	}
+	return s.clusterMap.GetPrimaries(key)[(stripe+1)%placement.StripeCount]
+}
+
+func (s *scanner) addEntry(key placement.KeyID, path string, value *register.Value) {
+	entry := Entry{Path: path, Value: *value}
+	if item, isPresent := s.records.GetItem(key, value.WriteID); isPresent {
+		entry.ItemSize = uint32(len(item.Data))
+		clear(item.Data)
+	}
+	s.reply.Entries = append(s.reply.Entries, entry)
+}

@@ -1,0 +1,229 @@
+package rebalance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/refresh"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+	"sharevault/internal/transport"
+)
+
+const (
+	// maxConcurrentKeyCount bounds the ballots in progress.
+	maxConcurrentKeyCount = 128
+	// maxStepCount bounds the ballots for one key in one pass.
+	maxStepCount  = 8
+	ballotTimeout = 5 * time.Second
+	// transitTimeout is how long copies may make no progress before their holders are reminded.
+	transitTimeout = 5 * time.Second
+	// refreshItemCount is the number of items whose size a refresh sends: 28 deltas, twice.
+	refreshItemCount = 2 * placement.StripeCount * placement.SlotsPerStripe
+)
+
+var errBallotFailed = errors.New("no write quorum accepted the move of a secret")
+
+// pass is one scan of some key ranges, with a ballot for each key that it finds.
+type pass struct {
+	*runner
+	request ScanRequest
+	keys    errgroup.Group
+	// started holds the paths of an exhaustive pass, in which many nodes report each.
+	started    sync.Map
+	entryCount atomic.Int64
+	// itemSize is the last one that a node reported, and stands in for an unknown one.
+	itemSize atomic.Uint32
+}
+
+// moveSecrets returns once an exhaustive scan of ranges finds nothing misplaced or in transit.
+func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex) error {
+	r.setPhase(PhaseMoving)
+	request, previousCount, changedAt := ScanRequest{Ranges: ranges}, 0, time.Now()
+	return r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
+		if remainingCount = r.runPass(ctx, request); remainingCount == 0 && !request.IsExhaustive {
+			request.IsExhaustive = true
+			remainingCount = r.runPass(ctx, request)
+		}
+		if remainingCount != previousCount || request.ListsTransits {
+			previousCount, changedAt = remainingCount, time.Now()
+		}
+		// A holder that missed the commit notice of a move does not know that it must copy.
+		request.ListsTransits = time.Since(changedAt) > transitTimeout
+		r.updateReport(func(report *Report) { report.PendingKeyCount = remainingCount })
+		return remainingCount, nil
+	})
+}
+
+// runPass returns the number of keys that were not in place, or at least 1 if too few nodes answered.
+func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
+	p := &pass{runner: r, request: request}
+	p.keys.SetLimit(maxConcurrentKeyCount)
+	var groups []placement.GroupID
+	for group := range placement.GroupID(len(r.current.Groups)) {
+		for _, index := range request.Ranges {
+			isDraining := r.current.Groups[group].State == placement.GroupDraining
+			if !r.current.IsRemoved(group) && (isDraining || r.current.KeepsRange(group, index)) {
+				groups = append(groups, group)
+				break
+			}
+		}
+	}
+	answerCounts, transitCounts := make([]atomic.Int32, len(r.current.Groups)), make([]atomic.Int64, len(r.current.Groups))
+	r.callNodes(listMembers(groups), func(node placement.NodeID) {
+		if transitCount, err := p.scanNode(ctx, node); err == nil {
+			answerCounts[node.Group].Add(1)
+			transitCounts[node.Group].Add(transitCount)
+		}
+	})
+	_ = p.keys.Wait() // No task returns an error.
+	var transitCount int64
+	for group := range transitCounts {
+		if count := transitCounts[group].Load(); request.IsExhaustive {
+			// Each member of each group has counted the same keys.
+			transitCount = max(transitCount, (count+placement.GroupSize-1)/placement.GroupSize)
+		} else {
+			transitCount += count
+		}
+	}
+	remainingCount := int(p.entryCount.Load() + transitCount)
+	for _, index := range request.Ranges {
+		groupCount := 0
+		for _, group := range r.current.Ranges[index] {
+			if answerCounts[group].Load() >= placement.MinActiveMemberCount {
+				groupCount++
+			}
+		}
+		if groupCount < placement.WriteGroupCount {
+			r.recordFailure(fmt.Errorf("only %d of the primary groups %v of key range %d answer", groupCount, r.current.Ranges[index], index))
+			return max(remainingCount, 1)
+		}
+	}
+	return remainingCount
+}
+
+func (p *pass) scanNode(ctx context.Context, node placement.NodeID) (transitCount int64, err error) {
+	for request := p.request; ; {
+		reply, err := p.callScan(ctx, node, &request)
+		if err != nil {
+			return 0, err
+		}
+		transitCount += int64(reply.TransitCount)
+		for _, entry := range reply.Entries {
+			p.startKey(ctx, entry)
+		}
+		if reply.NextBucket <= request.FirstBucket {
+			return transitCount, nil
+		}
+		request.FirstBucket = reply.NextBucket
+	}
+}
+
+func (p *pass) startKey(ctx context.Context, entry Entry) {
+	itemSize := min(cmp.Or(entry.ItemSize, p.itemSize.Load()), sharing.MaxItemSize)
+	p.itemSize.Store(itemSize)
+	if p.request.IsExhaustive {
+		if _, isStarted := p.started.LoadOrStore(entry.Path, nil); isStarted {
+			return
+		}
+	}
+	p.entryCount.Add(1)
+	p.keys.Go(func() error {
+		if err := p.moveKey(ctx, entry.Path, entry.Value, int(itemSize)); err != nil && ctx.Err() == nil {
+			p.recordFailure(err)
+		}
+		return nil
+	})
+}
+
+// moveKey starts the moves that path needs. value may be stale, and a ballot then shows the present one.
+func (r *runner) moveKey(ctx context.Context, path string, value register.Value, itemSize int) error {
+	key, isChosen := r.current.HashPath(path), false
+	var floor register.Timestamp
+	for range maxStepCount {
+		step, command := register.PlanMove(r.current, key, &value)
+		byteCount := 0
+		switch {
+		case step == register.MoveByCommand:
+			if command.Target.IsHandedOff {
+				byteCount = placement.SlotsPerStripe * itemSize
+			}
+		case isChosen && step != register.MoveAfterRefresh:
+			return nil
+		case step == register.MoveAfterRefresh:
+			if err := r.refreshKey(ctx, path, &value, itemSize); err != nil {
+				return err
+			}
+			fallthrough
+		default:
+			command = register.Command{Kind: register.CommandFence}
+		}
+		if err := r.limiter.WaitN(ctx, byteCount); err != nil {
+			return err
+		}
+		result := r.proposeCommand(ctx, path, floor, command, &value)
+		if floor, isChosen = result.HighestFloor.Time, result.IsChosen; !isChosen && !result.IsPreempted {
+			break
+		}
+		if !isChosen {
+			continue
+		}
+		value = result.Proposal.State.Value
+		if command.Kind == register.CommandMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
+			r.updateReport(func(report *Report) {
+				report.MovedStripeCount++
+				report.MovedBytes += int64(byteCount)
+			})
+		}
+	}
+	return errBallotFailed
+}
+
+func (r *runner) refreshKey(ctx context.Context, path string, value *register.Value, itemSize int) error {
+	if err := r.limiter.WaitN(ctx, refreshItemCount*itemSize); err != nil {
+		return err
+	}
+	outcome, err := refresh.NewSession(r.coordinator).RefreshPath(ctx, refresh.Target{Path: path, WriteID: value.WriteID, IsBeforeMove: true})
+	if outcome == refresh.OutcomeRefreshed {
+		r.updateReport(func(report *Report) { report.RefreshedSecretCount++ })
+	}
+	return err
+}
+
+// proposeCommand runs one ballot. It also announces the result to the groups that may know
+// no later value than reported, and that the proposer does not inform.
+func (r *runner) proposeCommand(ctx context.Context, path string, floor register.Timestamp, command register.Command, reported *register.Value) *register.ProposerResult {
+	ctx, cancel := context.WithTimeout(ctx, ballotTimeout)
+	defer cancel()
+	result := r.coordinator.Propose(ctx, path, floor, func() []register.Command { return []register.Command{command} })
+	if !result.IsChosen {
+		return result
+	}
+	key, state := r.current.HashPath(path), &result.Proposal.State
+	primaries := r.current.GetPrimaries(key)
+	var groups []placement.GroupID
+	if move, isMoving := r.current.FindMove(key.GetRange()); isMoving && !state.Locations.NamesGroup(move.From) {
+		groups = append(groups, move.From)
+	}
+	for group := range reported.AllOtherGroups(primaries) {
+		if !state.Locations.NamesGroup(group) {
+			groups = append(groups, group)
+		}
+	}
+	notice := &register.CommitNotice{Path: path, Ballot: result.Proposal.Ballot, State: state}
+	for _, node := range listMembers(groups) {
+		if r.current.HasGroup(node.Group) && !r.current.IsRemoved(node.Group) {
+			r.maps.Pool.Notify(node, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+		}
+	}
+	return result
+}

@@ -1,0 +1,175 @@
+// Package rebalance changes the cluster map and moves data to match it.
+//
+// A [Session] publishes versions of the map. [Run] moves key ranges in batches: it
+// publishes their new primary groups, waits until those have inherited the votes, and
+// starts the move of each secret. All its state is in the map and the registers, so
+// another run resumes an interrupted one. docs/map-changes.md describes the protocol.
+package rebalance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/identity"
+	"sharevault/internal/mapservice"
+	"sharevault/internal/mapsync"
+	"sharevault/internal/placement"
+)
+
+const (
+	// serviceTimeout bounds a call to the map service, which may be electing a leader.
+	serviceTimeout = 30 * time.Second
+	// maxConcurrentNodeCount bounds the nodes that a session calls at once.
+	maxConcurrentNodeCount = 1024
+)
+
+// ErrConcurrentChange reports that another operator published a map.
+var ErrConcurrentChange = errors.New("another command has changed the cluster map; run this one again once that has finished")
+
+// MapService orders the versions of the map. [mapservice.Client] implements it.
+type MapService interface {
+	Get(ctx context.Context) (version uint64, document []byte, err error)
+	CompareAndSet(ctx context.Context, expectedVersion uint64, document []byte) error
+}
+
+// Session is an operator's connection to a cluster and its map service.
+type Session struct {
+	settings    *config.Client
+	service     MapService
+	coordinator *coordinator.Coordinator
+	maps        *mapsync.Exchanger
+	// serviceVersion counts the service's documents. It is below the map's version
+	// after the service was formed anew.
+	serviceVersion uint64
+	current        *placement.Map
+}
+
+// OpenSession finds the latest map, in the map service or on the nodes. settings must name
+// an operator certificate. A nil service selects the servers of settings.
+func OpenSession(ctx context.Context, settings *config.Client, service MapService) (*Session, error) {
+	opened, err := coordinator.Open(settings)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{settings: settings, service: service, coordinator: opened, maps: opened.GetExchanger()}
+	if service == nil {
+		s.service = mapservice.NewClient(s.maps.Credentials, settings.MapServiceAddresses)
+	}
+	if err := s.loadLatestMap(ctx); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// Close closes all connections.
+func (s *Session) Close() error { return s.coordinator.Close() }
+
+// GetMap returns the latest map that the session has loaded or published.
+func (s *Session) GetMap() *placement.Map { return s.current }
+
+func (s *Session) loadLatestMap(ctx context.Context) error {
+	if peer := s.maps.Credentials.GetPeer(); peer.Role != identity.RoleOperator {
+		return fmt.Errorf("certificate %s names %v, expected the role %v", s.settings.TLS.CertificateFile, peer, identity.RoleOperator)
+	}
+	serviceContext, cancel := context.WithTimeout(ctx, serviceTimeout)
+	defer cancel()
+	var document []byte
+	var err error
+	if s.serviceVersion, document, err = s.service.Get(serviceContext); err != nil {
+		return fmt.Errorf("read the cluster map: %w", err)
+	}
+	s.coordinator.FetchLatestMap(ctx)
+	if s.serviceVersion == 0 {
+		// A service that was formed anew has no say, so ask every node.
+		s.callNodes(slices.Collect(s.maps.Map.AllNodes()), func(node placement.NodeID) { _ = s.maps.ExchangeMap(ctx, node) })
+	} else if stored, err := config.DecodeMap(document); err != nil || stored.Version > s.maps.Map.Get().Version {
+		if err := s.maps.InstallDocument(document); err != nil {
+			return fmt.Errorf("the map service has an unusable cluster map: %w", err)
+		}
+	}
+	s.current = s.maps.Map.Get()
+	return nil
+}
+
+func (s *Session) callNodes(nodes []placement.NodeID, call func(placement.NodeID)) {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentNodeCount)
+	for _, node := range nodes {
+		calls.Go(func() error {
+			call(node)
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+}
+
+// CreateSuccessor returns a modifiable next version of the map. It has the groups that
+// `sharevault init` has added to the map file.
+func (s *Session) CreateSuccessor() (*placement.Map, error) {
+	next := s.current.CreateSuccessor()
+	local, err := config.LoadMapWithAdditions(s.settings.MapFile)
+	if err != nil || local.Published == nil {
+		return next, err
+	}
+	for index := local.Published.SiteCount; index < len(local.Sites); index++ {
+		if index == len(next.Sites) {
+			next.Sites = append(next.Sites, local.Sites[index])
+		} else if index > len(next.Sites) || next.Sites[index] != local.Sites[index] {
+			return nil, fmt.Errorf("%s adds site %q with index %d, which the cluster has given to another site", s.settings.MapFile, local.Sites[index].Name, index)
+		}
+	}
+	for index := local.Published.GroupCount; index < len(local.Groups); index++ {
+		if index == len(next.Groups) {
+			next.Groups = append(next.Groups, local.Groups[index])
+		} else if index > len(next.Groups) || next.Groups[index].Addresses != local.Groups[index].Addresses {
+			return nil, fmt.Errorf("%s adds group %d, but the cluster has another group with that index", s.settings.MapFile, index)
+		}
+	}
+	return next, nil
+}
+
+// Publish signs next, a result of [Session.CreateSuccessor], and stores it in the map
+// service. Only then does it send it to the nodes and write it to the map file.
+func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
+	if s.maps.Map.Get() != s.current {
+		return ErrConcurrentChange
+	}
+	mapsync.SignMap(s.maps.Credentials, next)
+	document := mapsync.EncodeMap(next)
+	if _, err := config.DecodeMap(document); err != nil {
+		return err
+	}
+	serviceContext, cancel := context.WithTimeout(ctx, serviceTimeout)
+	defer cancel()
+	switch err := s.service.CompareAndSet(serviceContext, s.serviceVersion, document); {
+	case errors.Is(err, mapservice.ErrConflict):
+		return ErrConcurrentChange
+	case err != nil:
+		return fmt.Errorf("store cluster map version %d: %w", next.Version, err)
+	}
+	s.serviceVersion++
+	if err := s.maps.InstallDocument(document); err != nil {
+		return err
+	}
+	previous := s.current
+	if s.current = s.maps.Map.Get(); s.current.Version != next.Version {
+		return ErrConcurrentChange
+	}
+	s.distributeMap(ctx, previous)
+	return config.SaveMap(s.settings.MapFile, s.current)
+}
+
+// distributeMap sends the map to its nodes and those of previous. The others get it from their peers.
+func (s *Session) distributeMap(ctx context.Context, previous *placement.Map) {
+	nodes := slices.DeleteFunc(slices.Collect(s.current.AllNodesWithRemoved()), func(node placement.NodeID) bool {
+		return previous.HasGroup(node.Group) && previous.IsRemoved(node.Group) || !s.maps.Pool.GetPeerState(node).IsReachable
+	})
+	s.callNodes(nodes, func(node placement.NodeID) { _, _ = s.maps.SendOffer(ctx, node, 0) })
+}

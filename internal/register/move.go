@@ -1,0 +1,90 @@
+package register
+
+import "sharevault/internal/placement"
+
+// MoveStep is what a value needs next to be in the primary groups of a cluster map.
+type MoveStep uint8
+
+const (
+	// MoveNone means that each stripe is in its primary group, or on its way there.
+	MoveNone MoveStep = iota
+	// MoveByCommand means that a [CommandMove] can start a move.
+	MoveByCommand
+	// MoveAfterRefresh means that a target site may have received items of the write
+	// before. A refresh gives the value items that it has not seen.
+	MoveAfterRefresh
+	// MoveAfterReturn means that a target site still holds another stripe.
+	MoveAfterReturn
+)
+
+// PlanMove returns the next step for value, a state of key. With [MoveByCommand] it
+// returns the command, and otherwise only sets the command's Stripe.
+//
+// The command records the target before any item is sent there. A move then is a
+// handoff: the holder returns the stripe to its new primary group. A stripe whose holder
+// is removed is left to a rebuild.
+func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (step MoveStep, command Command) {
+	if !value.HasSecret() || !value.Locations.areInMap(clusterMap) {
+		return MoveNone, command
+	}
+	for stripe, target := range clusterMap.GetPrimaries(key) {
+		location, stripeStep := value.Locations.planStripe(clusterMap, stripe, target)
+		if stripeStep == MoveByCommand {
+			return stripeStep, Command{Kind: CommandMove, WriteID: value.WriteID, Locations: value.Locations, Stripe: uint8(stripe), Target: location}
+		}
+		if stripeStep > step {
+			step, command.Stripe = stripeStep, uint8(stripe)
+		}
+	}
+	return step, command
+}
+
+func (l *Locations) areInMap(clusterMap *placement.Map) bool {
+	for stripe := range l {
+		if !clusterMap.HasGroup(l[stripe].PrimaryGroup) || !clusterMap.HasGroup(l[stripe].GetHolder()) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Locations) planStripe(clusterMap *placement.Map, stripe int, target placement.GroupID) (StripeLocation, MoveStep) {
+	location := l[stripe]
+	if location.PrimaryGroup == target && location.IsHandedOff && clusterMap.IsRemoved(location.HandoffGroup) {
+		location.endHandoff()
+		return location, MoveByCommand
+	}
+	if location.PrimaryGroup == target || clusterMap.IsRemoved(target) {
+		return location, MoveNone
+	}
+	moved := StripeLocation{PrimaryGroup: target, OtherSites: location.OtherSites.Add(clusterMap.GetSite(location.PrimaryGroup))}
+	spares := location.PrimarySpares
+	if location.IsHandedOff {
+		spares = location.HandoffSpares
+	}
+	holder := location.GetHolder()
+	if holder == target {
+		moved.PrimarySpares = spares
+		return moved, MoveByCommand
+	}
+	if !clusterMap.IsRemoved(holder) {
+		moved.IsHandedOff, moved.HandoffGroup, moved.HandoffSpares = true, holder, spares
+	}
+	return moved, l.checkSite(clusterMap, stripe, clusterMap.GetSite(target))
+}
+
+// checkSite permits a site that has received no other stripe, and this one only in its
+// present primary group. A group that had it earlier has forgotten the slots of its spares.
+func (l *Locations) checkSite(clusterMap *placement.Map, stripe, site int) MoveStep {
+	step := MoveByCommand
+	for other := range l {
+		location := &l[other]
+		switch {
+		case other != stripe && clusterMap.GetSite(location.GetHolder()) == site && !clusterMap.IsRemoved(location.GetHolder()):
+			return MoveAfterReturn
+		case location.OtherSites.Contains(site), other != stripe && clusterMap.GetSite(location.PrimaryGroup) == site:
+			step = MoveAfterRefresh
+		}
+	}
+	return step
+}
