@@ -23,6 +23,7 @@ const (
 	loadStream
 	diskStream
 	refreshStream
+	changeStream
 )
 
 const healthPollInterval = 250 * time.Millisecond
@@ -43,6 +44,9 @@ type Options struct {
 	// RefreshRate is the arrival rate of refreshes per second. Unless it is 0, Refresher must be set.
 	RefreshRate float64
 	Refresher   Refresher
+	// ChangeKinds selects the operator's tasks. Unless it is empty, Operator must be set.
+	ChangeKinds []ChangeKind
+	Operator    Operator
 	// CheckHealth returns nil if every node is caught up and every stripe is whole.
 	CheckHealth func(context.Context) error
 	// HealthTimeout bounds each wait for a healthy cluster.
@@ -68,6 +72,11 @@ func (o *Options) Validate() error {
 	case len(o.FaultKinds) == 0:
 		return fmt.Errorf("no fault kind is selected, expected some of %v", AllFaultKinds)
 	}
+	for _, kind := range o.ChangeKinds {
+		if !slices.Contains(AllChangeKinds, kind) || kind == Drain && !slices.Contains(o.ChangeKinds, Grow) {
+			return fmt.Errorf("change kind is %q, expected one of %v, and %s only with %s", kind, AllChangeKinds, Drain, Grow)
+		}
+	}
 	for _, kind := range o.FaultKinds {
 		if !slices.Contains(AllFaultKinds, kind) {
 			return fmt.Errorf("unknown fault kind %q, expected one of %v", kind, AllFaultKinds)
@@ -82,6 +91,8 @@ type runner struct {
 	injector   injector
 	load       *load
 	report     *Report
+	// roundMutex keeps a round of faults and the replacement of a site apart.
+	roundMutex sync.Mutex
 }
 
 // Run executes a campaign with one store per site of clusterMap. It reverts its
@@ -119,11 +130,13 @@ func Run(ctx context.Context, cluster Cluster, clusterMap *placement.Map, siteSt
 }
 
 func (r *runner) runFaultsUnderLoad(ctx context.Context) error {
-	r.load.availability.Store(newAvailability(r.clusterMap, nil))
+	r.setFaults(nil)
 	loadContext, stopLoad := context.WithTimeout(ctx, r.options.Duration)
 	var loadTask sync.WaitGroup
 	loadTask.Go(func() { r.load.generateLoad(loadContext) })
 	loadTask.Go(func() { r.report.Refreshes = r.load.generateRefreshes(loadContext) })
+	var changeError error
+	loadTask.Go(func() { changeError = r.runChanges(ctx, loadContext) })
 	plan := newPlanner(r.clusterMap, r.options)
 	var err error
 	for next := plan.drawRound(); err == nil && workload.Sleep(loadContext, next.recoveryDuration) == nil; next = plan.drawRound() {
@@ -134,7 +147,16 @@ func (r *runner) runFaultsUnderLoad(ctx context.Context) error {
 	loadTask.Wait()
 	r.report.Counts = r.load.counters.getCounts()
 	r.report.SuccessRatio = r.report.GetSuccessRatio()
-	return err
+	return errors.Join(err, changeError)
+}
+
+// setFaults tells the load which requests have their quorums.
+func (r *runner) setFaults(faults []Fault) {
+	current := newAvailability(r.clusterMap, faults)
+	if r.options.Operator != nil {
+		current.getMap = r.options.Operator.GetMap
+	}
+	r.load.availability.Store(current)
 }
 
 // runRound returns early, without an error, if ctx ends.
@@ -144,6 +166,8 @@ func (r *runner) runRound(ctx context.Context, next round) error {
 			return err
 		}
 	}
+	r.roundMutex.Lock()
+	defer r.roundMutex.Unlock()
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -151,7 +175,7 @@ func (r *runner) runRound(ctx context.Context, next round) error {
 	r.options.Logger.Info("injecting", "second", math.Round(startSeconds), "faults", fmt.Sprint(next.faults),
 		"hold", next.holdDuration.Round(time.Millisecond), "operations", counts.OperationCount,
 		"failed_with_quorum", counts.QuorumCount-counts.QuorumAnsweredCount)
-	r.load.availability.Store(newAvailability(r.clusterMap, next.faults))
+	r.setFaults(next.faults)
 	var injected []Fault
 	var err error
 	for _, fault := range next.faults {
@@ -163,26 +187,30 @@ func (r *runner) runRound(ctx context.Context, next round) error {
 	}
 	if err == nil {
 		// A restart has ended as soon as it is injected.
-		r.load.availability.Store(newAvailability(r.clusterMap, slices.DeleteFunc(slices.Clone(injected), func(fault Fault) bool { return fault.Kind == Restart })))
+		r.setFaults(slices.DeleteFunc(slices.Clone(injected), func(fault Fault) bool { return fault.Kind == Restart }))
 		// The end of ctx only shortens the round.
 		_ = workload.Sleep(ctx, next.holdDuration)
 	}
 	err = errors.Join(err, r.injector.revertFaults(injected))
-	r.load.availability.Store(newAvailability(r.clusterMap, nil))
+	r.setFaults(nil)
 	r.report.FaultCount += len(injected)
 	r.report.Rounds = append(r.report.Rounds, RoundReport{StartSeconds: startSeconds, EndSeconds: time.Since(r.load.startedAt).Seconds(), Faults: injected})
 	return err
 }
 
 func (r *runner) waitUntilHealthy(ctx context.Context) error {
-	r.options.Logger.Info("waiting for a healthy cluster")
+	return r.waitUntil(ctx, "healthy", r.options.CheckHealth)
+}
+
+func (r *runner) waitUntil(ctx context.Context, state string, check func(context.Context) error) error {
+	r.options.Logger.Info("waiting for a " + state + " cluster")
 	for deadline := time.Now().Add(r.options.HealthTimeout); ; {
-		err := r.options.CheckHealth(ctx)
+		err := check(ctx)
 		if err == nil {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("cluster is not healthy after %v: %w", r.options.HealthTimeout, err)
+			return fmt.Errorf("cluster is not %s after %v: %w", state, r.options.HealthTimeout, err)
 		}
 		if err := workload.Sleep(ctx, healthPollInterval); err != nil {
 			return err

@@ -50,7 +50,7 @@ func (p *planner) drawRound() round {
 	}
 	next := round{holdDuration: drawDuration(0.6), recoveryDuration: drawDuration(0.4)}
 	affected, destroyedInRound := memberSets{}, memberSets{}
-	site := p.random.IntN(len(p.clusterMap.Sites))
+	site := p.drawSite()
 	for range 1 + p.random.IntN(maxRoundFaultCount) {
 		fault := p.drawFault(site)
 		if slices.ContainsFunc(fault.nodes, func(node placement.NodeID) bool { return affected[node.Group].Contains(node.Member) }) {
@@ -67,10 +67,19 @@ func (p *planner) drawRound() round {
 		next.faults = append(next.faults, fault)
 		// Faults in one site overlap in its groups' epochs and repairs.
 		if p.random.IntN(3) > 0 {
-			site = p.random.IntN(len(p.clusterMap.Sites))
+			site = p.drawSite()
 		}
 	}
 	return next
+}
+
+// drawSite returns a site with an active group.
+func (p *planner) drawSite() int {
+	for {
+		if site := p.random.IntN(len(p.clusterMap.Sites)); p.clusterMap.CountActiveGroups(site) > 0 {
+			return site
+		}
+	}
 }
 
 // A fault destroys at most one member per group, so a round stays in the model.
@@ -78,7 +87,11 @@ const _ = uint(maxDestroyedMemberCount - maxRoundFaultCount)
 
 func (p *planner) drawFault(site int) Fault {
 	kind := p.kinds[p.random.IntN(len(p.kinds))]
-	groupIndex := p.random.IntN(len(p.clusterMap.ListSiteGroups(site)))
+	groups := p.clusterMap.ListSiteGroups(site)
+	groupIndex := p.random.IntN(len(groups))
+	for p.clusterMap.IsRemoved(groups[groupIndex]) {
+		groupIndex = (groupIndex + 1) % len(groups)
+	}
 	racks, scope := p.random.Perm(placement.GroupSize), p.random.IntN(4)
 	switch {
 	case scope == 0 || kind == Rollback || kind == Corrupt:

@@ -1,6 +1,8 @@
 package campaign
 
 import (
+	"slices"
+
 	"sharevault/internal/placement"
 )
 
@@ -12,7 +14,10 @@ const (
 // availability tells which requests have their quorums under a set of faults. It
 // counts only groups that can hold an active epoch.
 type availability struct {
-	clusterMap      *placement.Map
+	// getMap returns the latest map, which may have more groups than the faults know.
+	getMap func() *placement.Map
+	// firstGroups holds the first group of each site, whose faults a later group shares.
+	firstGroups     map[int]placement.GroupID
 	isGroupActive   []bool
 	isSiteIsolated  []bool
 	activeSiteCount int
@@ -20,7 +25,8 @@ type availability struct {
 
 func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 	a := &availability{
-		clusterMap:     clusterMap,
+		getMap:         func() *placement.Map { return clusterMap },
+		firstGroups:    map[int]placement.GroupID{},
 		isGroupActive:  make([]bool, len(clusterMap.Groups)),
 		isSiteIsolated: make([]bool, len(clusterMap.Sites)),
 	}
@@ -35,7 +41,11 @@ func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 		}
 	}
 	activeSites := map[int]bool{}
-	for index, group := range clusterMap.Groups {
+	for index, group := range slices.Backward(clusterMap.Groups) {
+		if group.State == placement.GroupRemoved {
+			continue
+		}
+		a.firstGroups[group.Site] = placement.GroupID(index)
 		if placement.GroupSize-unavailable[placement.GroupID(index)].Count() >= placement.MinActiveMemberCount {
 			a.isGroupActive[index], activeSites[group.Site] = true, true
 		}
@@ -45,8 +55,11 @@ func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 }
 
 func (a *availability) hasQuorum(clientSite int, path string, isWrite bool) bool {
-	activeCount := 0
-	for _, group := range a.clusterMap.GetPrimaries(a.clusterMap.HashPath(path)) {
+	activeCount, clusterMap := 0, a.getMap()
+	for _, group := range clusterMap.GetPrimaries(clusterMap.HashPath(path)) {
+		if int(group) >= len(a.isGroupActive) {
+			group = a.firstGroups[clusterMap.GetSite(group)]
+		}
 		if a.isGroupActive[group] {
 			activeCount++
 		}

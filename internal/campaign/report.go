@@ -74,16 +74,17 @@ type Report struct {
 	FormatVersion int    `json:"format_version"`
 	Seed          uint64 `json:"seed"`
 	Counts
-	Refreshes       RefreshCounts `json:"refreshes"`
-	SuccessRatio    float64       `json:"success_ratio"`
-	MinSuccessRatio float64       `json:"min_success_ratio"`
-	LoadSeconds     float64       `json:"load_seconds"`
-	CheckSeconds    float64       `json:"check_seconds"`
-	FaultCount      int           `json:"fault_count"`
-	Rounds          []RoundReport `json:"rounds"`
-	KeyCount        int           `json:"keys"`
-	UnreadableCount int           `json:"unreadable_keys"`
-	Violations      []Violation   `json:"violations"`
+	Refreshes       RefreshCounts  `json:"refreshes"`
+	Changes         []ChangeReport `json:"changes"`
+	SuccessRatio    float64        `json:"success_ratio"`
+	MinSuccessRatio float64        `json:"min_success_ratio"`
+	LoadSeconds     float64        `json:"load_seconds"`
+	CheckSeconds    float64        `json:"check_seconds"`
+	FaultCount      int            `json:"fault_count"`
+	Rounds          []RoundReport  `json:"rounds"`
+	KeyCount        int            `json:"keys"`
+	UnreadableCount int            `json:"unreadable_keys"`
+	Violations      []Violation    `json:"violations"`
 	// ClusterError tells why the faults ended early or the cluster ended unhealthy.
 	ClusterError string `json:"cluster_error,omitempty"`
 }
@@ -115,6 +116,9 @@ func (r *Report) FormatText() string {
 	fmt.Fprintf(&text, "answered while quorums existed: %d of %d (%.3f%%)\n", r.QuorumAnsweredCount, r.QuorumCount, 100*r.SuccessRatio)
 	if refreshes := r.Refreshes; refreshes != (RefreshCounts{}) {
 		fmt.Fprintf(&text, "refreshes: %d (%d superseded or without a secret, %d failed)\n", refreshes.RefreshedCount, refreshes.SkippedCount, refreshes.FailedCount)
+	}
+	for _, change := range r.Changes {
+		fmt.Fprintf(&text, "%s in site %d: %.0f to %.0f s, resumed %d times\n", change.Kind, change.Site, change.StartSeconds, change.EndSeconds, change.InterruptionCount)
 	}
 	fmt.Fprintf(&text, "final read: %d of %d keys\n", r.KeyCount-r.UnreadableCount, r.KeyCount)
 	fmt.Fprintf(&text, "linearizable histories: %d of %d, checked in %.1f s\n", r.KeyCount-len(r.Violations), r.KeyCount, r.CheckSeconds)

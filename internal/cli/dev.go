@@ -48,6 +48,7 @@ func newDevCommand() *cobra.Command {
 			func(cluster *devcluster.Cluster, target devcluster.Target) error { return cluster.Partition(target) }),
 		flags.newClusterCommand("heal", "End all partitions",
 			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Heal() }),
+		newDevAddGroupCommand(&flags),
 		newDevTrafficCommand(&flags),
 		newDevCampaignCommand(&flags.directory),
 		flags.newClusterCommand("down", "Stop all processes and remove the network; keep the data",

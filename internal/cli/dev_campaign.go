@@ -19,7 +19,7 @@ import (
 
 func newDevCampaignCommand(directory *string) *cobra.Command {
 	var options campaign.Options
-	var kindNames, allKindNames []string
+	var kindNames, allKindNames, changeNames []string
 	var isJSON bool
 	for _, kind := range campaign.AllFaultKinds {
 		allKindNames = append(allKindNames, string(kind))
@@ -28,13 +28,17 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 		Use:   "campaign",
 		Short: "Inject random faults under load, and check linearizability",
 		Long: "Inject seeded random faults into the running local cluster while clients in all sites put, get,\n" +
-			"check-and-set and delete, and a dealer refreshes shares.\n" +
+			"check-and-set and delete, a dealer refreshes shares, and an operator adds a group, replaces and\n" +
+			"rebuilds a site, and drains the group again.\n" +
 			"Then wait for health, read every key, and check every history with Porcupine.",
 		Example: "  sharevault dev campaign --duration 5m --seed 1\n  sharevault dev campaign --faults kill,partition --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, name := range kindNames {
 				options.FaultKinds = append(options.FaultKinds, campaign.FaultKind(name))
+			}
+			for _, name := range changeNames {
+				options.ChangeKinds = append(options.ChangeKinds, campaign.ChangeKind(name))
 			}
 			options.Seed = getSeed(command, options.Seed)
 			options.OutputDirectory = filepath.Join(*directory, "campaign")
@@ -54,6 +58,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 	set.IntVar(&options.KeyCount, "keys", 5000, "number of paths")
 	set.DurationVar(&options.Timeout, "timeout", client.DefaultTimeout, "timeout of each operation")
 	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault")
+	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain)}, "operator tasks that run beside the faults; empty for none")
 	set.DurationVar(&options.RoundInterval, "interval", 6*time.Second, "mean time between rounds of one or two faults")
 	set.DurationVar(&options.HealthTimeout, "health-timeout", 2*time.Minute, "longest wait for a healthy cluster")
 	set.Float64Var(&options.MinSuccessRatio, "min-success-ratio", 0.99, "required fraction of answers among operations whose quorums exist")
@@ -94,6 +99,7 @@ func runCampaign(ctx context.Context, directory string, options campaign.Options
 	}
 	defer session.Close()
 	options.Refresher = session
+	options.Operator = devOperator{Cluster: cluster, settings: settings, collector: collector, clusterMap: session.GetMap()}
 	options.Logger.Info("starting campaign", "seed", options.Seed)
 	return campaign.Run(ctx, cluster, clusterMap, stores, options)
 }

@@ -207,6 +207,6 @@ func (c *Cluster) checkGateways(ctx context.Context) error {
 func (c *Cluster) Down() error { return provision.RunLocked(c.directory, c.stopAll) }
 
 func (c *Cluster) stopAll() error {
-	err := runInParallel(c.listAllServers(), func(s server) error { return c.getProcess(s).Terminate(terminationTimeout) })
+	err := runInParallel(c.listServersWith(listGroupNodes(c.listGroups(), true)), func(s server) error { return c.getProcess(s).Terminate(terminationTimeout) })
 	return errors.Join(err, c.stopNetwork(), os.RemoveAll(c.getPath(partitionFile)))
 }

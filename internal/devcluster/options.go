@@ -73,7 +73,7 @@ func (o Options) getInitialSettings() (settings, *topology.Topology, error) {
 	}
 	sites = &topology.Topology{}
 	for site := range initial.SiteCount {
-		sites.Sites = append(sites.Sites, placement.Site{Name: fmt.Sprintf("site-%d", site), Region: fmt.Sprintf("region-%d", site)})
+		sites.Sites = append(sites.Sites, newGenericSite(site))
 	}
 	return initial, sites, nil
 }
@@ -131,7 +131,7 @@ func (c *Cluster) checkTopology(requested *topology.Topology) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(selected.Sites, clusterMap.Sites) ||
+	if !slices.Equal(selected.Sites, clusterMap.Sites[:c.settings.SiteCount]) ||
 		c.topology != nil && !reflect.DeepEqual(selected.RoundTripMilliseconds, c.topology.RoundTripMilliseconds) {
 		return errors.New("--topology differs from the topology of the cluster")
 	}

@@ -34,7 +34,7 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 			return fmt.Errorf("%s exists, but %s does not; use an empty directory for a new cluster", c.getPath(entry), settingsFile)
 		}
 	}
-	options := c.newProvisionOptions(sites.Sites)
+	options := c.newProvisionOptions(sites.Sites, c.ListNodes())
 	if _, err := provision.WriteFiles(options); err != nil {
 		return err
 	}
@@ -65,12 +65,12 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 }
 
 // newProvisionOptions describes the servers of the cluster as an inventory.
-func (c *Cluster) newProvisionOptions(sites []placement.Site) provision.Options {
+func (c *Cluster) newProvisionOptions(sites []placement.Site, nodes []Node) provision.Options {
 	hosts := &inventory.Inventory{FormatVersion: config.FormatVersion, StateDirectory: dataDirectory}
 	for _, site := range sites {
 		hosts.Sites = append(hosts.Sites, inventory.Site{Name: site.Name, Region: site.Region})
 	}
-	for _, s := range c.listAllServers() {
+	for _, s := range c.listServersWith(nodes) {
 		site, address := &hosts.Sites[s.Site], inventory.Address(c.getListenAddress(s).String())
 		switch {
 		case s.isGateway:

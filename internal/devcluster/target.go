@@ -102,18 +102,17 @@ func (c *Cluster) listServers(target Target) ([]server, error) {
 		}
 	}
 	if len(servers) == 0 {
-		return nil, fmt.Errorf("%s does not exist: the cluster has sites 0 to %d, groups 0 to %d in each site, and racks or members 0 to %d",
+		return nil, fmt.Errorf("%s does not exist: the cluster was created with sites 0 to %d, groups 0 to %d in each site, and racks or members 0 to %d",
 			target, c.settings.SiteCount-1, c.settings.GroupsPerSite-1, placement.GroupSize-1)
 	}
 	return servers, nil
 }
 
-// listAllServers returns all nodes, then all gateways, then all map servers.
-func (c *Cluster) listAllServers() []server {
-	var servers []server
-	for _, node := range c.ListNodes() {
-		servers = append(servers, newNode(node))
-	}
+// listAllServers returns the nodes that are not removed, then all gateways, then all map servers.
+func (c *Cluster) listAllServers() []server { return c.listServersWith(c.ListNodes()) }
+
+func (c *Cluster) listServersWith(nodes []Node) []server {
+	servers := listNodeServers(nodes)
 	for site := range c.settings.SiteCount {
 		servers = append(servers, newGateway(site))
 	}
@@ -121,25 +120,4 @@ func (c *Cluster) listAllServers() []server {
 		servers = append(servers, newMapServer(site))
 	}
 	return servers
-}
-
-// ListNodes returns all nodes in the order of the cluster map.
-func (c *Cluster) ListNodes() []Node {
-	var nodes []Node
-	for site := range c.settings.SiteCount {
-		for group := range c.settings.GroupsPerSite {
-			for member := range placement.GroupSize {
-				nodes = append(nodes, Node{site, group, member})
-			}
-		}
-	}
-	return nodes
-}
-
-// GetNodeID returns the identifier of node in the cluster map.
-func (c *Cluster) GetNodeID(node Node) placement.NodeID {
-	return placement.NodeID{
-		Group:  placement.GroupID(node.Site*c.settings.GroupsPerSite + node.Group),
-		Member: placement.MemberIndex(node.Member),
-	}
 }

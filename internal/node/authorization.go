@@ -205,6 +205,10 @@ func authorizeCommand(peer *identity.Peer, path string, command *register.Comman
 	if err := validateChange(path, command.Birth); err != nil {
 		return err
 	}
+	// An operator moves stripes, and reads locations by the command that changes nothing.
+	if peer.Role == identity.RoleOperator && (command.Kind == register.CommandMove || *command == register.Command{Kind: register.CommandFence}) {
+		return nil
+	}
 	var sufficient access.Permission
 	switch {
 	case command.Kind == register.CommandRefresh && mayRefresh(peer, path):

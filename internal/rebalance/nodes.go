@@ -8,20 +8,26 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/transport"
 )
 
 const callTimeout = 25 * time.Second
 
-// callScan returns the reply of node if that has the run's map.
-func (r *runner) callScan(ctx context.Context, node placement.NodeID, request *ScanRequest) (*ScanReply, error) {
+func (r *runner) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply := new(ScanReply)
 	body, err := r.maps.Pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
-	if err == nil {
-		err = codec.Decode(body, reply)
+	if err != nil {
+		return err
 	}
+	return codec.Decode(body, reply)
+}
+
+// callScan returns the reply of node if that has the run's map.
+func (r *runner) callScan(ctx context.Context, node placement.NodeID, request *ScanRequest) (*ScanReply, error) {
+	reply := new(ScanReply)
+	err := r.callNode(ctx, node, request, reply)
 	if err == nil && reply.MapVersion != r.current.Version {
 		if err = r.maps.ExchangeMap(ctx, node); err == nil {
 			err = fmt.Errorf("cluster map version was %d, expected %d", reply.MapVersion, r.current.Version)

@@ -11,20 +11,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
-	"sharevault/internal/transport"
 )
 
 const (
 	// maxConcurrentKeyCount bounds the ballots in progress.
 	maxConcurrentKeyCount = 128
 	// maxStepCount bounds the ballots for one key in one pass.
-	maxStepCount  = 8
-	ballotTimeout = 5 * time.Second
+	maxStepCount = 8
 	// transitTimeout is how long copies may make no progress before their holders are reminded.
 	transitTimeout = 5 * time.Second
 	// refreshItemCount is the number of items whose size a refresh sends: 28 deltas, twice.
@@ -119,7 +116,7 @@ func (p *pass) scanNode(ctx context.Context, node placement.NodeID) (transitCoun
 		}
 		transitCount += int64(reply.TransitCount)
 		for _, entry := range reply.Entries {
-			p.startKey(ctx, entry)
+			p.startKey(ctx, node, entry)
 		}
 		if reply.NextBucket <= request.FirstBucket {
 			return transitCount, nil
@@ -128,7 +125,7 @@ func (p *pass) scanNode(ctx context.Context, node placement.NodeID) (transitCoun
 	}
 }
 
-func (p *pass) startKey(ctx context.Context, entry Entry) {
+func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry Entry) {
 	itemSize := min(cmp.Or(entry.ItemSize, p.itemSize.Load()), sharing.MaxItemSize)
 	p.itemSize.Store(itemSize)
 	if p.request.IsExhaustive {
@@ -138,18 +135,19 @@ func (p *pass) startKey(ctx context.Context, entry Entry) {
 	}
 	p.entryCount.Add(1)
 	p.keys.Go(func() error {
-		if err := p.moveKey(ctx, entry.Path, entry.Value, int(itemSize)); err != nil && ctx.Err() == nil {
+		if err := p.moveKey(ctx, reporter, entry.Path, entry.Value, int(itemSize)); err != nil && ctx.Err() == nil {
 			p.recordFailure(err)
 		}
 		return nil
 	})
 }
 
-// moveKey starts the moves that path needs. value may be stale, and a ballot then shows the present one.
-func (r *runner) moveKey(ctx context.Context, path string, value register.Value, itemSize int) error {
-	key, isChosen := r.current.HashPath(path), false
-	var floor register.Timestamp
-	for range maxStepCount {
+// moveKey starts the moves that path needs. value may be stale, and a ballot then shows the
+// present one. The reporter runs the ballots, so that it learns their results even if its
+// group is no longer a primary group.
+func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path string, value register.Value, itemSize int) error {
+	key := r.current.HashPath(path)
+	for stepCount := range maxStepCount {
 		step, command := register.PlanMove(r.current, key, &value)
 		byteCount := 0
 		switch {
@@ -157,27 +155,24 @@ func (r *runner) moveKey(ctx context.Context, path string, value register.Value,
 			if command.Target.IsHandedOff {
 				byteCount = placement.SlotsPerStripe * itemSize
 			}
-		case isChosen && step != register.MoveAfterRefresh:
-			return nil
 		case step == register.MoveAfterRefresh:
 			if err := r.refreshKey(ctx, path, &value, itemSize); err != nil {
 				return err
 			}
-			fallthrough
-		default:
 			command = register.Command{Kind: register.CommandFence}
+		case stepCount == 0:
+			command = register.Command{Kind: register.CommandFence}
+		default:
+			return nil
 		}
 		if err := r.limiter.WaitN(ctx, byteCount); err != nil {
 			return err
 		}
-		result := r.proposeCommand(ctx, path, floor, command, &value)
-		if floor, isChosen = result.HighestFloor.Time, result.IsChosen; !isChosen && !result.IsPreempted {
-			break
+		var reply register.SubmitReply
+		if err := r.callNode(ctx, reporter, &register.SubmitRequest{Path: path, Command: command}, &reply); err != nil || reply.Status != register.StatusApplied {
+			return cmp.Or(err, errBallotFailed)
 		}
-		if !isChosen {
-			continue
-		}
-		value = result.Proposal.State.Value
+		value = reply.Value
 		if command.Kind == register.CommandMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
 			r.updateReport(func(report *Report) {
 				report.MovedStripeCount++
@@ -185,7 +180,7 @@ func (r *runner) moveKey(ctx context.Context, path string, value register.Value,
 			})
 		}
 	}
-	return errBallotFailed
+	return nil
 }
 
 func (r *runner) refreshKey(ctx context.Context, path string, value *register.Value, itemSize int) error {
@@ -197,33 +192,4 @@ func (r *runner) refreshKey(ctx context.Context, path string, value *register.Va
 		r.updateReport(func(report *Report) { report.RefreshedSecretCount++ })
 	}
 	return err
-}
-
-// proposeCommand runs one ballot. It also announces the result to the groups that may know
-// no later value than reported, and that the proposer does not inform.
-func (r *runner) proposeCommand(ctx context.Context, path string, floor register.Timestamp, command register.Command, reported *register.Value) *register.ProposerResult {
-	ctx, cancel := context.WithTimeout(ctx, ballotTimeout)
-	defer cancel()
-	result := r.coordinator.Propose(ctx, path, floor, func() []register.Command { return []register.Command{command} })
-	if !result.IsChosen {
-		return result
-	}
-	key, state := r.current.HashPath(path), &result.Proposal.State
-	primaries := r.current.GetPrimaries(key)
-	var groups []placement.GroupID
-	if move, isMoving := r.current.FindMove(key.GetRange()); isMoving && !state.Locations.NamesGroup(move.From) {
-		groups = append(groups, move.From)
-	}
-	for group := range reported.AllOtherGroups(primaries) {
-		if !state.Locations.NamesGroup(group) {
-			groups = append(groups, group)
-		}
-	}
-	notice := &register.CommitNotice{Path: path, Ballot: result.Proposal.Ballot, State: state}
-	for _, node := range listMembers(groups) {
-		if r.current.HasGroup(node.Group) && !r.current.IsRemoved(node.Group) {
-			r.maps.Pool.Notify(node, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
-		}
-	}
-	return result
 }

@@ -44,6 +44,9 @@ func NewSession(opened *coordinator.Coordinator) *Session { return &Session{coor
 // Close closes the session's coordinator.
 func (s *Session) Close() error { return s.coordinator.Close() }
 
+// GetMap returns the session's cluster map.
+func (s *Session) GetMap() *placement.LiveMap { return s.coordinator.GetMap() }
+
 // GetDealer returns a dealer for the session's present cluster map.
 func (s *Session) GetDealer() *Dealer {
 	return &Dealer{

@@ -1,0 +1,134 @@
+package campaign
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"sharevault/internal/devcluster"
+	"sharevault/internal/placement"
+	"sharevault/internal/rebalance"
+	"sharevault/internal/workload"
+)
+
+// ChangeKind is an operator's task that runs beside the faults.
+type ChangeKind string
+
+// The change kinds.
+const (
+	// Grow adds a group to a site, and moves key ranges to it.
+	Grow ChangeKind = "grow"
+	// Rebuild replaces every node of a site, and rebuilds its stripes.
+	Rebuild ChangeKind = "rebuild"
+	// Drain empties and removes the group that Grow added.
+	Drain ChangeKind = "drain"
+)
+
+// AllChangeKinds lists every kind, in the order in which a campaign repeats them.
+var AllChangeKinds = []ChangeKind{Grow, Rebuild, Drain}
+
+// maxAttemptRoundCount bounds the time, in round intervals, after which a command is
+// interrupted and started again.
+const maxAttemptRoundCount = 4
+
+// Operator runs the commands that change a cluster.
+type Operator interface {
+	// GetMap returns the latest map that a client has seen.
+	GetMap() *placement.Map
+	AddGroup(ctx context.Context, site int) (placement.GroupID, error)
+	// Rebalance also stops the groups that it removes.
+	Rebalance(ctx context.Context, change rebalance.Change) error
+	// Rebuild returns nil only if every stripe is whole.
+	Rebuild(ctx context.Context) error
+	// CheckServing returns nil if every group serves.
+	CheckServing(ctx context.Context) error
+}
+
+// ChangeReport describes one finished change.
+type ChangeReport struct {
+	Kind         ChangeKind `json:"kind"`
+	Site         int        `json:"site"`
+	StartSeconds float64    `json:"start_seconds"`
+	EndSeconds   float64    `json:"end_seconds"`
+	// InterruptionCount counts the runs of the command that were interrupted or failed.
+	InterruptionCount int `json:"interruptions"`
+}
+
+// runChanges starts changes until loadContext ends. The last may take HealthTimeout longer.
+func (r *runner) runChanges(ctx, loadContext context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.Duration+r.options.HealthTimeout)
+	defer cancel()
+	random := rand.New(rand.NewPCG(r.options.Seed, changeStream))
+	sites := planner{random: random, clusterMap: r.clusterMap}
+	var added []placement.GroupID
+	for index := 0; len(r.options.ChangeKinds) > 0; index++ {
+		change := ChangeReport{Kind: AllChangeKinds[index%len(AllChangeKinds)], Site: sites.drawSite()}
+		if !slices.Contains(r.options.ChangeKinds, change.Kind) {
+			continue
+		}
+		if workload.Sleep(loadContext, r.options.RoundInterval/2) != nil {
+			break
+		}
+		change.StartSeconds = time.Since(r.load.startedAt).Seconds()
+		operator, err := r.options.Operator, error(nil)
+		var command func(context.Context) error
+		switch change.Kind {
+		case Grow:
+			var group placement.GroupID
+			group, err = operator.AddGroup(ctx, change.Site)
+			added, command = append(added, group), func(ctx context.Context) error { return operator.Rebalance(ctx, rebalance.Change{}) }
+		case Drain:
+			drained := rebalance.Change{Drained: rebalance.Selection{Groups: added}}
+			change.Site, added = operator.GetMap().GetSite(added[0]), nil
+			command = func(ctx context.Context) error { return operator.Rebalance(ctx, drained) }
+		case Rebuild:
+			err, command = r.replaceSite(ctx, change.Site), operator.Rebuild
+		}
+		r.options.Logger.Info("changing the cluster", "kind", change.Kind, "site", change.Site)
+		if err == nil {
+			change.InterruptionCount, err = r.repeatCommand(ctx, random, command)
+		}
+		if err != nil {
+			return fmt.Errorf("%s in site %d: %w", change.Kind, change.Site, err)
+		}
+		change.EndSeconds = time.Since(r.load.startedAt).Seconds()
+		r.report.Changes = append(r.report.Changes, change)
+	}
+	return nil
+}
+
+// replaceSite runs between two rounds, in a healthy cluster, which keeps it within the fault model.
+func (r *runner) replaceSite(ctx context.Context, site int) error {
+	r.roundMutex.Lock()
+	defer r.roundMutex.Unlock()
+	if err := r.waitUntilHealthy(ctx); err != nil {
+		return err
+	}
+	fault := newSiteFault(r.clusterMap, Replace, site)
+	r.setFaults([]Fault{fault})
+	defer r.setFaults(nil)
+	for rack := range placement.GroupSize {
+		if err := r.injector.cluster.Kill(devcluster.NewRackTarget(site, rack), true); err != nil {
+			return err
+		}
+	}
+	if err := r.injector.revertFault(fault); err != nil {
+		return err
+	}
+	return r.waitUntil(ctx, "serving", r.options.Operator.CheckServing)
+}
+
+// repeatCommand interrupts command at random times, and starts it again until it succeeds.
+func (r *runner) repeatCommand(ctx context.Context, random *rand.Rand, command func(context.Context) error) (interruptionCount int, err error) {
+	for ; ; interruptionCount++ {
+		timeout := time.Duration((0.1 + random.Float64()) * maxAttemptRoundCount * float64(r.options.RoundInterval))
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err = command(attemptContext)
+		if cancel(); err == nil || workload.Sleep(ctx, healthPollInterval) != nil {
+			return interruptionCount, err
+		}
+		r.options.Logger.Info("resuming the change", "error", err)
+	}
+}

@@ -1,0 +1,285 @@
+package integration
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+
+	"sharevault/client"
+	"sharevault/internal/audit"
+	"sharevault/internal/config"
+	"sharevault/internal/history"
+	"sharevault/internal/identity"
+	"sharevault/internal/mapservice"
+	"sharevault/internal/mapsync"
+	"sharevault/internal/placement"
+	"sharevault/internal/rebalance"
+	"sharevault/internal/register"
+	"sharevault/internal/store/storetest"
+)
+
+// memoryMapService is the map service of an in-process cluster.
+type memoryMapService struct {
+	mutex    sync.Mutex
+	version  uint64
+	document []byte
+}
+
+func (s *memoryMapService) Get(context.Context) (uint64, []byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version, s.document, nil
+}
+
+func (s *memoryMapService) CompareAndSet(_ context.Context, expectedVersion uint64, document []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if expectedVersion != s.version {
+		return mapservice.ErrConflict
+	}
+	s.version, s.document = s.version+1, document
+	return nil
+}
+
+// mapOperator changes the map of a cluster. It has its own map file, so the first nodes
+// and all clients start with version 0 throughout.
+type mapOperator struct {
+	*cluster
+	settings *config.Client
+	service  *memoryMapService
+}
+
+func (c *cluster) newMapOperator() *mapOperator {
+	o := &mapOperator{cluster: c, settings: c.createClientConfig(identity.RoleOperator, ""), service: new(memoryMapService)}
+	o.settings.MapFile = c.getFile("operator.json")
+	checkError(c.t, config.SaveMap(o.settings.MapFile, c.clusterMap))
+	return o
+}
+
+// addGroup starts a group with empty disks in site, which may be the next new one.
+func (o *mapOperator) addGroup(site int) placement.GroupID {
+	added, id := *o.clusterMap, placement.GroupID(len(o.clusterMap.Groups))
+	added.Published = &placement.Extent{SiteCount: len(added.Sites), GroupCount: len(added.Groups)}
+	if site == len(added.Sites) {
+		added.Sites = append(slices.Clip(added.Sites), placement.Site{Name: fmt.Sprintf("site%d", site), Region: fmt.Sprintf("region%d", site)})
+	}
+	group, members, nodeMapFile := placement.Group{Site: site}, listSiteNodes(int(id)), o.getFile(rand.Text()+".json")
+	for _, member := range members {
+		group.Addresses[member.Member] = netip.AddrPortFrom(o.getNodeAddress(member), publicPort).String()
+		o.nodes[member] = &testNode{id: member, disk: storetest.NewFS()}
+		o.renewIdentity(o.nodes[member])
+		o.nodes[member].settings.MapFile = nodeMapFile
+	}
+	added.Groups = append(slices.Clip(added.Groups), group)
+	checkError(o.t, errors.Join(config.SaveMap(nodeMapFile, &added), config.SaveMap(o.settings.MapFile, &added)))
+	o.startNodes(members...)
+	o.t.Cleanup(func() { o.killNodes(members...) })
+	return id
+}
+
+func (o *mapOperator) runSession(use func(*rebalance.Session) error) error {
+	session, err := rebalance.OpenSession(o.t.Context(), o.settings, o.service)
+	checkError(o.t, err)
+	err = use(session)
+	o.clusterMap, o.coordinator = session.GetMap(), nil
+	checkError(o.t, session.Close())
+	return err
+}
+
+// runUntil interrupts a run once isInterrupted, which may be nil, is true for its report.
+func (o *mapOperator) runUntil(change rebalance.Change, isInterrupted func(*rebalance.Report) bool) (report *rebalance.Report) {
+	o.t.Helper()
+	ctx, cancel := context.WithCancel(o.t.Context())
+	defer cancel()
+	options := rebalance.Options{
+		Change: change, BytesPerSecond: rebalance.DefaultBytesPerSecond, BatchRangeCount: placement.RangeCount / 2, StallTimeout: waitTimeout,
+		OnProgress: func(report *rebalance.Report) {
+			if isInterrupted != nil && isInterrupted(report) {
+				cancel()
+			}
+		},
+	}
+	err := o.runSession(func(session *rebalance.Session) (err error) {
+		report, err = session.Run(ctx, options)
+		return err
+	})
+	if isInterrupted == nil && err != nil || isInterrupted != nil && !errors.Is(err, context.Canceled) {
+		o.t.Fatalf("rebalancing returned %v with the report %+v", err, report)
+	}
+	return report
+}
+
+func (c *cluster) verifyListing(vault *client.Client, prefix string, secrets secretSet) {
+	c.t.Helper()
+	page, err := vault.List(c.t.Context(), client.ListOptions{Prefix: prefix, IsRecursive: true})
+	if checkError(c.t, err); !slices.Equal(page.Paths, secrets.listPaths()) {
+		c.t.Fatalf("the listing of %s has %d paths, expected %d", prefix, len(page.Paths), len(secrets))
+	}
+}
+
+// verifyAudit stops every node, and requires that the logs prove each claim.
+func (c *cluster) verifyAudit() {
+	c.t.Helper()
+	c.killNodes(slices.Collect(maps.Keys(c.nodes))...)
+	for _, claim := range c.runAudit(c.t).Claims {
+		if claim.Status != audit.StatusProved {
+			c.t.Errorf("the audit has %+v, expected a proof", claim)
+		}
+	}
+}
+
+// verifyAnswers requires that every operation of the stopped load has a known outcome.
+func (l *load) verifyAnswers() {
+	l.cluster.t.Helper()
+	for path, operations := range l.histories {
+		for _, operation := range operations {
+			if operation.Outcome == history.Refused || operation.Outcome == history.Indeterminate {
+				l.cluster.t.Errorf("path %s: %+v, expected an answer", path, operation)
+			}
+		}
+	}
+}
+
+func TestAddSiteAndDrainAnotherUnderLoad(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	secrets, operator := c.createSecrets("grow", 60, smallSecretSize), c.newMapOperator()
+	stored, initial := maps.Clone(secrets), c.clusterMap
+	load := c.startLoad(c.client, c.openClient(""))
+
+	operator.addGroup(placement.StripeCount)
+	report := operator.runUntil(rebalance.Change{}, nil)
+	if report.FinishedMoveCount != 819 || report.RefreshedSecretCount != 0 {
+		t.Fatalf("report = %+v, expected a fifth of the 4096 stripes to move, and no refresh", report)
+	}
+	for path, value := range c.readValues(stored) {
+		if key := initial.HashPath(path); (value.Locations == register.GetHomeLocations(initial.GetPrimaries(key))) != (c.clusterMap.GetRangeVersion(key.GetRange()) == 0) {
+			t.Fatalf("path %s has the locations %+v, expected a change only if its key range moved", path, value.Locations)
+		}
+	}
+	c.verifyListing(c.openClient(""), "grow", stored)
+
+	// The only site that can take a stripe of site 0 has held another of the same write.
+	report = operator.runUntil(rebalance.Change{Drained: rebalance.Selection{Sites: []string{"site0"}}}, nil)
+	if !slices.Equal(report.RemovedGroups, []placement.GroupID{0}) || report.RefreshedSecretCount == 0 {
+		t.Fatalf("report = %+v, expected refreshes and the removal of group 0", report)
+	}
+	if items := c.readDisks(listSiteNodes(0)...).items; len(items) > 0 {
+		t.Fatalf("the drained group has items of %d writes", len(items))
+	}
+	load.waitForProgress()
+	load.verifyHistories(secrets)
+	load.verifyAnswers()
+	c.killNodes(listSiteNodes(0)...)
+	c.waitUntilSettled(secrets)
+
+	// A client that starts with the first map writes to the present groups.
+	staleClient, rewritten := c.openClient(""), stored.generateNextVersions()
+	c.writeSecrets(staleClient, rewritten)
+	maps.Copy(secrets, rewritten)
+	c.waitUntilSettled(secrets)
+	c.killNodes(append(listSiteNodes(1), listSiteNodes(2)...)...)
+	c.verifySecrets(c.openClient(""), secrets)
+	c.verifyAudit()
+}
+
+func TestGrowthResumesAfterFailures(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	secrets, operator := c.createSecrets("resume", 60, smallSecretSize), c.newMapOperator()
+	source := listSiteNodes(0)
+	rollBackDisks, load := c.copyDisks(source[:2]...), c.startLoad(c.client)
+	target := listSiteNodes(int(operator.addGroup(0)))
+
+	operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool { return report.Phase == rebalance.PhaseInheriting })
+	c.cutPower(nil, target...)
+	load.waitForProgress()
+	c.startNodes(target...)
+	operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool { return report.MovedStripeCount >= 5 })
+
+	// These nodes return with version 0 of the map, and the service has lost its state.
+	rollBackDisks()
+	c.startNodes(source[:2]...)
+	c.replaceNode(target[0])
+	operator.service = new(memoryMapService)
+	operator.runUntil(rebalance.Change{}, nil)
+	if counts := c.clusterMap.CountRanges(); !slices.Equal(counts, []int{512, 1024, 1024, 1024, 512}) {
+		t.Fatalf("the groups have %v key ranges, expected the two of site 0 to share its 1024", counts)
+	}
+	load.verifyHistories(secrets)
+	c.waitUntilSettled(secrets)
+
+	// The new group loses its disks, and its map file gives it no key range.
+	c.replaceNodes(target...)
+	c.waitUntilServing()
+	c.runRebuild()
+	c.waitUntilSettled(secrets)
+	c.killNodes(append(listSiteNodes(1), listSiteNodes(2)...)...)
+	c.verifySecrets(c.client, secrets)
+}
+
+func TestLostSiteIsRebuiltInTheOthers(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	secrets, operator := c.createSecrets("lost", 30, smallSecretSize), c.newMapOperator()
+	// These writes have been in all 5 sites, and some are still handed off to the lost one.
+	c.killNodes(listSiteNodes(1)...)
+	handedOff := generateSecrets("handed-off", 30, smallSecretSize)
+	c.writeSecrets(c.client, handedOff)
+	c.killNodes(listSiteNodes(0)...)
+	c.startNodes(listSiteNodes(1)...)
+	maps.Copy(secrets, handedOff)
+	load := c.startLoad(c.client)
+
+	report := operator.runUntil(rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{0}}}, nil)
+	if report.Rebuild == nil || report.Rebuild.RebuiltStripeCount < 30 || report.RefreshedSecretCount == 0 {
+		t.Fatalf("report = %+v, expected rebuilt stripes and refreshed secrets", report)
+	}
+	load.verifyHistories(secrets)
+	c.waitUntilSettled(secrets)
+
+	err := operator.runSession(func(session *rebalance.Session) error {
+		_, err := session.Run(t.Context(), rebalance.Options{
+			Change: rebalance.Change{Lost: rebalance.Selection{Sites: []string{"site1"}}}, BytesPerSecond: 1, BatchRangeCount: 1, StallTimeout: 1,
+		})
+		return err
+	})
+	if err == nil || c.clusterMap.IsRemoved(1) {
+		t.Fatalf("the loss of one of 4 sites returned %v, expected a refusal", err)
+	}
+	c.killNodes(append(listSiteNodes(1), listSiteNodes(2)...)...)
+	c.verifySecrets(c.openClient(""), secrets)
+	c.verifyAudit()
+}
+
+func TestMemberChangesItsAddress(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	secrets, operator, moved := c.createSecrets("address", 8, smallSecretSize), c.newMapOperator(), listSiteNodes(2)[3]
+	address := netip.AddrPortFrom(c.getNodeAddress(moved), backendPort).String()
+
+	// Neither a node's signature nor a change after an operator's makes a map valid.
+	pool := c.openPeerPool(getNodePeer(moved))
+	for _, peer := range []identity.Peer{getNodePeer(moved), getTestPeer(identity.RoleOperator)} {
+		signer, err := c.authority.Issue(peer)
+		checkError(t, err)
+		forged := c.clusterMap.CreateSuccessor()
+		if mapsync.SignMap(signer, forged); peer.Role == identity.RoleOperator {
+			checkError(t, forged.SetAddress(moved, address))
+		}
+		c.verifyFailure(pool, listSiteNodes(0)[0], &mapsync.Offer{Version: forged.Version, Document: mapsync.EncodeMap(forged)}, "sign")
+	}
+	c.verifyFailure(pool, listSiteNodes(0)[0], new(rebalance.ScanRequest), denialMessage)
+
+	c.killNodes(moved)
+	checkError(t, operator.runSession(func(session *rebalance.Session) error {
+		next, err := session.CreateSuccessor()
+		return errors.Join(err, next.SetAddress(moved, address), session.Publish(t.Context(), next))
+	}))
+	c.nodes[moved].settings.ListenAddress = address
+	c.startNodes(moved)
+	c.waitUntilSettled(secrets)
+	c.verifySecrets(c.client, secrets)
+}
