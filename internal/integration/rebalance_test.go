@@ -115,7 +115,7 @@ func (o *mapOperator) runUntil(change rebalance.Change, isInterrupted func(*reba
 	return report
 }
 
-func (c *cluster) verifyListing(vault *client.Client, prefix string, secrets secretSet) {
+func (c *cluster) verifyAllPaths(vault *client.Client, prefix string, secrets secretSet) {
 	c.t.Helper()
 	page, err := vault.List(c.t.Context(), client.ListOptions{Prefix: prefix, IsRecursive: true})
 	if checkError(c.t, err); !slices.Equal(page.Paths, secrets.listPaths()) {
@@ -162,7 +162,7 @@ func TestAddSiteAndDrainAnotherUnderLoad(t *testing.T) {
 			t.Fatalf("path %s has the locations %+v, expected a change only if its key range moved", path, value.Locations)
 		}
 	}
-	c.verifyListing(c.openClient(""), "grow", stored)
+	c.verifyAllPaths(c.openClient(""), "grow", stored)
 
 	// The only site that can take a stripe of site 0 has held another of the same write.
 	report = operator.runUntil(rebalance.Change{Drained: rebalance.Selection{Sites: []string{"site0"}}}, nil)

@@ -67,8 +67,6 @@ type writeRecord struct {
 	version uint64
 	slots   map[recipient]sharing.Slot
 	groups  [maxSiteCount]stripeRecord
-	// erasedBy is a home in a primary group that erased its item, or nil.
-	erasedBy *machine
 }
 
 // stripeRecord is the history of one write in one group.
@@ -80,6 +78,8 @@ type stripeRecord struct {
 	durable, destroyed sharing.SlotSet
 	// isBeyondRepair is true once faults destroyed more than local repair restores.
 	isBeyondRepair bool
+	// erasedBy is a home that erased its item, or nil.
+	erasedBy *machine
 }
 
 func (r *writeRecord) isSuperseded() bool {
@@ -182,13 +182,21 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 // checkQuorums detects a lost vote without waiting for a client to observe it. The
 // serving voters that are below the announced ballot must form no read quorum, and
 // those below a version that a client has seen must form no write quorum.
+// That holds under every version of the map, because a client may have any of them.
 func (c *checker) checkQuorums(path *pathRecord) {
-	layout := c.world.clusterMap.GetLayout(path.key)
+	for _, clusterMap := range c.world.maps {
+		if layout := clusterMap.GetLayout(path.key); layout.RangeVersion == clusterMap.Version {
+			c.checkLayoutQuorums(path, &layout)
+		}
+	}
+}
+
+func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout) {
 	var belowFloor, belowLatest placement.VoterSet
 	for stripe, group := range layout.Primaries {
 		for member := range placement.AllMembers.All() {
 			n := c.world.getMachine(placement.NodeID{Group: group, Member: member}).life
-			if n == nil || !n.replica.IsReady() {
+			if n == nil || !n.replica.IsReady() || !n.replica.IsVoter(path.key.GetRange()) || n.liveMap.GetLayout(path.key).RangeVersion != layout.RangeVersion {
 				continue
 			}
 			record, err := n.replica.GetRecord(path.key)
@@ -230,17 +238,19 @@ func (c *checker) recordDurableItem(m *machine, id store.ID) {
 func (c *checker) checkErasedItem(m *machine, id store.ID) {
 	write := c.writes[sharing.WriteID(id)]
 	c.world.logEvent("erased on %v: write %x", m.id, write.id[:4])
-	_, isPrimary := c.world.clusterMap.FindStripe(write.path.key, m.id.Group)
-	if isPrimary && placement.GetPositions(write.path.key, m.id.Group).FindPosition(m.id.Member) < placement.SlotsPerStripe {
-		write.erasedBy = m
+	if placement.GetPositions(write.path.key, m.id.Group).FindPosition(m.id.Member) < placement.SlotsPerStripe {
+		write.groups[m.id.Group].erasedBy = m
 		c.checkErasure(write)
 	}
 }
 
-// checkErasure requires that a write that a home has erased is not current, then or later.
+// checkErasure requires that a write that a home has erased is not current in its group, then or later.
 func (c *checker) checkErasure(write *writeRecord) {
-	if write.erasedBy != nil && write.path.chosen.State.IsCurrent(write.id) {
-		c.reportViolation(errErasedCurrent, "node %v, write %x", write.erasedBy.id, write.id[:4])
+	state := &write.path.chosen.State
+	for _, group := range write.groups {
+		if home := group.erasedBy; home != nil && state.IsCurrent(write.id) && state.Locations.NamesGroup(home.id.Group) {
+			c.reportViolation(errErasedCurrent, "node %v, write %x", home.id, write.id[:4])
+		}
 	}
 }
 

@@ -93,7 +93,7 @@ func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Du
 
 func (c *client) readPath(path *pathRecord, operation *history.Operation, timeout time.Duration, finish func(history.Outcome, uint64)) {
 	w, execution := c.world, c.newExecution()
-	reader := register.NewReader(execution, w.clusterMap, path.name, w.drawEvent(w.contentionHintRate))
+	reader := register.NewReader(execution, c.liveMap.Get(), path.name, w.drawEvent(w.contentionHintRate))
 	execution.runOperation(reader, timeout, func() {
 		switch result := reader.GetResult(); {
 		case !result.IsAnswered:
@@ -124,7 +124,7 @@ func (c *client) attemptWrite(path *pathRecord, command register.Command, value 
 	}
 	w.logEvent("client %d writes %x, birth %d", c.host, command.WriteID[:4], command.Birth)
 	execution := c.newExecution()
-	writer := register.NewWriter(execution, w.clusterMap, path.name, command, split, w.drawEvent(w.contentionHintRate))
+	writer := register.NewWriter(execution, c.liveMap.Get(), path.name, command, split, w.drawEvent(w.contentionHintRate))
 	execution.runOperation(writer, deadline-w.now, func() {
 		switch result := writer.GetResult(); {
 		case result.Status == register.StatusApplied && split == nil:

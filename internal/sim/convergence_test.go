@@ -40,6 +40,9 @@ func (w *world) findDivergence() error {
 			return fmt.Errorf("node %v is not caught up in an epoch of all members", m.id)
 		}
 	}
+	if err := w.findMapDivergence(); err != nil {
+		return err
+	}
 	for _, path := range w.paths {
 		if err := w.findPathDivergence(path); err != nil {
 			return fmt.Errorf("path %s: %w", path.name, err)
@@ -57,8 +60,8 @@ func (w *world) findPathDivergence(path *pathRecord) error {
 	layout, state := w.clusterMap.GetLayout(path.key), &path.chosen.State
 	for stripe := range layout.Primaries {
 		mustBeWhole := state.HasSecret() && !w.checker.writes[state.WriteID].isStripeBeyondRepair(stripe)
-		if mustBeWhole && state.Locations[stripe].IsHandedOff {
-			return fmt.Errorf("stripe %d of write %x is still handed off", stripe, state.WriteID[:4])
+		if mustBeWhole && state.Locations[stripe].GetHolder() != layout.Primaries[stripe] {
+			return fmt.Errorf("stripe %d of write %x is not in its primary group", stripe, state.WriteID[:4])
 		}
 		for position := range placement.GroupSize {
 			n := w.getMachine(layout.GetNode(stripe, position)).life
@@ -89,7 +92,7 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
-		if !state.IsCurrent(write.id) || !isPrimary && !state.Locations[write.groups[m.id.Group].stripe].IsHandedOff {
+		if !state.IsCurrent(write.id) || !state.Locations.NamesGroup(m.id.Group) {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
 		}
 	}
@@ -131,6 +134,7 @@ func (w *world) findSpareCopy() error {
 // to succeed at the first attempt.
 func (w *world) checkAvailability() {
 	c := &client{endpoint: w.newEndpoint(hostIndex(len(w.machines)))}
+	c.liveMap.Install(w.clusterMap)
 	for _, kind := range []history.Kind{history.Get, history.Put, history.Get} {
 		pendingCount := len(w.paths)
 		for _, path := range w.paths {

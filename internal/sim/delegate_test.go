@@ -56,7 +56,7 @@ func (n *node) decideBatch(path string) {
 	floor := record.GetFloor().Time
 	for attempt := range maxBallotCount {
 		execution := n.newExecution()
-		proposer := register.NewProposer(execution, n.world.clusterMap, path, floor, getCommands)
+		proposer := register.NewProposer(execution, n.liveMap.Get(), path, floor, getCommands)
 		n.awaitCallback(func(callback func()) {
 			execution.runOperation(proposer, minBallotTimeout+ballotDelayFactor*execution.GetQueueingDelay(), callback)
 		})

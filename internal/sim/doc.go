@@ -9,6 +9,7 @@
 //
 //	go test ./internal/sim                                          # the fixed batch
 //	go test ./internal/sim -run TestSeeds -seeds 0:100000 -timeout 0
+//	go test ./internal/sim -run TestSeeds -seeds 1000000:1010000    # with map changes
 //	go test ./internal/sim -run TestSeeds -seeds 42 -events         # replay and print one seed
 //	go test ./internal/sim -run TestMutations -mutations . -v        # every source mutation
 package sim

@@ -19,7 +19,7 @@ const (
 )
 
 type maintenanceState struct {
-	isCatchingUp, isRecovering, hasRecoveryRequest bool
+	isCatchingUp, isRecovering, hasRecoveryRequest, isInheriting bool
 }
 
 func (n *node) startMaintenance(skipsCatchUp bool) {
@@ -33,6 +33,10 @@ func (n *node) startMaintenance(skipsCatchUp bool) {
 		})
 	}
 	n.scheduleEvent(n.world.drawDuration(sweepInterval), n.sweepReplica)
+	if n.world.seed >= firstMoveSeed {
+		n.scheduleMapExchange()
+		n.wakeInheritance()
+	}
 }
 
 func (n *node) wakeCatchUp(delay time.Duration) {

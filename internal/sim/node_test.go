@@ -51,7 +51,6 @@ type node struct {
 	promised placement.Epoch
 	member   *memberDriver
 
-	liveMap *placement.LiveMap
 	replica *replica.Replica
 	catchUp *catchup.Service
 	agent   *repair.Agent
@@ -112,7 +111,7 @@ func (m *machine) crashNode() {
 func (n *node) createServices() {
 	w, startedAt := n.world, n.world.now
 	var err error
-	n.liveMap = placement.NewLiveMap(w.clusterMap)
+	n.liveMap = placement.NewLiveMap(n.machine.loadMap())
 	n.replica, err = replica.Open(replica.Options{
 		Map: n.liveMap, Self: n.identity, Storage: w.bug.wrapStorage(&n.machine.disk), Pieces: plaintextCipher{},
 		GetTime: func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) },
@@ -133,7 +132,7 @@ func (n *node) createServices() {
 	requireNoError(err)
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.liveMap, Self: n.identity, Replica: n.replica, Life: n.lifeID, GetView: n.getCatchUpView,
-		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, Logger: slog.New(slog.DiscardHandler),
+		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, ExchangeMap: n.exchangeMap, Logger: slog.New(slog.DiscardHandler),
 		GetGenerationHint: func() uint64 { return uint64(n.getWallClock() / time.Second) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
@@ -231,6 +230,8 @@ func (n *node) handleRequest(x *exchange) {
 		})
 	case protocol.TypeFetchRecords:
 		n.serveTask(x, func() (codec.Message, error) { return n.catchUp.HandleFetch(decodeRequest[catchup.FetchRequest](x)) })
+	case protocol.TypeExchangeMap:
+		n.serveMapExchange(x)
 	case protocol.TypeRecoverGroup:
 		n.catchUp.HandleRecover()
 		n.wakeGroupRecovery()

@@ -27,12 +27,15 @@ type endpoint struct {
 	// refusingUntil holds, by host, the end of the backoff after a refusal.
 	refusingUntil [maxHostCount]time.Duration
 	stragglers    stragglers
+	// liveMap starts at version 0 in a client.
+	liveMap      *placement.LiveMap
+	isExchanging bool
 	// beforeSend, if set, may kill the process before each message.
 	beforeSend func()
 }
 
 func (w *world) newEndpoint(host hostIndex) *endpoint {
-	return &endpoint{process: process{scheduler: &w.scheduler}, world: w, host: host}
+	return &endpoint{process: process{scheduler: &w.scheduler}, world: w, host: host, liveMap: placement.NewLiveMap(w.maps[0])}
 }
 
 func (e *endpoint) getWallClock() time.Duration {
@@ -141,6 +144,7 @@ func (x *execution) Send(node placement.NodeID, call register.Call) {
 		if isSuccess {
 			reply = call.NewReply()
 			decodeMessage(body, reply)
+			x.observeRole(node, reply)
 			if isRefusal(reply) {
 				x.endpoint.refusingUntil[getHost(node)] = x.endpoint.world.now + refusalBackoff
 			}

@@ -42,6 +42,7 @@ func (w *world) startDealer(host hostIndex) {
 				deathCountdown = 1 + w.random.IntN(90)
 			}
 			path := drawElement(w, w.paths)
+			dealer.Map = e.liveMap.Get()
 			outcome, err := dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name})
 			switch w.logEvent("dealer %d returns %s %q, error %v", host, path.name, outcome, err); {
 			case outcome == refresh.OutcomeRefreshed:
@@ -58,7 +59,7 @@ func (w *world) startDealer(host hostIndex) {
 func (e *endpoint) newDealer() *refresh.Dealer {
 	w := e.world
 	w.dealers = append(w.dealers, e)
-	return &refresh.Dealer{Map: w.clusterMap, Call: e.callNode, RunAll: e.runAll, Submit: e.submitRefresh, NewTimestamp: e.newTimestamp, Random: w.entropy}
+	return &refresh.Dealer{Map: e.liveMap.Get(), Call: e.callNode, RunAll: e.runAll, Submit: e.submitRefresh, NewTimestamp: e.newTimestamp, Random: w.entropy}
 }
 
 func (w *world) hasActiveDealer() bool {
@@ -83,7 +84,7 @@ func (w *world) checkRefreshAvailability(e *endpoint) {
 
 func (e *endpoint) submitRefresh(_ context.Context, path string, command register.Command) register.Status {
 	execution := e.newExecution()
-	writer := register.NewWriter(execution, e.world.clusterMap, path, command, nil, true)
+	writer := register.NewWriter(execution, e.liveMap.Get(), path, command, nil, true)
 	e.awaitCallback(func(callback func()) { execution.runOperation(writer, 10*time.Second, callback) })
 	return writer.GetResult().Status
 }

@@ -76,6 +76,7 @@ type parameters struct {
 	repairDelay, sweepInterval                                  time.Duration
 	readRate, contentionHintRate, shortTimeoutRate, deathRate   float64
 	misjudgmentRate, slowSyncRate, slowPhaseRate                float64
+	mapExchangeRate                                             float64
 	stragglerRate, voteInterruptionRate, repairInterruptionRate float64
 }
 
@@ -85,9 +86,12 @@ type world struct {
 	parameters
 	scheduler
 	network
-	entropy    *rand.ChaCha8
-	random     *rand.Rand
+	entropy *rand.ChaCha8
+	random  *rand.Rand
+	// clusterMap is the last of maps, which holds every version.
 	clusterMap *placement.Map
+	maps       []*placement.Map
+	operator   *operator
 	machines   []*machine
 	dealers    []*endpoint
 	paths      []*pathRecord
@@ -154,6 +158,9 @@ func runSeed(options runOptions) (result runResult) {
 	for index := range w.random.IntN(maxDealerCount + 1) {
 		w.startDealer(hostIndex(len(w.machines) + w.clientCount + index))
 	}
+	if options.seed >= firstMoveSeed {
+		w.startOperator()
+	}
 	w.scheduleFaults()
 	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
@@ -196,7 +203,10 @@ func newWorld(options runOptions) *world {
 		w.epochs = agreement{world: w}
 	}
 	fixture := drawElement(w, getFixtures())
-	w.clusterMap = fixture.clusterMap
+	if options.seed >= firstMoveSeed {
+		fixture = getFixtures()[1]
+	}
+	w.clusterMap, w.maps = fixture.clusterMap, []*placement.Map{fixture.clusterMap}
 	for _, index := range w.random.Perm(len(fixture.paths))[:1+w.random.IntN(4)] {
 		name := fixture.paths[index]
 		w.paths = append(w.paths, &pathRecord{name: name, key: w.clusterMap.HashPath(name), versions: map[uint64]sharing.WriteID{}})

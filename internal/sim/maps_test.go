@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/mapsync"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/store"
+)
+
+// This file follows package mapsync and the map's loops in package node. An offer
+// carries only a version, which stands for the signed map in world.maps.
+
+const tableMap store.Table = 6
+
+// loadMap returns the map on the disk of m, which may have been rolled back.
+func (m *machine) loadMap() *placement.Map {
+	if data, err := m.disk.Get(tableMap, store.ID{}); err == nil {
+		return m.world.maps[binary.BigEndian.Uint64(data)]
+	}
+	return m.world.maps[0]
+}
+
+// installMap must run in a task. A node makes the map durable first.
+func (e *endpoint) installMap(version uint64) {
+	if version <= e.liveMap.Get().Version {
+		return
+	}
+	if e.incarnation == 0 {
+		e.liveMap.Install(e.world.maps[version])
+		return
+	}
+	m := e.world.getMachine(e.identity)
+	if m.disk.Put(tableMap, store.ID{}, binary.BigEndian.AppendUint64(nil, max(version, m.loadMap().Version))) != nil {
+		return
+	}
+	if e.awaitCallback(m.disk.OnDurable); e.liveMap.Install(e.world.maps[version]) {
+		e.world.logEvent("map %d on %v", version, e.identity)
+		m.life.wakeInheritance()
+	}
+}
+
+func (e *endpoint) exchangeMap(ctx context.Context, node placement.NodeID) {
+	var reply mapsync.Offer
+	if e.callNode(ctx, node, &mapsync.Offer{Version: e.liveMap.Get().Version}, &reply) == nil {
+		e.installMap(reply.Version)
+	}
+}
+
+func (n *node) serveMapExchange(x *exchange) {
+	n.serveTask(x, func() (codec.Message, error) {
+		n.installMap(decodeRequest[mapsync.Offer](x).Version)
+		return &mapsync.Offer{Version: n.liveMap.Get().Version}, nil
+	})
+}
+
+func (n *node) scheduleMapExchange() {
+	n.scheduleEvent(n.world.drawDuration(2*mapsync.Interval), func() {
+		n.startTask(func() {
+			n.exchangeMap(context.Background(), drawElement(n.world, n.world.machines).id)
+			n.scheduleMapExchange()
+		})
+	})
+}
+
+func (n *node) wakeInheritance() {
+	if n.isInheriting || !n.catchUp.NeedsInheritance() {
+		return
+	}
+	n.isInheriting = true
+	n.scheduleEvent(0, func() {
+		n.startTask(func() {
+			for ; n.catchUp.NeedsInheritance(); n.sleepFor(catchUpInterval) {
+				if err := n.catchUp.AttemptInheritance(context.Background(), n.world.drawEvent(0.3)); err != nil {
+					n.world.logEvent("inheritance on %v: %v", n.identity, err)
+					n.wakeGroupRecovery()
+				}
+			}
+			n.world.counters[counterInheritances]++
+			n.isInheriting = false
+			for _, path := range n.world.paths {
+				n.world.checker.checkQuorums(path)
+			}
+		})
+	})
+}
+
+// observeRole exchanges maps after a reply under another range version. Some clients do
+// that late, so that operations under old maps overlap with those under new ones.
+func (x *execution) observeRole(node placement.NodeID, reply codec.Message) {
+	e := x.endpoint
+	if len(e.world.maps) == 1 || e.isExchanging || !e.world.drawEvent(e.world.mapExchangeRate) {
+		return
+	}
+	var role register.Role
+	switch reply := reply.(type) {
+	case *register.Vote:
+		role = reply.Role
+	case *register.ReadReply:
+		role = reply.Role
+	}
+	if role.RangeVersion != 0 || e.liveMap.Get().Version != 0 {
+		e.isExchanging = true
+		e.startTask(func() {
+			e.exchangeMap(context.Background(), node)
+			e.isExchanging = false
+		})
+	}
+}

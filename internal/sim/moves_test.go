@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sharevault/internal/history"
+	"sharevault/internal/placement"
+	"sharevault/internal/rebalance"
+	"sharevault/internal/refresh"
+	"sharevault/internal/register"
+)
+
+const (
+	// firstMoveSeed is the first of the seeds in which an operator moves key ranges.
+	firstMoveSeed = 1_000_000
+	// operatorHost follows the hosts of the clients and dealers.
+	operatorHost = maxHostCount - 1
+	// maxPassCount bounds the passes of one batch while faults can occur. The next batch
+	// then starts with secrets left behind, as after a write that commits late.
+	maxPassCount = 4
+
+	counterMaps         counter = "published maps"
+	counterInheritances counter = "inheritances"
+	counterMovedStripes counter = "moved stripes"
+)
+
+func TestMapChanges(t *testing.T) {
+	t.Parallel()
+	totals := map[counter]int{}
+	for seed := uint64(firstMoveSeed); seed < firstMoveSeed+40; seed++ {
+		result := runSeed(runOptions{seed: seed})
+		if result.violation != nil {
+			t.Errorf("seed %d: %v", seed, result.violation)
+		}
+		for name, count := range result.counters {
+			totals[name] += count
+		}
+	}
+	for _, name := range []counter{counterMaps, counterInheritances, counterMovedStripes} {
+		if totals[name] == 0 {
+			t.Errorf("the seeds had no %s", name)
+		}
+	}
+}
+
+// operator follows package rebalance, but chooses its moves at random, and waits for
+// nothing that safety does not need. It scans the nodes without the network.
+type operator struct {
+	*endpoint
+	dealer *refresh.Dealer
+}
+
+func (w *world) startOperator() {
+	w.mapExchangeRate = drawElement(w, []float64{0.002, 0.05, 1})
+	o := &operator{endpoint: w.newEndpoint(operatorHost)}
+	o.dealer = o.newDealer()
+	o.startTask(func() {
+		for o.sleepFor(w.drawDuration(2 * time.Second)); w.now < faultPeriod; o.sleepFor(w.drawLogDuration(time.Millisecond, time.Second)) {
+			o.publishMap(o.drawMoves())
+			o.waitForInheritance()
+			for range w.random.IntN(maxPassCount + 1) {
+				o.moveSecrets()
+			}
+			o.waitForInheritance()
+		}
+		w.mapExchangeRate = 1
+		for o.sleepFor(2 * time.Second); o.moveSecrets() > 0; {
+			o.sleepFor(time.Second)
+		}
+		finished := w.clusterMap.CreateSuccessor()
+		finished.Moves = nil
+		o.publishMap(finished)
+	})
+	w.operator = o
+}
+
+// drawMoves gives a stripe of some paths to the one group that is not among their primaries.
+func (o *operator) drawMoves() *placement.Map {
+	w := o.world
+	next := w.clusterMap.CreateSuccessor()
+	next.Moves = nil
+	for index, path := range w.paths {
+		if _, isMoving := next.FindMove(path.key.GetRange()); !isMoving && (index == 0 || w.drawEvent(0.5)) {
+			next.StartMove(path.key.GetRange(), w.random.IntN(placement.StripeCount), next.ListHandoffGroups(path.key)[0])
+		}
+	}
+	return next
+}
+
+// publishMap sends next to some nodes. The others get it from their peers.
+func (o *operator) publishMap(next *placement.Map) {
+	w := o.world
+	w.logEvent("publish map %d: %v, moves %v", next.Version, next.Ranges, next.Moves)
+	w.counters[counterMaps]++
+	w.maps, w.clusterMap, o.dealer.Map = append(w.maps, next), next, next
+	o.liveMap.Install(next)
+	rate := drawElement(w, []float64{0.1, 0.7, 1})
+	for _, m := range w.machines {
+		if w.drawEvent(rate) || m == w.machines[0] {
+			o.startTask(func() { o.exchangeMap(context.Background(), m.id) })
+		}
+	}
+}
+
+func (o *operator) waitForInheritance() {
+	w := o.world
+	for _, move := range w.clusterMap.Moves {
+		members := w.listMachines(w.clusterMap.Ranges[move.Range][move.Stripe], placement.AllMembers)
+		for ; ; o.sleepFor(50 * time.Millisecond) {
+			voterCount := 0
+			for _, m := range members {
+				if n := m.life; n != nil && n.replica.IsReady() && n.replica.GetInheritedVersion() >= w.clusterMap.GetRangeVersion(move.Range) {
+					voterCount++
+				} else if n != nil && n.liveMap.Get() != w.clusterMap {
+					o.startTask(func() { o.exchangeMap(context.Background(), m.id) })
+				}
+			}
+			if voterCount >= placement.MinActiveMemberCount {
+				break
+			}
+		}
+	}
+}
+
+// moveSecrets performs one step for each path that a node reports, and returns their number.
+func (o *operator) moveSecrets() int {
+	w := o.world
+	request := &rebalance.ScanRequest{IsExhaustive: true, ListsTransits: true}
+	for index := range placement.RangeIndex(rangeCount) {
+		request.Ranges = append(request.Ranges, index)
+	}
+	var paths []string
+	for _, index := range w.random.Perm(len(w.machines)) {
+		n := w.machines[index].life
+		if n == nil || n.liveMap.Get() != w.clusterMap {
+			continue
+		}
+		reply, err := rebalance.HandleScan(n.replica, 0, request)
+		for entryIndex := 0; err == nil && entryIndex < len(reply.Entries); entryIndex++ {
+			if entry := reply.Entries[entryIndex]; !slices.Contains(paths, entry.Path) {
+				paths = append(paths, entry.Path)
+				o.moveKey(n.identity, w.findPath(entry.Path), &entry.Value)
+			}
+		}
+	}
+	return len(paths)
+}
+
+func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *register.Value) {
+	w := o.world
+	step, command := register.PlanMove(w.clusterMap, path.key, value)
+	w.logEvent("move %s, reported by %v: step %d, stripe %d", path.name, reporter, step, command.Stripe)
+	if write := w.checker.writes[value.WriteID]; w.now > faultPeriod && path.chosen.State.IsCurrent(write.id) && write.isBeyondRepair() {
+		// The simulation has no rebuild, so a new version replaces a write that needs one.
+		o.awaitCallback(func(callback func()) {
+			(&client{endpoint: o.endpoint}).runRequest(path, history.Put, defaultTimeout, func(history.Outcome) { callback() })
+		})
+	}
+	if step == register.MoveAfterRefresh {
+		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, WriteID: value.WriteID, IsBeforeMove: true})
+		w.logEvent("refresh of %s before its move: %q, error %v", path.name, outcome, err)
+	}
+	if step != register.MoveByCommand {
+		command = register.Command{Kind: register.CommandFence}
+	}
+	var reply register.SubmitReply
+	err := o.callNode(context.Background(), reporter, &register.SubmitRequest{Path: path.name, Command: command}, &reply)
+	if err == nil && step == register.MoveByCommand && reply.Value.Locations[command.Stripe] == command.Target {
+		w.counters[counterMovedStripes]++
+	}
+}
+
+func (r *writeRecord) isBeyondRepair() bool {
+	return slices.ContainsFunc(r.groups[:], func(group stripeRecord) bool { return group.isBeyondRepair })
+}
+
+// findMapDivergence returns an error unless the operator has finished, and every node votes under its last map.
+func (w *world) findMapDivergence() error {
+	if w.operator != nil && len(w.operator.tasks) > 0 {
+		return fmt.Errorf("the operator has not finished the moves %v", w.clusterMap.Moves)
+	}
+	for _, m := range w.machines {
+		if m.life.liveMap.Get() != w.clusterMap || m.life.catchUp.NeedsInheritance() {
+			return fmt.Errorf("node %v does not vote under map %d", m.id, w.clusterMap.Version)
+		}
+	}
+	return nil
+}
