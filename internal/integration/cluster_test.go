@@ -2,6 +2,7 @@ package integration
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -59,6 +60,8 @@ func acquireClusterSlot(t *testing.T) {
 type clusterOptions struct {
 	// hasHandoffSite adds a fifth site. Without it, every group holds a stripe of every path.
 	hasHandoffSite bool
+	// changesGroups makes the test run alone: a move connects nearly every pair of nodes twice.
+	changesGroups bool
 	// hasProxies puts the nodes of site 0 behind proxies.
 	hasProxies           bool
 	repairDelay          time.Duration
@@ -90,10 +93,12 @@ type testNode struct {
 	id          placement.NodeID
 	incarnation placement.Incarnation
 	settings    *config.Node
-	nodeKey     identity.NodeKey
-	disk        *storetest.FS
-	log         lockedBuffer
-	proxy       *proxy
+	// mapFile is empty unless the node's group was added later.
+	mapFile string
+	nodeKey identity.NodeKey
+	disk    *storetest.FS
+	log     lockedBuffer
+	proxy   *proxy
 	// cancel is nil while the node is stopped. exitError is valid once exited is closed.
 	cancel    context.CancelFunc
 	exited    chan struct{}
@@ -145,7 +150,9 @@ func waitUntil(t *testing.T, description string, check func() error) {
 // startCluster returns a healthy cluster that stops at the end of t.
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Helper()
-	acquireClusterSlot(t)
+	if !options.changesGroups {
+		acquireClusterSlot(t)
+	}
 	c := &cluster{t: t, options: options, directory: t.TempDir(), nodes: map[placement.NodeID]*testNode{}}
 	block, reservation, err := sitenet.AllocateBlock()
 	checkError(t, err)
@@ -220,7 +227,7 @@ func (c *cluster) renewIdentity(n *testNode) {
 		port = backendPort
 	}
 	n.settings = &config.Node{
-		MapFile:       c.getFile("cluster.json"),
+		MapFile:       cmp.Or(n.mapFile, c.getFile("cluster.json")),
 		ListenAddress: netip.AddrPortFrom(c.getNodeAddress(n.id), port).String(),
 		DataDirectory: c.getFile(fmt.Sprintf("data-%d-%d", n.id.Group, n.id.Member)),
 		NodeKeyFile:   c.getFile(rand.Text() + ".nodekey"),

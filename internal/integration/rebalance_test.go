@@ -2,7 +2,6 @@ package integration
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -69,12 +68,11 @@ func (o *mapOperator) addGroup(site int) placement.GroupID {
 	if site == len(added.Sites) {
 		added.Sites = append(slices.Clip(added.Sites), placement.Site{Name: fmt.Sprintf("site%d", site), Region: fmt.Sprintf("region%d", site)})
 	}
-	group, members, nodeMapFile := placement.Group{Site: site}, listSiteNodes(int(id)), o.getFile(rand.Text()+".json")
+	group, members, nodeMapFile := placement.Group{Site: site}, listSiteNodes(int(id)), o.getFile(fmt.Sprintf("group-%d.json", id))
 	for _, member := range members {
 		group.Addresses[member.Member] = netip.AddrPortFrom(o.getNodeAddress(member), publicPort).String()
-		o.nodes[member] = &testNode{id: member, disk: storetest.NewFS()}
+		o.nodes[member] = &testNode{id: member, disk: storetest.NewFS(), mapFile: nodeMapFile}
 		o.renewIdentity(o.nodes[member])
-		o.nodes[member].settings.MapFile = nodeMapFile
 	}
 	added.Groups = append(slices.Clip(added.Groups), group)
 	checkError(o.t, errors.Join(config.SaveMap(nodeMapFile, &added), config.SaveMap(o.settings.MapFile, &added)))
@@ -147,7 +145,7 @@ func (l *load) verifyAnswers() {
 }
 
 func TestAddSiteAndDrainAnotherUnderLoad(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
+	c := startCluster(t, clusterOptions{changesGroups: true})
 	secrets, operator := c.createSecrets("grow", 60, smallSecretSize), c.newMapOperator()
 	stored, initial := maps.Clone(secrets), c.clusterMap
 	load := c.startLoad(c.client, c.openClient(""))
@@ -189,7 +187,7 @@ func TestAddSiteAndDrainAnotherUnderLoad(t *testing.T) {
 }
 
 func TestGrowthResumesAfterFailures(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
+	c := startCluster(t, clusterOptions{changesGroups: true})
 	secrets, operator := c.createSecrets("resume", 60, smallSecretSize), c.newMapOperator()
 	source := listSiteNodes(0)
 	rollBackDisks, load := c.copyDisks(source[:2]...), c.startLoad(c.client)
@@ -223,7 +221,7 @@ func TestGrowthResumesAfterFailures(t *testing.T) {
 }
 
 func TestLostSiteIsRebuiltInTheOthers(t *testing.T) {
-	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
 	secrets, operator := c.createSecrets("lost", 30, smallSecretSize), c.newMapOperator()
 	// These writes have been in all 5 sites, and some are still handed off to the lost one.
 	c.killNodes(listSiteNodes(1)...)

@@ -80,6 +80,9 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
 		if transitCount, err := p.scanNode(ctx, node); err == nil {
 			answerCounts[node.Group].Add(1)
 			transitCounts[node.Group].Add(transitCount)
+		} else if ctx.Err() == nil {
+			// A stripe is copied only once all its 7 new homes are up.
+			r.recordFailure(err)
 		}
 	})
 	_ = p.keys.Wait() // No task returns an error.

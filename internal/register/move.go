@@ -2,19 +2,20 @@ package register
 
 import "sharevault/internal/placement"
 
-// MoveStep is what a value needs next to be in the primary groups of a cluster map.
+// MoveStep is what a value needs next to be in the primary groups of a cluster map. Of
+// the steps of its stripes, the highest comes first.
 type MoveStep uint8
 
 const (
 	// MoveNone means that each stripe is in its primary group, or on its way there.
 	MoveNone MoveStep = iota
-	// MoveByCommand means that a [CommandMove] can start a move.
-	MoveByCommand
+	// MoveAfterReturn means that a target site still holds another stripe.
+	MoveAfterReturn
 	// MoveAfterRefresh means that a target site may have received items of the write
 	// before. A refresh gives the value items that it has not seen.
 	MoveAfterRefresh
-	// MoveAfterReturn means that a target site still holds another stripe.
-	MoveAfterReturn
+	// MoveByCommand means that a [CommandMove] can start a move.
+	MoveByCommand
 )
 
 // PlanMove returns the next step for value, a state of key. With [MoveByCommand] it

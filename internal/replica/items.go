@@ -130,8 +130,11 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 // belongsToOtherStripe reports whether this group has another stripe of item's write:
 // by the committed state if that has the write, and otherwise by the cluster map.
 func (r *Replica) belongsToOtherStripe(state *keyState, item *register.Item) bool {
-	if value := &state.record.Committed.State.Value; value.IsCurrent(item.WriteID) {
-		return value.Locations.NamesGroup(r.Self.Group) && !value.Locations[item.Stripe].NamesGroup(r.Self.Group)
+	switch value := &state.record.Committed.State.Value; {
+	case value.HasSecret() && value.Locations[item.Stripe].NamesGroup(r.Self.Group):
+		return false // This includes a refresh of a stripe that has yet to move.
+	case value.IsCurrent(item.WriteID):
+		return value.Locations.NamesGroup(r.Self.Group)
 	}
 	stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group)
 	return isPrimary && stripe != int(item.Stripe)

@@ -154,7 +154,7 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	w := o.world
 	step, command := register.PlanMove(w.clusterMap, path.key, value)
 	w.logEvent("move %s, reported by %v: step %d, stripe %d", path.name, reporter, step, command.Stripe)
-	if write := w.checker.writes[value.WriteID]; w.now > faultPeriod && path.chosen.State.IsCurrent(write.id) && write.isBeyondRepair() {
+	if write := w.checker.writes[value.WriteID]; w.now > faultPeriod && path.chosen.State.IsCurrent(write.id) && (write.isBeyondRepair() || w.hasCycle(path, value)) {
 		// The simulation has no rebuild, so a new version replaces a write that needs one.
 		o.awaitCallback(func(callback func()) {
 			(&client{endpoint: o.endpoint}).runRequest(path, history.Put, defaultTimeout, func(history.Outcome) { callback() })
@@ -172,6 +172,24 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	if err == nil && step == register.MoveByCommand && reply.Value.Locations[command.Stripe] == command.Target {
 		w.counters[counterMovedStripes]++
 	}
+}
+
+// hasCycle reports whether a stripe of value and others each wait for the holder of the
+// next. That takes a secret which 3 moves of its range have left behind.
+func (w *world) hasCycle(path *pathRecord, value *register.Value) bool {
+	targets := w.clusterMap.GetPrimaries(path.key)
+	for start := range targets {
+		for stripe, length := start, 0; stripe >= 0 && length < placement.StripeCount; length++ {
+			stripe = slices.IndexFunc(value.Locations[:], func(location register.StripeLocation) bool { return location.GetHolder() == targets[stripe] })
+			if stripe == start {
+				if length > 0 {
+					return true
+				}
+				break
+			}
+		}
+	}
+	return false
 }
 
 func (r *writeRecord) isBeyondRepair() bool {

@@ -12,7 +12,7 @@ import (
 	"testing"
 )
 
-var mutationsFlag = flag.String("mutations", "^combine two writes$", "a regular expression that selects the source mutations to test")
+var mutationsFlag = flag.String("mutations", "^(combine two writes|map change: ignore the sites of a write)$", "a regular expression that selects the source mutations to test")
 
 // replacement replaces the one occurrence of original in a file under internal.
 type replacement struct{ file, original, mutated string }
@@ -44,6 +44,14 @@ var mutations = []struct {
 	{"reuse a handoff site", []replacement{{"register/dispersal.go", "d.findAttempt(group) == nil &&", "exhausted.group != group &&"}}, errSecondStripe},
 	{"refresh a superseded write", []replacement{{"register/command.go", "!s.IsCurrent(command.PreviousWriteID)", "!s.HasSecret()"}}, errDivergentState},
 	{"commit a refresh without all items", []replacement{{"refresh/dealer.go", "_, err = d.sendDeltas(", "_, _ = d.sendDeltas("}}, errNotDurable},
+	{"map change: vote before inheriting", []replacement{{"replica/role.go", "> r.inheritedVersion.Load()\n", "> 1<<60\n"}}, errStaleQuorum},
+	{"map change: inherit from donors with the old map", []replacement{
+		{"catchup/exchange.go", "reply.MapVersion != mapVersion &&", "reply.MapVersion > mapVersion &&"},
+	}, errStaleQuorum},
+	{"map change: count votes of another range version", []replacement{
+		{"register/messages.go", "r.RangeVersion == layout.RangeVersion && !r.IsJoining", "true"},
+	}, errNotLinearizable},
+	{"map change: ignore the sites of a write", []replacement{{"register/move.go", "case location.OtherSites.Contains(site), other", "case other"}}, errSecondStripe},
 	{"store a wrong sum", []replacement{
 		{"repair/target.go", "item.Data, err = sharing.SumContributions(summands)", "item.Data, err = sharing.SumContributions(summands[1:])"},
 		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
@@ -83,8 +91,12 @@ func TestMutationsAreCaught(t *testing.T) {
 		}
 		t.Run(mutation.name, func(t *testing.T) {
 			class := mutation.expected.Error()
+			firstSeed := 0
+			if strings.HasPrefix(mutation.name, "map change") {
+				firstSeed = firstMoveSeed
+			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation.replacements), "-vet=off", "-run", "^TestSeeds$", ".",
-				"-seeds", fmt.Sprintf("0:%d", maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
+				"-seeds", fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
 			if failure := regexp.MustCompile(`seed \d+: ` + class + ".*").Find(output); failure != nil {
 				t.Logf("%s", failure)
 			} else {
