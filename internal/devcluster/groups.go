@@ -66,7 +66,7 @@ func (c *Cluster) AddGroup(ctx context.Context, site int) (added placement.Group
 			return fmt.Errorf("site %d has had %d groups, which is the limit", site, sitenet.MaxGroupsPerSite)
 		}
 		added = placement.GroupID(len(clusterMap.Groups))
-		nodes := listGroupNodes(append(clusterMap.Groups, placement.Group{Site: site}), true)
+		nodes := listGroupNodes(append(clusterMap.Groups, placement.Group{Site: site}), false)
 		if _, err := provision.WriteFiles(c.newProvisionOptions(sites, nodes)); err != nil {
 			return err
 		}

@@ -81,7 +81,7 @@ func (c *Cluster) newProvisionOptions(sites []placement.Site, nodes []Node) prov
 			if s.Member == 0 {
 				site.Groups = append(site.Groups, inventory.Group{})
 			}
-			group := &site.Groups[s.Group]
+			group := &site.Groups[len(site.Groups)-1]
 			group.Members = append(group.Members, inventory.Member{Rack: fmt.Sprintf("rack-%d", s.Member), Address: address})
 		}
 	}

@@ -93,7 +93,7 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 }
 
 func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (mistakes error) {
-	knownGroups := planned.ListSiteGroups(siteIndex)
+	knownGroups := listPresentGroups(planned, siteIndex)
 	for groupIndex, group := range site.Groups {
 		added := placement.Group{Site: siteIndex}
 		for memberIndex, member := range group.Members {
@@ -133,6 +133,11 @@ func checkDistinctAddresses(planned *placement.Map) error {
 	return nil
 }
 
+// listPresentGroups returns the groups of site that an inventory lists.
+func listPresentGroups(clusterMap *placement.Map, site int) []placement.GroupID {
+	return slices.DeleteFunc(clusterMap.ListSiteGroups(site), clusterMap.IsRemoved)
+}
+
 func findSite(clusterMap *placement.Map, name string) int {
 	return slices.IndexFunc(clusterMap.Sites, func(site placement.Site) bool { return site.Name == name })
 }
@@ -144,7 +149,7 @@ func newNodeProcess(clusterMap *placement.Map, node placement.NodeID) Process {
 // FindAddress returns the address that hosts gives to node of clusterMap.
 func FindAddress(hosts *inventory.Inventory, clusterMap *placement.Map, node placement.NodeID) (string, error) {
 	siteIndex := clusterMap.GetSite(node.Group)
-	name, groupIndex := clusterMap.Sites[siteIndex].Name, slices.Index(clusterMap.ListSiteGroups(siteIndex), node.Group)
+	name, groupIndex := clusterMap.Sites[siteIndex].Name, slices.Index(listPresentGroups(clusterMap, siteIndex), node.Group)
 	for _, site := range hosts.Sites {
 		if site.Name != name || groupIndex < 0 || groupIndex >= len(site.Groups) {
 			continue
@@ -164,10 +169,7 @@ func FindAddress(hosts *inventory.Inventory, clusterMap *placement.Map, node pla
 func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (processes []Process) {
 	for _, site := range hosts.Sites {
 		siteIndex := findSite(clusterMap, site.Name)
-		for _, group := range clusterMap.ListSiteGroups(siteIndex)[:len(site.Groups)] {
-			if clusterMap.IsRemoved(group) {
-				continue
-			}
+		for _, group := range listPresentGroups(clusterMap, siteIndex)[:len(site.Groups)] {
 			for member := range placement.AllMembers.All() {
 				processes = append(processes, newNodeProcess(clusterMap, placement.NodeID{Group: group, Member: member}))
 			}

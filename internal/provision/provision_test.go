@@ -93,7 +93,7 @@ func TestGrowthKeepsKeysAndRanges(t *testing.T) {
 	if hasFile(GetNodeKeyFile(options.Directory, "node-1-0-1")) {
 		t.Error("a deleted node key was generated again")
 	}
-	grownMap, err := config.LoadMap(filepath.Join(GetBundleDirectory(options.Directory, "n1.west-1.example.com"), MapFile))
+	grownMap, err := config.LoadMapWithAdditions(filepath.Join(GetBundleDirectory(options.Directory, "n1.west-1.example.com"), MapFile))
 	requireNoError(t, err)
 	if !slices.Equal(grownMap.Ranges, initialMap.Ranges) || !slices.Equal(grownMap.Groups[:5], initialMap.Groups) || len(grownMap.Groups) != 6 {
 		t.Error("the grown map is not the initial one with one more group")
