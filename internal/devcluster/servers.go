@@ -7,22 +7,21 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/internal/devcluster/process"
+	"sharevault/internal/placement"
 )
 
 const (
 	// maxParallelism bounds the servers on which one operation works at a time.
 	maxParallelism = 64
-	// nodeProcessorCount is GOMAXPROCS of a node. Hundreds of nodes share the
-	// machine, and each idle processor adds threads and scheduler spinning.
-	nodeProcessorCount = 1
-	// minGatewayProcessorCount is the lower bound of a gateway's GOMAXPROCS, which
-	// is otherwise the machine's processor count divided by the site count.
-	minGatewayProcessorCount = 2
+	// minParallelProcessorCount is the share of the machine from which a gateway
+	// gets more than one processor.
+	minParallelProcessorCount = 3
 	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
 	// thread. See journal/cpu-per-operation.md.
 	serverTimerSlack = 500 * time.Microsecond
@@ -71,24 +70,40 @@ func (c *Cluster) startServer(s server) error {
 	if state != process.Exited {
 		return handle.Resume()
 	}
-	command := c.newCommand("gateway", "--config", c.getConfigFile(s))
+	role, processorCount, scheduling := c.getLaunchSettings(s)
+	command := c.newCommand(role, "--config", c.getConfigFile(s))
+	command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
+	result := make(chan error)
+	go func() {
+		result <- c.runInSite(s.Site, func() error {
+			scheduling.ApplyToThread()
+			return handle.Start(command)
+		})
+	}()
+	return <-result
+}
+
+// getLaunchSettings fits hundreds of mostly idle processes on one machine. Each
+// further processor of a Go runtime adds threads, spinning and sched_yield calls.
+// See journal/cpu-per-operation.md.
+func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, scheduling process.Scheduling) {
+	scheduling.TimerSlack = serverTimerSlack
 	switch {
 	case s.isMapServer:
-		command = c.newCommand("map-service", "--config", c.getConfigFile(s))
-		command.Env = append(command.Env, "GOMAXPROCS=1")
+		return "map-service", 1, scheduling
 	case s.isNode():
-		command = c.newCommand("node", "--config", c.getConfigFile(s))
-		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", nodeProcessorCount))
-	default:
-		processorCount := max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
-		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
-		if count := os.Getenv("X_GWP"); count != "" {
-			command.Env = append(command.Env, "GOMAXPROCS="+count)
-		}
+		node := c.GetNodeID(s.Node)
+		scheduling.IsBatch, scheduling.IsPinned = os.Getenv("X_SCHED") != "0", c.settings.UseNamespaces && os.Getenv("X_PIN") != "0"
+		scheduling.CPUIndex = int(node.Group)*placement.GroupSize + int(node.Member)
+		return "node", 1, scheduling
 	}
-	return c.runInSite(s.Site, func() error {
-		return process.RunWithTimerSlack(serverTimerSlack, func() error { return handle.Start(command) })
-	})
+	if processorCount = runtime.GOMAXPROCS(0) / c.settings.SiteCount; processorCount < minParallelProcessorCount {
+		processorCount = 1
+	}
+	if count, err := strconv.Atoi(os.Getenv("X_GWP")); err == nil {
+		processorCount = count
+	}
+	return "gateway", processorCount, scheduling
 }
 
 // checkProcess returns an error with the end of the log if handle has exited.

@@ -1,6 +1,7 @@
 package sitenet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (w *routerWorker) forwardPackets(inputs ...int) error {
 		descriptors = append(descriptors, unix.PollFd{Fd: int32(input), Events: unix.POLLIN})
 	}
 	var remainingTime unix.Timespec
-	tickMicroseconds, _ := strconv.Atoi(os.Getenv("X_TICK"))
+	tickMicroseconds, _ := strconv.Atoi(cmp.Or(os.Getenv("X_TICK"), "400"))
 	tick, isBusy := time.Duration(tickMicroseconds)*time.Microsecond, false
 	for {
 		if isBusy && tick > 0 {
