@@ -42,6 +42,26 @@ Phase 1 writes facts to shard files, and phase 2 sorts one shard at a time.
 |256 shard files, created eagerly; an oversized shard reread once per 32 MiB|Creating the files was 6.7 s of 24.6 s of CPU in the tests. Rereading is quadratic|
 |32 files, created on demand; an oversized shard divided on disk, recursively (chosen)|The tests' CPU time fell from 26.7 s to 18.5 s, on a loaded machine|
 
-On an idle 32-core EPYC, real campaign logs are audited at 17 to 20 million records a second, and at 3.9 to 4.3 million with one processor. Most records are messages without material. Logs of only items reach 2.9 to 3.2 million, and logs of only repairs 0.60 to 0.61 million, which is below the target of 1 million: a contribution yields 3 facts and a SHA-256 of its spec, and that benchmark has only 4 busy chains. It was not optimized.
+On an idle 32-core EPYC, real campaign logs are audited at 17 to 20 million records a second, and at 3.9 to 4.3 million with one processor. Most records are messages without material. Logs of only items reach 2.9 to 3.2 million, and logs of only repairs 0.60 to 0.61 million, which is below the target of 1 million: a contribution yields 3 facts and a SHA-256 of its spec, and that benchmark has only 4 busy chains.
 
-The saved state reduces a matched item to its holder, but keeps contributions and masks whole: 20 MB for 107 MB of logs with one repair per write. It never drops a write, because the logs do not show when the last copy of a write is erased, and each run rewrites it. That is the limit for a long history.
+### Logs of only repairs
+
+The target's chain has 4 of a repair's 7 records and yielded 10 of its 19 facts, on one processor. The machine was shared and heavily loaded, so only neighbouring runs compare. Million records a second:
+
+|Change|Before|After|
+|-|-|-|
+|Derive mask facts from matched contributions, in the parallel phase: 13 facts, 4 of them from the target's chain|0.49|0.65|
+|Pool the codec's cursor|0.65|0.84|
+|Size buffers in advance, reuse the last spec digest, and decode by position; with the rows above, 3 alternating runs|0.69, 0.54, 0.56|0.76, 1.01, 0.68|
+|Encode contributions on a second processor, alternating|0.65, 0.52, 0.38|0.71, 0.55, 0.49|
+|All, alternating|0.30, 0.75, 0.72|0.74, 1.29, 1.14|
+
+The saved state no longer holds mask facts, because it holds the contributions from which they derive.
+
+### Client logs
+
+Linking and lodging client chains was not built. A send matters only if a node received it, the node's receipt is lodged, and a receipt without a send already fails `matching`. Linking would also need one directory per client process.
+
+No default can keep a full log disk from stopping writes: deleting unaudited segments makes every later audit a gap, and sending without a record breaks the log's guarantee. The writer now warns at each rotation below 10% of available space.
+
+The saved state reduces a matched item to its holder, but keeps contributions whole. With mask facts, that was 20 MB for 107 MB of logs with one repair per write. It never drops a write, because the logs do not show when the last copy of a write is erased, and each run rewrites it. That is the limit for a long history.

@@ -38,7 +38,58 @@ Each 16-bit ID prefix has its own linear-probing table of 24-byte entries withou
 
 ## One log for all tables
 
-Separate logs would isolate the frequently rewritten small records from the large ones, but need two fsyncs per commit. With one log, loading 4.13 GB copied 0.70 GB, and disk use peaked at 1.32 × live bytes. Write amplification under sustained overwrites at full size is not measured.
+Separate logs would isolate the frequently rewritten small records from the large ones, but need two fsyncs per commit. With one log, loading 4.13 GB copied 0.70 GB, and disk use peaked at 1.32 × live bytes.
+
+## Start of a full node
+
+`replica.Open` read each record with a random `Get`, and the item scan did the same. With a cold page cache that took 88 s and 15 s at full size (one run). The roofline is one sequential read of 4.9 GB at 1.4–1.9 GB/s, about 3 s, since records and items alternate within pages. All runs below have 2 processors, on a machine with a load average of 17 to 83.
+
+|Change|Before|After|
+|-|-|-|
+|Visit in disk order: `replica.Open`, 167,000 records|3.2, 4.6, 5.9 s|0.24, 0.22, 0.20 s|
+|The same, 2.67M records|88 s|3.4, 4.7 s|
+|The same, item scan at full size|15 s|9.5, 10.0 s|
+|Load the next summary during replay: `store.Open`|3.2, 3.5, 3.8 s|2.6, 2.8, 3.0, 3.3 s|
+|`GOGC` 20 instead of 50: peak resident memory|323, 329 MiB|265–269 MiB|
+|Item scan on half of 8 processors|10 s|2.9, 3.1, 5.1 s|
+
+A visit must not miss a record that compaction moves, nor see it twice, because the range digests are sums. Holding a lock against compaction would hang a start on a full disk, where compaction waits without end. Instead, a copy fails while a visit runs, and the compactor retries.
+
+Not built: a digest in each summary entry, which would avoid reading the log but find no corrupt record; and an off-heap index, since 265 MiB is far below the node's 512 MiB.
+
+**Mistake.** The lower `GOGC` raised the ballast from 48 to 120 MiB, and 2 of 12 starts then used exactly 120 MiB more. The allocator zeroes a whole span if it reuses one page of it. The ballast is now released with `madvise`.
+
+## Garbage limit
+
+Items are 81% of `LiveBytes` at full size, so 30% garbage missed the target of 1.5 × item bytes. 2M uniform overwrites at 10,000 a second, in memory, one run each:
+
+|Limit|Largest disk use / item bytes|Copied bytes per write|CPU-s of the run|
+|-|-|-|-|
+|30%|1.63|4,600|110|
+|15%|1.48|8,500|156|
+
+A real node has about 270 writes a second, so the copying is cheap there. It is not when 120 nodes share a machine, so a store below 1.7 GB keeps 30%.
+
+A first run without a rate limit reached 1.84 under both limits: compaction copied only 3,100–3,200 bytes per write and fell behind. It looked up each record of its victim under its own lock, with a cache miss. With groups of 64 it copied 6,200, and 1M writes at 20,000 a second peaked at 1.49. That run also let compaction finish before it began, so the two peaks are not comparable. Nothing slows writers for compaction; a node's message handling limits them first.
+
+## Pebble against the log
+
+Commit `8eaac70` has Pebble 2.1.7 behind `replica.Storage` (`experiments/enginebench`), with AES-GCM on each value, a 64 MiB cache, 32 MiB memtables, Bloom filters and no compression. A write is what a node does for one: 3 records of 150 B and, 7 times in 10, an item of 1,770 B, a receipt and the deletes. 1M secrets, 2 processors, a loaded machine. Writes, reads and erasure ran in memory, and starts from the cold disk.
+
+||Log (2 runs)|Pebble|Pebble, value separation|
+|-|-|-|-|
+|First write, CPU-µs|11.3–11.4|108|88|
+|Overwrite, CPU-µs|33–34|139|145|
+|Bytes written per overwrite|6,200–6,800|18,100|18,300|
+|Read of record and item, CPU-µs (with pending compaction)|9.3|50|55|
+|Stored after the overwrites, GB|2.1|1.8|1.9|
+|Open; scan of the records (3 runs), s|1.2–1.3; 1.4–1.5|0–0.5; 1.2–1.4|0–0.5; 1.1–1.4|
+|Forced erasure of obsolete values: s; CPU-s; GB left of 1.52 live|17; 7.9; 1.54|7.4; 6.8; 1.56|2.7; 5.1; 1.92|
+|Peak resident memory, MiB|178–202|120|121|
+|45M empty records, 10 times a full node: open + scan, s|24 + 12|0.8 + 15|Not run|
+|Peak resident memory there, MiB|2,200–2,800|104–117|Not run|
+
+The log stays: it needs a quarter to a tenth of the CPU time, has a deadline for erasure, and hides IDs. Pebble erases only by a full manual compaction, and with value separation that left 0.4 GB above the live bytes. Pebble wins on memory and restart, which decides the matter only for nodes several times the full size.
 
 ## Metadata in file names
 

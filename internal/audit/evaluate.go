@@ -93,8 +93,8 @@ func evaluateFacts[T any, P interface {
 	*T
 	codec.Message
 }](group []fact, buffer *[]T, evaluate func(factKey, []T)) error {
-	values := append((*buffer)[:0], make([]T, len(group))...)
-	*buffer = values
+	*buffer = append((*buffer)[:0], make([]T, len(group))...)
+	values := *buffer
 	for index, encoded := range group {
 		if err := encoded.decodeBody(P(&values[index])); err != nil {
 			return fmt.Errorf("decode a fact of kind %d: %w", encoded.getKind(), err)

@@ -4,6 +4,8 @@ package heap
 import (
 	"os"
 	"runtime/debug"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -14,8 +16,8 @@ const (
 	MinNodeGrowthBytes = 24 << 20
 )
 
-// ballast is never touched, so it occupies address space but no memory.
-var ballast []byte //nolint:unused // The garbage collector is its reader.
+// ballast occupies address space but no memory.
+var ballast []byte
 
 // SetGrowth lets the heap grow by percent of its live size plus minBytes between
 // collections, unless GOGC is set. Without the minimum, a server with a small
@@ -23,6 +25,8 @@ var ballast []byte //nolint:unused // The garbage collector is its reader.
 func SetGrowth(percent, minBytes int) {
 	if os.Getenv("GOGC") == "" {
 		ballast = make([]byte, minBytes/percent*100)
+		// The allocator zeroes all of ballast if it reuses one of its pages. A failure only costs memory.
+		_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
 		debug.SetGCPercent(percent)
 	}
 }
