@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
+	"sharevault/internal/inventory"
 	"sharevault/internal/maintenance"
 	"sharevault/internal/placement"
 	"sharevault/internal/provision"
@@ -19,6 +20,7 @@ const nodeSelectorHelp = "NODE is GROUP/MEMBER, a name such as node-2-0-7, host:
 
 // nodeSelection is the nodes that a command's arguments name, with a collector of their cluster.
 type nodeSelection struct {
+	operator  *config.Client
 	collector *status.Collector
 	nodes     []placement.NodeID
 }
@@ -28,7 +30,7 @@ func runWithNodes(flags *clientFlags, selectors []string, run func(nodeSelection
 	if err != nil {
 		return err
 	}
-	var selection nodeSelection
+	selection := nodeSelection{operator: settings}
 	if selection.collector, err = status.OpenCollector(settings); err != nil {
 		return err
 	}
@@ -120,6 +122,7 @@ func newNodeWaitCommand() *cobra.Command {
 func newNodeReplaceCommand() *cobra.Command {
 	var flags clientFlags
 	var replacement maintenance.Replacement
+	var inventoryFile string
 	var timeout time.Duration
 	var isJSON bool
 	command := &cobra.Command{
@@ -130,8 +133,13 @@ func newNodeReplaceCommand() *cobra.Command {
 			"Repeating the command with the same --id completes the same replacement.\n\n" + nodeSelectorHelp,
 		Example: "  sharevault node replace node-2-0-7 --id ticket-4711 --powered-off --dir cluster",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, selectors []string) error {
+		RunE: func(command *cobra.Command, selectors []string) (err error) {
 			replacement.Files.Directory = flags.directory
+			if inventoryFile != "" {
+				if replacement.Files.Inventory, err = inventory.Load(inventoryFile); err != nil {
+					return err
+				}
+			}
 			return runWithNodes(&flags, selectors, func(selection nodeSelection) error {
 				results, err := selection.replaceNodes(command.Context(), replacement)
 				if err != nil {
@@ -152,6 +160,7 @@ func newNodeReplaceCommand() *cobra.Command {
 	addAuthorityKeyFlag(command, &replacement.Files.AuthorityKeyFile)
 	set := command.Flags()
 	set.StringVar(&replacement.ChangeID, "id", "", "name of this replacement, such as a ticket number")
+	set.StringVar(&inventoryFile, "inventory", "", "take the node's address from this inventory, and publish it if it is new")
 	set.BoolVar(&replacement.IsPoweredOff, "powered-off", false, "state that the old machine is off or disconnected; if it is not, reads can be stale")
 	set.DurationVar(&timeout, "wait-healthy", 0, "then wait up to this long until the replacement serves and its group is whole")
 	set.BoolVar(&isJSON, "json", false, "print JSON")
@@ -160,6 +169,7 @@ func newNodeReplaceCommand() *cobra.Command {
 }
 
 func (s nodeSelection) replaceNodes(ctx context.Context, replacement maintenance.Replacement) (results []*maintenance.Result, err error) {
+	replacement.Operator = s.operator
 	err = provision.RunLocked(replacement.Files.Directory, func() error {
 		for _, replacement.Node = range s.nodes {
 			result, err := maintenance.ReplaceNode(ctx, s.collector, replacement)

@@ -59,12 +59,22 @@ func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
 	if result := d.runCommand(nil, "node", "replace", silent, "--id", "second"); !strings.Contains(result.stderr.String(), maintenance.ErrNotFenced.Error()) {
 		t.Fatalf("the replacement of a silent machine printed %q, expected a refusal", &result.stderr)
 	}
-	if second := d.replaceNode(silent, "--id", "second", "--powered-off"); second.Incarnation != 2 {
-		t.Errorf("incarnation is %d, expected that the refused command issued none", second.Incarnation)
+	address := newAddress(d.block.GetNodeAddress(1, 1, 7))
+	d.hosts.Sites[1].Groups[0].Members[7].Address = address
+	d.saveInventory()
+	for range 2 {
+		second := d.replaceNode(silent, "--id", "second", "--powered-off", "--inventory", d.getInventoryFile())
+		if second.Incarnation != 2 || second.Address != string(address) {
+			t.Errorf("the result is %+v, expected incarnation 2 at %s", second, address)
+		}
+	}
+	if files, err := filepath.Glob(filepath.Join(d.directory, "bundles/*/keys", silent+".key")); err != nil || len(files) != 1 {
+		t.Errorf("the node's key is in %v, %v, expected only the bundle of its new host", files, err)
 	}
 	// The other nodes hold the evidence before the replacement runs.
 	checkError(t, d.getHandle(silent).Resume())
 	d.waitForExit(d.getHandle(silent), "node is replaced")
+	d.runInit()
 	d.startWithEmptyDisk(silent, "1/7")
 	d.expectExitCode(exitSuccess, "node", "wait", silent)
 

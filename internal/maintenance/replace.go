@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"sharevault/internal/atomicfile"
+	"sharevault/internal/config"
 	"sharevault/internal/placement"
 	"sharevault/internal/provision"
 	"sharevault/internal/revocation"
@@ -41,9 +42,11 @@ type record struct {
 
 // Replacement describes the substitution of one node's machine.
 type Replacement struct {
-	// Files names the cluster directory, whose lock the caller holds.
-	Files provision.Options
-	Node  placement.NodeID
+	// Files names the cluster directory, whose lock the caller holds. Its inventory,
+	// if set, gives the node's address.
+	Files    provision.Options
+	Operator *config.Client
+	Node     placement.NodeID
 	// ChangeID makes a repeated replacement complete the first one.
 	ChangeID string
 	// IsPoweredOff is the operator's statement that the old machine cannot run.
@@ -70,6 +73,13 @@ func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement
 	}
 	clusterMap := collector.GetMap()
 	name := provision.GetNodeName(clusterMap, r.Node)
+	change, err := r.prepareAddressChange(ctx, clusterMap)
+	if err != nil {
+		return nil, err
+	}
+	if change != nil {
+		defer change.session.Close()
+	}
 	if err := r.ensureIncarnation(ctx, collector, name); err != nil {
 		return nil, err
 	}
@@ -83,6 +93,11 @@ func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement
 		deliveries.Go(func() { _ = revocation.DeliverCertificate(ctx, collector.GetPool(), node, certificate) })
 	}
 	deliveries.Wait()
+	if change != nil {
+		if clusterMap, err = change.publishMap(ctx); err != nil {
+			return nil, err
+		}
+	}
 	bundle, err := provision.WriteNodeBundle(r.Files.Directory, clusterMap, r.Node)
 	return &Result{Node: r.Node.String(), Name: name, Incarnation: peer.Incarnation, Address: clusterMap.GetAddress(r.Node), Bundle: bundle}, err
 }

@@ -112,7 +112,7 @@ func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (mis
 		for memberIndex, known := range planned.Groups[knownGroups[groupIndex]].Addresses {
 			if actual := added.Addresses[memberIndex]; actual != known {
 				mistakes = errors.Join(mistakes, fmt.Errorf(
-					"site %q, group %d, member %d: address is %q, but the cluster map has %q; append new groups, and move a node with `sharevault node replace`",
+					"site %q, group %d, member %d: address is %q, but the cluster map has %q; append new groups, and move a node with `sharevault node replace --inventory`",
 					site.Name, groupIndex, memberIndex, actual, known))
 			}
 		}

@@ -1,0 +1,47 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/provision"
+	"sharevault/internal/rebalance"
+)
+
+// addressChange is a node's new address, with the session that can publish it.
+type addressChange struct {
+	node    placement.NodeID
+	address string
+	session *rebalance.Session
+}
+
+// prepareAddressChange returns nil if the node keeps its address in clusterMap. It
+// contacts the map service, so that its outage stops a replacement before any effect.
+func (r Replacement) prepareAddressChange(ctx context.Context, clusterMap *placement.Map) (*addressChange, error) {
+	if r.Files.Inventory == nil {
+		return nil, nil
+	}
+	address, err := provision.FindAddress(r.Files.Inventory, clusterMap, r.Node)
+	if err != nil || address == clusterMap.GetAddress(r.Node) {
+		return nil, err
+	}
+	session, err := rebalance.OpenSession(ctx, r.Operator, nil)
+	if err != nil {
+		return nil, fmt.Errorf("a new address needs the map service: %w", err)
+	}
+	return &addressChange{node: r.Node, address: address, session: session}, nil
+}
+
+// publishMap returns the latest map, which has the new address.
+func (c *addressChange) publishMap(ctx context.Context) (*placement.Map, error) {
+	next, err := c.session.CreateSuccessor()
+	if err != nil {
+		return nil, err
+	}
+	next.Groups[c.node.Group].Addresses[c.node.Member] = c.address
+	if err := c.session.Publish(ctx, next); err != nil {
+		return nil, fmt.Errorf("publish the address %s of node %v: %w", c.address, c.node, err)
+	}
+	return c.session.GetMap(), nil
+}
