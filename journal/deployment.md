@@ -44,7 +44,18 @@ A refused connection was first meant to count as proof that the old machine is d
 
 The drain also makes each restart 0.3 s longer, so fewer fall into a run, and some of the gain is from that. An explicit leave message was not added: the closed connection already starts a new epoch in about 54 ms.
 
-The upgrade test refused one put in one of 9 runs. Six runs with diagnostics did not repeat it, so its cause is not proved. Reading the client showed a way to it, which `TestIdleClientWritesAtTheNextStepOfAnUpgrade` reproduces every time. A client avoids a node that it saw catching up until a probe returns, and only an operation sends the probe. Two such nodes of the previous step and two stopped ones left 6, and the put was refused at once. A rekey that outlasts the 0.5 s for which votes wait has the same effect. A write that was refused after avoiding a reachable node is now retried twice, 350 ms apart. Refusals for unreachable nodes alone stay immediate.
+The upgrade test refused one put in one of its first 9 complete runs. Six runs with diagnostics did not repeat it, so its cause is not proved. Reading the client showed a way to it, which `TestIdleClientWritesAtTheNextStepOfAnUpgrade` reproduces every time. A client avoids a node that it saw catching up until a probe returns, and only an operation sends the probe. Two such nodes of the previous step and two stopped ones left 6, and the put was refused at once. A rekey that outlasts the 0.5 s for which votes wait has the same effect. A write that was refused after avoiding a reachable node is now retried twice, 350 ms apart. Refusals for unreachable nodes alone stay immediate.
+
+## Mixed versions
+
+The upgrade test was also run from release archives of earlier commits:
+
+|From, to|Result|
+|-|-|
+|563fe4c, 925d16f: 104 Go files differ, with new message types|2,898 operations succeeded, none refused, audit proved|
+|e4887a2, 267637f: a field was added to the layout of a command|Writes ended indeterminate, and the test failed. No format had been released|
+
+The second run is the change that the compatibility rule forbids, and shows that the test detects it. The default previous release is the same source with the portable arithmetic, so it cannot.
 
 ## The map service
 
