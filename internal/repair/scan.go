@@ -23,8 +23,8 @@ type scan struct {
 	view     *View
 	listKeys func(replica.Bucket) []placement.KeyID
 	// resumeAt is the time before which the scan repairs nothing.
-	resumeAt   time.Time
-	nextBucket atomic.Int64
+	resumeAt        time.Time
+	nextBucketIndex atomic.Int64
 	// awaitingCount counts the items that the scan has found awaiting repair.
 	awaitingCount atomic.Int64
 	// hasEndangeredStripes is true once a stripe lacked two items. The scan then only
@@ -59,8 +59,15 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 
 // estimateRemainingItems extrapolates to the buckets that the scan has not reached.
 func (s *scan) estimateRemainingItems() int {
-	scannedCount := min(max(s.nextBucket.Load(), 1), replica.BucketCount)
+	scannedCount := min(max(s.nextBucketIndex.Load(), 1), replica.BucketCount)
 	return int(s.awaitingCount.Load() * (replica.BucketCount - scannedCount) / scannedCount)
+}
+
+// getScanBucket returns the bucket that member scans at index. Each key range has one
+// mutex, so consecutive buckets are in different ranges, and the members start apart.
+func getScanBucket(member placement.MemberIndex, index int) replica.Bucket {
+	rangeIndex := (index + int(member)*placement.RangeCount/placement.GroupSize) % placement.RangeCount
+	return replica.Bucket(rangeIndex*replica.BucketsPerRange + index/placement.RangeCount)
 }
 
 // scanBatch takes the next buckets, and reports whether any remain.
@@ -71,9 +78,9 @@ func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
 			if len(keys) >= scanBatchSize {
 				return
 			}
-			bucket := s.nextBucket.Add(1) - 1
-			if hasBuckets = bucket < replica.BucketCount; hasBuckets {
-				keys = append(keys, s.listKeys(replica.Bucket(bucket))...)
+			index := int(s.nextBucketIndex.Add(1) - 1)
+			if hasBuckets = index < replica.BucketCount; hasBuckets {
+				keys = append(keys, s.listKeys(getScanBucket(s.agent.Self.Member, index))...)
 			}
 		})
 	}
