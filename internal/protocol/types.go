@@ -29,7 +29,6 @@ const (
 	TypeConfirm    Type = 36
 	TypeRelease    Type = 37
 	TypeReturn     Type = 38
-	TypeChain      Type = 39
 
 	TypeStatus      Type = 48
 	TypeRevocations Type = 49
@@ -60,7 +59,7 @@ const (
 )
 
 // IsRepair reports whether messages of type t belong to local repair.
-func (t Type) IsRepair() bool { return t >= TypeInventory && t <= TypeRelease || t == TypeChain }
+func (t Type) IsRepair() bool { return t >= TypeInventory && t <= TypeRelease }
 
 // IsOperatorRebuild reports whether messages of type t belong to the operator's
 // rebuild across sites. [TypeRebuild] belongs to local repair.

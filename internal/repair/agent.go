@@ -259,8 +259,6 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, orders) })
 	case protocol.TypeContribute:
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(ctx, requester, orders) })
-	case protocol.TypeChain:
-		return serveBatch(s, requester, envelope, func(orders []Order) ([]partialSum, error) { return s.serveChain(ctx, orders) })
 	case protocol.TypeConfirm:
 		return serveBatch(s, requester, envelope, func([]result) ([]result, error) { return nil, nil })
 	case protocol.TypeRelease:

@@ -24,9 +24,6 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 	s.runEach(len(orders), func(index int) {
 		order := &orders[index]
 		order.RepairID = repairID
-		if usesChain() {
-			sortHelpers(order)
-		}
 		if order.Target.Member != s.Self.Member || !s.isOrderValid(order) || s.getSpec(order).Validate() != nil {
 			return
 		}
@@ -38,17 +35,8 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 		}
 	})
 	s.wireBytes = new(atomic.Int64)
-	var replies [placement.GroupSize][]contribution
-	var answered placement.MemberSet
-	var err error
-	if usesChain() {
-		replies, err = s.fetchThroughChains(ctx, orders, batchIndexes, &requests)
-		answered = requests.members
-	} else {
-		replies, answered = callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
-		err = s.logReplies(&requests, &replies)
-	}
-	if err != nil {
+	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
+	if err := s.logReplies(&requests, &replies); err != nil {
 		return nil, err
 	}
 	waitForLog := s.MessageLog.StartSync()
