@@ -73,8 +73,8 @@ func (s *Store) waitUntilDurable(ctx context.Context) error {
 		return nil
 	default:
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.lifetime.Err() != nil {
 		return s.checkWritable()
 	}

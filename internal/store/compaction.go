@@ -158,9 +158,9 @@ func (s *Store) compactSegment(victim *segment) error {
 	if err != nil {
 		return err
 	}
-	s.mutex.RLock()
+	s.mutex.Lock()
 	horizon := s.findTombstoneHorizon(victim)
-	s.mutex.RUnlock()
+	s.mutex.Unlock()
 	reader := segmentReader{file: victim.file, size: victim.size}
 	stepBytes, stepStart := 0, time.Now()
 	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > horizon }
@@ -172,9 +172,9 @@ func (s *Store) compactSegment(victim *segment) error {
 		if stepBytes += size; stepBytes < compactionStepSize {
 			continue
 		}
-		s.mutex.RLock()
+		s.mutex.Lock()
 		isUrgent := s.hasExcessGarbage(urgentMarginPercent)
-		s.mutex.RUnlock()
+		s.mutex.Unlock()
 		if isUrgent && stepBytes < urgentCompactionStepSize {
 			continue
 		}

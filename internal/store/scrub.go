@@ -19,18 +19,18 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(
 	if bytesPerSecond > 0 {
 		limiter.SetLimit(rate.Limit(bytesPerSecond))
 	}
-	s.mutex.RLock()
+	s.mutex.Lock()
 	segments := slices.Collect(maps.Values(s.segments))
 	err := s.checkWritable()
-	s.mutex.RUnlock()
+	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 	for _, current := range segments {
 		if err := s.scrubSegment(ctx, current, limiter, onCorrupt); err != nil {
-			s.mutex.RLock()
+			s.mutex.Lock()
 			isRemoved := s.segments[current.number] == nil
-			s.mutex.RUnlock()
+			s.mutex.Unlock()
 			// Compaction has authenticated the values of a segment that it removed.
 			if !isRemoved || ctx.Err() != nil {
 				return err
@@ -42,8 +42,8 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(
 
 // createReader returns a reader of the durable part of source.
 func (s *Store) createReader(source *segment) segmentReader {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	reader := segmentReader{file: source.file, size: source.size}
 	if i := slices.IndexFunc(s.queue, func(queued *batch) bool { return queued.segment == source }); i >= 0 {
 		reader.size = s.queue[i].offset
@@ -62,9 +62,9 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 		if current.getEndOffset() > reader.size {
 			break
 		}
-		s.mutex.RLock()
+		s.mutex.Lock()
 		isLive := !current.isTombstone && s.isRecordCurrent(source, current)
-		s.mutex.RUnlock()
+		s.mutex.Unlock()
 		if !isLive {
 			continue
 		}
@@ -104,9 +104,9 @@ func (s *Store) deleteCorruptRecord(owner *segment, corrupt *record, onCorrupt f
 // listRecords returns, by ascending offset, at least the tombstones and current
 // values of source. If the summary is corrupt, it makes compaction of source due.
 func (s *Store) listRecords(source *segment) ([]record, error) {
-	s.mutex.RLock()
+	s.mutex.Lock()
 	records, hasSummary := source.records, source.summarySize > 0
-	s.mutex.RUnlock()
+	s.mutex.Unlock()
 	if !hasSummary {
 		return records, nil
 	}
@@ -137,14 +137,14 @@ func (s *Store) listIndexedRecords(source *segment) (records []record) {
 			continue
 		}
 		for prefix := range math.MaxUint16 + 1 {
-			s.mutex.RLock()
+			s.mutex.Lock()
 			for _, id := range s.tables[table].listIDs(uint16(prefix)) {
 				if at, _ := s.tables[table].findLocation(id); at.segment == source.number {
 					header := recordHeader{table: table, id: id, valueSize: at.size - uint32(headerSize) - tagSize}
 					records = append(records, record{header, at.offset})
 				}
 			}
-			s.mutex.RUnlock()
+			s.mutex.Unlock()
 		}
 	}
 	return records

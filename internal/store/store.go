@@ -105,8 +105,9 @@ type Store struct {
 	closeOnce      func() error
 
 	// mutex guards the fields below and the mutable fields of segments and
-	// batches. It is never held during I/O.
-	mutex             sync.RWMutex
+	// batches. It is never held during I/O. Lookups are too short to gain from a
+	// sync.RWMutex, whose readers park without spinning whenever a Put waits.
+	mutex             sync.Mutex
 	tables            [TableCount]index
 	segments          map[segmentNumber]*segment
 	activeSegment     *segment // nil until the next append
@@ -158,11 +159,11 @@ func (s *Store) Get(table Table, id ID) ([]byte, error) {
 	var failedLocation location
 	var readError error
 	for {
-		s.mutex.RLock()
+		s.mutex.Lock()
 		current, exists := s.tables[table].findLocation(id)
 		source, file, encoded := s.findRecord(current)
 		isClosed := s.isClosed
-		s.mutex.RUnlock()
+		s.mutex.Unlock()
 		switch {
 		case isClosed:
 			return nil, ErrClosed
@@ -209,8 +210,8 @@ func (s *Store) Has(table Table, id ID) bool {
 	if table >= TableCount {
 		return false
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	_, exists := s.tables[table].findLocation(id)
 	return exists
 }
@@ -220,8 +221,8 @@ func (s *Store) Count(table Table) int {
 	if table >= TableCount {
 		return 0
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.tables[table].count
 }
 
@@ -231,15 +232,15 @@ func (s *Store) ListIDs(table Table, prefix uint16) []ID {
 	if table >= TableCount {
 		return nil
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.tables[table].listIDs(prefix)
 }
 
 // GetStatistics returns the current counters.
 func (s *Store) GetStatistics() Statistics {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	statistics := s.statistics
 	for _, current := range s.segments {
 		statistics.DiskBytes += current.fileSize + current.summarySize

@@ -80,10 +80,10 @@ func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelecte
 					group = append(group, records[index])
 				}
 			}
-			s.mutex.RLock()
+			s.mutex.Lock()
 			prefetchEntries(&s.tables, group)
 			group = slices.DeleteFunc(group, func(candidate record) bool { return !s.isRecordCurrent(owner, &candidate) })
-			s.mutex.RUnlock()
+			s.mutex.Unlock()
 			for i := range group {
 				if !yield(&group[i]) {
 					return
@@ -94,8 +94,8 @@ func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelecte
 }
 
 func (s *Store) hasLiveRecords(source *segment) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return source.liveBytes > 0
 }
 

@@ -59,9 +59,9 @@ func (s *Store) runWriter() {
 
 func (s *Store) commitDueBatches() error {
 	for {
-		s.mutex.RLock()
+		s.mutex.Lock()
 		isDue := len(s.queue) > 0 && s.queue[0].isDue
-		s.mutex.RUnlock()
+		s.mutex.Unlock()
 		if !isDue {
 			return nil
 		}
@@ -135,14 +135,14 @@ func (s *Store) preallocateSpace(target *segment, endOffset int64, batchSize int
 
 // probeDiskSpace retries the preallocation that found the disk full.
 func (s *Store) probeDiskSpace() error {
-	s.mutex.RLock()
+	s.mutex.Lock()
 	active := s.activeSegment
 	var endOffset int64
 	if active != nil {
 		endOffset = active.size
 	}
 	isIdle := len(s.queue) == 0
-	s.mutex.RUnlock()
+	s.mutex.Unlock()
 	if !isIdle {
 		return nil // the queued batch preallocates
 	}
@@ -172,8 +172,8 @@ func (s *Store) classifyWriteError(err error) error {
 }
 
 func (s *Store) isDiskFull() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.statistics.IsDiskFull
 }
 
