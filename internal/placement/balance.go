@@ -45,6 +45,9 @@ func (m *Map) PlanMoves() []PlannedMove {
 	})
 	p.vacateGroups(GroupRemoved)
 	p.vacateGroups(GroupDraining)
+	for isChanged := true; isChanged; {
+		isChanged = p.redirectMoves()
+	}
 	for isMoved := true; isMoved; {
 		isMoved = p.moveToLeastLoaded()
 	}
@@ -115,6 +118,54 @@ func (p *planner) vacateGroups(state GroupState) {
 			}
 			p.addMove(index, stripe, p.active[position])
 		}
+	}
+}
+
+// redirectMoves narrows a difference of 2 or more key ranges at no cost: it finds a chain
+// of planned moves, each of which can go to the target of the next instead.
+func (p *planner) redirectMoves() (isChanged bool) {
+	movesByTarget, moveCounts := map[GroupID][]int{}, map[RangeIndex]int{}
+	for position, move := range p.moves {
+		movesByTarget[move.To] = append(movesByTarget[move.To], position)
+		moveCounts[move.Range]++
+	}
+	p.sortByLoad()
+	// reachedBy holds the move that a group would take over, or -1 for the start of a search.
+	reachedBy := map[GroupID]int{}
+	for _, start := range slices.Backward(p.active) {
+		if _, isReached := reachedBy[start]; isReached {
+			continue
+		}
+		reachedBy[start] = -1
+		for queue := []GroupID{start}; len(queue) > 0; queue = queue[1:] {
+			for _, position := range movesByTarget[queue[0]] {
+				move := p.moves[position]
+				for _, target := range p.active {
+					if _, isReached := reachedBy[target]; isReached || moveCounts[move.Range] > 1 {
+						continue
+					}
+					if _, isRegionFree := p.checkTarget(move.Range, move.Stripe, target); !isRegionFree {
+						continue
+					}
+					reachedBy[target], queue = position, append(queue, target)
+					if p.rangeCounts[start]-p.rangeCounts[target] >= 2 {
+						p.redirectChain(target, reachedBy)
+						return true
+					}
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (p *planner) redirectChain(target GroupID, reachedBy map[GroupID]int) {
+	for reachedBy[target] >= 0 {
+		move := &p.moves[reachedBy[target]]
+		p.rangeCounts[target]++
+		p.rangeCounts[move.To]--
+		p.ranges[move.Range][move.Stripe] = target
+		move.To, target = target, move.To
 	}
 }
 

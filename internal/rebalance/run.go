@@ -146,7 +146,10 @@ func (r *runner) moveRanges(ctx context.Context) error {
 		if err := r.startMoves(ctx, nil, selectBatch(plan, r.BatchRangeCount)); err != nil {
 			return err
 		}
-		r.updateReport(func(report *Report) { report.FinishedMoveCount += finishedCount })
+		r.updateReport(func(report *Report) {
+			report.FinishedMoveCount += finishedCount
+			report.RemainingMoveCount -= finishedCount
+		})
 	}
 }
 
