@@ -161,14 +161,17 @@ func newKeysSignCommand() *cobra.Command {
 	var flags operatorFlags
 	command := &cobra.Command{
 		Use:   "sign",
-		Short: "Sign the token table and the revocations again",
-		Long: "Sign both with the operator's current certificate, and write the table under the active\n" +
+		Short: "Sign the token table, the revocations and the cluster map again",
+		Long: "Sign them with the operator's current certificate, and write the table under the active\n" +
 			"writer key. It is a step of the rotation of the authority and of the writer key.",
 		Example: "  sharevault keys sign",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAsOperator(func(operator *keyadmin.Operator) error {
 				count, err := operator.SignRecords(command.Context())
+				if err == nil {
+					err = signChangedMap(command, &flags.clientFlags)
+				}
 				if err != nil {
 					return err
 				}

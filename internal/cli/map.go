@@ -24,7 +24,7 @@ func newMapCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newMapShowCommand(), newMapSetAddressCommand(), newMapSignCommand())
+	command.AddCommand(newMapShowCommand(), newMapSetAddressCommand())
 	return command
 }
 
@@ -38,21 +38,30 @@ func newMapShowCommand() *cobra.Command {
 		Example: "  sharevault map show\n  sharevault map show --json > latest.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := config.LoadClient(flags.getOperatorConfigFile())
+			clusterMap, err := fetchMap(&flags)
 			if err != nil {
 				return err
 			}
-			clusterMap, pool, err := coordinator.OpenPool(settings)
-			if err != nil {
-				return err
-			}
-			defer pool.Close()
-			return printReport(command.OutOrStdout(), isJSON, clusterMap.Get(), formatMap(clusterMap.Get()))
+			return printReport(command.OutOrStdout(), isJSON, clusterMap, formatMap(clusterMap))
 		},
 	}
 	flags.addFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the whole map as JSON")
 	return command
+}
+
+// fetchMap returns the latest map that the nodes have.
+func fetchMap(flags *clientFlags) (*placement.Map, error) {
+	settings, err := config.LoadClient(flags.getOperatorConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, pool, err := coordinator.OpenPool(settings)
+	if err != nil {
+		return nil, err
+	}
+	pool.Close()
+	return clusterMap.Get(), nil
 }
 
 func formatMap(clusterMap *placement.Map) string {
@@ -69,8 +78,8 @@ func formatMap(clusterMap *placement.Map) string {
 }
 
 // publishMap publishes the next version of the map, with the changes of edit.
-func publishMap(command *cobra.Command, flags *clientFlags, edit func(*placement.Map) error) error {
-	return runMapSession(command, flags, func(session *rebalance.Session) error {
+func publishMap(command *cobra.Command, flags *clientFlags, edit func(*placement.Map) error) (version uint64, err error) {
+	err = runMapSession(command, flags, func(session *rebalance.Session) error {
 		next, err := session.CreateSuccessor()
 		if err == nil {
 			err = edit(next)
@@ -78,11 +87,10 @@ func publishMap(command *cobra.Command, flags *clientFlags, edit func(*placement
 		if err == nil {
 			err = session.Publish(command.Context(), next)
 		}
-		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "published cluster map version %d\n", next.Version)
-		}
+		version = session.GetMap().Version
 		return err
 	})
+	return version, err
 }
 
 func newMapSetAddressCommand() *cobra.Command {
@@ -91,14 +99,15 @@ func newMapSetAddressCommand() *cobra.Command {
 		Use:   "set-address NODE HOST:PORT",
 		Short: "Change the address of one node",
 		Long: "Publish a cluster map in which NODE has a new address. NODE is GROUP/MEMBER, a node's name or its address.\n" +
-			"Then change the address in the inventory, run `sharevault init`, and start the node there.",
+			"Then change the address in the inventory, run `sharevault init`, and start the node there\n" +
+			"with its disk. For a new machine, use `sharevault node replace --inventory`.",
 		Example: "  sharevault map set-address 3/7 10.3.7.2:18201",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := inventory.Address(arguments[1]).Validate(); err != nil {
 				return err
 			}
-			return publishMap(command, &flags, func(next *placement.Map) error {
+			version, err := publishMap(command, &flags, func(next *placement.Map) error {
 				nodes, err := provision.FindNodes(next, arguments[0])
 				if err != nil {
 					return err
@@ -108,25 +117,23 @@ func newMapSetAddressCommand() *cobra.Command {
 				}
 				return next.SetAddress(nodes[0], arguments[1])
 			})
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "published cluster map version %d\n", version)
+			}
+			return err
 		},
 	}
 	flags.addFlags(command)
 	return command
 }
 
-func newMapSignCommand() *cobra.Command {
-	var flags clientFlags
-	command := &cobra.Command{
-		Use:   "sign",
-		Short: "Publish the cluster map again under this operator's signature",
-		Long: "Publish the cluster map again under this operator's signature. Run it after the last signer's certificate\n" +
-			"was revoked or its authority replaced: a process with an earlier map accepts only a signature that it trusts.",
-		Example: "  sharevault map sign",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return publishMap(command, &flags, func(*placement.Map) error { return nil })
-		},
+// signChangedMap publishes the map again, unless it is the first, which has no signature. A
+// process with an earlier map takes only one whose signer it trusts.
+func signChangedMap(command *cobra.Command, flags *clientFlags) error {
+	clusterMap, err := fetchMap(flags)
+	if err != nil || clusterMap.Version == 0 {
+		return err
 	}
-	flags.addFlags(command)
-	return command
+	_, err = publishMap(command, flags, func(*placement.Map) error { return nil })
+	return err
 }

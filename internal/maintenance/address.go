@@ -39,7 +39,9 @@ func (c *addressChange) publishMap(ctx context.Context) (*placement.Map, error) 
 	if err != nil {
 		return nil, err
 	}
-	next.Groups[c.node.Group].Addresses[c.node.Member] = c.address
+	if err := next.SetAddress(c.node, c.address); err != nil {
+		return nil, err
+	}
 	if err := c.session.Publish(ctx, next); err != nil {
 		return nil, fmt.Errorf("publish the address %s of node %v: %w", c.address, c.node, err)
 	}

@@ -82,7 +82,7 @@ func (r *runner) waitForGroups(ctx context.Context, phase Phase, groups []placem
 			}
 		}
 		if problem != nil {
-			r.recordFailure(problem)
+			r.recordFailure(ctx, problem)
 		}
 		return remainingCount, nil
 	})

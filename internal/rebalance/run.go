@@ -99,8 +99,10 @@ func (r *runner) setPhase(phase Phase) {
 	r.updateReport(func(report *Report) { report.Phase, report.MapVersion, report.LastError = phase, r.current.Version, "" })
 }
 
-func (r *runner) recordFailure(err error) {
-	r.updateReport(func(report *Report) { report.LastError = err.Error() })
+func (r *runner) recordFailure(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		r.updateReport(func(report *Report) { report.LastError = err.Error() })
+	}
 }
 
 // publishChange publishes next if it has other groups, or if the map's signature is from
@@ -233,7 +235,7 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 			remainingCount += int(reply.ItemCount)
 		}
 		if problem != nil {
-			r.recordFailure(problem)
+			r.recordFailure(ctx, problem)
 			return remainingCount + 1, nil
 		}
 		if remainingCount == 0 {

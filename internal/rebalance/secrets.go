@@ -80,9 +80,9 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
 		if transitCount, err := p.scanNode(ctx, node); err == nil {
 			answerCounts[node.Group].Add(1)
 			transitCounts[node.Group].Add(transitCount)
-		} else if ctx.Err() == nil {
+		} else {
 			// A stripe is copied only once all its 7 new homes are up.
-			r.recordFailure(err)
+			r.recordFailure(ctx, err)
 		}
 	})
 	_ = p.keys.Wait() // No task returns an error.
@@ -104,7 +104,7 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
 			}
 		}
 		if groupCount < placement.WriteGroupCount {
-			r.recordFailure(fmt.Errorf("only %d of the primary groups %v of key range %d answer", groupCount, r.current.Ranges[index], index))
+			r.recordFailure(ctx, fmt.Errorf("only %d of the primary groups %v of key range %d answer", groupCount, r.current.Ranges[index], index))
 			return max(remainingCount, 1)
 		}
 	}
@@ -138,8 +138,8 @@ func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry En
 	}
 	p.entryCount.Add(1)
 	p.keys.Go(func() error {
-		if err := p.moveKey(ctx, reporter, entry.Path, entry.Value, int(itemSize)); err != nil && ctx.Err() == nil {
-			p.recordFailure(err)
+		if err := p.moveKey(ctx, reporter, entry.Path, entry.Value, int(itemSize)); err != nil {
+			p.recordFailure(ctx, err)
 		}
 		return nil
 	})

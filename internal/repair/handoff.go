@@ -21,14 +21,12 @@ func (r *returnRequest) Code(c *codec.Codec) {
 }
 
 // CanReturn reports whether the stripe of key is not handed off, or each of its
-// homes in the primary group seems reachable.
+// homes in the primary group seems reachable. It is also true if the cluster map has
+// another primary group, so that a ballot shows whether the record is still current.
 func (a *Agent) CanReturn(key placement.KeyID) bool {
 	stripe, isHeld := a.Replica.GetStripe(key)
-	if !isHeld || !stripe.IsHandoff {
+	if !isHeld || !stripe.IsHandoff || a.Map.GetPrimaries(key)[stripe.Index] != stripe.PrimaryGroup {
 		return true
-	}
-	if !a.Map.HasGroup(stripe.PrimaryGroup) {
-		return false
 	}
 	positions := placement.GetPositions(key, stripe.PrimaryGroup)
 	for _, home := range positions[:placement.SlotsPerStripe] {
@@ -103,11 +101,12 @@ func (s session) serveReturn(ctx context.Context, names []returnRequest) []resul
 			return
 		}
 		defer clear(item.Data)
-		value := &record.Committed.State.Value
-		primary := value.Locations[item.Stripe].PrimaryGroup
+		// Any node can propose a state, so only the signed map may direct an item to a group.
+		value, primary := &record.Committed.State.Value, s.Map.GetPrimaries(name.Key)[item.Stripe]
 		home := placement.NodeID{Group: primary, Member: placement.GetPositions(name.Key, primary)[item.Slot]}
 		// A member that is behind the owner must not report a copy in a former primary group.
-		if !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || !s.Map.HasGroup(primary) || s.logReturn(ctx, home, item) != nil {
+		if !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || primary != value.Locations[item.Stripe].PrimaryGroup ||
+			s.logReturn(ctx, home, item) != nil {
 			return
 		}
 		request := &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}

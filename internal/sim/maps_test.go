@@ -60,7 +60,9 @@ func (n *node) serveMapExchange(x *exchange) {
 func (n *node) scheduleMapExchange() {
 	n.scheduleEvent(n.world.drawDuration(2*mapsync.Interval), func() {
 		n.startTask(func() {
-			n.exchangeMap(context.Background(), drawElement(n.world, n.world.machines).id)
+			if n.world.drawEvent(n.world.mapExchangeRate) {
+				n.exchangeMap(context.Background(), drawElement(n.world, n.world.machines).id)
+			}
 			n.scheduleMapExchange()
 		})
 	})

@@ -55,7 +55,7 @@ type operator struct {
 }
 
 func (w *world) startOperator() {
-	w.mapExchangeRate = drawElement(w, []float64{0.002, 0.05, 1})
+	w.mapExchangeRate = drawElement(w, []float64{0, 0.02, 1})
 	o := &operator{endpoint: w.newEndpoint(operatorHost)}
 	o.dealer = o.newDealer()
 	o.startTask(func() {
@@ -98,9 +98,9 @@ func (o *operator) publishMap(next *placement.Map) {
 	w.counters[counterMaps]++
 	w.maps, w.clusterMap, o.dealer.Map = append(w.maps, next), next, next
 	o.liveMap.Install(next)
-	rate := drawElement(w, []float64{0.1, 0.7, 1})
-	for _, m := range w.machines {
-		if w.drawEvent(rate) || m == w.machines[0] {
+	for group := range placement.GroupID(len(next.Groups)) {
+		memberCount := drawElement(w, []int{0, 0, 1, 5, placement.GroupSize, placement.GroupSize})
+		for _, m := range w.listMachines(group, w.drawMembers(memberCount)) {
 			o.startTask(func() { o.exchangeMap(context.Background(), m.id) })
 		}
 	}
