@@ -9,14 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"sharevault/client"
 	"sharevault/internal/workload"
 )
 
 const (
-	maxAttemptCount = 8
+	// The attempts span 9.5 s, which outlasts an overload or a change of epochs.
+	maxAttemptCount = 20
 	retryDelay      = 50 * time.Millisecond
 )
 
@@ -66,10 +65,10 @@ func (r *runner) readPreloadedCount(ctx context.Context) (int, error) {
 	return int(count), err
 }
 
-// preloadSecrets writes the secrets from preloadedCount on, then the manifest. It
-// never rewrites an earlier secret, which would hide the loss of that secret.
+// preloadSecrets writes the secrets from preloadedCount on, and the manifest at each
+// checkpoint. It never rewrites an earlier secret, which would hide the loss of that secret.
 func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
-	err := r.visitSecrets(ctx, "preload", preloadedCount, func(ctx context.Context, index int) error {
+	return r.visitSecrets(ctx, "preload", preloadedCount, r.writePreloadedCount, func(ctx context.Context, index int) error {
 		size := r.options.Sizes.DrawSize(rand.New(rand.NewPCG(r.options.Seed, uint64(index))))
 		if r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
 			return r.executeRequest(ctx, request{endpoint, index, size}, time.Now()).outcome == outcomeSucceeded
@@ -78,11 +77,11 @@ func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
 		}
 		return fmt.Errorf("preload of %s failed %d times; first error: %s", r.getPath(index), maxAttemptCount, r.failures.getFirstError())
 	})
-	if err != nil {
-		return err
-	}
+}
+
+func (r *runner) writePreloadedCount(ctx context.Context, count int) error {
 	return r.accessManifest(ctx, func(ctx context.Context, store Store, path string) error {
-		_, err := store.Put(ctx, path, []byte(strconv.Itoa(r.options.SecretCount)))
+		_, err := store.Put(ctx, path, []byte(strconv.Itoa(count)))
 		return err
 	})
 }
@@ -91,7 +90,7 @@ func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
 // which all attempts were refused.
 func (r *runner) readAllSecrets(ctx context.Context, samples *recorder) (int, error) {
 	var unreadableCount atomic.Int64
-	err := r.visitSecrets(ctx, "read all", 0, func(ctx context.Context, index int) error {
+	err := r.visitSecrets(ctx, "read all", 0, nil, func(ctx context.Context, index int) error {
 		if !r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
 			startedAt := time.Now()
 			result := r.executeRequest(ctx, request{endpoint: endpoint, index: index}, startedAt)
@@ -103,23 +102,4 @@ func (r *runner) readAllSecrets(ctx context.Context, samples *recorder) (int, er
 		return nil
 	})
 	return int(unreadableCount.Load()), err
-}
-
-// visitSecrets calls visit concurrently for each index from firstIndex on.
-func (r *runner) visitSecrets(ctx context.Context, phaseName string, firstIndex int, visit func(context.Context, int) error) error {
-	bar := startProgressBar(r.options.ProgressOutput, phaseName, r.options.SecretCount-firstIndex)
-	defer bar.stopBar()
-	workers, workerContext := errgroup.WithContext(ctx)
-	workers.SetLimit(r.options.Concurrency)
-	for index := firstIndex; index < r.options.SecretCount && workerContext.Err() == nil; index++ {
-		workers.Go(func() error {
-			defer bar.incrementCount()
-			return visit(workerContext, index)
-		})
-	}
-	err := workers.Wait()
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return err
 }

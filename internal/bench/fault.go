@@ -10,9 +10,9 @@ import (
 
 // RepairState is one observation of the cluster.
 type RepairState struct {
-	IsHealthy           bool
-	AwaitingRepairCount int
-	RebuiltItemCount    int
+	IsHealthy           bool `json:"is_healthy"`
+	AwaitingRepairCount int  `json:"items_awaiting_repair"`
+	RebuiltItemCount    int  `json:"rebuilt_items"`
 }
 
 // Fault is a failure injected under load. The load continues past
@@ -38,8 +38,23 @@ type FaultReport struct {
 	RebuiltItemCount       int     `json:"rebuilt_items"`
 	Before                 Window  `json:"before"`
 	DuringRepair           Window  `json:"during_repair"`
+	// Observations is set only by [Merge].
+	Observations []Observation `json:"observations,omitempty"`
 
 	injectedAt, endedAt time.Time
+	// baseCount is the minimum of the rebuilt items, whose total drops when nodes die with their counters.
+	baseCount int
+	isDamaged bool
+}
+
+// addState takes the next observation after the injection.
+func (r *FaultReport) addState(state RepairState) {
+	r.baseCount = min(r.baseCount, state.RebuiltItemCount)
+	r.RebuiltItemCount = state.RebuiltItemCount - r.baseCount
+	r.MaxAwaitingRepairCount = max(r.MaxAwaitingRepairCount, state.AwaitingRepairCount)
+	// A healthy state before any evidence of damage precedes failure detection.
+	r.isDamaged = r.isDamaged || !state.IsHealthy || r.RebuiltItemCount > 0
+	r.IsRepaired = r.isDamaged && state.IsHealthy
 }
 
 // runFault injects the fault at its time and polls until the repair ends.
@@ -57,19 +72,11 @@ func (f *Fault) runFault(ctx context.Context, startedAt time.Time) (*FaultReport
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.RepairTimeout)
 	defer cancel()
-	// The total drops when nodes die with their counters, so its minimum is the base.
-	baseCount, isDamaged := initialState.RebuiltItemCount, false
+	report.baseCount = initialState.RebuiltItemCount
 	for !report.IsRepaired && workload.Sleep(ctx, f.PollInterval) == nil {
-		state, err := f.GetRepairState(ctx)
-		if err != nil {
-			continue
+		if state, err := f.GetRepairState(ctx); err == nil {
+			report.addState(state)
 		}
-		baseCount = min(baseCount, state.RebuiltItemCount)
-		report.RebuiltItemCount = state.RebuiltItemCount - baseCount
-		report.MaxAwaitingRepairCount = max(report.MaxAwaitingRepairCount, state.AwaitingRepairCount)
-		// A healthy state before any evidence of damage precedes failure detection.
-		isDamaged = isDamaged || !state.IsHealthy || report.RebuiltItemCount > 0
-		report.IsRepaired = isDamaged && state.IsHealthy
 	}
 	report.endedAt = time.Now()
 	report.RepairSeconds = report.endedAt.Sub(report.injectedAt).Seconds()

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/topology"
 )
 
 // Floor gives the lowest latencies that the network permits a client in one site.
@@ -13,28 +16,37 @@ type Floor struct {
 	roundTripTimes []time.Duration
 }
 
-// NewFloor takes the round trip from the client to each site of clusterMap.
-func NewFloor(clusterMap *placement.Map, roundTripMilliseconds []float64) *Floor {
-	floor := &Floor{clusterMap: clusterMap}
-	for _, milliseconds := range roundTripMilliseconds {
-		floor.roundTripTimes = append(floor.roundTripTimes, time.Duration(milliseconds*float64(time.Millisecond)))
-	}
-	return floor
-}
-
 // getLatency returns, for a read, the round trip to the second-nearest primary
 // site of path; for a write, that to the farthest plus that to the third-nearest.
-func (f *Floor) getLatency(path string, isWrite bool) time.Duration {
+// groups holds the primary groups, from the nearest.
+func (f *Floor) getLatency(path string, isWrite bool) (latency time.Duration, groups [placement.StripeCount]placement.GroupID) {
 	if f == nil {
-		return 0
+		return 0, groups
 	}
-	var times [placement.StripeCount]time.Duration
-	for stripe, group := range f.clusterMap.GetPrimaries(f.clusterMap.HashPath(path)) {
-		times[stripe] = f.roundTripTimes[f.clusterMap.GetSite(group)]
-	}
-	slices.Sort(times[:])
+	getTime := func(group placement.GroupID) time.Duration { return f.roundTripTimes[f.clusterMap.GetSite(group)] }
+	groups = f.clusterMap.GetPrimaries(f.clusterMap.HashPath(path))
+	slices.SortFunc(groups[:], func(first, second placement.GroupID) int { return cmp.Compare(getTime(first), getTime(second)) })
 	if isWrite {
-		return times[3] + times[2]
+		return getTime(groups[3]) + getTime(groups[2]), groups
 	}
-	return times[1]
+	return getTime(groups[1]), groups
+}
+
+// NewSiteFloor returns the floor of a client in the site siteName. delays must name
+// that site and all sites of clusterMap.
+func NewSiteFloor(clusterMap *placement.Map, delays *topology.Topology, siteName string) (*Floor, error) {
+	indexes := map[string]int{}
+	for index, site := range delays.Sites {
+		indexes[site.Name] = index
+	}
+	floor := &Floor{clusterMap: clusterMap}
+	for _, site := range clusterMap.Sites {
+		for _, name := range []string{siteName, site.Name} {
+			if _, isKnown := indexes[name]; !isKnown {
+				return nil, fmt.Errorf("the topology has no site %q", name)
+			}
+		}
+		floor.roundTripTimes = append(floor.roundTripTimes, delays.GetRoundTripTime(indexes[siteName], indexes[site.Name]))
+	}
+	return floor, nil
 }

@@ -47,6 +47,10 @@ type Options struct {
 	Seed         uint64             `json:"seed"`
 	// ReadAll reads each secret once, instead of the preload and the timed load.
 	ReadAll bool `json:"read_all"`
+	// Shard, if set, makes this run one of several on the same secrets.
+	Shard Shard `json:"shard,omitzero"`
+	// StartAt, if set, is the start of the measurement, which the warmup precedes.
+	StartAt time.Time `json:"start_at,omitzero"`
 
 	// Warmup is load before Duration that is verified but not measured.
 	Warmup time.Duration `json:"-"`
@@ -57,10 +61,14 @@ type Options struct {
 	// VersionsFile, if set, carries the highest known version of each secret from
 	// one run to the next, so that a later run detects a lost write.
 	VersionsFile string `json:"-"`
+	// SampleFile, if set, is a new file that receives every request, for [Merge].
+	SampleFile string `json:"-"`
 	// Fault, if set, is injected during the load.
 	Fault *Fault `json:"-"`
 	// ProgressOutput, if set, receives progress bars.
 	ProgressOutput io.Writer `json:"-"`
+	// LogOutput, if set, receives a line at each checkpoint of a preload or a read of all.
+	LogOutput io.Writer `json:"-"`
 }
 
 // Validate returns an error that names the first invalid option.
@@ -78,6 +86,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("zipf exponent is %g, expected 0 or more", o.ZipfExponent)
 	case o.Warmup < 0 || o.Duration < 0 || o.Timeout <= 0:
 		return fmt.Errorf("warmup is %v, duration %v and timeout %v; expected none negative and a positive timeout", o.Warmup, o.Duration, o.Timeout)
+	case o.Shard.Count > 0 && o.SecretCount == 0:
+		return errors.New("a shard needs the secret count of the whole data set")
 	case o.Fault != nil && o.ReadAll:
 		return errors.New("a fault needs a timed load, not a read of all secrets")
 	case o.Fault != nil && (o.Fault.After < 0 || o.Fault.After >= o.Duration):
@@ -91,5 +101,11 @@ func (o *Options) Validate() error {
 
 func isFiniteNonNegative(number float64) bool { return number >= 0 && !math.IsInf(number, 1) }
 
-// getManifestPath returns the path of the secret that holds the preloaded count.
-func (o *Options) getManifestPath() string { return o.Prefix + "/preloaded-count-v1" }
+// getManifestPath returns the path of the secret that holds the preloaded count: all
+// secrets of the shard with a lower index exist.
+func (o *Options) getManifestPath() string {
+	if o.Shard.Count > 0 {
+		return fmt.Sprintf("%s/preloaded-count-v1-%d-of-%d", o.Prefix, o.Shard.Index, o.Shard.Count)
+	}
+	return o.Prefix + "/preloaded-count-v1"
+}

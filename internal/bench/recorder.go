@@ -3,6 +3,9 @@ package bench
 import (
 	"sync"
 	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/workload"
 )
 
 const maxExampleCount = 5
@@ -16,6 +19,12 @@ type sample struct {
 	floor      time.Duration
 	outcome    outcome
 	isWrite    bool
+	// groups holds the primary groups from the nearest to the farthest; zeros without a floor.
+	groups [placement.StripeCount]placement.GroupID
+	index  uint32
+	// version is 0 unless the request succeeded. value is set for each write and successful read.
+	version uint64
+	value   workload.ValueID
 }
 
 // recorder keeps every sample, by second, so that percentiles are exact over
@@ -24,11 +33,14 @@ type recorder struct {
 	startedAt time.Time
 	mutex     sync.Mutex
 	seconds   [][]sample
+	// file may be nil.
+	file *sampleFile
 }
 
-// addSample drops a sample that was scheduled before r.startedAt.
+// addSample passes a sample that was scheduled before r.startedAt only to r.file.
 func (r *recorder) addSample(scheduledAt time.Time, result sample) {
-	if result.offset = scheduledAt.Sub(r.startedAt); result.offset < 0 {
+	result.offset = scheduledAt.Sub(r.startedAt)
+	if r.file.appendSample(&result); result.offset < 0 {
 		return
 	}
 	second := int(result.offset / time.Second)
@@ -42,11 +54,15 @@ func (r *recorder) addSample(scheduledAt time.Time, result sample) {
 
 // summarizeWindow covers the requests scheduled from start to before end.
 func (r *recorder) summarizeWindow(start, end time.Duration) Window {
+	return r.summarizeSelection(start, end, func(*sample) bool { return true })
+}
+
+func (r *recorder) summarizeSelection(start, end time.Duration, isSelected func(*sample) bool) Window {
 	var reads, writes summaryBuilder
 	for second := int(start / time.Second); second < len(r.seconds) && time.Duration(second)*time.Second < end; second++ {
-		for _, result := range r.seconds[second] {
-			switch {
-			case result.offset < start || result.offset >= end:
+		for index := range r.seconds[second] {
+			switch result := &r.seconds[second][index]; {
+			case result.offset < start || result.offset >= end || !isSelected(result):
 			case result.isWrite:
 				writes.addSample(result)
 			default:

@@ -24,6 +24,8 @@ type Report struct {
 	ErrorExamples       []string     `json:"error_examples,omitempty"`
 	UnreadableCount     int          `json:"unreadable_secrets"`
 	Fault               *FaultReport `json:"fault,omitempty"`
+	// Windows is set only by [Merge].
+	Windows []NamedWindow `json:"windows,omitempty"`
 	// Timeline has one window per second.
 	Timeline []Window `json:"timeline"`
 }
@@ -33,6 +35,10 @@ func (r *Report) addSamples(samples *recorder, duration time.Duration) {
 	for start := time.Duration(0); start < duration; start += time.Second {
 		r.Timeline = append(r.Timeline, samples.summarizeWindow(start, min(start+time.Second, duration)))
 	}
+}
+
+func (r *Report) addFailures(failures *failureLog) {
+	r.WrongAnswerCount, r.WrongAnswerExamples, r.ErrorExamples = failures.wrongAnswerCount, failures.wrongAnswers, failures.errors
 }
 
 // GetFailure returns an error if the run saw a wrong answer, an unreadable secret
@@ -70,6 +76,9 @@ func (r *Report) FormatText(includeTimeline bool) string {
 		fmt.Fprintf(&text, "\nbefore %s:\n%s\nduring repair:\n%s", fault.Description, formatWindow(fault.Before), formatWindow(fault.DuringRepair))
 		fmt.Fprintf(&text, "repaired: %t after %.1f s; %d items rebuilt, at most %d awaiting repair\n",
 			fault.IsRepaired, fault.RepairSeconds, fault.RebuiltItemCount, fault.MaxAwaitingRepairCount)
+	}
+	for _, window := range r.Windows {
+		fmt.Fprintf(&text, "\n%s, from %.1f to %.1f s:\n%s", window.Name, window.StartSeconds, window.EndSeconds, formatWindow(window.Window))
 	}
 	for _, example := range r.ErrorExamples {
 		fmt.Fprintln(&text, "error example:", example)

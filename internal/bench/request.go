@@ -46,16 +46,16 @@ func (r *runner) executeRequest(ctx context.Context, request request, scheduledA
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), scheduledAt.Add(r.options.Timeout))
 	defer cancel()
 	path := r.getPath(request.index)
-	result := sample{isWrite: request.isWrite(), startDelay: time.Since(scheduledAt)}
+	result := sample{isWrite: request.isWrite(), startDelay: time.Since(scheduledAt), index: uint32(request.index)}
 	var completedAt time.Time
 	var err error
 	if request.isWrite() {
-		completedAt, result.outcome, err = r.executeWrite(ctx, request, path)
+		completedAt, result.outcome, err = r.executeWrite(ctx, request, path, &result)
 	} else {
-		completedAt, result.outcome, err = r.executeRead(ctx, request, path)
+		completedAt, result.outcome, err = r.executeRead(ctx, request, path, &result)
 	}
 	result.latency = completedAt.Sub(scheduledAt)
-	result.floor = request.endpoint.Floor.getLatency(path, request.isWrite())
+	result.floor, result.groups = request.endpoint.Floor.getLatency(path, request.isWrite())
 	if err != nil {
 		result.latency = max(result.latency, r.options.Timeout)
 		r.failures.addFailure(result.outcome, fmt.Sprintf("%s: %v", path, err))
@@ -63,13 +63,15 @@ func (r *runner) executeRequest(ctx context.Context, request request, scheduledA
 	return result
 }
 
-func (r *runner) executeRead(ctx context.Context, request request, path string) (time.Time, outcome, error) {
+// executeRead sets the version and the value of answer.
+func (r *runner) executeRead(ctx context.Context, request request, path string, answer *sample) (time.Time, outcome, error) {
 	knownVersion := r.verifier.getKnownVersion(request.index)
 	secret, err := request.endpoint.Store.Get(ctx, path)
 	completedAt := time.Now()
 	switch {
 	case err == nil:
-		err = r.verifier.verifyRead(request.index, path, knownVersion, secret)
+		answer.version = secret.Version
+		answer.value, err = r.verifier.verifyRead(request.index, path, knownVersion, secret)
 	case !errors.Is(err, client.ErrNotFound):
 		return completedAt, outcomeRefused, err
 	}
@@ -80,11 +82,13 @@ func (r *runner) executeRead(ctx context.Context, request request, path string) 
 	return completedAt, outcomeSucceeded, nil
 }
 
-func (r *runner) executeWrite(ctx context.Context, request request, path string) (time.Time, outcome, error) {
+// executeWrite sets the version and the value of answer.
+func (r *runner) executeWrite(ctx context.Context, request request, path string, answer *sample) (time.Time, outcome, error) {
 	id := workload.ValueID{Run: r.runID, Sequence: r.writeCount.Add(1)}
 	knownVersion := r.verifier.getKnownVersion(request.index)
 	metadata, err := request.endpoint.Store.Put(ctx, path, workload.EncodeValue(path, id, request.valueSize))
 	completedAt := time.Now()
+	answer.value, answer.version = id, metadata.Version
 	var violation error
 	result := outcomeIndeterminate
 	switch {

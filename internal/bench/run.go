@@ -36,21 +36,20 @@ func Run(ctx context.Context, endpoints []Endpoint, options Options) (*Report, e
 		return nil, err
 	}
 	r := &runner{options: options, endpoints: endpoints, runID: rand.Uint64()}
-	preloadedCount, err := r.readPreloadedCount(ctx)
-	if err != nil {
-		return nil, err
+	// The preload of a data set may have had other shards, so only it reads their manifests.
+	preloadedCount := options.SecretCount
+	if options.Shard.Count == 0 || options.Duration == 0 && !options.ReadAll {
+		if preloadedCount, err = r.readPreloadedCount(ctx); err != nil {
+			return nil, err
+		}
 	}
 	r.options.SecretCount = cmp.Or(options.SecretCount, preloadedCount, DefaultSecretCount)
-	r.verifier = newVerifier(max(r.options.SecretCount, len(savedVersions)))
-	for index, version := range savedVersions {
-		r.verifier.knownVersions[index].Store(version)
-	}
+	r.verifier = newVerifier(r.options.SecretCount, savedVersions)
 	report := &Report{FormatVersion: reportFormatVersion, Options: r.options, EndpointCount: len(endpoints), TimeoutSeconds: options.Timeout.Seconds()}
 	if err := r.runPhases(ctx, preloadedCount, report); err != nil {
 		return nil, err
 	}
-	report.WrongAnswerCount = r.failures.wrongAnswerCount
-	report.WrongAnswerExamples, report.ErrorExamples = r.failures.wrongAnswers, r.failures.errors
+	report.addFailures(&r.failures)
 	return report, saveVersions(options.VersionsFile, options.Prefix, r.verifier)
 }
 
@@ -63,22 +62,48 @@ func (r *runner) runPhases(ctx context.Context, preloadedCount int, report *Repo
 		if err := r.preloadSecrets(ctx, preloadedCount); err != nil {
 			return err
 		}
-		report.PreloadedCount, report.PreloadSeconds = r.options.SecretCount-preloadedCount, time.Since(startedAt).Seconds()
+		report.PreloadedCount, report.PreloadSeconds = r.options.Shard.countIndexes(preloadedCount, r.options.SecretCount), time.Since(startedAt).Seconds()
 	}
-	switch {
-	case r.options.ReadAll:
-		samples := &recorder{startedAt: time.Now()}
+	if !r.options.ReadAll && r.options.Duration == 0 {
+		return nil
+	}
+	samples, err := r.startRecorder(ctx)
+	if err != nil {
+		return err
+	}
+	if r.options.ReadAll {
 		report.UnreadableCount, err = r.readAllSecrets(ctx, samples)
 		report.addSamples(samples, time.Since(samples.startedAt))
-	case r.options.Duration > 0:
-		err = r.measureLoad(ctx, report)
+	} else {
+		err = r.measureLoad(ctx, samples, report)
 	}
-	return err
+	return errors.Join(err, samples.file.closeFile())
 }
 
-func (r *runner) measureLoad(ctx context.Context, report *Report) error {
+// startRecorder returns at the start of the warmup.
+func (r *runner) startRecorder(ctx context.Context) (samples *recorder, err error) {
+	header := sampleHeader{Options: r.options, Duration: r.options.Duration, Timeout: r.options.Timeout}
+	warmup := r.options.Warmup
+	if r.options.ReadAll {
+		warmup, header.Duration = 0, 0
+	}
+	if startAt := r.options.StartAt; !startAt.IsZero() {
+		if remaining := time.Until(startAt); remaining < 0 {
+			return nil, fmt.Errorf("start time %s passed %v ago", startAt.Format(time.RFC3339), -remaining)
+		}
+		if err := workload.Sleep(ctx, time.Until(startAt)-warmup); err != nil {
+			return nil, err
+		}
+		warmup = time.Until(startAt)
+	}
+	samples = &recorder{startedAt: time.Now().Add(warmup)}
+	header.StartedAt = cmp.Or(r.options.StartAt, samples.startedAt)
+	samples.file, err = createSampleFile(r.options.SampleFile, header)
+	return samples, err
+}
+
+func (r *runner) measureLoad(ctx context.Context, samples *recorder, report *Report) error {
 	keys := workload.NewZipf(r.options.SecretCount, r.options.ZipfExponent)
-	samples := &recorder{startedAt: time.Now().Add(r.options.Warmup)}
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	var tasks sync.WaitGroup
@@ -109,7 +134,7 @@ func (r *runner) measureLoad(ctx context.Context, report *Report) error {
 // generateLoad returns after ctx has ended and every request has completed.
 func (r *runner) generateLoad(ctx context.Context, keys *workload.Zipf, samples *recorder) {
 	if r.options.Rate > 0 {
-		random := rand.New(rand.NewPCG(r.options.Seed, 0))
+		random := r.newRandom(0)
 		workload.RunOpenLoop(ctx, r.options.Rate, random, func(scheduledAt time.Time) func() {
 			drawn := r.drawRequest(random, keys)
 			return func() { samples.addSample(scheduledAt, r.executeRequest(ctx, drawn, scheduledAt)) }
@@ -119,7 +144,7 @@ func (r *runner) generateLoad(ctx context.Context, keys *workload.Zipf, samples 
 	var workers sync.WaitGroup
 	for workerIndex := range r.options.Concurrency {
 		workers.Go(func() {
-			random := rand.New(rand.NewPCG(r.options.Seed, uint64(workerIndex)))
+			random := r.newRandom(workerIndex)
 			for backoff := time.Duration(0); workload.Sleep(ctx, backoff) == nil; {
 				startedAt := time.Now()
 				result := r.executeRequest(ctx, r.drawRequest(random, keys), startedAt)
@@ -132,6 +157,11 @@ func (r *runner) generateLoad(ctx context.Context, keys *workload.Zipf, samples 
 		})
 	}
 	workers.Wait()
+}
+
+// newRandom gives shards with one seed independent requests.
+func (r *runner) newRandom(workerIndex int) *rand.Rand {
+	return rand.New(rand.NewPCG(r.options.Seed, uint64(r.options.Shard.Index)<<32|uint64(workerIndex)))
 }
 
 func (r *runner) showElapsedTime(ctx context.Context) {

@@ -20,6 +20,7 @@ import (
 	"sharevault/internal/gateway"
 	"sharevault/internal/gateway/gatewaytest"
 	"sharevault/internal/placement"
+	"sharevault/internal/topology"
 	"sharevault/internal/workload"
 )
 
@@ -128,7 +129,7 @@ func TestRefusalsCountAtTimeout(t *testing.T) {
 
 func TestLatencyStartsAtScheduledTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &runner{options: newTestOptions(), verifier: newVerifier(1)}
+		r := &runner{options: newTestOptions(), verifier: newVerifier(1, nil)}
 		result := r.executeRequest(t.Context(), request{endpoint: Endpoint{Store: &faultyStore{}}, valueSize: 64}, time.Now().Add(-time.Second/2))
 		if expected := time.Second/2 + storeDelay; result.latency != expected {
 			t.Errorf("latency = %v, expected %v", result.latency, expected)
@@ -217,13 +218,27 @@ func TestRunThroughGateway(t *testing.T) {
 	}
 }
 
-func TestFloorUsesPrimarySites(t *testing.T) {
-	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
+func newTestFloor(t *testing.T, siteName string) (*Floor, error) {
+	delays := topology.GetReference()
+	sites := []placement.Site{delays.Sites[9], delays.Sites[0], delays.Sites[4], delays.Sites[1]}
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	floor := NewFloor(clusterMap, []float64{70, 0, 30, 12})
-	if read, write := floor.getLatency("a", false), floor.getLatency("a", true); read != 12*time.Millisecond || write != 100*time.Millisecond {
-		t.Errorf("read and write floors = %v, %v; expected 12ms, 100ms", read, write)
+	return NewSiteFloor(clusterMap, delays, siteName)
+}
+
+func TestFloorUsesPrimarySites(t *testing.T) {
+	floor, err := newTestFloor(t, "west-1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	read, groups := floor.getLatency("a", false)
+	write, _ := floor.getLatency("a", true)
+	if read != 12*time.Millisecond || write != 117*time.Millisecond || groups != [...]placement.GroupID{1, 3, 2, 0} {
+		t.Errorf("read and write floors = %v, %v over groups %v; expected 12ms, 117ms over 1, 3, 2, 0", read, write, groups)
+	}
+	if _, err := newTestFloor(t, "north-1"); err == nil {
+		t.Error("an unknown site has a floor, expected an error")
 	}
 }

@@ -43,7 +43,7 @@ type summaryBuilder struct {
 	latencies, floors, startDelays []time.Duration
 }
 
-func (b *summaryBuilder) addSample(result sample) {
+func (b *summaryBuilder) addSample(result *sample) {
 	b.outcomeCounts[result.outcome]++
 	b.latencies = append(b.latencies, result.latency)
 	b.floors = append(b.floors, result.floor)

@@ -9,7 +9,11 @@ import (
 	"sharevault/internal/workload"
 )
 
-const verifierShardCount = 256
+const (
+	verifierShardCount = 256
+	// maxBindingCount lets a run remember its last 0.9 to 1.8 million values. [Merge] checks all.
+	maxBindingCount = 3500
+)
 
 // refusedVersion is bound to the value of a refused write, which must never appear.
 const refusedVersion = 0
@@ -28,18 +32,52 @@ type secretVersion struct {
 	version uint64
 }
 
-// verifierShard keeps versions and values in one-to-one correspondence.
-type verifierShard struct {
-	mutex    sync.Mutex
+// bindings keeps versions and values in one-to-one correspondence.
+type bindings struct {
 	values   map[secretVersion]workload.ValueID
 	versions map[workload.ValueID]uint64
 }
 
-func newVerifier(secretCount int) *verifier {
-	v := &verifier{knownVersions: make([]atomic.Uint64, secretCount)}
+func newBindings() bindings {
+	return bindings{values: map[secretVersion]workload.ValueID{}, versions: map[workload.ValueID]uint64{}}
+}
+
+func (b bindings) checkBinding(key secretVersion, id workload.ValueID) error {
+	if boundVersion, isBound := b.versions[id]; isBound && boundVersion != key.version {
+		if min(boundVersion, key.version) == refusedVersion {
+			return fmt.Errorf("a refused write took effect as version %d", max(boundVersion, key.version))
+		}
+		return fmt.Errorf("one write appears as versions %d and %d", boundVersion, key.version)
+	}
+	if boundID, isBound := b.values[key]; isBound && boundID != id {
+		return fmt.Errorf("version %d has the values of two writes", key.version)
+	}
+	return nil
+}
+
+func (b bindings) addBinding(key secretVersion, id workload.ValueID) error {
+	if err := b.checkBinding(key, id); err != nil {
+		return err
+	}
+	if b.versions[id] = key.version; key.version != refusedVersion {
+		b.values[key] = id
+	}
+	return nil
+}
+
+// verifierShard forgets previous when current reaches maxBindingCount.
+type verifierShard struct {
+	mutex             sync.Mutex
+	current, previous bindings
+}
+
+func newVerifier(secretCount int, savedVersions []uint64) *verifier {
+	v := &verifier{knownVersions: make([]atomic.Uint64, max(secretCount, len(savedVersions)))}
+	for index, version := range savedVersions {
+		v.knownVersions[index].Store(version)
+	}
 	for index := range v.shards {
-		v.shards[index].values = map[secretVersion]workload.ValueID{}
-		v.shards[index].versions = map[workload.ValueID]uint64{}
+		v.shards[index].current = newBindings()
 	}
 	return v
 }
@@ -47,20 +85,35 @@ func newVerifier(secretCount int) *verifier {
 // getKnownVersion must be called before the request whose answer it bounds begins.
 func (v *verifier) getKnownVersion(index int) uint64 { return v.knownVersions[index].Load() }
 
-func (v *verifier) verifyRead(index int, path string, knownVersion uint64, secret client.Secret) error {
+func (v *verifier) raiseKnownVersion(index int, version uint64) {
+	v.knownVersions[index].Store(max(v.getKnownVersion(index), version))
+}
+
+// checkVersion compares an answer with knownVersion, which preceded its request.
+func checkVersion(isWrite bool, knownVersion, version uint64) error {
+	if isWrite && version <= knownVersion {
+		return fmt.Errorf("write acknowledged as version %d, expected more than %d", version, knownVersion)
+	}
+	if minVersion := max(knownVersion, 1); version < minVersion {
+		return fmt.Errorf("stale read: version %d, expected at least %d", version, minVersion)
+	}
+	return nil
+}
+
+func (v *verifier) verifyRead(index int, path string, knownVersion uint64, secret client.Secret) (workload.ValueID, error) {
 	id, err := workload.VerifyValue(path, secret.Value)
 	if err != nil {
-		return fmt.Errorf("version %d: %w", secret.Version, err)
+		return id, fmt.Errorf("version %d: %w", secret.Version, err)
 	}
-	if minVersion := max(knownVersion, 1); secret.Version < minVersion {
-		return fmt.Errorf("stale read: version %d, expected at least %d", secret.Version, minVersion)
+	if err := checkVersion(false, knownVersion, secret.Version); err != nil {
+		return id, err
 	}
-	return v.bindVersion(index, secret.Version, id)
+	return id, v.bindVersion(index, secret.Version, id)
 }
 
 func (v *verifier) verifyWrite(index int, knownVersion uint64, id workload.ValueID, version uint64) error {
-	if version <= knownVersion {
-		return fmt.Errorf("write acknowledged as version %d, expected more than %d", version, knownVersion)
+	if err := checkVersion(true, knownVersion, version); err != nil {
+		return err
 	}
 	return v.bindVersion(index, version, id)
 }
@@ -70,24 +123,18 @@ func (v *verifier) verifyRefusal(index int, id workload.ValueID) error {
 }
 
 func (v *verifier) bindVersion(index int, version uint64, id workload.ValueID) error {
-	shard := &v.shards[index%verifierShardCount]
+	shard, key := &v.shards[index%verifierShardCount], secretVersion{index, version}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if boundVersion, isBound := shard.versions[id]; isBound && boundVersion != version {
-		if min(boundVersion, version) == refusedVersion {
-			return fmt.Errorf("a refused write took effect as version %d", max(boundVersion, version))
-		}
-		return fmt.Errorf("one write appears as versions %d and %d", boundVersion, version)
+	if len(shard.current.versions) >= maxBindingCount {
+		shard.previous, shard.current = shard.current, newBindings()
 	}
-	shard.versions[id] = version
-	if version == refusedVersion {
-		return nil
+	if err := shard.previous.checkBinding(key, id); err != nil {
+		return err
 	}
-	key := secretVersion{index, version}
-	if boundID, isBound := shard.values[key]; isBound && boundID != id {
-		return fmt.Errorf("version %d has the values of two writes", version)
+	if err := shard.current.addBinding(key, id); err != nil {
+		return err
 	}
-	shard.values[key] = id
-	v.knownVersions[index].Store(max(v.knownVersions[index].Load(), version))
+	v.raiseKnownVersion(index, version)
 	return nil
 }

@@ -43,7 +43,8 @@ func newBenchCommand() *cobra.Command {
 			"The exit code is 1 after a wrong answer, an unreadable secret or an unfinished repair.",
 		Example: "  sharevault bench --secrets 10000 --rate 2000 --duration 30s\n" +
 			"  sharevault bench --rate 2000 --kill rack:0/3 --wipe --kill-after 5s\n" +
-			"  sharevault bench --read-all",
+			"  sharevault bench --read-all\n" +
+			"  sharevault bench --config client.toml --secrets 40000000 --shard 3/12 --duration 0",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.runBenchmark(command) },
 	}
@@ -64,6 +65,9 @@ func newBenchCommand() *cobra.Command {
 	set.Uint64Var(&options.Seed, "seed", 0, "seed of the request sequence (default: random)")
 	set.BoolVar(&options.ReadAll, "read-all", false, "read and verify every secret once, and write nothing")
 	set.StringVar(&options.VersionsFile, "versions-file", "", "file that carries the known versions between runs, to detect lost writes")
+	set.TextVar(&options.Shard, "shard", bench.Shard{}, "INDEX/COUNT of this generator; needs --secrets, and preloads only with --duration 0")
+	set.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "start of the measurement, in RFC 3339 (default: after the warmup)")
+	set.StringVar(&options.SampleFile, "samples", "", "new file that receives every request, for the merge command")
 	set.StringVar(&flags.killTarget, "kill", "", "kill site:S, rack:S/R or node:S/G/M under load, and time the repair")
 	set.BoolVar(&flags.wipe, "wipe", false, "with --kill, also destroy the disks")
 	set.DurationVar(&flags.fault.After, "kill-after", 5*time.Second, "time of --kill in the measurement")
@@ -72,6 +76,7 @@ func newBenchCommand() *cobra.Command {
 	set.BoolVar(&flags.isJSON, "json", false, "print the report, with the timeline, as JSON")
 	command.MarkFlagsMutuallyExclusive("kill", "address")
 	command.MarkFlagsMutuallyExclusive("kill", "config")
+	command.AddCommand(newBenchMergeCommand(), newBenchWatchCommand())
 	return command
 }
 
@@ -80,6 +85,8 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 	heap.SetGrowth(clientHeapGrowthPercent, minClientHeapGrowthBytes)
 	if _, err := unix.IoctlGetWinsize(int(os.Stderr.Fd()), unix.TIOCGWINSZ); err == nil {
 		f.options.ProgressOutput = os.Stderr
+	} else if f.options.Shard.Count > 0 {
+		f.options.LogOutput = command.ErrOrStderr()
 	}
 	if f.killTarget != "" {
 		collector, err := f.configureFault()
@@ -126,9 +133,7 @@ func (f *benchFlags) configureFault() (*status.Collector, error) {
 		if err != nil {
 			return bench.RepairState{}, err
 		}
-		return bench.RepairState{
-			IsHealthy: report.IsHealthy, AwaitingRepairCount: int(report.AwaitingRepairCount), RebuiltItemCount: int(report.RebuiltItemCount),
-		}, nil
+		return getRepairState(report), nil
 	}
 	f.options.Fault = &f.fault
 	return collector, nil

@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/devcluster"
 	"sharevault/internal/placement"
+	"sharevault/internal/topology"
 )
 
 // endpointFlags selects the clients of a benchmark.
@@ -23,6 +24,8 @@ type endpointFlags struct {
 	sites     []int
 	addresses []string
 	mount     string
+	// These give the floor of clients outside a local cluster.
+	topologyFile, mapFile, siteName string
 }
 
 func (f *endpointFlags) addFlags(command *cobra.Command) {
@@ -32,12 +35,20 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 	set.IntSliceVar(&f.sites, "sites", nil, "sites of the local cluster that have clients (default: all)")
 	set.StringSliceVar(&f.addresses, "address", nil, "URLs of KV v2 servers to use instead (environment: VAULT_TOKEN, VAULT_CACERT)")
 	set.StringVar(&f.mount, "mount", "secret", "KV v2 mount, for --address")
+	set.StringVar(&f.topologyFile, "topology", "", "round trips between the sites, for the floors of --config or --address")
+	set.StringVar(&f.mapFile, "map", "", "cluster map, for --topology")
+	set.StringVar(&f.siteName, "site", "", "name of the site of the client or the gateways, for --topology")
+	command.MarkFlagsRequiredTogether("topology", "map", "site")
 	command.MarkFlagsMutuallyExclusive("config", "address", "sites")
 	command.MarkFlagsMutuallyExclusive("config", "http")
 }
 
 // openEndpoints also returns, with an error, the endpoints that it opened.
 func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
+	floor, err := f.loadFloor()
+	if err != nil {
+		return nil, err
+	}
 	_, err = devcluster.Open(f.directory)
 	isDeployed := errors.Is(err, devcluster.ErrNoCluster) && !f.useHTTP && len(f.sites)+len(f.addresses) == 0
 	if f.configFile != "" || isDeployed {
@@ -45,7 +56,7 @@ func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.En
 		if err != nil {
 			return nil, err
 		}
-		return []bench.Endpoint{{Store: vault}}, nil
+		return []bench.Endpoint{{Store: vault, Floor: floor}}, nil
 	}
 	if len(f.addresses) == 0 {
 		return f.openSiteEndpoints(ctx)
@@ -59,9 +70,28 @@ func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.En
 		if err != nil {
 			return endpoints, err
 		}
-		endpoints = append(endpoints, bench.Endpoint{Store: store})
+		endpoints = append(endpoints, bench.Endpoint{Store: store, Floor: floor})
 	}
 	return endpoints, nil
+}
+
+// loadFloor returns nil without --topology.
+func (f *endpointFlags) loadFloor() (*bench.Floor, error) {
+	if f.topologyFile == "" {
+		return nil, nil //nolint:nilnil // A nil floor is zero for every request.
+	}
+	if f.configFile == "" && len(f.addresses) == 0 {
+		return nil, errors.New("--topology needs --config or --address; a local cluster has its own")
+	}
+	delays, err := topology.Load(f.topologyFile)
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, err := config.LoadMap(f.mapFile)
+	if err != nil {
+		return nil, err
+	}
+	return bench.NewSiteFloor(clusterMap, delays, f.siteName)
 }
 
 func (f *endpointFlags) openSiteEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
@@ -91,9 +121,11 @@ func (f *endpointFlags) openSiteEndpoints(ctx context.Context) (endpoints []benc
 			return endpoints, err
 		}
 		if delays := cluster.GetTopology(); delays != nil {
-			endpoint.Floor = bench.NewFloor(clusterMap, delays.RoundTripMilliseconds[site])
+			endpoint.Floor, err = bench.NewSiteFloor(clusterMap, delays, clusterMap.Sites[site].Name)
 		}
-		endpoints = append(endpoints, endpoint)
+		if endpoints = append(endpoints, endpoint); err != nil {
+			return endpoints, err
+		}
 	}
 	return endpoints, nil
 }

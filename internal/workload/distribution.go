@@ -4,33 +4,52 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"sharevault/client"
 )
 
-// Zipf draws index i, from 0, with probability proportional to 1/(i+1)^exponent.
-// Unlike rand.Zipf it accepts exponents up to 1; exponent 0 is uniform.
+// Zipf draws index i, from 0, with probability proportional to 1/(i+1)^exponent, in
+// constant memory. Unlike rand.Zipf it accepts exponents up to 1; exponent 0 is uniform.
+//
+// It uses rejection-inversion. The density x^-exponent is convex, so its integral from
+// rank-0.5 to rank+0.5 is at least the weight of rank. A uniform point of the integral
+// is accepted if it is in the last part of that interval, whose size is that weight.
 type Zipf struct {
-	cumulativeWeights []float64
+	count, exponent          float64
+	minIntegral, maxIntegral float64
 }
 
 // NewZipf returns the distribution over count indexes. count must be positive.
 func NewZipf(count int, exponent float64) *Zipf {
-	weights := make([]float64, count)
-	sum := 0.0
-	for index := range weights {
-		sum += math.Pow(float64(index+1), -exponent)
-		weights[index] = sum
+	z := &Zipf{count: float64(count), exponent: exponent}
+	z.minIntegral, z.maxIntegral = z.integrateDensity(1.5)-1, z.integrateDensity(z.count+0.5)
+	return z
+}
+
+// integrateDensity returns the integral of the density from 1 to x.
+func (z *Zipf) integrateDensity(x float64) float64 {
+	if z.exponent == 1 {
+		return math.Log(x)
 	}
-	return &Zipf{cumulativeWeights: weights}
+	return math.Expm1((1-z.exponent)*math.Log(x)) / (1 - z.exponent)
+}
+
+func (z *Zipf) invertIntegral(integral float64) float64 {
+	if z.exponent == 1 {
+		return math.Exp(integral)
+	}
+	return math.Exp(math.Log1p(max((1-z.exponent)*integral, -1)) / (1 - z.exponent))
 }
 
 // DrawIndex is safe for concurrent use with distinct generators.
 func (z *Zipf) DrawIndex(random *rand.Rand) int {
-	total := z.cumulativeWeights[len(z.cumulativeWeights)-1]
-	index, _ := slices.BinarySearch(z.cumulativeWeights, random.Float64()*total)
-	return index
+	for {
+		integral := z.minIntegral + random.Float64()*(z.maxIntegral-z.minIntegral)
+		rank := min(max(math.Round(z.invertIntegral(integral)), 1), z.count)
+		if rank == 1 || integral >= z.integrateDensity(rank+0.5)-math.Pow(rank, -z.exponent) {
+			return int(rank) - 1
+		}
+	}
 }
 
 // SizeRange is a log-uniform distribution of value sizes in bytes, bounds included.

@@ -13,7 +13,7 @@ import (
 
 func TestZipfFrequencies(t *testing.T) {
 	const drawCount = 200_000
-	for _, exponent := range []float64{0, 0.99} {
+	for _, exponent := range []float64{0, 0.99, 1, 2} {
 		zipf, random, counts := NewZipf(10, exponent), rand.New(rand.NewPCG(1, 2)), make([]float64, 10)
 		for range drawCount {
 			counts[zipf.DrawIndex(random)]++

@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"sharevault/internal/placement"
+)
+
+// ObservationFormatVersion is the version in each [Observation].
+const ObservationFormatVersion = 1
+
+// nearestReadGroupCount is the number of groups that a read asks first.
+const nearestReadGroupCount = 2
+
+// Observation is the state of the cluster at one time.
+type Observation struct {
+	FormatVersion int       `json:"format_version"`
+	Time          time.Time `json:"time"`
+	// Seconds is Time from the start of the measurement; only [Merge] sets it.
+	Seconds float64 `json:"seconds,omitempty"`
+	RepairState
+	ReachableNodeCount      int    `json:"reachable_nodes"`
+	HandedOffStripeCount    uint64 `json:"handed_off_stripes"`
+	RepairBytesInSite       uint64 `json:"repair_bytes_in_site"`
+	RepairBytesBetweenSites uint64 `json:"repair_bytes_between_sites"`
+	// DamagedGroups are the groups that are not whole, and Problem describes the first.
+	DamagedGroups []placement.GroupID `json:"damaged_groups,omitempty"`
+	Problem       string              `json:"problem,omitempty"`
+}
+
+// ReadObservations decodes a sequence of JSON objects, and sorts them by time.
+func ReadObservations(source io.Reader) (observations []Observation, err error) {
+	for decoder := json.NewDecoder(source); decoder.More(); {
+		var next Observation
+		if err := decoder.Decode(&next); err != nil {
+			return nil, fmt.Errorf("observation %d: %w", len(observations), err)
+		}
+		if next.FormatVersion != ObservationFormatVersion {
+			return nil, fmt.Errorf("observation %d has format version %d, expected %d", len(observations), next.FormatVersion, ObservationFormatVersion)
+		}
+		observations = append(observations, next)
+	}
+	slices.SortFunc(observations, func(first, second Observation) int { return first.Time.Compare(second.Time) })
+	return observations, nil
+}
+
+// addRepair reports the first period of the measurement in which the cluster was not
+// healthy. The period runs from the healthy observation before it to the one after it,
+// so it exceeds the true one by up to two polling intervals.
+func (r *Report) addRepair(samples *recorder, duration time.Duration, all []Observation) {
+	var observations []Observation
+	for _, observation := range all {
+		if offset := observation.Time.Sub(samples.startedAt); offset >= 0 && offset <= duration {
+			observation.Seconds = offset.Seconds()
+			observations = append(observations, observation)
+		}
+	}
+	firstDamaged := slices.IndexFunc(observations, func(observation Observation) bool { return !observation.IsHealthy })
+	if firstDamaged < 0 {
+		return
+	}
+	initial := observations[max(firstDamaged-1, 0)]
+	fault := &FaultReport{Description: "the fault", Observations: observations, injectedAt: initial.Time, baseCount: initial.RebuiltItemCount}
+	isDamaged := map[placement.GroupID]bool{}
+	for _, observation := range observations[firstDamaged:] {
+		for _, group := range observation.DamagedGroups {
+			isDamaged[group] = true
+		}
+		fault.addState(observation.RepairState)
+		if fault.endedAt = observation.Time; fault.IsRepaired {
+			break
+		}
+	}
+	r.Fault, fault.RepairSeconds = fault, fault.endedAt.Sub(fault.injectedAt).Seconds()
+	fault.addWindows(samples)
+	usesDamagedGroup := func(result *sample) bool {
+		groups := result.groups[:]
+		if !result.isWrite {
+			groups = groups[:nearestReadGroupCount]
+		}
+		isKnown := groups[0] != groups[1]
+		return isKnown && slices.ContainsFunc(groups, func(group placement.GroupID) bool { return isDamaged[group] })
+	}
+	start, end := fault.injectedAt.Sub(samples.startedAt), fault.endedAt.Sub(samples.startedAt)
+	r.Windows = append(r.Windows,
+		NamedWindow{"damaged groups before the fault", samples.summarizeSelection(0, start, usesDamagedGroup)},
+		NamedWindow{"damaged groups during repair", samples.summarizeSelection(start, end, usesDamagedGroup)})
+}
