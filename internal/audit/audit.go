@@ -53,7 +53,10 @@ type Options struct {
 // auditor is the state of one run.
 type auditor struct {
 	*findings
-	options Options
+	options   Options
+	startedAt time.Time
+	// isDistributed makes the first phase write the mask facts, so that machines exchange facts once.
+	isDistributed bool
 	// until and margin are in microseconds.
 	until, margin uint64
 	// pathKey is nil without Options.Path.
@@ -71,14 +74,9 @@ type auditor struct {
 // Run audits the logs. An error means that it could not; a failed claim is in the
 // report: see [Report.GetFailure].
 func Run(ctx context.Context, options Options) (*Report, error) {
-	startedAt := time.Now()
-	if options.Map == nil || options.Authorities == nil || options.TimeMargin < 0 {
-		return nil, errors.New("audit needs Options.Map, Options.Authorities and a TimeMargin of 0 or more")
-	}
-	options.Until, options.TimeMargin = cmp.Or(options.Until, startedAt), cmp.Or(options.TimeMargin, DefaultTimeMargin)
-	a := &auditor{
-		findings: newFindings(), options: options, until: uint64(max(options.Until.UnixMicro(), 0)), margin: uint64(options.TimeMargin.Microseconds()),
-		statements: map[party][]*statement{}, chains: map[msglog.ChainID]*chain{}, lives: map[party][]*chain{}, incarnations: map[party]uint64{},
+	a, err := newAuditor(options)
+	if err != nil {
+		return nil, err
 	}
 	if options.Path != "" {
 		a.pathKey = new(options.Map.HashPath(options.Path))
@@ -91,11 +89,42 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := a.runPhases(ctx, state); err != nil {
 		return nil, err
 	}
+	return a.completeReport(), nil
+}
+
+func newAuditor(options Options) (*auditor, error) {
+	startedAt := time.Now()
+	if options.Map == nil || options.Authorities == nil || options.TimeMargin < 0 {
+		return nil, errors.New("audit needs Options.Map, Options.Authorities and a TimeMargin of 0 or more")
+	}
+	options.Until, options.TimeMargin = cmp.Or(options.Until, startedAt), cmp.Or(options.TimeMargin, DefaultTimeMargin)
+	return &auditor{
+		findings: newFindings(), options: options, startedAt: startedAt, until: uint64(max(options.Until.UnixMicro(), 0)), margin: uint64(options.TimeMargin.Microseconds()),
+		statements: map[party][]*statement{}, chains: map[msglog.ChainID]*chain{}, lives: map[party][]*chain{}, incarnations: map[party]uint64{},
+	}, nil
+}
+
+func (a *auditor) completeReport() *Report {
 	report := &a.report
 	slices.SortFunc(report.Writes, func(first, second WriteHistory) int { return first.Events[0].Time.Compare(second.Events[0].Time) })
-	report.Until, report.Threshold, report.ChainCount = options.Until.UTC(), placement.ShareThreshold, len(a.chains)
-	report.IsProved, report.Seconds = report.GetFailure() == nil, time.Since(startedAt).Seconds()
-	return report, nil
+	report.Until, report.Threshold, report.ChainCount = a.options.Until.UTC(), placement.ShareThreshold, len(a.chains)
+	report.IsProved, report.Seconds = report.GetFailure() == nil, time.Since(a.startedAt).Seconds()
+	return report
+}
+
+// readLogs is the first phase. It closes files.
+func (a *auditor) readLogs(ctx context.Context, files *shardFiles) error {
+	if err := a.loadStatements(); err != nil {
+		return err
+	}
+	if err := a.listChains(); err != nil {
+		return err
+	}
+	if err := a.scanChains(ctx, files); err != nil {
+		return err
+	}
+	a.checkAnchors()
+	return nil
 }
 
 func (a *auditor) runPhases(ctx context.Context, state *stateDirectory) error {
@@ -104,14 +133,8 @@ func (a *auditor) runPhases(ctx context.Context, state *stateDirectory) error {
 		return fmt.Errorf("create a directory for shards: %w", err)
 	}
 	defer os.RemoveAll(spillDirectory)
-	if err := a.loadStatements(); err != nil {
-		return err
-	}
-	if err := a.listChains(); err != nil {
-		return err
-	}
 	files := &shardFiles{directory: spillDirectory}
-	if err := a.scanChains(ctx, files); err != nil {
+	if err := a.readLogs(ctx, files); err != nil {
 		return err
 	}
 	a.checkContinuity()

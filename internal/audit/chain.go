@@ -91,15 +91,11 @@ func (a *auditor) listChains() error {
 	for id, cause := range unidentified {
 		a.addViolation(ClaimLogIntegrity, "chain %v has no valid header: %v", id, cause)
 	}
+	a.sortLives()
 	for _, current := range a.chains {
-		subject := current.Owner.getSubject()
-		a.lives[subject] = append(a.lives[subject], current)
 		if current.Predecessor != nil {
-			a.addAnchor(&anchor{position: *current.Predecessor, subject: subject, unixMicroseconds: current.StartedAt, source: "its successor"})
+			a.addAnchor(&anchor{position: *current.Predecessor, subject: current.Owner.getSubject(), unixMicroseconds: current.StartedAt, source: "its successor"})
 		}
-	}
-	for _, lives := range a.lives {
-		slices.SortFunc(lives, func(first, second *chain) int { return slices.Compare(first.id[:], second.id[:]) })
 	}
 	for subject, statements := range a.statements {
 		for _, declared := range statements {
@@ -109,6 +105,17 @@ func (a *auditor) listChains() error {
 		}
 	}
 	return nil
+}
+
+// sortLives fills a.lives from a.chains.
+func (a *auditor) sortLives() {
+	for _, current := range a.chains {
+		subject := current.Owner.getSubject()
+		a.lives[subject] = append(a.lives[subject], current)
+	}
+	for _, lives := range a.lives {
+		slices.SortFunc(lives, func(first, second *chain) int { return slices.Compare(first.id[:], second.id[:]) })
+	}
 }
 
 // addChain identifies a chain from the first of copies that has a valid header.

@@ -74,7 +74,9 @@ func (w *contributionWriter) writeContribution(material *msglog.Material, t *tra
 		}
 	}
 	w.masks = t.masks
-	w.facts.addFact(factKey(material.WriteID), kindTransfer, t)
+	if w.facts.addFact(factKey(material.WriteID), kindTransfer, t); w.isDistributed {
+		w.facts.addMaskFacts(material.WriteID, t)
+	}
 }
 
 // hashSpec reuses the last digest, because a target logs one repair in consecutive records.

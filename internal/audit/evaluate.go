@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,9 +41,7 @@ func (a *auditor) evaluateAllFacts(ctx context.Context, spilled *shardFiles, sta
 // evaluateShards adds the masks of each write to masks, which may be nil if spilled has no write.
 func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state *stateDirectory, masks *shardFiles) error {
 	return runWorkers(ctx, shardCount, func(shards func(func(int) bool)) error {
-		e := &evaluator{auditor: a, masks: factWriter{files: masks}, reader: factReader{
-			maxLoadSize: cmp.Or(a.options.maxLoadSize, defaultMaxLoadSize), spillDirectory: spilled.directory, source: bufio.NewReaderSize(nil, readBufferSize),
-		}}
+		e := &evaluator{auditor: a, masks: factWriter{files: masks}, reader: newFactReader(a.options.maxLoadSize, spilled.directory)}
 		for shard := range shards {
 			files := spilled.listFiles(shard)
 			var err error
@@ -63,11 +59,7 @@ func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state
 		}
 		a.updateReport(func(report *Report) {
 			report.History.addCounts(&e.counts)
-			for level := range scopeCount {
-				if own := e.worst.getExposure(level); report.Worst.getExposure(level).isBelow(own.Rank, own.HasSecret) {
-					*report.Worst.getExposure(level) = *own
-				}
-			}
+			report.Worst.addExposures(&e.worst)
 		})
 		return e.masks.flushFacts()
 	})

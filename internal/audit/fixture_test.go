@@ -316,6 +316,9 @@ func (f *fixture) createRebuild(id sharing.WriteID, slot int) (terms []payload) 
 func (f *fixture) runAudit() *Report {
 	report, err := Run(f.t.Context(), f.options)
 	checkError(f.t, err)
+	if _, isTest := f.t.(*testing.T); isTest && f.options.StateDirectory == "" && f.options.Path == "" {
+		f.checkDistributedAudit(report)
+	}
 	return report
 }
 

@@ -125,6 +125,20 @@ func (a *auditor) mergeGaps() {
 	slices.SortStableFunc(a.gaps, func(first, second gap) int { return cmp.Compare(first.From, second.From) })
 }
 
+// checkAnchors requires each position that a successor or a statement names.
+func (a *auditor) checkAnchors() {
+	for _, current := range a.chains {
+		for _, anchors := range current.anchors {
+			for _, required := range anchors {
+				if !required.isFound {
+					a.addDeficiency(required.subject, current.EndedAt, required.unixMicroseconds,
+						"chain %v ends at block %d, and lacks block %d as %s names it", current.id, current.End.BlockCount, required.position.BlockCount, required.source)
+				}
+			}
+		}
+	}
+}
+
 // checkContinuity requires a log of every node incarnation, without a missing life
 // and with evidence for the end of each.
 func (a *auditor) checkContinuity() {
@@ -149,14 +163,6 @@ func (a *auditor) checkContinuity() {
 		}
 	}
 	for _, current := range a.chains {
-		for _, anchors := range current.anchors {
-			for _, required := range anchors {
-				if !required.isFound {
-					a.addDeficiency(required.subject, current.EndedAt, required.unixMicroseconds,
-						"chain %v ends at block %d, and lacks block %d as %s names it", current.id, current.End.BlockCount, required.position.BlockCount, required.source)
-				}
-			}
-		}
 		if !current.Owner.isNode() {
 			if current.IsFinished = current.Seal == msglog.SealClosed; !current.IsFinished {
 				a.report.OpenClientChainCount++

@@ -93,6 +93,14 @@ func (e *Exposures) getExposure(level scope) *Exposure {
 	return [...]*Exposure{scopeNode: &e.Node, scopeGroup: &e.Group, scopeSite: &e.Site}[level]
 }
 
+func (e *Exposures) addExposures(other *Exposures) {
+	for level := range scopeCount {
+		if added := other.getExposure(level); e.getExposure(level).isBelow(added.Rank, added.HasSecret) {
+			*e.getExposure(level) = *added
+		}
+	}
+}
+
 // Gap is a period for which an operator has declared the log of Subject lost.
 type Gap struct {
 	Subject string    `json:"subject"`
@@ -228,17 +236,34 @@ func (f *findings) updateReport(update func(*Report)) {
 // for the worst status are kept.
 func (f *findings) lowerStatus(name ClaimName, status Status, format string, arguments ...any) {
 	f.updateReport(func(report *Report) {
-		claim := report.GetClaim(name)
-		if slices.Index(statusOrder, status) > slices.Index(statusOrder, claim.Status) {
-			claim.Status, claim.FindingCount, claim.Findings = status, 0, nil
-		}
-		if claim.Status != status {
-			return
-		}
-		if claim.FindingCount++; claim.FindingCount <= maxExampleCount {
+		if claim := report.GetClaim(name); claim.addFindingCount(status, 1) && len(claim.Findings) < maxExampleCount {
 			claim.Findings = append(claim.Findings, fmt.Sprintf(format, arguments...))
 		}
 	})
+}
+
+// addFindingCount reports whether status is the worst so far, whose findings are kept.
+func (c *Claim) addFindingCount(status Status, count int) bool {
+	if slices.Index(statusOrder, status) > slices.Index(statusOrder, c.Status) {
+		c.Status, c.FindingCount, c.Findings = status, 0, nil
+	}
+	if c.Status == status {
+		c.FindingCount += count
+	}
+	return c.Status == status
+}
+
+// addReport adds the findings and counts of another part of the same audit.
+func (r *Report) addReport(other *Report) {
+	for _, added := range other.Claims {
+		if claim := r.GetClaim(added.Name); claim != nil && claim.addFindingCount(added.Status, added.FindingCount) {
+			claim.Findings = append(claim.Findings, added.Findings...)
+			claim.Findings = claim.Findings[:min(len(claim.Findings), maxExampleCount)]
+		}
+	}
+	r.Read.addCounts(&other.Read)
+	r.History.addCounts(&other.History)
+	r.Worst.addExposures(&other.Worst)
 }
 
 func (f *findings) addViolation(name ClaimName, format string, arguments ...any) {

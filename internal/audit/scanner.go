@@ -163,14 +163,18 @@ func (s *scanner) visitEpochEvent(kind msglog.Kind, event *msglog.EpochEvent) {
 		tracker.Installed, tracker.IsCurrent = *event, true
 		s.updateReport(func(*Report) {
 			for member := range event.Members.All() {
-				named := getNodeParty(placement.NodeID{Group: owner.Node.Group, Member: member}, event.Incarnations[member])
-				if namedAt, isNamed := s.incarnations[named]; !isNamed || s.state.EndedAt < namedAt {
-					s.incarnations[named] = s.state.EndedAt
-				}
+				s.addIncarnation(getNodeParty(placement.NodeID{Group: owner.Node.Group, Member: member}, event.Incarnations[member]), s.state.EndedAt)
 			}
 		})
 	}
 	s.addFact(hashMessage(&epochName{derived.group, event.Epoch}), kindEpochKey, derived)
+}
+
+// addIncarnation keeps the earliest instant at which a record names an incarnation.
+func (a *auditor) addIncarnation(named party, instant uint64) {
+	if namedAt, isNamed := a.incarnations[named]; !isNamed || instant < namedAt {
+		a.incarnations[named] = instant
+	}
 }
 
 // checkRepairEpoch requires that the chain's owner is in the active epoch of spec,

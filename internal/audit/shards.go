@@ -89,6 +89,8 @@ type factWriter struct {
 	files   *shardFiles
 	buffers [shardCount][]byte
 	err     error
+	// maskUse is reused memory.
+	maskUse maskUse
 }
 
 func (w *factWriter) addFact(key factKey, kind factKind, body codec.Message) {
@@ -216,16 +218,25 @@ func (r *factReader) visitParts(files []string, keyIndex int, visit func([]fact)
 	}
 	defer os.RemoveAll(directory)
 	parts := &shardFiles{directory: directory}
-	writer := factWriter{files: parts}
-	err = r.visitFacts(files, func(f fact) {
-		shard := int(f[keyIndex]) % shardCount
-		writer.setBuffer(shard, append(writer.buffers[shard], f...))
-	})
-	err = errors.Join(err, writer.flushFacts(), parts.closeFiles())
+	err = r.divideFacts(files, keyIndex, parts)
 	for shard := 0; shard < shardCount && err == nil; shard++ {
 		err = r.visitGroups(parts.listFiles(shard), keyIndex+1, visit)
 	}
 	return err
+}
+
+// divideFacts copies each fact to the shard that its key's byte at keyIndex selects, and closes parts.
+func (r *factReader) divideFacts(files []string, keyIndex int, parts *shardFiles) error {
+	writer := factWriter{files: parts}
+	err := r.visitFacts(files, func(f fact) {
+		shard := int(f[keyIndex]) % shardCount
+		writer.setBuffer(shard, append(writer.buffers[shard], f...))
+	})
+	return errors.Join(err, writer.flushFacts(), parts.closeFiles())
+}
+
+func newFactReader(maxLoadSize int64, spillDirectory string) factReader {
+	return factReader{maxLoadSize: cmp.Or(maxLoadSize, defaultMaxLoadSize), spillDirectory: spillDirectory, source: bufio.NewReaderSize(nil, readBufferSize)}
 }
 
 func compareEntries(a, b factEntry) int {

@@ -78,15 +78,7 @@ func (s *stateDirectory) loadState() (err error) {
 	if err = syscall.Flock(int(s.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("another audit holds the lock: %w", err)
 	}
-	content, err := os.ReadFile(filepath.Join(s.directory, stateFile))
-	if err == nil {
-		size := max(len(content)-sha256.Size, 0)
-		if digest := sha256.Sum256(content[:size]); !bytes.Equal(digest[:], content[size:]) {
-			return fmt.Errorf("%s does not match its digest", stateFile)
-		}
-		if err = gob.NewDecoder(bytes.NewReader(content)).Decode(&s.previous); err != nil {
-			return err
-		}
+	if _, err = loadDocument(filepath.Join(s.directory, stateFile), &s.previous); err == nil {
 		if s.previous.FormatVersion != stateFormatVersion || s.previous.SaltDigest != s.next.SaltDigest {
 			return fmt.Errorf("state has format version %d or another cluster map, expected version %d", s.previous.FormatVersion, stateFormatVersion)
 		}
@@ -184,15 +176,36 @@ func (a *auditor) saveState(s *stateDirectory) error {
 	if err != nil {
 		return err
 	}
-	var content bytes.Buffer
-	if err := errors.Join(generation.Sync(), generation.Close(), gob.NewEncoder(&content).Encode(&s.next)); err != nil {
+	if err := errors.Join(generation.Sync(), generation.Close()); err != nil {
 		return err
 	}
-	digest := sha256.Sum256(content.Bytes())
-	if err := atomicfile.Write(filepath.Join(s.directory, stateFile), append(content.Bytes(), digest[:]...)); err != nil {
+	if err := saveDocument(filepath.Join(s.directory, stateFile), &s.next); err != nil {
 		return err
 	}
 	slices.Sort(prunable)
 	s.previous, a.report.PrunableFiles = s.next, prunable
 	return nil
+}
+
+// saveDocument writes the gob encoding of document, and its SHA-256 digest.
+func saveDocument(file string, document any) error {
+	var content bytes.Buffer
+	if err := gob.NewEncoder(&content).Encode(document); err != nil {
+		return err
+	}
+	digest := sha256.Sum256(content.Bytes())
+	return atomicfile.Write(file, append(content.Bytes(), digest[:]...))
+}
+
+// loadDocument reverses saveDocument, and returns the digest.
+func loadDocument(file string, document any) (digest [sha256.Size]byte, err error) {
+	content, err := os.ReadFile(file)
+	if err != nil {
+		return digest, err
+	}
+	size := max(len(content)-sha256.Size, 0)
+	if digest = sha256.Sum256(content[:size]); !bytes.Equal(digest[:], content[size:]) {
+		return digest, fmt.Errorf("%s does not match its digest", file)
+	}
+	return digest, gob.NewDecoder(bytes.NewReader(content)).Decode(document)
 }

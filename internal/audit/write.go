@@ -61,7 +61,9 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 	}
 	e.checkDigests()
 	e.matchTransfers()
-	e.addMaskUses()
+	if !e.isDistributed {
+		e.addMaskUses()
+	}
 	e.checkCommits()
 	worst := e.computeExposures()
 	if e.pathKey != nil && (len(reads) > 0 || slices.ContainsFunc(w.transfers, func(t transfer) bool { return t.key == *e.pathKey })) {
@@ -185,11 +187,14 @@ func (e *evaluator) checkTransfer(t *transfer) {
 // the two ends of each contribution, so this yields half the facts that the logs would.
 func (e *evaluator) addMaskUses() {
 	for index := range e.write.transfers {
-		t := &e.write.transfers[index]
-		for _, added := range t.masks {
-			e.maskUses = append(e.maskUses[:0], maskUse{writeID: e.write.id, specDigest: t.specDigest, sender: t.sender, partner: added.partner, digest: t.digest})
-			e.masks.addFact(factKey(added.id), kindMaskUse, &e.maskUses[0])
-		}
+		e.masks.addMaskFacts(e.write.id, &e.write.transfers[index])
+	}
+}
+
+func (w *factWriter) addMaskFacts(writeID sharing.WriteID, t *transfer) {
+	for _, added := range t.masks {
+		w.maskUse = maskUse{writeID: writeID, specDigest: t.specDigest, sender: t.sender, partner: added.partner, digest: t.digest}
+		w.addFact(factKey(added.id), kindMaskUse, &w.maskUse)
 	}
 }
 

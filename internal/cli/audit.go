@@ -37,10 +37,31 @@ func (f *logFlags) listDirectories() []string {
 	return []string{f.directory}
 }
 
+// auditInputFlags locates the public files that an audit needs.
+type auditInputFlags struct{ mapFile, authorityFile string }
+
+func (f *auditInputFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.mapFile, "map", "", "cluster map (default: cluster.json in --dir)")
+	command.Flags().StringVar(&f.authorityFile, "authority", "", "certificate of the authority (default: ca.pem in --dir)")
+}
+
+func (f *auditInputFlags) loadInputs(directory string, options *audit.Options) (err error) {
+	if options.Map, err = config.LoadMap(cmp.Or(f.mapFile, filepath.Join(directory, "cluster.json"))); err == nil {
+		options.Authorities, err = loadAuthorities(cmp.Or(f.authorityFile, filepath.Join(directory, "ca.pem")))
+	}
+	return err
+}
+
+func addAuditTimeFlags(command *cobra.Command, options *audit.Options, untilUsageSuffix string) {
+	set := command.Flags()
+	set.TimeVar(&options.Until, "until", time.Time{}, []string{time.RFC3339Nano}, "time up to which the logs must be complete, in RFC 3339"+untilUsageSuffix)
+	set.DurationVar(&options.TimeMargin, "time-margin", audit.DefaultTimeMargin, "bound on clock skew plus message delay; applies only to lost logs")
+}
+
 func newAuditCommand() *cobra.Command {
 	var flags logFlags
 	var options audit.Options
-	var mapFile, authorityFile string
+	var inputs auditInputFlags
 	var isJSON, shouldPrune bool
 	command := &cobra.Command{
 		Use:   "audit",
@@ -53,10 +74,7 @@ func newAuditCommand() *cobra.Command {
 			if shouldPrune && options.StateDirectory == "" {
 				return errors.New("--prune needs --state")
 			}
-			if options.Map, err = config.LoadMap(cmp.Or(mapFile, filepath.Join(flags.directory, "cluster.json"))); err != nil {
-				return err
-			}
-			if options.Authorities, err = loadAuthorities(cmp.Or(authorityFile, filepath.Join(flags.directory, "ca.pem"))); err != nil {
+			if err := inputs.loadInputs(flags.directory, &options); err != nil {
 				return err
 			}
 			if options.LogDirectories = flags.listDirectories(); options.Until.IsZero() {
@@ -80,15 +98,13 @@ func newAuditCommand() *cobra.Command {
 	addDirectoryFlag(command, &flags.directory)
 	command.PersistentFlags().StringArrayVar(&flags.logDirectories, "logs", nil, "directory to search for logs and statements; repeatable (default: --dir)")
 	set := command.Flags()
-	set.StringVar(&mapFile, "map", "", "cluster map (default: cluster.json in --dir)")
-	set.StringVar(&authorityFile, "authority", "", "certificate of the authority (default: ca.pem in --dir)")
+	inputs.addFlags(command)
 	set.StringVar(&options.Path, "path", "", "also list every payload of each write of this path")
-	set.TimeVar(&options.Until, "until", time.Time{}, []string{time.RFC3339Nano}, "time up to which the logs must be complete, in RFC 3339 (default: now)")
-	set.DurationVar(&options.TimeMargin, "time-margin", audit.DefaultTimeMargin, "bound on clock skew plus message delay; applies only to lost logs")
+	addAuditTimeFlags(command, &options, " (default: now)")
 	set.StringVar(&options.StateDirectory, "state", "", "directory of the saved state for incremental audits")
 	set.BoolVar(&shouldPrune, "prune", false, "after a proof, delete the segments that the saved state replaces")
 	set.BoolVar(&isJSON, "json", false, "print the report as JSON")
-	command.AddCommand(newAuditDeclareCommand(&flags))
+	command.AddCommand(newAuditDeclareCommand(&flags), newAuditExtractCommand(&flags), newAuditEvaluateCommand(&flags), newAuditConcludeCommand(&flags))
 	return command
 }
 
