@@ -13,7 +13,7 @@ const RangeCount = 1 << rangeBitCount
 
 // Limits on the groups and sites that a cluster has had, removed ones included.
 const (
-	MaxGroupCount = 512
+	MaxGroupCount = 1024
 	MaxSiteCount  = 64
 )
 

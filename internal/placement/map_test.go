@@ -112,7 +112,7 @@ func TestValidateNamesTheInconsistency(t *testing.T) {
 	mutationsByMessage := map[string]func(*Map){
 		"format version 2":               func(m *Map) { m.FormatVersion = 2 },
 		"salt has 31 bytes":              func(m *Map) { m.Salt = m.Salt[1:] },
-		"expected at most 512":           func(m *Map) { m.Groups = make([]Group, math.MaxUint16) },
+		"expected at most 1024":          func(m *Map) { m.Groups = make([]Group, math.MaxUint16) },
 		"group 1 names site -1":          func(m *Map) { m.Groups[1].Site = -1 },
 		"group 1 names site 4":           func(m *Map) { m.Groups[1].Site = 4 },
 		"groups in 3 sites":              func(m *Map) { m.Groups = m.Groups[:6] },
