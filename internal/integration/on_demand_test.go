@@ -9,7 +9,6 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
-	"sharevault/internal/status"
 )
 
 func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
@@ -21,21 +20,18 @@ func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
 	stripe, _ := layout.FindStripe(0)
 	home, spare := layout.GetNode(stripe, 0), layout.GetNode(stripe, placement.SlotsPerStripe)
 
-	var urgent exchangeList
+	// Without an inventory, only the direct rebuild can succeed.
+	var bindings exchangeList
 	c.interceptReplies(func(e *exchange) {
-		if e.getType().IsRepair() && e.getEnvelope().IsUrgent {
-			urgent.addExchange(e)
+		if e.getType() == protocol.TypeBind {
+			bindings.addExchange(e)
 		}
-		e.deliverReply()
+		if e.getType() == protocol.TypeInventory && e.getEnvelope().IsUrgent {
+			e.request.Fail("inventory is withheld")
+		} else {
+			e.deliverReply()
+		}
 	})
-	countExchanges := func(messageType protocol.Type) (count int) {
-		for _, e := range urgent.listExchanges() {
-			if e.getType() == messageType {
-				count++
-			}
-		}
-		return count
-	}
 	pool := c.openPool(getTestPeer(identity.RoleClient))
 	readShares := func() []register.Share {
 		body, _ := c.callNode(pool, spare, protocol.TypeRead, codec.Encode(&register.ReadRequest{Key: layout.Key, Path: path, MissingSlots: 1}))
@@ -43,25 +39,18 @@ func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
 		checkError(t, codec.Decode(body, &reply))
 		return reply.Shares
 	}
-	if shares, bindCount := readShares(), countExchanges(protocol.TypeBind); len(shares) > 0 || bindCount > 0 {
+	if shares, bindCount := readShares(), len(bindings.listExchanges()); len(shares) > 0 || bindCount > 0 {
 		t.Fatalf("the spare returned %d shares after %d bindings while the home was up, expected none", len(shares), bindCount)
 	}
 
 	c.killNodes(home)
-	c.waitForReport("the home has left the epoch", func(report *status.Report) bool {
-		return report.IsServing && len(report.Groups[0].Members) == placement.GroupSize-1
-	})
-	inventoryCount := countExchanges(protocol.TypeInventory)
 	waitUntil(t, "the spare returns the share", func() error {
 		if shares := readShares(); len(shares) != 1 || shares[0].Slot != 0 {
 			return fmt.Errorf("the reply has %d shares, expected slot 0", len(shares))
 		}
 		return nil
 	})
-	if count := countExchanges(protocol.TypeInventory) - inventoryCount; count > 0 {
-		t.Errorf("the read caused %d inventory requests, expected none", count)
-	}
-	if count := countExchanges(protocol.TypeBind); count < placement.MinActiveMemberCount-1 {
+	if count := len(bindings.listExchanges()); count < placement.MinActiveMemberCount-1 {
 		t.Errorf("%d other members answered a binding, expected at least 6", count)
 	}
 }
