@@ -162,7 +162,7 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 		return Metadata{}, err
 	}
 	if command.Kind == register.CommandPut {
-		if err := validateValue(value); err != nil {
+		if err := ValidateValue(value); err != nil {
 			return Metadata{}, err
 		}
 	}

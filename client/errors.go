@@ -58,3 +58,9 @@ func (e *DeletedError) Error() string {
 }
 
 func (e *DeletedError) Unwrap() error { return ErrNotFound }
+
+// IsTransient reports whether an operation that returned err may succeed later. After
+// [ErrIndeterminate] it may also have been applied, so repeat only an idempotent one.
+func IsTransient(err error) bool {
+	return errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnauthenticated) || errors.Is(err, ErrIndeterminate)
+}

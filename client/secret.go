@@ -52,7 +52,8 @@ func ValidatePath(path string) error {
 	return nil
 }
 
-func validateValue(value []byte) error {
+// ValidateValue returns [ErrInvalidSize] unless value has 1 to [MaxSecretSize] bytes.
+func ValidateValue(value []byte) error {
 	if len(value) == 0 || len(value) > MaxSecretSize {
 		return fmt.Errorf("%w: secret has %d bytes, expected 1 to %d", ErrInvalidSize, len(value), MaxSecretSize)
 	}

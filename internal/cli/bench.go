@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -154,12 +152,4 @@ func getSeed(command *cobra.Command, seed uint64) uint64 {
 		return seed
 	}
 	return uint64(rand.Uint32())
-}
-
-func printReport(output io.Writer, isJSON bool, report any, text string) error {
-	if isJSON {
-		return json.NewEncoder(output).Encode(report)
-	}
-	_, err := io.WriteString(output, text)
-	return err
 }

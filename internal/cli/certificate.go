@@ -22,11 +22,12 @@ type certificateFlags struct {
 	clientFlags
 	authorityKeyFile string
 	lifetime         time.Duration
+	isJSON           bool
 }
 
 func (f *certificateFlags) addFlags(command *cobra.Command) {
 	f.clientFlags.addFlags(command)
-	addJSONFlag(command)
+	addJSONFlag(command, &f.isJSON)
 	command.Flags().StringVar(&f.authorityKeyFile, "authority-key", "", "private key of the first certificate in authority_file; default: the one in --dir")
 	command.Flags().DurationVar(&f.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
 }
@@ -42,14 +43,9 @@ func (f *certificateFlags) loadAuthority() (*config.Client, *identity.Authority,
 }
 
 func newCertificateCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "certificate",
-		Short: "Issue, renew and revoke certificates",
-		Long:  "Issue and renew certificates with the authority's private key, offline. Revoke them as an operator.",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newCertificateIssueCommand(), newCertificateRenewCommand(), newCertificateRevokeCommand(), newCertificateRevocationsCommand())
+	command := newCommandGroup("certificate", "Issue, renew and revoke certificates",
+		newCertificateIssueCommand(), newCertificateRenewCommand(), newCertificateRevokeCommand(), newCertificateRevocationsCommand())
+	command.Long = "Issue and renew certificates with the authority's private key, offline. Revoke them as an operator."
 	return command
 }
 
@@ -95,7 +91,7 @@ func newCertificateIssueCommand() *cobra.Command {
 			certificate := credentials.GetSnapshot().Certificate
 			expiresAt, publicKey := certificate.NotAfter.Format(time.RFC3339), fmt.Sprint(revocation.GetPublicKey(certificate))
 			fields := map[string]any{"config_file": base + ".toml", "role": peer.Role.String(), "name": peer.Name, "expires_at": expiresAt, "public_key": publicKey}
-			return printFields(command, fields, "%s.toml: %v, expires at %s, public key %s\n", base, peer, expiresAt, publicKey)
+			return printReport(command.OutOrStdout(), flags.isJSON, fields, fmt.Sprintf("%s.toml: %v, expires at %s, public key %s\n", base, peer, expiresAt, publicKey))
 		},
 	}
 	flags.addFlags(command)
@@ -145,7 +141,7 @@ func newCertificateRenewCommand() *cobra.Command {
 					return err
 				}
 				expiresAt := certificate.NotAfter.Format(time.RFC3339)
-				if err := printFields(command, map[string]any{"file": file, "expires_at": expiresAt}, "%s: expires at %s\n", file, expiresAt); err != nil {
+				if err := printReport(command.OutOrStdout(), flags.isJSON, map[string]any{"file": file, "expires_at": expiresAt}, fmt.Sprintf("%s: expires at %s\n", file, expiresAt)); err != nil {
 					return err
 				}
 			}

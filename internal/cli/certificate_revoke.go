@@ -7,35 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sharevault/internal/config"
 	"sharevault/internal/identity"
 	"sharevault/internal/keyadmin"
 	"sharevault/internal/revocation"
 )
-
-// operatorFlags are the flags of a command that runs as a [keyadmin.Operator].
-type operatorFlags struct {
-	clientFlags
-	isJSON bool
-}
-
-func (f *operatorFlags) addFlags(command *cobra.Command) {
-	f.clientFlags.addFlags(command)
-	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
-}
-
-func (f *operatorFlags) runAsOperator(operation func(*keyadmin.Operator) error) error {
-	settings, err := config.LoadClient(f.getOperatorConfigFile())
-	if err != nil {
-		return err
-	}
-	operator, err := keyadmin.OpenOperator(settings)
-	if err != nil {
-		return err
-	}
-	defer operator.Close()
-	return operation(operator)
-}
 
 func newCertificateRevokeCommand() *cobra.Command {
 	var flags operatorFlags

@@ -117,18 +117,22 @@ func newDevKillCommand(flags *devFlags) *cobra.Command {
 }
 
 func newDevEnvironmentCommand(flags *devFlags) *cobra.Command {
-	command := flags.newClusterCommand("env", "Print shell commands that export the gateway addresses and the token", printEnvironment)
+	var isJSON bool
+	command := flags.newClusterCommand("env", "Print shell commands that export the gateway addresses and the token",
+		func(command *cobra.Command, cluster *devcluster.Cluster) error {
+			return printEnvironment(command.OutOrStdout(), isJSON, cluster)
+		})
 	command.Example = "  eval \"$(sharevault dev env)\"\n  sharevault dev env --json"
-	addJSONFlag(command)
+	addJSONFlag(command, &isJSON)
 	return command
 }
 
-func printEnvironment(command *cobra.Command, cluster *devcluster.Cluster) error {
+func printEnvironment(output io.Writer, isJSON bool, cluster *devcluster.Cluster) error {
 	urls := cluster.GetGatewayURLs()
-	return printFields(command, map[string]any{"gateways": urls, "token": cluster.GetToken(), "authority_file": cluster.GetAuthorityFile()},
-		"export VAULT_ADDR=%s\nexport VAULT_TOKEN=%s\nexport VAULT_CACERT=%s\nexport SHAREVAULT_GATEWAYS=%s\n",
-		quoteShellWord(urls[0]), quoteShellWord(cluster.GetToken()),
-		quoteShellWord(cluster.GetAuthorityFile()), quoteShellWord(strings.Join(urls, ",")))
+	return printReport(output, isJSON, map[string]any{"gateways": urls, "token": cluster.GetToken(), "authority_file": cluster.GetAuthorityFile()},
+		fmt.Sprintf("export VAULT_ADDR=%s\nexport VAULT_TOKEN=%s\nexport VAULT_CACERT=%s\nexport SHAREVAULT_GATEWAYS=%s\n",
+			quoteShellWord(urls[0]), quoteShellWord(cluster.GetToken()),
+			quoteShellWord(cluster.GetAuthorityFile()), quoteShellWord(strings.Join(urls, ","))))
 }
 
 var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
@@ -157,7 +161,7 @@ func newDevTrafficCommand(flags *devFlags) *cobra.Command {
 			printByteMatrix(table, "\nBytes from or to clients and gateways", traffic.ClientBytes)
 			return table.Flush()
 		})
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &isJSON)
 	return command
 }
 

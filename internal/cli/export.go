@@ -2,12 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -21,7 +18,7 @@ import (
 
 func newExportCommand() *cobra.Command {
 	var flags migrationFlags
-	var recipientTexts, recipientFiles []string
+	var encryption recipientFlags
 	var shouldSkipUnreadable bool
 	command := &cobra.Command{
 		Use:   "export FILE",
@@ -33,7 +30,7 @@ func newExportCommand() *cobra.Command {
 		Example: "  sharevault backup-key backup.key > backup.pub\n  sharevault export backup.age --recipients-file backup.pub",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			recipients, err := parseRecipients(recipientTexts, recipientFiles)
+			recipients, err := encryption.loadRecipients(command.ErrOrStderr())
 			if err := cmp.Or(flags.validateLimits(), err); err != nil {
 				return err
 			}
@@ -41,28 +38,9 @@ func newExportCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command, "export only the secrets below this directory")
-	command.Flags().StringArrayVar(&recipientTexts, "recipient", nil, "age public key (age1...) that can decrypt the backup; repeatable")
-	command.Flags().StringArrayVar(&recipientFiles, "recipients-file", nil, "file with one age public key per line; repeatable")
+	encryption.addFlags(command)
 	command.Flags().BoolVar(&shouldSkipUnreadable, "skip-unreadable", false, "name and omit the secrets that cannot be read, keep the backup, and exit with 4")
 	return command
-}
-
-func parseRecipients(texts, files []string) ([]age.Recipient, error) {
-	for _, file := range files {
-		content, err := os.ReadFile(file)
-		if err != nil {
-			return nil, err
-		}
-		texts = append(texts, string(content))
-	}
-	text := strings.Join(texts, "\n")
-	switch {
-	case len(texts) == 0:
-		return nil, errors.New("a backup is always encrypted: give --recipient or --recipients-file; `sharevault backup-key` creates a key")
-	case strings.Contains(text, "AGE-SECRET-KEY-"):
-		return nil, errors.New("a recipient is a private key, expected a public key (age1...)")
-	}
-	return age.ParseRecipients(strings.NewReader(text)) //nolint:staticcheck // An operator may already have an X25519 key.
 }
 
 func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.Recipient, file string, shouldSkipUnreadable bool) error {
@@ -78,8 +56,9 @@ func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.R
 	}
 	defer vault.Close()
 	vault.Connect(command.Context())
-	progress := newProgressLog(command.ErrOrStderr(), 0, 0)
-	exporter := migrate.Exporter{Limits: flags.Limits, Store: vault, Prefix: flags.prefix, Recipients: recipients, OnProgress: progress.reportCount}
+	progress := newProgressLog(command.ErrOrStderr())
+	exporter := migrate.Exporter{Limits: flags.Limits, Store: vault, Prefix: flags.prefix, Recipients: recipients}
+	exporter.OnProgress = func(count int) { progress.printSecretCount(count, 0, 0) }
 	var secretCount, unreadableCount int
 	if shouldSkipUnreadable {
 		exporter.OnUnreadable = func(err error) {
@@ -101,36 +80,10 @@ func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.R
 		return fmt.Errorf("no backup was completed: %w", err)
 	}
 	elapsedTime := time.Since(progress.startedAt)
-	if flags.isJSON {
-		err = json.NewEncoder(summaryOutput).Encode(map[string]any{"exported": secretCount, "unreadable": unreadableCount, "seconds": elapsedTime.Seconds()})
-	} else {
-		_, err = fmt.Fprintf(summaryOutput, "exported %d secrets in %v\n", secretCount, elapsedTime.Round(time.Millisecond))
-	}
+	err = printReport(summaryOutput, flags.isJSON, map[string]any{"exported": secretCount, "unreadable": unreadableCount, "seconds": elapsedTime.Seconds()},
+		fmt.Sprintf("exported %d secrets in %v\n", secretCount, elapsedTime.Round(time.Millisecond)))
 	if err == nil && unreadableCount > 0 {
 		return fmt.Errorf("%w: the backup lacks the %d secrets named above", client.ErrUnavailable, unreadableCount)
 	}
 	return err
-}
-
-func newBackupKeyCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "backup-key FILE",
-		Short: "Create an age key for backups",
-		Long: "Write a post-quantum age key to the new file FILE, and print its public key. The private\n" +
-			"key and a backup together reveal every secret, so keep it offline; export needs only the\n" +
-			"public key. Keys from age-keygen work too.",
-		Example: "  sharevault backup-key backup.key > backup.pub",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			key, err := age.GenerateHybridIdentity()
-			if err != nil {
-				return err
-			}
-			if err := atomicfile.Create(arguments[0], fmt.Appendf(nil, "# public key: %v\n%v\n", key.Recipient(), key)); err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), key.Recipient())
-			return err
-		},
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,4 +97,29 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount)
 	return gateway.ServeHTTPS(ctx, listener, getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)
+}
+
+// validateMonitoringTokens reports at start-up what would otherwise fail every scrape.
+func validateMonitoringTokens(settings *config.Gateway) error {
+	if settings.MonitoringTokenFile == "" {
+		return nil
+	}
+	_, err := metrics.TokenFile(settings.MonitoringTokenFile).ReadTokens()
+	return err
+}
+
+func instrumentGateway(
+	api http.Handler, settings *config.Gateway, tokens *token.Verifier, credentials *identity.Credentials, getCertificate gateway.CertificateSource,
+) http.Handler {
+	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
+		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), IsReady: tokens.IsCurrent,
+		GetCertificateExpiry: func() time.Time {
+			_ = credentials.ReloadFiles() // After an error, the previous certificate is still in use.
+			expiresAt := credentials.GetSnapshot().Certificate.NotAfter
+			if certificate, err := getCertificate(nil); err == nil && certificate.Leaf != nil && certificate.Leaf.NotAfter.Before(expiresAt) {
+				return certificate.Leaf.NotAfter
+			}
+			return expiresAt
+		},
+	})
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -103,15 +102,10 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 		}
 		totalCount = recordCount
 	}
-	switch {
-	case f.isDryRun && f.isJSON:
-		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]int{"valid": totalCount})
-	case f.isDryRun:
-		_, err := fmt.Fprintf(command.OutOrStdout(), "%d records are valid\n", totalCount)
-		return err
-	default:
-		return f.writeSecrets(command, importer, source, totalCount)
+	if f.isDryRun {
+		return printReport(command.OutOrStdout(), f.isJSON, map[string]int{"valid": totalCount}, fmt.Sprintf("%d records are valid\n", totalCount))
 	}
+	return f.writeSecrets(command, importer, source, totalCount)
 }
 
 // openStateFile returns nil without --state.
@@ -145,9 +139,9 @@ func (f *importFlags) writeSecrets(command *cobra.Command, importer *migrate.Imp
 	if state != nil {
 		start = state.GetPosition()
 	}
-	progress := newProgressLog(command.ErrOrStderr(), start.RecordCount, totalCount)
+	progress := newProgressLog(command.ErrOrStderr())
 	importer.Store, importer.OnProgress = vault, func(recordCount int, finished migrate.Position) error {
-		if progress.reportCount(recordCount); state == nil {
+		if progress.printSecretCount(recordCount, start.RecordCount, totalCount); state == nil {
 			return nil
 		}
 		return state.SetPosition(finished)
@@ -185,12 +179,10 @@ func summarizeFailures(counts migrate.ImportCounts) error {
 }
 
 func (f *importFlags) printSummary(command *cobra.Command, counts migrate.ImportCounts, elapsedTime time.Duration) error {
-	if f.isJSON {
-		return json.NewEncoder(command.OutOrStdout()).Encode(struct {
-			migrate.ImportCounts
-			Seconds float64 `json:"seconds"`
-		}{counts, elapsedTime.Seconds()})
-	}
+	report := struct {
+		migrate.ImportCounts
+		Seconds float64 `json:"seconds"`
+	}{counts, elapsedTime.Seconds()}
 	summary := fmt.Sprintf("%d created", counts.Created)
 	for _, part := range []struct {
 		count int
@@ -203,6 +195,5 @@ func (f *importFlags) printSummary(command *cobra.Command, counts migrate.Import
 			summary += fmt.Sprintf(", %d %s", part.count, part.name)
 		}
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "%s in %v\n", summary, elapsedTime.Round(time.Millisecond))
-	return err
+	return printReport(command.OutOrStdout(), f.isJSON, report, fmt.Sprintf("%s in %v\n", summary, elapsedTime.Round(time.Millisecond)))
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -10,9 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"filippo.io/age"
 	"github.com/spf13/cobra"
 
+	"sharevault/internal/identity"
 	"sharevault/internal/migrate"
 )
 
@@ -30,14 +29,9 @@ type importSource struct {
 func (f *importFlags) openFileSource(command *cobra.Command, name string) (*importSource, error) {
 	options := migrate.FileOptions{CSVOptions: f.csv}
 	if f.identityFile != "" {
-		identityFile, err := os.Open(f.identityFile)
-		if err != nil {
+		var err error
+		if options.Identities, err = loadIdentities(f.identityFile); err != nil {
 			return nil, err
-		}
-		defer identityFile.Close()
-		if options.Identities, err = age.ParseIdentities(identityFile); err != nil {
-			// The library's message can quote a line of the file.
-			return nil, fmt.Errorf("--identity %s is not a file of age private keys (AGE-SECRET-KEY-...)", f.identityFile)
 		}
 	}
 	if name == "-" {
@@ -76,12 +70,9 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 		return nil, errors.New("--from-vault needs the environment variables VAULT_ADDR and VAULT_TOKEN")
 	}
 	if file := os.Getenv("VAULT_CACERT"); file != "" {
-		content, err := os.ReadFile(file)
-		if err != nil {
+		var err error
+		if options.TLS.RootCAs, err = identity.LoadAuthorities(file); err != nil {
 			return nil, fmt.Errorf("VAULT_CACERT: %w", err)
-		}
-		if options.TLS.RootCAs = x509.NewCertPool(); !options.TLS.RootCAs.AppendCertsFromPEM(content) {
-			return nil, fmt.Errorf("VAULT_CACERT %s holds no PEM certificate", file)
 		}
 	}
 	vault, err := migrate.OpenVaultSource(command.Context(), options)

@@ -23,15 +23,6 @@ func newKeysCommand() *cobra.Command {
 		newWriterKeyCommand(), newKeysSignCommand(), newKeysBackupCommand(), newKeysRestoreCommand())
 }
 
-func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{
-		Use: name, Short: summary, Example: subcommands[0].Example, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(subcommands...)
-	return command
-}
-
 func newNodeKeyCreateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "create FILE",

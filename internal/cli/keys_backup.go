@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 
-	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/keyadmin"
@@ -18,7 +15,7 @@ func printFileNames(command *cobra.Command, isJSON bool, names []string) error {
 }
 
 func newKeysBackupCommand() *cobra.Command {
-	var recipientTexts, recipientFiles []string
+	var encryption recipientFlags
 	var outputFile string
 	var isJSON bool
 	command := &cobra.Command{
@@ -28,7 +25,7 @@ func newKeysBackupCommand() *cobra.Command {
 		Example: `  sharevault keys backup --recipients-file backup.pub --output keys.age .sharevault/keys .sharevault/ca.pem .sharevault/cluster.json`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, sources []string) error {
-			recipients, err := parseRecipients(recipientTexts, recipientFiles)
+			recipients, err := encryption.loadRecipients(command.ErrOrStderr())
 			if err != nil {
 				return err
 			}
@@ -39,10 +36,9 @@ func newKeysBackupCommand() *cobra.Command {
 			return printFileNames(command, isJSON, names)
 		},
 	}
-	command.Flags().StringArrayVar(&recipientTexts, "recipient", nil, "age public key that can decrypt the backup; repeatable")
-	command.Flags().StringArrayVar(&recipientFiles, "recipients-file", nil, "file with one age public key per line; repeatable")
+	encryption.addFlags(command)
 	command.Flags().StringVar(&outputFile, "output", "", "new backup file")
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &isJSON)
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }
@@ -60,15 +56,9 @@ func newKeysRestoreCommand() *cobra.Command {
 			if command.Flags().Changed("output") && outputDirectory == "" {
 				return errors.New("--output is empty, expected a new directory")
 			}
-			content, err := os.ReadFile(identityFile)
+			identities, err := loadIdentities(identityFile)
 			if err != nil {
 				return err
-			}
-			defer clear(content)
-			identities, err := age.ParseIdentities(bytes.NewReader(content))
-			if err != nil {
-				// The cause may quote the file.
-				return fmt.Errorf("%s is not an age identity file", identityFile)
 			}
 			backup, err := os.Open(arguments[0])
 			if err != nil {
@@ -85,7 +75,7 @@ func newKeysRestoreCommand() *cobra.Command {
 	command.Flags().StringVar(&identityFile, "identity", "", "file with an age private key")
 	command.Flags().StringVar(&outputDirectory, "output", "", "new directory")
 	command.Flags().Bool("verify", false, "write no file")
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &isJSON)
 	command.MarkFlagsOneRequired("output", "verify")
 	command.MarkFlagsMutuallyExclusive("output", "verify")
 	cobra.CheckErr(command.MarkFlagRequired("identity"))

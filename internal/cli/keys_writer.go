@@ -96,7 +96,7 @@ func newWriterKeyListCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &flags.isJSON)
 	return command
 }
 
@@ -171,7 +171,7 @@ func newWriterKeyRewriteCommand() *cobra.Command {
 		},
 	}
 	flags.addScanFlags(command)
-	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &flags.isJSON)
 	return command
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -9,7 +10,7 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	command := &cobra.Command{Use: "log", Short: "Manage message logs"}
+	var isJSON bool
 	archive := &cobra.Command{
 		Use:   "archive SOURCE DESTINATION",
 		Short: "Verify the finished segments of a message log directory and move them",
@@ -21,12 +22,11 @@ func newLogCommand() *cobra.Command {
 			movedCount, byteCount, err := msglog.ArchiveSegments(arguments[0], arguments[1])
 			if err == nil || movedCount > 0 {
 				fields := map[string]any{"segments": movedCount, "bytes": byteCount}
-				err = errors.Join(err, printFields(command, fields, "archived %d segments, %d bytes\n", movedCount, byteCount))
+				err = errors.Join(err, printReport(command.OutOrStdout(), isJSON, fields, fmt.Sprintf("archived %d segments, %d bytes\n", movedCount, byteCount)))
 			}
 			return err
 		},
 	}
-	addJSONFlag(archive)
-	command.AddCommand(archive)
-	return command
+	addJSONFlag(archive, &isJSON)
+	return newCommandGroup("log", "Manage message logs", archive)
 }

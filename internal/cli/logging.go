@@ -49,8 +49,8 @@ func (f *loggingFlags) newLogger(command *cobra.Command) *slog.Logger {
 	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 }
 
-// logsJSON reports whether command has --log-format json.
-func logsJSON(command *cobra.Command) bool {
+// hasJSONLogFormat reports whether command has --log-format json.
+func hasJSONLogFormat(command *cobra.Command) bool {
 	if command == nil {
 		return false
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -17,15 +16,8 @@ import (
 )
 
 func newMapCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "map",
-		Short:   "Show or change the cluster map",
-		Example: "  sharevault map show",
-		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newMapShowCommand(), newMapSetAddressCommand())
-	return command
+	return newCommandGroup("map", "Show or change the cluster map",
+		newMapShowCommand(), newMapSetAddressCommand())
 }
 
 func newMapShowCommand() *cobra.Command {
@@ -66,15 +58,13 @@ func fetchMap(flags *clientFlags) (*placement.Map, error) {
 
 func formatMap(clusterMap *placement.Map) string {
 	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "GROUP\tSITE\tSTATE\tRANGES\tMEMBER 0")
+	fmt.Fprintln(&text, "GROUP\tSITE\tSTATE\tRANGES\tMEMBER 0")
 	for index, count := range clusterMap.CountRanges() {
 		group := &clusterMap.Groups[index]
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\n", index, clusterMap.Sites[group.Site].Name, cmp.Or(group.State, "active"), count, group.Addresses[0])
+		fmt.Fprintf(&text, "%d\t%s\t%s\t%d\t%s\n", index, clusterMap.Sites[group.Site].Name, cmp.Or(group.State, "active"), count, group.Addresses[0])
 	}
-	_ = table.Flush() // A strings.Builder never fails.
 	fmt.Fprintf(&text, "version %d, %d unfinished moves\n", clusterMap.Version, len(clusterMap.Moves))
-	return text.String()
+	return formatTable(text.String())
 }
 
 // publishMap publishes the next version of the map, with the changes of edit.

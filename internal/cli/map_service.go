@@ -127,6 +127,6 @@ func newMapServiceStatusCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &isJSON)
 	return command
 }

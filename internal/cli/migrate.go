@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,10 +9,7 @@ import (
 	"sharevault/internal/migrate"
 )
 
-const (
-	maxMigrationConcurrency = 4096
-	progressInterval        = 2 * time.Second
-)
+const maxMigrationConcurrency = 4096
 
 // migrationFlags are the flags that import and export share.
 type migrationFlags struct {
@@ -36,30 +32,4 @@ func (f *migrationFlags) validateLimits() error {
 		return fmt.Errorf("--concurrency is %d, expected 1 to %d", f.Concurrency, maxMigrationConcurrency)
 	}
 	return nil
-}
-
-// progressLog prints a line every progressInterval, which suits terminals and log files.
-type progressLog struct {
-	output io.Writer
-	// totalCount is 0 if unknown. initialCount was reached before startedAt.
-	initialCount, totalCount int
-	startedAt, printedAt     time.Time
-}
-
-func newProgressLog(output io.Writer, initialCount, totalCount int) *progressLog {
-	return &progressLog{output, initialCount, totalCount, time.Now(), time.Now()}
-}
-
-func (p *progressLog) reportCount(count int) {
-	if time.Since(p.printedAt) < progressInterval {
-		return
-	}
-	p.printedAt = time.Now()
-	rate := float64(count-p.initialCount) / time.Since(p.startedAt).Seconds()
-	if p.totalCount == 0 {
-		fmt.Fprintf(p.output, "%d secrets, %.0f/s\n", count, rate)
-		return
-	}
-	remainingTime := time.Duration(float64(p.totalCount-count)/rate) * time.Second
-	fmt.Fprintf(p.output, "%d of %d secrets, %.0f/s, %v remaining\n", count, p.totalCount, rate, remainingTime)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
@@ -16,10 +15,8 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/gateway"
 	"sharevault/internal/identity"
-	"sharevault/internal/metrics"
 	"sharevault/internal/monitor"
 	"sharevault/internal/provision"
-	"sharevault/internal/token"
 )
 
 const minMonitorInterval = 100 * time.Millisecond
@@ -77,29 +74,4 @@ func runMonitor(command *cobra.Command, settings *config.Monitor, interval time.
 	poller.Go(func() { server.Run(ctx, interval) })
 	fmt.Fprintf(command.OutOrStdout(), "Open https://%s/ and sign in with any user name. The password is in %s.\n", listener.Addr(), settings.MonitoringTokenFile)
 	return gateway.ServeHTTPS(ctx, listener, getCertificate, server.NewHandler(), logger)
-}
-
-// validateMonitoringTokens reports at start-up what would otherwise fail every scrape.
-func validateMonitoringTokens(settings *config.Gateway) error {
-	if settings.MonitoringTokenFile == "" {
-		return nil
-	}
-	_, err := metrics.TokenFile(settings.MonitoringTokenFile).ReadTokens()
-	return err
-}
-
-func instrumentGateway(
-	api http.Handler, settings *config.Gateway, tokens *token.Verifier, credentials *identity.Credentials, getCertificate gateway.CertificateSource,
-) http.Handler {
-	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
-		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), IsReady: tokens.IsCurrent,
-		GetCertificateExpiry: func() time.Time {
-			_ = credentials.ReloadFiles() // After an error, the previous certificate is still in use.
-			expiresAt := credentials.GetSnapshot().Certificate.NotAfter
-			if certificate, err := getCertificate(nil); err == nil && certificate.Leaf != nil && certificate.Leaf.NotAfter.Before(expiresAt) {
-				return certificate.Leaf.NotAfter
-			}
-			return expiresAt
-		},
-	})
 }

@@ -24,7 +24,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
-			return node.RunWithOptions(command.Context(), settings, node.Options{ShouldDrain: true}, logging.newLogger(command))
+			return node.Run(command.Context(), settings, node.Options{ShouldDrain: true}, logging.newLogger(command))
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "node configuration file")

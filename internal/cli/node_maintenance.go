@@ -90,7 +90,7 @@ func (c nodeCheck) completeCommand(command *cobra.Command) *cobra.Command {
 	}
 	flags.addFlags(command)
 	command.Flags().DurationVar(&timeout, "timeout", c.defaultTimeout, "maximum time to wait; 0 checks once")
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &isJSON)
 	return command
 }
 
@@ -163,7 +163,7 @@ func newNodeReplaceCommand() *cobra.Command {
 	set.StringVar(&inventoryFile, "inventory", "", "take the node's address from this inventory, and publish it if it is new")
 	set.BoolVar(&replacement.IsPoweredOff, "powered-off", false, "state that the old machine is off or disconnected; if it is not, reads can be stale")
 	set.DurationVar(&timeout, "wait-healthy", 0, "then wait up to this long until the replacement serves and its group is whole")
-	set.BoolVar(&isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &isJSON)
 	cobra.CheckErr(command.MarkFlagRequired("id"))
 	return command
 }

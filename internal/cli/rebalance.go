@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,13 +57,13 @@ func newRebalanceCommand() *cobra.Command {
 		Short: "Move key ranges to new groups, or away from drained and lost ones",
 		Long: "Publish the groups that `sharevault init` has added, and move key ranges until the active groups\n" +
 			"have them all, evenly. Reads and writes continue. Run it again, without flags, to resume.\n\n" +
-			"A drained group is removed once it is empty. A lost group is removed at once and for ever, and\n" +
+			"A drained group is removed once it is empty. A lost group is removed at once and permanently, and\n" +
 			"its stripes are rebuilt in the other sites.",
 		Example: "  sharevault rebalance --dry-run\n  sharevault rebalance --drain-group 7\n  sharevault rebalance --lost-site frankfurt",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.Change = rebalance.Change{Drained: drained.getSelection(), Kept: kept.getSelection(), Lost: lost.getSelection()}
-			options.OnProgress = newRebalanceProgressPrinter(command.ErrOrStderr())
+			options.OnProgress = newProgressLog(command.ErrOrStderr()).printRebalanceProgress
 			return runMapSession(command, &flags, func(session *rebalance.Session) error {
 				report, err := session.Run(command.Context(), options)
 				if report == nil {
@@ -90,47 +88,38 @@ func newRebalanceCommand() *cobra.Command {
 	return command
 }
 
-func newRebalanceProgressPrinter(output io.Writer) func(*rebalance.Report) {
-	printedAt, printRebuild := time.Now(), newRebuildProgressPrinter(output)
-	return func(report *rebalance.Report) {
-		if report.Phase == rebalance.PhaseRebuilding && report.Rebuild != nil {
-			printRebuild(report.Rebuild)
-			return
-		}
-		if time.Since(printedAt) < rebuildProgressInterval {
-			return
-		}
-		printedAt = time.Now()
-		line := fmt.Sprintf("%s: %d of %d moves finished; %d stripes and %.1f MB so far", report.Phase, report.FinishedMoveCount,
-			report.FinishedMoveCount+report.RemainingMoveCount, report.MovedStripeCount, float64(report.MovedBytes)/1e6)
-		if report.FinishedMoveCount > 0 {
-			remaining := time.Duration(report.ElapsedSeconds*float64(report.RemainingMoveCount)/float64(report.FinishedMoveCount)) * time.Second
-			line += fmt.Sprintf("; about %v left", remaining)
-		}
-		if report.LastError != "" {
-			line += "; " + report.LastError
-		}
-		fmt.Fprintln(output, line)
+func (p *progressLog) printRebalanceProgress(report *rebalance.Report) {
+	if report.Phase == rebalance.PhaseRebuilding && report.Rebuild != nil {
+		p.printRebuildProgress(report.Rebuild)
+		return
 	}
+	line := fmt.Sprintf("%s: %d of %d moves finished; %d stripes and %.1f MB so far", report.Phase, report.FinishedMoveCount,
+		report.FinishedMoveCount+report.RemainingMoveCount, report.MovedStripeCount, float64(report.MovedBytes)/1e6)
+	if report.FinishedMoveCount > 0 {
+		remaining := time.Duration(report.ElapsedSeconds*float64(report.RemainingMoveCount)/float64(report.FinishedMoveCount)) * time.Second
+		line += fmt.Sprintf("; about %v left", remaining)
+	}
+	if report.LastError != "" {
+		line += "; " + report.LastError
+	}
+	p.printLine("%s", line)
 }
 
 func formatRebalanceReport(report *rebalance.Report) string {
 	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "GROUP\tSITE\tSTATE\tRANGES BEFORE\tRANGES AFTER")
+	fmt.Fprintln(&text, "GROUP\tSITE\tSTATE\tRANGES BEFORE\tRANGES AFTER")
 	for _, group := range report.Groups {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\n", group.Group, group.Site, cmp.Or(group.State, "active"), group.RangeCount, group.PlannedRangeCount)
+		fmt.Fprintf(&text, "%d\t%s\t%s\t%d\t%d\n", group.Group, group.Site, cmp.Or(group.State, "active"), group.RangeCount, group.PlannedRangeCount)
 	}
-	_ = table.Flush() // A strings.Builder never fails.
 	if report.Phase == rebalance.PhasePlanning {
 		fmt.Fprintf(&text, "%d moves are planned, %.1f%% of all stripes\n", report.RemainingMoveCount,
 			100*float64(report.RemainingMoveCount)/(placement.RangeCount*placement.StripeCount))
-		return text.String()
+		return formatTable(text.String())
 	}
 	fmt.Fprintf(&text, "finished %d moves in %.1f s: %d stripes, %d bytes copied, %d secrets refreshed first\n",
 		report.FinishedMoveCount, report.ElapsedSeconds, report.MovedStripeCount, report.MovedBytes, report.RefreshedSecretCount)
 	if report.Rebuild != nil {
-		_ = printRebuildReport(&text, report.Rebuild) // A strings.Builder never fails.
+		text.WriteString(formatRebuildReport(report.Rebuild))
 	}
 	if len(report.RemovedGroups) > 0 {
 		fmt.Fprintf(&text, "groups %v are empty and removed; stop their nodes and keep their message logs\n", report.RemovedGroups)
@@ -138,5 +127,5 @@ func formatRebalanceReport(report *rebalance.Report) string {
 	if report.Phase == rebalance.PhaseDone {
 		fmt.Fprintf(&text, "cluster map version %d is balanced\n", report.MapVersion)
 	}
-	return text.String()
+	return formatTable(text.String())
 }

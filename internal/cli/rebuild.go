@@ -1,23 +1,17 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
 	"sharevault/internal/rebuild"
 )
-
-// rebuildProgressInterval is the least time between two progress lines.
-const rebuildProgressInterval = time.Second
 
 var rebuildReasonTexts = map[rebuild.Reason]string{
 	rebuild.ReasonRebuilding:      "were being rebuilt",
@@ -48,7 +42,7 @@ func newRebuildCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.OnProgress = newRebuildProgressPrinter(command.ErrOrStderr())
+			options.OnProgress = newProgressLog(command.ErrOrStderr()).printRebuildProgress
 			report, err := rebuild.Run(command.Context(), settings, options)
 			if report == nil {
 				return err
@@ -56,10 +50,7 @@ func newRebuildCommand() *cobra.Command {
 			if err == nil && !report.IsWhole {
 				err = fmt.Errorf("not every stripe is whole, and the rebuild made no progress for %v", options.StallTimeout)
 			}
-			if isJSON {
-				return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
-			}
-			return errors.Join(err, printRebuildReport(command.OutOrStdout(), report))
+			return errors.Join(err, printReport(command.OutOrStdout(), isJSON, report, formatRebuildReport(report)))
 		},
 	}
 	flags.addFlags(command)
@@ -70,19 +61,14 @@ func newRebuildCommand() *cobra.Command {
 	return command
 }
 
-func newRebuildProgressPrinter(output io.Writer) func(*rebuild.Report) {
-	printedAt := time.Now()
-	return func(report *rebuild.Report) {
-		if time.Since(printedAt) < rebuildProgressInterval || report.ScannedFraction == 0 {
-			return
-		}
-		printedAt = time.Now()
-		fmt.Fprintf(output, "pass %d: %.0f%% scanned, %d of %d stripes incomplete; %d rebuilt so far with %.1f MB\n", report.PassCount,
+func (p *progressLog) printRebuildProgress(report *rebuild.Report) {
+	if report.ScannedFraction > 0 {
+		p.printLine("pass %d: %.0f%% scanned, %d of %d stripes incomplete; %d rebuilt so far with %.1f MB", report.PassCount,
 			100*report.ScannedFraction, report.GetIncompleteCount(), report.StripeCount, report.RebuiltStripeCount, float64(report.ContributionBytes)/1e6)
 	}
 }
 
-func printRebuildReport(output io.Writer, report *rebuild.Report) error {
+func formatRebuildReport(report *rebuild.Report) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "rebuilt %d items of %d stripes with %d bytes of contributions in %.1f s\n",
 		report.RebuiltItemCount, report.RebuiltStripeCount, report.ContributionBytes, report.ElapsedSeconds)
@@ -103,6 +89,5 @@ func printRebuildReport(output io.Writer, report *rebuild.Report) error {
 	} else if report.LastError != "" {
 		fmt.Fprintf(&text, "last error: %s\n", report.LastError)
 	}
-	_, err := io.WriteString(output, text.String())
-	return err
+	return text.String()
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,9 +12,6 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/refresh"
 )
-
-// refreshProgressInterval is the least time between two progress lines.
-const refreshProgressInterval = 2 * time.Second
 
 func newRefreshCommand() *cobra.Command {
 	var flags clientFlags
@@ -46,7 +42,7 @@ func newRefreshCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			printer := &refreshPrinter{output: command.OutOrStdout(), progress: command.ErrOrStderr(), isJSON: isJSON, printedAt: time.Now()}
+			printer := &refreshPrinter{output: command.OutOrStdout(), progress: newProgressLog(command.ErrOrStderr()), isJSON: isJSON}
 			options.Paths, options.OnProgress = paths, printer.printProgress
 			report, err := session.Run(command.Context(), options)
 			if report.Pass > 0 && !report.IsFinished {
@@ -75,9 +71,9 @@ func newRefreshCommand() *cobra.Command {
 
 // refreshPrinter prints the report of each finished pass to output, and others to progress.
 type refreshPrinter struct {
-	output, progress io.Writer
-	isJSON           bool
-	printedAt        time.Time
+	output   io.Writer
+	progress *progressLog
+	isJSON   bool
 	// err is the result of the last write to output.
 	err error
 }
@@ -85,18 +81,13 @@ type refreshPrinter struct {
 func (p *refreshPrinter) printProgress(report refresh.Report) {
 	if report.IsFinished {
 		p.printReport(&report)
-	} else if time.Since(p.printedAt) >= refreshProgressInterval {
-		p.printedAt = time.Now()
-		fmt.Fprintf(p.progress, "pass %d: %d refreshed, %d failed, %d queued after %.0f s\n",
+	} else {
+		p.progress.printLine("pass %d: %d refreshed, %d failed, %d queued after %.0f s",
 			report.Pass, report.RefreshedCount, report.FailedCount, report.GetPendingCount(), report.ElapsedSeconds)
 	}
 }
 
 func (p *refreshPrinter) printReport(report *refresh.Report) {
-	if p.isJSON {
-		p.err = json.NewEncoder(p.output).Encode(report)
-		return
-	}
 	text := fmt.Sprintf("refreshed %d secrets in %.1f s\n", report.RefreshedCount, report.ElapsedSeconds)
 	for _, line := range []struct {
 		count       int
@@ -116,5 +107,5 @@ func (p *refreshPrinter) printReport(report *refresh.Report) {
 	if report.LastError != "" {
 		text += "last error: " + report.LastError + "\n"
 	}
-	_, p.err = io.WriteString(p.output, text)
+	p.err = printReport(p.output, p.isJSON, report, text)
 }

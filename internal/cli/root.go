@@ -2,14 +2,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -46,7 +44,7 @@ func Run(arguments []string) int {
 	if err == nil {
 		return 0
 	}
-	if logsJSON(command) {
+	if hasJSONLogFormat(command) {
 		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("command failed", "error", err)
 	} else {
 		fmt.Fprintln(os.Stderr, "sharevault:", err)
@@ -62,16 +60,13 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newNodeCommand(), newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRecoverCommand())
-	root.AddCommand(newGatewayCommand(), newPutCommand(), newGetCommand(), newDeleteCommand(), newBenchCommand())
-	root.AddCommand(newCertificateCommand(), newKeysCommand(), newTokenCommand())
-	root.AddCommand(newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand())
-	root.AddCommand(newMonitorCommand())
-	root.AddCommand(newAuditCommand(), newLogCommand())
-	root.AddCommand(newRepairBenchCommand())
-	root.AddCommand(newVersionCommand(), newInitCommand(), newBootstrapCommand(), newMapServiceCommand())
-	root.AddCommand(newRebalanceCommand(), newMapCommand())
-	root.AddCommand(newDevCommand(), newDemoCommand())
+	root.AddCommand(
+		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand(),
+		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(),
+		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRecoverCommand(), newInitCommand(), newBootstrapCommand(), newRebalanceCommand(), newMapCommand(),
+		newCertificateCommand(), newKeysCommand(), newTokenCommand(), newAuditCommand(), newLogCommand(),
+		newBenchCommand(), newRepairBenchCommand(), newVersionCommand(), newDevCommand(), newDemoCommand(),
+	)
 	addCompletions(root)
 	return root
 }
@@ -95,30 +90,12 @@ func getExitCode(err error) int {
 	}
 }
 
-// addDirectoryFlag adds --dir, the cluster directory, to command and
-// its subcommands.
-func addDirectoryFlag(command *cobra.Command, directory *string) {
-	command.PersistentFlags().StringVar(directory, "dir", cmp.Or(os.Getenv("SHAREVAULT_DIR"), ".sharevault"),
-		"cluster directory, from dev up or init (environment: SHAREVAULT_DIR)")
-}
-
-// clientFlags selects the client configuration of a command.
-type clientFlags struct {
-	directory  string
-	configFile string
-}
-
-func (f *clientFlags) addFlags(command *cobra.Command) {
-	addDirectoryFlag(command, &f.directory)
-	command.Flags().StringVar(&f.configFile, "config", "", "client configuration file; overrides --dir")
-}
-
-// getClientConfigFile returns the configuration with the client role.
-func (f *clientFlags) getClientConfigFile() string {
-	return cmp.Or(f.configFile, filepath.Join(f.directory, "client.toml"))
-}
-
-// getOperatorConfigFile returns the configuration with the operator role.
-func (f *clientFlags) getOperatorConfigFile() string {
-	return cmp.Or(f.configFile, filepath.Join(f.directory, "operator.toml"))
+// newCommandGroup returns a command that only prints the help of subcommands.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: summary, Example: subcommands[0].Example, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
 }

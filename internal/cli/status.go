@@ -2,12 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,11 +37,7 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if isJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
-			} else {
-				err = printStatus(command.OutOrStdout(), report)
-			}
+			err = printReport(command.OutOrStdout(), isJSON, report, formatStatus(report))
 			if err == nil && !report.IsHealthy {
 				return errors.New("the cluster is not healthy")
 			}
@@ -57,7 +50,7 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printStatus(output io.Writer, report *status.Report) error {
+func formatStatus(report *status.Report) string {
 	var text strings.Builder
 	text.WriteString("GROUP\tSITE\tMEMBERS\tEPOCH\tAWAITING REPAIR\tREBUILT\tSTATE\n")
 	for _, group := range report.Groups {
@@ -76,7 +69,5 @@ func printStatus(output io.Writer, report *status.Report) error {
 	if report.OperatorRebuildBytes > 0 {
 		fmt.Fprintf(&text, "the rebuild command restored %d items with %d bytes between nodes\n", report.OperatorRebuildItemCount, report.OperatorRebuildBytes)
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	_, err := io.WriteString(table, text.String())
-	return errors.Join(err, table.Flush())
+	return formatTable(text.String())
 }

@@ -4,8 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"text/tabwriter"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +24,7 @@ type tokenFlags struct {
 
 func (f *tokenFlags) addFlags(command *cobra.Command) {
 	f.operationFlags.addFlags(command)
-	command.Flags().BoolVar(&f.isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &f.isJSON)
 }
 
 func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.Context, token.Registry) error) error {
@@ -40,14 +39,9 @@ func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.C
 }
 
 func newTokenCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "token",
-		Short: "Create, revoke and list gateway tokens",
-		Long:  "Manage the tokens that gateways accept. Changes need an operator certificate.",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newTokenCreateCommand(), newTokenRevokeCommand(), newTokenListCommand())
+	command := newCommandGroup("token", "Create, revoke and list gateway tokens",
+		newTokenCreateCommand(), newTokenRevokeCommand(), newTokenListCommand())
+	command.Long = "Manage the tokens that gateways accept. Changes need an operator certificate."
 	return command
 }
 
@@ -106,11 +100,7 @@ func newTokenRevokeCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if flags.isJSON {
-					return json.NewEncoder(command.OutOrStdout()).Encode(record)
-				}
-				_, err = fmt.Fprintf(command.OutOrStdout(), "revoked token %s, accessor %s\n", record.Name, record.Accessor)
-				return err
+				return printReport(command.OutOrStdout(), flags.isJSON, record, fmt.Sprintf("revoked token %s, accessor %s\n", record.Name, record.Accessor))
 			})
 		},
 	}
@@ -131,10 +121,7 @@ func newTokenListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if flags.isJSON {
-					return json.NewEncoder(command.OutOrStdout()).Encode(append([]token.Record{}, records...))
-				}
-				return printTokenTable(command.OutOrStdout(), records)
+				return printReport(command.OutOrStdout(), flags.isJSON, append([]token.Record{}, records...), formatTokens(records))
 			})
 		},
 	}
@@ -142,13 +129,13 @@ func newTokenListCommand() *cobra.Command {
 	return command
 }
 
-func printTokenTable(output io.Writer, records []token.Record) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ACCESSOR\tNAME\tEXPIRES\tRIGHTS")
+func formatTokens(records []token.Record) string {
+	var text strings.Builder
+	fmt.Fprintln(&text, "ACCESSOR\tNAME\tEXPIRES\tRIGHTS")
 	for _, record := range records {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%v\n", record.Accessor, record.Name, formatTokenExpiry(record), record.Rights)
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%v\n", record.Accessor, record.Name, formatTokenExpiry(record), record.Rights)
 	}
-	return table.Flush()
+	return formatTable(text.String())
 }
 
 func formatTokenExpiry(record token.Record) string {

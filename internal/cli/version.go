@@ -29,6 +29,6 @@ func newVersionCommand() *cobra.Command {
 				fmt.Sprintf("sharevault %s, wire protocol %s, %s, %s\n", report.Version, report.WireProtocol, report.GoVersion, report.Platform))
 		},
 	}
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	addJSONFlag(command, &isJSON)
 	return command
 }

@@ -98,7 +98,7 @@ func (a *Authority) RenewCertificate(authorityFile, certificateFile string, life
 	if err := a.validateLifetime(lifetime); err != nil {
 		return nil, err
 	}
-	authorities, err := loadAuthorities(authorityFile)
+	authorities, err := LoadAuthorities(authorityFile)
 	if err != nil {
 		return nil, err
 	}

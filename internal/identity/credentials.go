@@ -87,7 +87,7 @@ func (s fileStamps) isEqual(other fileStamps) bool {
 }
 
 func (f credentialFiles) loadSnapshot() (*Snapshot, error) {
-	authorities, err := loadAuthorities(f.authorityFile)
+	authorities, err := LoadAuthorities(f.authorityFile)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,8 @@ func LoadCertificate(file string) (*x509.Certificate, error) {
 	return certificates[0], nil
 }
 
-func loadAuthorities(file string) (*x509.CertPool, error) {
+// LoadAuthorities returns a pool of the PEM certificates in file, which must have one.
+func LoadAuthorities(file string) (*x509.CertPool, error) {
 	content, err := os.ReadFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("read authority certificate: %w", err)

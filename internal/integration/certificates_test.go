@@ -177,7 +177,7 @@ func TestReplacedNodeIsRefusedEverywhereAfterRestarts(t *testing.T) {
 	c.verifyFailure(oldPool, remote, new(catchup.FetchRequest), denialMessage)
 	c.verifyFailure(oldPool, remote, &register.PrepareRequest{Path: "app/a", Ballot: newBallot()}, denialMessage)
 	c.killNodes(remote)
-	if err := node.RunWithFS(t.Context(), predecessor.settings, predecessor.disk, slog.New(slog.DiscardHandler)); !errors.Is(err, node.ErrReplaced) {
+	if err := node.Run(t.Context(), predecessor.settings, node.Options{FS: predecessor.disk}, slog.New(slog.DiscardHandler)); !errors.Is(err, node.ErrReplaced) {
 		t.Errorf("the restarted predecessor ended with %v, expected ErrReplaced", err)
 	}
 	// This server stands for a predecessor that ignores its revocation.

@@ -39,7 +39,7 @@ const (
 	// publicPort is in the cluster map. A node behind a proxy listens on backendPort.
 	publicPort  = 17700
 	backendPort = 17701
-	// noRepair is a repair delay that no test outlasts.
+	// noRepair is a repair delay that exceeds the duration of every test.
 	noRepair = time.Hour
 	// clientName is in every client and operator certificate.
 	clientName        = "test"
@@ -305,7 +305,7 @@ func (c *cluster) startNodes(ids ...placement.NodeID) {
 		settings, disk := n.settings, n.disk
 		go func() {
 			defer close(n.exited)
-			n.exitError = node.RunWithOptions(ctx, settings, node.Options{FS: disk, OnRepairView: c.options.capture.getViewObserver(id)}, logger)
+			n.exitError = node.Run(ctx, settings, node.Options{FS: disk, OnRepairView: c.options.capture.getViewObserver(id)}, logger)
 		}()
 		if c.hasProxy(id) {
 			n.proxy = c.startProxy(n)

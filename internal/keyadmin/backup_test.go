@@ -25,8 +25,8 @@ func TestBackupRestoresOnlyIntactFilesForItsIdentity(t *testing.T) {
 	directory, content := t.TempDir(), []byte("private key material")
 	getFile := func(name string) string { return filepath.Join(directory, name) }
 	owner, err := age.GenerateHybridIdentity()
-	stranger, strangerErr := age.GenerateHybridIdentity()
-	checkError(t, errors.Join(err, strangerErr, atomicfile.Write(getFile("keys/site/a.key"), content), atomicfile.Write(getFile("ca.pem"), content)))
+	other, otherErr := age.GenerateHybridIdentity()
+	checkError(t, errors.Join(err, otherErr, atomicfile.Write(getFile("keys/site/a.key"), content), atomicfile.Write(getFile("ca.pem"), content)))
 	sources, recipients := []string{getFile("keys"), getFile("ca.pem")}, []age.Recipient{owner.Recipient()}
 	names, err := CreateBackup(getFile("backup"), sources, recipients)
 	if expected := []string{"ca.pem", "keys/site/a.key"}; err != nil || !slices.Equal(names, expected) {
@@ -48,7 +48,7 @@ func TestBackupRestoresOnlyIntactFilesForItsIdentity(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		backup   []byte
 		identity age.Identity
-	}{"other identity": {backup, stranger}, "truncated": {backup[:len(backup)-1], owner}, "altered": {altered, owner}} {
+	}{"other identity": {backup, other}, "truncated": {backup[:len(backup)-1], owner}, "altered": {altered, owner}} {
 		_, err := RestoreBackup(bytes.NewReader(testCase.backup), []age.Identity{testCase.identity}, getFile("restored"))
 		if _, statErr := os.Stat(getFile("restored")); err == nil || statErr == nil {
 			t.Errorf("%s: error is %v, expected an error and no output directory", name, err)

@@ -11,7 +11,6 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/access"
-	"sharevault/internal/workload"
 	"sharevault/internal/writerkey"
 )
 
@@ -140,9 +139,13 @@ func processValue(ctx context.Context, vault Vault, path, rewriteTo string) (key
 func retryOperation(ctx context.Context, operation func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := operation()
-		isTransient := errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrIndeterminate) ||
-			errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnauthenticated)
-		if !isTransient || attemptCount == maxAttemptCount || workload.Sleep(ctx, retryDelay) != nil {
+		isTransient := client.IsTransient(err) || errors.Is(err, client.ErrConflict)
+		if !isTransient || attemptCount == maxAttemptCount {
+			return err
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
 			return err
 		}
 	}

@@ -53,7 +53,7 @@ func (c *testCluster) writeRandomHistories(random *rand.Rand, pathCount int) {
 					c.setRecord(node, record)
 				}
 			}
-			// A handoff or former primary group keeps the first version for ever.
+			// A handoff or former primary group keeps the first version permanently.
 			for _, group := range c.clusterMap.ListHandoffGroups(key) {
 				for member := range placement.AllMembers.All() {
 					if ballotTime == 0 {

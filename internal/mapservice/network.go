@@ -42,6 +42,7 @@ func parseRaftAddress(address raft.ServerAddress) Member {
 func newTLSConfig(credentials *identity.Snapshot, protocols ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768},
 		Certificates:           []tls.Certificate{credentials.GetTLSCertificate()},
 		NextProtos:             protocols,
 		SessionTicketsDisabled: true,

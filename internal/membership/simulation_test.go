@@ -71,7 +71,7 @@ func TestRandomFaults(t *testing.T) {
 			s.lossRate, s.replayRate = min(s.lossRate, 0.02), 0
 			components := s.drawComponents(1 + s.random.IntN(placement.GroupSize))
 			s.partition(components...)
-			s.runFor(8 * time.Second) // outlasts delayed restarts and replays
+			s.runFor(8 * time.Second) // exceeds the delay of restarts and replays
 			s.waitForViews(maxBackoff+5*time.Second, components...)
 			s.partition()
 			s.waitForViews(maxBackoff+5*time.Second, placement.AllMembers)

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"sharevault/client"
+
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -120,7 +122,7 @@ func FuzzFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		describeFile(text, FileOptions{})
-		if !utf8.ValidString(text) || validateValue([]byte(text)) != nil {
+		if !utf8.ValidString(text) || client.ValidateValue([]byte(text)) != nil {
 			return
 		}
 		var table bytes.Buffer

@@ -80,7 +80,7 @@ func (i *Importer) checkRecords(source Source) Source {
 				record.Err = validatePath(i.Prefix + record.Path)
 			}
 			if record.Err == nil && record.fetchValue == nil {
-				record.Err = validateValue(record.Value)
+				record.Err = client.ValidateValue(record.Value)
 			}
 			if record.Err == nil && record.Line > 0 {
 				digest := sha256.Sum256([]byte(record.Path))
@@ -166,7 +166,7 @@ func (i *Importer) fetchRecord(ctx context.Context, record Record) (Record, erro
 		return record, newInvalidRecordError(&record)
 	}
 	if record.Value != nil {
-		record.Err = validateValue(record.Value)
+		record.Err = client.ValidateValue(record.Value)
 	}
 	return record, nil
 }

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -102,8 +101,7 @@ func retryOperation[T any](ctx context.Context, timeout time.Duration, operation
 	deadline := time.Now().Add(timeout)
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		result, err := operation()
-		isTransient := errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrIndeterminate)
-		if !isTransient || time.Now().After(deadline) {
+		if !client.IsTransient(err) || time.Now().After(deadline) {
 			return result, err
 		}
 		if receiveValue(ctx, time.After(delay/2+rand.N(delay))); ctx.Err() != nil {

@@ -71,10 +71,3 @@ func validatePath(path string) error {
 	}
 	return nil
 }
-
-func validateValue(value []byte) error {
-	if len(value) == 0 || len(value) > client.MaxSecretSize {
-		return fmt.Errorf("%w: the secret has %d bytes, expected 1 to %d", client.ErrInvalidSize, len(value), client.MaxSecretSize)
-	}
-	return nil
-}

@@ -153,7 +153,7 @@ func (s *VaultSource) readSecret(ctx context.Context, path string) ([]byte, erro
 	}
 	value, err := gateway.ConvertObject(secret.Data)
 	if err == nil {
-		err = validateValue(value)
+		err = client.ValidateValue(value)
 	}
 	return value, err
 }

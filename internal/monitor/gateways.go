@@ -3,14 +3,12 @@ package monitor
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -18,6 +16,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"sharevault/internal/identity"
 	"sharevault/internal/metrics"
 )
 
@@ -56,7 +55,7 @@ type gatewayScraper struct {
 }
 
 func newGatewayScraper(urls []string, authorityFile string, tokens metrics.TokenFile) (*gatewayScraper, error) {
-	if _, err := loadAuthorities(authorityFile); err != nil {
+	if _, err := identity.LoadAuthorities(authorityFile); err != nil {
 		return nil, err
 	}
 	// Each connection reads the file again, so a new authority needs no restart.
@@ -64,21 +63,9 @@ func newGatewayScraper(urls []string, authorityFile string, tokens metrics.Token
 	return &gatewayScraper{urls: urls, tokens: tokens, transport: transport, previous: make([]*gatewayTotals, len(urls))}, nil
 }
 
-func loadAuthorities(file string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(file)
-	if err != nil {
-		return nil, fmt.Errorf("read the authority of the gateways: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", file)
-	}
-	return authorities, nil
-}
-
 func newTLSDialer(authorityFile string) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		authorities, err := loadAuthorities(authorityFile)
+		authorities, err := identity.LoadAuthorities(authorityFile)
 		if err != nil {
 			return nil, err
 		}

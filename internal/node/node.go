@@ -82,17 +82,7 @@ type node struct {
 	onRepairView func(*epochs.View)
 }
 
-// Run serves as the node that settings describes until ctx ends or the disk fails.
-func Run(ctx context.Context, settings *config.Node, logger *slog.Logger) error {
-	return RunWithFS(ctx, settings, nil, logger)
-}
-
-// RunWithFS is [Run] with the store on fileSystem; nil selects the operating system's.
-func RunWithFS(ctx context.Context, settings *config.Node, fileSystem store.FS, logger *slog.Logger) error {
-	return RunWithOptions(ctx, settings, Options{FS: fileSystem}, logger)
-}
-
-// Options connect a node to the program that embeds it. The zero value is that of [Run].
+// Options connect a node to the program that embeds it. The zero value is valid.
 type Options struct {
 	FS store.FS
 	// ShouldDrain makes the node finish its operations in progress when the context ends.
@@ -102,8 +92,8 @@ type Options struct {
 	OnRepairView func(*epochs.View)
 }
 
-// RunWithOptions is [Run] with options.
-func RunWithOptions(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
+// Run serves as the node that settings describes until ctx ends or the disk fails.
+func Run(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
 	for {
 		err := runLife(ctx, settings, options, logger)
 		if ctx.Err() != nil {

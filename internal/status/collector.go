@@ -47,16 +47,6 @@ func (c *Collector) GetPool() *transport.Pool { return c.pool }
 // Close closes the collector's connections.
 func (c *Collector) Close() { c.pool.Close() }
 
-// Collect returns one report through a temporary [Collector].
-func Collect(ctx context.Context, settings *config.Client) (*Report, error) {
-	collector, err := OpenCollector(settings)
-	if err != nil {
-		return nil, err
-	}
-	defer collector.Close()
-	return collector.Collect(ctx)
-}
-
 // Collect asks every node once. It fails only if a node refuses the request.
 func (c *Collector) Collect(ctx context.Context) (*Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
