@@ -44,8 +44,9 @@ type pathRecord struct {
 	// knownVersion is the highest version that a client has seen.
 	knownVersion uint64
 	// chosen is the highest proposal whose commit was announced.
-	chosen   register.Proposal
-	versions map[uint64]sharing.WriteID
+	chosen register.Proposal
+	// versions holds the announced proposals of each version.
+	versions map[uint64][]register.Proposal
 }
 
 // recipient is one incarnation of a node.
@@ -155,10 +156,7 @@ func (c *checker) checkDispersal(writeID sharing.WriteID) {
 }
 
 func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, state *register.State) {
-	if writeID, isKnown := path.versions[state.Version]; isKnown && writeID != state.GetPayloadWriteID() {
-		c.reportViolation(errDivergentState, "version %d of %s is write %x and write %x", state.Version, path.name, writeID[:4], state.WriteID[:4])
-	}
-	path.versions[state.Version] = state.GetPayloadWriteID()
+	c.checkVersion(path, register.Proposal{Ballot: ballot, State: *state})
 	write := c.writes[state.WriteID]
 	if write != nil {
 		write.version = state.Version
@@ -171,7 +169,6 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 	if previous := &path.chosen.State; state.Version < previous.Version || state.Version == previous.Version && state.HasSecret() && !previous.HasSecret() {
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
-	c.checkLineage(&path.chosen.State, state)
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
 	c.checkQuorums(path)
 	if write != nil {

@@ -3,7 +3,9 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"testing"
 	"time"
 
 	"sharevault/internal/codec"
@@ -111,14 +113,65 @@ func (c *checker) checkDelta(m *machine, request *refresh.DealRequest) {
 	c.checkReceipt(m, &register.Item{ItemHeader: *header})
 }
 
-// checkLineage requires that state, which follows previous, names a write that descends
-// by refreshes from its put, and from the write of previous if the version is the same.
-func (c *checker) checkLineage(previous, state *register.State) {
-	isDescendant, original := state.Version != previous.Version, sharing.WriteID{}
-	for write := c.writes[state.WriteID]; write != nil; write = write.previous {
-		isDescendant, original = isDescendant || write.id == previous.WriteID, write.id
+// checkVersion requires that the write of proposal descends by refreshes from its put,
+// and that the announced writes of its version, in ballot order, descend from each
+// other. Announcements arrive in any order.
+func (c *checker) checkVersion(path *pathRecord, proposal register.Proposal) {
+	state := &proposal.State
+	announced := path.versions[state.Version]
+	if slices.ContainsFunc(announced, func(other register.Proposal) bool { return other.Ballot == proposal.Ballot }) {
+		return
 	}
-	if state.Version != 0 && (!isDescendant || original != state.GetPayloadWriteID()) {
-		c.reportViolation(errDivergentState, "value %+v is no refresh of its put or of %+v", state.Value, previous.Value)
+	path.versions[state.Version] = append(announced, proposal)
+	if lineage := c.listLineage(state.WriteID); lineage[len(lineage)-1] != state.GetPayloadWriteID() {
+		c.reportViolation(errDivergentState, "value %+v of %s is no refresh of its put", state.Value, path.name)
+	}
+	for _, earlier := range announced {
+		later := proposal
+		if earlier.Ballot.IsAbove(later.Ballot) {
+			earlier, later = later, earlier
+		}
+		if !slices.Contains(c.listLineage(later.State.WriteID), earlier.State.WriteID) {
+			c.reportViolation(errDivergentState, "value %+v of %s is no refresh of %+v", later.State.Value, path.name, earlier.State.Value)
+		}
+	}
+}
+
+// listLineage returns writeID, the write that it refreshes, and so on up to the put.
+func (c *checker) listLineage(writeID sharing.WriteID) []sharing.WriteID {
+	lineage := []sharing.WriteID{writeID}
+	for write := c.writes[writeID]; write != nil && write.previous != nil; write = write.previous {
+		lineage = append(lineage, write.previous.id)
+	}
+	return lineage
+}
+
+func TestCheckVersionFindsForksInEitherAnnouncementOrder(t *testing.T) {
+	put := &writeRecord{id: sharing.WriteID{1}}
+	first, sibling := &writeRecord{id: sharing.WriteID{2}, previous: put}, &writeRecord{id: sharing.WriteID{3}, previous: put}
+	for _, testCase := range []struct {
+		name           string
+		earlier, later *writeRecord
+		expected       error
+	}{
+		{"refresh", put, first, nil},
+		{"two refreshes of one write", first, sibling, errDivergentState},
+		{"return to the put", first, put, errDivergentState},
+		{"two puts", put, &writeRecord{id: sharing.WriteID{4}}, errDivergentState},
+	} {
+		for _, order := range [][]int{{0, 1}, {1, 0}} {
+			writes, path := []*writeRecord{testCase.earlier, testCase.later}, &pathRecord{versions: map[uint64][]register.Proposal{}}
+			c := checker{world: new(world), writes: map[sharing.WriteID]*writeRecord{writes[0].id: writes[0], writes[1].id: writes[1]}}
+			for _, index := range order {
+				value := register.Value{Version: 1, WriteID: writes[index].id}
+				if writes[index].previous != nil {
+					value.RefreshedAt, value.OriginalWriteID = 1, put.id
+				}
+				c.checkVersion(path, register.Proposal{Ballot: register.Ballot{Time: register.Timestamp(1 + index)}, State: register.State{Value: value}})
+			}
+			if !errors.Is(c.violation, testCase.expected) {
+				t.Errorf("%s in order %v: the violation is %v, expected %v", testCase.name, order, c.violation, testCase.expected)
+			}
+		}
 	}
 }

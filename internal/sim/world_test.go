@@ -166,6 +166,9 @@ func runSeed(options runOptions) (result runResult) {
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
 	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 && !w.hasActiveDealer() })
+	if w.hasActiveDealer() {
+		w.checker.reportViolation(errUnavailable, "a refresh from the fault period did not return")
+	}
 	w.waitForConvergence(w.findDivergence)
 	w.checkSpareRelease()
 	if w.checker.violation == nil {
@@ -209,7 +212,7 @@ func newWorld(options runOptions) *world {
 	w.clusterMap, w.maps = fixture.clusterMap, []*placement.Map{fixture.clusterMap}
 	for _, index := range w.random.Perm(len(fixture.paths))[:1+w.random.IntN(4)] {
 		name := fixture.paths[index]
-		w.paths = append(w.paths, &pathRecord{name: name, key: w.clusterMap.HashPath(name), versions: map[uint64]sharing.WriteID{}})
+		w.paths = append(w.paths, &pathRecord{name: name, key: w.clusterMap.HashPath(name), versions: map[uint64][]register.Proposal{}})
 		w.logEvent("%s: %v", name, w.clusterMap.GetLayout(w.clusterMap.HashPath(name)))
 	}
 	for id := range w.clusterMap.AllNodes() {
