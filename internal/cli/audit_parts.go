@@ -32,6 +32,7 @@ func newAuditExtractCommand(flags *logFlags) *cobra.Command {
 	var options audit.Options
 	var partCount int
 	var directory string
+	var isJSON bool
 	command := &cobra.Command{
 		Use:   "extract --until TIME --parts COUNT --output DIRECTORY",
 		Short: "Step 1 of an audit on several machines: verify one machine's logs and divide their facts",
@@ -42,7 +43,7 @@ func newAuditExtractCommand(flags *logFlags) *cobra.Command {
 	addAuditTimeFlags(command, &options, "")
 	command.Flags().IntVar(&partCount, "parts", 0, "number of parts, one for each evaluation")
 	command.Flags().StringVar(&directory, "output", "", "new directory for the extract")
-	addJSONFlag(command)
+	addJSONFlag(command, &isJSON)
 	return newAuditStepCommand(flags, command, &options, []string{"until", "parts", "output"}, func() error {
 		options.LogDirectories = flags.listDirectories()
 		counts, err := audit.Extract(command.Context(), options, partCount, directory)
@@ -50,7 +51,7 @@ func newAuditExtractCommand(flags *logFlags) *cobra.Command {
 			return err
 		}
 		fields := map[string]any{"segments": counts.SegmentCount, "records": counts.RecordCount}
-		return printFields(command, fields, "extracted %d segments, %d records\n", counts.SegmentCount, counts.RecordCount)
+		return printReport(command.OutOrStdout(), isJSON, fields, fmt.Sprintf("extracted %d segments, %d records\n", counts.SegmentCount, counts.RecordCount))
 	})
 }
 
@@ -58,6 +59,7 @@ func newAuditEvaluateCommand(flags *logFlags) *cobra.Command {
 	var options audit.Options
 	var part int
 	var extractRoot, resultFile string
+	var isJSON bool
 	command := &cobra.Command{
 		Use:     "evaluate --extracts DIRECTORY --part INDEX --output FILE",
 		Short:   "Step 2 of an audit on several machines: evaluate one part of all extracts",
@@ -67,7 +69,7 @@ func newAuditEvaluateCommand(flags *logFlags) *cobra.Command {
 	command.Flags().StringVar(&extractRoot, "extracts", "", "directory with one subdirectory for each extract, which holds its summary and this part")
 	command.Flags().IntVar(&part, "part", 0, "index of the part")
 	command.Flags().StringVar(&resultFile, "output", "", "file for the result; temporary files go beside it")
-	addJSONFlag(command)
+	addJSONFlag(command, &isJSON)
 	return newAuditStepCommand(flags, command, &options, []string{"extracts", "part", "output"}, func() error {
 		extracts, err := listEntries(extractRoot)
 		if err != nil {
@@ -78,7 +80,7 @@ func newAuditEvaluateCommand(flags *logFlags) *cobra.Command {
 			return err
 		}
 		fields := map[string]any{"writes": counts.WriteCount, "repairs": counts.RepairCount}
-		return printFields(command, fields, "evaluated %d writes, %d repairs\n", counts.WriteCount, counts.RepairCount)
+		return printReport(command.OutOrStdout(), isJSON, fields, fmt.Sprintf("evaluated %d writes, %d repairs\n", counts.WriteCount, counts.RepairCount))
 	})
 }
 
