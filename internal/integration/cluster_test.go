@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -46,21 +44,10 @@ const (
 	writerKeyFileName = "writer.keys"
 )
 
-// clusterSlots bounds the clusters that run at the same time. The process holds both
-// ends of every connection, and 6 clusters can exceed 20,000 file descriptors.
-var clusterSlots = make(chan struct{}, max(min(max(runtime.GOMAXPROCS(0)/2, 2), 3)/slowdownFactor, 1))
-
-// acquireClusterSlot makes t parallel, and waits until it may start a cluster.
-func acquireClusterSlot(t *testing.T) {
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
-}
-
 type clusterOptions struct {
 	// hasHandoffSite adds a fifth site. Without it, every group holds a stripe of every path.
 	hasHandoffSite bool
-	// changesGroups makes the test run alone: a move connects nearly every pair of nodes twice.
+	// changesGroups excludes other clusters from the process: a move connects nearly every pair of nodes twice.
 	changesGroups bool
 	// hasProxies puts the nodes of site 0 behind proxies.
 	hasProxies           bool
@@ -129,29 +116,13 @@ func checkError(t *testing.T, err error) {
 	}
 }
 
-// waitUntil calls check until it returns nil, and fails t with its last error after waitTimeout.
-func waitUntil(t *testing.T, description string, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for {
-		startTime := time.Now()
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v while waiting until %s: %v", waitTimeout, description, err)
-		}
-		// An expensive check must leave most of the CPU to the cluster.
-		time.Sleep(max(pollInterval, 2*time.Since(startTime)))
-	}
-}
-
 // startCluster returns a healthy cluster that stops at the end of t.
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Helper()
-	if !options.changesGroups {
-		acquireClusterSlot(t)
+	if options.changesGroups {
+		acquireInProcessSlots(t, maxInProcessClusterCount)
+	} else {
+		acquireInProcessSlots(t, 1)
 	}
 	c := &cluster{t: t, options: options, directory: t.TempDir(), nodes: map[placement.NodeID]*testNode{}}
 	block, reservation, err := sitenet.AllocateBlock()
@@ -311,40 +282,6 @@ func (c *cluster) startNodes(ids ...placement.NodeID) {
 			n.proxy = c.startProxy(n)
 		}
 	}
-}
-
-// waitForReport returns the first report that check accepts.
-func (c *cluster) waitForReport(description string, check func(*status.Report) bool) (report *status.Report) {
-	c.t.Helper()
-	waitUntil(c.t, description, func() (err error) {
-		if report, err = c.collector.Collect(c.t.Context()); err != nil {
-			return err
-		}
-		if report.ReachableNodeCount == len(c.listRunningNodes()) && check(report) {
-			return nil
-		}
-		summary := fmt.Sprintf("%d of %d running nodes are reachable", report.ReachableNodeCount, len(c.listRunningNodes()))
-		for _, group := range report.Groups {
-			summary += fmt.Sprintf("\ngroup %d: members %v, problem %q, %+v", group.ID, group.Members, group.Problem, group.Counters)
-		}
-		return errors.New(summary)
-	})
-	return report
-}
-
-func (c *cluster) getReport() *status.Report {
-	c.t.Helper()
-	return c.waitForReport("every running node answers", func(*status.Report) bool { return true })
-}
-
-func (c *cluster) waitUntilServing() *status.Report {
-	c.t.Helper()
-	return c.waitForReport("the cluster serves", func(report *status.Report) bool { return report.IsServing })
-}
-
-func (c *cluster) waitUntilHealthy() *status.Report {
-	c.t.Helper()
-	return c.waitForReport("the cluster is healthy", func(report *status.Report) bool { return report.IsHealthy })
 }
 
 func (c *cluster) printWarnings() {

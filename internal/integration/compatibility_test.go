@@ -60,8 +60,7 @@ func startReferenceVault(t *testing.T) kvServer {
 
 // startLocalCluster returns the first gateway of a new cluster.
 func (b *binary) startLocalCluster(siteCount int) kvServer {
-	b.t.Cleanup(func() { b.runCommand(nil, "dev", "down") })
-	b.expectExitCode(exitSuccess, "dev", "up", "--sites", fmt.Sprint(siteCount))
+	b.runDevUp("--sites", fmt.Sprint(siteCount))
 	b.getStatus(exitSuccess)
 	script := string(b.expectExitCode(exitSuccess, "dev", "env")) + "env | grep ^VAULT_"
 	return strings.Split(strings.TrimSpace(kvServer{}.runProgram(b.t, "sh", "-c", script)), "\n")
@@ -72,7 +71,7 @@ func (b *binary) startLocalCluster(siteCount int) kvServer {
 func TestExistingClients(t *testing.T) {
 	b := buildBinary(t)
 	gateway := b.startLocalCluster(4)
-	vault, stopLoad := b.startVerifiedLoad()
+	l, vault := b.startLoad()
 	goClient := filepath.Join(t.TempDir(), "goclient")
 	clients := []struct {
 		name           string
@@ -114,6 +113,6 @@ func TestExistingClients(t *testing.T) {
 			t.Errorf("the secret has version %d and error %v, expected version 2", secret.Version, err)
 		}
 	})
-	stopLoad()
+	l.verifyHistories(secretSet{})
 	t.Run("reference", func(t *testing.T) { compareTranscripts(t, startReferenceVault(t)) })
 }

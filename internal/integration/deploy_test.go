@@ -1,11 +1,8 @@
 package integration
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -23,7 +20,7 @@ func TestInventoryDeploysACluster(t *testing.T) {
 	}
 	d.expectExitCode(exitUnavailable, "get", "absent", "--timeout", "500ms")
 	d.startProcess(lateNode, d.executable)
-	l := d.startLoad()
+	l := d.bootstrapAndStartLoad()
 	d.expectExitCode(exitSuccess, "map-service", "configure")
 
 	// A repeated init and bootstrap change nothing, and a wiped node still catches up.
@@ -60,11 +57,7 @@ func TestInventoryDeploysACluster(t *testing.T) {
 func (d *deployment) verifyGatewayDrain(name string) {
 	checkError(d.t, d.getHandle(name).Terminate(waitTimeout))
 	d.startProcess(name, d.executable, "--drain-time", "3s")
-	authority, err := os.ReadFile(filepath.Join(d.directory, provision.AuthorityFile))
-	checkError(d.t, err)
-	authorities := x509.NewCertPool()
-	authorities.AppendCertsFromPEM(authority)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true}}
+	httpClient := newHTTPClient(d.t, filepath.Join(d.directory, provision.AuthorityFile))
 	checkStatusCode := func(path string, expected int) error {
 		response, err := httpClient.Get("https://" + string(d.processes[name].Address) + path)
 		if err != nil {

@@ -2,7 +2,6 @@ package integration
 
 import (
 	"bytes"
-	"crypto/x509"
 	"errors"
 	"io"
 	"os"
@@ -286,10 +285,8 @@ func (f *evidenceFixture) attemptReconstruction(t *testing.T) {
 }
 
 func (c *cluster) runAudit(t *testing.T) *audit.Report {
-	authorities := x509.NewCertPool()
-	certificate, err := os.ReadFile(c.getFile("ca.pem"))
+	authorities, err := identity.LoadAuthorities(c.getFile("ca.pem"))
 	checkError(t, err)
-	authorities.AppendCertsFromPEM(certificate)
 	report, err := audit.Run(t.Context(), audit.Options{Map: c.clusterMap, Authorities: authorities, LogDirectories: []string{c.directory}})
 	checkError(t, err)
 	return report

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -16,7 +15,6 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/devcluster/sitenet"
-	"sharevault/internal/history"
 	"sharevault/internal/inventory"
 	"sharevault/internal/placement"
 	"sharevault/internal/provision"
@@ -126,44 +124,16 @@ func (d *deployment) startProcess(name, executable string, flags ...string) {
 	checkError(d.t, d.getHandle(name).Start(command))
 }
 
-func (d *deployment) openClient() *client.Client {
-	vault, err := client.Open(filepath.Join(d.directory, provision.ClientFile))
-	checkError(d.t, err)
-	d.t.Cleanup(func() { _ = vault.Close() })
-	vault.Connect(d.t.Context())
-	return vault
-}
-
-// startLoad bootstraps the cluster first.
-func (d *deployment) startLoad() *load {
+// bootstrapAndStartLoad runs the load of 2 clients with open connections.
+func (d *deployment) bootstrapAndStartLoad() *load {
 	d.expectExitCode(exitSuccess, "bootstrap")
-	c := &cluster{t: d.t, client: d.openClient()}
-	return c.startLoad(c.client, d.openClient())
-}
-
-// verifyNoRefusal stops l, and requires linearizable histories in which every operation was answered.
-func (l *load) verifyNoRefusal() {
-	l.cluster.t.Helper()
-	l.verifyHistories(secretSet{})
-	for path, operations := range l.histories {
-		index := slices.IndexFunc(operations, func(operation history.Operation) bool {
-			return operation.Outcome == history.Refused || operation.Outcome == history.Indeterminate
-		})
-		if index >= 0 {
-			l.cluster.t.Errorf("an operation on %s was not answered: %+v", path, operations[index])
-		}
+	clients := []*client.Client{d.openClient(), d.openClient()}
+	for _, vault := range clients {
+		vault.Connect(d.t.Context())
 	}
-	l.cluster.t.Logf("%d reads and %d writes succeeded", l.readCount.Load(), l.writeCount.Load())
+	return (&cluster{t: d.t, client: clients[0]}).startLoad(clients...)
 }
 
 func (d *deployment) runAudit() {
 	d.expectExitCode(exitSuccess, "audit", "--logs", d.directory, "--logs", d.root)
-}
-
-// checkCommand returns the error output of a command that fails.
-func (d *deployment) checkCommand(arguments ...string) error {
-	if result := d.runCommand(nil, arguments...); result.exitCode != exitSuccess {
-		return fmt.Errorf("exit code %d: %s", result.exitCode, &result.stderr)
-	}
-	return nil
 }

@@ -33,12 +33,11 @@ type keyFixture struct {
 
 func TestKeyRunbookUnderLoad(t *testing.T) {
 	b := buildBinary(t)
-	t.Cleanup(func() { b.runCommand(nil, "dev", "down") })
-	b.expectExitCode(exitSuccess, "dev", "up", "--sites", "4")
+	b.runDevUp("--sites", "4")
 	local, err := devcluster.Open(b.directory)
 	checkError(t, err)
 	f := &keyFixture{binary: b, local: local, user: &cluster{t: t}, secrets: generateSecrets("app", 20, smallSecretSize)}
-	f.user.client = f.openClient(local.GetClientConfigFile())
+	f.user.client = f.openClient()
 	f.user.writeSecrets(f.user.client, f.secrets)
 	f.load = f.user.startLoad(f.user.client)
 
@@ -68,13 +67,6 @@ func (f *keyFixture) listFiles(directory, pattern string) []string {
 	return files
 }
 
-func (f *keyFixture) openClient(configFile string) *client.Client {
-	vault, err := client.Open(configFile)
-	checkError(f.t, err)
-	f.t.Cleanup(func() { _ = vault.Close() })
-	return vault
-}
-
 func (f *keyFixture) runStep(arguments ...string) string {
 	f.t.Helper()
 	return strings.TrimSpace(string(f.expectExitCode(exitSuccess, arguments...)))
@@ -83,12 +75,7 @@ func (f *keyFixture) runStep(arguments ...string) string {
 // repeatStep is for a step that needs every server to have adopted a file.
 func (f *keyFixture) repeatStep(arguments ...string) {
 	f.t.Helper()
-	waitUntil(f.t, fmt.Sprint(arguments[:2], " succeeds"), func() error {
-		if result := f.runCommand(nil, arguments...); result.exitCode != exitSuccess {
-			return fmt.Errorf("exit code %d: %s", result.exitCode, &result.stderr)
-		}
-		return nil
-	})
+	waitUntil(f.t, fmt.Sprint(arguments[:2], " succeeds"), func() error { return f.checkCommand(arguments...) })
 }
 
 // expectFailure waits until a command fails with expected. The command must never succeed.
@@ -239,7 +226,7 @@ func (f *keyFixture) restoreLostKeys() {
 	}
 	f.runStep("dev", "up")
 	f.getStatus(exitSuccess)
-	f.user.verifySecrets(f.openClient(f.local.GetClientConfigFile()), f.secrets)
+	f.user.verifySecrets(f.openClient(), f.secrets)
 	f.verifyGateway()
 	f.runStep("audit")
 }

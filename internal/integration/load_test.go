@@ -111,7 +111,7 @@ func (l *load) runUntilAnswered(vault *client.Client, path string, kind history.
 	t := l.cluster.t
 	t.Helper()
 	waitUntil(t, fmt.Sprintf("a %s of %s is answered", kind, path), func() error {
-		if result = l.runOperation(t.Context(), vault, path, history.Operation{Kind: kind}); result.Outcome == history.Refused || result.Outcome == history.Indeterminate {
+		if result = l.runOperation(t.Context(), vault, path, history.Operation{Kind: kind}); isUnanswered(result) {
 			return fmt.Errorf("the outcome is %s", result.Outcome)
 		}
 		return nil
@@ -177,4 +177,27 @@ func (l *load) verifyHistories(secrets secretSet) {
 			secrets[path] = workload.EncodeValue(path, workload.ValueID{Sequence: final.Value}, smallSecretSize)
 		}
 	}
+}
+
+// verifyNoRefusal is [load.verifyHistories], and also requires an answer to every operation.
+func (l *load) verifyNoRefusal(secrets secretSet) {
+	l.cluster.t.Helper()
+	l.verifyHistories(secrets)
+	for path, operations := range l.histories {
+		if index := slices.IndexFunc(operations, isUnanswered); index >= 0 {
+			l.cluster.t.Errorf("an operation on %s was not answered: %+v", path, operations[index])
+		}
+	}
+	l.cluster.t.Logf("%d reads and %d writes succeeded", l.readCount.Load(), l.writeCount.Load())
+}
+
+func isUnanswered(operation history.Operation) bool {
+	return operation.Outcome == history.Refused || operation.Outcome == history.Indeterminate
+}
+
+// startLoad runs a load on the running local cluster of b, and returns its client.
+func (b *binary) startLoad() (*load, *client.Client) {
+	b.t.Helper()
+	c := &cluster{t: b.t, client: b.openClient()}
+	return c.startLoad(c.client), c.client
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -41,7 +40,7 @@ func (d *deployment) waitForExit(handle process.Handle, expectedText string) {
 
 func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
 	d := deployCluster(buildBinary(t))
-	l := d.startLoad()
+	l := d.bootstrapAndStartLoad()
 
 	// A running machine confirms its revocation and exits.
 	const running = "node-0-0-3"
@@ -78,7 +77,7 @@ func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
 	d.startWithEmptyDisk(silent, "1/7")
 	d.expectExitCode(exitSuccess, "node", "wait", silent)
 
-	l.verifyNoRefusal()
+	l.verifyNoRefusal(secretSet{})
 	d.getStatus(exitSuccess)
 	d.runAudit()
 }
@@ -90,11 +89,7 @@ func buildOtherRelease(t *testing.T) string {
 		return previous
 	}
 	file := filepath.Join(t.TempDir(), "sharevault")
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "noasm",
-		"-ldflags", "-X sharevault/internal/buildinfo.version=v0-portable", "-o", file, "sharevault/cmd/sharevault")
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	checkError(t, runGoBuild(file, "-tags", "noasm", "-ldflags", "-X sharevault/internal/buildinfo.version=v0-portable"))
 	return file
 }
 
@@ -106,7 +101,7 @@ func TestRollingUpgradeRefusesNoRequest(t *testing.T) {
 	d.binary = next
 	var release struct{ Version string }
 	checkError(t, json.Unmarshal(d.expectExitCode(exitSuccess, "version", "--json"), &release))
-	l := d.startLoad()
+	l := d.bootstrapAndStartLoad()
 	d.expectExitCode(exitFailure, "node", "wait", "0/0", "--version", release.Version, "--timeout", "0")
 	d.expectExitCode(exitFailure, "node", "drain", "0/0", "0/1", "0/2", "--timeout", "0")
 
@@ -132,7 +127,7 @@ func TestRollingUpgradeRefusesNoRequest(t *testing.T) {
 		d.expectExitCode(exitSuccess, append([]string{"node", "wait", "--timeout", waitTimeout.String(), "--version", release.Version}, names...)...)
 		l.waitForProgress()
 	}
-	l.verifyNoRefusal()
+	l.verifyNoRefusal(secretSet{})
 	d.runAudit()
 }
 

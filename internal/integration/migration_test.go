@@ -4,50 +4,15 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"sharevault/client"
 	"sharevault/internal/migrate"
 )
-
-const exitConflict = 3
-
-// startVerifiedLoad rewrites and reads paths below "load/" until stop is called.
-// A read that misses the last acknowledged write fails the test.
-func (b *binary) startVerifiedLoad() (vault *client.Client, stop func()) {
-	vault, err := client.Open(filepath.Join(b.directory, "client.toml"))
-	checkError(b.t, err)
-	b.t.Cleanup(func() { _ = vault.Close() })
-	var workers sync.WaitGroup
-	var isStopped atomic.Bool
-	for worker := range 2 {
-		workers.Go(func() {
-			for path, readCount := fmt.Sprint("load/", worker), 0; !isStopped.Load() || readCount == 0 && b.t.Context().Err() == nil; time.Sleep(loadPause) {
-				value := generateValue(smallSecretSize)
-				written, writeErr := vault.Put(b.t.Context(), path, value)
-				if secret, err := vault.Get(b.t.Context(), path); writeErr == nil && !errors.Is(err, client.ErrUnavailable) {
-					if readCount++; secret.Version < written.Version || secret.Version == written.Version && !bytes.Equal(secret.Value, value) {
-						b.t.Errorf("%s read version %d with error %v after the write of version %d", path, secret.Version, err, written.Version)
-					}
-				}
-			}
-		})
-	}
-	stop = func() {
-		isStopped.Store(true)
-		workers.Wait()
-	}
-	b.t.Cleanup(stop)
-	return vault, stop
-}
 
 func (b *binary) runImport(expectedExitCode int, arguments ...string) (counts migrate.ImportCounts) {
 	b.t.Helper()
@@ -59,7 +24,7 @@ func TestBinaryImportsResumesExportsAndRestores(t *testing.T) {
 	const secretCount = 300
 	b := buildBinary(t)
 	b.startLocalCluster(5)
-	vault, stopLoad := b.startVerifiedLoad()
+	l, vault := b.startLoad()
 	files := t.TempDir()
 	getFile := func(name string) string { return filepath.Join(files, name) }
 	secrets := generateSecrets("accounts", secretCount-1, smallSecretSize)
@@ -101,7 +66,7 @@ func TestBinaryImportsResumesExportsAndRestores(t *testing.T) {
 	recipient := strings.TrimSpace(string(b.expectExitCode(exitSuccess, "backup-key", getFile("backup.key"))))
 	b.expectExitCode(exitSuccess, "export", getFile("backup.age"), "--recipient", recipient)
 	b.expectExitCode(exitFailure, "export", getFile("backup.age"), "--recipient", recipient)
-	stopLoad()
+	l.verifyHistories(secretSet{})
 	b.expectExitCode(exitSuccess, "dev", "restart", "site:0")
 	b.getStatus(exitSuccess)
 	b.expectExitCode(exitSuccess, "dev", "down")
@@ -128,7 +93,7 @@ func TestBinaryImportsFromVault(t *testing.T) {
 	b := buildBinary(t)
 	reference := startReferenceVault(t)
 	gateway := b.startLocalCluster(4)
-	b.startVerifiedLoad()
+	l, _ := b.startLoad()
 	objects := map[string]string{
 		"team/a": `{"password":"<é> \"x\"\r\n"}`, "team/a/nested/b c?%#": `{"large":12345678901234567890,"list":[1.50,null]}`, "team/a-": `{}`,
 	}
@@ -164,4 +129,5 @@ func TestBinaryImportsFromVault(t *testing.T) {
 			t.Errorf("%s reads as %s, expected %s", path, getData(gateway, ""), expected)
 		}
 	}
+	l.verifyHistories(secretSet{})
 }

@@ -1,8 +1,6 @@
 package integration
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -46,21 +44,6 @@ func startProcess(t *testing.T, command *exec.Cmd) (stdout, stderr *lockedBuffer
 	return stdout, stderr
 }
 
-// waitForMatch returns the first group of pattern in the result of getText.
-func waitForMatch(t *testing.T, pattern string, getText func() string) (group string) {
-	t.Helper()
-	waitUntil(t, "the text matches "+pattern, func() error {
-		text := getText()
-		match := regexp.MustCompile(pattern).FindStringSubmatch(text)
-		if match == nil {
-			return fmt.Errorf("text is %.2000q", text)
-		}
-		group = match[len(match)-1]
-		return nil
-	})
-	return group
-}
-
 // monitoredCluster is a local cluster with a running `sharevault monitor`.
 type monitoredCluster struct {
 	binary
@@ -71,8 +54,7 @@ type monitoredCluster struct {
 
 func startMonitoredCluster(t *testing.T) *monitoredCluster {
 	c := &monitoredCluster{binary: *buildBinary(t)}
-	t.Cleanup(func() { c.runCommand(nil, "dev", "down") })
-	if output := string(c.expectExitCode(exitSuccess, "dev", "up", "--sites", "4")); !strings.Contains(output, "sharevault monitor --dir "+c.directory) {
+	if output := c.runDevUp("--sites", "4"); !strings.Contains(output, "sharevault monitor --dir "+c.directory) {
 		t.Errorf("dev up printed %q, expected the command that serves the status page", output)
 	}
 	stdout, stderr := startProcess(t, exec.Command(c.executable, "monitor", "--dir", c.directory, "--listen", "127.0.0.1:0", "--interval", "500ms", "--log-format", "json"))
@@ -81,9 +63,7 @@ func startMonitoredCluster(t *testing.T) *monitoredCluster {
 	checkError(t, err)
 	c.gatewayAddress = strings.TrimPrefix(local.GetGatewayURLs()[0], "https://")
 	c.token = strings.TrimSpace(readText(t, c.directory, "monitoring-token"))
-	authorities := x509.NewCertPool()
-	authorities.AppendCertsFromPEM([]byte(readText(t, local.GetAuthorityFile())))
-	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true}, Timeout: waitTimeout}
+	c.httpClient = newHTTPClient(t, local.GetAuthorityFile())
 	return c
 }
 

@@ -13,7 +13,6 @@ import (
 	"sharevault/client"
 	"sharevault/internal/audit"
 	"sharevault/internal/config"
-	"sharevault/internal/history"
 	"sharevault/internal/identity"
 	"sharevault/internal/mapservice"
 	"sharevault/internal/mapsync"
@@ -132,18 +131,6 @@ func (c *cluster) verifyAudit() {
 	}
 }
 
-// verifyAnswers requires that every operation of the stopped load has a known outcome.
-func (l *load) verifyAnswers() {
-	l.cluster.t.Helper()
-	for path, operations := range l.histories {
-		for _, operation := range operations {
-			if operation.Outcome == history.Refused || operation.Outcome == history.Indeterminate {
-				l.cluster.t.Errorf("path %s: %+v, expected an answer", path, operation)
-			}
-		}
-	}
-}
-
 func TestAddSiteAndDrainAnotherUnderLoad(t *testing.T) {
 	c := startCluster(t, clusterOptions{changesGroups: true})
 	secrets, operator := c.createSecrets("grow", 60, smallSecretSize), c.newMapOperator()
@@ -171,8 +158,7 @@ func TestAddSiteAndDrainAnotherUnderLoad(t *testing.T) {
 		t.Fatalf("the drained group has items of %d writes", len(items))
 	}
 	load.waitForProgress()
-	load.verifyHistories(secrets)
-	load.verifyAnswers()
+	load.verifyNoRefusal(secrets)
 	c.killNodes(listSiteNodes(0)...)
 	c.waitUntilSettled(secrets)
 

@@ -43,8 +43,7 @@ func waitForRefusal(t *testing.T, gateway *bench.HTTPStore, path, expectedText s
 
 func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 	b := buildBinary(t)
-	t.Cleanup(func() { b.runCommand(nil, "dev", "down") })
-	b.expectExitCode(exitSuccess, "dev", "up", "--sites", "4")
+	b.runDevUp("--sites", "4")
 	cluster, err := devcluster.Open(b.directory)
 	checkError(t, err)
 	runTokenCommand := func(expectedExitCode int, arguments ...string) []byte {
