@@ -8,37 +8,32 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/stretchr/testify/require"
+)
 
 func openLog(t testing.TB, directory string, maxSize int64) *Log {
 	log, err := Open(directory, maxSize, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return log
 }
 
 // readRecords also requires private files.
 func readRecords(t *testing.T, directory string) (records []Record, totalSize int) {
 	entries, err := os.ReadDir(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, entry := range entries {
 		info, err := entry.Info()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Mode() != 0o600 {
 			t.Errorf("%s has mode %v, expected 0600", entry.Name(), info.Mode())
 		}
 		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		totalSize += len(content)
 		for line := range bytes.Lines(content) {
 			records = append(records, Record{})
-			requireNoError(t, json.Unmarshal(line, &records[len(records)-1]))
+			require.NoError(t, json.Unmarshal(line, &records[len(records)-1]))
 		}
 	}
 	return records, totalSize
@@ -49,13 +44,13 @@ func TestRotationKeepsTheLatestRecordsWithinTheLimit(t *testing.T) {
 	directory := t.TempDir()
 	log := openLog(t, directory, maxSize)
 	for version := uint64(1); version <= recordCount; version++ {
-		requireNoError(t, log.Append(&Record{Version: version}))
+		require.NoError(t, log.Append(&Record{Version: version}))
 		if version%300 == 0 {
-			requireNoError(t, log.Close())
+			require.NoError(t, log.Close())
 			log = openLog(t, directory, maxSize)
 		}
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	records, size := readRecords(t, directory)
 	if size > maxSize || size < maxSize*9/10 {
 		t.Errorf("log has %d bytes, expected slightly below %d", size, maxSize)
@@ -71,7 +66,7 @@ func TestPathCannotForgeARecord(t *testing.T) {
 	directory, expected := t.TempDir(), Record{Path: `a","outcome":"success"}` + "\n{\x1b[2J\u2028", Outcome: "denied"}
 	log := openLog(t, directory, DefaultMaxSize)
 	defer log.Close()
-	requireNoError(t, log.Append(&expected))
+	require.NoError(t, log.Append(&expected))
 	if records, _ := readRecords(t, directory); len(records) != 1 || records[0] != expected {
 		t.Errorf("records before Close are %+v, expected %+v", records, expected)
 	}
@@ -81,14 +76,14 @@ func TestAppendRecoversFromAFailedRotation(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "access")
 	log := openLog(t, directory, maxFileCount)
 	defer log.Close()
-	requireNoError(t, log.Append(&Record{}))
-	requireNoError(t, os.RemoveAll(directory))
-	requireNoError(t, os.WriteFile(directory, nil, 0o600))
+	require.NoError(t, log.Append(&Record{}))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
 	if log.Append(&Record{}) == nil {
 		t.Fatal("Append succeeded without a directory")
 	}
-	requireNoError(t, os.Remove(directory))
-	requireNoError(t, log.Append(&Record{}))
+	require.NoError(t, os.Remove(directory))
+	require.NoError(t, log.Append(&Record{}))
 }
 
 func BenchmarkAppend(b *testing.B) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -39,13 +41,6 @@ type fixture struct {
 
 var testClient = party{Role: identity.RoleClient, Name: "test"}
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (p party) getPeer() identity.Peer {
 	return identity.Peer{Role: p.Role, Node: p.Node, Incarnation: p.Incarnation, Name: p.Name}
 }
@@ -60,9 +55,9 @@ func newFixture(t testing.TB) *fixture {
 		sites = append(sites, placement.Site{Name: fmt.Sprintf("site%d", index)})
 	}
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 0}})
-	checkError(t, err)
+	require.NoError(t, err)
 	f.authority, err = identity.NewAuthority()
-	checkError(t, err)
+	require.NoError(t, err)
 	f.operator = f.issueCredentials(party{Role: identity.RoleOperator})
 	f.options = Options{Map: clusterMap, Authorities: f.operator.GetAuthorities(), LogDirectories: []string{f.directory}}
 	t.Cleanup(f.closeLogs)
@@ -80,7 +75,7 @@ func newFixture(t testing.TB) *fixture {
 
 func (f *fixture) issueCredentials(owner party) *identity.Credentials {
 	credentials, err := f.authority.Issue(owner.getPeer())
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 	return credentials
 }
 
@@ -95,17 +90,17 @@ func (f *fixture) getLogDirectory(owner party) string {
 
 // openLog starts the next life of owner, and closes its previous one.
 func (f *fixture) openLog(owner party) {
-	checkError(f.t, f.writers[owner].Close())
+	require.NoError(f.t, f.writers[owner].Close())
 	var err error
 	f.writers[owner], err = msglog.Open(msglog.Options{
 		Directory: f.getLogDirectory(owner), Credentials: f.issueCredentials(owner), LinksPredecessor: owner.isNode(), SegmentSize: f.segmentSize,
 		CheckpointInterval: time.Hour, OnCheckpoint: func(signed *msglog.Checkpoint) { f.checkpoints.Store(owner, signed) },
 	})
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) closeLog(owner party) {
-	checkError(f.t, f.writers[owner].Close())
+	require.NoError(f.t, f.writers[owner].Close())
 	delete(f.writers, owner)
 }
 
@@ -128,13 +123,13 @@ func (f *fixture) syncLogs() {
 		waits = append(waits, writer.StartSync())
 	}
 	for _, wait := range waits {
-		checkError(f.t, wait(f.t.Context()))
+		require.NoError(f.t, wait(f.t.Context()))
 	}
 }
 
 func (f *fixture) listFiles(owner party) (files []string) {
 	segments, err := msglog.ListSegments(f.getLogDirectory(owner))
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 	for _, segment := range segments {
 		files = append(files, segment.File)
 	}
@@ -146,18 +141,18 @@ func (f *fixture) editLastFile(owner party, edit func([]byte) []byte) {
 	f.closeLog(owner)
 	files := f.listFiles(owner)
 	content, err := os.ReadFile(files[len(files)-1])
-	checkError(f.t, err)
-	checkError(f.t, os.WriteFile(files[len(files)-1], edit(content), 0o600))
+	require.NoError(f.t, err)
+	require.NoError(f.t, os.WriteFile(files[len(files)-1], edit(content), 0o600))
 }
 
 func (f *fixture) deleteLog(owner party) {
 	f.closeLog(owner)
-	checkError(f.t, os.RemoveAll(f.getLogDirectory(owner)))
+	require.NoError(f.t, os.RemoveAll(f.getLogDirectory(owner)))
 }
 
 func (f *fixture) declareLog(subject party, isLoss bool) (file string) {
 	file, err := Declare(Declaration{Subject: subject.getPeer(), IsLoss: isLoss, LogDirectories: []string{f.directory}, Operator: f.operator, OutputDirectory: f.directory})
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 	return file
 }
 
@@ -165,7 +160,7 @@ func (f *fixture) declareLog(subject party, isLoss bool) (file string) {
 func (f *fixture) replaceNode(previous party) party {
 	f.closeLog(previous)
 	f.declareLog(previous, false)
-	checkError(f.t, os.Rename(f.getLogDirectory(previous), filepath.Join(f.directory, rand.Text())))
+	require.NoError(f.t, os.Rename(f.getLogDirectory(previous), filepath.Join(f.directory, rand.Text())))
 	f.incarnations[previous.Node]++
 	next := getNodeParty(previous.Node, previous.Incarnation+1)
 	f.openLog(next)
@@ -214,12 +209,12 @@ func (f *fixture) logSend(p payload) {
 	if p.IsSent, p.Peer = true, p.receiver.getPeer(); !p.Purpose.IsContribution() {
 		p.Peer.Incarnation = 0
 	}
-	checkError(f.t, f.writers[p.sender].AppendMaterial(&p.Material))
+	require.NoError(f.t, f.writers[p.sender].AppendMaterial(&p.Material))
 }
 
 func (f *fixture) logReceipt(p payload) {
 	p.Peer = p.sender.getPeer()
-	checkError(f.t, f.writers[p.receiver].AppendMaterial(&p.Material))
+	require.NoError(f.t, f.writers[p.receiver].AppendMaterial(&p.Material))
 }
 
 func (f *fixture) logPayloads(payloads ...payload) {
@@ -274,7 +269,7 @@ func (f *fixture) createRepair(id sharing.WriteID, target party) (contributions 
 		data, form, err := sharing.ComputeContribution(&spec, helper.Member, testItem, func(member placement.MemberIndex) [32]byte {
 			return getPairwiseKey(p.sender.Node, placement.NodeID{Group: target.Node.Group, Member: member})
 		})
-		checkError(f.t, err)
+		require.NoError(f.t, err)
 		p.Form = form
 		p.SetPayload(data)
 		contributions = append(contributions, p)
@@ -285,7 +280,7 @@ func (f *fixture) createRepair(id sharing.WriteID, target party) (contributions 
 func (f *fixture) logCommit(contribution payload, confirmed placement.MemberSet) {
 	sum := f.createItem(contribution.WriteID, int(contribution.Stripe), 0, contribution.receiver)
 	record := &msglog.RepairCommit{Spec: contribution.Repair, Confirmed: confirmed, Digest: sum.Digest}
-	checkError(f.t, f.writers[contribution.receiver].AppendRepairCommitIf(record, func() bool { return true }))
+	require.NoError(f.t, f.writers[contribution.receiver].AppendRepairCommitIf(record, func() bool { return true }))
 }
 
 func (f *fixture) logRepair(contributions []payload) {
@@ -305,7 +300,7 @@ func (f *fixture) createRebuild(id sharing.WriteID, slot int) (terms []payload) 
 		p := f.createItem(id, helper.Stripe, int(helper.Slot), target)
 		p.sender, p.Purpose, p.Rebuild = getNodeParty(helper.Node, 1), msglog.PurposeRebuild, spec
 		data, form, err := sharing.ComputeRebuildContribution(&spec, helper.Node, testItem, func(node placement.NodeID) [32]byte { return getPairwiseKey(helper.Node, node) })
-		checkError(f.t, err)
+		require.NoError(f.t, err)
 		p.Form = form
 		p.SetPayload(data)
 		terms = append(terms, p)
@@ -315,7 +310,7 @@ func (f *fixture) createRebuild(id sharing.WriteID, slot int) (terms []payload) 
 
 func (f *fixture) runAudit() *Report {
 	report, err := Run(f.t.Context(), f.options)
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 	if _, isTest := f.t.(*testing.T); isTest && f.options.StateDirectory == "" && f.options.Path == "" {
 		f.checkDistributedAudit(report)
 	}

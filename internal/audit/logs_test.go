@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/sharing"
@@ -26,7 +28,7 @@ func (f *fixture) writeSegments(owner party) {
 	f.segmentSize = 0
 	for range 3 {
 		f.storeWrite()
-		checkError(f.t, f.writers[owner].Sync(f.t.Context()))
+		require.NoError(f.t, f.writers[owner].Sync(f.t.Context()))
 	}
 }
 
@@ -49,22 +51,22 @@ func TestDamagedLogFailsUntilDeclared(t *testing.T) {
 		{"truncated before a restart", func(f *fixture, node party) {
 			file := f.listFiles(node)[0]
 			f.openLog(node)
-			checkError(f.t, os.Truncate(file, 1000))
+			require.NoError(f.t, os.Truncate(file, 1000))
 		}, "as its successor names it"},
 		{"first life deleted", func(f *fixture, node party) {
 			file := f.listFiles(node)[0]
 			f.openLog(node)
-			checkError(f.t, os.Remove(file))
+			require.NoError(f.t, os.Remove(file))
 		}, "is missing, but its successor names it"},
 		{"last life deleted", func(f *fixture, node party) {
 			f.openLog(node)
 			f.closeLog(node)
 			f.lodgeLastCheckpoint(node)
-			checkError(f.t, os.Remove(f.listFiles(node)[1]))
+			require.NoError(f.t, os.Remove(f.listFiles(node)[1]))
 		}, "which a peer holds"},
 		{"segment deleted", func(f *fixture, node party) {
 			f.writeSegments(node)
-			checkError(f.t, os.Remove(f.listFiles(node)[2]))
+			require.NoError(f.t, os.Remove(f.listFiles(node)[2]))
 		}, "lacks the blocks"},
 		{"rolled back", func(f *fixture, node party) {
 			f.editLastFile(node, func(content []byte) []byte { return content[:len(content)/2] })
@@ -137,7 +139,7 @@ func TestLogEvidence(t *testing.T) {
 		}, failure},
 		{"damaged file with an intact copy", func(f *fixture, _ sharing.WriteID) {
 			f.editLastFile(f.getNode(1, 1), func(content []byte) []byte {
-				checkError(f.t, os.WriteFile(filepath.Join(f.directory, filepath.Base(f.listFiles(f.getNode(1, 1))[0])), content, 0o600))
+				require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, filepath.Base(f.listFiles(f.getNode(1, 1))[0])), content, 0o600))
 				return append(flipBit(content), 1)
 			})
 		}, statuses{ClaimLogIntegrity: StatusProved}},
@@ -192,9 +194,9 @@ func TestLogEvidence(t *testing.T) {
 			f.deleteLog(f.getNode(1, 1))
 			file := f.declareLog(f.getNode(1, 1), true)
 			content, err := os.ReadFile(file)
-			checkError(f.t, err)
+			require.NoError(f.t, err)
 			content[len(content)-1] ^= 1
-			checkError(f.t, os.WriteFile(file, content, 0o600))
+			require.NoError(f.t, os.WriteFile(file, content, 0o600))
 		}, failure},
 		{"statement under another authority", func(f *fixture, _ sharing.WriteID) {
 			f.replaceAuthority()
@@ -219,7 +221,7 @@ func TestLogEvidence(t *testing.T) {
 func (f *fixture) replaceAuthority() {
 	var err error
 	f.authority, err = identity.NewAuthority()
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 // Records after Options.Until may lack their counterparts, but count toward spans.
@@ -237,7 +239,7 @@ func TestRecordsAfterUntil(t *testing.T) {
 func FuzzParseStatement(f *testing.F) {
 	cluster := newFixture(f)
 	content, err := os.ReadFile(cluster.declareLog(cluster.getNode(0, 0), true))
-	checkError(f, err)
+	require.NoError(f, err)
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if parsed, err := parseStatement(content, cluster.options.Authorities); err == nil && parsed.subject != cluster.getNode(0, 0).getSubject() {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/msglog"
 )
 
@@ -17,17 +19,17 @@ const testPartCount = 3
 func (f *fixture) extractLogs(options Options) (extracts []string) {
 	machines := [][]string{nil, nil}
 	segments, err := msglog.ListSegments(options.LogDirectories...)
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 	a, err := newAuditor(options)
-	checkError(f.t, err)
-	checkError(f.t, a.loadStatements())
+	require.NoError(f.t, err)
+	require.NoError(f.t, a.loadStatements())
 	isDivisible := len(a.statements) == 0 && a.report.GetFailure() == nil && len(segments) > 0
 	for _, segment := range segments {
 		reader, err := msglog.OpenReader(segment)
 		if isDivisible = isDivisible && err == nil; err == nil {
 			machine := reader.GetHeader().Owner.Node.Member % 2
 			machines[machine] = append(machines[machine], segment.File)
-			checkError(f.t, reader.Close())
+			require.NoError(f.t, reader.Close())
 		}
 	}
 	if !isDivisible {
@@ -36,7 +38,7 @@ func (f *fixture) extractLogs(options Options) (extracts []string) {
 	for _, options.LogDirectories = range machines {
 		extracts = append(extracts, filepath.Join(f.t.TempDir(), "extract"))
 		_, err := Extract(f.t.Context(), options, testPartCount, extracts[len(extracts)-1])
-		checkError(f.t, err)
+		require.NoError(f.t, err)
 	}
 	return extracts
 }
@@ -45,7 +47,7 @@ func (f *fixture) evaluateParts(extracts []string) (results []string) {
 	for part := range testPartCount {
 		results = append(results, filepath.Join(f.t.TempDir(), "result"))
 		_, err := EvaluatePart(f.t.Context(), f.options, extracts, part, results[part])
-		checkError(f.t, err)
+		require.NoError(f.t, err)
 	}
 	return results
 }
@@ -56,7 +58,7 @@ func (f *fixture) checkDistributedAudit(expected *Report) {
 	options.Until = expected.Until
 	extracts := f.extractLogs(options)
 	actual, err := Conclude(f.options, extracts, f.evaluateParts(extracts))
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 	describe := func(report *Report) string {
 		text := fmt.Sprint(report.Read, report.History, report.Gaps, report.ChainCount, report.OpenClientChainCount, report.Worst.Node.Rank, report.Worst.Group.Rank, report.Worst.Site.Rank)
 		for _, claim := range report.Claims {
@@ -89,7 +91,7 @@ func TestIncompleteDistributedAuditIsNoProof(t *testing.T) {
 	if report, err := Conclude(f.options, extracts[:1], f.evaluateParts(extracts[:1])); err != nil || report.GetClaim(ClaimLogIntegrity).Status != StatusViolated {
 		t.Errorf("audit without one machine = %+v, %v; expected a violation of %s", report, err, ClaimLogIntegrity)
 	}
-	checkError(t, os.WriteFile(getPartFile(extracts[0], 0), make([]byte, factHeaderSize), 0o600))
+	require.NoError(t, os.WriteFile(getPartFile(extracts[0], 0), make([]byte, factHeaderSize), 0o600))
 	if _, err := EvaluatePart(t.Context(), f.options, extracts, 0, results[0]); err == nil {
 		t.Error("evaluation of a changed part succeeded, expected an error")
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -22,7 +24,7 @@ func (f *fixture) runIncrement() *Report {
 	f.options.Until = time.Time{}
 	checkReport(f.t, report, statuses{ClaimSecrecy: StatusProved})
 	for _, file := range report.PrunableFiles {
-		checkError(f.t, os.Remove(file))
+		require.NoError(f.t, os.Remove(file))
 	}
 	return report
 }
@@ -95,12 +97,12 @@ func TestDamagedStateIsAnError(t *testing.T) {
 			t.Fatalf("files of %s = %v, %v; expected one", pattern, files, err)
 		}
 		content, err := os.ReadFile(files[0])
-		checkError(t, err)
-		checkError(t, os.WriteFile(files[0], nil, 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(files[0], nil, 0o600))
 		if _, err := Run(t.Context(), f.options); err == nil {
 			t.Errorf("the audit accepted an empty %s", pattern)
 		}
-		checkError(t, os.WriteFile(files[0], content, 0o600))
+		require.NoError(t, os.WriteFile(files[0], content, 0o600))
 	}
 }
 

@@ -9,16 +9,10 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/placement"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireEqual(t *testing.T, expected, actual any) {
 	t.Helper()
@@ -43,19 +37,19 @@ func TestSaveAndLoadResolveRelativePaths(t *testing.T) {
 	node, gateway := newSettings("")
 	expectedNode, expectedGateway := newSettings(directory + "/")
 
-	requireNoError(t, Save(file, &node))
+	require.NoError(t, Save(file, &node))
 	actualNode, err := LoadNode(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, &expectedNode, actualNode)
 
-	requireNoError(t, Save(file, gateway.Client))
+	require.NoError(t, Save(file, gateway.Client))
 	actualClient, err := LoadClient(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, &expectedGateway.Client, actualClient)
 
-	requireNoError(t, Save(file, gateway))
+	require.NoError(t, Save(file, gateway))
 	actualGateway, err := LoadGateway(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, &expectedGateway, actualGateway)
 }
 
@@ -75,12 +69,12 @@ func TestLoadNamesInvalidKey(t *testing.T) {
 	}
 	file := filepath.Join(t.TempDir(), "settings.toml")
 	for _, testCase := range testCases {
-		requireNoError(t, os.WriteFile(file, []byte(testCase.content), 0o600))
+		require.NoError(t, os.WriteFile(file, []byte(testCase.content), 0o600))
 		if _, err := LoadNode(file); err == nil || !strings.Contains(err.Error(), testCase.expectedError) {
 			t.Errorf("LoadNode(%q) = %v, expected %q", testCase.content, err, testCase.expectedError)
 		}
 	}
-	requireNoError(t, Save(file, Gateway{Client: Client{SourceAddress: "host"}}))
+	require.NoError(t, Save(file, Gateway{Client: Client{SourceAddress: "host"}}))
 	if _, err := LoadGateway(file); err == nil || !strings.Contains(err.Error(), `client.source_address is "host"`) {
 		t.Errorf("LoadGateway = %v, expected an error for client.source_address", err)
 	}
@@ -96,15 +90,15 @@ func TestSaveAndLoadMap(t *testing.T) {
 		}
 	}
 	expected, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file := filepath.Join(t.TempDir(), "cluster.json")
-	requireNoError(t, SaveMap(file, expected))
+	require.NoError(t, SaveMap(file, expected))
 	actual, err := LoadMap(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, expected, actual)
 
 	data, err := os.ReadFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	valid := string(data)
 	for expectedError, content := range map[string]string{
 		"unexpected data":        valid + "}",

@@ -10,27 +10,22 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/placement"
 )
 
 var nodePeer = Peer{Role: RoleNode, Name: "rack 9 & é/?", Node: placement.NodeID{Group: 300, Member: 9}, Incarnation: 1 << 31}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // saveAuthority returns a new authority after a round trip through its files.
 func saveAuthority(t *testing.T) (authority *Authority, certificateFile string) {
 	t.Helper()
 	certificateFile, keyFile := filepath.Join(t.TempDir(), "ca.pem"), filepath.Join(t.TempDir(), "ca.key")
 	authority, err := NewAuthority()
-	requireNoError(t, err)
-	requireNoError(t, authority.Save(certificateFile, keyFile))
+	require.NoError(t, err)
+	require.NoError(t, authority.Save(certificateFile, keyFile))
 	authority, err = LoadAuthority(certificateFile, keyFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return authority, certificateFile
 }
 
@@ -38,8 +33,8 @@ func saveCredentials(t *testing.T, authority *Authority, peer Peer) (certificate
 	t.Helper()
 	certificateFile, keyFile = filepath.Join(t.TempDir(), "peer.pem"), filepath.Join(t.TempDir(), "peer.key")
 	credentials, err := authority.Issue(peer)
-	requireNoError(t, err)
-	requireNoError(t, credentials.Save(certificateFile, keyFile))
+	require.NoError(t, err)
+	require.NoError(t, credentials.Save(certificateFile, keyFile))
 	return certificateFile, keyFile
 }
 
@@ -48,7 +43,7 @@ func TestCredentialsRoundTrip(t *testing.T) {
 	for _, expected := range []Peer{nodePeer, {Role: RoleClient}, {Role: RoleOperator, Name: "admin"}} {
 		certificateFile, keyFile := saveCredentials(t, authority, expected)
 		credentials, err := LoadCredentials(authorityFile, certificateFile, keyFile)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := credentials.GetPeer(); actual != expected {
 			t.Errorf("peer is %#v, expected %#v", actual, expected)
 		}
@@ -56,7 +51,7 @@ func TestCredentialsRoundTrip(t *testing.T) {
 			t.Errorf("verification of %s as a server returned %v", expected, err)
 		}
 		info, err := os.Stat(keyFile)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Mode() != 0o600 {
 			t.Errorf("key file has mode %v, expected 0600", info.Mode())
 		}
@@ -99,11 +94,11 @@ func TestIssueRejectsInvalidPeer(t *testing.T) {
 func TestHTTPSCertificateNamesHostsAndNoPeer(t *testing.T) {
 	authority, _ := saveAuthority(t)
 	certificatePEM, keyPEM, err := authority.IssueHTTPS([]string{"localhost", "127.0.0.1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	credentials, err := authority.Issue(nodePeer)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for host, expectedValid := range map[string]bool{"localhost": true, "127.0.0.1": true, "127.0.0.2": false} {
 		if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: credentials.GetAuthorities(), DNSName: host}); (err == nil) != expectedValid {
 			t.Errorf("verification for host %s returned %v", host, err)
@@ -117,7 +112,7 @@ func TestHTTPSCertificateNamesHostsAndNoPeer(t *testing.T) {
 func TestNodeKeyIsNeverReplacedOrPrinted(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "keys", "node.key")
 	expected, err := CreateNodeKey(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := CreateNodeKey(file); !errors.Is(err, os.ErrExist) {
 		t.Errorf("second CreateNodeKey returned %v, expected ErrExist", err)
 	}
@@ -128,7 +123,7 @@ func TestNodeKeyIsNeverReplacedOrPrinted(t *testing.T) {
 	if text := fmt.Sprintf("%v%x", actual, actual); text != "[redacted][redacted]" {
 		t.Error("formatting printed the key")
 	}
-	requireNoError(t, os.Truncate(file, 50))
+	require.NoError(t, os.Truncate(file, 50))
 	if _, err := LoadNodeKey(file); err == nil {
 		t.Error("LoadNodeKey accepted a truncated file")
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/catchup"
@@ -29,7 +31,7 @@ const denialMessage = "permission denied"
 
 func (c *cluster) createRestrictedPeer(grants string) identity.Peer {
 	rights, err := access.ParseRights(grants)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	return identity.Peer{Role: identity.RoleClient, Name: clientName, Rights: rights}
 }
 
@@ -39,7 +41,7 @@ func (c *cluster) createPeerConfig(peer identity.Peer) *config.Client {
 
 func (c *cluster) openConfiguredClient(settings *config.Client) *client.Client {
 	vault, err := client.OpenConfig(settings)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = vault.Close() })
 	return vault
 }
@@ -73,14 +75,14 @@ func (c *cluster) callForReply(pool *transport.Pool, receiver placement.NodeID, 
 	if refusal != nil {
 		c.t.Fatalf("node %v refused %T: %v", receiver, request, refusal)
 	}
-	checkError(c.t, codec.Decode(body, reply))
+	require.NoError(c.t, codec.Decode(body, reply))
 }
 
 // createStoreRequest returns a valid store of one item of a new write.
 func (c *cluster) createStoreRequest(path string, stripe int, slot sharing.Slot) *register.StoreRequest {
 	writeID := sharing.WriteID(generateValue(len(sharing.WriteID{})))
 	split, err := sharing.SplitSecret(rand.Reader, path, writeID, generateValue(smallSecretSize))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	return &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: path}, Item: register.Item{
 		ItemHeader: register.ItemHeader{Key: c.clusterMap.HashPath(path), WriteID: writeID, Stripe: uint8(stripe), Slot: slot},
 		Digests:    split.Digests[stripe], Data: split.Items[stripe][slot],

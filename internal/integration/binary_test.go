@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 )
 
@@ -66,7 +68,7 @@ func TestBinaryServesThroughEveryInterfaceAndFault(t *testing.T) {
 			confidential[path] = value
 		}
 	}
-	checkError(t, filepath.WalkDir(b.directory, func(file string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(b.directory, func(file string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

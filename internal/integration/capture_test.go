@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
@@ -84,14 +86,14 @@ func (c *capture) listMessages(t *testing.T) (messages []capturedMessage) {
 	for _, message := range c.messages {
 		if message.messageType.IsRepair() || message.messageType == protocol.TypeReturn {
 			var envelope repair.Envelope
-			checkError(t, codec.Decode(message.body, &envelope))
+			require.NoError(t, codec.Decode(message.body, &envelope))
 			associatedData := []byte{byte(message.messageType), byte(message.sender.Node.Member), byte(message.receiver.Member), 0}
 			if message.isReply {
 				associatedData = []byte{byte(message.messageType), byte(message.receiver.Member), byte(message.sender.Node.Member), 1}
 			}
 			var err error
 			message.body, err = c.getView(t, message.sender.Node, envelope.Epoch).OpenRepair(associatedData, envelope.Sealed)
-			checkError(t, err)
+			require.NoError(t, err)
 		}
 		messages = append(messages, message)
 	}
@@ -115,15 +117,15 @@ func (m *capturedMessage) listPayloads(t *testing.T) [][]byte {
 	switch {
 	case m.messageType == protocol.TypeStore && !m.isReply:
 		var request register.StoreRequest
-		checkError(t, codec.Decode(m.body, &request))
+		require.NoError(t, codec.Decode(m.body, &request))
 		return [][]byte{request.Item.Data}
 	case m.messageType == protocol.TypeContribute && m.isReply:
 		var reply contributionReply
-		checkError(t, codec.Decode(m.body, &reply))
+		require.NoError(t, codec.Decode(m.body, &reply))
 		return reply.terms
 	case m.messageType == protocol.TypeRebuildContribute && m.isReply:
 		var reply rebuild.Contributions
-		checkError(t, codec.Decode(m.body, &reply))
+		require.NoError(t, codec.Decode(m.body, &reply))
 		return reply.Terms
 	default:
 		return nil

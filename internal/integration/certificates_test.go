@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
@@ -31,7 +33,7 @@ import (
 
 func (c *cluster) renewCertificate(file string, lifetime time.Duration) *x509.Certificate {
 	certificate, err := c.authority.RenewCertificate(c.getFile("ca.pem"), file, lifetime)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	return certificate
 }
 
@@ -71,14 +73,14 @@ func TestRenewalKeepsServingAndExpiryEndsAccess(t *testing.T) {
 	operations.verifyHistories(secrets)
 
 	// A new key with more rights takes effect in a running client.
-	checkError(t, writer.Save(settings.TLS.CertificateFile, settings.TLS.KeyFile))
+	require.NoError(t, writer.Save(settings.TLS.CertificateFile, settings.TLS.KeyFile))
 	waitUntil(t, "the client may write", func() error {
 		_, err := vault.Put(t.Context(), "app/new", secrets[path])
 		return err
 	})
 
 	_, pool, err := coordinator.OpenPool(settings)
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(pool.Close)
 	holder := c.getLayout(path).GetNode(0, 0)
 	c.callForReply(pool, holder, new(register.ReadRequest), new(register.ReadReply))
@@ -116,7 +118,7 @@ func (c *cluster) startSuccessor(id, witness placement.NodeID) (predecessor *tes
 	newMap := *c.clusterMap
 	newMap.Groups = slices.Clone(newMap.Groups)
 	newMap.Groups[id.Group].Addresses[id.Member] = successor.settings.ListenAddress
-	checkError(c.t, config.SaveMap(c.getFile("new-cluster.json"), &newMap))
+	require.NoError(c.t, config.SaveMap(c.getFile("new-cluster.json"), &newMap))
 	c.killNodes(witness)
 	c.nodes[id] = successor
 	successor.settings.MapFile, c.nodes[witness].settings.MapFile = c.getFile("new-cluster.json"), c.getFile("new-cluster.json")
@@ -136,9 +138,9 @@ func TestReplacedNodeIsRefusedEverywhereAfterRestarts(t *testing.T) {
 
 	// Evidence from another authority revokes nothing.
 	foreignAuthority, err := identity.NewAuthority()
-	checkError(t, err)
+	require.NoError(t, err)
 	foreign, err := foreignAuthority.Issue(identity.Peer{Role: identity.RoleNode, Node: replaced, Incarnation: 9})
-	checkError(t, err)
+	require.NoError(t, err)
 	var evidence revocation.Reply
 	if c.callForReply(oldPool, remote, &revocation.Request{Certificate: foreign.GetSnapshot().Certificate.Raw}, &evidence); len(evidence.Certificates) > 0 {
 		t.Fatal("a certificate of another authority was accepted as evidence")
@@ -182,10 +184,10 @@ func TestReplacedNodeIsRefusedEverywhereAfterRestarts(t *testing.T) {
 	}
 	// This server stands for a predecessor that ignores its revocation.
 	server, err := transport.Listen(c.clusterMap.GetAddress(replaced), oldPool.GetCredentials(), func(request *transport.Request) { request.Reply(nil) })
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(server.Close)
 	_, restartedPool, err := coordinator.OpenPool(clientSettings)
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(restartedPool.Close)
 	waitUntil(t, "the restarted client refuses the predecessor", func() error {
 		_, err := restartedPool.Call(t.Context(), replaced, uint8(protocol.TypeRead), transport.PriorityClient, nil)

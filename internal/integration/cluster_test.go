@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/config"
@@ -109,13 +111,6 @@ func (b *lockedBuffer) String() string {
 	return b.buffer.String()
 }
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startCluster returns a healthy cluster that stops at the end of t.
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Helper()
@@ -126,13 +121,13 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	c := &cluster{t: t, options: options, directory: t.TempDir(), nodes: map[placement.NodeID]*testNode{}}
 	block, reservation, err := sitenet.AllocateBlock()
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	c.block = block
 	c.authority, err = identity.NewAuthority()
-	checkError(t, err)
-	checkError(t, c.authority.Save(c.getFile("ca.pem"), c.getFile("ca.key")))
-	checkError(t, writerkey.CreateRing(c.getFile(writerKeyFileName)))
+	require.NoError(t, err)
+	require.NoError(t, c.authority.Save(c.getFile("ca.pem"), c.getFile("ca.key")))
+	require.NoError(t, writerkey.CreateRing(c.getFile(writerKeyFileName)))
 	c.createMap()
 	t.Cleanup(func() {
 		c.killNodes(c.listNodes()...)
@@ -143,11 +138,11 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	for id := range c.clusterMap.AllNodes() {
 		c.nodes[id] = &testNode{id: id, disk: storetest.NewFS()}
 		c.renewIdentity(c.nodes[id])
-		checkError(t, node.InitializeDataDirectory(c.nodes[id].settings.DataDirectory))
+		require.NoError(t, node.InitializeDataDirectory(c.nodes[id].settings.DataDirectory))
 	}
 	c.startNodes(c.listNodes()...)
 	c.collector, err = status.OpenCollector(c.createClientConfig(identity.RoleOperator, ""))
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(c.collector.Close)
 	c.waitUntilHealthy()
 	c.client = c.openClient("")
@@ -176,17 +171,17 @@ func (c *cluster) createMap() {
 	// A fixed salt gives each path the same layout in every run.
 	var err error
 	c.clusterMap, err = placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
-	checkError(c.t, err)
-	checkError(c.t, config.SaveMap(c.getFile("cluster.json"), c.clusterMap))
+	require.NoError(c.t, err)
+	require.NoError(c.t, config.SaveMap(c.getFile("cluster.json"), c.clusterMap))
 }
 
 func (c *cluster) createCertificate(peer identity.Peer) config.TLS {
 	credentials, err := c.authority.Issue(peer)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	c.credentials.Store(peer, credentials)
 	name := c.getFile(rand.Text())
 	files := config.TLS{AuthorityFile: c.getFile("ca.pem"), CertificateFile: name + ".pem", KeyFile: name + ".key"}
-	checkError(c.t, credentials.Save(files.CertificateFile, files.KeyFile))
+	require.NoError(c.t, credentials.Save(files.CertificateFile, files.KeyFile))
 	return files
 }
 
@@ -209,7 +204,7 @@ func (c *cluster) renewIdentity(n *testNode) {
 	}
 	var err error
 	n.nodeKey, err = identity.CreateNodeKey(n.settings.NodeKeyFile)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 }
 
 // getTestPeer returns the identity of a client with full rights, or of an operator.
@@ -232,13 +227,13 @@ func (c *cluster) createClientConfig(role identity.Role, sourceAddress string) *
 
 func (c *cluster) loadWriterKeys() *writerkey.Ring {
 	ring, err := writerkey.LoadRing(c.getFile(writerKeyFileName))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	return ring
 }
 
 func (c *cluster) openClient(sourceAddress string) *client.Client {
 	vault, err := client.OpenConfig(c.createClientConfig(identity.RoleClient, sourceAddress))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = vault.Close() })
 	return vault
 }
@@ -269,7 +264,7 @@ func (c *cluster) getLayout(path string) *placement.Layout {
 func (c *cluster) startNodes(ids ...placement.NodeID) {
 	for _, id := range ids {
 		n := c.nodes[id]
-		checkError(c.t, os.MkdirAll(n.settings.DataDirectory, 0o700))
+		require.NoError(c.t, os.MkdirAll(n.settings.DataDirectory, 0o700))
 		ctx, cancel := context.WithCancel(context.Background())
 		n.cancel, n.exited = cancel, make(chan struct{})
 		logger := slog.New(slog.NewTextHandler(&n.log, &slog.HandlerOptions{Level: slog.LevelDebug}))

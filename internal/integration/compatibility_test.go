@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/devcluster/sitenet"
 	"sharevault/internal/programtest"
 )
@@ -44,11 +46,11 @@ func (s kvServer) newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 func startReferenceVault(t *testing.T) kvServer {
 	programtest.FindProgram(t, "vault")
 	block, reservation, err := sitenet.AllocateBlock()
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	address, token := netip.AddrPortFrom(block.GetNodeAddress(0, 0, 0), publicPort), rand.Text()
 	process := kvServer{"VAULT_DEV_ROOT_TOKEN_ID=" + token}.newCommand(t, "vault", "server", "-dev", "-dev-no-store-token", "-dev-listen-address="+address.String())
-	checkError(t, process.Start())
+	require.NoError(t, process.Start())
 	t.Cleanup(func() {
 		_ = process.Process.Kill()
 		_ = process.Wait()
@@ -86,7 +88,7 @@ func TestExistingClients(t *testing.T) {
 			t.Run(external.name, func(t *testing.T) {
 				programtest.RequireCommand(t, external.check...)
 				expected, err := os.ReadFile(filepath.Join(compatibilityDirectory, external.name+".expected"))
-				checkError(t, err)
+				require.NoError(t, err)
 				if actual := server.runProgram(t, external.program...); actual != string(expected) {
 					t.Errorf("transcript is\n%s\nexpected\n%s", actual, expected)
 				}

@@ -8,13 +8,15 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/provision"
 )
 
 func TestInventoryDeploysACluster(t *testing.T) {
 	d := deployCluster(buildBinary(t))
 	const lateNode = "node-2-0-5"
-	checkError(t, d.getHandle(lateNode).Kill())
+	require.NoError(t, d.getHandle(lateNode).Kill())
 	if result := d.runCommand(nil, "bootstrap", "--timeout", "2s"); !strings.Contains(result.stderr.String(), "a bootstrap needs every node") {
 		t.Fatalf("a bootstrap without %s printed %q, expected a refusal", lateNode, &result.stderr)
 	}
@@ -27,13 +29,13 @@ func TestInventoryDeploysACluster(t *testing.T) {
 	if result := d.runInit(); len(result.AddedProcesses)+len(result.ChangedHosts) > 0 {
 		t.Errorf("a repeated init added %v and changed %v", result.AddedProcesses, result.ChangedHosts)
 	}
-	checkError(t, d.getHandle("node-1-0-1").Terminate(waitTimeout))
+	require.NoError(t, d.getHandle("node-1-0-1").Terminate(waitTimeout))
 	d.startWithEmptyDisk("node-1-0-1", "1/1")
 	d.expectExitCode(exitSuccess, "bootstrap")
 
 	// The data path does not use the map service, whose lost server is replaceable.
-	checkError(t, d.getHandle("map-1").Kill())
-	checkError(t, d.getHandle("map-2").Kill())
+	require.NoError(t, d.getHandle("map-1").Kill())
+	require.NoError(t, d.getHandle("map-2").Kill())
 	l.waitForProgress()
 	d.expectExitCode(exitFailure, "map-service", "status")
 	d.startProcess("map-2", d.executable)
@@ -55,7 +57,7 @@ func TestInventoryDeploysACluster(t *testing.T) {
 
 // verifyGatewayDrain requires that a draining gateway fails its probe and answers other requests.
 func (d *deployment) verifyGatewayDrain(name string) {
-	checkError(d.t, d.getHandle(name).Terminate(waitTimeout))
+	require.NoError(d.t, d.getHandle(name).Terminate(waitTimeout))
 	d.startProcess(name, d.executable, "--drain-time", "3s")
 	httpClient := newHTTPClient(d.t, filepath.Join(d.directory, provision.AuthorityFile))
 	checkStatusCode := func(path string, expected int) error {
@@ -69,8 +71,8 @@ func (d *deployment) verifyGatewayDrain(name string) {
 		return nil
 	}
 	waitUntil(d.t, "the gateway is ready", func() error { return checkStatusCode("/readyz", http.StatusOK) })
-	checkError(d.t, d.getHandle(name).Signal(syscall.SIGTERM))
+	require.NoError(d.t, d.getHandle(name).Signal(syscall.SIGTERM))
 	waitUntil(d.t, "the gateway drains", func() error { return checkStatusCode("/readyz", http.StatusServiceUnavailable) })
-	checkError(d.t, checkStatusCode("/v1/sys/seal-status", http.StatusOK))
+	require.NoError(d.t, checkStatusCode("/v1/sys/seal-status", http.StatusOK))
 	d.waitForExit(d.getHandle(name), "")
 }

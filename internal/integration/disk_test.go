@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/history"
 	"sharevault/internal/placement"
@@ -45,7 +47,7 @@ func TestAcknowledgementNeeds28DurableItems(t *testing.T) {
 	load := c.newLoad()
 	load.runUntilAnswered(c.client, path, history.Put)
 	disks, values := c.readDisks(c.listNodes()...), c.readValues(secrets)
-	checkError(t, disks.checkWholeWrites(values))
+	require.NoError(t, disks.checkWholeWrites(values))
 	if count := len(disks.items[values[path].WriteID]); count < itemsPerWrite {
 		t.Fatalf("%d nodes have a durable item, expected %d", count, itemsPerWrite)
 	}
@@ -73,7 +75,7 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 	maps.Copy(secrets, later)
 	// Repair must not hide an item that was acknowledged and lost.
 	disks := c.readDisks(c.listNodes()...)
-	checkError(t, disks.checkWholeWrites(c.readValues(secrets)))
+	require.NoError(t, disks.checkWholeWrites(c.readValues(secrets)))
 
 	select {
 	case <-failing.exited:
@@ -103,7 +105,7 @@ func TestFullDiskCostsTimeOnly(t *testing.T) {
 	c.writeSecrets(c.client, secrets)
 	maps.Copy(secrets, large)
 	c.verifySecrets(c.client, secrets)
-	checkError(t, c.readDisks(c.listNodes()...).checkWholeWrites(c.readValues(secrets)))
+	require.NoError(t, c.readDisks(c.listNodes()...).checkWholeWrites(c.readValues(secrets)))
 
 	c.killNodes(failedRack)
 	c.startNodes(failedRack)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/audit"
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
@@ -61,8 +63,8 @@ func (f *evidenceFixture) replaceWithArchives(ids ...placement.NodeID) {
 	for _, id := range ids {
 		source := filepath.Join(f.nodes[id].settings.DataDirectory, msglog.NodeDirectoryName)
 		f.declareLog(id, false)
-		checkError(f.t, os.MkdirAll(filepath.Dir(f.getArchiveDirectory(id)), 0o700))
-		checkError(f.t, os.Rename(source, f.getArchiveDirectory(id)))
+		require.NoError(f.t, os.MkdirAll(filepath.Dir(f.getArchiveDirectory(id)), 0o700))
+		require.NoError(f.t, os.Rename(source, f.getArchiveDirectory(id)))
 	}
 	f.replaceNodes(ids...)
 }
@@ -72,7 +74,7 @@ func (f *evidenceFixture) declareLog(id placement.NodeID, isLoss bool) {
 		Subject: identity.Peer{Role: identity.RoleNode, Node: id}, IsLoss: isLoss, Operator: f.operator,
 		LogDirectories: []string{f.directory}, OutputDirectory: f.getFile("statements"),
 	})
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func newEvidenceFixture(t *testing.T) (f *evidenceFixture, replaced []placement.NodeID) {
@@ -94,7 +96,7 @@ func newEvidenceFixture(t *testing.T) (f *evidenceFixture, replaced []placement.
 	c.runRebuild()
 	c.waitUntilSettled(f.secrets)
 	c.verifySecrets(c.client, f.secrets)
-	checkError(t, c.client.Close())
+	require.NoError(t, c.client.Close())
 	c.killNodes(c.listNodes()...)
 
 	f.messages, f.items, f.paths = c.options.capture.listMessages(t), map[itemName][]byte{}, map[sharing.WriteID]string{}
@@ -109,10 +111,10 @@ func newEvidenceFixture(t *testing.T) (f *evidenceFixture, replaced []placement.
 
 func (f *evidenceFixture) readLoggedPayloads() (payloads []*loggedPayload) {
 	segments, err := msglog.ListSegments(f.directory)
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 	for _, segment := range segments {
 		reader, err := msglog.OpenReader(segment)
-		checkError(f.t, err)
+		require.NoError(f.t, err)
 		owner := reader.GetHeader().Owner
 		var record msglog.Record
 		for err = reader.ReadRecord(&record); err == nil; err = reader.ReadRecord(&record) {
@@ -127,7 +129,7 @@ func (f *evidenceFixture) readLoggedPayloads() (payloads []*loggedPayload) {
 		if !errors.Is(err, io.EOF) {
 			f.t.Fatal(err)
 		}
-		checkError(f.t, reader.Close())
+		require.NoError(f.t, reader.Close())
 	}
 	return payloads
 }
@@ -170,7 +172,7 @@ func (f *evidenceFixture) matchPayloads(t *testing.T) {
 func (f *evidenceFixture) computeRepairMasks(t *testing.T, send *loggedPayload) ([]byte, sharing.Form) {
 	view := f.options.capture.getView(t, send.sender.Node, send.Repair.Epoch)
 	masks, form, err := sharing.ComputeContribution(&send.Repair, send.sender.Node.Member, make([]byte, len(send.data)), view.GetPairwiseKey)
-	checkError(t, err)
+	require.NoError(t, err)
 	return masks, form
 }
 
@@ -286,9 +288,9 @@ func (f *evidenceFixture) attemptReconstruction(t *testing.T) {
 
 func (c *cluster) runAudit(t *testing.T) *audit.Report {
 	authorities, err := identity.LoadAuthorities(c.getFile("ca.pem"))
-	checkError(t, err)
+	require.NoError(t, err)
 	report, err := audit.Run(t.Context(), audit.Options{Map: c.clusterMap, Authorities: authorities, LogDirectories: []string{c.directory}})
-	checkError(t, err)
+	require.NoError(t, err)
 	return report
 }
 
@@ -311,7 +313,7 @@ func TestMessageLogsDescribeWhatNodesReceive(t *testing.T) {
 		t.Fatalf("expected a proof with ranks 1, 4 and 4, and repairs:\n%s", report.FormatText())
 	}
 	for index, id := range replaced[:2] {
-		checkError(t, os.RemoveAll(f.getArchiveDirectory(id)))
+		require.NoError(t, os.RemoveAll(f.getArchiveDirectory(id)))
 		checkStatuses("deleted log", audit.StatusGap, audit.StatusViolated)
 		f.declareLog(id, true)
 		// Two lost logs in one group leave the site's bound, but not that of its nodes.

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/identity"
 	"sharevault/internal/provision"
@@ -53,7 +55,7 @@ func buildBinary(t *testing.T) *binary {
 	t.Parallel()
 	acquireSlots(t, clusterSlots, 1)
 	executable, err := buildExecutable()
-	checkError(t, err)
+	require.NoError(t, err)
 	return &binary{t: t, executable: executable, directory: t.TempDir()}
 }
 
@@ -90,7 +92,7 @@ func (b *binary) getStatus(expectedExitCode int) (report status.Report) {
 	if expectedExitCode == exitSuccess {
 		arguments = append(arguments, "--wait-healthy", waitTimeout.String())
 	}
-	checkError(b.t, json.Unmarshal(b.expectExitCode(expectedExitCode, arguments...), &report))
+	require.NoError(b.t, json.Unmarshal(b.expectExitCode(expectedExitCode, arguments...), &report))
 	return report
 }
 
@@ -116,7 +118,7 @@ func (b *binary) openClient() *client.Client {
 
 func openConfiguredClient(t *testing.T, configFile string) *client.Client {
 	vault, err := client.Open(configFile)
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = vault.Close() })
 	return vault
 }
@@ -124,6 +126,6 @@ func openConfiguredClient(t *testing.T, configFile string) *client.Client {
 // newHTTPClient returns a client that trusts authorityFile and reuses no connection.
 func newHTTPClient(t *testing.T, authorityFile string) *http.Client {
 	authorities, err := identity.LoadAuthorities(authorityFile)
-	checkError(t, err)
+	require.NoError(t, err)
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true}, Timeout: waitTimeout}
 }

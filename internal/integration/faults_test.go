@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/partition"
 	"sharevault/internal/placement"
@@ -49,7 +51,7 @@ func (c *cluster) destroyNodes(ids ...placement.NodeID) {
 	c.killNodes(ids...)
 	for _, id := range ids {
 		c.nodes[id].disk = storetest.NewFS()
-		checkError(c.t, os.RemoveAll(c.nodes[id].settings.DataDirectory))
+		require.NoError(c.t, os.RemoveAll(c.nodes[id].settings.DataDirectory))
 	}
 }
 
@@ -63,7 +65,7 @@ func (c *cluster) replaceNode(id placement.NodeID) {
 // readStateFiles returns the files of a node that are outside its store, by path.
 func (c *cluster) readStateFiles(id placement.NodeID) map[string][]byte {
 	paths, err := filepath.Glob(filepath.Join(c.nodes[id].settings.DataDirectory, "*"))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	files := map[string][]byte{}
 	for _, path := range paths {
 		// A running node renames its temporary files.
@@ -86,8 +88,8 @@ func (c *cluster) copyDisks(ids ...placement.NodeID) (rollBackDisks func()) {
 		for _, id := range ids {
 			c.nodes[id].disk = disks[id]
 			for path, content := range stateFiles[id] {
-				checkError(c.t, os.MkdirAll(filepath.Dir(path), 0o700))
-				checkError(c.t, os.WriteFile(path, content, 0o600))
+				require.NoError(c.t, os.MkdirAll(filepath.Dir(path), 0o700))
+				require.NoError(c.t, os.WriteFile(path, content, 0o600))
 			}
 		}
 	}
@@ -112,7 +114,7 @@ func (c *cluster) corruptStateFiles(id placement.NodeID) {
 	for path, content := range c.readStateFiles(id) {
 		if len(content) > 0 {
 			content[len(content)/2] ^= 1
-			checkError(c.t, os.WriteFile(path, content, 0o600))
+			require.NoError(c.t, os.WriteFile(path, content, 0o600))
 		}
 	}
 }
@@ -128,7 +130,7 @@ func (c *cluster) listAddresses(ids ...placement.NodeID) []netip.Addr {
 // setPartitions isolates each of sets from everything else. Without arguments it heals.
 func (c *cluster) setPartitions(sets ...[]netip.Addr) {
 	content, err := partition.Table(sets).Encode()
-	checkError(c.t, err)
-	checkError(c.t, atomicfile.Write(c.getFile(partitionFileName), content))
+	require.NoError(c.t, err)
+	require.NoError(c.t, atomicfile.Write(c.getFile(partitionFileName), content))
 	time.Sleep(partition.RefreshInterval)
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
@@ -25,7 +27,7 @@ func (c *cluster) replaceValue(path string, writeID sharing.WriteID, content []b
 	spare := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[placement.SlotsPerStripe]}
 	pool := c.openPeerPool(getNodePeer(spare))
 	split, err := sharing.SplitSecret(rand.Reader, path, writeID, content)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	c.announceHandoff(pool, path, writeID, group)
 	for stripe, items := range split.Items {
 		for slot, data := range items {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
 
 	"sharevault/client"
 	"sharevault/internal/config"
@@ -37,11 +38,11 @@ var subcommands = map[provision.Kind]string{provision.KindNode: "node", provisio
 // deployCluster runs 4 sites of one group, so no handoff group hides a refusal.
 func deployCluster(b *binary) *deployment {
 	block, reservation, err := sitenet.AllocateBlock()
-	checkError(b.t, err)
+	require.NoError(b.t, err)
 	d := &deployment{binary: b, block: block, root: b.t.TempDir(), processes: map[string]provision.Process{}}
 	b.t.Cleanup(func() {
 		for _, handle := range d.handles {
-			checkError(b.t, handle.Kill())
+			require.NoError(b.t, handle.Kill())
 		}
 		_ = reservation.Close()
 	})
@@ -74,13 +75,13 @@ func (d *deployment) getInventoryFile() string { return filepath.Join(d.root, "i
 
 func (d *deployment) saveInventory() {
 	content, err := toml.Marshal(d.hosts)
-	checkError(d.t, err)
-	checkError(d.t, os.WriteFile(d.getInventoryFile(), content, 0o600))
+	require.NoError(d.t, err)
+	require.NoError(d.t, os.WriteFile(d.getInventoryFile(), content, 0o600))
 }
 
 func (d *deployment) runInit() (result provision.Result) {
 	d.saveInventory()
-	checkError(d.t, json.Unmarshal(d.expectExitCode(exitSuccess, "init", d.getInventoryFile(), "--json"), &result))
+	require.NoError(d.t, json.Unmarshal(d.expectExitCode(exitSuccess, "init", d.getInventoryFile(), "--json"), &result))
 	for _, server := range result.Processes {
 		d.processes[server.Name] = server
 	}
@@ -93,7 +94,7 @@ func (d *deployment) getHostDirectory(name string) string {
 
 // installBundle gives the host of the process name an empty disk and its bundle.
 func (d *deployment) installBundle(name string) {
-	checkError(d.t, os.RemoveAll(d.getHostDirectory(name)))
+	require.NoError(d.t, os.RemoveAll(d.getHostDirectory(name)))
 	bundle := provision.GetBundleDirectory(d.directory, d.processes[name].Address.GetHost())
 	if output, err := exec.Command("cp", "-a", bundle, d.getHostDirectory(name)).CombinedOutput(); err != nil {
 		d.t.Fatalf("copy %s: %v: %s", bundle, err, output)
@@ -105,7 +106,7 @@ func (d *deployment) installBundle(name string) {
 func (d *deployment) startWithEmptyDisk(name, id string) {
 	d.expectExitCode(exitSuccess, "audit", "declare", "--node", id, "--stopped", "--logs", d.directory, "--logs", d.root)
 	if err := os.Rename(d.getHostDirectory(name), filepath.Join(d.root, "previous-"+name)); !errors.Is(err, os.ErrNotExist) {
-		checkError(d.t, err)
+		require.NoError(d.t, err)
 	}
 	d.installBundle(name)
 	d.startProcess(name, d.executable)
@@ -121,7 +122,7 @@ func (d *deployment) startProcess(name, executable string, flags ...string) {
 	command.Args = append(command.Args, flags...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	d.handles = append(d.handles, d.getHandle(name))
-	checkError(d.t, d.getHandle(name).Start(command))
+	require.NoError(d.t, d.getHandle(name).Start(command))
 }
 
 // bootstrapAndStartLoad runs the load of 2 clients with open connections.

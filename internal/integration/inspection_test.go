@@ -7,6 +7,8 @@ import (
 	"math"
 	"sync"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/identity"
@@ -76,7 +78,7 @@ func (c *cluster) readDisks(ids ...placement.NodeID) *diskContents {
 	for _, id := range ids {
 		n := c.nodes[id]
 		disk, err := store.OpenReadOnly(store.Options{Directory: n.settings.DataDirectory, NodeKey: n.nodeKey, FS: copies[id]})
-		checkError(c.t, err)
+		require.NoError(c.t, err)
 		contents.records[id] = map[string]register.Record{}
 		contents.corruptCount += visitTable(disk, replica.TableRecords, func(record *register.Record) { contents.records[id][record.Path] = *record })
 		contents.corruptCount += visitTable(disk, replica.TableItems, func(item *register.Item) {
@@ -85,7 +87,7 @@ func (c *cluster) readDisks(ids ...placement.NodeID) *diskContents {
 			}
 			contents.items[item.WriteID] = append(contents.items[item.WriteID], storedItem{ItemHeader: item.ItemHeader, node: id})
 		})
-		checkError(c.t, disk.Close())
+		require.NoError(c.t, disk.Close())
 	}
 	return contents
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 )
 
@@ -55,7 +57,7 @@ func (b *binary) newLibraryInterface() secretInterface {
 func (b *binary) newHTTPInterface() secretInterface {
 	script := string(b.expectExitCode(exitSuccess, "dev", "env")) + "printenv VAULT_ADDR VAULT_TOKEN VAULT_CACERT SHAREVAULT_GATEWAYS"
 	output, err := exec.Command("sh", "-c", script).Output()
-	checkError(b.t, err)
+	require.NoError(b.t, err)
 	variables := strings.Split(string(output), "\n")
 	token, gateways := variables[1], strings.Split(variables[3], ",")
 	if len(gateways) != 5 || gateways[0] != variables[0] {
@@ -70,7 +72,7 @@ func (b *binary) newHTTPInterface() secretInterface {
 	}
 	sendRequest := func(method, path string, body []byte) ([]byte, error) {
 		request, err := http.NewRequest(method, gateways[len(gateways)-1]+"/v1/secret/data/"+path, bytes.NewReader(body))
-		checkError(b.t, err)
+		require.NoError(b.t, err)
 		request.Header.Set("X-Vault-Token", token)
 		response, err := httpClient.Do(request)
 		if err != nil {
@@ -91,7 +93,7 @@ func (b *binary) newHTTPInterface() secretInterface {
 			var document secretDocument
 			document.Data.Value = value
 			body, err := json.Marshal(document)
-			checkError(b.t, err)
+			require.NoError(b.t, err)
 			_, err = sendRequest(http.MethodPost, path, body)
 			return err
 		},

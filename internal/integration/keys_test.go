@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/config"
 	"sharevault/internal/devcluster"
@@ -35,7 +37,7 @@ func TestKeyRunbookUnderLoad(t *testing.T) {
 	b := buildBinary(t)
 	b.runDevUp("--sites", "4")
 	local, err := devcluster.Open(b.directory)
-	checkError(t, err)
+	require.NoError(t, err)
 	f := &keyFixture{binary: b, local: local, user: &cluster{t: t}, secrets: generateSecrets("app", 20, smallSecretSize)}
 	f.user.client = f.openClient()
 	f.user.writeSecrets(f.user.client, f.secrets)
@@ -134,7 +136,7 @@ func (f *keyFixture) rotateWriterKey() {
 	})
 	f.expectFailure("21 values are under key "+oldID, "keys", "writer", "remove", oldID)
 	var usage keyadmin.WriterKeyUsage
-	checkError(f.t, json.Unmarshal([]byte(f.runStep("keys", "writer", "rewrite", "--json")), &usage))
+	require.NoError(f.t, json.Unmarshal([]byte(f.runStep("keys", "writer", "rewrite", "--json")), &usage))
 	if usage.ValueCounts[oldID] != 1 {
 		f.t.Errorf("usage is %+v, expected only the token table under key %s", usage, oldID)
 	}
@@ -154,14 +156,14 @@ func (f *keyFixture) rotateAuthority() {
 	f.repeatStep("certificate", "revoke", f.getFile("revoked.pem"))
 	// The abandoned client will keep trusting both authorities, so only the nodes can refuse it.
 	abandoned, err := config.LoadClient(f.getFile("abandoned.toml"))
-	checkError(f.t, err)
+	require.NoError(f.t, err)
 
-	checkError(f.t, os.Rename(newKey, oldKey))
+	require.NoError(f.t, os.Rename(newKey, oldKey))
 	f.runStep("keys", "authority", "add", newKey)
 	f.expectFailure("file exists", "keys", "authority", "add", newKey)
 	bothAuthorities, err := os.ReadFile(f.local.GetAuthorityFile())
 	abandoned.TLS.AuthorityFile = f.getFile("both.pem")
-	checkError(f.t, errors.Join(err, os.WriteFile(abandoned.TLS.AuthorityFile, bothAuthorities, 0o600), config.Save(f.getFile("abandoned.toml"), abandoned)))
+	require.NoError(f.t, errors.Join(err, os.WriteFile(abandoned.TLS.AuthorityFile, bothAuthorities, 0o600), config.Save(f.getFile("abandoned.toml"), abandoned)))
 	time.Sleep(2 * time.Second) // The runbook's wait for every process to trust the new authority.
 
 	f.expectFailure("operator.pem is not signed by the new authority", "keys", "authority", "retire")
@@ -191,7 +193,7 @@ func (f *keyFixture) rotateNodeKeys() {
 	for rack := range 2 {
 		configs := f.listFiles("config", fmt.Sprintf("node-*-%d.toml", rack))
 		oldKey, err := os.ReadFile(f.getFile("keys", fmt.Sprintf("node-0-0-%d.nodekey", rack)))
-		checkError(f.t, errors.Join(err, os.WriteFile(f.getFile(fmt.Sprintf("old-%d.nodekey", rack)), oldKey, 0o600)))
+		require.NoError(f.t, errors.Join(err, os.WriteFile(f.getFile(fmt.Sprintf("old-%d.nodekey", rack)), oldKey, 0o600)))
 		f.runStep(append([]string{"keys", "node", "rotate"}, configs...)...)
 		f.expectFailure("has not started with its new key", "keys", "node", "retire", configs[0])
 		for site := range f.local.GetSiteCount() {
@@ -215,9 +217,9 @@ func (f *keyFixture) restoreLostKeys() {
 	}
 	identityFile, backup := f.getFile("backup.identity"), f.getFile("keys.age")
 	f.runStep("keys", "backup", "--recipient", f.runStep("backup-key", identityFile), "--output", backup, f.getFile("keys"))
-	checkError(f.t, os.RemoveAll(f.getFile("keys")))
+	require.NoError(f.t, os.RemoveAll(f.getFile("keys")))
 	f.runStep("keys", "restore", backup, "--identity", identityFile, "--output", f.getFile("restored"))
-	checkError(f.t, os.Rename(f.getFile("restored", "keys"), f.getFile("keys")))
+	require.NoError(f.t, os.Rename(f.getFile("restored", "keys"), f.getFile("keys")))
 
 	recovered := f.expectExitCode(exitSuccess, append([]string{"recover", "--path", "app/0000", "--key", f.getFile("keys"),
 		"--writer-keys", f.getFile("keys", "writer.keys")}, f.listFiles("data", "node-*")...)...)
@@ -252,7 +254,7 @@ func TestRewriteKeepsConcurrentChanges(t *testing.T) {
 	c.writeSecrets(c.client, secrets)
 	ring, newID := c.loadWriterKeys().AddKey()
 	ring, err := ring.ActivateKey(newID)
-	checkError(t, errors.Join(err, ring.Save(c.getFile(writerKeyFileName))))
+	require.NoError(t, errors.Join(err, ring.Save(c.getFile(writerKeyFileName))))
 	vault := &racingVault{Client: c.openClient("")}
 	secrets["deleted"], secrets["overwritten"] = nil, []byte{4}
 	vault.changes.Store("deleted", func() error { return vault.Delete(t.Context(), "deleted") })

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -33,7 +34,7 @@ func TestMain(m *testing.M) {
 
 // acquireSlots waits for count of slots, and holds them until the end of t.
 func acquireSlots(t *testing.T, slots *semaphore.Weighted, count int64) {
-	checkError(t, slots.Acquire(t.Context(), count))
+	require.NoError(t, slots.Acquire(t.Context(), count))
 	t.Cleanup(func() { slots.Release(count) })
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/identity"
 	"sharevault/internal/maintenance"
@@ -22,7 +24,7 @@ import (
 func (d *deployment) replaceNode(arguments ...string) *maintenance.Result {
 	d.t.Helper()
 	var results []*maintenance.Result
-	checkError(d.t, json.Unmarshal(d.expectExitCode(exitSuccess, append([]string{"node", "replace", "--json"}, arguments...)...), &results))
+	require.NoError(d.t, json.Unmarshal(d.expectExitCode(exitSuccess, append([]string{"node", "replace", "--json"}, arguments...)...), &results))
 	return results[0]
 }
 
@@ -30,7 +32,7 @@ func (d *deployment) waitForExit(handle process.Handle, expectedText string) {
 	d.t.Helper()
 	waitUntil(d.t, "the process exits with "+expectedText, func() error {
 		state, _, err := handle.GetState()
-		checkError(d.t, err)
+		require.NoError(d.t, err)
 		if state != process.Exited || !strings.Contains(handle.ReadLastLogLine(), expectedText) {
 			return fmt.Errorf("the state is %d, and the log ends with %q", state, handle.ReadLastLogLine())
 		}
@@ -54,7 +56,7 @@ func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
 
 	// A silent machine may be running, so its replacement gets no key without --powered-off.
 	const silent = "node-1-0-7"
-	checkError(t, d.getHandle(silent).Pause())
+	require.NoError(t, d.getHandle(silent).Pause())
 	if result := d.runCommand(nil, "node", "replace", silent, "--id", "second"); !strings.Contains(result.stderr.String(), maintenance.ErrNotFenced.Error()) {
 		t.Fatalf("the replacement of a silent machine printed %q, expected a refusal", &result.stderr)
 	}
@@ -71,7 +73,7 @@ func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
 		t.Errorf("the node's key is in %v, %v, expected only the bundle of its new host", files, err)
 	}
 	// The other nodes hold the evidence before the replacement runs.
-	checkError(t, d.getHandle(silent).Resume())
+	require.NoError(t, d.getHandle(silent).Resume())
 	d.waitForExit(d.getHandle(silent), "node is replaced")
 	d.runInit()
 	d.startWithEmptyDisk(silent, "1/7")
@@ -89,7 +91,7 @@ func buildOtherRelease(t *testing.T) string {
 		return previous
 	}
 	file := filepath.Join(t.TempDir(), "sharevault")
-	checkError(t, runGoBuild(file, "-tags", "noasm", "-ldflags", "-X sharevault/internal/buildinfo.version=v0-portable"))
+	require.NoError(t, runGoBuild(file, "-tags", "noasm", "-ldflags", "-X sharevault/internal/buildinfo.version=v0-portable"))
 	return file
 }
 
@@ -100,7 +102,7 @@ func TestRollingUpgradeRefusesNoRequest(t *testing.T) {
 	d := deployCluster(&previous)
 	d.binary = next
 	var release struct{ Version string }
-	checkError(t, json.Unmarshal(d.expectExitCode(exitSuccess, "version", "--json"), &release))
+	require.NoError(t, json.Unmarshal(d.expectExitCode(exitSuccess, "version", "--json"), &release))
 	l := d.bootstrapAndStartLoad()
 	d.expectExitCode(exitFailure, "node", "wait", "0/0", "--version", release.Version, "--timeout", "0")
 	d.expectExitCode(exitFailure, "node", "drain", "0/0", "0/1", "0/2", "--timeout", "0")
@@ -138,7 +140,7 @@ func TestUnknownMessageTypeFailsOnlyItsCall(t *testing.T) {
 	receiver := placement.NodeID{Group: 0, Member: 1}
 	for _, sender := range []identity.Peer{getTestPeer(identity.RoleClient), getTestPeer(identity.RoleOperator), {Role: identity.RoleNode, Incarnation: 1}} {
 		credentials, err := c.authority.Issue(sender)
-		checkError(t, err)
+		require.NoError(t, err)
 		pool := transport.NewPool(credentials, c.clusterMap.GetAddress, transport.PoolOptions{})
 		pool.Notify(receiver, unassignedType, transport.PriorityClient, []byte("notification"))
 		_, err = pool.Call(t.Context(), receiver, unassignedType, transport.PriorityClient, []byte("request"))

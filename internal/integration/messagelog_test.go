@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
@@ -21,17 +23,17 @@ import (
 // visitLogRecords passes each record in the cluster's directory to visit.
 func (c *cluster) visitLogRecords(visit func(header *msglog.Header, record *msglog.Record)) {
 	segments, err := msglog.ListSegments(c.directory)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	for _, segment := range segments {
 		reader, err := msglog.OpenReader(segment)
-		checkError(c.t, err)
+		require.NoError(c.t, err)
 		for err == nil {
 			var record msglog.Record
 			if err = reader.ReadRecord(&record); err == nil {
 				visit(reader.GetHeader(), &record)
 			}
 		}
-		if checkError(c.t, reader.Close()); !errors.Is(err, io.EOF) {
+		if require.NoError(c.t, reader.Close()); !errors.Is(err, io.EOF) {
 			c.t.Fatal(err)
 		}
 	}
@@ -72,7 +74,7 @@ func TestBothEndsLogEveryKindOfMaterial(t *testing.T) {
 		}
 		return nil
 	})
-	checkError(t, c.client.Close())
+	require.NoError(t, c.client.Close())
 	c.killNodes(c.listNodes()...)
 
 	sent, received := map[transfer]msglog.Material{}, map[transfer]msglog.Material{}
@@ -117,10 +119,10 @@ func TestBothEndsLogEveryKindOfMaterial(t *testing.T) {
 		}
 	}
 	segments, err := msglog.ListSegments(c.directory)
-	checkError(t, err)
+	require.NoError(t, err)
 	for _, segment := range segments {
 		content, err := os.ReadFile(segment.File)
-		if checkError(t, err); bytes.Contains(content, []byte("accounts")) {
+		if require.NoError(t, err); bytes.Contains(content, []byte("accounts")) {
 			t.Errorf("%s contains a path", segment.File)
 		}
 	}
@@ -132,9 +134,9 @@ func TestClientWithoutLogReadsAndSendsNoItem(t *testing.T) {
 	settings := c.createClientConfig(identity.RoleClient, "")
 	// A regular file in place of the directory makes each attempt to create a segment fail.
 	settings.MessageLogDirectory = c.getFile("blocked")
-	checkError(t, os.WriteFile(settings.MessageLogDirectory, nil, 0o600))
+	require.NoError(t, os.WriteFile(settings.MessageLogDirectory, nil, 0o600))
 	vault, err := client.OpenConfig(settings)
-	checkError(t, err)
+	require.NoError(t, err)
 	defer vault.Close()
 
 	c.verifySecrets(vault, secrets)
@@ -143,9 +145,9 @@ func TestClientWithoutLogReadsAndSendsNoItem(t *testing.T) {
 	if _, err := vault.Put(t.Context(), path, refused[path]); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "message log") {
 		t.Fatalf("error is %v, expected ErrUnavailable because of the message log", err)
 	}
-	checkError(t, c.readDisks(c.listNodes()...).checkNoOtherWrites(c.readValues(secrets)))
+	require.NoError(t, c.readDisks(c.listNodes()...).checkNoOtherWrites(c.readValues(secrets)))
 
-	checkError(t, os.Remove(settings.MessageLogDirectory))
+	require.NoError(t, os.Remove(settings.MessageLogDirectory))
 	c.writeSecrets(vault, refused)
 	c.verifySecrets(c.client, refused)
 }

@@ -10,13 +10,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/migrate"
 )
 
 func (b *binary) runImport(expectedExitCode int, arguments ...string) (counts migrate.ImportCounts) {
 	b.t.Helper()
-	checkError(b.t, json.Unmarshal(b.expectExitCode(expectedExitCode, append([]string{"import", "--json"}, arguments...)...), &counts))
+	require.NoError(b.t, json.Unmarshal(b.expectExitCode(expectedExitCode, append([]string{"import", "--json"}, arguments...)...), &counts))
 	return counts
 }
 
@@ -31,9 +33,9 @@ func TestBinaryImportsResumesExportsAndRestores(t *testing.T) {
 	secrets["largest/é ü"] = generateValue(client.MaxSecretSize)
 	var lines bytes.Buffer
 	for _, path := range secrets.listPaths() {
-		checkError(t, json.NewEncoder(&lines).Encode(map[string]any{"path": path, "value_base64": secrets[path]}))
+		require.NoError(t, json.NewEncoder(&lines).Encode(map[string]any{"path": path, "value_base64": secrets[path]}))
 	}
-	checkError(t, os.WriteFile(getFile("secrets.jsonl"), lines.Bytes(), 0o600))
+	require.NoError(t, os.WriteFile(getFile("secrets.jsonl"), lines.Bytes(), 0o600))
 	library := b.newLibraryInterface()
 
 	// A secret that differs is kept. The state ends before it.
@@ -41,7 +43,7 @@ func TestBinaryImportsResumesExportsAndRestores(t *testing.T) {
 	waitUntil(t, "the path is written", func() error { return library.putSecret(takenPath, []byte("existing")) })
 	arguments := []string{getFile("secrets.jsonl"), "--state", getFile("import.state"), "--concurrency", "4"}
 	killed := exec.Command(b.executable, append([]string{"import", "--dir", b.directory}, arguments...)...)
-	checkError(t, killed.Start())
+	require.NoError(t, killed.Start())
 	waitUntil(t, "the import has begun", func() error {
 		_, err := vault.Get(t.Context(), "accounts/0010")
 		return err
@@ -79,8 +81,8 @@ func TestBinaryImportsResumesExportsAndRestores(t *testing.T) {
 	restored := &binary{t: t, executable: b.executable, directory: t.TempDir()}
 	restored.startLocalCluster(4)
 	backup, err := os.ReadFile(getFile("backup.age"))
-	checkError(t, err)
-	checkError(t, os.WriteFile(getFile("truncated.age"), backup[:len(backup)-1], 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(getFile("truncated.age"), backup[:len(backup)-1], 0o600))
 	result := restored.runCommand(nil, "import", getFile("truncated.age"), "--identity", getFile("backup.key"))
 	if listed := restored.expectExitCode(exitSuccess, "list", "--timeout", "1m"); result.exitCode != exitFailure || !strings.Contains(result.stderr.String(), "truncated") || len(listed) > 0 {
 		t.Fatalf("the import of a truncated backup exited with %d and %q, and left %q", result.exitCode, &result.stderr, listed)
@@ -100,7 +102,7 @@ func TestBinaryImportsFromVault(t *testing.T) {
 	for path, object := range objects {
 		command := reference.newCommand(t, "vault", "write", "secret/data/"+path, "-")
 		command.Stdin = strings.NewReader(`{"data":` + object + `}`)
-		checkError(t, command.Run())
+		require.NoError(t, command.Run())
 	}
 	reference.runProgram(t, "vault", "kv", "put", "secret/team/deleted", "a=b")
 	reference.runProgram(t, "vault", "kv", "delete", "secret/team/deleted")

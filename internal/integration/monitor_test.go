@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/devcluster"
 	"sharevault/internal/monitor/browsertest"
 	"sharevault/internal/programtest"
@@ -28,7 +30,7 @@ var metricNamePattern = regexp.MustCompile(`sharevault_[a-z_]+`)
 
 func readText(t *testing.T, elements ...string) string {
 	content, err := os.ReadFile(filepath.Join(elements...))
-	checkError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -36,7 +38,7 @@ func readText(t *testing.T, elements ...string) string {
 func startProcess(t *testing.T, command *exec.Cmd) (stdout, stderr *lockedBuffer) {
 	stdout, stderr = new(lockedBuffer), new(lockedBuffer)
 	command.Stdout, command.Stderr = stdout, stderr
-	checkError(t, command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait() // The test judges the process by its answers.
@@ -60,7 +62,7 @@ func startMonitoredCluster(t *testing.T) *monitoredCluster {
 	stdout, stderr := startProcess(t, exec.Command(c.executable, "monitor", "--dir", c.directory, "--listen", "127.0.0.1:0", "--interval", "500ms", "--log-format", "json"))
 	c.monitorAddress, c.log = waitForMatch(t, `https://(\S+)/`, stdout.String), stderr
 	local, err := devcluster.Open(c.directory)
-	checkError(t, err)
+	require.NoError(t, err)
 	c.gatewayAddress = strings.TrimPrefix(local.GetGatewayURLs()[0], "https://")
 	c.token = strings.TrimSpace(readText(t, c.directory, "monitoring-token"))
 	c.httpClient = newHTTPClient(t, local.GetAuthorityFile())
@@ -169,7 +171,7 @@ func (c *monitoredCluster) verifyExampleConfiguration() {
 	program := programtest.FindProgram(t, "prometheus")
 	replacer := strings.NewReplacer("monitor.example.com:8202", c.monitorAddress, "gateway.example.com:8200", c.gatewayAddress, "15s", "1s")
 	for _, name := range []string{"prometheus.yml", "alerts.yml"} {
-		checkError(t, os.WriteFile(filepath.Join(c.directory, name), []byte(replacer.Replace(readText(t, monitoringDirectory, name))), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(c.directory, name), []byte(replacer.Replace(readText(t, monitoringDirectory, name))), 0o600))
 	}
 	_, log := startProcess(t, exec.Command(program, "--config.file", filepath.Join(c.directory, "prometheus.yml"),
 		"--storage.tsdb.path", t.TempDir(), "--web.listen-address", "127.0.0.1:0"))

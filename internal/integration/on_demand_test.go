@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -36,7 +38,7 @@ func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
 	readShares := func() []register.Share {
 		body, _ := c.callNode(pool, spare, protocol.TypeRead, codec.Encode(&register.ReadRequest{Key: layout.Key, Path: path, MissingSlots: 1}))
 		var reply register.ReadReply
-		checkError(t, codec.Decode(body, &reply))
+		require.NoError(t, codec.Decode(body, &reply))
 		return reply.Shares
 	}
 	if shares, bindCount := readShares(), len(bindings.listExchanges()); len(shares) > 0 || bindCount > 0 {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/history"
 	"sharevault/internal/register"
@@ -27,7 +29,7 @@ func TestOneSiteDown(t *testing.T) {
 		maps.Copy(secrets, next)
 	}
 	c.verifySecrets(c.client, secrets)
-	checkError(t, c.readDisks(c.listRunningNodes()...).checkWholeWrites(c.readValues(created)))
+	require.NoError(t, c.readDisks(c.listRunningNodes()...).checkWholeWrites(c.readValues(created)))
 	c.waitForReport("stripes are handed off", func(report *status.Report) bool { return report.HandedOffStripeCount > 0 })
 
 	c.startNodes(listSiteNodes(0)...)

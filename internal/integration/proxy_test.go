@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -60,10 +62,10 @@ type proxy struct {
 
 func (c *cluster) startProxy(n *testNode) *proxy {
 	credentials, err := n.settings.TLS.LoadCredentials()
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	p := &proxy{cluster: c, id: n.id, backend: n.settings.ListenAddress, pools: map[identity.Peer]*transport.Pool{}}
 	p.server, err = transport.Listen(c.clusterMap.GetAddress(n.id), credentials, p.forwardRequest)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	return p
 }
 

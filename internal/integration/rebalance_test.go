@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/audit"
 	"sharevault/internal/config"
@@ -56,7 +58,7 @@ type mapOperator struct {
 func (c *cluster) newMapOperator() *mapOperator {
 	o := &mapOperator{cluster: c, settings: c.createClientConfig(identity.RoleOperator, ""), service: new(memoryMapService)}
 	o.settings.MapFile = c.getFile("operator.json")
-	checkError(c.t, config.SaveMap(o.settings.MapFile, c.clusterMap))
+	require.NoError(c.t, config.SaveMap(o.settings.MapFile, c.clusterMap))
 	return o
 }
 
@@ -74,7 +76,7 @@ func (o *mapOperator) addGroup(site int) placement.GroupID {
 		o.renewIdentity(o.nodes[member])
 	}
 	added.Groups = append(slices.Clip(added.Groups), group)
-	checkError(o.t, errors.Join(config.SaveMap(nodeMapFile, &added), config.SaveMap(o.settings.MapFile, &added)))
+	require.NoError(o.t, errors.Join(config.SaveMap(nodeMapFile, &added), config.SaveMap(o.settings.MapFile, &added)))
 	o.startNodes(members...)
 	o.t.Cleanup(func() { o.killNodes(members...) })
 	return id
@@ -82,10 +84,10 @@ func (o *mapOperator) addGroup(site int) placement.GroupID {
 
 func (o *mapOperator) runSession(use func(*rebalance.Session) error) error {
 	session, err := rebalance.OpenSession(o.t.Context(), o.settings, o.service)
-	checkError(o.t, err)
+	require.NoError(o.t, err)
 	err = use(session)
 	o.clusterMap, o.coordinator = session.GetMap(), nil
-	checkError(o.t, session.Close())
+	require.NoError(o.t, session.Close())
 	return err
 }
 
@@ -115,7 +117,7 @@ func (o *mapOperator) runUntil(change rebalance.Change, isInterrupted func(*reba
 func (c *cluster) verifyAllPaths(vault *client.Client, prefix string, secrets secretSet) {
 	c.t.Helper()
 	page, err := vault.List(c.t.Context(), client.ListOptions{Prefix: prefix, IsRecursive: true})
-	if checkError(c.t, err); !slices.Equal(page.Paths, secrets.listPaths()) {
+	if require.NoError(c.t, err); !slices.Equal(page.Paths, secrets.listPaths()) {
 		c.t.Fatalf("the listing of %s has %d paths, expected %d", prefix, len(page.Paths), len(secrets))
 	}
 }
@@ -248,17 +250,17 @@ func TestMemberChangesItsAddress(t *testing.T) {
 	pool := c.openPeerPool(getNodePeer(moved))
 	for _, peer := range []identity.Peer{getNodePeer(moved), getTestPeer(identity.RoleOperator)} {
 		signer, err := c.authority.Issue(peer)
-		checkError(t, err)
+		require.NoError(t, err)
 		forged := c.clusterMap.CreateSuccessor()
 		if mapsync.SignMap(signer, forged); peer.Role == identity.RoleOperator {
-			checkError(t, forged.SetAddress(moved, address))
+			require.NoError(t, forged.SetAddress(moved, address))
 		}
 		c.verifyFailure(pool, listSiteNodes(0)[0], &mapsync.Offer{Version: forged.Version, Document: mapsync.EncodeMap(forged)}, "sign")
 	}
 	c.verifyFailure(pool, listSiteNodes(0)[0], new(rebalance.ScanRequest), denialMessage)
 
 	c.killNodes(moved)
-	checkError(t, operator.runSession(func(session *rebalance.Session) error {
+	require.NoError(t, operator.runSession(func(session *rebalance.Session) error {
 		next, err := session.CreateSuccessor()
 		return errors.Join(err, next.SetAddress(moved, address), session.Publish(t.Context(), next))
 	}))

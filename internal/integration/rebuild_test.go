@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
@@ -24,7 +26,7 @@ func (c *cluster) runRebuild() *rebuild.Report {
 	c.t.Helper()
 	options := rebuild.Options{BytesPerSecond: rebuild.DefaultBytesPerSecond, StallTimeout: waitTimeout}
 	report, err := rebuild.Run(c.t.Context(), c.createClientConfig(identity.RoleOperator, ""), options)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	if !report.IsWhole || report.MismatchCount > 0 || report.UnverifiedStripeCount > 0 {
 		c.t.Fatalf("rebuild report = %+v, expected whole and verified stripes", report)
 	}
@@ -129,7 +131,7 @@ type orderFixture struct {
 
 func (c *cluster) issueCredentials(peer identity.Peer) *identity.Credentials {
 	credentials, err := c.authority.Issue(peer)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	c.credentials.Store(peer, credentials)
 	return credentials
 }
@@ -148,7 +150,7 @@ func newOrderFixture(t *testing.T) *orderFixture {
 	}
 	waitUntil(t, "the helper has committed the write", func() error {
 		var inventory rebuild.Inventory
-		checkError(t, f.callHelper(f.operatorPool, &rebuild.DescribeRequest{Writes: []rebuild.WriteName{f.task.WriteName}}, &inventory))
+		require.NoError(t, f.callHelper(f.operatorPool, &rebuild.DescribeRequest{Writes: []rebuild.WriteName{f.task.WriteName}}, &inventory))
 		entry := inventory.Entries[0]
 		if !entry.Value.IsCurrent(f.task.WriteID) {
 			return errors.New("the helper has another value")
@@ -181,7 +183,7 @@ func (f *orderFixture) createOrder() *rebuild.Order {
 	}
 	for _, source := range f.task.Sources {
 		var key rebuild.Signed
-		checkError(f.t, f.sendRequest(f.operatorPool, source.Node, &rebuild.OpenRequest{ID: order.ID}, &key))
+		require.NoError(f.t, f.sendRequest(f.operatorPool, source.Node, &rebuild.OpenRequest{ID: order.ID}, &key))
 		order.Keys = append(order.Keys, key)
 	}
 	return order
@@ -205,9 +207,9 @@ func TestRebuildHelperActsOnlyUnderValidOrder(t *testing.T) {
 	}
 	target := getPeer(0, 0, 1)
 	foreignAuthority, err := identity.NewAuthority()
-	checkError(t, err)
+	require.NoError(t, err)
 	foreignOperator, err := foreignAuthority.Issue(identity.Peer{Role: identity.RoleOperator})
-	checkError(t, err)
+	require.NoError(t, err)
 
 	for _, test := range []struct {
 		name          string

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -19,11 +21,11 @@ func (c *cluster) alterItem(id placement.NodeID, writeID sharing.WriteID) {
 	c.killNodes(id)
 	n := c.nodes[id]
 	disk, err := store.Open(store.Options{Directory: n.settings.DataDirectory, NodeKey: n.nodeKey, FS: n.disk})
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	data, err := disk.Get(replica.TableItems, store.ID(writeID))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	data[len(data)-1] ^= 1
-	checkError(c.t, errors.Join(disk.Put(replica.TableItems, store.ID(writeID), data), disk.Close()))
+	require.NoError(c.t, errors.Join(disk.Put(replica.TableItems, store.ID(writeID), data), disk.Close()))
 	c.startNodes(id)
 	c.waitUntilHealthy()
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/audit"
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
@@ -26,7 +28,7 @@ import (
 
 func (c *cluster) openRefreshSession(settings *config.Client) *refresh.Session {
 	session, err := refresh.OpenSession(settings)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = session.Close() })
 	return session
 }
@@ -46,7 +48,7 @@ func (c *cluster) refreshExposedSecrets(session *refresh.Session, secrets secret
 	before := c.readValues(secrets)
 	waitUntil(c.t, "no exposed secret remains", func() error {
 		report, err := session.Run(c.t.Context(), getRefreshOptions(time.Hour))
-		if checkError(c.t, err); !report.IsComplete() || report.SelectedCount > 0 {
+		if require.NoError(c.t, err); !report.IsComplete() || report.SelectedCount > 0 {
 			return fmt.Errorf("report is %+v", report)
 		}
 		return nil
@@ -173,7 +175,7 @@ func TestRefreshSelectsExposedSecrets(t *testing.T) {
 	c.killNodes(failed)
 	waitUntil(t, "the secrets are refreshed on spares", func() error {
 		report, err := session.Run(t.Context(), getRefreshOptions(time.Hour))
-		if checkError(t, err); report.DeferredCount != len(listPathsOn(failed)) {
+		if require.NoError(t, err); report.DeferredCount != len(listPathsOn(failed)) {
 			return fmt.Errorf("report is %+v", report)
 		}
 		return nil
@@ -199,7 +201,7 @@ func TestRefreshSelectsExposedSecrets(t *testing.T) {
 	}
 	c.verifySecrets(c.client, secrets)
 
-	checkError(t, errors.Join(c.client.Close(), session.Close()))
+	require.NoError(t, errors.Join(c.client.Close(), session.Close()))
 	c.killNodes(c.listNodes()...)
 	for _, claim := range c.runAudit(t).Claims {
 		// No operator has declared the ends of the logs of the killed nodes.
@@ -231,7 +233,7 @@ func TestRefreshUnderConcurrentWritesAndRefreshes(t *testing.T) {
 	version := c.readValues(secrets)[path].Version
 	for deadline := time.Now().Add(waitTimeout); refreshedCount.Load() < 50; time.Sleep(pollInterval) {
 		secrets[path] = generateValue(smallSecretSize)
-		checkError(t, repeatWhileUnavailable(ctx, func() error {
+		require.NoError(t, repeatWhileUnavailable(ctx, func() error {
 			_, err := c.client.CheckAndSet(ctx, path, secrets[path], version)
 			return err
 		}))

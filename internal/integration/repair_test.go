@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -281,7 +283,7 @@ func TestRepairBudgetHoldsAtSources(t *testing.T) {
 	if sentBytes < 2*int(burstTime.Seconds())*bytesPerSecond {
 		violation = errors.Join(violation, fmt.Errorf("helpers sent %d bytes, too few to exceed the burst", sentBytes))
 	}
-	checkError(t, violation)
+	require.NoError(t, violation)
 }
 
 func TestPartitionedGroupMergesUnderOneKey(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/placement"
 	"sharevault/internal/status"
@@ -68,7 +70,7 @@ func TestSiteReturnsWithFaultyDisks(t *testing.T) {
 			secrets := c.restartWithDiskFault(prepareFault, listSiteNodes(0))
 			c.waitUntilServing()
 			// A node that serves has every acknowledged version on its disk.
-			checkError(t, c.readDisks(listSiteNodes(0)...).checkRecords(c.clusterMap, c.readValues(secrets)))
+			require.NoError(t, c.readDisks(listSiteNodes(0)...).checkRecords(c.clusterMap, c.readValues(secrets)))
 			c.waitForReport("lost stripes are reported", func(report *status.Report) bool {
 				return report.UndecodableStripeCount > 0 && !report.IsHealthy || name == "corrupted disk" && report.IsHealthy
 			})
@@ -118,7 +120,7 @@ func TestWholeClusterPowerLoss(t *testing.T) {
 	load.verifyHistories(secrets)
 	c.verifySecrets(c.client, secrets)
 	c.waitUntilHealthy()
-	checkError(t, c.readDisks(c.listNodes()...).checkWholeWrites(c.readValues(secrets)))
+	require.NoError(t, c.readDisks(c.listNodes()...).checkWholeWrites(c.readValues(secrets)))
 }
 
 // ScyllaDB issue 8970: tombstones expired before repair had reached every replica.

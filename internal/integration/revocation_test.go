@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/keyadmin"
@@ -53,7 +55,7 @@ func TestRevokedCertificateIsRefusedByEveryNode(t *testing.T) {
 	operations := c.startLoad(c.client)
 	c.killNodes(stopped)
 	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(operator.Close)
 	waitUntil(t, "all running nodes confirm", func() error {
 		delivery, err := operator.RevokeKeys(t.Context(), subject)

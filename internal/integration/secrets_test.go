@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/client"
@@ -65,7 +66,7 @@ func (c *cluster) runForSecrets(secrets secretSet, operation func(ctx context.Co
 			return nil
 		})
 	}
-	checkError(c.t, group.Wait())
+	require.NoError(c.t, group.Wait())
 }
 
 // repeatWhileUnavailable repeats a write that was refused, which has no effect. A

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/gateway"
 	"sharevault/internal/identity"
@@ -58,7 +60,7 @@ func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
 
 	store := gateway.NewSettlingStore(t.Context(), c.client)
 	var metadata client.Metadata
-	checkError(t, c.loseVotes(func(ctx context.Context) (err error) {
+	require.NoError(t, c.loseVotes(func(ctx context.Context) (err error) {
 		metadata, err = store.Put(ctx, "gateway", []byte("value"))
 		return err
 	}))
@@ -70,6 +72,6 @@ func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
 		t.Fatalf("the put returned version %d and the check-and-set %v, expected version 1 and a conflict", metadata.Version, err)
 	}
 	c.verifySecrets(c.client, secretSet{"gateway": []byte("value")})
-	checkError(t, c.loseVotes(func(ctx context.Context) error { return store.Delete(ctx, "gateway") }))
+	require.NoError(t, c.loseVotes(func(ctx context.Context) error { return store.Delete(ctx, "gateway") }))
 	c.verifySecrets(c.client, secretSet{"gateway": nil})
 }

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/bench"
 	"sharevault/internal/config"
@@ -25,7 +27,7 @@ func openGateway(t *testing.T, cluster *devcluster.Cluster, site int, tokenText 
 	gateway, err := bench.NewHTTPStore(bench.HTTPOptions{
 		Address: cluster.GetGatewayURLs()[site], Mount: "secret", Token: tokenText, AuthorityFile: cluster.GetAuthorityFile(),
 	})
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { gateway.Close() })
 	return gateway
 }
@@ -45,7 +47,7 @@ func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 	b := buildBinary(t)
 	b.runDevUp("--sites", "4")
 	cluster, err := devcluster.Open(b.directory)
-	checkError(t, err)
+	require.NoError(t, err)
 	runTokenCommand := func(expectedExitCode int, arguments ...string) []byte {
 		return b.expectExitCode(expectedExitCode, slices.Concat([]string{"token"}, arguments, []string{"--json", "--timeout", waitTimeout.String()})...)
 	}
@@ -56,7 +58,7 @@ func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 	})
 
 	var created struct{ Token, Accessor string }
-	checkError(t, json.Unmarshal(runTokenCommand(exitSuccess, "create", "reader", "--allow", "read:app"), &created))
+	require.NoError(t, json.Unmarshal(runTokenCommand(exitSuccess, "create", "reader", "--allow", "read:app"), &created))
 	var gateways []*bench.HTTPStore
 	for site := range cluster.GetSiteCount() {
 		gateway := openGateway(t, cluster, site, created.Token)
@@ -81,7 +83,7 @@ func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 		}
 	}
 	var records []token.Record
-	if checkError(t, json.Unmarshal(runTokenCommand(exitSuccess, "list"), &records)); len(records) != 2 || records[1].Accessor != created.Accessor {
+	if require.NoError(t, json.Unmarshal(runTokenCommand(exitSuccess, "list"), &records)); len(records) != 2 || records[1].Accessor != created.Accessor {
 		t.Fatalf("tokens are %+v, expected dev and reader", records)
 	}
 
@@ -96,9 +98,9 @@ func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 
 	gatewayConfigFile := filepath.Join(b.directory, "config", "gateway-0.toml")
 	settings, err := config.LoadGateway(gatewayConfigFile)
-	checkError(t, err)
+	require.NoError(t, err)
 	settings.TokenMaxAgeSeconds = 5
-	checkError(t, config.Save(gatewayConfigFile, settings))
+	require.NoError(t, config.Save(gatewayConfigFile, settings))
 	b.expectExitCode(exitSuccess, "dev", "down")
 	b.expectExitCode(exitSuccess, "dev", "up")
 	waitForRefusal(t, gateways[0], "app/a", "unknown or revoked")
@@ -109,7 +111,7 @@ func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 	b.expectExitCode(exitSuccess, "dev", "down")
 
 	accessLog, err := os.ReadFile(filepath.Join(settings.AccessLogDirectory, "access-v1-0000000001.jsonl"))
-	checkError(t, err)
+	require.NoError(t, err)
 	for _, expected := range []string{
 		`"token_name":"reader","operation":"read","path":"app/a","outcome":"success"`, `"operation":"read","path":"app/a","outcome":"denied"`,
 	} {
@@ -129,10 +131,10 @@ func checkCoreLimits(t *testing.T, directory string) {
 	zeroLimit := regexp.MustCompile(`Max core file size +0 +0 `)
 	for _, pidFile := range pidFiles {
 		content, err := os.ReadFile(pidFile)
-		checkError(t, err)
+		require.NoError(t, err)
 		pid, _, _ := strings.Cut(string(content), "\n")
 		limits, err := os.ReadFile("/proc/" + pid + "/limits")
-		if checkError(t, err); !zeroLimit.Match(limits) {
+		if require.NoError(t, err); !zeroLimit.Match(limits) {
 			t.Errorf("%s has a core file limit above 0", filepath.Base(pidFile))
 		}
 	}
@@ -140,7 +142,7 @@ func checkCoreLimits(t *testing.T, directory string) {
 
 // checkPrivateFiles requires that only the owner can access the entries of directory, and that none holds a confidential value.
 func checkPrivateFiles(t *testing.T, directory string, confidential map[string][]byte) {
-	checkError(t, filepath.WalkDir(directory, func(file string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(file string, entry fs.DirEntry, err error) error {
 		if err != nil || file == directory {
 			return err
 		}

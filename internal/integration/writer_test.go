@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/client"
@@ -25,7 +26,7 @@ func (c *cluster) runWriter(ctx context.Context, path string, value []byte, birt
 	timestamp := register.Timestamp(birth.UnixMicro())
 	command := register.Command{Kind: register.CommandPut, WriteID: sharing.WriteID(generateValue(len(sharing.WriteID{}))), Birth: timestamp, IssuedAt: timestamp}
 	split, err := sharing.SplitSecret(rand.Reader, path, command.WriteID, c.loadWriterKeys().SealValue(path, command.WriteID, value))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	return c.getCoordinator().Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
 		return register.NewWriter(wrap(environment), clusterMap, path, command, split, false)
 	})
@@ -208,7 +209,7 @@ func TestConcurrentWritersGetConsecutiveVersions(t *testing.T) {
 			return ctx.Err()
 		})
 	}
-	checkError(t, writers.Wait())
+	require.NoError(t, writers.Wait())
 	secrets := secretSet{}
 	load.verifyHistories(secrets)
 

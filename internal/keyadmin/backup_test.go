@@ -10,23 +10,17 @@ import (
 	"testing"
 
 	"filippo.io/age"
+	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/atomicfile"
 )
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestBackupRestoresOnlyIntactFilesForItsIdentity(t *testing.T) {
 	directory, content := t.TempDir(), []byte("private key material")
 	getFile := func(name string) string { return filepath.Join(directory, name) }
 	owner, err := age.GenerateHybridIdentity()
 	other, otherErr := age.GenerateHybridIdentity()
-	checkError(t, errors.Join(err, otherErr, atomicfile.Write(getFile("keys/site/a.key"), content), atomicfile.Write(getFile("ca.pem"), content)))
+	require.NoError(t, errors.Join(err, otherErr, atomicfile.Write(getFile("keys/site/a.key"), content), atomicfile.Write(getFile("ca.pem"), content)))
 	sources, recipients := []string{getFile("keys"), getFile("ca.pem")}, []age.Recipient{owner.Recipient()}
 	names, err := CreateBackup(getFile("backup"), sources, recipients)
 	if expected := []string{"ca.pem", "keys/site/a.key"}; err != nil || !slices.Equal(names, expected) {
@@ -39,7 +33,7 @@ func TestBackupRestoresOnlyIntactFilesForItsIdentity(t *testing.T) {
 		t.Error("a duplicate name is accepted")
 	}
 	backup, err := os.ReadFile(getFile("backup"))
-	if checkError(t, err); bytes.Contains(backup, content) {
+	if require.NoError(t, err); bytes.Contains(backup, content) {
 		t.Error("the backup contains a key in plaintext")
 	}
 
@@ -62,7 +56,7 @@ func TestBackupRestoresOnlyIntactFilesForItsIdentity(t *testing.T) {
 	for _, name := range names {
 		actual, err := os.ReadFile(getFile("restored/" + name))
 		info, statErr := os.Stat(getFile("restored/" + name))
-		if checkError(t, errors.Join(err, statErr)); !bytes.Equal(actual, content) || info.Mode() != 0o600 {
+		if require.NoError(t, errors.Join(err, statErr)); !bytes.Equal(actual, content) || info.Mode() != 0o600 {
 			t.Errorf("%s has other content, or the mode %v", name, info.Mode())
 		}
 	}
@@ -72,9 +66,9 @@ func encodeArchive(t testing.TB, headers ...tar.Header) []byte {
 	var buffer bytes.Buffer
 	archive := tar.NewWriter(&buffer)
 	for _, header := range headers {
-		checkError(t, archive.WriteHeader(&header))
+		require.NoError(t, archive.WriteHeader(&header))
 	}
-	checkError(t, archive.Close())
+	require.NoError(t, archive.Close())
 	return buffer.Bytes()
 }
 

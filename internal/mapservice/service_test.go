@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
 )
@@ -27,29 +28,22 @@ type testService struct {
 	directories []string
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startTestService(t *testing.T) *testService {
 	t.Parallel()
 	authority, err := identity.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s := &testService{t: t, authority: authority, servers: make([]*Server, 3)}
 	for index := range s.servers {
 		s.addresses, s.directories = append(s.addresses, "127.0.0.1:0"), append(s.directories, t.TempDir())
 		s.startServer(index)
 	}
-	requireNoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
+	require.NoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
 	return s
 }
 
 func (s *testService) issueCredentials(role identity.Role) *identity.Credentials {
 	credentials, err := s.authority.Issue(identity.Peer{Role: role})
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return credentials
 }
 
@@ -59,19 +53,19 @@ func (s *testService) newClient(role identity.Role) *Client {
 
 func (s *testService) startServer(index int) {
 	listener, err := net.Listen("tcp", s.addresses[index])
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	s.addresses[index] = listener.Addr().String()
 	s.servers[index], err = StartServer(ServerOptions{
 		Credentials: s.issueCredentials(identity.RoleMapServer), DataDirectory: s.directories[index], Listener: listener,
 		Address: s.addresses[index], Logger: slog.New(slog.DiscardHandler), electionTimeout: 300 * time.Millisecond,
 	})
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	s.t.Cleanup(func() { s.stopServer(index) })
 }
 
 func (s *testService) stopServer(index int) {
 	if s.servers[index] != nil {
-		requireNoError(s.t, s.servers[index].Close())
+		require.NoError(s.t, s.servers[index].Close())
 		s.servers[index] = nil
 	}
 }
@@ -95,7 +89,7 @@ func TestCompareAndSetChecksVersionAndRole(t *testing.T) {
 	s := startTestService(t)
 	s.requireDocument(0, "")
 	operator := s.newClient(identity.RoleOperator)
-	requireNoError(t, operator.CompareAndSet(t.Context(), 0, []byte("first")))
+	require.NoError(t, operator.CompareAndSet(t.Context(), 0, []byte("first")))
 	if err := operator.CompareAndSet(t.Context(), 0, []byte("second")); !errors.Is(err, ErrConflict) {
 		t.Errorf("an update of an old version returned %v, expected ErrConflict", err)
 	}
@@ -130,7 +124,7 @@ func TestConcurrentUpdatesApplyOnceAcrossRestarts(t *testing.T) {
 	}
 	for index := range s.servers {
 		_, _, err := s.newClient(identity.RoleClient).Get(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if err := s.servers[index].consensus.Snapshot().Error(); err != nil {
 			t.Logf("server %d restarts without a snapshot: %v", index, err)
 		}
@@ -143,10 +137,10 @@ func TestConcurrentUpdatesApplyOnceAcrossRestarts(t *testing.T) {
 
 func TestEveryServerIsReplaceable(t *testing.T) {
 	s := startTestService(t)
-	requireNoError(t, s.newClient(identity.RoleOperator).CompareAndSet(t.Context(), 0, []byte("map")))
+	require.NoError(t, s.newClient(identity.RoleOperator).CompareAndSet(t.Context(), 0, []byte("map")))
 	for index, address := range []string{s.addresses[0], "127.0.0.1:0", s.addresses[2]} {
 		s.wipeServer(index, address)
-		requireNoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
+		require.NoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
 		s.requireDocument(1, "map")
 	}
 }
@@ -157,7 +151,7 @@ func TestWipedServerDoesNotVote(t *testing.T) {
 	leader := slices.IndexFunc(s.servers, func(server *Server) bool { return server.consensus.State() == raft.Leader })
 	lagging, other := (max(leader, 0)+1)%3, (max(leader, 0)+2)%3
 	s.stopServer(lagging)
-	requireNoError(t, s.newClient(identity.RoleOperator).CompareAndSet(t.Context(), 0, []byte("map")))
+	require.NoError(t, s.newClient(identity.RoleOperator).CompareAndSet(t.Context(), 0, []byte("map")))
 	s.stopServer(3 - lagging - other)
 	s.wipeServer(other, s.addresses[other])
 	s.startServer(lagging)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"filippo.io/age"
+	"github.com/stretchr/testify/require"
 
 	"sharevault/client"
 	"sharevault/internal/access"
@@ -26,13 +27,6 @@ import (
 )
 
 var testLimits = Limits{Concurrency: 64, RetryTimeout: time.Minute}
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // faultyStore lets a test decide the result of each write.
 type faultyStore struct {
@@ -133,8 +127,8 @@ func TestImportResumesAfterAnOutage(t *testing.T) {
 		t.Fatalf("import ended at %+v with %v, expected a refusal after 300 records", finished, err)
 	}
 	state, err := OpenStateFile(file, "first")
-	checkError(t, err)
-	checkError(t, errors.Join(state.SetPosition(finished), state.SaveState()))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(state.SetPosition(finished), state.SaveState()))
 	if content, _ := os.ReadFile(file); bytes.Contains(content, []byte("SECRET")) {
 		t.Errorf("the state file holds a secret: %s", content)
 	}
@@ -142,7 +136,7 @@ func TestImportResumesAfterAnOutage(t *testing.T) {
 		t.Error("the state file of another import was accepted")
 	}
 	state, err = OpenStateFile(file, "first")
-	checkError(t, err)
+	require.NoError(t, err)
 	if counts, _, _, err := runImport(t, Importer{Store: &store.MemoryStore}, source, state.GetPosition()); err != nil || counts.Resumed != 300 || counts.Created+counts.Unchanged != 700 {
 		t.Fatalf("the second import counted %+v with error %v", counts, err)
 	}
@@ -152,7 +146,7 @@ func TestImportResumesAfterAnOutage(t *testing.T) {
 func newFilledStore(t *testing.T, count int) *clienttest.MemoryStore {
 	store := new(clienttest.MemoryStore)
 	_, _, _, err := runImport(t, Importer{Store: store}, newTextSource(generateLines(count), FileOptions{}), Position{})
-	checkError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -169,14 +163,14 @@ func (s unreadableStore) Get(ctx context.Context, path string) (client.Secret, e
 func TestBackupRestoresOrIsRefused(t *testing.T) {
 	const count = client.MaxListLimit + 10
 	key, err := age.GenerateHybridIdentity()
-	checkError(t, err)
+	require.NoError(t, err)
 	exporter := Exporter{Limits: Limits{Concurrency: 8}, Store: newFilledStore(t, count), Recipients: []age.Recipient{key.Recipient()}, OnProgress: func(int) {}}
 	var backup, unfinished bytes.Buffer
 	_, err = exporter.WriteBackup(t.Context(), &backup)
-	checkError(t, err)
+	require.NoError(t, err)
 	options, restored := FileOptions{Identities: []age.Identity{key}}, new(clienttest.MemoryStore)
 	_, _, _, err = runImport(t, Importer{Store: restored}, newTextSource(backup.String(), options), Position{})
-	checkError(t, err)
+	require.NoError(t, err)
 	verifyLines(t, restored, count)
 
 	exporter.Store = unreadableStore{exporter.Store}
@@ -189,7 +183,7 @@ func TestBackupRestoresOrIsRefused(t *testing.T) {
 		t.Errorf("export that skips unreadable secrets wrote %d, skipped %v and returned %v", secretCount, unreadable, err)
 	}
 	header, err := age.ExtractHeader(bytes.NewReader(backup.Bytes()))
-	checkError(t, err)
+	require.NoError(t, err)
 	const nonceSize, chunkSize = 16, 64<<10 + 16
 	text, start := backup.String(), len(header)+nonceSize
 	for name, damaged := range map[string]string{
@@ -207,7 +201,7 @@ func TestVaultSourcePagesRetriesAndResumes(t *testing.T) {
 	original := newFilledStore(t, count)
 	for _, path := range []string{"a", "a-/b", "a0/b/c"} {
 		_, err := original.Put(t.Context(), path, []byte{0xff})
-		checkError(t, err)
+		require.NoError(t, err)
 	}
 	handler := gateway.NewHandler(original, gatewaytest.Tokens{"token": {Name: "test", Rights: access.GetFullRights()}}, &gatewaytest.Log{}, 1000)
 	var requestCount atomic.Int64
@@ -220,7 +214,7 @@ func TestVaultSourcePagesRetriesAndResumes(t *testing.T) {
 	}))
 	defer server.Close()
 	source, err := OpenVaultSource(t.Context(), VaultOptions{Limits: testLimits, Address: server.URL, Token: "token", Location: "secret"})
-	checkError(t, err)
+	require.NoError(t, err)
 	imported := new(clienttest.MemoryStore)
 	importer := Importer{Limits: testLimits, Store: imported}
 	for _, step := range []struct {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -32,7 +34,7 @@ func openMemoryWriter(b *testing.B) *Writer {
 func runLoop(b *testing.B, w *Writer, operation func()) {
 	for index := 1; b.Loop(); index++ {
 		if operation(); index%4096 == 0 {
-			checkError(b, w.Sync(b.Context()))
+			require.NoError(b, w.Sync(b.Context()))
 		}
 	}
 }
@@ -55,19 +57,19 @@ func BenchmarkSentShare(b *testing.B) {
 // BenchmarkReceipt includes the copy in the store and its deletion.
 func BenchmarkReceipt(b *testing.B) {
 	items, err := store.Open(store.Options{Directory: b.TempDir()})
-	checkError(b, err)
+	require.NoError(b, err)
 	defer items.Close()
 	w, item := openMemoryWriter(b), &register.Item{Data: make([]byte, 1088)}
 	receipts, err := OpenReceipts(w, items)
-	checkError(b, err)
+	require.NoError(b, err)
 	for index := uint64(1); b.Loop(); index++ {
 		binary.BigEndian.PutUint64(item.WriteID[:], index)
 		material := DescribeItem(PurposeStore, testClient, item)
-		if checkError(b, receipts.AddReceipt(&material)); index%1000 == 0 {
+		if require.NoError(b, receipts.AddReceipt(&material)); index%1000 == 0 {
 			b.StopTimer()
-			checkError(b, items.Sync(b.Context()))
+			require.NoError(b, items.Sync(b.Context()))
 			b.StartTimer()
-			checkError(b, w.Sync(b.Context()))
+			require.NoError(b, w.Sync(b.Context()))
 		}
 	}
 }
@@ -92,7 +94,7 @@ func BenchmarkSyncedWrite(b *testing.B) {
 	w, item := openWriter(b, newOptions(b)), &register.Item{Data: make([]byte, 1088)}
 	for b.Loop() {
 		appendWrite(b, w, item)
-		checkError(b, w.Sync(b.Context()))
+		require.NoError(b, w.Sync(b.Context()))
 	}
 }
 
@@ -103,15 +105,15 @@ func BenchmarkReadRecord(b *testing.B) {
 	for index := range 50_000 {
 		appendRecords(b, w, []Record{listSampleRecords()[0], listSampleRecords()[1], {Kind: KindMaterial, Material: *newItem(index)}})
 	}
-	checkError(b, w.Close())
+	require.NoError(b, w.Close())
 	content, err := os.ReadFile(listSegments(b, options.Directory)[0].File)
-	checkError(b, err)
+	require.NoError(b, err)
 	var record Record
 	var reader *Reader
 	for b.Loop() {
 		if reader == nil || reader.ReadRecord(&record) != nil {
 			reader, err = NewReader(bytes.NewReader(content))
-			checkError(b, err)
+			require.NoError(b, err)
 		}
 	}
 }

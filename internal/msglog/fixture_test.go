@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -22,24 +24,17 @@ var (
 	testEpoch  = placement.Epoch{Number: 1_800_000_000_000, Nonce: 1<<63 + 5}
 )
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newOptions(t testing.TB) Options {
 	authority, err := identity.NewAuthority()
-	checkError(t, err)
+	require.NoError(t, err)
 	credentials, err := authority.Issue(testNode)
-	checkError(t, err)
+	require.NoError(t, err)
 	return Options{Directory: t.TempDir(), Credentials: credentials, CheckpointInterval: time.Hour}
 }
 
 func openWriter(t testing.TB, options Options) *Writer {
 	w, err := Open(options)
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = w.Close() })
 	return w
 }
@@ -90,9 +85,9 @@ func appendRecords(t testing.TB, w *Writer, records []Record) {
 			}
 			w.AppendMessage(reference, &record.Message)
 		case KindMaterial:
-			checkError(t, w.AppendMaterial(&record.Material))
+			require.NoError(t, w.AppendMaterial(&record.Material))
 		case KindRepairCommit:
-			checkError(t, w.AppendRepairCommitIf(&record.RepairCommit, func() bool { return true }))
+			require.NoError(t, w.AppendRepairCommitIf(&record.RepairCommit, func() bool { return true }))
 		case KindLodgedCheckpoint:
 			w.AppendLodgedCheckpoint(record.Lodger, &record.Checkpoint)
 		default:
@@ -107,17 +102,17 @@ func createSampleSegment(t testing.TB) []byte {
 	w := openWriter(t, options)
 	for range 2 {
 		appendRecords(t, w, listSampleRecords())
-		checkError(t, w.Sync(t.Context()))
+		require.NoError(t, w.Sync(t.Context()))
 	}
-	checkError(t, w.Close())
+	require.NoError(t, w.Close())
 	content, err := os.ReadFile(listSegments(t, options.Directory)[0].File)
-	checkError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
 func listSegments(t testing.TB, directories ...string) []Segment {
 	segments, err := ListSegments(directories...)
-	checkError(t, err)
+	require.NoError(t, err)
 	return segments
 }
 
@@ -150,9 +145,9 @@ func readSegments(t testing.TB, directories ...string) (segments []parsedSegment
 	t.Helper()
 	for index, segment := range listSegments(t, directories...) {
 		content, err := os.ReadFile(segment.File)
-		checkError(t, err)
+		require.NoError(t, err)
 		parsed, err := parseSegment(content)
-		checkError(t, err)
+		require.NoError(t, err)
 		if segment.Index > 0 && (parsed.Start != segments[index-1].End || segments[index-1].Seal != SealRotated) {
 			t.Fatalf("segment %d starts at %v, but the previous one ends with %+v", segment.Index, parsed.Start, segments[index-1].Summary)
 		}

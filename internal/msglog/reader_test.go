@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // listFrameEnds returns the offset after the header and after each block.
@@ -22,7 +24,7 @@ func listFrameEnds(content []byte) (ends []int) {
 
 func TestRecordsRoundTrip(t *testing.T) {
 	parsed, err := parseSegment(createSampleSegment(t))
-	checkError(t, err)
+	require.NoError(t, err)
 	if expected := slices.Repeat(listSampleRecords(), 2); !reflect.DeepEqual(parsed.records, expected) {
 		t.Errorf("records are\n%+v\nexpected\n%+v", parsed.records, expected)
 	}
@@ -34,9 +36,9 @@ func TestRecordsRoundTrip(t *testing.T) {
 // The vector fixes format 1. A change that breaks it needs a new magic.
 func TestFormatVector(t *testing.T) {
 	content, err := os.ReadFile(filepath.Join("testdata", "format1.bin"))
-	checkError(t, err)
+	require.NoError(t, err)
 	parsed, err := parseSegment(content)
-	checkError(t, err)
+	require.NoError(t, err)
 	if !reflect.DeepEqual(parsed.records, slices.Repeat(listSampleRecords(), 2)) || parsed.Seal != SealClosed {
 		t.Errorf("vector has seal %d and records %+v, expected the closed sample", parsed.Seal, parsed.records)
 	}
@@ -118,7 +120,7 @@ func TestRehashedEditFailsTheSignature(t *testing.T) {
 
 func TestRenamedSegmentIsCorrupt(t *testing.T) {
 	directory := t.TempDir()
-	checkError(t, os.WriteFile(filepath.Join(directory, formatSegmentName(ChainID{1}, 0)), createSampleSegment(t), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, formatSegmentName(ChainID{1}, 0)), createSampleSegment(t), 0o600))
 	if _, err := OpenReader(listSegments(t, directory)[0]); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("error is %v, expected ErrCorrupt", err)
 	}

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -35,7 +37,7 @@ func checkItems(t *testing.T, records []Record, expectedCount int) {
 func appendItems(t *testing.T, w *Writer, count int) {
 	t.Helper()
 	for index := range count {
-		checkError(t, errors.Join(w.AppendMaterial(newItem(index)), w.Sync(t.Context())))
+		require.NoError(t, errors.Join(w.AppendMaterial(newItem(index)), w.Sync(t.Context())))
 	}
 }
 
@@ -45,7 +47,7 @@ func TestRotatedSegmentsAreSelfContained(t *testing.T) {
 	options.SegmentSize, options.OnCheckpoint = 1500, func(checkpoint *Checkpoint) { checkpoints = append(checkpoints, checkpoint) }
 	w := openWriter(t, options)
 	appendItems(t, w, 30)
-	checkError(t, w.Close())
+	require.NoError(t, w.Close())
 	segments, records := readSegments(t, options.Directory)
 	checkItems(t, records, 30)
 	if len(segments) < 3 || len(checkpoints) != len(segments) {
@@ -57,7 +59,7 @@ func TestRotatedSegmentsAreSelfContained(t *testing.T) {
 		}
 	}
 	info, err := os.Stat(listSegments(t, options.Directory)[0].File)
-	if checkError(t, err); info.Mode().Perm() != 0o600 {
+	if require.NoError(t, err); info.Mode().Perm() != 0o600 {
 		t.Errorf("segment has mode %v, expected 0600", info.Mode())
 	}
 }
@@ -80,7 +82,7 @@ func TestConcurrentSyncsShareOneFsync(t *testing.T) {
 	w := openWriter(t, options)
 	results := make(chan error, 100)
 	for index := range cap(results) {
-		checkError(t, w.AppendMaterial(newItem(index)))
+		require.NoError(t, w.AppendMaterial(newItem(index)))
 		if w.OnDurable(func(err error) { results <- err }); index == 0 {
 			<-entered
 		}
@@ -90,7 +92,7 @@ func TestConcurrentSyncsShareOneFsync(t *testing.T) {
 	}
 	close(resumed)
 	for range cap(results) {
-		checkError(t, <-results)
+		require.NoError(t, <-results)
 	}
 	if count := disk.syncCount.Load(); count != 2 {
 		t.Errorf("sync count is %d, expected 2", count)
@@ -120,12 +122,12 @@ func TestConcurrentProcessesShareADirectory(t *testing.T) {
 
 // crashWriter closes w and tears the seal of its last segment.
 func crashWriter(t *testing.T, w *Writer, directory string) {
-	checkError(t, w.Close())
+	require.NoError(t, w.Close())
 	segments := listSegments(t, directory)
 	file := segments[len(segments)-1].File
 	info, err := os.Stat(file)
-	checkError(t, err)
-	checkError(t, os.Truncate(file, info.Size()-1))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(file, info.Size()-1))
 }
 
 func TestLifeNamesItsPredecessor(t *testing.T) {
@@ -134,15 +136,15 @@ func TestLifeNamesItsPredecessor(t *testing.T) {
 	first := openWriter(t, options)
 	appendItems(t, first, 3)
 	crashWriter(t, first, options.Directory)
-	checkError(t, openWriter(t, options).Close())
+	require.NoError(t, openWriter(t, options).Close())
 	segments, _ := readSegments(t, options.Directory)
 	if predecessor := segments[1].Predecessor; segments[0].Predecessor != nil || !segments[0].IsTorn || predecessor == nil || *predecessor != segments[0].End {
 		t.Errorf("second life names %v, expected the end of the torn first life, %+v", predecessor, segments[0].Summary)
 	}
 
 	// Damage to the old log costs the link, and not the start.
-	checkError(t, os.WriteFile(listSegments(t, options.Directory)[1].File, []byte("damaged"), 0o600))
-	checkError(t, openWriter(t, options).Close())
+	require.NoError(t, os.WriteFile(listSegments(t, options.Directory)[1].File, []byte("damaged"), 0o600))
+	require.NoError(t, openWriter(t, options).Close())
 }
 
 func TestDiskFaultRefusesMaterialAndLosesNoRecord(t *testing.T) {
@@ -171,10 +173,10 @@ func TestDiskFaultRefusesMaterialAndLosesNoRecord(t *testing.T) {
 				if err := <-result; !errors.Is(err, ErrUnavailable) {
 					t.Fatalf("error is %v, expected ErrUnavailable", err)
 				}
-				checkError(t, w.AppendMaterial(&Material{Purpose: PurposeRead, Peer: testClient}))
+				require.NoError(t, w.AppendMaterial(&Material{Purpose: PurposeRead, Peer: testClient}))
 				setFault(disk, false)
 				waitUntil(t, "the log is available", func() bool { return w.CheckAvailability() == nil })
-				checkError(t, errors.Join(w.AppendMaterial(newItem(3)), w.Close()))
+				require.NoError(t, errors.Join(w.AppendMaterial(newItem(3)), w.Close()))
 				_, records := readSegments(t, options.Directory)
 				if len(records) != 5 {
 					t.Errorf("log has %d records, expected 4 items and 1 share", len(records))
@@ -198,9 +200,9 @@ func TestBacklogIsBoundedAndOmissionsAreCounted(t *testing.T) {
 		w.AppendMessage(0, &Message{})
 	}
 	disk.isFull.Store(false)
-	checkError(t, w.Close())
+	require.NoError(t, w.Close())
 	reader, err := OpenReader(listSegments(t, options.Directory)[0])
-	checkError(t, err)
+	require.NoError(t, err)
 	defer reader.Close()
 	var record Record
 	var loggedCount, omittedCount uint64
@@ -223,7 +225,7 @@ func TestRecordOfSupersededEpochIsRefused(t *testing.T) {
 	if w.AppendMaterialIf(newItem(0), isCurrent) == nil || w.AppendRepairCommitIf(new(RepairCommit), isCurrent) == nil {
 		t.Error("an append succeeded although its condition is false")
 	}
-	checkError(t, w.Close())
+	require.NoError(t, w.Close())
 	if _, records := readSegments(t, options.Directory); len(records) > 0 {
 		t.Errorf("records are %+v, expected none", records)
 	}
@@ -231,7 +233,7 @@ func TestRecordOfSupersededEpochIsRefused(t *testing.T) {
 
 func openStore(t testing.TB, disk *storetest.FS) *store.Store {
 	opened, err := store.Open(store.Options{Directory: "data", FS: disk})
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -241,8 +243,8 @@ func TestReceiptSurvivesInTheStore(t *testing.T) {
 	options.createFile = logDisk.createFile
 	items, w := openStore(t, storeDisk), openWriter(t, options)
 	receipts, err := OpenReceipts(w, items)
-	checkError(t, err)
-	checkError(t, errors.Join(receipts.AddReceipt(newItem(0)), items.Sync(t.Context())))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(receipts.AddReceipt(newItem(0)), items.Sync(t.Context())))
 	if count := logDisk.syncCount.Load(); count != 0 {
 		t.Errorf("a receipt caused %d syncs of the log, expected 0", count)
 	}
@@ -250,7 +252,7 @@ func TestReceiptSurvivesInTheStore(t *testing.T) {
 	nextOptions, nextItems := newOptions(t), openStore(t, storeDisk.CopyDurableState())
 	next := openWriter(t, nextOptions)
 	_, err = OpenReceipts(next, nextItems)
-	checkError(t, errors.Join(err, next.Close(), w.Close()))
+	require.NoError(t, errors.Join(err, next.Close(), w.Close()))
 	expected := newItem(0)
 	expected.IsRecovered = true
 	if _, records := readSegments(t, nextOptions.Directory); len(records) != 1 || !reflect.DeepEqual(&records[0].Material, expected) {
@@ -265,7 +267,7 @@ func TestReceiptIsRefusedByAFullDisk(t *testing.T) {
 	storeDisk := storetest.NewFS()
 	items := openStore(t, storeDisk)
 	receipts, err := OpenReceipts(openWriter(t, newOptions(t)), items)
-	checkError(t, err)
+	require.NoError(t, err)
 	storeDisk.SetFull(true)
 	index := 0
 	waitUntil(t, "a receipt is refused", func() bool {
@@ -289,14 +291,14 @@ func TestArchiveMovesFinishedSegments(t *testing.T) {
 	}
 	damaged := listSegments(t, options.Directory)[1].File
 	content, err := os.ReadFile(damaged)
-	checkError(t, errors.Join(err, os.WriteFile(damaged, append(slices.Clone(content), 1), 0o600)))
+	require.NoError(t, errors.Join(err, os.WriteFile(damaged, append(slices.Clone(content), 1), 0o600)))
 	movedCount, _, err := ArchiveSegments(options.Directory, archive)
 	if !errors.Is(err, ErrCorrupt) || movedCount != len(expectedSegments)-2 {
 		t.Errorf("%d of %d segments moved with error %v, expected all but the open and the damaged one", movedCount, len(expectedSegments), err)
 	}
-	checkError(t, os.WriteFile(damaged, content, 0o600))
+	require.NoError(t, os.WriteFile(damaged, content, 0o600))
 	_, _, err = ArchiveSegments(options.Directory, archive)
-	checkError(t, err)
+	require.NoError(t, err)
 	if _, records := readSegments(t, archive, options.Directory); !reflect.DeepEqual(records, expectedRecords) || len(listSegments(t, options.Directory)) != 1 {
 		t.Errorf("archive and source have %d records, expected %d with one segment in the source", len(records), len(expectedRecords))
 	}
@@ -313,7 +315,7 @@ func TestRotationWarnsOnlyAboutNearlyFullDisk(t *testing.T) {
 		}
 		w := openWriter(t, options)
 		appendItems(t, w, 30)
-		checkError(t, w.Close())
+		require.NoError(t, w.Close())
 		if strings.Contains(output.String(), "nearly full") != isWarningExpected {
 			t.Errorf("with %d%% available, the output is %q; expected a warning: %t", availableBlockCount, output.String(), isWarningExpected)
 		}

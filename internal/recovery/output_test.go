@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/recovery/recoverytest"
 	"sharevault/internal/register"
 )
@@ -22,8 +24,8 @@ import (
 func readTree(t *testing.T, directory string) map[string][]byte {
 	t.Helper()
 	files := map[string][]byte{}
-	checkError(t, filepath.Walk(directory, func(file string, info fs.FileInfo, err error) error {
-		checkError(t, err)
+	require.NoError(t, filepath.Walk(directory, func(file string, info fs.FileInfo, err error) error {
+		require.NoError(t, err)
 		if file != directory && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v, expected no access for others", file, info.Mode())
 		}
@@ -60,7 +62,7 @@ func TestExportAll(t *testing.T) {
 	statuses, expectedFiles := map[string]string{}, map[string][]byte{}
 	for line := range bytes.Lines(manifest.Bytes()) {
 		var entry ManifestEntry
-		checkError(t, json.Unmarshal(line, &entry))
+		require.NoError(t, json.Unmarshal(line, &entry))
 		if statuses[entry.Path] += entry.Status; entry.File != "" {
 			expectedFiles[filepath.Join(outputDirectory, entry.File)] = []byte("secret of " + entry.Path)
 		}
@@ -73,7 +75,7 @@ func TestExportAll(t *testing.T) {
 	}
 
 	link := filepath.Join(t.TempDir(), "link")
-	checkError(t, os.Symlink(disks.usable[0].Directory, link))
+	require.NoError(t, os.Symlink(disks.usable[0].Directory, link))
 	for _, rejected := range []string{outputDirectory, filepath.Join(disks.usable[0].Directory, "output"), filepath.Join(link, "output")} {
 		if _, err := disks.ExportAll(t.Context(), rejected, io.Discard); err == nil {
 			t.Errorf("ExportAll accepted output directory %s", rejected)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/recovery/recoverytest"
 	"sharevault/internal/register"
@@ -21,19 +23,12 @@ const testPath = "accounts/1"
 
 var oldSecret, newSecret = []byte("old secret"), []byte("new secret")
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openNodes(t *testing.T, cluster *recoverytest.Cluster, nodes []placement.NodeID, clusterMap *placement.Map) *DiskSet {
 	t.Helper()
 	keys, err := LoadKeys([]string{cluster.KeyDirectory})
-	checkError(t, err)
+	require.NoError(t, err)
 	disks := OpenDisks(cluster.ListDirectories(nodes...), keys, clusterMap)
-	t.Cleanup(func() { checkError(t, disks.Close()) })
+	t.Cleanup(func() { require.NoError(t, disks.Close()) })
 	return disks
 }
 
@@ -134,9 +129,9 @@ func TestUnusableDirectoriesAreReported(t *testing.T) {
 	}
 	cluster.Stop()
 	keys, err := LoadKeys([]string{cluster.GetKeyFile(holders[0])})
-	checkError(t, err)
+	require.NoError(t, err)
 	disks := OpenDisks(append(cluster.ListDirectories(holders[:2]...), t.TempDir(), filepath.Join(t.TempDir(), "absent")), keys, nil)
-	defer func() { checkError(t, disks.Close()) }()
+	defer func() { require.NoError(t, disks.Close()) }()
 	if disk := disks.Disks[0]; disk.Err != nil || disk.KeyFile != keys[0].File || *disk.Owner != holders[0] {
 		t.Errorf("first disk is %+v, expected node %v with key %s", disk, holders[0], keys[0].File)
 	}
@@ -155,7 +150,7 @@ func TestDamagedDisksCostSharesOnly(t *testing.T) {
 			for offset := index * 40; offset < len(content); offset += 300 {
 				content[offset] ^= 1
 			}
-			checkError(t, os.WriteFile(file, content, 0o600))
+			require.NoError(t, os.WriteFile(file, content, 0o600))
 		}
 	}
 	if result := openNodes(t, cluster, holders, cluster.Map).RecoverSecret(t.Context(), testPath, sharing.WriteID{}); !bytes.Equal(result.Secret, newSecret) {

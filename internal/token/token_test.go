@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/clienttest"
@@ -45,18 +47,11 @@ func (s *faultyStore) CheckAndSet(ctx context.Context, path string, value []byte
 	return metadata, err
 }
 
-func requireErrorIs(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
-	}
-}
-
 var testOperator = identity.Peer{Role: identity.RoleOperator, Name: "operator"}
 
 func issueCredentials(t testing.TB, authority *identity.Authority, peer identity.Peer) *identity.Credentials {
 	credentials, err := authority.Issue(peer)
-	requireErrorIs(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return credentials
 }
 
@@ -69,7 +64,7 @@ type fixture struct {
 
 func newFixture(t testing.TB) fixture {
 	authority, err := identity.NewAuthority()
-	requireErrorIs(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	store := &faultyStore{MemoryStore: &clienttest.MemoryStore{}}
 	return fixture{store, Registry{Store: store, Credentials: issueCredentials(t, authority, testOperator)}, authority}
 }
@@ -77,7 +72,7 @@ func newFixture(t testing.TB) fixture {
 func createToken(t testing.TB, store fixture, lifetime time.Duration) (string, Record) {
 	t.Helper()
 	text, record, err := store.CreateToken(t.Context(), "test", access.GetFullRights(), lifetime)
-	requireErrorIs(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return text, record
 }
 
@@ -85,7 +80,7 @@ func createToken(t testing.TB, store fixture, lifetime time.Duration) (string, R
 func revokeToken(t *testing.T, store fixture, record Record) {
 	t.Helper()
 	_, err := Registry{Store: store.MemoryStore, Credentials: store.Credentials}.RevokeToken(t.Context(), record.Accessor)
-	requireErrorIs(t, err, nil)
+	require.ErrorIs(t, err, nil)
 }
 
 func startVerifier(t testing.TB, store fixture) *Verifier {
@@ -99,7 +94,7 @@ func startVerifier(t testing.TB, store fixture) *Verifier {
 func requireVerdict(t testing.TB, verifier *Verifier, text string, expected error) {
 	t.Helper()
 	_, err := verifier.VerifyToken(t.Context(), text)
-	requireErrorIs(t, err, expected)
+	require.ErrorIs(t, err, expected)
 }
 
 func TestTokenWorksFromCreationUntilRevocation(t *testing.T) {
@@ -129,7 +124,7 @@ func TestTokenWorksFromCreationUntilRevocation(t *testing.T) {
 		requireVerdict(t, verifier, text, ErrUnknown)
 		requireVerdict(t, verifier, otherText, nil)
 		_, err := store.RevokeToken(t.Context(), record.Accessor)
-		requireErrorIs(t, err, ErrNoAccessor)
+		require.ErrorIs(t, err, ErrNoAccessor)
 	})
 }
 
@@ -203,7 +198,7 @@ func TestTableWithoutAnOperatorsSignatureIsRejected(t *testing.T) {
 		verifier := startVerifier(t, store)
 		for _, testCase := range testCases {
 			_, err := store.Put(t.Context(), TablePath, encodeTable(testCase.signer.GetSnapshot(), forged, testCase.signedVersion))
-			requireErrorIs(t, err, nil)
+			require.ErrorIs(t, err, nil)
 			time.Sleep(DefaultMaxAge)
 			if _, err := verifier.VerifyToken(t.Context(), text); !errors.Is(err, testCase.expected) {
 				t.Errorf("%s: error is %v, expected %v", testCase.name, err, testCase.expected)
@@ -284,7 +279,7 @@ func TestFullTableRefusesCreationUntilTokensExpire(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		_, _, err = store.CreateToken(t.Context(), "large", rights, time.Hour)
-		requireErrorIs(t, err, nil)
+		require.ErrorIs(t, err, nil)
 	})
 }
 

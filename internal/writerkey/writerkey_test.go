@@ -12,19 +12,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/sharing"
 )
 
 const testPath = "accounts/42"
 
 var testWriteID = sharing.WriteID{1}
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func verifyEncoded(ring *Ring, encoded []byte) error {
 	envelope, err := ParseEnvelope(encoded)
@@ -37,10 +32,10 @@ func verifyEncoded(ring *Ring, encoded []byte) error {
 func TestEnvelopeMatchesVector(t *testing.T) {
 	var vectors struct{ Envelope map[string]string }
 	content, err := os.ReadFile("../sharing/testdata/vectors.json")
-	checkError(t, errors.Join(err, json.Unmarshal(content, &vectors)))
+	require.NoError(t, errors.Join(err, json.Unmarshal(content, &vectors)))
 	decodeField := func(name string) []byte {
 		decoded, err := hex.DecodeString(vectors.Envelope[name])
-		checkError(t, err)
+		require.NoError(t, err)
 		return decoded
 	}
 	only := newKey([keySize]byte(decodeField("key")))
@@ -64,16 +59,16 @@ func TestVerifyDetectsEveryBitFlipAndTruncation(t *testing.T) {
 			t.Errorf("a prefix of %d bytes is accepted", bit/8)
 		}
 	}
-	checkError(t, verifyEncoded(ring, encoded))
+	require.NoError(t, verifyEncoded(ring, encoded))
 }
 
 func TestRotationSteps(t *testing.T) {
 	initial := NewRing()
 	extended, addedID := initial.AddKey()
 	activated, err := extended.ActivateKey(addedID)
-	checkError(t, err)
+	require.NoError(t, err)
 	final, err := activated.RemoveKey(initial.GetActiveID())
-	checkError(t, err)
+	require.NoError(t, err)
 	steps := []*Ring{initial, extended, activated, final}
 	for writerStep, writer := range steps {
 		for readerStep, reader := range steps {
@@ -93,14 +88,14 @@ func TestRotationSteps(t *testing.T) {
 
 func TestRingFileKeepsItsRingWhileTheFileIsDamaged(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "ring")
-	checkError(t, CreateRing(file))
+	require.NoError(t, CreateRing(file))
 	if err := CreateRing(file); !errors.Is(err, os.ErrExist) {
 		t.Fatalf("CreateRing returned %v, expected ErrExist", err)
 	}
 	opened, err := OpenRingFile(file)
-	checkError(t, err)
+	require.NoError(t, err)
 	extended, addedID := opened.GetRing().AddKey()
-	checkError(t, errors.Join(extended.Save(file), opened.ReloadRing()))
+	require.NoError(t, errors.Join(extended.Save(file), opened.ReloadRing()))
 	valid := string(extended.encodeKeys())
 	for name, content := range map[string]string{
 		"empty":           "",
@@ -110,7 +105,7 @@ func TestRingFileKeepsItsRingWhileTheFileIsDamaged(t *testing.T) {
 		"two active keys": valid + string(NewRing().encodeKeys()),
 		"other version":   strings.ReplaceAll(valid, "KEY V1", "KEY V2"),
 	} {
-		checkError(t, os.WriteFile(file, []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(file, []byte(content), 0o600))
 		if opened.ReloadRing() == nil || !slices.Equal(opened.GetRing().ListIDs(), extended.ListIDs()) {
 			t.Errorf("%s: the file is adopted, expected an error and the previous ring", name)
 		}
@@ -129,7 +124,7 @@ func FuzzParsers(f *testing.F) {
 			t.Error("an envelope of another ring is accepted")
 		}
 		if decoded, err := decodeRing(data); err == nil {
-			checkError(t, verifyEncoded(decoded, decoded.SealValue(testPath, testWriteID, data)))
+			require.NoError(t, verifyEncoded(decoded, decoded.SealValue(testPath, testWriteID, data)))
 		}
 	})
 }
