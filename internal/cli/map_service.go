@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +43,8 @@ func newMapServiceCommand() *cobra.Command {
 }
 
 func runMapServer(ctx context.Context, settings *config.MapServer, logger *slog.Logger) error {
+	// Raft creates its snapshots with the modes 0755 and 0666.
+	syscall.Umask(0o077)
 	credentials, err := settings.TLS.LoadCredentials()
 	if err != nil {
 		return err
