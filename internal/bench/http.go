@@ -83,8 +83,22 @@ func (s *HTTPStore) Get(ctx context.Context, path string) (secret client.Secret,
 }
 
 // Put writes value as bytes.
-func (s *HTTPStore) Put(ctx context.Context, path string, value []byte) (metadata client.Metadata, err error) {
-	body := append(base64.StdEncoding.AppendEncode([]byte(`{"data":{"value_base64":"`), value), `"}}`...)
+func (s *HTTPStore) Put(ctx context.Context, path string, value []byte) (client.Metadata, error) {
+	return s.writeValue(ctx, path, value, "")
+}
+
+// CheckAndSet is [HTTPStore.Put] if the current version is expectedVersion.
+func (s *HTTPStore) CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
+	return s.writeValue(ctx, path, value, fmt.Sprintf(`,"options":{"cas":%d}`, expectedVersion))
+}
+
+// Delete deletes the latest version.
+func (s *HTTPStore) Delete(ctx context.Context, path string) error {
+	return s.sendRequest(ctx, http.MethodDelete, path, nil, nil)
+}
+
+func (s *HTTPStore) writeValue(ctx context.Context, path string, value []byte, optionsMember string) (metadata client.Metadata, err error) {
+	body := append(base64.StdEncoding.AppendEncode([]byte(`{"data":{"value_base64":"`), value), `"}`+optionsMember+`}`...)
 	err = s.sendRequest(ctx, http.MethodPost, path, body, func(data gjson.Result) error {
 		metadata.Version = data.Get("version").Uint()
 		return nil
@@ -109,6 +123,8 @@ func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body [
 		return err
 	}
 	switch {
+	case method == http.MethodDelete && response.StatusCode/100 == 2:
+		return nil
 	case response.StatusCode == http.StatusOK:
 		return parseData(gjson.GetBytes(content.Bytes(), "data"))
 	case response.StatusCode == http.StatusNotFound:
