@@ -187,6 +187,8 @@ func (s *outboundSession) requestFinalFlush() (isComplete bool) {
 	switch {
 	case s.closeErr != nil || !s.link.isReachable():
 		return true
+	case s.conn == nil && !s.liveness.hasUnconfirmedSend:
+		return true // Only calls wait for the dial, and Close fails them.
 	case s.getQueuedSizeLocked() > 0:
 		s.requestFlushLocked()
 		return false

@@ -178,7 +178,7 @@ func (p *Pool) ListTraffic() []Traffic {
 
 // Close transmits queued messages to reachable nodes for at most 1 s, then
 // fails the outstanding calls with [ErrClosed] and waits for their callbacks.
-// A callback must not call it.
+// It waits for a dial only to transmit a notification. A callback must not call it.
 func (p *Pool) Close() {
 	for deadline := readClock() + closeTimeout; !p.requestFinalFlush() && readClock() < deadline; {
 		time.Sleep(closePollInterval)
