@@ -160,3 +160,19 @@ func TestMinorityAcceptDoesNotReappear(t *testing.T) {
 		c.expectSecret(t, "the last read", "fourth")
 	}
 }
+
+func TestReadWithoutEstimatesNeedsOnlyTheFastestGroups(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.writeSecret(t, makePut(1, 1), "value")
+	for first := range placement.GroupID(placement.StripeCount) {
+		for second := range first {
+			cluster.isLost = func(node placement.NodeID, _ protocol.Request) bool {
+				return node.Group != first && node.Group != second
+			}
+			startedAt, reader := cluster.now, NewReader(cluster, cluster.clusterMap, scenarioPath, false)
+			if cluster.runOperation(reader); string(reader.GetResult().Secret) != "value" || cluster.now != startedAt {
+				t.Errorf("read from groups %d and %d returned %+v after %v, expected the secret before any timer", first, second, reader.GetResult(), cluster.now-startedAt)
+			}
+		}
+	}
+}

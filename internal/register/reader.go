@@ -84,6 +84,7 @@ func (r *Reader) Abort() {
 // Start implements [Operation].
 func (r *Reader) Start() {
 	r.sources.askShareHolders(nil, nil)
+	r.sources.askUnmeasuredGroups()
 	if r.expectsContendedKey {
 		r.askWriteQuorum()
 	}

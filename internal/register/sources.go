@@ -34,6 +34,7 @@ type sourceGroup struct {
 	group              placement.GroupID
 	positions          placement.Positions
 	roundTrip          time.Duration
+	isMeasured         bool
 	// failed members are not asked again until the next poll of all nodes.
 	available, pending, failed placement.MemberSet
 	// abstained members are likewise not asked for a vote.
@@ -65,6 +66,7 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 			source.roundTrip = state.RoundTripTime
 		}
 	}
+	source.isMeasured = source.roundTrip > 0
 	source.roundTrip = cmp.Or(source.roundTrip, unknownRoundTripTime)
 }
 
@@ -147,6 +149,16 @@ func (s *shareSources) askShareHolders(target *Value, received []Share) {
 	for _, source := range s.listGroups(target) {
 		if missingCount > 0 {
 			missingCount -= s.askStripe(source, request, receivedSlots[source.heldStripe], missingCount)
+		}
+	}
+}
+
+// askUnmeasuredGroups asks the share holders of each primary group without a round
+// trip estimate, because it may be among the nearest. See journal/interfaces.md.
+func (s *shareSources) askUnmeasuredGroups() {
+	for stripe := range s.primaries {
+		if source := &s.primaries[stripe]; !source.isMeasured && source.pending == 0 {
+			s.askStripe(source, s.newRequest(nil), 0, placement.SharesPerStripe)
 		}
 	}
 }
