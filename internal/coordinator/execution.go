@@ -181,6 +181,13 @@ func (e *execution) NewBallot(floor register.Timestamp) register.Ballot {
 
 func (e *execution) Send(node placement.NodeID, call register.Call) {
 	e.outbox = appendMessage(e.outbox, node, call)
+	// The commit notice goes to the whole group. Dialing now overlaps the handshakes of
+	// a new client with the sync of its message log and with the write itself.
+	if pool := e.coordinator.pool; !e.isRead && pool.GetPeerState(node).RoundTripTime == 0 {
+		for member := range placement.AllMembers.All() {
+			pool.Connect(placement.NodeID{Group: node.Group, Member: member})
+		}
+	}
 }
 
 func (e *execution) Notify(node placement.NodeID, notice protocol.Request) {
