@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/client"
+	"sharevault/internal/heap"
 )
 
 const exitCodeHelp = "\n\nExit codes: 0 success, 1 invalid input or other failure, 2 not found, 3 check-and-set\n" +
@@ -33,6 +34,7 @@ func (f *operationFlags) runOperation(ctx context.Context, operation func(contex
 	if f.timeout <= 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
 	}
+	heap.DelayFirstCollection()
 	vault, err := client.Open(f.getClientConfigFile())
 	if err != nil {
 		return err

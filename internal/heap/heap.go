@@ -1,4 +1,4 @@
-// Package heap tunes the garbage collector of a long-running server.
+// Package heap tunes the garbage collector.
 package heap
 
 import (
@@ -28,5 +28,16 @@ func SetGrowth(percent, minBytes int) {
 		// The allocator zeroes all of ballast if it reuses one of its pages. A failure only costs memory.
 		_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
 		debug.SetGCPercent(percent)
+	}
+}
+
+// commandGrowthPercent raises the heap size of the first collection from 4 to 16 MiB.
+const commandGrowthPercent = 400
+
+// DelayFirstCollection lets a command that makes one operation exit before any
+// collection, unless GOGC is set.
+func DelayFirstCollection() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(commandGrowthPercent)
 	}
 }
