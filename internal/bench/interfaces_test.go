@@ -46,7 +46,8 @@ func BenchmarkInterfaces(b *testing.B) {
 	if delays := cluster.GetTopology(); delays != nil {
 		clusterMap, err := config.LoadMap(settings.MapFile)
 		requireNoError(b, err)
-		floor = NewFloor(clusterMap, delays.RoundTripMilliseconds[*clientSite])
+		floor, err = NewSiteFloor(clusterMap, delays, clusterMap.Sites[*clientSite].Name)
+		requireNoError(b, err)
 	}
 	b.Run("library", func(b *testing.B) {
 		vault, err := client.OpenConfig(settings)
@@ -87,8 +88,8 @@ func measureSizes(b *testing.B, store interfaceStore, floor *Floor) {
 				path := "interfaces/" + rand.Text()
 				requireNoError(b, measureOperations(b.Context(), store, path, size, samples))
 				if floor != nil {
-					samples.addSample("floor-read", floor.getLatency(path, false))
-					samples.addSample("floor-write", floor.getLatency(path, true))
+					_, isCommand := store.(commandStore)
+					samples.addFloors(floor, path, isCommand)
 				}
 			}
 			b.ReportMetric(0, "ns/op")
@@ -104,6 +105,19 @@ type latencySamples map[string][]time.Duration
 
 func (s latencySamples) addSample(name string, latency time.Duration) {
 	s[name] = append(s[name], latency)
+}
+
+// addFloors adds the floors of a read and of a put. A new process first needs one
+// round trip for TCP and one for TLS to the farthest site that it waits for.
+func (s latencySamples) addFloors(floor *Floor, path string, needsHandshakes bool) {
+	read, _ := floor.getLatency(path, false)
+	write, groups := floor.getLatency(path, true)
+	if needsHandshakes {
+		read += 2 * read
+		write += 2 * floor.roundTripTimes[floor.clusterMap.GetSite(groups[len(groups)-1])]
+	}
+	s.addSample("floor-read", read)
+	s.addSample("floor-write", write)
 }
 
 // measureOperations takes the new path through each operation, and reads it after each write.
