@@ -235,6 +235,10 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 	return result, nil
 }
 
+// IsOverloaded reports whether the cluster is so congested that operations wait
+// before they start, or soon will.
+func (c *Client) IsOverloaded() bool { return c.limiter.IsOverloaded() }
+
 func (c *Client) acquireSlot(ctx context.Context) error {
 	if err := c.limiter.AcquireSlot(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)

@@ -5,19 +5,22 @@ package admission
 import (
 	"container/list"
 	"context"
-	"fmt"
+	"errors"
 	"sync"
 	"time"
 )
 
-// MaxQueueingTime is the wait of the oldest queued operation at which new ones are refused.
-const MaxQueueingTime = 500 * time.Millisecond
+// A new operation is refused if MaxQueueLength others wait, or if the oldest has
+// waited for MaxQueueingTime. A caller with fewer workers than MaxQueueLength is
+// thus only slowed down, and one with an open loop needs few connections.
+const (
+	MaxQueueLength  = 384
+	MaxQueueingTime = 2 * time.Second
+)
 
 const (
 	minLimit = 64
 	maxLimit = 4096
-	// maxQueueLength bounds the memory of a burst that arrives within MaxQueueingTime.
-	maxQueueLength = 1 << 16
 	// targetCongestion is far above the queueing of a cluster below its capacity,
 	// and far below the timeouts that send items to spares.
 	targetCongestion = 30 * time.Millisecond
@@ -27,7 +30,7 @@ const (
 )
 
 // ErrOverloaded reports an operation that was refused before it started.
-var ErrOverloaded = fmt.Errorf("the cluster is overloaded, and earlier operations have waited for %s", MaxQueueingTime)
+var ErrOverloaded = errors.New("the cluster is overloaded, and too many earlier operations are waiting")
 
 // Limiter lowers its limit while the cluster is congested and raises it otherwise.
 // Operations above the limit wait in arrival order. It is safe for concurrent use.
@@ -50,6 +53,13 @@ func NewLimiter(getCongestion func() time.Duration) *Limiter {
 	return &Limiter{getCongestion: getCongestion, limit: maxLimit}
 }
 
+// IsOverloaded reports whether operations are waiting or the limit is falling.
+func (l *Limiter) IsOverloaded() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.waiters.Len() > 0 || l.getCongestion() > targetCongestion
+}
+
 type exemptionKey struct{}
 
 // WithExemption returns a context whose operations never wait. It is for rare
@@ -69,7 +79,7 @@ func (l *Limiter) AcquireSlot(ctx context.Context) error {
 		return nil
 	}
 	now := time.Now()
-	if oldest != nil && now.Sub(oldest.Value.(*waiter).queuedAt) >= MaxQueueingTime || l.waiters.Len() >= maxQueueLength {
+	if oldest != nil && now.Sub(oldest.Value.(*waiter).queuedAt) >= MaxQueueingTime || l.waiters.Len() >= MaxQueueLength {
 		l.mutex.Unlock()
 		return ErrOverloaded
 	}

@@ -22,6 +22,8 @@ const (
 	// minParallelProcessorCount is the share of the machine from which a gateway
 	// gets more than one processor.
 	minParallelProcessorCount = 3
+	// gatewayNiceness lets a gateway refuse requests while the nodes saturate the machine.
+	gatewayNiceness = -10
 	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
 	// thread. See journal/cpu-per-operation.md.
 	serverTimerSlack = 500 * time.Microsecond
@@ -99,6 +101,9 @@ func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, 
 	}
 	if processorCount = runtime.GOMAXPROCS(0) / c.settings.SiteCount; processorCount < minParallelProcessorCount {
 		processorCount = 1
+	}
+	if c.settings.UseNamespaces && os.Getenv("X_NICE") != "0" {
+		scheduling.Niceness = gatewayNiceness
 	}
 	if count, err := strconv.Atoi(os.Getenv("X_GWP")); err == nil {
 		processorCount = count

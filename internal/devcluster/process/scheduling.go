@@ -13,6 +13,8 @@ type Scheduling struct {
 	TimerSlack time.Duration
 	// IsBatch keeps a waking process from preempting another (SCHED_BATCH).
 	IsBatch bool
+	// Niceness, unless 0, replaces the nice value. Only root may lower it.
+	Niceness int
 	// IsPinned restricts the process to the allowed CPU with CPUIndex, modulo their count.
 	IsPinned bool
 	CPUIndex int
@@ -27,6 +29,9 @@ func (s Scheduling) ApplyToThread() {
 	if attributes, err := unix.SchedGetAttr(0, 0); s.IsBatch && err == nil && attributes.Policy == unix.SCHED_NORMAL {
 		attributes.Policy = unix.SCHED_BATCH
 		_ = unix.SchedSetAttr(0, attributes, 0)
+	}
+	if s.Niceness != 0 {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), s.Niceness)
 	}
 	var allowed, selected unix.CPUSet
 	if !s.IsPinned || unix.SchedGetaffinity(0, &allowed) != nil {
