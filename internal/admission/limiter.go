@@ -10,12 +10,15 @@ import (
 	"time"
 )
 
-// A new operation is refused if MaxQueueLength others wait, or if the oldest has
-// waited for MaxQueueingTime. A caller with fewer workers than MaxQueueLength is
-// thus only slowed down, and one with an open loop needs few connections.
+// A new operation is refused if the oldest waiting one has waited for
+// maxQueueingTime, or for maxLongQueueingTime while longQueueLength others wait. A
+// closed loop with few workers is thus only slowed down, and an open loop is refused
+// before it needs many connections.
 const (
-	MaxQueueLength  = 384
-	MaxQueueingTime = 2 * time.Second
+	maxQueueingTime     = 2 * time.Second
+	longQueueLength     = 256
+	maxLongQueueingTime = 200 * time.Millisecond
+	maxQueueLength      = 1 << 14
 )
 
 const (
@@ -24,9 +27,11 @@ const (
 	// targetCongestion is far above the queueing of a cluster below its capacity,
 	// and far below the timeouts that send items to spares.
 	targetCongestion = 30 * time.Millisecond
-	// The limit changes by 1/adjustmentDivisor at most once per adjustmentInterval.
+	// The limit changes at most once per adjustmentInterval. It rises more slowly than
+	// it falls, because the estimate of the congestion lags behind.
 	adjustmentInterval = 100 * time.Millisecond
-	adjustmentDivisor  = 8
+	decreaseDivisor    = 8
+	increaseDivisor    = 24
 )
 
 // ErrOverloaded reports an operation that was refused before it started.
@@ -79,7 +84,7 @@ func (l *Limiter) AcquireSlot(ctx context.Context) error {
 		return nil
 	}
 	now := time.Now()
-	if oldest != nil && now.Sub(oldest.Value.(*waiter).queuedAt) >= MaxQueueingTime || l.waiters.Len() >= MaxQueueLength {
+	if oldest != nil && l.isQueueFull(now.Sub(oldest.Value.(*waiter).queuedAt)) {
 		l.mutex.Unlock()
 		return ErrOverloaded
 	}
@@ -92,6 +97,11 @@ func (l *Limiter) AcquireSlot(ctx context.Context) error {
 	case <-ctx.Done():
 		return l.cancelWait(element)
 	}
+}
+
+func (l *Limiter) isQueueFull(longestWait time.Duration) bool {
+	length := l.waiters.Len()
+	return longestWait >= maxQueueingTime || length >= longQueueLength && longestWait >= maxLongQueueingTime || length >= maxQueueLength
 }
 
 // cancelWait returns nil if the waiter was admitted in the meantime.
@@ -116,9 +126,9 @@ func (l *Limiter) ReleaseSlot() {
 		l.adjustedAt = now
 		if l.getCongestion() > targetCongestion {
 			used := min(l.limit, l.runningCount)
-			l.limit = max(used-used/adjustmentDivisor, minLimit)
+			l.limit = max(used-used/decreaseDivisor, minLimit)
 		} else {
-			l.limit = min(l.limit+l.limit/adjustmentDivisor, maxLimit)
+			l.limit = min(l.limit+l.limit/increaseDivisor, maxLimit)
 		}
 	}
 	for l.runningCount--; l.runningCount < l.limit && l.waiters.Len() > 0; l.runningCount++ {

@@ -101,7 +101,7 @@ func TestFullLimiterHonorsDeadlinesAndExemptions(t *testing.T) {
 		}
 		var isAdmitted atomic.Bool
 		go func() { isAdmitted.Store(limiter.AcquireSlot(t.Context()) == nil) }()
-		time.Sleep(MaxQueueingTime)
+		time.Sleep(maxQueueingTime)
 		if err := limiter.AcquireSlot(WithExemption(t.Context())); err != nil {
 			t.Fatalf("exempt AcquireSlot = %v, expected nil", err)
 		}

@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"sharevault/internal/placement"
 	"sharevault/internal/workload"
 )
 
@@ -19,6 +21,8 @@ type RepairState struct {
 // Options.Duration until the repair ends or RepairTimeout passes.
 type Fault struct {
 	Description string
+	// Groups are those that lose members.
+	Groups []placement.GroupID
 	// After is the time of the injection, from the start of the measurement.
 	After          time.Duration
 	RepairTimeout  time.Duration
@@ -83,8 +87,20 @@ func (f *Fault) runFault(ctx context.Context, startedAt time.Time) (*FaultReport
 	return report, nil
 }
 
-func (r *FaultReport) addWindows(samples *recorder) {
-	injectionOffset := r.injectedAt.Sub(samples.startedAt)
-	r.Before = samples.summarizeWindow(0, injectionOffset)
-	r.DuringRepair = samples.summarizeWindow(injectionOffset, r.endedAt.Sub(samples.startedAt))
+// addFaultWindows summarizes the requests before and after r.Fault: all, and those
+// that use one of damagedGroups.
+func (r *Report) addFaultWindows(samples *recorder, damagedGroups []placement.GroupID) {
+	start, end := r.Fault.injectedAt.Sub(samples.startedAt), r.Fault.endedAt.Sub(samples.startedAt)
+	r.Fault.Before, r.Fault.DuringRepair = samples.summarizeWindow(0, start), samples.summarizeWindow(start, end)
+	usesDamagedGroup := func(result *sample) bool {
+		groups := result.groups[:]
+		if !result.isWrite {
+			groups = groups[:nearestReadGroupCount]
+		}
+		isKnown := groups[0] != groups[1]
+		return isKnown && slices.ContainsFunc(groups, func(group placement.GroupID) bool { return slices.Contains(damagedGroups, group) })
+	}
+	r.Windows = append(r.Windows,
+		NamedWindow{"damaged groups before the fault", samples.summarizeSelection(0, start, usesDamagedGroup)},
+		NamedWindow{"damaged groups during repair", samples.summarizeSelection(start, end, usesDamagedGroup)})
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -19,8 +20,13 @@ import (
 )
 
 const (
-	maxResponseSize        = 1 << 20
-	maxIdleConnectionCount = 4096
+	maxResponseSize = 1 << 20
+	// maxConnectionCount exceeds the requests that an overloaded gateway holds. Without
+	// a limit, each late response starts a TLS handshake, which starves the generator.
+	maxConnectionCount = 1024
+	// maxConnectionWait keeps a request from starting just before its deadline, at
+	// which the transport would close its connection.
+	maxConnectionWait = time.Second
 )
 
 // HTTPOptions locates a Vault KV version 2 mount.
@@ -38,6 +44,8 @@ type HTTPStore struct {
 	transport *http.Transport
 	dataURL   *url.URL
 	token     string
+	// connections holds a value for each request in flight.
+	connections chan struct{}
 }
 
 // NewHTTPStore returns a store that uses one HTTP/1.1 connection per request in flight.
@@ -58,11 +66,12 @@ func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
 	}
 	return &HTTPStore{
 		transport: &http.Transport{
-			TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnectionCount, DisableCompression: true,
+			TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount, DisableCompression: true,
 			ReadBufferSize: 8 << 10, WriteBufferSize: 8 << 10,
 		},
-		dataURL: address.JoinPath("v1", options.Mount, "data"),
-		token:   options.Token,
+		dataURL:     address.JoinPath("v1", options.Mount, "data"),
+		token:       options.Token,
+		connections: make(chan struct{}, maxConnectionCount),
 	}, nil
 }
 
@@ -108,6 +117,12 @@ func (s *HTTPStore) writeValue(ctx context.Context, path string, value []byte, o
 
 // sendRequest passes the "data" member of a successful response to parseData.
 func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body []byte, parseData func(gjson.Result) error) error {
+	select {
+	case s.connections <- struct{}{}:
+		defer func() { <-s.connections }()
+	case <-time.After(maxConnectionWait):
+		return fmt.Errorf("%w: all %d connections were busy for %s", client.ErrUnavailable, maxConnectionCount, maxConnectionWait)
+	}
 	request, err := http.NewRequestWithContext(ctx, method, s.dataURL.JoinPath(path).String(), bytes.NewReader(body))
 	if err != nil {
 		return err

@@ -65,10 +65,12 @@ func (r *Report) addRepair(samples *recorder, duration time.Duration, all []Obse
 	}
 	initial := observations[max(firstDamaged-1, 0)]
 	fault := &FaultReport{Description: "the fault", Observations: observations, injectedAt: initial.Time, baseCount: initial.RebuiltItemCount}
-	isDamaged := map[placement.GroupID]bool{}
+	var damagedGroups []placement.GroupID
 	for _, observation := range observations[firstDamaged:] {
 		for _, group := range observation.DamagedGroups {
-			isDamaged[group] = true
+			if !slices.Contains(damagedGroups, group) {
+				damagedGroups = append(damagedGroups, group)
+			}
 		}
 		fault.addState(observation.RepairState)
 		if fault.endedAt = observation.Time; fault.IsRepaired {
@@ -76,17 +78,5 @@ func (r *Report) addRepair(samples *recorder, duration time.Duration, all []Obse
 		}
 	}
 	r.Fault, fault.RepairSeconds = fault, fault.endedAt.Sub(fault.injectedAt).Seconds()
-	fault.addWindows(samples)
-	usesDamagedGroup := func(result *sample) bool {
-		groups := result.groups[:]
-		if !result.isWrite {
-			groups = groups[:nearestReadGroupCount]
-		}
-		isKnown := groups[0] != groups[1]
-		return isKnown && slices.ContainsFunc(groups, func(group placement.GroupID) bool { return isDamaged[group] })
-	}
-	start, end := fault.injectedAt.Sub(samples.startedAt), fault.endedAt.Sub(samples.startedAt)
-	r.Windows = append(r.Windows,
-		NamedWindow{"damaged groups before the fault", samples.summarizeSelection(0, start, usesDamagedGroup)},
-		NamedWindow{"damaged groups during repair", samples.summarizeSelection(start, end, usesDamagedGroup)})
+	r.addFaultWindows(samples, damagedGroups)
 }

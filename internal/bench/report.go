@@ -24,7 +24,7 @@ type Report struct {
 	ErrorExamples       []string     `json:"error_examples,omitempty"`
 	UnreadableCount     int          `json:"unreadable_secrets"`
 	Fault               *FaultReport `json:"fault,omitempty"`
-	// Windows is set only by [Merge].
+	// Windows holds selections of the requests, after a fault or from [Merge].
 	Windows []NamedWindow `json:"windows,omitempty"`
 	// Timeline has one window per second.
 	Timeline []Window `json:"timeline"`

@@ -126,7 +126,7 @@ func (r *runner) measureLoad(ctx context.Context, samples *recorder, report *Rep
 	}
 	report.addSamples(samples, duration)
 	if report.Fault != nil {
-		report.Fault.addWindows(samples)
+		report.addFaultWindows(samples, r.options.Fault.Groups)
 	}
 	return nil
 }

@@ -120,6 +120,9 @@ func (f *benchFlags) configureFault() (*status.Collector, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.fault.Groups, err = cluster.ListTargetGroups(target); err != nil {
+		return nil, err
+	}
 	collector, err := openClusterCollector(cluster)
 	if err != nil {
 		return nil, err

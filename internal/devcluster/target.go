@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -120,4 +121,15 @@ func (c *Cluster) listServersWith(nodes []Node) []server {
 		servers = append(servers, newMapServer(site))
 	}
 	return servers
+}
+
+// ListTargetGroups returns the groups that have a member in target.
+func (c *Cluster) ListTargetGroups(target Target) (groups []placement.GroupID, err error) {
+	servers, err := c.listServers(target)
+	for _, s := range servers {
+		if s.isNode() {
+			groups = append(groups, c.GetNodeID(s.Node).Group)
+		}
+	}
+	return slices.Compact(groups), err
 }

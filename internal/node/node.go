@@ -141,6 +141,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 
 	n.store, err = store.Open(store.Options{
 		Directory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous, FS: options.FS, OnFatal: n.stop, Logger: logger,
+		Gate: n.gate,
 	})
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 // unknownRoundTripTime is assumed for a group that has not been measured.
 const unknownRoundTripTime = 100 * time.Millisecond
+
+var asksThirdGroup = os.Getenv("X_THIRD") != ""
 
 // shareSources chooses the nodes that one read asks, nearest group first.
 type shareSources struct {
@@ -49,6 +52,9 @@ type sourceGroup struct {
 
 func (s *shareSources) initialize(environment Environment, clusterMap *placement.Map, layout *placement.Layout) {
 	s.environment, s.clusterMap, s.layout, s.neededCount = environment, clusterMap, layout, placement.ShareThreshold
+	if asksThirdGroup {
+		s.addStripe()
+	}
 	for stripe, group := range layout.Primaries {
 		s.primaries[stripe] = sourceGroup{stripe: stripe, group: group, positions: layout.Positions[stripe]}
 		s.measureGroup(&s.primaries[stripe])

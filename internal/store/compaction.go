@@ -165,8 +165,8 @@ func (s *Store) compactSegment(victim *segment) error {
 	stepBytes, stepStart := 0, time.Now()
 	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > horizon }
 	for original := range s.selectCurrentRecords(victim, records, isNeeded) {
-		size, err := s.copyRecord(victim, &reader, original)
-		if err != nil {
+		var size int
+		if s.options.Gate.RunEach(1, func(int) { size, err = s.copyRecord(victim, &reader, original) }); err != nil {
 			return err
 		}
 		if stepBytes += size; stepBytes < compactionStepSize {

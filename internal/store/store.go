@@ -15,6 +15,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"sharevault/internal/background"
 )
 
 // Table is a namespace of IDs, below [TableCount]. Its meaning is the caller's.
@@ -69,6 +71,8 @@ type Options struct {
 	// ErasureDelay is the time, across restarts, after which compaction starts to
 	// remove a deleted or overwritten value; 0 selects [DefaultErasureDelay].
 	ErasureDelay time.Duration
+	// Gate, if set, lets requests run between the records that compaction copies.
+	Gate *background.Gate
 
 	minSegmentSize int64 // 0 selects defaultMinSegmentSize
 }

@@ -16,7 +16,7 @@ const (
 )
 
 // congestionOptions track the median, which one slow site does not move.
-var congestionOptions = quantile.Options{Min: 200 * time.Microsecond, Max: time.Second, UpwardDivisor: 15, DownwardDivisor: 16}
+var congestionOptions = quantile.Options{Min: 200 * time.Microsecond, Max: time.Second, UpwardDivisor: 9, DownwardDivisor: 10}
 
 // congestionEstimator tracks by how much pongs exceed their round trips.
 type congestionEstimator struct {
