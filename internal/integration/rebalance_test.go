@@ -29,6 +29,8 @@ type memoryMapService struct {
 	mutex    sync.Mutex
 	version  uint64
 	document []byte
+	// beforeSet, if set, runs once before the next update.
+	beforeSet func()
 }
 
 func (s *memoryMapService) Get(context.Context) (uint64, []byte, error) {
@@ -38,6 +40,10 @@ func (s *memoryMapService) Get(context.Context) (uint64, []byte, error) {
 }
 
 func (s *memoryMapService) CompareAndSet(_ context.Context, expectedVersion uint64, document []byte) error {
+	if run := s.beforeSet; run != nil {
+		s.beforeSet = nil
+		run()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if expectedVersion != s.version {
@@ -171,6 +177,8 @@ func TestAddSiteAndDrainAnotherUnderLoad(t *testing.T) {
 	c.waitUntilSettled(secrets)
 	c.killNodes(append(listSiteNodes(1), listSiteNodes(2)...)...)
 	c.verifySecrets(c.openClient(""), secrets)
+	maps.DeleteFunc(rewritten, func(_ string, value []byte) bool { return value == nil })
+	c.verifyAllPaths(c.openClient(""), "grow", rewritten)
 	c.verifyAudit()
 }
 
@@ -192,6 +200,12 @@ func TestGrowthResumesAfterFailures(t *testing.T) {
 	c.startNodes(source[:2]...)
 	c.replaceNode(target[0])
 	operator.service = new(memoryMapService)
+	// Another command publishes a map before the next batch is stored.
+	operator.service.beforeSet = func() {
+		session, err := rebalance.OpenSession(t.Context(), operator.settings, operator.service)
+		checkError(t, err)
+		checkError(t, errors.Join(session.Publish(t.Context(), session.GetMap().CreateSuccessor()), session.Close()))
+	}
 	operator.runUntil(rebalance.Change{}, nil)
 	if counts := c.clusterMap.CountRanges(); !slices.Equal(counts, []int{512, 1024, 1024, 1024, 512}) {
 		t.Fatalf("the groups have %v key ranges, expected the two of site 0 to share its 1024", counts)

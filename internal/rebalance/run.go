@@ -75,15 +75,29 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 		return &r.report, nil
 	}
 	if err = r.publishChange(ctx, next); err == nil {
-		err = r.moveRanges(ctx)
-	}
-	if err == nil {
-		err = r.removeDrainedGroups(ctx)
+		err = r.convergeMap(ctx)
 	}
 	if err == nil {
 		r.setPhase(PhaseDone)
 	}
 	return &r.report, err
+}
+
+// convergeMap continues from the latest map whenever another command publishes one, as the
+// replacement of a node at a new address does.
+func (r *runner) convergeMap(ctx context.Context) error {
+	for {
+		err := r.moveRanges(ctx)
+		if err == nil {
+			err = r.removeDrainedGroups(ctx)
+		}
+		if !errors.Is(err, ErrConcurrentChange) {
+			return err
+		}
+		if err := r.loadLatestMap(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func (r *runner) updateReport(update func(*Report)) {

@@ -31,7 +31,7 @@ const (
 )
 
 // ErrConcurrentChange reports that another operator published a map.
-var ErrConcurrentChange = errors.New("another command has changed the cluster map; run this one again once that has finished")
+var ErrConcurrentChange = errors.New("another command has changed the cluster map; run this one again")
 
 // MapService orders the versions of the map. [mapservice.Client] implements it.
 type MapService interface {
