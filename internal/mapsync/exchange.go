@@ -24,6 +24,9 @@ const (
 	Interval = 2 * time.Second
 	// exchangeTimeout bounds one exchange.
 	exchangeTimeout = 2 * time.Second
+	// maxClientDocumentSize is below a node's limit on the requests of clients. Only nodes
+	// and operators deliver a larger map.
+	maxClientDocumentSize = 192 << 10
 	// surveyNodeCount is the number of nodes that [Exchanger.FetchLatest] asks at once.
 	surveyNodeCount = 8
 )
@@ -116,6 +119,9 @@ func (e *Exchanger) SendOffer(ctx context.Context, node placement.NodeID, peerVe
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	offer := e.createOffer(peerVersion)
+	if len(offer.Document) > maxClientDocumentSize && e.Credentials.GetPeer().Role == identity.RoleClient {
+		offer.Document = nil
+	}
 	body, err := e.Pool.Call(ctx, node, uint8(offer.GetType()), transport.PriorityClient, codec.Encode(offer))
 	if err != nil {
 		return 0, err

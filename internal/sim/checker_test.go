@@ -189,11 +189,12 @@ func (c *checker) checkQuorums(path *pathRecord) {
 }
 
 func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout) {
+	probe := &register.ReadRequest{Key: path.key, WriteID: sharing.WriteID{1}}
 	var belowFloor, belowLatest placement.VoterSet
 	for stripe, group := range layout.Primaries {
 		for member := range placement.AllMembers.All() {
 			n := c.world.getMachine(placement.NodeID{Group: group, Member: member}).life
-			if n == nil || !n.replica.IsReady() || !n.replica.IsVoter(path.key.GetRange()) || n.liveMap.GetLayout(path.key).RangeVersion != layout.RangeVersion {
+			if n == nil || !n.replica.IsReady() || len(c.world.maps) > 1 && !n.replica.HandleRead(probe).Role.IsVoterOf(layout) {
 				continue
 			}
 			record, err := n.replica.GetRecord(path.key)

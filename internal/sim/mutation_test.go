@@ -49,8 +49,8 @@ var mutations = []struct {
 		{"catchup/exchange.go", "reply.MapVersion != mapVersion &&", "reply.MapVersion > mapVersion &&"},
 	}, errStaleQuorum},
 	{"map change: count votes of another range version", []replacement{
-		{"register/messages.go", "r.RangeVersion == layout.RangeVersion && !r.IsJoining", "true"},
-	}, errNotLinearizable},
+		{"register/messages.go", "r.RangeVersion == layout.RangeVersion && !r.IsJoining", "!r.IsJoining"},
+	}, errStaleQuorum},
 	{"map change: ignore the sites of a write", []replacement{{"register/move.go", "case location.OtherSites.Contains(site), other", "case other"}}, errSecondStripe},
 	{"store a wrong sum", []replacement{
 		{"repair/target.go", "item.Data, err = sharing.SumContributions(summands)", "item.Data, err = sharing.SumContributions(summands[1:])"},
