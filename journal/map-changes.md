@@ -1,0 +1,48 @@
+# Map changes
+
+## Problem
+
+A key range must change one of its 4 primary groups under load, also when that group is gone. Three things were tied to a fixed map: the quorums, the meaning of a stripe's location ("in its primary group"), and the bound of one stripe per site, which holds over all time. Clients may have any earlier map, and a node may come back with one.
+
+The options were compared by reasoning and by the model. Only the chosen design was built, so there are no timings of the others.
+
+## Votes
+
+|Option|Verdict|
+|-|-|
+|Joint quorums, as in the starting design|Every quorum test would take two layouts and 50 voters, on the hot path. It still needs a fence against clients with the old map, and a transfer for keys that nobody writes. With the old group dead, the old half of the quorum is the other 3 groups anyway|
+|A seals the range, and B copies A|Needs a second protocol for a dead A. Also unsafe as first sketched: with 7 members of A sealed, its 3 others can be at share positions, and complete a read quorum of 8 for a stale client|
+|One Paxos reconfiguration per key|40 million ballots before a lost site's ranges have 4 voters again|
+|**Range versions, and B merges a write quorum of the previous groups**|One protocol for a live and a dead A. The merge is the fence. It reuses catch-up, and costs 2 bytes in each reply|
+
+Details that the argument or the checkers forced:
+
+- **7 donors in each of 3 groups are not enough.** A's 4 share positions and 3 unfenced members in each other group are a read quorum. The donors must have 9 share positions for every key.
+- **Each member of B must inherit, not only 7.** The 3 others can be at share positions, and would answer a read with nothing.
+- **A group that returns to a range must not count what it accepted after it left** (`KEEP_OLD_VOTES` in the model).
+- **"Has inherited" is not on disk.** Every start is a possible rollback, so catch-up restores it from the donors, like the map.
+- The first idea was to fold the range version into the generations, so that only A's votes are voided. A client several moves behind cannot tell which of its groups are still right. Strict equality costs the operations in flight on a moving range one more attempt.
+
+## Items
+
+Locations were relative to the map. They now name their groups, for 8 more bytes in a value, and a move is a handoff to a new primary group.
+
+|Option|Verdict|
+|-|-|
+|Bulk copy, then switch the map|No ballot per key, but nothing records that a site was sent a stripe. After an abandoned move, a later one can give that site another|
+|Copy, then one ballot|The same hole, between the copy and the ballot|
+|Refresh every moved secret|Always safe, but a refresh sends 56 deltas for 7 copied items|
+|**A ballot, the copy, a ballot; a refresh only if the target site has a history**|Chosen. First growth needs no refresh. Draining 1 of 6 sites after a growth refreshed 972 secrets for 3,746 stripes|
+
+## Mistakes
+
+- **A lying node could have collected items.** Holders first copied to the group that the register named, and any node can propose a state. One liar would have received 4 items of a write, and two in one group 8. No checker models liars; it was found by rereading the threat model. A holder now copies only to the group of its signed map.
+- **A home that took an item before it had learned the move erased it** on learning the older state (`TAKE_UNANNOUNCED_ITEM`). Homes now refuse. That broke `TestHandoffSiteMissesRewrites`: a stale handoff group had learned of a rewrite only through the ballot after a successful return. A refused return now runs an empty ballot.
+- **The operator's command first ran the ballots itself,** and every one was denied: an operator may not write users' paths. It now submits to the node that reported the key, which thereby also learns the result.
+- **11 of 833 simulation seeds never finished a move.** A secret that two moves had left behind waited for one stripe to leave a site, while that stripe needed a refresh which the plan never chose, and which its holder would have refused. A secret left behind by 3 moves can still have two stripes that wait for each other, until its next put. The command finishes each batch before the next, so that needs a write that commits 3 batches late.
+- **The greedy plan made 761 moves where 683 suffice,** when draining 1 of 6 sites. Redirecting planned moves along augmenting chains reaches the bound in all 10 tested changes.
+- **The simulation first missed the seeded bug "donors need not have the new map"** in 1,500 seeds, because maps spread too fast. With whole groups left on the old map, it fails within 305.
+
+## Not done
+
+Former groups keep the register records of their ranges. Deleting them would race with the synchronization among members, which would restore them.
