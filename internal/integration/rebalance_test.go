@@ -203,8 +203,8 @@ func TestGrowthResumesAfterFailures(t *testing.T) {
 	// Another command publishes a map before the next batch is stored.
 	operator.service.beforeSet = func() {
 		session, err := rebalance.OpenSession(t.Context(), operator.settings, operator.service)
-		checkError(t, err)
-		checkError(t, errors.Join(session.Publish(t.Context(), session.GetMap().CreateSuccessor()), session.Close()))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(session.Publish(t.Context(), session.GetMap().CreateSuccessor()), session.Close()))
 	}
 	operator.runUntil(rebalance.Change{}, nil)
 	if counts := c.clusterMap.CountRanges(); !slices.Equal(counts, []int{512, 1024, 1024, 1024, 512}) {
