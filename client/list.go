@@ -12,6 +12,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
 
@@ -117,11 +118,7 @@ func (c *Client) getPeerState(node placement.NodeID) register.PeerState {
 // callInBackground uses the connection of background traffic, so that a large
 // reply delays no read.
 func (c *Client) callInBackground(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-	body, err := c.pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
-	if err != nil {
-		return err
-	}
-	return codec.Decode(body, reply)
+	return rpc.CallNode(ctx, c.pool, node, transport.PriorityBackground, request, reply)
 }
 
 func (c *Client) readPresence(ctx context.Context, path string) (bool, error) {

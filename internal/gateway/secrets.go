@@ -94,7 +94,7 @@ func (e *exchange) servePut() error {
 }
 
 func (h *Handler) storeData(ctx context.Context, path string, body writeRequest) (client.Metadata, error) {
-	value, err := parseData(body.data)
+	value, err := ConvertObject(body.data)
 	clear(body.data)
 	if err != nil {
 		return client.Metadata{}, newInvalidError("%v", err)

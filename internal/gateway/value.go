@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 )
 
-// A secret is a byte string, and KV data is a JSON object. parseData and
+// A secret is a byte string, and KV data is a JSON object. ConvertObject and
 // appendData are inverse functions between the two, so each interface reads back
 // exactly what it wrote, and a copy through either interface is exact:
 //
@@ -28,8 +28,9 @@ const (
 
 var strictBase64 = base64.StdEncoding.Strict()
 
-// parseData returns the secret that corresponds to the JSON object data.
-func parseData(data []byte) ([]byte, error) {
+// ConvertObject returns the secret that a put of the KV object data stores. Its
+// errors never quote data.
+func ConvertObject(data []byte) ([]byte, error) {
 	// A compact envelope, the common case, needs no JSON scan.
 	if value, isEnvelope := decodeRawEnvelope(data); isEnvelope {
 		return value, nil
@@ -55,7 +56,7 @@ func appendData(output, value []byte) []byte {
 	return append(output, envelopeSuffix...)
 }
 
-// getObjectText returns the JSON text in value if parseData stores an object as
+// getObjectText returns the JSON text in value if ConvertObject stores an object as
 // value.
 func getObjectText(value []byte) (text []byte, isObject bool) {
 	text, hasSuffix := bytes.CutSuffix(value, []byte(objectSuffix))

@@ -21,8 +21,8 @@ func TestParseData(t *testing.T) {
 		{"line break in base64", `{"value_base64":"AA==\n"}`, `{"value_base64":"AA==\n"}` + objectSuffix},
 	}
 	for _, testCase := range testCases {
-		if value, err := parseData([]byte(testCase.data)); err != nil || string(value) != testCase.expectedValue {
-			t.Errorf("%s: parseData = %q, %v; expected %q", testCase.name, value, err, testCase.expectedValue)
+		if value, err := ConvertObject([]byte(testCase.data)); err != nil || string(value) != testCase.expectedValue {
+			t.Errorf("%s: ConvertObject = %q, %v; expected %q", testCase.name, value, err, testCase.expectedValue)
 		}
 	}
 }
@@ -49,10 +49,10 @@ func FuzzRoundTrips(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		data := appendData(nil, input)
-		if value, err := parseData(data); err != nil || !bytes.Equal(value, input) || !json.Valid(data) {
+		if value, err := ConvertObject(data); err != nil || !bytes.Equal(value, input) || !json.Valid(data) {
 			t.Fatalf("secret %q reads as %s, which stores %q, %v", input, data, value, err)
 		}
-		if value, err := parseData(input); err == nil {
+		if value, err := ConvertObject(input); err == nil {
 			if data := appendData(nil, value); !reflect.DeepEqual(decodeJSON(t, data), decodeJSON(t, input)) {
 				t.Fatalf("data %s reads back as %s", input, data)
 			}

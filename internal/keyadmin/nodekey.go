@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"sharevault/internal/config"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
+	"sharevault/internal/provision"
 	"sharevault/internal/store"
 )
 
@@ -42,7 +44,7 @@ func RetireNodeKeys(settings *config.Node) error {
 }
 
 func updateNodeKeys(settings *config.Node, change func(identity.NodeKeys) (identity.NodeKeys, error)) error {
-	return runLocked(settings.NodeKeyFile, func() error {
+	return provision.RunLocked(filepath.Dir(settings.NodeKeyFile), func() error {
 		keys, err := identity.LoadNodeKeys(settings.NodeKeyFile)
 		if err == nil {
 			keys, err = change(keys)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/access"
+	"sharevault/internal/provision"
 	"sharevault/internal/writerkey"
 )
 
@@ -22,9 +24,10 @@ const (
 	maxReportedFailureCount = 20
 )
 
-// UpdateWriterKeys replaces the ring in file by the result of change.
+// UpdateWriterKeys replaces the ring in file by the result of change. It locks the
+// directory, so that no command overwrites a key that another has just added.
 func UpdateWriterKeys(file string, change func(*writerkey.Ring) (*writerkey.Ring, error)) error {
-	return runLocked(file, func() error {
+	return provision.RunLocked(filepath.Dir(file), func() error {
 		ring, err := writerkey.LoadRing(file)
 		if err == nil {
 			ring, err = change(ring)

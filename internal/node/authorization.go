@@ -16,7 +16,6 @@ import (
 	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
 	"sharevault/internal/sharing"
-	"sharevault/internal/transport"
 )
 
 const (
@@ -224,39 +223,4 @@ func authorizeCommand(peer *identity.Peer, path string, command *register.Comman
 		return newDenial(peer, "submit a command of kind %d for this path", command.Kind)
 	}
 	return nil
-}
-
-// serveAccept votes on a proposal. A peer that may only read supplies none: its
-// write-back names a ballot, and each node that has accepted that ballot votes for
-// its own copy and relays the copy to the other voters. The reader's next poll
-// collects their votes.
-func (n *node) serveAccept(request *transport.Request) {
-	message := new(register.AcceptRequest)
-	if !decodeBody(request, message) {
-		return
-	}
-	if request.Peer.GetPermissions(message.Path) == access.Read {
-		key := n.clusterMap.HashPath(message.Path)
-		record, err := n.replica.GetRecord(key)
-		if err != nil || record.Accepted == nil || record.Accepted.Ballot != message.Proposal.Ballot {
-			request.Fail(newDenial(&request.Peer, "write back a proposal that this node has not accepted").Error())
-			return
-		}
-		message.Proposal = *record.Accepted
-		n.relayAccept(key, message)
-	} else if !n.admitMessage(request, message) {
-		return
-	}
-	castVote(n, request, message, n.replica.HandleAccept)
-}
-
-func (n *node) relayAccept(key placement.KeyID, request *register.AcceptRequest) {
-	body := codec.Encode(request)
-	for _, group := range n.clusterMap.GetPrimaries(key) {
-		for member := range placement.AllMembers.All() {
-			if voter := (placement.NodeID{Group: group, Member: member}); voter != n.self.Node {
-				n.pool.Notify(voter, uint8(request.GetType()), transport.PriorityClient, body)
-			}
-		}
-	}
 }

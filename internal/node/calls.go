@@ -4,34 +4,14 @@ import (
 	"context"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/repair"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
-
-// maxConcurrentCallCount bounds the goroutines of one runAll.
-const maxConcurrentCallCount = 128
-
-func runAll(count int, task func(index int)) {
-	if count == 1 {
-		task(0)
-		return
-	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCallCount)
-	for index := range count {
-		group.Go(func() error {
-			task(index)
-			return nil
-		})
-	}
-	_ = group.Wait() // No task returns an error.
-}
 
 // newRebuildSlots bounds the batches that a node rebuilds at once. All 9 owners send
 // theirs to a replacement. Unbounded, they would fill the queues of its store and
@@ -72,9 +52,5 @@ func (n *node) callNode(ctx context.Context, peer placement.NodeID, request prot
 	if envelope, isRepair := request.(*repair.Envelope); isRepair && envelope.IsUrgent {
 		priority = transport.PriorityClient
 	}
-	body, err := n.pool.Call(ctx, peer, uint8(request.GetType()), priority, codec.Encode(request))
-	if err != nil {
-		return err
-	}
-	return codec.Decode(body, reply)
+	return rpc.CallNode(ctx, n.pool, peer, priority, request, reply)
 }

@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,10 +20,8 @@ import (
 	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
-	"sharevault/internal/protocol"
 	"sharevault/internal/rebuild"
 	"sharevault/internal/refresh"
-	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
@@ -207,129 +204,11 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	return context.Cause(n.ctx)
 }
 
-func (n *node) openReplica() error {
-	startedAt := time.Now()
-	var err error
-	n.replica, err = replica.Open(replica.Options{
-		Map: n.clusterMap, Self: n.self.Node, Storage: n.store,
-		GetTime: func() time.Duration { return time.Since(startedAt) },
-		GetEpoch: func() (placement.Epoch, bool) {
-			if view := n.epochs.GetView(); view != nil {
-				return view.Epoch, view.IsActive
-			}
-			return placement.Epoch{}, false
-		},
-		OnCommit: func(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
-			if n.agent.NeedsInspection(key, stripe, isNotice) {
-				n.scheduler.AddKey(key)
-			}
-		},
-		OnItemLoss:   func(key placement.KeyID) { n.scheduler.AddKey(key) },
-		OnRecordLoss: func(cause error) { n.stop(fmt.Errorf("%w: %w", errRecordLoss, cause)) },
-	})
-	if err == nil && n.store.GetStatistics().DamagedRecordCount > 0 {
-		err = n.replica.SetComplete(false)
-	}
-	return err
-}
-
-func (n *node) createServices(settings *config.Node) {
-	proposers := coordinator.New(n.clusterMap, n.pool)
-	proposers.SetExchanger(n.maps)
-	n.delegate = proposers.NewDelegate(n.getBallotFloor, n.learnProposal)
-	n.catchUp = catchup.New(catchup.Options{
-		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
-		Call: n.callNode, Sync: n.store.Sync, RunAll: runAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
-		GetGenerationHint: func() uint64 { return uint64(time.Now().Unix()) },
-	})
-	n.agent = repair.NewAgent(repair.Options{
-		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
-		Call: n.callMember, Sync: n.store.Sync, RunAll: runAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
-		SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
-		IsReachable: func(peer placement.NodeID) bool { return peer == n.self.Node || n.pool.GetPeerState(peer).IsReachable },
-	})
-	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)
-	if settings.RepairBytesPerSecond > 0 {
-		groupCount := max(n.clusterMap.Get().CountActiveGroups(n.clusterMap.GetSite(n.self.Node.Group)), 1)
-		groupBytesPerSecond = float64(settings.RepairBytesPerSecond) / float64(groupCount)
-	}
-	delay := settings.RepairDelay
-	if delay == 0 {
-		delay = repair.DefaultDelay
-	}
-	n.scheduler = repair.NewScheduler(n.agent, groupBytesPerSecond, delay)
-}
-
 func (n *node) hasStarted() bool {
 	select {
 	case <-n.started:
 		return true
 	default:
-		return false
-	}
-}
-
-func (n *node) sendMembership(member placement.MemberIndex, payload []byte) {
-	n.pool.Notify(placement.NodeID{Group: n.self.Node.Group, Member: member}, uint8(protocol.TypeMembership), transport.PriorityControl, payload)
-}
-
-func (n *node) handleDisconnect(peer placement.NodeID) {
-	if n.hasStarted() && peer.Group == n.self.Node.Group {
-		n.epochs.ReportDisconnect(peer.Member)
-	}
-}
-
-func (n *node) handleViewChange() {
-	select {
-	case n.viewChanged <- struct{}{}:
-	default:
-	}
-	if n.hasStarted() && n.epochs.GetView() != nil {
-		go n.parked.releaseRequests()
-	}
-}
-
-func (n *node) getCatchUpView() *catchup.View {
-	installed := n.epochs.GetView()
-	if installed == nil {
-		return nil
-	}
-	view := &catchup.View{Members: installed.Members}
-	for member, life := range installed.Lives {
-		view.Lives[member] = uint64(life)
-	}
-	return view
-}
-
-func (n *node) getRepairView() *repair.View {
-	installed := n.epochs.GetView()
-	if installed == nil || !installed.IsActive {
-		return nil
-	}
-	if n.onRepairView != nil {
-		n.onRepairView(installed)
-	}
-	return &repair.View{Epoch: installed.Epoch, Members: installed.Members, Incarnations: installed.Incarnations, Keys: installed}
-}
-
-func (n *node) getBallotFloor(path string) register.Timestamp {
-	record, _ := n.replica.GetRecord(n.clusterMap.HashPath(path)) // The floor is a hint.
-	return record.GetFloor().Time
-}
-
-// learnProposal records what this node's delegate chose. The commit notice does
-// not reach a node that holds only an abandoned handoff item.
-func (n *node) learnProposal(path string, proposal *register.Proposal) {
-	n.logFailure("learn a proposal", n.replica.HandleCommit(&register.CommitNotice{Path: path, Ballot: proposal.Ballot, State: &proposal.State}))
-}
-
-func (n *node) submitCommand(ctx context.Context, path string, command register.Command) bool {
-	isApplied := make(chan bool, 1)
-	n.delegate.Submit(n.ctx, path, command, func(reply *register.SubmitReply) { isApplied <- reply.Status == register.StatusApplied })
-	select {
-	case result := <-isApplied:
-		return result
-	case <-ctx.Done():
 		return false
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
 
@@ -17,11 +18,7 @@ const callTimeout = 25 * time.Second
 func (r *runner) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	body, err := r.maps.Pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
-	if err != nil {
-		return err
-	}
-	return codec.Decode(body, reply)
+	return rpc.CallNode(ctx, r.maps.Pool, node, transport.PriorityBackground, request, reply)
 }
 
 // callScan returns the reply of node if that has the run's map.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"sync"
 	"time"
 
 	"sharevault/internal/codec"
@@ -13,6 +12,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
 
@@ -50,7 +50,7 @@ func (s *Session) GetMap() *placement.LiveMap { return s.coordinator.GetMap() }
 // GetDealer returns a dealer for the session's present cluster map.
 func (s *Session) GetDealer() *Dealer {
 	return &Dealer{
-		Map: s.coordinator.GetMap().Get(), Call: s.callNode, RunAll: runAll, Submit: s.submitCommand,
+		Map: s.coordinator.GetMap().Get(), Call: s.callNode, RunAll: rpc.RunAll, Submit: s.submitCommand,
 		NewTimestamp: s.coordinator.NewTimestamp, Random: rand.Reader, MessageLog: s.coordinator.GetMessageLog(),
 	}
 }
@@ -83,12 +83,4 @@ func (s *Session) submitCommand(ctx context.Context, path string, command regist
 		// A contended writer runs no ballot of its own, so it needs no right to propose.
 		return register.NewWriter(environment, clusterMap, path, command, nil, true)
 	}).Status
-}
-
-func runAll(count int, task func(index int)) {
-	var tasks sync.WaitGroup
-	for index := range count {
-		tasks.Go(func() { task(index) })
-	}
-	tasks.Wait()
 }

@@ -18,6 +18,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
 
@@ -193,7 +194,7 @@ func (d *Denylist) ExchangeWithNode(ctx context.Context, pool *transport.Pool, n
 	request := &OrderRequest{KnownIDs: slices.Collect(maps.Keys(d.getTrustedLocked())), Orders: orders}
 	d.mutex.Unlock()
 	var reply OrderReply
-	if err := callNode(ctx, pool, node, priority, request, &reply); err != nil {
+	if err := rpc.CallNode(ctx, pool, node, priority, request, &reply); err != nil {
 		return err
 	}
 	return d.AddOrders(reply.Orders...)

@@ -11,6 +11,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
 
@@ -103,7 +104,7 @@ func (l *List) PullFromNode(ctx context.Context, pool *transport.Pool, node plac
 	ctx, cancel := context.WithTimeout(ctx, PullInterval)
 	defer cancel()
 	var reply Reply
-	if err := callNode(ctx, pool, node, priority, request, &reply); err != nil {
+	if err := rpc.CallNode(ctx, pool, node, priority, request, &reply); err != nil {
 		return err
 	}
 	return l.AddCertificates(reply.Certificates...)
@@ -114,15 +115,7 @@ func (l *List) PullFromNode(ctx context.Context, pool *transport.Pool, node plac
 func DeliverCertificate(ctx context.Context, pool *transport.Pool, node placement.NodeID, certificate *x509.Certificate) error {
 	ctx, cancel := context.WithTimeout(ctx, PullInterval)
 	defer cancel()
-	return callNode(ctx, pool, node, transport.PriorityClient, &Request{Certificate: certificate.Raw, NeedsConfirmation: true}, new(Reply))
-}
-
-func callNode(ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority, request protocol.Request, reply codec.Message) error {
-	body, err := pool.Call(ctx, node, uint8(request.GetType()), priority, codec.Encode(request))
-	if err != nil {
-		return err
-	}
-	return codec.Decode(body, reply)
+	return rpc.CallNode(ctx, pool, node, transport.PriorityClient, &Request{Certificate: certificate.Raw, NeedsConfirmation: true}, new(Reply))
 }
 
 // PullFromConnectedNode adds the evidence of a random node that pool is connected
