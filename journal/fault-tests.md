@@ -122,3 +122,23 @@ original failure was not reproduced. Seeded with `go test -overlay`:
 
 Both versions are thus weak on the two narrow races. `interleaving_test.go` now forces each from
 inside a file read, and fails on its seeded bug.
+
+## Independent check of the simulation's refresh checks
+
+By a model helper that wrote neither change. Both changes were needed, and both left a gap, now closed.
+
+**Waiting for delayed dealers** (seed 3994 at the time) is right. A refresh from the fault period may
+supersede the final one, and the final refresh must still return "refreshed" at its first attempt.
+But the wait timed out silently after a minute, so a dealer that never returned was no violation.
+It is one now.
+
+**Comparing payload write IDs** is right, because a version keeps its payload but not its write ID.
+Alone it would accept two refreshes of one write both being chosen, and a return to an erased
+write. The lineage check that came with it covered both, but only for a commit notice above all
+earlier ones, whereas the old check covered every notice. Now all announced writes of a version
+must descend from each other in ballot order, in whatever order the notices come.
+`TestCheckVersionFindsForksInEitherAnnouncementOrder` shows that it fails on each fork.
+
+With both, seeds 0 to 199 and 3,700 to 4,099 pass, and the mutations "refresh a superseded write" and
+"commit a refresh without all items" are caught at seeds 11 and 2. The simulation has changed since
+seed 3994 failed, so that run was not reproduced.
