@@ -60,7 +60,7 @@ The saved state no longer holds mask facts, because it holds the contributions f
 
 ### Client logs
 
-Linking and lodging client chains was not built. A send matters only if a node received it, the node's receipt is lodged, and a receipt without a send already fails `matching`. Linking would also need one directory per client process.
+Linking and replicating client chains was not built. A send matters only if a node received it, the node's receipt is replicated, and a receipt without a send already fails `matching`. Linking would also need one directory per client process.
 
 No default can keep a full log disk from stopping writes: deleting unaudited segments makes every later audit a gap, and sending without a record breaks the log's guarantee. The writer now warns at each rotation below 10% of available space.
 

@@ -140,32 +140,32 @@ func (e *evaluator) evaluateEpoch(name factKey, keys []epochKey) {
 	}
 }
 
-// evaluateCheckpoint requires that a lodged position is in its owner's chain, where
+// evaluateCheckpoint requires that a replicated position is in its owner's chain, where
 // the reader has verified its signature.
 func (e *evaluator) evaluateCheckpoint(key factKey, copies []checkpoint) {
 	var own *checkpoint
 	for index := range copies {
-		if copies[index].lodgedAt == 0 {
+		if copies[index].replicatedAt == 0 {
 			own = &copies[index]
 			e.output.addFact(key, kindCheckpoint, own)
 			break
 		}
 	}
 	for index := range copies {
-		switch lodged := &copies[index]; {
-		case lodged.lodgedAt == 0:
-		case own != nil && own.owner == lodged.owner:
-			e.counts.LodgedCheckpointCount++
-		case lodged.lodgedAt > e.until:
-			e.output.addFact(key, kindCheckpoint, lodged)
+		switch replicated := &copies[index]; {
+		case replicated.replicatedAt == 0:
+		case own != nil && own.owner == replicated.owner:
+			e.counts.ReplicatedCheckpointCount++
+		case replicated.replicatedAt > e.until:
+			e.output.addFact(key, kindCheckpoint, replicated)
 		default:
-			subject := lodged.owner.getSubject()
-			from := getChainStart(lodged.position.Chain)
-			if truncated := e.chains[lodged.position.Chain]; truncated != nil {
-				from = min(truncated.EndedAt, lodged.lodgedAt)
+			subject := replicated.owner.getSubject()
+			from := getChainStart(replicated.position.Chain)
+			if truncated := e.chains[replicated.position.Chain]; truncated != nil {
+				from = min(truncated.EndedAt, replicated.replicatedAt)
 			}
-			e.addDeficiency(subject, from, max(from, e.subtractMargin(lodged.lodgedAt)),
-				"chain %v lacks its checkpoint at block %d, which a peer holds", lodged.position.Chain, lodged.position.BlockCount)
+			e.addDeficiency(subject, from, max(from, e.subtractMargin(replicated.replicatedAt)),
+				"chain %v lacks its checkpoint at block %d, which a peer holds", replicated.position.Chain, replicated.position.BlockCount)
 		}
 	}
 }

@@ -101,7 +101,7 @@ const (
 	evidenceSettled
 )
 
-func (e evidence) contains(other evidence) bool { return e&other == other }
+func (e evidence) containsAll(other evidence) bool { return e&other == other }
 
 // item names one of the 28 items of a write.
 type item struct {
@@ -171,7 +171,7 @@ func (t *transfer) isSamePayload(other *transfer) bool {
 		return t.sender == other.sender && t.receiver == other.receiver && t.digest == other.digest &&
 			t.coefficient == other.coefficient && slices.Equal(t.masks, other.masks)
 	}
-	isSettled := (t.evidence | other.evidence).contains(evidenceSettled)
+	isSettled := (t.evidence | other.evidence).containsAll(evidenceSettled)
 	return t.sender == other.sender && t.digest == other.digest || isSettled && !t.sender.isNode() && !other.sender.isNode()
 }
 
@@ -261,12 +261,12 @@ func (k *epochKey) Code(c *codec.Codec) {
 type checkpoint struct {
 	owner    party
 	position msglog.Position
-	// lodgedAt is in Unix microseconds, and zero in the owner's chain.
-	lodgedAt uint64
+	// replicatedAt is in Unix microseconds, and zero in the owner's chain.
+	replicatedAt uint64
 }
 
 func (p *checkpoint) Code(c *codec.Codec) {
 	p.owner.Code(c)
 	p.position.Code(c)
-	codec.Uint(c, &p.lodgedAt)
+	codec.Uint(c, &p.replicatedAt)
 }

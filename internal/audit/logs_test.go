@@ -32,9 +32,9 @@ func (f *fixture) writeSegments(owner party) {
 	}
 }
 
-func (f *fixture) lodgeLastCheckpoint(owner party) {
+func (f *fixture) replicateLastCheckpoint(owner party) {
 	signed, _ := f.checkpoints.Load(owner)
-	f.writers[f.getNode(int(owner.Node.Group), 9)].AppendLodgedCheckpoint(owner.getPeer(), signed.(*msglog.Checkpoint))
+	f.writers[f.getNode(int(owner.Node.Group), 9)].AppendReplicatedCheckpoint(owner.getPeer(), signed.(*msglog.Checkpoint))
 }
 
 // Each damage fails the audit, and is reconstructed after a declaration of loss.
@@ -61,7 +61,7 @@ func TestDamagedLogFailsUntilDeclared(t *testing.T) {
 		{"last life deleted", func(f *fixture, node party) {
 			f.openLog(node)
 			f.closeLog(node)
-			f.lodgeLastCheckpoint(node)
+			f.replicateLastCheckpoint(node)
 			require.NoError(f.t, os.Remove(f.listFiles(node)[1]))
 		}, "which a peer holds"},
 		{"segment deleted", func(f *fixture, node party) {
@@ -70,12 +70,12 @@ func TestDamagedLogFailsUntilDeclared(t *testing.T) {
 		}, "lacks the blocks"},
 		{"rolled back", func(f *fixture, node party) {
 			f.editLastFile(node, func(content []byte) []byte { return content[:len(content)/2] })
-			f.lodgeLastCheckpoint(node)
+			f.replicateLastCheckpoint(node)
 			f.openLog(node)
 		}, "which a peer holds"},
 		{"wiped", func(f *fixture, node party) {
 			f.deleteLog(node)
-			f.lodgeLastCheckpoint(node)
+			f.replicateLastCheckpoint(node)
 			f.openLog(node)
 		}, "which a peer holds"},
 		{"earlier incarnation deleted", func(f *fixture, node party) {
@@ -134,7 +134,7 @@ func TestLogEvidence(t *testing.T) {
 		}, statuses{ClaimLogIntegrity: StatusProved}},
 		{"statement of a truncated log", func(f *fixture, _ sharing.WriteID) {
 			f.editLastFile(f.getNode(1, 1), func(content []byte) []byte { return content[:len(content)/2] })
-			f.lodgeLastCheckpoint(f.getNode(1, 1))
+			f.replicateLastCheckpoint(f.getNode(1, 1))
 			f.declareLog(f.getNode(1, 1), false)
 		}, failure},
 		{"damaged file with an intact copy", func(f *fixture, _ sharing.WriteID) {

@@ -135,11 +135,11 @@ type HistoryCounts struct {
 	// UnreceivedCount counts the sends without a receipt, which count as received.
 	UnreceivedCount int64 `json:"sends_without_receipt"`
 	// UnsentCount counts the receipts whose send is in a declared gap.
-	UnsentCount           int64 `json:"receipts_from_gaps"`
-	RepairCount           int64 `json:"repairs"`
-	EpochCount            int64 `json:"epochs"`
-	MergeCount            int64 `json:"merges"`
-	LodgedCheckpointCount int64 `json:"lodged_checkpoints"`
+	UnsentCount               int64 `json:"receipts_from_gaps"`
+	RepairCount               int64 `json:"repairs"`
+	EpochCount                int64 `json:"epochs"`
+	MergeCount                int64 `json:"merges"`
+	ReplicatedCheckpointCount int64 `json:"replicated_checkpoints"`
 }
 
 func (c *HistoryCounts) addCounts(other *HistoryCounts) {
@@ -151,7 +151,7 @@ func (c *HistoryCounts) addCounts(other *HistoryCounts) {
 	c.RepairCount += other.RepairCount
 	c.EpochCount += other.EpochCount
 	c.MergeCount += other.MergeCount
-	c.LodgedCheckpointCount += other.LodgedCheckpointCount
+	c.ReplicatedCheckpointCount += other.ReplicatedCheckpointCount
 }
 
 // WriteHistory explains one write of the path in [Options.Path].

@@ -39,8 +39,8 @@ func (s *scanner) visitRecord() {
 		if s.state.SignedAt = s.state.EndedAt; owner.isNode() {
 			s.addCheckpoint(&checkpoint{owner: *owner, position: record.Checkpoint.Position})
 		}
-	case msglog.KindLodgedCheckpoint:
-		s.addCheckpoint(&checkpoint{owner: getParty(record.Lodger), position: record.Checkpoint.Position, lodgedAt: s.state.EndedAt})
+	case msglog.KindReplicatedCheckpoint:
+		s.addCheckpoint(&checkpoint{owner: getParty(record.CheckpointOwner), position: record.Checkpoint.Position, replicatedAt: s.state.EndedAt})
 	case msglog.KindOmission:
 		s.counts.OmittedRecordCount += int64(record.OmittedCount)
 	default:

@@ -24,7 +24,7 @@ func (r *Report) FormatText() string {
 	printLine("read      %d records in %d segments of %d chains, in %.2f s", r.Read.RecordCount, r.Read.SegmentCount, r.ChainCount, r.Seconds)
 	printLine("material  %d writes, %d items, %d contributions, %d repairs; %d sends without a receipt count as received",
 		r.History.WriteCount, r.History.ItemCount, r.History.ContributionCount, r.History.RepairCount, r.History.UnreceivedCount)
-	printLine("groups    %d epochs, %d merges, %d lodged checkpoints", r.History.EpochCount, r.History.MergeCount, r.History.LodgedCheckpointCount)
+	printLine("groups    %d epochs, %d merges, %d replicated checkpoints", r.History.EpochCount, r.History.MergeCount, r.History.ReplicatedCheckpointCount)
 	if r.Read.DamagedCopyCount+r.Read.OmittedRecordCount > 0 {
 		printLine("damage    %d corrupt files replaced by another copy, %d records without material omitted", r.Read.DamagedCopyCount, r.Read.OmittedRecordCount)
 	}

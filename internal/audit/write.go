@@ -88,7 +88,7 @@ func (e *evaluator) checkDigests() {
 	}
 	for index := range e.write.transfers {
 		switch t := &e.write.transfers[index]; {
-		case t.purpose.IsContribution() || t.purpose == purposeNextRefresh || t.evidence.contains(evidenceSettled):
+		case t.purpose.IsContribution() || t.purpose == purposeNextRefresh || t.evidence.containsAll(evidenceSettled):
 		case t.purpose == msglog.PurposeRefresh:
 			checkDigest(&deltaDigests, t.item, &t.digest, &t.receiver)
 		default:
@@ -174,7 +174,7 @@ func (e *evaluator) checkTransfer(t *transfer) {
 	switch {
 	case t.evidence&(evidenceReceived|evidenceSettled) == 0:
 		e.counts.UnreceivedCount++
-	case t.evidence.contains(evidenceSent) || t.unixMicroseconds > e.until:
+	case t.evidence.containsAll(evidenceSent) || t.unixMicroseconds > e.until:
 	case e.addGapForSend(t.sender.getSubject(), t.unixMicroseconds):
 		e.counts.UnsentCount++
 		t.evidence |= evidenceSent
@@ -224,7 +224,7 @@ func (e *evaluator) saveWrite() {
 	var settled settledItems
 	for index := range w.transfers {
 		t := &w.transfers[index]
-		if t.purpose.IsContribution() || !t.evidence.contains(evidenceSent) || t.sender.isNode() || len(settled.holdings) == maxHoldingCount {
+		if t.purpose.IsContribution() || !t.evidence.containsAll(evidenceSent) || t.sender.isNode() || len(settled.holdings) == maxHoldingCount {
 			e.output.addFact(factKey(w.id), kindTransfer, t)
 		} else {
 			settled.key, settled.holdings = t.key, append(settled.holdings, holding{t.item, t.receiver})
@@ -251,7 +251,7 @@ func (e *evaluator) explainWrite(worst Exposures, reads []transfer) {
 	history := WriteHistory{WriteID: fmt.Sprintf("%x", w.id), Worst: worst}
 	for _, t := range append(reads, w.transfers...) {
 		form := fmt.Sprintf("stripe %d slot %d", t.stripe, t.slot)
-		if t.evidence.contains(evidenceSettled) {
+		if t.evidence.containsAll(evidenceSettled) {
 			history.Events = append(history.Events, Event{Description: fmt.Sprintf("store    %s at %v", form, t.receiver)})
 			continue
 		}
@@ -259,7 +259,7 @@ func (e *evaluator) explainWrite(worst Exposures, reads []transfer) {
 			form = fmt.Sprintf("%#04x * (%s) + %d masks", t.coefficient, form, len(t.masks))
 		}
 		description := fmt.Sprintf("%-7s  %s from %v to %v", purposeDescriptions[t.purpose], form, t.sender, t.receiver)
-		if t.receiver.isNode() && !t.evidence.contains(evidenceReceived) {
+		if t.receiver.isNode() && !t.evidence.containsAll(evidenceReceived) {
 			description += ", without a receipt"
 		}
 		history.Events = append(history.Events, Event{getTime(t.unixMicroseconds), description})

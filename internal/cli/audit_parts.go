@@ -63,7 +63,7 @@ func newAuditEvaluateCommand(flags *logFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "evaluate --extracts DIRECTORY --part INDEX --output FILE",
 		Short:   "Step 2 of an audit on several machines: evaluate one part of all extracts",
-		Long:    "Evaluate one part. Its findings are in the output file, and only the conclude command judges them.",
+		Long:    "Evaluate one part. Its findings are in the output file, and only the conclude command evaluates them.",
 		Example: "  sharevault audit evaluate --extracts extracts --part 7 --output result-7",
 	}
 	command.Flags().StringVar(&extractRoot, "extracts", "", "directory with one subdirectory for each extract, which holds its summary and this part")

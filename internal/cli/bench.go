@@ -13,7 +13,6 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/bench"
-	"sharevault/internal/config"
 	"sharevault/internal/devcluster"
 	"sharevault/internal/heap"
 	"sharevault/internal/status"
@@ -123,7 +122,7 @@ func (f *benchFlags) configureFault() (*status.Collector, error) {
 	if f.fault.Groups, err = cluster.ListTargetGroups(target); err != nil {
 		return nil, err
 	}
-	collector, err := openClusterCollector(cluster)
+	collector, err := openCollector(cluster.GetOperatorConfigFile())
 	if err != nil {
 		return nil, err
 	}
@@ -138,14 +137,6 @@ func (f *benchFlags) configureFault() (*status.Collector, error) {
 	}
 	f.options.Fault = &f.fault
 	return collector, nil
-}
-
-func openClusterCollector(cluster *devcluster.Cluster) (*status.Collector, error) {
-	settings, err := config.LoadClient(cluster.GetOperatorConfigFile())
-	if err != nil {
-		return nil, err
-	}
-	return status.OpenCollector(settings)
 }
 
 // getSeed returns seed if --seed is set, and otherwise a random one that is short

@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/bench"
-	"sharevault/internal/config"
 	"sharevault/internal/status"
 	"sharevault/internal/workload"
 )
@@ -95,11 +94,7 @@ func newBenchWatchCommand() *cobra.Command {
 			if interval < minWatchInterval {
 				return fmt.Errorf("--interval is %v, expected at least %v", interval, minWatchInterval)
 			}
-			settings, err := config.LoadClient(flags.getOperatorConfigFile())
-			if err != nil {
-				return err
-			}
-			collector, err := status.OpenCollector(settings)
+			collector, err := openCollector(flags.getOperatorConfigFile())
 			if err != nil {
 				return err
 			}

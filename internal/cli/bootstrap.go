@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sharevault/internal/config"
 	"sharevault/internal/mapservice"
 	"sharevault/internal/status"
 )
@@ -39,11 +38,7 @@ func newBootstrapCommand() *cobra.Command {
 }
 
 func bootstrapCluster(ctx context.Context, configFile string, timeout time.Duration) (*status.Report, error) {
-	settings, err := config.LoadClient(configFile)
-	if err != nil {
-		return nil, err
-	}
-	collector, err := status.OpenCollector(settings)
+	collector, err := openCollector(configFile)
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func runCampaign(ctx context.Context, directory string, options campaign.Options
 	if err != nil {
 		return nil, err
 	}
-	collector, err := openClusterCollector(cluster)
+	collector, err := openCollector(cluster.GetOperatorConfigFile())
 	if err != nil {
 		return nil, err
 	}

@@ -24,11 +24,7 @@ func newStatusCommand() *cobra.Command {
 		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := config.LoadClient(flags.getOperatorConfigFile())
-			if err != nil {
-				return err
-			}
-			collector, err := status.OpenCollector(settings)
+			collector, err := openCollector(flags.getOperatorConfigFile())
 			if err != nil {
 				return err
 			}
@@ -48,6 +44,15 @@ func newStatusCommand() *cobra.Command {
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report, with every node, as JSON")
 	command.Flags().DurationVar(&timeout, "wait-healthy", 0, "wait up to this long for every stripe to be whole")
 	return command
+}
+
+// openCollector connects to the cluster of an operator's configuration file.
+func openCollector(configFile string) (*status.Collector, error) {
+	settings, err := config.LoadClient(configFile)
+	if err != nil {
+		return nil, err
+	}
+	return status.OpenCollector(settings)
 }
 
 func formatStatus(report *status.Report) string {

@@ -11,8 +11,8 @@ import (
 func BenchmarkRekey(b *testing.B) {
 	g := newStartedGroup(b)
 	for b.Loop() {
-		g.stop(4)
-		g.start(4)
+		g.stopMember(4)
+		g.startMember(4)
 		g.waitForView(placement.AllMembers)
 	}
 }
@@ -20,7 +20,7 @@ func BenchmarkRekey(b *testing.B) {
 func BenchmarkSealAndOpenPiece(b *testing.B) {
 	ring, piece := generateDataKeys().newKeyRing(), make([]byte, 1536)
 	for b.Loop() {
-		if _, err := ring.open(testAssociatedData, ring.seal(testAssociatedData, piece)); err != nil {
+		if _, err := ring.openMessage(testAssociatedData, ring.sealMessage(testAssociatedData, piece)); err != nil {
 			b.Fatal(err)
 		}
 	}

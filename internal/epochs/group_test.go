@@ -34,11 +34,11 @@ func newTestGroup(tb testing.TB) *testGroup {
 	tb.TempDir()
 	tb.Cleanup(func() {
 		for member := range placement.AllMembers.All() {
-			g.stop(member)
+			g.stopMember(member)
 		}
 	})
 	for member := range placement.AllMembers.All() {
-		g.provision(member, 1)
+		g.provisionMember(member, 1)
 	}
 	return g
 }
@@ -47,13 +47,13 @@ func newStartedGroup(tb testing.TB) *testGroup {
 	tb.Helper()
 	g := newTestGroup(tb)
 	for member := range placement.AllMembers.All() {
-		g.start(member)
+		g.startMember(member)
 	}
 	g.waitForView(placement.AllMembers)
 	return g
 }
 
-func (g *testGroup) provision(member placement.MemberIndex, incarnation placement.Incarnation) {
+func (g *testGroup) provisionMember(member placement.MemberIndex, incarnation placement.Incarnation) {
 	g.t.Helper()
 	peer := identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{Group: 3, Member: member}, Incarnation: incarnation}
 	credentials, err := g.authority.Issue(peer)
@@ -85,20 +85,20 @@ func (g *testGroup) setService(member placement.MemberIndex, service *Service, e
 	g.services[member] = service
 }
 
-func (g *testGroup) start(member placement.MemberIndex) {
+func (g *testGroup) startMember(member placement.MemberIndex) {
 	g.t.Helper()
 	service, err := Start(g.options[member])
 	g.setService(member, service, err)
 }
 
-func (g *testGroup) stop(member placement.MemberIndex) {
+func (g *testGroup) stopMember(member placement.MemberIndex) {
 	if service := g.services[member]; service != nil {
 		g.setService(member, nil, nil)
 		service.Close()
 	}
 }
 
-func (g *testGroup) isolate(members placement.MemberSet) {
+func (g *testGroup) isolateMembers(members placement.MemberSet) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isolated = members

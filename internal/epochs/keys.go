@@ -54,14 +54,14 @@ func newKeyRing(getKey func(index int) tgdh.Key) *keyRing {
 	return &ring
 }
 
-func (r *keyRing) seal(associatedData, plaintext []byte) []byte {
+func (r *keyRing) sealMessage(associatedData, plaintext []byte) []byte {
 	index := mathrand.N(keyRingSize) //nolint:gosec // the index is public
 	header := make([]byte, keyRingHeaderSize, keyRingHeaderSize+len(plaintext)+r[index].Overhead())
 	header[0], header[1] = keyRingFormat, byte(index)
 	return r[index].Seal(header, nil, plaintext, associatedData)
 }
 
-func (r *keyRing) open(associatedData, ciphertext []byte) ([]byte, error) {
+func (r *keyRing) openMessage(associatedData, ciphertext []byte) ([]byte, error) {
 	return r.openInPlace(associatedData, bytes.Clone(ciphertext))
 }
 
@@ -90,8 +90,8 @@ func (k *dataKeys) newKeyRing() *keyRing {
 	return newKeyRing(func(index int) tgdh.Key { return tgdh.Key(k[index*keySize:]) })
 }
 
-// wrap encrypts k under the wrap key of the installed epoch of state.
-func (k *dataKeys) wrap(state *membership.State) []byte {
+// wrapKeys encrypts k under the wrap key of the installed epoch of state.
+func (k *dataKeys) wrapKeys(state *membership.State) []byte {
 	return newAEAD(state.WrapKey).Seal(nil, nil, k[:], codec.Encode(&state.Installed))
 }
 
@@ -142,12 +142,12 @@ func NewView(installed *membership.View) *View {
 
 // SealRepair encrypts a repair message for the members of this epoch.
 func (v *View) SealRepair(associatedData, plaintext []byte) []byte {
-	return v.keys.repair.seal(associatedData, plaintext)
+	return v.keys.repair.sealMessage(associatedData, plaintext)
 }
 
 // OpenRepair decrypts a repair message of this epoch, or returns [ErrDecryption].
 func (v *View) OpenRepair(associatedData, ciphertext []byte) ([]byte, error) {
-	return v.keys.repair.open(associatedData, ciphertext)
+	return v.keys.repair.openMessage(associatedData, ciphertext)
 }
 
 // OpenRepairInPlace is [View.OpenRepair], but overwrites ciphertext with the result.

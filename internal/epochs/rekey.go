@@ -14,11 +14,11 @@ import (
 // loadAndRekey is load for a file whose slots may be under previousKeys. If the
 // file has such a slot, it leaves the latest state, under f's key only.
 func (f *stateFile) loadAndRekey(directory string, previousKeys [][32]byte) (membership.State, *dataKeys, error) {
-	state, keys, err := f.load()
+	state, keys, err := f.loadState()
 	hasPreviousSlot := false
 	for _, key := range previousKeys {
 		previous := newStateFile(directory, key)
-		previousState, previousDataKeys, previousErr := previous.load()
+		previousState, previousDataKeys, previousErr := previous.loadState()
 		if previousErr != nil && !errors.Is(previousErr, errCorruptState) {
 			return state, nil, previousErr
 		}
@@ -30,11 +30,11 @@ func (f *stateFile) loadAndRekey(directory string, previousKeys [][32]byte) (mem
 	if !hasPreviousSlot || err != nil && !errors.Is(err, errCorruptState) {
 		return state, keys, err
 	}
-	if err = f.save(&state, keys); err == nil {
+	if err = f.saveState(&state, keys); err == nil {
 		err = f.erasePrevious()
 	}
 	if err != nil {
-		return state, nil, errors.Join(fmt.Errorf("encrypt the epoch state under the new node key: %w", err), f.close())
+		return state, nil, errors.Join(fmt.Errorf("encrypt the epoch state under the new node key: %w", err), f.Close())
 	}
 	return state, keys, nil
 }

@@ -10,8 +10,8 @@ func TestRekeyKeepsTheStateAfterACrashAtAnyByte(t *testing.T) {
 	directory, keys := t.TempDir(), generateDataKeys()
 	oldKey, newKey := [32]byte{1}, [32]byte{2}
 	old, rotated := newStateFile(directory, oldKey), newStateFile(directory, newKey)
-	defer old.close()
-	defer rotated.close()
+	defer old.Close()
+	defer rotated.Close()
 	expected, before := saveTestState(t, old, 5, keys)
 	if isRotated, err := IsStateUnderKey(directory, newKey); isRotated || err != nil {
 		t.Fatalf("IsStateUnderKey returned %t, %v before the rotation, expected false", isRotated, err)
@@ -33,14 +33,14 @@ func TestRekeyKeepsTheStateAfterACrashAtAnyByte(t *testing.T) {
 			}
 			restarted := newStateFile(directory, newKey)
 			_, _, err := restarted.loadAndRekey(directory, [][32]byte{oldKey})
-			if err != nil || restarted.close() != nil {
+			if err != nil || restarted.Close() != nil {
 				t.Fatalf("step %d, %d bytes: %v", step, size, err)
 			}
-			state, loadedKeys, err := newStateFile(directory, newKey).load()
+			state, loadedKeys, err := newStateFile(directory, newKey).loadState()
 			if err != nil || state != expected || *loadedKeys != *keys {
 				t.Fatalf("step %d, %d bytes: the new key yields sequence %d and error %v, expected the saved state", step, size, state.Sequence, err)
 			}
-			if _, _, err := newStateFile(directory, oldKey).load(); err == nil {
+			if _, _, err := newStateFile(directory, oldKey).loadState(); err == nil {
 				t.Fatalf("step %d, %d bytes: the old key still yields a state", step, size)
 			}
 		}

@@ -14,16 +14,16 @@ const diskFullRetryInterval = 250 * time.Millisecond
 
 // stateStore is the durable storage of the saver.
 type stateStore interface {
-	save(state *membership.State, keys *dataKeys) error
+	saveState(state *membership.State, keys *dataKeys) error
 	erasePrevious() error
-	close() error
+	Close() error
 }
 
 // runSaver writes states in its own goroutine, so that a slow fsync delays no
 // heartbeat. keys are the data keys that are already durable, or nil.
 func (s *Service) runSaver(store stateStore, keys *dataKeys) {
 	defer func() {
-		if err := store.close(); err != nil {
+		if err := store.Close(); err != nil {
 			s.options.Logger.Warn("closing the epoch state file failed", "error", err)
 		}
 	}()
@@ -39,7 +39,7 @@ func (s *Service) runSaver(store stateStore, keys *dataKeys) {
 		if keys == nil && !state.Installed.IsZero() {
 			keys = generateDataKeys()
 		}
-		if !s.retryWhileDiskFull(func() error { return store.save(state, keys) }) {
+		if !s.retryWhileDiskFull(func() error { return store.saveState(state, keys) }) {
 			return
 		}
 		if keys != nil && s.pieceKeys.Load() == nil {
@@ -66,7 +66,7 @@ func (s *Service) retryWhileDiskFull(write func() error) bool {
 			return true
 		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
-			s.fail(fmt.Errorf("save epoch state: %w", err))
+			s.stopWithError(fmt.Errorf("save epoch state: %w", err))
 			return false
 		}
 		if attempt == 0 {

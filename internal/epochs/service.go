@@ -158,7 +158,7 @@ func (s *Service) SealPiece(associatedData, plaintext []byte) ([]byte, error) {
 	if keys == nil {
 		return nil, ErrNoDataKeys
 	}
-	return keys.seal(associatedData, plaintext), nil
+	return keys.sealMessage(associatedData, plaintext), nil
 }
 
 // OpenPiece decrypts a result of SealPiece. After [ErrNoDataKeys] or
@@ -168,7 +168,7 @@ func (s *Service) OpenPiece(associatedData, ciphertext []byte) ([]byte, error) {
 	if keys == nil {
 		return nil, ErrNoDataKeys
 	}
-	return keys.open(associatedData, ciphertext)
+	return keys.openMessage(associatedData, ciphertext)
 }
 
 func (s *Service) isGroupMember(peer identity.Peer) bool {
@@ -182,7 +182,7 @@ func (s *Service) wakeMachine() {
 	}
 }
 
-func (s *Service) fail(err error) {
+func (s *Service) stopWithError(err error) {
 	s.stop()
 	if s.options.OnFatal != nil {
 		s.options.OnFatal(err)
@@ -209,7 +209,7 @@ func (s *Service) runMachine(machine *membership.Machine) {
 		s.mutex.Unlock()
 		output, err := machine.Step(input)
 		if err != nil {
-			s.fail(err)
+			s.stopWithError(err)
 			return
 		}
 		s.applyOutput(&output)

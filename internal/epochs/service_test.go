@@ -32,9 +32,9 @@ func TestRepairMessageOpensOnlyInItsEpoch(t *testing.T) {
 		if err != nil || !bytes.Equal(plaintext, testPlaintext) {
 			t.Errorf("OpenRepair at another member = %q, %v", plaintext, err)
 		}
-		g.isolate(minority)
+		g.isolateMembers(minority)
 		views = append(views, g.waitForView(minority), g.waitForView(placement.AllMembers&^minority))
-		g.isolate(0)
+		g.isolateMembers(0)
 		views = append(views, g.waitForView(placement.AllMembers))
 		for sealerIndex, sealer := range views {
 			if expected := sealer.Members != minority; sealer.IsActive != expected {
@@ -61,7 +61,7 @@ func TestViewIsWithdrawnBeforePromiseIsSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundMessageFormat = 2
 		g := newStartedGroup(t)
-		g.stop(5)
+		g.stopMember(5)
 		var service atomic.Pointer[Service]
 		var changeCount, messageCountWithoutView atomic.Int32
 		send := g.options[5].Send
@@ -75,10 +75,10 @@ func TestViewIsWithdrawnBeforePromiseIsSent(t *testing.T) {
 			}
 			send(receiver, payload)
 		}
-		g.start(5)
+		g.startMember(5)
 		g.waitForView(placement.AllMembers)
 		service.Store(g.services[5])
-		g.stop(9)
+		g.stopMember(9)
 		g.waitForView(placement.AllMembers.Remove(9))
 		synctest.Wait()
 		if messageCountWithoutView.Load() == 0 || changeCount.Load() != 3 {
@@ -112,7 +112,7 @@ func TestPieceOpensOnlyThroughCurrentEpochKey(t *testing.T) {
 			t.Fatal(err)
 		}
 		superseded := g.readRecords(0)[0]
-		g.stop(9)
+		g.stopMember(9)
 		view := g.waitForView(placement.AllMembers.Remove(9))
 		records := g.readRecords(0)
 		if len(records) != 1 || records[0].state.Installed != view.Epoch || records[0].state.WrapKey == superseded.state.WrapKey {
@@ -126,9 +126,9 @@ func TestPieceOpensOnlyThroughCurrentEpochKey(t *testing.T) {
 		if _, err := g.services[1].OpenPiece(testAssociatedData, ciphertext); !errors.Is(err, ErrDecryption) {
 			t.Errorf("OpenPiece at another member: error = %v, expected ErrDecryption", err)
 		}
-		g.stop(0)
-		g.isolate(1)
-		g.start(0)
+		g.stopMember(0)
+		g.isolateMembers(1)
+		g.startMember(0)
 		plaintext, err := g.services[0].OpenPiece(testAssociatedData, ciphertext)
 		if g.services[0].GetView() != nil || err != nil || !bytes.Equal(plaintext, testPlaintext) {
 			t.Errorf("OpenPiece after a restart, before any view = %q, %v", plaintext, err)
@@ -141,16 +141,16 @@ func TestCorruptStateFileStartsWithoutState(t *testing.T) {
 		g := newStartedGroup(t)
 		previous := g.services[0].GetView()
 		ciphertext, _ := g.services[0].SealPiece(testAssociatedData, testPlaintext)
-		g.stop(0)
+		g.stopMember(0)
 		if err := os.WriteFile(filepath.Join(g.options[0].DataDirectory, StateFileName), []byte(slotMagic+"damaged"), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		g.isolate(1)
-		g.start(0)
+		g.isolateMembers(1)
+		g.startMember(0)
 		if _, err := g.services[0].SealPiece(nil, testPlaintext); !errors.Is(err, ErrNoDataKeys) {
 			t.Errorf("SealPiece error = %v, expected ErrNoDataKeys", err)
 		}
-		g.isolate(0)
+		g.isolateMembers(0)
 		if view := g.waitForView(placement.AllMembers); view.Epoch.Number <= previous.Epoch.Number {
 			t.Errorf("epoch %v is not after %v", view.Epoch, previous.Epoch)
 		}
@@ -167,12 +167,12 @@ func TestReplacementSupersedesPredecessorDurably(t *testing.T) {
 		if g.services[0].IsSuperseded(predecessor) {
 			t.Error("a current member is superseded")
 		}
-		g.stop(4)
-		g.provision(4, 2)
-		g.start(4)
+		g.stopMember(4)
+		g.provisionMember(4, 2)
+		g.startMember(4)
 		g.waitForView(placement.AllMembers)
-		g.stop(0)
-		g.start(0)
+		g.stopMember(0)
+		g.startMember(0)
 		otherGroup, client := predecessor, identity.Peer{Role: identity.RoleClient, Node: predecessor.Node}
 		otherGroup.Node.Group++
 		for _, peer := range []identity.Peer{predecessor, otherGroup, client, g.options[4].Credentials.GetPeer()} {
@@ -189,16 +189,16 @@ type failingStore struct {
 	errno atomic.Uintptr
 }
 
-func (f *failingStore) save(state *membership.State, keys *dataKeys) error {
+func (f *failingStore) saveState(state *membership.State, keys *dataKeys) error {
 	if errno := syscall.Errno(f.errno.Load()); errno != 0 {
 		return &os.PathError{Op: "write", Path: StateFileName, Err: errno}
 	}
-	return f.stateStore.save(state, keys)
+	return f.stateStore.saveState(state, keys)
 }
 
 func (g *testGroup) restartWithFailingStore(member placement.MemberIndex, errno syscall.Errno) *failingStore {
 	g.t.Helper()
-	g.stop(member)
+	g.stopMember(member)
 	store := &failingStore{stateStore: newStateFile(g.t.TempDir(), g.options[member].NodeKey)}
 	store.errno.Store(uintptr(errno))
 	service, err := startService(g.options[member], store, membership.State{}, nil)
@@ -224,7 +224,7 @@ func TestFailedSyncIsFatal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newStartedGroup(t)
 		fatalErrors := make(chan error, 1)
-		g.stop(0)
+		g.stopMember(0)
 		g.options[0].OnFatal = func(err error) { fatalErrors <- err }
 		g.restartWithFailingStore(0, syscall.EIO)
 		g.waitForView(placement.AllMembers.Remove(0))

@@ -61,9 +61,9 @@ func newStateFile(directory string, nodeKey [32]byte) *stateFile {
 	}
 }
 
-// load returns the latest state, and its data keys if it has an installed epoch.
+// loadState returns the latest state, and its data keys if it has an installed epoch.
 // For an absent or empty file, and with errCorruptState, the state is zero.
-func (f *stateFile) load() (state membership.State, keys *dataKeys, err error) {
+func (f *stateFile) loadState() (state membership.State, keys *dataKeys, err error) {
 	content, err := os.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, nil, nil
@@ -109,8 +109,8 @@ func (f *stateFile) decodeRecord(slot []byte) (*record, error) {
 	return &r, nil
 }
 
-// allocate opens the file, extends it to both slots and syncs its directory.
-func (f *stateFile) allocate() error {
+// allocateFile opens the file, extends it to both slots and syncs its directory.
+func (f *stateFile) allocateFile() error {
 	const directoryMode, fileMode = 0o700, 0o600
 	if err := os.MkdirAll(filepath.Dir(f.path), directoryMode); err != nil {
 		return err
@@ -141,16 +141,16 @@ func syncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// save makes state durable, with keys wrapped under its installed epoch.
-func (f *stateFile) save(state *membership.State, keys *dataKeys) error {
+// saveState makes state durable, with keys wrapped under its installed epoch.
+func (f *stateFile) saveState(state *membership.State, keys *dataKeys) error {
 	if f.file == nil {
-		if err := f.allocate(); err != nil {
+		if err := f.allocateFile(); err != nil {
 			return err
 		}
 	}
 	r := record{state: *state}
 	if keys != nil {
-		r.wrappedDataKeys = keys.wrap(state)
+		r.wrappedDataKeys = keys.wrapKeys(state)
 	}
 	plaintext := codec.Encode(&r)
 	defer clear(plaintext)
@@ -175,7 +175,7 @@ func (f *stateFile) writeUnusedSlot(content []byte) error {
 	return f.file.Sync()
 }
 
-func (f *stateFile) close() error {
+func (f *stateFile) Close() error {
 	if f.file == nil {
 		return nil
 	}

@@ -17,7 +17,7 @@ func saveTestState(tb testing.TB, file *stateFile, sequence uint64, keys *dataKe
 	tb.Helper()
 	epoch := placement.Epoch{Number: sequence}
 	state := membership.State{Sequence: sequence, Promised: epoch, Installed: epoch, WrapKey: tgdh.DeriveKey([]byte{byte(sequence)}, nil, "test")}
-	if err := file.save(&state, keys); err != nil {
+	if err := file.saveState(&state, keys); err != nil {
 		tb.Fatal(err)
 	}
 	content, err := os.ReadFile(file.path)
@@ -30,7 +30,7 @@ func saveTestState(tb testing.TB, file *stateFile, sequence uint64, keys *dataKe
 func TestTornSaveLeavesOldOrNewState(t *testing.T) {
 	directory, keys := t.TempDir(), generateDataKeys()
 	file := newStateFile(directory, [32]byte{1})
-	defer file.close()
+	defer file.Close()
 	saveTestState(t, file, 1, keys)
 	oldState, oldContent := saveTestState(t, file, 2, keys)
 	newState, newContent := saveTestState(t, file, 3, keys)
@@ -43,7 +43,7 @@ func TestTornSaveLeavesOldOrNewState(t *testing.T) {
 		if bytes.Equal(torn, newContent) {
 			expected = newState
 		}
-		state, loadedKeys, err := newStateFile(directory, [32]byte{1}).load()
+		state, loadedKeys, err := newStateFile(directory, [32]byte{1}).loadState()
 		if err != nil || state != expected || *loadedKeys != *keys {
 			t.Fatalf("%d bytes written: sequence %d, error %v, expected sequence %d", writtenSize, state.Sequence, err, expected.Sequence)
 		}
@@ -53,12 +53,12 @@ func TestTornSaveLeavesOldOrNewState(t *testing.T) {
 func TestStateFileNeedsNodeKey(t *testing.T) {
 	directory, keys := t.TempDir(), generateDataKeys()
 	file := newStateFile(directory, [32]byte{1})
-	defer file.close()
+	defer file.Close()
 	state, content := saveTestState(t, file, 1, keys)
 	if bytes.Contains(content, state.WrapKey[:]) || bytes.Contains(content, keys[:keySize]) {
 		t.Error("the state file contains a plaintext key")
 	}
-	if _, _, err := newStateFile(directory, [32]byte{2}).load(); !errors.Is(err, errCorruptState) {
+	if _, _, err := newStateFile(directory, [32]byte{2}).loadState(); !errors.Is(err, errCorruptState) {
 		t.Errorf("load with another node key: error = %v, expected errCorruptState", err)
 	}
 	if info, err := os.Stat(file.path); err != nil || info.Mode().Perm() != 0o600 || info.Size() != slotCount*slotSize {
@@ -69,15 +69,15 @@ func TestStateFileNeedsNodeKey(t *testing.T) {
 func FuzzDecryption(f *testing.F) {
 	keys := new(dataKeys)
 	file, ring := newStateFile(f.TempDir(), [32]byte{1}), keys.newKeyRing()
-	defer file.close()
+	defer file.Close()
 	expected, content := saveTestState(f, file, 1, keys)
 	f.Add(content[slotSize:])
-	f.Add(ring.seal(nil, testPlaintext))
+	f.Add(ring.sealMessage(nil, testPlaintext))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if state, _, err := file.decodeSlot(data); err == nil && state != expected {
 			t.Error("a modified slot was accepted")
 		}
-		if plaintext, err := ring.open(nil, data); err == nil && !bytes.Equal(plaintext, testPlaintext) {
+		if plaintext, err := ring.openMessage(nil, data); err == nil && !bytes.Equal(plaintext, testPlaintext) {
 			t.Error("a modified ciphertext was accepted")
 		}
 	})

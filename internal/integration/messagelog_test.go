@@ -62,15 +62,15 @@ func TestBothEndsLogEveryKindOfMaterial(t *testing.T) {
 		c.waitUntilSettled(secrets)
 	}
 	c.verifySecrets(c.client, secrets)
-	waitUntil(t, "each node has lodged a checkpoint", func() error {
-		lodgers := map[placement.NodeID]bool{}
+	waitUntil(t, "each node has replicated a checkpoint", func() error {
+		owners := map[placement.NodeID]bool{}
 		c.visitLogRecords(func(_ *msglog.Header, record *msglog.Record) {
-			if record.Kind == msglog.KindLodgedCheckpoint {
-				lodgers[record.Lodger.Node] = true
+			if record.Kind == msglog.KindReplicatedCheckpoint {
+				owners[record.CheckpointOwner.Node] = true
 			}
 		})
-		if len(lodgers) < len(c.nodes) {
-			return fmt.Errorf("%d of %d nodes have", len(lodgers), len(c.nodes))
+		if len(owners) < len(c.nodes) {
+			return fmt.Errorf("%d of %d nodes have", len(owners), len(c.nodes))
 		}
 		return nil
 	})
@@ -108,7 +108,7 @@ func TestBothEndsLogEveryKindOfMaterial(t *testing.T) {
 			t.Errorf("no material has purpose %d", purpose)
 		}
 	}
-	for kind := msglog.KindMessage; kind <= msglog.KindLodgedCheckpoint; kind++ {
+	for kind := msglog.KindMessage; kind <= msglog.KindReplicatedCheckpoint; kind++ {
 		if kindCounts[kind] == 0 {
 			t.Errorf("no record has kind %d", kind)
 		}

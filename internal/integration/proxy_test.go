@@ -83,7 +83,7 @@ func (p *proxy) forwardRequest(request *transport.Request) {
 	pool, recorder := p.getPool(request.Peer), p.cluster.options.capture
 	recorder.addRequest(p.id, request)
 	messageType := protocol.Type(request.Type)
-	if messageType == protocol.TypeLodgeCheckpoint || messageType == protocol.TypeCommit || messageType == protocol.TypeWithdraw || messageType == protocol.TypeMembership {
+	if messageType == protocol.TypeReplicateCheckpoint || messageType == protocol.TypeCommit || messageType == protocol.TypeWithdraw || messageType == protocol.TypeMembership {
 		pool.Notify(p.id, request.Type, request.Priority, request.Body)
 		return
 	}

@@ -44,7 +44,7 @@ func newChecker() *checker {
 	return &checker{epochs: map[placement.Epoch]*epochHistory{}, lives: map[LifeID]*lifeHistory{}, fingerprints: map[[8]byte]placement.Epoch{}}
 }
 
-func (c *checker) require(isValid bool, violation error, epoch placement.Epoch) {
+func (c *checker) requireInvariant(isValid bool, violation error, epoch placement.Epoch) {
 	if !isValid && c.violation == nil {
 		c.violation = fmt.Errorf("epoch %v: %w", epoch, violation)
 	}
@@ -61,7 +61,7 @@ func (c *checker) getHistory(proposal *Proposal) *epochHistory {
 		c.epochs[proposal.Epoch] = &epochHistory{proposal: *proposal}
 	}
 	history := c.epochs[proposal.Epoch]
-	c.require(history.proposal == *proposal, errDivergentEpoch, proposal.Epoch)
+	c.requireInvariant(history.proposal == *proposal, errDivergentEpoch, proposal.Epoch)
 	return history
 }
 
@@ -76,15 +76,15 @@ func (c *checker) checkOutput(machine *Machine, output *Output) {
 		if message.contribution == nil {
 			continue
 		}
-		c.require(life.durable.Promised == epoch, errNotDurable, epoch)
-		c.require(life.promised == epoch || life.promised.Number < epoch.Number, errEpochRegression, epoch)
+		c.requireInvariant(life.durable.Promised == epoch, errNotDurable, epoch)
+		c.requireInvariant(life.promised == epoch || life.promised.Number < epoch.Number, errEpochRegression, epoch)
 		life.promised = epoch
 		if message.contribution.Confirmation != nil && message.proposal.Lives[machine.self] == machine.life {
 			history.confirmed = history.confirmed.Add(machine.self)
 		}
 	}
 	if view := output.View; view != nil {
-		c.require(life.promised == view.Epoch || life.promised.Number < view.Epoch.Number, errEpochRegression, view.Epoch)
+		c.requireInvariant(life.promised == view.Epoch || life.promised.Number < view.Epoch.Number, errEpochRegression, view.Epoch)
 		if view != life.view {
 			life.view, life.promised = view, view.Epoch
 			c.checkNewView(machine, view)
@@ -94,15 +94,15 @@ func (c *checker) checkOutput(machine *Machine, output *Output) {
 
 func (c *checker) checkNewView(machine *Machine, view *View) {
 	history, self, epoch := c.getHistory(&view.Proposal), machine.self, view.Epoch
-	c.require(view.Lives[self] == machine.life && history.confirmed.Add(self) == view.Members, errUnconfirmedView, epoch)
+	c.requireInvariant(view.Lives[self] == machine.life && history.confirmed.Add(self) == view.Members, errUnconfirmedView, epoch)
 	durable := &c.lives[machine.life].durable
-	c.require(durable.Installed == epoch && durable.WrapKey == view.Keys.Wrap, errNotDurable, epoch)
+	c.requireInvariant(durable.Installed == epoch && durable.WrapKey == view.Keys.Wrap, errNotDurable, epoch)
 	for member, keys := range history.keys {
 		isEqual := keys == nil || keys.Repair == view.Keys.Repair && keys.Pairwise[self] == view.Keys.Pairwise[member]
-		c.require(isEqual, errDivergentEpoch, epoch)
+		c.requireInvariant(isEqual, errDivergentEpoch, epoch)
 	}
 	history.keys[self] = &view.Keys
 	owner, isKnown := c.fingerprints[view.Keys.Fingerprint]
-	c.require(!isKnown || owner == epoch, errReusedKey, epoch)
+	c.requireInvariant(!isKnown || owner == epoch, errReusedKey, epoch)
 	c.fingerprints[view.Keys.Fingerprint] = epoch
 }

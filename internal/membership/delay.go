@@ -19,6 +19,6 @@ func (e *delayEstimate) addSample(sample time.Duration) {
 	e.value = max(e.value, min(sample, 2*e.value+delayIncrement, maxDelay))
 }
 
-func (e *delayEstimate) decay(elapsed time.Duration) {
+func (e *delayEstimate) applyDecay(elapsed time.Duration) {
 	e.value = time.Duration(float64(e.value) * (1 - min(elapsed.Seconds()/delayDecayTime.Seconds(), 1)))
 }

@@ -74,13 +74,13 @@ func (d *detector) getDelay(p *peer) time.Duration {
 	return max(d.delay.value, p.delay.value, time.Duration(p.heartbeat.delayMilliseconds)*time.Millisecond)
 }
 
-// advance moves the clock. lateness is omitted from it.
-func (d *detector) advance(elapsed, lateness time.Duration) {
+// advanceTime moves the clock. lateness is omitted from it.
+func (d *detector) advanceTime(elapsed, lateness time.Duration) {
 	d.now += elapsed
-	d.delay.decay(elapsed)
+	d.delay.applyDecay(elapsed)
 	d.delay.addSample(lateness)
 	for member := range d.peers {
-		d.peers[member].delay.decay(elapsed)
+		d.peers[member].delay.applyDecay(elapsed)
 	}
 }
 

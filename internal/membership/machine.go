@@ -188,7 +188,7 @@ func (m *Machine) Step(input Input) (Output, error) {
 func (m *Machine) advanceClock(now time.Duration) {
 	if m.hasStepped {
 		lateness := max(now-m.deadline, 0)
-		m.advance(max(now-m.lastStepAt-lateness, 0), lateness)
+		m.advanceTime(max(now-m.lastStepAt-lateness, 0), lateness)
 	}
 	m.hasStepped, m.lastStepAt = true, now
 }

@@ -17,7 +17,7 @@ func TestConvergenceTime(t *testing.T) {
 	crashMember := func(resetsConnections bool) func(*simulator) []placement.MemberSet {
 		return func(s *simulator) []placement.MemberSet {
 			member := s.drawMember()
-			s.crash(member, resetsConnections)
+			s.crashMember(member, resetsConnections)
 			return []placement.MemberSet{placement.AllMembers.Remove(member)}
 		}
 	}
@@ -30,7 +30,7 @@ func TestConvergenceTime(t *testing.T) {
 		{"crash with connection reset", 100 * time.Millisecond, crashMember(true)},
 		{"silent crash", time.Second, crashMember(false)},
 		{"restart", 100 * time.Millisecond, func(s *simulator) []placement.MemberSet {
-			s.start(s.drawMember())
+			s.startMember(s.drawMember())
 			return []placement.MemberSet{placement.AllMembers}
 		}},
 		{"partition into 7 and 3", time.Second, func(s *simulator) []placement.MemberSet {
@@ -38,15 +38,15 @@ func TestConvergenceTime(t *testing.T) {
 			for minority.Count() < 3 {
 				minority = minority.Add(s.drawMember())
 			}
-			s.partition(minority, placement.AllMembers&^minority)
+			s.partitionMembers(minority, placement.AllMembers&^minority)
 			return []placement.MemberSet{placement.AllMembers &^ minority}
 		}},
 		{"heal of 2 to 10 components", time.Second, func(s *simulator) []placement.MemberSet {
 			components := s.drawComponents(2 + s.random.IntN(placement.GroupSize-1))
-			s.partition(components...)
+			s.partitionMembers(components...)
 			s.waitForViews(2*time.Second, components...)
 			s.requireNoNewEpoch(time.Second + s.drawDuration(time.Second))
-			s.partition()
+			s.partitionMembers()
 			return []placement.MemberSet{placement.AllMembers}
 		}},
 	}
@@ -72,7 +72,7 @@ func TestConvergenceTime(t *testing.T) {
 func TestStaggeredStartSharesOneRekey(t *testing.T) {
 	s := newSimulator(t, 0)
 	for member := range placement.AllMembers.All() {
-		s.start(member)
+		s.startMember(member)
 		s.runFor(100 * time.Millisecond)
 	}
 	s.waitForViews(time.Second, placement.AllMembers)
@@ -98,7 +98,7 @@ func TestOverloadCausesNoEpochChange(t *testing.T) {
 		s := newStartedSimulator(t, seed)
 		s.maxScheduleDelay, s.maxLatency = 500*time.Millisecond, 200*time.Millisecond
 		s.requireNoNewEpoch(time.Minute)
-		s.crash(0, false)
+		s.crashMember(0, false)
 		s.waitForViews(15*time.Second, placement.AllMembers.Remove(0))
 	}
 }
@@ -124,7 +124,7 @@ func TestOneWayLinkExcludesOneEnd(t *testing.T) {
 		excluded := max(link[0], link[1])
 		s.waitForViews(backgroundInterval+2*time.Second, placement.AllMembers.Remove(excluded), placement.MemberSet(0).Add(excluded))
 		s.requireNoNewEpoch(20 * time.Second)
-		s.partition()
+		s.partitionMembers()
 		s.waitForViews(time.Second, placement.AllMembers)
 	}
 }
@@ -132,7 +132,7 @@ func TestOneWayLinkExcludesOneEnd(t *testing.T) {
 func TestMemberThatOnlySendsOrOnlyReceivesIsExcluded(t *testing.T) {
 	for _, canSend := range []bool{false, true} {
 		s := newStartedSimulator(t, 0)
-		s.partition(1, placement.AllMembers.Remove(0))
+		s.partitionMembers(1, placement.AllMembers.Remove(0))
 		if canSend {
 			s.blocked[0] = 0
 		} else {
@@ -147,9 +147,9 @@ func TestMemberThatOnlySendsOrOnlyReceivesIsExcluded(t *testing.T) {
 func TestFlappingMemberIsExcludedUntilStable(t *testing.T) {
 	s := newStartedSimulator(t, 0)
 	for cycle := range 20 {
-		s.partition(1, placement.AllMembers.Remove(0))
+		s.partitionMembers(1, placement.AllMembers.Remove(0))
 		s.runFor(1500 * time.Millisecond)
-		s.partition()
+		s.partitionMembers()
 		view := s.nodes[1].view
 		s.runFor(1500 * time.Millisecond)
 		if cycle >= 6 && (view == nil || s.nodes[1].view != view || view.Members.Contains(0)) {
@@ -163,9 +163,9 @@ func TestBackoffDoesNotPreventActiveEpoch(t *testing.T) {
 	s := newStartedSimulator(t, 0)
 	const half placement.MemberSet = 0b11111
 	for range 8 {
-		s.partition(half, placement.AllMembers&^half)
+		s.partitionMembers(half, placement.AllMembers&^half)
 		s.waitForViews(3*time.Second, half, placement.AllMembers&^half)
-		s.partition()
+		s.partitionMembers()
 		s.waitForViews(time.Second, placement.AllMembers)
 	}
 }
@@ -173,7 +173,7 @@ func TestBackoffDoesNotPreventActiveEpoch(t *testing.T) {
 func TestMemberWithStalledDiskIsExcluded(t *testing.T) {
 	s := newStartedSimulator(t, 0)
 	s.nodes[0].diskBusyAt = s.now + 30*time.Second
-	s.crash(9, true)
+	s.crashMember(9, true)
 	s.waitForViews(2*time.Second, placement.AllMembers.Remove(9).Remove(0))
 	s.requireNoNewEpoch(20 * time.Second)
 	s.waitForViews(15*time.Second, placement.AllMembers.Remove(9))
@@ -181,15 +181,15 @@ func TestMemberWithStalledDiskIsExcluded(t *testing.T) {
 
 func TestReplacedIncarnationNeverReturns(t *testing.T) {
 	s := newStartedSimulator(t, 0)
-	s.crash(4, true)
+	s.crashMember(4, true)
 	predecessor := s.nodes[4]
-	s.crash(5, true) // misses the replacement, and must learn of it later
-	s.provision(4, 2)
-	s.start(4)
+	s.crashMember(5, true) // misses the replacement, and must learn of it later
+	s.provisionMember(4, 2)
+	s.startMember(4)
 	s.waitForViews(time.Second, placement.AllMembers.Remove(5))
 	s.nodes[4] = predecessor
-	s.start(4)
-	s.start(5)
+	s.startMember(4)
+	s.startMember(5)
 	s.waitForViews(2*time.Second, placement.AllMembers.Remove(4), 1<<4)
 	s.requireNoNewEpoch(10 * time.Second)
 	if floor := s.nodes[5].machine.state.Floors[4]; floor != 2 {
@@ -202,7 +202,7 @@ func TestEpochNumberIncreasesWhenClockMovesBack(t *testing.T) {
 	var previous uint64
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		s.nodes[0].clockOffset = offset
-		s.start(0)
+		s.startMember(0)
 		s.waitForViews(time.Second, placement.AllMembers)
 		number := s.nodes[0].view.Epoch.Number
 		if number <= previous || number < uint64(time.Hour.Milliseconds()) {
@@ -219,7 +219,7 @@ func TestInvalidSignatureIsIgnored(t *testing.T) {
 			packet.SigningKey = s.nodes[4].signingKey.Public().(ed25519.PublicKey)
 		}
 	}
-	s.start(9)
+	s.startMember(9)
 	if s.runUntil(5*time.Second, func() bool { return s.nodes[9].view != nil }) {
 		t.Fatal("an epoch was installed without a valid signature of member 3")
 	}
@@ -238,7 +238,7 @@ func TestWrongConfirmationRestartsRound(t *testing.T) {
 		}
 	}
 	epochCount := len(s.checker.epochs)
-	s.start(9)
+	s.startMember(9)
 	if s.runUntil(2*time.Second, func() bool { return s.nodes[9].view != nil }) {
 		t.Fatal("an epoch was installed with a wrong confirmation of member 3")
 	}

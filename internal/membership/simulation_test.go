@@ -20,22 +20,22 @@ func (s *simulator) injectFault() {
 	node := &s.nodes[member]
 	switch s.random.IntN(12) {
 	case 0:
-		s.partition(s.drawComponents(2 + s.random.IntN(placement.GroupSize-1))...)
+		s.partitionMembers(s.drawComponents(2 + s.random.IntN(placement.GroupSize-1))...)
 	case 1:
-		s.partition(s.drawComponents(2)...)
+		s.partitionMembers(s.drawComponents(2)...)
 	case 2, 3:
-		s.partition()
+		s.partitionMembers()
 	case 4: // one-way links
 		s.blocked[member] |= placement.MemberSet(s.random.Uint32() & s.random.Uint32())
 	case 5:
-		s.crash(member, s.random.IntN(2) == 0)
-		s.schedule(s.drawDuration(3*time.Second), func() { s.start(member) })
+		s.crashMember(member, s.random.IntN(2) == 0)
+		s.scheduleEvent(s.drawDuration(3*time.Second), func() { s.startMember(member) })
 	case 6: // restart with an old or empty disk
 		node.disk = node.disk[:s.random.IntN(len(node.disk)+1)]
-		s.start(member)
+		s.startMember(member)
 	case 7:
-		s.provision(member, node.incarnation+1)
-		s.start(member)
+		s.provisionMember(member, node.incarnation+1)
+		s.startMember(member)
 	case 8:
 		node.pausedUntil = s.now + s.drawDuration(2*time.Second)
 	case 9:
@@ -45,7 +45,7 @@ func (s *simulator) injectFault() {
 	case 11: // a cascade: restart during whichever round starts next
 		s.runUntil(time.Second, func() bool { return node.view == nil })
 		s.runFor(s.drawDuration(2 * s.maxLatency))
-		s.start(s.drawMember())
+		s.startMember(s.drawMember())
 	}
 }
 
@@ -53,7 +53,7 @@ func (s *simulator) runRandomFaults() {
 	s.lossRate, s.replayRate = s.random.Float64()*0.2, s.random.Float64()*0.05
 	s.maxLatency = time.Millisecond + s.drawDuration(40*time.Millisecond)
 	for member := range placement.AllMembers.All() {
-		s.start(member)
+		s.startMember(member)
 	}
 	for range 24 {
 		s.runFor(s.drawDuration(2 * time.Second))
@@ -70,10 +70,10 @@ func TestRandomFaults(t *testing.T) {
 			// Convergence does not need a lossless network.
 			s.lossRate, s.replayRate = min(s.lossRate, 0.02), 0
 			components := s.drawComponents(1 + s.random.IntN(placement.GroupSize))
-			s.partition(components...)
+			s.partitionMembers(components...)
 			s.runFor(8 * time.Second) // exceeds the delay of restarts and replays
 			s.waitForViews(maxBackoff+5*time.Second, components...)
-			s.partition()
+			s.partitionMembers()
 			s.waitForViews(maxBackoff+5*time.Second, placement.AllMembers)
 			s.requireNoNewEpoch(10 * time.Second)
 		})
@@ -128,7 +128,7 @@ func TestCheckerDetectsSeededBugs(t *testing.T) {
 			s.beforeStep, s.lossRate = testCase.bug, 0.1
 			for range 2 {
 				for member := range placement.AllMembers.All() {
-					s.start(member)
+					s.startMember(member)
 				}
 				s.runFor(2 * time.Second)
 			}

@@ -53,7 +53,7 @@ func newSimulator(t *testing.T, seed uint64) *simulator {
 	entropy := rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)))
 	s := &simulator{t: t, entropy: entropy, random: rand.New(entropy), checker: newChecker(), trace: sha256.New(), maxLatency: time.Millisecond}
 	for member := range placement.AllMembers.All() {
-		s.provision(member, 1)
+		s.provisionMember(member, 1)
 	}
 	return s
 }
@@ -63,7 +63,7 @@ func newStartedSimulator(t *testing.T, seed uint64) *simulator {
 	t.Helper()
 	s := newSimulator(t, seed)
 	for member := range placement.AllMembers.All() {
-		s.schedule(s.drawDuration(frequentInterval), func() { s.start(member) })
+		s.scheduleEvent(s.drawDuration(frequentInterval), func() { s.startMember(member) })
 	}
 	s.waitForViews(time.Second, placement.AllMembers)
 	s.runFor(time.Second + s.drawDuration(time.Second))
@@ -78,17 +78,17 @@ func (s *simulator) drawMember() placement.MemberIndex {
 	return placement.MemberIndex(s.random.IntN(placement.GroupSize))
 }
 
-func (s *simulator) schedule(delay time.Duration, run func()) {
+func (s *simulator) scheduleEvent(delay time.Duration, run func()) {
 	s.events.AddEvent(s.now+delay, run)
 }
 
-// provision gives member an empty disk and the certificate of incarnation.
-func (s *simulator) provision(member placement.MemberIndex, incarnation placement.Incarnation) {
+// provisionMember gives member an empty disk and the certificate of incarnation.
+func (s *simulator) provisionMember(member placement.MemberIndex, incarnation placement.Incarnation) {
 	seed := sha256.Sum256([]byte{byte(member), byte(incarnation)})
 	s.nodes[member] = simulatedNode{incarnation: incarnation, signingKey: ed25519.NewKeyFromSeed(seed[:])}
 }
 
-func (s *simulator) start(member placement.MemberIndex) {
+func (s *simulator) startMember(member placement.MemberIndex) {
 	node := &s.nodes[member]
 	config := Config{Node: placement.NodeID{Member: member}, Incarnation: node.incarnation, SigningKey: node.signingKey, Random: s.entropy}
 	if len(node.disk) > 0 {
@@ -98,19 +98,19 @@ func (s *simulator) start(member placement.MemberIndex) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	s.crash(member, false)
+	s.crashMember(member, false)
 	node.machine = machine
 	s.checker.recordStart(machine.GetLifeID(), config.State)
 	s.scheduleStep(member, s.now)
 }
 
-// crash discards the process of member and its unfinished saves.
-func (s *simulator) crash(member placement.MemberIndex, resetsConnections bool) {
+// crashMember discards the process of member and its unfinished saves.
+func (s *simulator) crashMember(member placement.MemberIndex, resetsConnections bool) {
 	node := &s.nodes[member]
 	node.machine, node.view, node.input, node.stepAt, node.pausedUntil = nil, nil, Input{}, -1, 0
 	if resetsConnections {
 		for other := range placement.AllMembers.Remove(member).All() {
-			s.schedule(s.drawDuration(s.maxLatency), func() {
+			s.scheduleEvent(s.drawDuration(s.maxLatency), func() {
 				s.nodes[other].input.Disconnected = s.nodes[other].input.Disconnected.Add(member)
 				s.scheduleStep(other, s.now)
 			})
@@ -118,8 +118,8 @@ func (s *simulator) crash(member placement.MemberIndex, resetsConnections bool) 
 	}
 }
 
-// partition lets members hear only their own component. No argument heals.
-func (s *simulator) partition(components ...placement.MemberSet) {
+// partitionMembers lets members hear only their own component. No argument heals.
+func (s *simulator) partitionMembers(components ...placement.MemberSet) {
 	s.blocked = [placement.GroupSize]placement.MemberSet{}
 	for _, component := range components {
 		for member := range component.All() {
@@ -147,7 +147,7 @@ func (s *simulator) scheduleStep(member placement.MemberIndex, at time.Duration)
 		return
 	}
 	node.stepAt = at
-	s.schedule(at-s.now, func() {
+	s.scheduleEvent(at-s.now, func() {
 		if node.machine == nil || node.stepAt != at {
 			return
 		}
@@ -156,11 +156,11 @@ func (s *simulator) scheduleStep(member placement.MemberIndex, at time.Duration)
 			s.scheduleStep(member, s.now)
 			return
 		}
-		s.step(member)
+		s.stepMember(member)
 	})
 }
 
-func (s *simulator) step(member placement.MemberIndex) {
+func (s *simulator) stepMember(member placement.MemberIndex) {
 	node := &s.nodes[member]
 	machine, input := node.machine, node.input
 	node.input = Input{}
@@ -175,11 +175,11 @@ func (s *simulator) step(member placement.MemberIndex) {
 	node.view = output.View
 	s.checker.checkOutput(machine, &output)
 	for _, message := range output.Messages {
-		s.send(member, message)
+		s.sendMessage(member, message)
 	}
 	if state := output.State; state != nil {
 		node.diskBusyAt = max(node.diskBusyAt, s.now) + time.Millisecond + s.drawDuration(4*time.Millisecond)
-		s.schedule(node.diskBusyAt-s.now, func() {
+		s.scheduleEvent(node.diskBusyAt-s.now, func() {
 			if node.machine == machine {
 				node.disk, node.input.SavedSequence = append(node.disk, *state), state.Sequence
 				s.checker.recordSave(machine.GetLifeID(), *state)
@@ -191,7 +191,7 @@ func (s *simulator) step(member placement.MemberIndex) {
 	s.scheduleStep(member, output.Deadline)
 }
 
-func (s *simulator) send(sender placement.MemberIndex, message Message) {
+func (s *simulator) sendMessage(sender placement.MemberIndex, message Message) {
 	s.sentMessageCount++
 	s.trace.Write(message.Payload)
 	if s.blocked[sender].Contains(message.Receiver) || s.random.Float64() < s.lossRate {
@@ -208,9 +208,9 @@ func (s *simulator) send(sender placement.MemberIndex, message Message) {
 			s.scheduleStep(message.Receiver, s.now)
 		}
 	}
-	s.schedule(s.drawDuration(s.maxLatency), deliver)
+	s.scheduleEvent(s.drawDuration(s.maxLatency), deliver)
 	if s.random.Float64() < s.replayRate {
-		s.schedule(s.drawDuration(5*time.Second), deliver)
+		s.scheduleEvent(s.drawDuration(5*time.Second), deliver)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"sharevault/internal/status"
 )
 
-// state is a judgement for display. Level is a class in style.css.
+// state is a health classification for display. Level is a class in style.css.
 type state struct{ Level, Label string }
 
 // Levels of a state.

@@ -55,8 +55,8 @@ const (
 
 // Checkpoint is a position signed with the key of the chain's certificate. The
 // writer's own checkpoint is the only record of the block after Position. A node
-// lodges a checkpoint with group peers only when Position is durable, so a chain
-// that lacks a lodged position was truncated or rolled back.
+// replicates a checkpoint to group peers only when Position is durable, so a chain
+// that lacks a replicated position was truncated or rolled back.
 type Checkpoint struct {
 	Position
 	Seal      Seal
@@ -64,7 +64,7 @@ type Checkpoint struct {
 }
 
 // GetType implements [protocol.Request].
-func (*Checkpoint) GetType() protocol.Type { return protocol.TypeLodgeCheckpoint }
+func (*Checkpoint) GetType() protocol.Type { return protocol.TypeReplicateCheckpoint }
 
 // Code implements [codec.Message].
 func (p *Checkpoint) Code(c *codec.Codec) {

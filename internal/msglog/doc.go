@@ -11,7 +11,7 @@
 //   - a [Material] for each item or contribution that it sends or receives;
 //   - an [EpochEvent] for each promise, confirmation and installation;
 //   - a [RepairCommit] for each sum that local repair is about to store;
-//   - its own [Checkpoint] records, and those that group peers lodge with it.
+//   - its own [Checkpoint] records, and those that group peers replicate to it.
 //
 // A client or gateway logs a Message for each frame and a Material for each item
 // that it sends, and its own checkpoints.

@@ -72,13 +72,13 @@ func (m *contributionDetails) Code(c *codec.Codec) {
 	}
 }
 
-type lodgedCheckpoint struct {
-	lodger     *identity.Peer
+type replicatedCheckpoint struct {
+	owner      *identity.Peer
 	checkpoint *Checkpoint
 }
 
-func (l lodgedCheckpoint) Code(c *codec.Codec) {
-	codePeer(c, l.lodger)
+func (l replicatedCheckpoint) Code(c *codec.Codec) {
+	codePeer(c, l.owner)
 	l.checkpoint.Code(c)
 }
 
@@ -161,7 +161,7 @@ type blockDecoder struct {
 	peers     []identity.Peer
 }
 
-func (d *blockDecoder) require(isValid bool) {
+func (d *blockDecoder) requireValid(isValid bool) {
 	if !isValid {
 		d.hasFailed, d.data = true, nil
 	}
@@ -169,7 +169,7 @@ func (d *blockDecoder) require(isValid bool) {
 
 func (d *blockDecoder) readUint(limit uint64) uint64 {
 	value, size := binary.Uvarint(d.data)
-	if d.require(size > 0 && value <= limit); d.hasFailed {
+	if d.requireValid(size > 0 && value <= limit); d.hasFailed {
 		return 0
 	}
 	d.data = d.data[size:]
@@ -177,7 +177,7 @@ func (d *blockDecoder) readUint(limit uint64) uint64 {
 }
 
 func (d *blockDecoder) readBytes(size int) []byte {
-	if d.require(size <= len(d.data)); d.hasFailed {
+	if d.requireValid(size <= len(d.data)); d.hasFailed {
 		return nil
 	}
 	value := d.data[:size]
@@ -193,17 +193,17 @@ func (d *blockDecoder) readByte() byte {
 }
 
 func (d *blockDecoder) readBody(body codec.Message) {
-	d.require(codec.Decode(d.readBytes(int(d.readUint(maxBlockSize))), body) == nil)
+	d.requireValid(codec.Decode(d.readBytes(int(d.readUint(maxBlockSize))), body) == nil)
 }
 
 func (d *blockDecoder) readPeer(peer *identity.Peer) {
 	reference := d.readUint(1<<32 - 1)
 	if number := reference >> 1; reference&1 == 0 {
-		d.require(number/placement.GroupSize < 1<<16)
+		d.requireValid(number/placement.GroupSize < 1<<16)
 		*peer = identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{
 			Group: placement.GroupID(number / placement.GroupSize), Member: placement.MemberIndex(number % placement.GroupSize),
 		}}
-	} else if d.require(number < uint64(len(d.peers))); !d.hasFailed {
+	} else if d.requireValid(number < uint64(len(d.peers))); !d.hasFailed {
 		*peer = d.peers[number]
 	}
 }
@@ -224,7 +224,7 @@ func (d *blockDecoder) readRecord(record *Record) {
 }
 
 func (d *blockDecoder) readMessage(tag byte, message *Message) {
-	d.require(tag&^messageFlags == messageTag)
+	d.requireValid(tag&^messageFlags == messageTag)
 	message.IsSent, message.IsReply, message.IsFailure = tag&messageSent != 0, tag&messageReply != 0, tag&messageFailure != 0
 	message.Type = protocol.Type(d.readByte())
 	d.readPeer(&message.Peer)
@@ -243,7 +243,7 @@ func (d *blockDecoder) readMaterial(tag byte, material *Material) {
 		Purpose: Purpose(tag & materialPurpose), IsSent: tag&materialSent != 0, IsRecovered: tag&materialRecovered != 0,
 		Stripe: position >> slotBitCount, Slot: sharing.Slot(position & (1<<slotBitCount - 1)), Form: sharing.Form{Coefficient: 1},
 	}
-	d.require(material.Purpose < purposeCount && material.Stripe < placement.StripeCount && material.Slot < placement.SlotsPerStripe)
+	d.requireValid(material.Purpose < purposeCount && material.Stripe < placement.StripeCount && material.Slot < placement.SlotsPerStripe)
 	d.readPeer(&material.Peer)
 	material.Size = uint32(d.readUint(1<<32 - 1))
 	copy(material.Digest[:], d.readBytes(len(material.Digest)))
@@ -268,8 +268,8 @@ func (d *blockDecoder) readOtherRecord(record *Record) {
 		d.readBody(&record.RepairCommit)
 	case KindCheckpoint:
 		d.readBody(&record.Checkpoint)
-	case KindLodgedCheckpoint:
-		d.readBody(lodgedCheckpoint{&record.Lodger, &record.Checkpoint})
+	case KindReplicatedCheckpoint:
+		d.readBody(replicatedCheckpoint{&record.CheckpointOwner, &record.Checkpoint})
 	case KindOmission:
 		d.readBody((*omission)(&record.OmittedCount))
 	case kindPeer:
@@ -278,8 +278,8 @@ func (d *blockDecoder) readOtherRecord(record *Record) {
 			d.peers = append(d.peers, definition.peer)
 		}
 		// A definition may repeat one from the start of the segment, but not change it.
-		d.require(int(definition.index) < len(d.peers) && d.peers[definition.index] == definition.peer)
+		d.requireValid(int(definition.index) < len(d.peers) && d.peers[definition.index] == definition.peer)
 	default:
-		d.require(false)
+		d.requireValid(false)
 	}
 }

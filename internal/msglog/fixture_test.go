@@ -71,7 +71,7 @@ func listSampleRecords() []Record {
 		{Kind: KindConfirmation, Epoch: event},
 		{Kind: KindInstall, Epoch: event},
 		{Kind: KindRepairCommit, RepairCommit: RepairCommit{Key: placement.KeyID{2}, Spec: repair, Confirmed: 7, Digest: Digest{6}}},
-		{Kind: KindLodgedCheckpoint, Lodger: testNode, Checkpoint: Checkpoint{Position: Position{BlockCount: 9, Hash: Hash{1}}, Signature: [64]byte{2}}},
+		{Kind: KindReplicatedCheckpoint, CheckpointOwner: testNode, Checkpoint: Checkpoint{Position: Position{BlockCount: 9, Hash: Hash{1}}, Signature: [64]byte{2}}},
 	}
 }
 
@@ -88,8 +88,8 @@ func appendRecords(t testing.TB, w *Writer, records []Record) {
 			require.NoError(t, w.AppendMaterial(&record.Material))
 		case KindRepairCommit:
 			require.NoError(t, w.AppendRepairCommitIf(&record.RepairCommit, func() bool { return true }))
-		case KindLodgedCheckpoint:
-			w.AppendLodgedCheckpoint(record.Lodger, &record.Checkpoint)
+		case KindReplicatedCheckpoint:
+			w.AppendReplicatedCheckpoint(record.CheckpointOwner, &record.Checkpoint)
 		default:
 			w.AppendEpochEvent(record.Kind, &record.Epoch)
 		}

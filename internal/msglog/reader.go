@@ -31,7 +31,7 @@ type Summary struct {
 	End Position
 	// SignedBlockCount is the number of the chain's blocks that the header or a
 	// checkpoint of this segment covers. Anyone can rewrite later blocks, unless a
-	// lodged checkpoint or a successor's Header.Predecessor covers them.
+	// replicated checkpoint or a successor's Header.Predecessor covers them.
 	SignedBlockCount uint64
 	// Seal is SealNone if the writer is running or crashed, or the file was truncated.
 	Seal Seal

@@ -23,10 +23,10 @@ const (
 	KindRepairCommit                 // Record.RepairCommit
 	// KindCheckpoint is the writer's own, and the [Reader] has verified it.
 	KindCheckpoint // Record.Checkpoint
-	// KindLodgedCheckpoint came from Record.Lodger, and is not verified.
-	KindLodgedCheckpoint // Record.Checkpoint
+	// KindReplicatedCheckpoint came from Record.CheckpointOwner, and is not verified.
+	KindReplicatedCheckpoint // Record.Checkpoint
 	// KindOmission counts the records, just before it, that a full or stalled disk
-	// forced the writer to drop. They are messages, lodged checkpoints and shares
+	// forced the writer to drop. They are messages, replicated checkpoints and shares
 	// sent to clients, and never material addressed to a node.
 	KindOmission // Record.OmittedCount
 	// kindPeer defines a peer reference. The Reader does not return it.
@@ -35,14 +35,14 @@ const (
 
 // Record is one decoded record. Only the fields that Kind names are valid.
 type Record struct {
-	Kind         Kind
-	Message      Message
-	Material     Material
-	Epoch        EpochEvent
-	RepairCommit RepairCommit
-	Checkpoint   Checkpoint
-	Lodger       identity.Peer
-	OmittedCount uint64
+	Kind            Kind
+	Message         Message
+	Material        Material
+	Epoch           EpochEvent
+	RepairCommit    RepairCommit
+	Checkpoint      Checkpoint
+	CheckpointOwner identity.Peer
+	OmittedCount    uint64
 }
 
 // Message describes one transport frame other than a ping.

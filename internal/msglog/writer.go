@@ -183,9 +183,9 @@ func (w *Writer) AppendRepairCommitIf(commit *RepairCommit, isCurrent func() boo
 	return nil
 }
 
-// AppendLodgedCheckpoint logs the checkpoint that lodger sent.
-func (w *Writer) AppendLodgedCheckpoint(lodger identity.Peer, checkpoint *Checkpoint) {
-	w.appendRecord(KindLodgedCheckpoint, lodgedCheckpoint{&lodger, checkpoint}, true)
+// AppendReplicatedCheckpoint logs the checkpoint that owner sent.
+func (w *Writer) AppendReplicatedCheckpoint(owner identity.Peer, checkpoint *Checkpoint) {
+	w.appendRecord(KindReplicatedCheckpoint, replicatedCheckpoint{&owner, checkpoint}, true)
 }
 
 func (w *Writer) appendRecord(kind Kind, body codec.Message, isOptional bool) {

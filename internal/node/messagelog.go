@@ -16,18 +16,18 @@ import (
 	"sharevault/internal/transport"
 )
 
-// lodgingOffsets select the members, counted from this one, that log its
+// replicatingOffsets select the members, counted from this one, that log its
 // checkpoints. Truncation stays hidden only if all of them lose their logs too.
-var lodgingOffsets = [...]placement.MemberIndex{1, 4, 7}
+var replicatingOffsets = [...]placement.MemberIndex{1, 4, 7}
 
-// lodgingDelay lets a checkpoint share a packet with a heartbeat.
-const lodgingDelay = 100 * time.Millisecond
+// replicatingDelay lets a checkpoint share a packet with a heartbeat.
+const replicatingDelay = 100 * time.Millisecond
 
 // openMessageLog needs the open store, whose lock keeps other lives out of the directory.
 func (n *node) openMessageLog(settings *config.Node, credentials *identity.Credentials) (err error) {
 	n.messageLog, err = msglog.Open(msglog.Options{
 		Directory: filepath.Join(settings.DataDirectory, msglog.NodeDirectoryName), Credentials: credentials,
-		LinksPredecessor: true, OnCheckpoint: n.lodgeCheckpoint, Logger: n.logger,
+		LinksPredecessor: true, OnCheckpoint: n.replicateCheckpoint, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -44,14 +44,14 @@ func (n *node) closeMessageLog() {
 	}
 }
 
-func (n *node) lodgeCheckpoint(checkpoint *msglog.Checkpoint) {
+func (n *node) replicateCheckpoint(checkpoint *msglog.Checkpoint) {
 	if !n.hasStarted() {
 		return
 	}
 	body := codec.Encode(checkpoint)
-	for _, offset := range lodgingOffsets {
+	for _, offset := range replicatingOffsets {
 		peer := placement.NodeID{Group: n.self.Node.Group, Member: (n.self.Node.Member + offset) % placement.GroupSize}
-		n.pool.NotifyWithin(lodgingDelay, peer, uint8(checkpoint.GetType()), body)
+		n.pool.NotifyWithin(replicatingDelay, peer, uint8(checkpoint.GetType()), body)
 	}
 }
 

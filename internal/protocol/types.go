@@ -35,7 +35,7 @@ const (
 
 	TypeRevocationOrders Type = 112
 
-	TypeLodgeCheckpoint Type = 52
+	TypeReplicateCheckpoint Type = 52
 
 	TypeRebuildList       Type = 56
 	TypeRebuildDescribe   Type = 57

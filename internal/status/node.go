@@ -1,4 +1,4 @@
-// Package status collects the state of every node and judges the cluster's health.
+// Package status collects the state of every node and evaluates the cluster's health.
 package status
 
 import (

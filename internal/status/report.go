@@ -47,7 +47,7 @@ type Group struct {
 	Nodes [placement.GroupSize]*Node `json:"nodes"`
 }
 
-// NewReport judges the replies of the nodes, by group and member.
+// NewReport evaluates the replies of the nodes, by group and member.
 func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *Report {
 	report := &Report{IsServing: true, IsHealthy: true, MapVersion: clusterMap.Version, MovingRangeCount: len(clusterMap.Moves)}
 	for index := range nodes {
@@ -59,7 +59,7 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 		group := Group{ID: id, Site: clusterMap.Sites[clusterMap.GetSite(id)].Name, Members: []int{}, Nodes: nodes[index]}
 		group.SiteIndex = clusterMap.GetSite(id)
 		group.Region = clusterMap.Sites[group.SiteIndex].Region
-		report.ReachableNodeCount += group.judgeNodes()
+		report.ReachableNodeCount += group.evaluateNodes()
 		report.addCounters(&group.Counters)
 		report.IsServing, report.IsHealthy = report.IsServing && group.IsServing, report.IsHealthy && group.Problem == ""
 		report.Groups = append(report.Groups, group)
@@ -80,8 +80,8 @@ func (r *Report) FindNode(id placement.NodeID) *Node {
 	return nil
 }
 
-// judgeNodes fills g from g.Nodes, and returns the number of reachable nodes.
-func (g *Group) judgeNodes() int {
+// evaluateNodes fills g from g.Nodes, and returns the number of reachable nodes.
+func (g *Group) evaluateNodes() int {
 	largest := new(Node)
 	var reachable, agreeing, caughtUp, scanned placement.MemberSet
 	for member, node := range g.Nodes {

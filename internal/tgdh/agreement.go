@@ -157,9 +157,9 @@ func (a *Agreement) buildTree() error {
 				holders = holders.Add(member)
 			}
 		}
-		tree, sponsors := announcement.Tree.prune(holders)
+		tree, sponsors := announcement.Tree.pruneLeaves(holders)
 		refresher := tree.chooseRefresher(sponsors)
-		tree.refresh(refresher, a.contributions[refresher].Announcement.FreshLeafKey)
+		tree.refreshLeaf(refresher, a.contributions[refresher].Announcement.FreshLeafKey)
 		a.sponsors |= sponsors.Add(refresher)
 		if holders.Contains(a.self) && refresher != a.self {
 			leafSecret = a.previous.leafSecret

@@ -69,8 +69,8 @@ func (g *testGroup) runAgreement(members placement.MemberSet) (roundCount int, e
 
 var errStalled = errors.New("agreement does not complete")
 
-// install runs an agreement and keeps every member's state.
-func (g *testGroup) install(members placement.MemberSet) *Agreement {
+// installMembers runs an agreement and keeps every member's state.
+func (g *testGroup) installMembers(members placement.MemberSet) *Agreement {
 	g.t.Helper()
 	if _, err := g.runAgreement(members); err != nil {
 		g.t.Fatal(err)
@@ -111,7 +111,7 @@ func TestPublishedOperations(t *testing.T) {
 			var previous [placement.GroupSize]*State
 			for digits := range strings.FieldsSeq(testCase.history) {
 				previous = g.states
-				agreement = g.install(parseMembers(digits))
+				agreement = g.installMembers(parseMembers(digits))
 			}
 			var refreshed placement.MemberSet
 			for member := range agreement.members.All() {
@@ -205,7 +205,7 @@ func TestInvalidContributionPreventsResult(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			const sponsor = 3
 			g := newTestGroup(t, 0)
-			g.install(parseMembers("0123"))
+			g.installMembers(parseMembers("0123"))
 			g.rewrite = func(sender placement.MemberIndex, contribution *Contribution) {
 				if sender == sponsor {
 					testCase.rewrite(contribution)

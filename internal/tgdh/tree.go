@@ -90,10 +90,10 @@ func (t *Tree) listNodes() []*Tree {
 	return nodes
 }
 
-// prune is the leave and partition operation. It returns a copy of t with only
+// pruneLeaves is the leave and partition operation. It returns a copy of t with only
 // the leaves of remaining, of which t must have one. The sibling of a removed
 // subtree replaces their parent, and its rightmost leaf becomes a sponsor.
-func (t *Tree) prune(remaining placement.MemberSet) (pruned *Tree, sponsors placement.MemberSet) {
+func (t *Tree) pruneLeaves(remaining placement.MemberSet) (pruned *Tree, sponsors placement.MemberSet) {
 	if t.isLeaf() {
 		leaf := *t
 		return &leaf, 0
@@ -103,11 +103,11 @@ func (t *Tree) prune(remaining placement.MemberSet) (pruned *Tree, sponsors plac
 		if sibling.members&remaining == 0 {
 			sibling = t.right
 		}
-		pruned, sponsors = sibling.prune(remaining)
+		pruned, sponsors = sibling.pruneLeaves(remaining)
 		return pruned, sponsors | pruned.getRightmostLeaf()
 	}
-	left, leftSponsors := t.left.prune(remaining)
-	right, rightSponsors := t.right.prune(remaining)
+	left, leftSponsors := t.left.pruneLeaves(remaining)
+	right, rightSponsors := t.right.pruneLeaves(remaining)
 	pruned = newParent(left, right)
 	if pruned.members == t.members {
 		pruned.blindedKey = t.blindedKey
@@ -128,8 +128,8 @@ func (t *Tree) chooseRefresher(sponsors placement.MemberSet) placement.MemberInd
 	return getLowestMember(refresher)
 }
 
-// refresh replaces the blinded key of member and clears those of its ancestors.
-func (t *Tree) refresh(member placement.MemberIndex, blindedKey BlindedKey) {
+// refreshLeaf replaces the blinded key of member and clears those of its ancestors.
+func (t *Tree) refreshLeaf(member placement.MemberIndex, blindedKey BlindedKey) {
 	path := t.getPath(member)
 	for _, node := range path {
 		node.blindedKey = BlindedKey{}
@@ -151,15 +151,15 @@ func (t *Tree) findInsertionPoint(insertedHeight int) *Tree {
 	return t
 }
 
-// insert returns t with a new parent of point and inserted at point's position.
-func (t *Tree) insert(point, inserted *Tree) *Tree {
+// insertSubtree returns t with a new parent of point and inserted at point's position.
+func (t *Tree) insertSubtree(point, inserted *Tree) *Tree {
 	switch {
 	case t == point:
 		return newParent(t, inserted)
 	case t.left.members&point.members != 0:
-		return newParent(t.left.insert(point, inserted), t.right)
+		return newParent(t.left.insertSubtree(point, inserted), t.right)
 	default:
-		return newParent(t.left, t.right.insert(point, inserted))
+		return newParent(t.left, t.right.insertSubtree(point, inserted))
 	}
 }
 
@@ -173,7 +173,7 @@ func mergeTrees(trees []*Tree) (merged *Tree, sponsors placement.MemberSet) {
 	for _, tree := range trees[1:] {
 		point := merged.findInsertionPoint(tree.getHeight())
 		sponsors |= point.getRightmostLeaf()
-		merged = merged.insert(point, tree)
+		merged = merged.insertSubtree(point, tree)
 	}
 	return merged, sponsors
 }

@@ -67,7 +67,7 @@ func (r *Record) IsExpired(now time.Time) bool {
 	return !r.ExpiresAt.IsZero() && !now.Before(r.ExpiresAt)
 }
 
-func (r *Record) code(c *codec.Codec) {
+func (r *Record) codeFields(c *codec.Codec) {
 	c.Array(r.digest[:])
 	r.Accessor = r.digest.formatAccessor()
 	c.String(&r.Name)
@@ -91,4 +91,4 @@ func codeTime(c *codec.Codec, value *time.Time) {
 
 type table struct{ records []Record }
 
-func (t *table) Code(c *codec.Codec) { codec.List(c, &t.records, (*Record).code) }
+func (t *table) Code(c *codec.Codec) { codec.List(c, &t.records, (*Record).codeFields) }
