@@ -12,7 +12,8 @@ of one write, while epochs change and secrets are rewritten.
   missing items that `status` needs.
 - **One owner per key (chosen).** The owner takes an inventory of the 10 members and runs a
   pure planner. The same step rebuilds on a home, rebuilds on a spare, releases a spare and
-  returns a handoff. Any member may run it for any key, so a read can trigger it.
+  returns a handoff. Any member may run it for any key, so a read can trigger it
+  (`repair-on-demand.md`). `repair-speed.md` has the cost at full size.
 
 ## Remembering which slot a spare had
 
@@ -28,3 +29,6 @@ A spare whose disk is wiped forgets, yet it is the same machine.
 
 Known consequence: spares are used up. Each loss of a member binds one spare for 70% of the
 keys, and only the replacement of that spare or a rewrite of the key frees it.
+
+A restart that outlasts `repair_delay` binds spares too, for the keys that the scan reaches until
+the node is back. Raise the delay above the restart time before planned restarts of full nodes.
