@@ -40,6 +40,7 @@ Locations were relative to the map. They now name their groups, for 8 more bytes
 - **A home that took an item before it had learned the move would erase it** on learning the older state (`TAKE_UNANNOUNCED_ITEM`). Homes now refuse. That broke `TestHandoffSiteMissesRewrites`: a stale handoff group had learned of a rewrite only through the ballot after a successful return. A refused return now runs an empty ballot.
 - **The operator's command first ran the ballots itself,** and every one was denied: an operator may not write users' paths. It now submits to the node that reported the key, which thereby also learns the result.
 - **11 of 833 simulation seeds never finished a move.** A secret that two moves had left behind waited for one stripe to leave a site, while that stripe needed a refresh which the plan never chose, and which its holder would have refused. A secret left behind by 3 moves can still have two stripes that wait for each other, until its next put. The command finishes each batch before the next, so that needs a write that commits 3 batches late.
+- **One dead node in a target group stalled every batch,** because a return needed all 7 homes. At 30 failures a day a drain would rarely have finished. The ballot of a move now records a spare for such a slot, as a writer does.
 - **The greedy plan made 761 moves where 683 suffice,** when draining 1 of 6 sites. Redirecting planned moves along augmenting chains reaches the bound in all 10 tested changes.
 - **The simulation first missed the seeded bug "donors need not have the new map"** in 1,500 seeds, because maps spread too fast. With whole groups left on the old map, it fails within 305.
 

@@ -198,7 +198,7 @@ func TestGrowthResumesAfterFailures(t *testing.T) {
 	// These nodes return with version 0 of the map, and the service has lost its state.
 	rollBackDisks()
 	c.startNodes(source[:2]...)
-	c.replaceNode(target[0])
+	c.destroyNodes(target[0])
 	operator.service = new(memoryMapService)
 	// Another command publishes a map before the next batch is stored.
 	operator.service.beforeSet = func() {
@@ -210,6 +210,13 @@ func TestGrowthResumesAfterFailures(t *testing.T) {
 	if counts := c.clusterMap.CountRanges(); !slices.Equal(counts, []int{512, 1024, 1024, 1024, 512}) {
 		t.Fatalf("the groups have %v key ranges, expected the two of site 0 to share its 1024", counts)
 	}
+	// The slots of the dead member went to spares.
+	for path, value := range c.readValues(secrets) {
+		if slices.ContainsFunc(value.Locations[:], func(location register.StripeLocation) bool { return location.IsHandedOff }) {
+			t.Fatalf("path %s has the locations %+v, expected no handoff", path, value.Locations)
+		}
+	}
+	c.replaceNode(target[0])
 	load.verifyHistories(secrets)
 	c.waitUntilSettled(secrets)
 

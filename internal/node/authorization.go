@@ -138,7 +138,7 @@ func validateChange(path string, highestTime register.Timestamp) error {
 }
 
 // authorizeStore permits a node only the return of a handed-off item: from the
-// slot's home or a spare in a handoff group, to the slot's home in the primary group.
+// slot's home or a spare in a handoff group, to the slot's home or recorded spare in the primary group.
 func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreRequest) error {
 	item := &request.Item
 	if err := validateChange(request.Path, max(request.Ballot.Time, item.Birth)); err != nil {
@@ -154,7 +154,7 @@ func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreReques
 		return nil
 	}
 	position := placement.GetPositions(item.Key, peer.Node.Group).FindPosition(peer.Node.Member)
-	if request.Ballot != (register.Ballot{}) || placement.GetPositions(item.Key, n.self.Node.Group)[item.Slot] != n.self.Node.Member ||
+	if request.Ballot != (register.Ballot{}) ||
 		position < placement.SlotsPerStripe && position != int(item.Slot) || !n.replica.AwaitsItem(&item.ItemHeader, peer.Node.Group) {
 		return newDenial(peer, "store an item, except to return its own slot of a handed-off stripe")
 	}

@@ -21,6 +21,10 @@ func (r *runner) callNode(ctx context.Context, node placement.NodeID, request pr
 	return rpc.CallNode(ctx, r.maps.Pool, node, transport.PriorityBackground, request, reply)
 }
 
+func (r *runner) isReachable(node placement.NodeID) bool {
+	return r.maps.Pool.GetPeerState(node).IsReachable
+}
+
 // callScan returns the reply of node if that has the run's map.
 func (r *runner) callScan(ctx context.Context, node placement.NodeID, request *ScanRequest) (*ScanReply, error) {
 	reply := new(ScanReply)

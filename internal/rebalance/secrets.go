@@ -54,7 +54,8 @@ func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex)
 		if remainingCount != previousCount || request.ListsTransits {
 			previousCount, changedAt = remainingCount, time.Now()
 		}
-		// A holder that missed the commit notice of a move does not know that it must copy.
+		// A holder that missed the commit notice of a move does not know that it must copy, and
+		// one whose receiver has failed needs a spare.
 		request.ListsTransits = time.Since(changedAt) > transitTimeout
 		r.updateReport(func(report *Report) { report.PendingKeyCount = remainingCount })
 		return remainingCount, nil
@@ -81,7 +82,6 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
 			answerCounts[node.Group].Add(1)
 			transitCounts[node.Group].Add(transitCount)
 		} else {
-			// A stripe is copied only once all its 7 new homes are up.
 			r.recordFailure(ctx, err)
 		}
 	})
@@ -152,10 +152,13 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 	key := r.current.HashPath(path)
 	for stepCount := range maxStepCount {
 		step, command := register.PlanMove(r.current, key, &value)
-		byteCount := 0
+		isNewMove, byteCount := step == register.MoveByCommand, 0
+		if withSpares, isChanged := register.AddSpares(key, &value, command, r.isReachable); isChanged && step != register.MoveAfterRefresh {
+			step, command = register.MoveByCommand, withSpares
+		}
 		switch {
 		case step == register.MoveByCommand:
-			if command.Target.IsHandedOff {
+			if isNewMove && command.Target.IsHandedOff {
 				byteCount = placement.SlotsPerStripe * itemSize
 			}
 		case step == register.MoveAfterRefresh:
@@ -176,7 +179,7 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 			return cmp.Or(err, errBallotFailed)
 		}
 		value = reply.Value
-		if command.Kind == register.CommandMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
+		if isNewMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
 			r.updateReport(func(report *Report) {
 				report.MovedStripeCount++
 				report.MovedBytes += int64(byteCount)

@@ -20,6 +20,18 @@ func (s *SpareSlots) Code(c *codec.Codec) {
 	}
 }
 
+// FindReceiver returns the available member of group that may be sent slot: its home, or
+// else a spare that s names for this slot alone.
+func (s *SpareSlots) FindReceiver(key placement.KeyID, group placement.GroupID, slot sharing.Slot, isAvailable func(placement.NodeID) bool) (receiver placement.NodeID, isFound bool) {
+	for position, member := range placement.GetPositions(key, group) {
+		mayReceive := position == int(slot) || position >= placement.SlotsPerStripe && s[position-placement.SlotsPerStripe] == sharing.SlotSet(0).Add(slot)
+		if receiver = (placement.NodeID{Group: group, Member: member}); mayReceive && isAvailable(receiver) {
+			return receiver, true
+		}
+	}
+	return placement.NodeID{}, false
+}
+
 // StripeLocation records where one stripe of a write is and has been. It does not
 // depend on the cluster map, whose primary groups can change.
 type StripeLocation struct {

@@ -1,6 +1,9 @@
 package register
 
-import "sharevault/internal/placement"
+import (
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
 
 // MoveStep is what a value needs next to be in the primary groups of a cluster map. Of
 // the steps of its stripes, the highest comes first.
@@ -38,6 +41,39 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 		}
 	}
 	return step, command
+}
+
+// AddSpares returns command, or if that is no [CommandMove] one for a handed-off stripe of
+// value, with a spare for each slot whose new home is unavailable. The holder copies such a
+// slot to that spare. isChanged is false if no slot needed and found one.
+func AddSpares(key placement.KeyID, value *Value, command Command, isAvailable func(placement.NodeID) bool) (result Command, isChanged bool) {
+	if command.Kind == CommandMove {
+		isChanged = command.Target.addSpares(key, isAvailable)
+		return command, isChanged
+	}
+	for stripe, location := range value.Locations {
+		if value.HasSecret() && location.addSpares(key, isAvailable) {
+			return Command{Kind: CommandMove, WriteID: value.WriteID, Locations: value.Locations, Stripe: uint8(stripe), Target: location}, true
+		}
+	}
+	return command, false
+}
+
+// addSpares changes only a handed-off stripe, whose primary group binds no spare itself.
+func (l *StripeLocation) addSpares(key placement.KeyID, isAvailable func(placement.NodeID) bool) (isChanged bool) {
+	positions := placement.GetPositions(key, l.PrimaryGroup)
+	for slot := range sharing.AllSlots.All() {
+		if _, isFound := l.PrimarySpares.FindReceiver(key, l.PrimaryGroup, slot, isAvailable); isFound || !l.IsHandedOff {
+			continue
+		}
+		for spare, member := range positions[placement.SlotsPerStripe:] {
+			if l.PrimarySpares[spare] == 0 && isAvailable(placement.NodeID{Group: l.PrimaryGroup, Member: member}) {
+				l.PrimarySpares[spare], isChanged = l.PrimarySpares[spare].Add(slot), true
+				break
+			}
+		}
+	}
+	return isChanged
 }
 
 func (l *Locations) areInMap(clusterMap *placement.Map) bool {

@@ -7,6 +7,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 )
 
 // returnRequest asks a holder to copy its item to the slot's home in primaryGroup.
@@ -20,17 +21,16 @@ func (r *returnRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &r.primaryGroup)
 }
 
-// CanReturn reports whether the stripe of key is not handed off, or each of its
-// homes in the primary group seems reachable. It is also true if the cluster map has
+// CanReturn reports whether the stripe of key is not handed off, or each slot has a
+// home or recorded spare in the primary group that seems reachable. It is also true if the cluster map has
 // another primary group, so that a ballot shows whether the record is still current.
 func (a *Agent) CanReturn(key placement.KeyID) bool {
 	stripe, isHeld := a.Replica.GetStripe(key)
 	if !isHeld || !stripe.IsHandoff || a.Map.GetPrimaries(key)[stripe.Index] != stripe.PrimaryGroup {
 		return true
 	}
-	positions := placement.GetPositions(key, stripe.PrimaryGroup)
-	for _, home := range positions[:placement.SlotsPerStripe] {
-		if !a.IsReachable(placement.NodeID{Group: stripe.PrimaryGroup, Member: home}) {
+	for slot := range sharing.AllSlots.All() {
+		if _, isFound := stripe.PrimarySpares.FindReceiver(key, stripe.PrimaryGroup, slot, a.IsReachable); !isFound {
 			return false
 		}
 	}
@@ -103,15 +103,16 @@ func (s session) serveReturn(ctx context.Context, names []returnRequest) []resul
 		defer clear(item.Data)
 		// Any node can propose a state, so only the signed map may direct an item to a group.
 		value, primary := &record.Committed.State.Value, s.Map.GetPrimaries(name.Key)[item.Stripe]
-		home := placement.NodeID{Group: primary, Member: placement.GetPositions(name.Key, primary)[item.Slot]}
+		location := &value.Locations[item.Stripe]
+		receiver, isFound := location.PrimarySpares.FindReceiver(name.Key, primary, item.Slot, s.IsReachable)
 		// A member that is behind the owner must not report a copy in a former primary group.
-		if !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || primary != value.Locations[item.Stripe].PrimaryGroup ||
-			s.logReturn(ctx, home, item) != nil {
+		if !isFound || !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || primary != location.PrimaryGroup ||
+			s.logReturn(ctx, receiver, item) != nil {
 			return
 		}
 		request := &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}
 		var vote register.Vote
-		err = s.Call(ctx, home, request, &vote)
+		err = s.Call(ctx, receiver, request, &vote)
 		results[index] = result{isSuccess: err == nil && vote.IsReady, byteCount: uint32(len(item.Data))}
 	})
 	return results

@@ -46,6 +46,7 @@ func TestHolderCopiesOnlyToTheGroupOfTheSignedMap(t *testing.T) {
 	var receivers []placement.NodeID
 	holder := session{Agent: NewAgent(Options{
 		Map: clusterMap, Self: self, Replica: records, RunAll: func(_ int, task func(int)) { task(0) },
+		IsReachable: func(placement.NodeID) bool { return true },
 		Call: func(_ context.Context, node placement.NodeID, _ protocol.Request, _ codec.Message) error {
 			receivers = append(receivers, node)
 			return nil

@@ -34,6 +34,8 @@ type Stripe struct {
 	// IsHandoff is true if this group holds the stripe for PrimaryGroup.
 	IsHandoff    bool
 	PrimaryGroup placement.GroupID
+	// PrimarySpares holds the slots that the spares of PrimaryGroup may be sent.
+	PrimarySpares register.SpareSlots
 }
 
 func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
@@ -42,7 +44,7 @@ func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
 		if location.GetHolder() != r.Self.Group {
 			continue
 		}
-		stripe := Stripe{Index: uint8(index), WriteID: value.WriteID, WriterSpares: location.PrimarySpares, PrimaryGroup: location.PrimaryGroup}
+		stripe := Stripe{Index: uint8(index), WriteID: value.WriteID, WriterSpares: location.PrimarySpares, PrimaryGroup: location.PrimaryGroup, PrimarySpares: location.PrimarySpares}
 		if location.IsHandedOff {
 			stripe.WriterSpares, stripe.IsHandoff = location.HandoffSpares, true
 		}
@@ -141,13 +143,14 @@ func (r *Replica) belongsToOtherStripe(state *keyState, item *register.Item) boo
 }
 
 // AwaitsItem reports whether, by the committed state, sender holds the stripe of header
-// for this group. A node takes a returned item only then: a state from before the stripe's
+// for this group, and this node may receive its slot. A node takes a returned item only then: a state from before the stripe's
 // move, learned later, would have it erase the item.
 func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.GroupID) bool {
 	record, err := r.GetRecord(header.Key)
 	value := &record.Committed.State.Value
 	location := &value.Locations[header.Stripe]
-	return err == nil && value.IsCurrent(header.WriteID) && location.PrimaryGroup == r.Self.Group && location.IsHandedOff && location.HandoffGroup == sender
+	_, isReceiver := location.PrimarySpares.FindReceiver(header.Key, r.Self.Group, header.Slot, func(node placement.NodeID) bool { return node == r.Self })
+	return err == nil && isReceiver && value.IsCurrent(header.WriteID) && location.PrimaryGroup == r.Self.Group && location.IsHandedOff && location.HandoffGroup == sender
 }
 
 // classifyItem retires item if it is obsolete, and tracks it if it is undecided.

@@ -74,6 +74,7 @@ func (w *world) startOperator() {
 		finished := w.clusterMap.CreateSuccessor()
 		finished.Moves = nil
 		o.publishMap(finished)
+		o.exchangeMap(context.Background(), w.machines[0].id)
 	})
 	w.operator = o
 }
@@ -164,7 +165,11 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, WriteID: value.WriteID, IsBeforeMove: true})
 		w.logEvent("refresh of %s before its move: %q, error %v", path.name, outcome, err)
 	}
-	if step != register.MoveByCommand {
+	down := w.drawMembers(drawElement(w, []int{0, 0, 1, 3}))
+	isAvailable := func(node placement.NodeID) bool {
+		return o.isReachable(node) && (w.now > faultPeriod || !down.Contains(node.Member))
+	}
+	if command, _ = register.AddSpares(path.key, value, command, isAvailable); command.Kind != register.CommandMove {
 		command = register.Command{Kind: register.CommandFence}
 	}
 	var reply register.SubmitReply
