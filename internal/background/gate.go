@@ -31,6 +31,7 @@ type yielder struct {
 	poller         syscall.RawConn
 	// runTime is the time that tasks have run since the last yield.
 	runTime time.Duration
+	backoff contentionBackoff
 }
 
 // NewGate returns a gate for a process with processorCount as its GOMAXPROCS.
@@ -77,6 +78,7 @@ func (y *yielder) runInSlices(count int, task func(index int)) {
 	for index := range count {
 		if time.Since(resumedAt) >= timeSlice {
 			y.yieldProcessor()
+			y.backoff.pauseIfContended()
 			resumedAt = time.Now()
 		}
 		task(index)

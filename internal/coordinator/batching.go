@@ -8,7 +8,6 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/register"
 )
 
 // A packet costs far more CPU time than the message in it, so each message waits
@@ -55,7 +54,7 @@ func (c *Coordinator) getBatchDelay() time.Duration {
 // group whose replies end the step: for votes the third-nearest, and otherwise
 // the farthest.
 func (c *Coordinator) assignSlack(calls []outgoingMessage) {
-	if len(calls) < placement.ShareThreshold {
+	if len(calls) < placement.ShareThreshold || hasBackupShare(calls) {
 		return
 	}
 	roundTrips := make([]time.Duration, 0, placement.StripeCount)
@@ -74,11 +73,18 @@ func (c *Coordinator) assignSlack(calls []outgoingMessage) {
 	for index := range calls {
 		call := &calls[index]
 		roundTrip := call.slack
-		if read, isRead := call.request.(*register.ReadRequest); roundTrip == 0 || isRead && read.MissingSlots != 0 {
+		if roundTrip == 0 {
 			call.slack = 0
 		} else {
 			// A group beyond the critical one is needed only after a failure.
 			call.slack = max((critical-roundTrip).Abs()*slackPercent/100-slackMargin, 0)
 		}
 	}
+}
+
+// hasBackupShare reports whether calls ask for more shares than a read needs, but
+// for no write quorum. The farthest group may then not be waited for.
+func hasBackupShare(calls []outgoingMessage) bool {
+	const writeQuorumSize = placement.WriteGroupCount * placement.MinActiveMemberCount
+	return calls[0].request.GetType() == protocol.TypeRead && len(calls) > placement.ShareThreshold && len(calls) < writeQuorumSize
 }

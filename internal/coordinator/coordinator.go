@@ -21,6 +21,9 @@ import (
 const (
 	// refusalBackoff is how long a node that refused a vote is avoided.
 	refusalBackoff = 250 * time.Millisecond
+	// latenessMargin, with the queueing delay, is the wait beyond the round trip after
+	// which new reads do not rely on a node.
+	latenessMargin = 5 * time.Millisecond
 	// probeInterval is the least time between checks of a node that is catching up.
 	probeInterval = 100 * time.Millisecond
 )
@@ -48,6 +51,8 @@ type nodeHint struct {
 	refusesVotesUntil atomic.Int64
 	// nextProbeAt is nonzero while the node is known to be catching up.
 	nextProbeAt atomic.Int64
+	// readDueAt is nonzero from a read until the node's next reply to any read.
+	readDueAt atomic.Int64
 }
 
 // New returns a coordinator that sends through pool and logs no item.

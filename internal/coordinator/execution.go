@@ -124,7 +124,15 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
 	sentAt := time.Since(e.startedAt) + message.slack
+	readDueAt := &e.coordinator.nodes[node.Group][node.Member].readDueAt
+	if read, isRead := call.(*register.ReadRequest); isRead && read.MissingSlots == 0 && readDueAt.Load() == 0 {
+		replyTime := pool.GetPeerState(node).RoundTripTime + e.GetQueueingDelay() + latenessMargin
+		readDueAt.Store(int64(e.getStartUptime() + sentAt + replyTime))
+	}
 	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
+		if messageType == protocol.TypeRead {
+			readDueAt.Store(0)
+		}
 		reply := call.NewReply()
 		if err != nil || codec.Decode(body, reply) != nil {
 			reply = nil
@@ -149,6 +157,8 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	}
 }
 
+func (e *execution) getStartUptime() time.Duration { return e.startedAt.Sub(e.coordinator.startedAt) }
+
 func (e *execution) getEstimator() *quantile.Tracker {
 	if e.isRead {
 		return &e.coordinator.readDelay
@@ -160,7 +170,9 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	state := e.coordinator.pool.GetPeerState(node)
 	isRefusing := state.IsReachable && e.coordinator.isRefusing(node, e.isRead)
 	e.hasAvoidedNode = e.hasAvoidedNode || isRefusing
+	readDueAt := time.Duration(e.coordinator.nodes[node.Group][node.Member].readDueAt.Load())
 	return register.PeerState{
+		IsLate:        readDueAt != 0 && readDueAt < e.getStartUptime(),
 		IsAvailable:   state.IsReachable && !isRefusing,
 		RoundTripTime: state.RoundTripTime,
 	}

@@ -12,6 +12,8 @@ import (
 // costs time only.
 type PeerState struct {
 	IsAvailable bool
+	// IsLate is true while the node's reply to an earlier read is overdue.
+	IsLate bool
 	// RoundTripTime is zero if unknown.
 	RoundTripTime time.Duration
 }

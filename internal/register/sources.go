@@ -13,7 +13,7 @@ import (
 // unknownRoundTripTime is assumed for a group that has not been measured.
 const unknownRoundTripTime = 100 * time.Millisecond
 
-var asksThirdGroup = os.Getenv("X_THIRD") != ""
+var asksThirdGroup, usesBackup = os.Getenv("X_THIRD") != "", os.Getenv("X_BACKUP") != "0"
 
 // shareSources chooses the nodes that one read asks, nearest group first.
 type shareSources struct {
@@ -40,6 +40,8 @@ type sourceGroup struct {
 	isMeasured         bool
 	// failed members are not asked again until the next poll of all nodes.
 	available, pending, failed placement.MemberSet
+	// late members are asked, but their shares are not relied on.
+	late placement.MemberSet
 	// abstained members are likewise not asked for a vote.
 	abstained placement.MemberSet
 	// answered holds the members that replied to a call without a write ID.
@@ -62,11 +64,14 @@ func (s *shareSources) initialize(environment Environment, clusterMap *placement
 }
 
 func (s *shareSources) measureGroup(source *sourceGroup) {
-	source.available, source.roundTrip = 0, 0
+	source.available, source.late, source.roundTrip = 0, 0, 0
 	for member := range placement.AllMembers.All() {
 		state := s.environment.GetPeerState(placement.NodeID{Group: source.group, Member: member})
 		if state.IsAvailable {
 			source.available = source.available.Add(member)
+		}
+		if state.IsLate && usesBackup {
+			source.late = source.late.Add(member)
 		}
 		if state.RoundTripTime > 0 && (source.roundTrip == 0 || state.RoundTripTime < source.roundTrip) {
 			source.roundTrip = state.RoundTripTime
@@ -170,8 +175,10 @@ func (s *shareSources) askUnmeasuredGroups() {
 }
 
 // askStripe asks for up to limit slots outside receivedSlots, and returns how
-// many are pending. A slot whose home cannot supply it is asked of the spares.
-func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, receivedSlots sharing.SlotSet, limit int) (pendingCount int) {
+// many are pending at a prompt home. A slot whose home cannot supply it is asked of
+// the spares. They may have to rebuild it first, so the caller also asks a farther
+// group, and the faster answer ends the read.
+func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, receivedSlots sharing.SlotSet, limit int) (promptCount int) {
 	usable := source.getUsableMembers()
 	unsearched := usable &^ source.getSearchedMembers(request.WriteID)
 	spares := placement.MemberSet(0)
@@ -179,15 +186,18 @@ func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, rece
 		spares = spares.Add(member)
 	}
 	var homes placement.MemberSet
+	pendingCount := 0
 	var missingSlots sharing.SlotSet
 	for slot := sharing.Slot(0); slot < placement.SharesPerStripe && pendingCount < limit; slot++ {
 		switch home := source.positions[slot]; {
 		case receivedSlots.Contains(slot):
 			continue
 		case unsearched.Contains(home):
-			homes = homes.Add(home)
+			if homes = homes.Add(home); !source.late.Contains(home) {
+				promptCount++
+			}
 		case usable.Contains(home) && request.WriteID == sharing.WriteID{}:
-			// The home answered, and the path may have no secret.
+			promptCount++ // The home answered, and the path may have no secret.
 		case usable.Count() >= placement.MinActiveMemberCount && !source.missingSlots.Contains(slot):
 			missingSlots = missingSlots.Add(slot)
 		case source.pending&spares == 0 || !source.missingSlots.Contains(slot):
@@ -200,7 +210,10 @@ func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, rece
 		source.missingSlots |= missingSlots
 		s.askMembers(source, spares&usable, &ReadRequest{Key: request.Key, Path: s.path, WriteID: request.WriteID, MissingSlots: missingSlots})
 	}
-	return pendingCount
+	if !usesBackup {
+		return pendingCount
+	}
+	return promptCount
 }
 
 func (g *sourceGroup) getSearchedMembers(writeID sharing.WriteID) placement.MemberSet {
