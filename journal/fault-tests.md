@@ -142,3 +142,19 @@ must descend from each other in ballot order, in whatever order the notices come
 With both, seeds 0 to 199 and 3,700 to 4,099 pass, and the mutations "refresh a superseded write" and
 "commit a refresh without all items" are caught at seeds 11 and 2. The simulation has changed since
 seed 3994 failed, so that run was not reproduced.
+
+## The duration of the suite
+
+The binary is linked once. Clusters of processes no longer count against the limit of 3 clusters in the
+test process, which its file descriptors set, and run beside them with about 2 CPUs each. No cluster is
+shared between tests: most tests destroy theirs or count its messages. Single runs, with a load average
+of 40 to 300 from other work, so they do not measure the gain:
+
+|Run|`internal/integration`|Total|
+|-|-|-|
+|Before, 16 cores, without Vault and Prometheus|499 s||
+|After, `.ci/run` on 14 cores|384 s|1,104 s|
+|After, `go test ./...` on 2 cores, without root or build cache|964 s|1,245 s|
+
+In `.ci/run`, the race step took 475 s, of which `sim` alone ran 441 s. The two simulations are
+single-threaded and now skip that step; the total was not measured again.
