@@ -37,7 +37,8 @@ Locations were relative to the map. They now name their groups, for 8 more bytes
 ## Mistakes
 
 - **A lying node could have collected items.** Holders first copied to the group that the register named, and any node can propose a state. One liar would have received 4 items of a write, and two in one group 8. No checker models liars; it was found by rereading the threat model. A holder now copies only to the group of its signed map.
-- **A home that took an item before it had learned the move would erase it** on learning the older state (`TAKE_UNANNOUNCED_ITEM`). Homes now refuse. That broke `TestHandoffSiteMissesRewrites`: a stale handoff group had learned of a rewrite only through the ballot after a successful return. A refused return now runs an empty ballot.
+- **A home erased an item of the current version,** in 1 of 4,000 simulation seeds (`ERASE_UNNAMED_ITEM` in the model). A node erased what its committed state did not place in its group, and a state from before the move does not. The first defence was to refuse copies until the home had learned the move. Then local repair was made faster by filling homes without a look at their records, which reopened the hole. Now a node erases only if the state proves that the stripe has left its site.
+- **Refusing those copies broke `TestHandoffSiteMissesRewrites`.** A stale handoff group had learned of a rewrite only through the ballot after a successful return. A refused return now runs an empty ballot.
 - **The operator's command first ran the ballots itself,** and every one was denied: an operator may not write users' paths. It now submits to the node that reported the key, which thereby also learns the result.
 - **11 of 833 simulation seeds never finished a move.** A secret that two moves had left behind waited for one stripe to leave a site, while that stripe needed a refresh which the plan never chose, and which its holder would have refused. A secret left behind by 3 moves can still have two stripes that wait for each other, until its next put. The command finishes each batch before the next, so that needs a write that commits 3 batches late.
 - **One dead node in a target group stalled every batch,** because a return needed all 7 homes. At 30 failures a day a drain would rarely have finished. The ballot of a move now records a spare for such a slot, as a writer does.

@@ -30,7 +30,7 @@
  * seeded-bug: IGNORE_SITE_HISTORY -DITEMS only the present groups of a write restrict a target
  * seeded-bug: MOVE_WITHOUT_COMPARISON -DITEMS a move applies although the locations have changed
  * seeded-bug: END_ANY_HANDOFF -DITEMS a copy in a former target ends the handoff
- * seeded-bug: TAKE_UNANNOUNCED_ITEM -DITEMS a site takes an item before it has learned the move
+ * seeded-bug: ERASE_UNNAMED_ITEM -DITEMS a site erases an item that it received before it has learned the move
  */
 
 #define BIT(index) (1 << (index))
@@ -206,11 +206,11 @@ byte received[2], stored[2], copied[2];
 #else
 #define IS_TARGET(s, site) (states[latest].primary[s] == site)
 #endif
-/* Replica.AwaitsItem */
-#ifdef TAKE_UNANNOUNCED_ITEM
-#define AWAITS(site, s, sender) true
+/* State.GetItemFate */
+#ifdef ERASE_UNNAMED_ITEM
+#define IS_OBSOLETE(k, s, site) !NAMES(k, s, site)
 #else
-#define AWAITS(site, s, sender) (states[known[site]].primary[s] == site && states[known[site]].holder[s] == sender)
+#define IS_OBSOLETE(k, s, site) (!NAMES(k, s, site) && CONTAINS(states[k].other_sites[s], site))
 #endif
 
 inline append_state() {
@@ -246,14 +246,11 @@ active proctype run_items() {
 			}
 			:: else
 			fi
-		/* serveReturn, by the sender's own state */
+		/* serveReturn, by the sender's own state. Local repair can fill a home that has any state. */
 		:: d_step { CONTAINS(stored[s], site) && states[known[site]].holder[s] == site && IS_HANDED_OFF(known[site], s) ->
 			target = states[known[site]].primary[s];
 			received[s] = received[s] | BIT(target);
-			if
-			:: AWAITS(target, s, site) -> stored[s] = stored[s] | BIT(target); copied[s] = copied[s] | BIT(target)
-			:: else
-			fi
+			stored[s] = stored[s] | BIT(target); copied[s] = copied[s] | BIT(target)
 		}
 		/* CommandEndHandoff, at any time after the copy */
 		:: d_step { latest < MAX_STATE_COUNT - 1 && CONTAINS(copied[s], site) && IS_HANDED_OFF(latest, s) && IS_TARGET(s, site) ->
@@ -262,8 +259,7 @@ active proctype run_items() {
 		}
 		:: d_step { s == 0 && known[site] < latest -> known[site]++ }
 		:: d_step { s == 1 && known[site] < latest -> known[site] = latest }
-		/* State.GetItemFate */
-		:: d_step { CONTAINS(stored[s], site) && !NAMES(known[site], s, site) -> stored[s] = stored[s] & ~BIT(site) }
+		:: d_step { CONTAINS(stored[s], site) && IS_OBSOLETE(known[site], s, site) -> stored[s] = stored[s] & ~BIT(site) }
 		:: else
 		fi;
 		assert((received[0] & received[1]) == 0);

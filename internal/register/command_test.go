@@ -60,14 +60,14 @@ func TestEndHandoffMovesOnlyItsWrite(t *testing.T) {
 	const primary, handoff placement.GroupID = 0, 7
 	var state State
 	put, item := makePut(1, 10), &ItemHeader{WriteID: makeWriteID(1), Birth: 10, Stripe: 2}
-	put.Locations[2] = StripeLocation{IsHandedOff: true, HandoffGroup: handoff, PrimarySpares: SpareSlots{1}}
+	put.Locations[2] = StripeLocation{IsHandedOff: true, HandoffGroup: handoff, OtherSites: 1 << handoff, PrimarySpares: SpareSlots{1}}
 	state.Apply(&put)
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: makeWriteID(2), Stripe: 2})
-	if state.GetItemFate(item, handoff) != FateCurrent || state.GetItemFate(item, handoff+1) != FateObsolete {
-		t.Errorf("location is %+v, expected only group %d to hold the stripe", state.Locations[2], handoff)
+	if state.GetItemFate(item, handoff, int(handoff)) != FateCurrent || state.GetItemFate(item, handoff+1, int(handoff)+1) != FateUndecided {
+		t.Errorf("location is %+v, expected only group %d to hold the stripe, and a later move to any other to be possible", state.Locations[2], handoff)
 	}
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: put.WriteID, Stripe: 2})
-	if state.GetItemFate(item, handoff) != FateObsolete || state.GetItemFate(item, primary) != FateCurrent ||
+	if state.GetItemFate(item, handoff, int(handoff)) != FateObsolete || state.GetItemFate(item, primary, 0) != FateCurrent ||
 		state.Locations[2].PrimarySpares != put.Locations[2].PrimarySpares {
 		t.Errorf("location is %+v, expected the primary group with its spares", state.Locations[2])
 	}
@@ -90,7 +90,7 @@ func TestCommandsApplyAtMostOnce(t *testing.T) {
 			}
 			for other, birth := range births {
 				item := &ItemHeader{WriteID: makeWriteID(uint64(other) + 1), Birth: Timestamp(birth) * decisionRetention}
-				fate := state.GetItemFate(item, 0)
+				fate := state.GetItemFate(item, 0, 0)
 				if (isApplied[other] || isObsolete[other]) && fate == FateUndecided {
 					t.Fatalf("the items of command %d became undecided again", other)
 				}

@@ -157,14 +157,20 @@ const (
 	FateObsolete
 )
 
-// GetItemFate classifies an item that group holds. s must be chosen. A group that
-// s does not name is sent no item of the current write until it has learned a state that does.
-func (s *State) GetItemFate(item *ItemHeader, group placement.GroupID) ItemFate {
+// GetItemFate classifies an item that group, of site, holds. s must be chosen.
+//
+// An item of the current write is obsolete only in a site that its stripe has left, because
+// no move leads back there. In any other, a later state may name the group.
+func (s *State) GetItemFate(item *ItemHeader, group placement.GroupID, site int) ItemFate {
 	if s.IsCurrent(item.WriteID) {
-		if s.Locations[item.Stripe].NamesGroup(group) {
+		switch location := &s.Locations[item.Stripe]; {
+		case location.NamesGroup(group):
 			return FateCurrent
+		case location.OtherSites.Contains(site):
+			return FateObsolete
+		default:
+			return FateUndecided
 		}
-		return FateObsolete
 	}
 	if _, isDecided := s.findDecision(item.WriteID); isDecided || item.Birth <= s.Fence {
 		return FateObsolete

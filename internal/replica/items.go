@@ -143,8 +143,7 @@ func (r *Replica) belongsToOtherStripe(state *keyState, item *register.Item) boo
 }
 
 // AwaitsItem reports whether, by the committed state, sender holds the stripe of header
-// for this group, and this node may receive its slot. A node takes a returned item only then: a state from before the stripe's
-// move, learned later, would have it erase the item.
+// for this group, and this node may receive its slot.
 func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.GroupID) bool {
 	record, err := r.GetRecord(header.Key)
 	value := &record.Committed.State.Value
@@ -155,7 +154,7 @@ func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.Group
 
 // classifyItem retires item if it is obsolete, and tracks it if it is undecided.
 func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
-	switch state.record.Committed.State.GetItemFate(&item.header, r.Self.Group) {
+	switch state.record.Committed.State.GetItemFate(&item.header, r.Self.Group, r.Map.GetSite(r.Self.Group)) {
 	case register.FateUndecided:
 		state.undecided = append(state.undecided, item)
 	case register.FateObsolete:
