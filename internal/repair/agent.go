@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/store"
 )
 
 // EpochKeys are the keys of one epoch.
@@ -101,6 +102,34 @@ func (s session) runEach(count int, task func(index int)) {
 	}
 	gate.RunEach(count, task)
 }
+
+// runEachWrite is runEach for tasks that look up the write of getName in tables.
+func (s session) runEachWrite(count int, getName func(index int) WriteName, tables []store.Table, task func(index int)) {
+	ids := make([]store.ID, min(count, store.PrefetchCount))
+	s.runEach(count, func(index int) {
+		if index%len(ids) == 0 {
+			ids := ids[:min(len(ids), count-index)]
+			for _, table := range tables {
+				for offset := range ids {
+					if name := getName(index + offset); table == replica.TableRecords {
+						ids[offset] = store.ID(name.Key)
+					} else {
+						ids[offset] = store.ID(name.WriteID)
+					}
+				}
+				s.Replica.Storage.Prefetch(table, ids)
+			}
+		}
+		task(index)
+	})
+}
+
+// The arguments of runEachWrite.
+var (
+	recordTables  = []store.Table{replica.TableRecords}
+	holdingTables = []store.Table{replica.TableItems, replica.TableBindings}
+	orderTables   = []store.Table{replica.TableRecords, replica.TableItems}
+)
 
 // processBytes calls process, whose cost is proportional to byteCount. A small
 // message does not queue behind whole batches.

@@ -17,7 +17,7 @@ func (s session) getPosition(key placement.KeyID) int {
 
 func (s session) serveInventory(names []WriteName) ([]Holding, error) {
 	holdings := make([]Holding, len(names))
-	s.runEach(len(names), func(index int) {
+	s.runEachWrite(len(names), func(index int) WriteName { return names[index] }, holdingTables, func(index int) {
 		name, holding := &names[index], &holdings[index]
 		holding.Bindings = s.Replica.GetBindings(name.WriteID)
 		if !s.Replica.HasItem(name.WriteID) {
@@ -38,7 +38,7 @@ func (s session) serveInventory(names []WriteName) ([]Holding, error) {
 // knew. Its reply also proves that the member's items are durable.
 func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]result, error) {
 	results := make([]result, len(requests))
-	s.runEach(len(requests), func(index int) {
+	s.runEachWrite(len(requests), func(index int) WriteName { return requests[index].WriteName }, holdingTables, func(index int) {
 		request := &requests[index]
 		merged, err := s.Replica.MergeBindings(request.Key, request.WriteID, request.bindings)
 		results[index].isSuccess = err == nil && merged == request.bindings
@@ -72,6 +72,10 @@ func (s session) isOrderValid(order *Order) bool {
 		s.getSpareHistory(order.Key, &stripe).mayReceive(order.Target)
 }
 
+func (s session) runEachOrder(orders []Order, task func(index int)) {
+	s.runEachWrite(len(orders), func(index int) WriteName { return WriteName{orders[index].Key, orders[index].WriteID} }, orderTables, task)
+}
+
 func (s session) getSpec(order *Order) *sharing.RepairSpec {
 	getParticipant := func(holder Holder) sharing.Participant {
 		return sharing.Participant{Member: holder.Member, Incarnation: s.view.Incarnations[holder.Member]}
@@ -90,7 +94,7 @@ func (s session) getSpec(order *Order) *sharing.RepairSpec {
 func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	var err error
-	s.runEach(len(orders), func(index int) {
+	s.runEachOrder(orders, func(index int) {
 		if order := &orders[index]; err == nil && byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
 			contributions[index] = s.computeContribution(order)
 			byteCount += len(contributions[index].data)

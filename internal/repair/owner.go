@@ -110,7 +110,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	findings = make([]Finding, len(keys))
 	var names []WriteName
 	var held []*stripeTask
-	s.runEach(len(keys), func(index int) {
+	s.runEachWrite(len(keys), func(index int) WriteName { return WriteName{Key: keys[index]} }, recordTables, func(index int) {
 		key := keys[index]
 		stripe, isHeld := s.Replica.GetStripe(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {

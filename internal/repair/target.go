@@ -21,7 +21,7 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 	var requests memberBatches[Order]
 	// batchIndexes holds the index of each order in the batch of each of its helpers.
 	batchIndexes := make([][]int, len(orders))
-	s.runEach(len(orders), func(index int) {
+	s.runEachOrder(orders, func(index int) {
 		order := &orders[index]
 		order.RepairID = repairID
 		if order.Target.Member != s.Self.Member || !s.isOrderValid(order) || s.getSpec(order).Validate() != nil {
@@ -50,7 +50,7 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
-	s.runEach(len(orders), func(index int) {
+	s.runEachOrder(orders, func(index int) {
 		terms := make([]contribution, 0, len(batchIndexes[index]))
 		for helperIndex, batchIndex := range batchIndexes[index] {
 			if member := orders[index].Helpers[helperIndex].Member; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {

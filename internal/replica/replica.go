@@ -31,6 +31,7 @@ const (
 type Storage interface {
 	Get(table store.Table, id store.ID) ([]byte, error)
 	Has(table store.Table, id store.ID) bool
+	Prefetch(table store.Table, ids []store.ID)
 	Put(table store.Table, id store.ID, value []byte) error
 	Delete(table store.Table, id store.ID) error
 	ListIDs(table store.Table, prefix uint16) []store.ID

@@ -78,6 +78,8 @@ func (d *disk) Get(table store.Table, id store.ID) ([]byte, error) {
 
 func (d *disk) Has(table store.Table, id store.ID) bool { return d.tables[table][id] != nil }
 
+func (d *disk) Prefetch(store.Table, []store.ID) {}
+
 func (d *disk) Put(table store.Table, id store.ID, value []byte) error {
 	if d.isFull && table != tableEpochState {
 		return store.ErrFull

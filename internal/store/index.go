@@ -117,24 +117,41 @@ func (x *index) listIDs(prefix uint16) []ID {
 	return ids
 }
 
-const prefetchCount = 64
+// PrefetchCount is the number of lookups whose cache misses overlap.
+const PrefetchCount = 64
 
-// prefetchEntries loads the initial slots of at most prefetchCount records into
-// the CPU cache. The loads are independent, so their cache misses overlap.
-func prefetchEntries(tables *[TableCount]index, records []record) {
-	entries := make([]*indexEntry, 0, prefetchCount)
-	for i := range records {
-		id := &records[i].id
-		if page := tables[records[i].table].buckets[id[0]]; page != nil && page[id[1]].count > 0 {
-			b := &page[id[1]]
-			entries = append(entries, &b.entries[b.getInitialSlot((*idSuffix)(id[2:]))])
+// prefetchEntries loads the initial slots of count IDs, at most PrefetchCount, into the
+// CPU cache. The loads of each loop are independent, so their cache misses overlap.
+func prefetchEntries(tables *[TableCount]index, count int, getID func(index int) (Table, *ID)) {
+	var buckets [PrefetchCount]*bucket
+	var entries [PrefetchCount]*indexEntry
+	sum := 0
+	for i := range count {
+		if table, id := getID(i); tables[table].buckets[id[0]] != nil {
+			buckets[i] = &tables[table].buckets[id[0]][id[1]]
 		}
 	}
-	var sum segmentNumber
-	for _, entry := range entries {
-		sum += entry.segment
+	for _, b := range buckets[:count] {
+		if b != nil {
+			sum += b.count
+		}
+	}
+	for i, b := range buckets[:count] {
+		if b != nil && b.count > 0 {
+			_, id := getID(i)
+			entries[i] = &b.entries[b.getInitialSlot((*idSuffix)(id[2:]))]
+		}
+	}
+	for _, entry := range entries[:count] {
+		if entry != nil {
+			sum += int(entry.segment)
+		}
 	}
 	runtime.KeepAlive(sum)
+}
+
+func prefetchRecords(tables *[TableCount]index, records []record) {
+	prefetchEntries(tables, len(records), func(index int) (Table, *ID) { return records[index].table, &records[index].id })
 }
 
 func (b *bucket) getInitialSlot(suffix *idSuffix) int {

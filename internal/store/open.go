@@ -151,8 +151,8 @@ func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, er
 			return err
 		}
 	}
-	for chunk := range slices.Chunk(records, prefetchCount) {
-		prefetchEntries(&s.tables, chunk)
+	for chunk := range slices.Chunk(records, PrefetchCount) {
+		prefetchRecords(&s.tables, chunk)
 		for i := range chunk {
 			s.applyRecord(current, &chunk[i])
 		}

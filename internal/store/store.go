@@ -220,6 +220,17 @@ func (s *Store) Has(table Table, id ID) bool {
 	return exists
 }
 
+// Prefetch loads the index entries of the first [PrefetchCount] of ids into the CPU
+// cache, which makes their next lookups several times faster. It has no other effect.
+func (s *Store) Prefetch(table Table, ids []ID) {
+	if table >= TableCount {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	prefetchEntries(&s.tables, min(len(ids), PrefetchCount), func(index int) (Table, *ID) { return table, &ids[index] })
+}
+
 // Count returns the number of records in table.
 func (s *Store) Count(table Table) int {
 	if table >= TableCount {

@@ -73,15 +73,15 @@ func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table T
 // were current a moment ago. It looks them up in groups, so that cache misses overlap.
 func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelected func(*record) bool) iter.Seq[*record] {
 	return func(yield func(*record) bool) {
-		group := make([]record, 0, prefetchCount)
+		group := make([]record, 0, PrefetchCount)
 		for index := 0; index < len(records); {
-			for group = group[:0]; index < len(records) && len(group) < prefetchCount; index++ {
+			for group = group[:0]; index < len(records) && len(group) < PrefetchCount; index++ {
 				if isSelected(&records[index]) {
 					group = append(group, records[index])
 				}
 			}
 			s.mutex.Lock()
-			prefetchEntries(&s.tables, group)
+			prefetchRecords(&s.tables, group)
 			group = slices.DeleteFunc(group, func(candidate record) bool { return !s.isRecordCurrent(owner, &candidate) })
 			s.mutex.Unlock()
 			for i := range group {
