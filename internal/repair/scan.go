@@ -15,6 +15,8 @@ const (
 	scanBatchSize = 640
 	// maxPlanAge bounds the use of one inventory when the budget is small.
 	maxPlanAge = time.Second
+	// maxSampleItemCount is the number of missing items at which a scan waits for resumeAt.
+	maxSampleItemCount = 400
 )
 
 // scan is one pass over the keys in one epoch, shared by the workers.
@@ -72,6 +74,11 @@ func getScanBucket(member placement.MemberIndex, index int) replica.Bucket {
 
 // scanBatch takes the next buckets, and reports whether any remain.
 func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
+	// A queued key needs a second inventory, so before resumeAt the scan takes only a sample.
+	if delay := time.Until(s.resumeAt); delay > 0 && s.awaitingCount.Load() >= maxSampleItemCount && !s.hasEndangeredStripes.Load() {
+		sleep(ctx, min(delay, idleInterval))
+		return true
+	}
 	var keys []placement.KeyID
 	for hasBuckets = true; hasBuckets && len(keys) < scanBatchSize; {
 		s.agent.Gate.RunEach(replica.BucketsPerRange, func(int) {
