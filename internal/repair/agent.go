@@ -285,7 +285,7 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeBind:
 		return serveBatch(s, requester, envelope, func(requests []bindRequest) ([]result, error) { return s.serveBind(ctx, requests) })
 	case protocol.TypeRebuild:
-		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, orders) })
+		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, requester, orders) })
 	case protocol.TypeContribute:
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(ctx, requester, orders) })
 	case protocol.TypeConfirm:

@@ -69,9 +69,9 @@ func (a *Agent) RebuildDirectly(ctx context.Context, view *View, demands []Deman
 
 // planDirectly returns nil if demand needs an inventory.
 func (s session) planDirectly(demand Demand, reachable placement.MemberSet) *stripeTask {
-	stripe, isHeld := s.Replica.GetStripe(demand.Key)
+	stripe, proof, isHeld := s.Replica.GetStripeWithProof(demand.Key)
 	history := s.getSpareHistory(demand.Key, &stripe)
-	task := &stripeTask{status: StripeStatus{Key: demand.Key, Stripe: stripe, Positions: *history.positions, Answered: reachable}}
+	task := &stripeTask{proof: proof, status: StripeStatus{Key: demand.Key, Stripe: stripe, Positions: *history.positions, Answered: reachable}}
 	for slot := range sharing.AllSlots.Remove(demand.Slot).All() {
 		if home := history.positions[slot]; reachable.Contains(home) {
 			task.plan.Holders[slot], task.plan.Available = home, task.plan.Available.Add(slot)

@@ -40,7 +40,7 @@ func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]resul
 	results := make([]result, len(requests))
 	s.runEachWrite(len(requests), func(index int) WriteName { return requests[index].WriteName }, holdingTables, func(index int) {
 		request := &requests[index]
-		merged, err := s.Replica.MergeBindings(request.Key, request.WriteID, request.bindings)
+		merged, err := s.Replica.MergeBindings(request.Key, request.WriteID, request.proof, request.bindings)
 		results[index].isSuccess = err == nil && merged == request.bindings
 	})
 	return results, s.Sync(ctx)
@@ -57,7 +57,7 @@ func (s session) serveRelease(names []WriteName) ([]result, error) {
 
 // getSpareHistory returns this member's own record of the spares of key.
 func (s session) getSpareHistory(key placement.KeyID, stripe *replica.Stripe) spareHistory {
-	positions, bindings := placement.GetPositions(key, s.Self.Group), s.Replica.GetBindings(stripe.WriteID)
+	positions, bindings := placement.GetPositions(key, s.Self.Group), s.Replica.GetRecentBindings(stripe.WriteID)
 	return spareHistory{stripe: stripe, positions: &positions, incarnations: &s.view.Incarnations, bindings: &bindings}
 }
 

@@ -73,11 +73,14 @@ func (h *Holding) Code(c *codec.Codec) {
 type bindRequest struct {
 	WriteName
 	bindings replica.Bindings
+	// proof is the argument of [replica.Replica.MergeBindings].
+	proof replica.Digest
 }
 
 func (r *bindRequest) Code(c *codec.Codec) {
 	r.WriteName.Code(c)
 	r.bindings.Code(c)
+	codec.Uint(c, &r.proof)
 }
 
 // result reports whether one element of a request succeeded.

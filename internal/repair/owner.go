@@ -45,6 +45,8 @@ type stripeTask struct {
 	status  StripeStatus
 	plan    Plan
 	finding *Finding
+	// proof saves the members without an item a read of their record.
+	proof replica.Digest
 }
 
 func (t *stripeTask) getWriteName() WriteName {
@@ -112,10 +114,10 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	var held []*stripeTask
 	s.runEachWrite(len(keys), func(index int) WriteName { return WriteName{Key: keys[index]} }, recordTables, func(index int) {
 		key := keys[index]
-		stripe, isHeld := s.Replica.GetStripe(key)
+		stripe, proof, isHeld := s.Replica.GetStripeWithProof(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
 			findings[index].MissingShareCount = placement.SharesPerStripe // Until the inventory succeeds.
-			task := &stripeTask{finding: &findings[index], status: StripeStatus{
+			task := &stripeTask{finding: &findings[index], proof: proof, status: StripeStatus{
 				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group), Incarnations: s.view.Incarnations,
 			}}
 			held, names = append(held, task), append(names, task.getWriteName())
@@ -235,7 +237,7 @@ func (s session) bindSpares(ctx context.Context, tasks []*stripeTask) (proceedin
 	var binding []*stripeTask
 	for _, task := range tasks {
 		if task.plan.NeedsBind || len(task.plan.Releases) > 0 {
-			binding, requests = append(binding, task), append(requests, bindRequest{WriteName: task.getWriteName(), bindings: task.plan.Bindings})
+			binding, requests = append(binding, task), append(requests, bindRequest{WriteName: task.getWriteName(), bindings: task.plan.Bindings, proof: task.proof})
 		} else {
 			proceeding = append(proceeding, task)
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // serveRebuild rebuilds the items of orders on this member.
-func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, error) {
+func (s session) serveRebuild(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]result, error) {
 	var repairID [16]byte
 	if _, err := io.ReadFull(s.Random, repairID[:]); err != nil {
 		return nil, err
@@ -24,7 +24,8 @@ func (s session) serveRebuild(ctx context.Context, orders []Order) ([]result, er
 	s.runEachOrder(orders, func(index int) {
 		order := &orders[index]
 		order.RepairID = repairID
-		if order.Target.Member != s.Self.Member || !s.isOrderValid(order) || s.getSpec(order).Validate() != nil {
+		// An order of this member is from a fresh plan, and each helper validates it too.
+		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.isOrderValid(order) || s.getSpec(order).Validate() != nil {
 			return
 		}
 		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); results[index].isSuccess {

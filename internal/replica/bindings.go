@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"sync"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -58,24 +59,74 @@ func (r *Replica) GetBindings(writeID sharing.WriteID) Bindings {
 	return bindings
 }
 
+// GetRecentBindings is [Replica.GetBindings], but needs no disk read soon after a merge.
+// Its result may outlive the record.
+func (r *Replica) GetRecentBindings(writeID sharing.WriteID) Bindings {
+	shard := r.lockBindings(writeID)
+	defer shard.mutex.Unlock()
+	if shard.recent != nil {
+		if entry := shard.getEntry(writeID); entry.writeID == writeID {
+			return entry.bindings
+		}
+	}
+	return r.GetBindings(writeID)
+}
+
 // MergeBindings adds bindings to the record of a write of key, and returns the result.
 // The record must be erased with the write, so the write must be current or have an
-// item here. The second check needs no disk read.
-func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, bindings Bindings) (Bindings, error) {
+// item here. proof, unless it is zero, is the section digest of a replica at which the
+// write is current. Only without an item or an equal digest is the key's record read.
+func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, proof Digest, bindings Bindings) (Bindings, error) {
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
+	shard := r.lockBindings(writeID)
+	defer shard.mutex.Unlock()
 	// Erasure removes the item first, so with an item this read preceded it.
 	stored := r.GetBindings(writeID)
-	if !r.HasItem(writeID) {
+	if !r.HasItem(writeID) && (proof == 0 || proof != keys.getSectionDigest(key)) {
 		if state, err := r.loadKey(keys, key); err != nil || !state.record.Committed.State.IsCurrent(writeID) {
 			return Bindings{}, cmp.Or(err, errNotCurrent)
 		}
 	}
-	merged := stored.Merge(bindings)
-	if merged == stored {
+	if shard.recent == nil {
+		shard.recent = new([recentBindingCount]recentBindings)
+	}
+	entry, merged := shard.getEntry(writeID), stored.Merge(bindings)
+	if *entry = (recentBindings{writeID, merged}); merged == stored {
 		return merged, nil
 	}
 	var err error
-	codec.UseEncoding(&merged, func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) })
+	codec.UseEncoding(&entry.bindings, func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) })
+	if err != nil {
+		entry.bindings = stored
+	}
 	return merged, err
+}
+
+// A replica that has merged bindings caches those of 16,384 writes.
+const (
+	bindingShardCount  = 64
+	recentBindingCount = 256
+)
+
+// bindingShard serializes the merges of its writes. Its mutex is taken after a key range's.
+type bindingShard struct {
+	mutex sync.Mutex
+	// recent is a direct-mapped cache, and is nil before the first merge.
+	recent *[recentBindingCount]recentBindings
+}
+
+type recentBindings struct {
+	writeID  sharing.WriteID
+	bindings Bindings
+}
+
+func (r *Replica) lockBindings(writeID sharing.WriteID) *bindingShard {
+	shard := &r.bindings[writeID[0]%bindingShardCount]
+	shard.mutex.Lock()
+	return shard
+}
+
+func (s *bindingShard) getEntry(writeID sharing.WriteID) *recentBindings {
+	return &s.recent[writeID[1]]
 }

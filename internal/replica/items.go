@@ -55,11 +55,21 @@ func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
 
 // GetStripe returns the stripe of key's committed value that this group holds.
 func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
-	record, err := r.GetRecord(key)
+	stripe, _, isHeld = r.GetStripeWithProof(key)
+	return stripe, isHeld
+}
+
+// GetStripeWithProof is [Replica.GetStripe], and also returns the digest of the key's
+// section at that moment. A replica with an equal digest has the same committed value.
+func (r *Replica) GetStripeWithProof(key placement.KeyID) (stripe Stripe, proof Digest, isHeld bool) {
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	state, err := r.loadKey(keys, key)
 	if err != nil {
-		return Stripe{}, false
+		return Stripe{}, 0, false
 	}
-	return r.findStripe(&record.Committed.State.Value)
+	stripe, isHeld = r.findStripe(&state.record.Committed.State.Value)
+	return stripe, keys.getSectionDigest(key), isHeld
 }
 
 // HasItem reports whether the node stores an item of writeID.

@@ -81,6 +81,7 @@ type Replica struct {
 	// votes of each key range that its group joined.
 	inheritedVersion atomic.Uint64
 	ranges           [placement.RangeCount]keyRange
+	bindings         [bindingShardCount]bindingShard
 	metadata         metadata
 	retired          retirementQueue
 }
