@@ -161,14 +161,14 @@ func (s *Service) SealPiece(associatedData, plaintext []byte) ([]byte, error) {
 	return keys.sealMessage(associatedData, plaintext), nil
 }
 
-// OpenPiece decrypts a result of SealPiece. After [ErrNoDataKeys] or
+// OpenPiece decrypts a result of SealPiece in place. After [ErrNoDataKeys] or
 // [ErrDecryption] the piece is lost and must be rebuilt.
 func (s *Service) OpenPiece(associatedData, ciphertext []byte) ([]byte, error) {
 	keys := s.pieceKeys.Load()
 	if keys == nil {
 		return nil, ErrNoDataKeys
 	}
-	return keys.openMessage(associatedData, ciphertext)
+	return keys.openInPlace(associatedData, ciphertext)
 }
 
 func (s *Service) isGroupMember(peer identity.Peer) bool {

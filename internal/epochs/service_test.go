@@ -123,13 +123,13 @@ func TestPieceOpensOnlyThroughCurrentEpochKey(t *testing.T) {
 		if _, err := unwrapDataKeys(&withOldKey, records[0].wrappedDataKeys); !errors.Is(err, ErrDecryption) {
 			t.Errorf("unwrap with the superseded key: error = %v, expected ErrDecryption", err)
 		}
-		if _, err := g.services[1].OpenPiece(testAssociatedData, ciphertext); !errors.Is(err, ErrDecryption) {
+		if _, err := g.services[1].OpenPiece(testAssociatedData, bytes.Clone(ciphertext)); !errors.Is(err, ErrDecryption) {
 			t.Errorf("OpenPiece at another member: error = %v, expected ErrDecryption", err)
 		}
 		g.stopMember(0)
 		g.isolateMembers(1)
 		g.startMember(0)
-		plaintext, err := g.services[0].OpenPiece(testAssociatedData, ciphertext)
+		plaintext, err := g.services[0].OpenPiece(testAssociatedData, bytes.Clone(ciphertext))
 		if g.services[0].GetView() != nil || err != nil || !bytes.Equal(plaintext, testPlaintext) {
 			t.Errorf("OpenPiece after a restart, before any view = %q, %v", plaintext, err)
 		}
@@ -154,7 +154,7 @@ func TestCorruptStateFileStartsWithoutState(t *testing.T) {
 		if view := g.waitForView(placement.AllMembers); view.Epoch.Number <= previous.Epoch.Number {
 			t.Errorf("epoch %v is not after %v", view.Epoch, previous.Epoch)
 		}
-		if _, err := g.services[0].OpenPiece(testAssociatedData, ciphertext); !errors.Is(err, ErrDecryption) {
+		if _, err := g.services[0].OpenPiece(testAssociatedData, bytes.Clone(ciphertext)); !errors.Is(err, ErrDecryption) {
 			t.Errorf("OpenPiece error = %v, expected ErrDecryption", err)
 		}
 	})

@@ -71,7 +71,7 @@ func (a *Agent) RebuildDirectly(ctx context.Context, view *View, demands []Deman
 func (s session) planDirectly(demand Demand, reachable placement.MemberSet) *stripeTask {
 	stripe, proof, isHeld := s.Replica.GetStripeWithProof(demand.Key)
 	history := s.getSpareHistory(demand.Key, &stripe)
-	task := &stripeTask{proof: proof, status: StripeStatus{Key: demand.Key, Stripe: stripe, Positions: *history.positions, Answered: reachable}}
+	task := &stripeTask{proof: proof, status: taskStatus{Key: demand.Key, Stripe: stripe, Positions: *history.positions, Answered: reachable}}
 	for slot := range sharing.AllSlots.Remove(demand.Slot).All() {
 		if home := history.positions[slot]; reachable.Contains(home) {
 			task.plan.Holders[slot], task.plan.Available = home, task.plan.Available.Add(slot)
@@ -90,6 +90,6 @@ func (s session) planDirectly(demand Demand, reachable placement.MemberSet) *str
 		task.plan.Bindings, task.plan.NeedsBind = *history.bindings, true
 		task.plan.Bindings[spare] = replica.Binding{Incarnation: s.view.Incarnations[s.Self.Member], Slots: slots}
 	}
-	task.plan.addOrder(&task.status, Holder{Member: s.Self.Member, Slot: demand.Slot}, helperSlots)
+	task.plan.addOrder(demand.Key, &stripe, Holder{Member: s.Self.Member, Slot: demand.Slot}, helperSlots)
 	return task
 }

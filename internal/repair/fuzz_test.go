@@ -5,6 +5,7 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/codec/codectest"
+	"sharevault/internal/sharing"
 )
 
 func newSampleBatch[T any, P element[T]](value T) codec.Message {
@@ -16,7 +17,7 @@ func FuzzMessages(f *testing.F) {
 	useMessage := func(_ *testing.T, message codec.Message) {
 		if orders, isOrderBatch := message.(*batch[Order, *Order]); isOrderBatch {
 			for index := range orders.elements {
-				_ = session{view: new(View)}.getSpec(&orders.elements[index]).Validate() // An error is a refusal.
+				_ = session{view: new(View)}.setSpec(new(sharing.RepairSpec), &orders.elements[index]).Validate() // An error is a refusal.
 			}
 		}
 	}

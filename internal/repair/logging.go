@@ -10,14 +10,14 @@ import (
 )
 
 // logContribution logs term, which helper computed for order, unless it is a
-// refusal. This member is either helper or the target.
-func (s session) logContribution(order *Order, helper placement.MemberIndex, term *contribution) error {
+// refusal. This member is either helper or the target. material is working memory.
+func (s session) logContribution(material *msglog.Material, order *Order, helper placement.MemberIndex, term *contribution) error {
 	if s.MessageLog == nil || len(term.data) == 0 {
 		return nil
 	}
-	material := &msglog.Material{
+	*material = msglog.Material{
 		Purpose: msglog.PurposeRepair, IsSent: helper == s.Self.Member, Key: order.Key, WriteID: order.WriteID, Stripe: order.Stripe,
-		Form: term.form, Repair: *s.getSpec(order),
+		Form: term.form, Repair: *s.setSpec(&material.Repair, order),
 	}
 	for _, holder := range order.Helpers {
 		if holder.Member == helper {
@@ -39,8 +39,9 @@ func (s session) getPeer(member placement.MemberIndex) identity.Peer {
 
 // logCommit fails once this member has promised a later epoch, so that the order
 // of its log shows the commit inside the epoch. item must match its digest.
-func (s session) logCommit(order *Order, item *register.Item, confirmed placement.MemberSet) error {
-	commit := &msglog.RepairCommit{Key: order.Key, Spec: *s.getSpec(order), Confirmed: confirmed, Digest: msglog.Digest(item.Digests[item.Slot][:])}
+// commit is working memory.
+func (s session) logCommit(commit *msglog.RepairCommit, order *Order, item *register.Item, confirmed placement.MemberSet) error {
+	*commit = msglog.RepairCommit{Key: order.Key, Spec: *s.setSpec(&commit.Spec, order), Confirmed: confirmed, Digest: msglog.Digest(item.Digests[item.Slot][:])}
 	return s.MessageLog.AppendRepairCommitIf(commit, s.isCurrent)
 }
 

@@ -2,7 +2,9 @@ package repair
 
 import (
 	"context"
+	"slices"
 
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
@@ -76,12 +78,13 @@ func (s session) runEachOrder(orders []Order, task func(index int)) {
 	s.runEachWrite(len(orders), func(index int) WriteName { return WriteName{orders[index].Key, orders[index].WriteID} }, orderTables, task)
 }
 
-func (s session) getSpec(order *Order) *sharing.RepairSpec {
+// setSpec overwrites spec with that of order, reuses its memory and returns it.
+func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.RepairSpec {
 	getParticipant := func(holder Holder) sharing.Participant {
 		return sharing.Participant{Member: holder.Member, Incarnation: s.view.Incarnations[holder.Member]}
 	}
-	spec := &sharing.RepairSpec{
-		Helpers: make([]sharing.Helper, 0, len(order.Helpers)),
+	*spec = sharing.RepairSpec{
+		Helpers: spec.Helpers[:0],
 		Epoch:   s.view.Epoch, RepairID: order.RepairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
 		TargetSlot: order.Target.Slot, Target: getParticipant(order.Target),
 	}
@@ -93,12 +96,13 @@ func (s session) getSpec(order *Order) *sharing.RepairSpec {
 
 func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
+	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
 	var err error
 	s.runEachOrder(orders, func(index int) {
 		if order := &orders[index]; err == nil && byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
-			contributions[index] = s.computeContribution(order)
+			contributions[index] = s.computeContribution(contributor, order, s.setSpec(&material.Repair, order))
 			byteCount += len(contributions[index].data)
-			err = s.logContribution(order, s.Self.Member, &contributions[index])
+			err = s.logContribution(material, order, s.Self.Member, &contributions[index])
 		}
 	})
 	if err != nil || byteCount == 0 {
@@ -107,24 +111,21 @@ func (s session) serveContribute(ctx context.Context, requester placement.Member
 	return contributions, s.MessageLog.Sync(ctx)
 }
 
-func (s session) computeContribution(order *Order) contribution {
+func (s session) computeContribution(contributor *sharing.Contributor, order *Order, spec *sharing.RepairSpec) contribution {
 	item, isPresent := s.Replica.GetItem(order.Key, order.WriteID)
 	if !isPresent {
 		return contribution{}
 	}
-	defer clear(item.Data)
-	if item.Stripe != order.Stripe {
+	// A helper outside the epoch has no pairwise key, so its mask would be known.
+	if item.Stripe != order.Stripe || slices.ContainsFunc(order.Helpers, func(helper Holder) bool {
+		return !s.view.Members.Contains(helper.Member) || helper.Member == s.Self.Member && helper.Slot != item.Slot
+	}) {
+		clear(item.Data)
 		return contribution{}
 	}
-	for _, helper := range order.Helpers {
-		// A helper outside the epoch has no pairwise key, so its mask would be known.
-		if !s.view.Members.Contains(helper.Member) || helper.Member == s.Self.Member && helper.Slot != item.Slot {
-			return contribution{}
-		}
-	}
-	data, form, err := sharing.ComputeContribution(s.getSpec(order), s.Self.Member, item.Data, s.view.Keys.GetPairwiseKey)
+	form, err := contributor.ReplaceItem(spec, item.Data)
 	if err != nil {
 		return contribution{}
 	}
-	return contribution{birth: item.Birth, digests: item.Digests, form: form, data: data}
+	return contribution{birth: item.Birth, digests: item.Digests, form: form, data: item.Data}
 }

@@ -42,11 +42,19 @@ type Finding struct {
 
 // stripeTask is the work for one key in one step.
 type stripeTask struct {
-	status  StripeStatus
+	status  taskStatus
 	plan    Plan
 	finding *Finding
 	// proof saves the members without an item a read of their record.
 	proof replica.Digest
+}
+
+// taskStatus is the part of a [StripeStatus] that outlives the planning.
+type taskStatus struct {
+	Key       placement.KeyID
+	Stripe    replica.Stripe
+	Positions placement.Positions
+	Answered  placement.MemberSet
 }
 
 func (t *stripeTask) getWriteName() WriteName {
@@ -110,15 +118,14 @@ func (a *Agent) InspectStripes(ctx context.Context, view *View, keys []placement
 // planStripes returns a finding for each key, and a task for each that has work.
 func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findings []Finding, tasks []*stripeTask) {
 	findings = make([]Finding, len(keys))
-	var names []WriteName
-	var held []*stripeTask
+	names, held := make([]WriteName, 0, len(keys)), make([]stripeTask, 0, len(keys))
 	s.runEachWrite(len(keys), func(index int) WriteName { return WriteName{Key: keys[index]} }, recordTables, func(index int) {
 		key := keys[index]
 		stripe, proof, isHeld := s.Replica.GetStripeWithProof(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
 			findings[index].MissingShareCount = placement.SharesPerStripe // Until the inventory succeeds.
-			task := &stripeTask{finding: &findings[index], proof: proof, status: StripeStatus{
-				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group), Incarnations: s.view.Incarnations,
+			task := stripeTask{finding: &findings[index], proof: proof, status: taskStatus{
+				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group),
 			}}
 			held, names = append(held, task), append(names, task.getWriteName())
 		}
@@ -131,16 +138,18 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	if answered.Count() < placement.MinActiveMemberCount {
 		return findings, nil
 	}
+	status := &StripeStatus{Incarnations: s.view.Incarnations, Answered: answered, IsUrgent: s.isUrgent}
+	if !s.isUrgent {
+		status.Awaited = s.view.Members &^ answered
+	}
 	s.runEach(len(held), func(index int) {
-		task := held[index]
-		task.status.Answered, task.status.IsUrgent = answered, s.isUrgent
-		if !s.isUrgent {
-			task.status.Awaited = s.view.Members &^ answered
-		}
+		task := &held[index]
+		task.status.Answered = answered
+		status.Key, status.Stripe, status.Positions = task.status.Key, task.status.Stripe, task.status.Positions
 		for member := range answered.All() {
-			task.status.Holdings[member] = holdings[member][index]
+			status.Holdings[member] = holdings[member][index]
 		}
-		task.plan = PlanRepair(&task.status, binary.BigEndian.Uint32(preference[:])+uint32(index))
+		task.plan = PlanRepair(status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
 		finding.MissingShareCount = plan.GetMissingShareCount()
@@ -233,7 +242,7 @@ func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSi
 // proceed. Two conflicting bindings cannot both reach 7 members. A release needs
 // the step too, as proof that the home's copy is durable.
 func (s session) bindSpares(ctx context.Context, tasks []*stripeTask) (proceeding []*stripeTask) {
-	var requests []bindRequest
+	requests := make([]bindRequest, 0, len(tasks))
 	var binding []*stripeTask
 	for _, task := range tasks {
 		if task.plan.NeedsBind || len(task.plan.Releases) > 0 {

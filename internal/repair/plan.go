@@ -115,18 +115,18 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 		target, hasTarget = p.bindSpare(status, slot)
 	}
 	if canDecode && hasTarget {
-		p.addOrder(status, Holder{Member: target, Slot: slot}, helperSlots)
+		p.addOrder(status.Key, &status.Stripe, Holder{Member: target, Slot: slot}, helperSlots)
 	}
 	p.IsFinal = p.IsFinal && canDecode && hasTarget && !isAvailable
 	return canDecode && !isAvailable
 }
 
-func (p *Plan) addOrder(status *StripeStatus, target Holder, helperSlots sharing.SlotSet) {
+func (p *Plan) addOrder(key placement.KeyID, stripe *replica.Stripe, target Holder, helperSlots sharing.SlotSet) {
 	helpers := make([]Holder, 0, helperSlots.Count())
 	for slot := range helperSlots.All() {
 		helpers = append(helpers, Holder{Member: p.Holders[slot], Slot: slot})
 	}
-	p.Orders = append(p.Orders, Order{Key: status.Key, WriteID: status.Stripe.WriteID, Stripe: status.Stripe.Index, Target: target, Helpers: helpers})
+	p.Orders = append(p.Orders, Order{Key: key, WriteID: stripe.WriteID, Stripe: stripe.Index, Target: target, Helpers: helpers})
 }
 
 // deferFourHelperOrders keeps an order with 4 helpers only as the last resort: a

@@ -123,7 +123,7 @@ func TestPlanRepairOverManyOutages(t *testing.T) {
 }
 
 func checkPlannedOrder(t *rapid.T, status *StripeStatus, order *Order) {
-	spec := session{view: &View{Epoch: placement.Epoch{Number: 1}, Incarnations: status.Incarnations}}.getSpec(order)
+	spec := session{view: &View{Epoch: placement.Epoch{Number: 1}, Incarnations: status.Incarnations}}.setSpec(new(sharing.RepairSpec), order)
 	if err := spec.Validate(); err != nil || !status.Answered.Contains(order.Target.Member) {
 		t.Fatalf("order %+v for members %010b: error %v", order, status.Answered, err)
 	}

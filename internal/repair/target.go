@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -20,19 +21,21 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	results := make([]result, len(orders))
 	var requests memberBatches[Order]
 	// batchIndexes holds the index of each order in the batch of each of its helpers.
-	batchIndexes := make([][]int, len(orders))
+	batchIndexes := make([][placement.SharesPerStripe]int, len(orders))
+	isRequested, commit := make([]bool, len(orders)), new(msglog.RepairCommit)
 	s.runEachOrder(orders, func(index int) {
 		order := &orders[index]
 		order.RepairID = repairID
 		// An order of this member is from a fresh plan, and each helper validates it too.
-		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.isOrderValid(order) || s.getSpec(order).Validate() != nil {
+		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.isOrderValid(order) || s.setSpec(&commit.Spec, order).Validate() != nil {
 			return
 		}
 		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); results[index].isSuccess {
 			return
 		}
-		for _, helper := range order.Helpers {
-			batchIndexes[index] = append(batchIndexes[index], requests.addElement(helper.Member, *order))
+		isRequested[index] = true
+		for helperIndex, helper := range order.Helpers {
+			batchIndexes[index][helperIndex] = requests.addElement(helper.Member, *order)
 		}
 	})
 	s.wireBytes = new(atomic.Int64)
@@ -52,14 +55,17 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		return nil, ErrEpochMismatch
 	}
 	s.runEachOrder(orders, func(index int) {
-		terms := make([]contribution, 0, len(batchIndexes[index]))
-		for helperIndex, batchIndex := range batchIndexes[index] {
-			if member := orders[index].Helpers[helperIndex].Member; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
-				terms = append(terms, replies[member][batchIndex])
+		if !isRequested[index] {
+			return
+		}
+		terms := make([]*contribution, 0, placement.SharesPerStripe)
+		for helperIndex, helper := range orders[index].Helpers {
+			if member, batchIndex := helper.Member, batchIndexes[index][helperIndex]; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
+				terms = append(terms, &replies[member][batchIndex])
 			}
 		}
-		if len(terms) > 0 && len(terms) == len(orders[index].Helpers) {
-			results[index].isSuccess = s.storeSum(&orders[index], terms, confirmed)
+		if len(terms) == len(orders[index].Helpers) {
+			results[index].isSuccess = s.storeSum(commit, &orders[index], terms, confirmed)
 		}
 	})
 	if len(results) > 0 {
@@ -74,10 +80,11 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 
 // logReplies logs the contributions that this member received for requests.
 func (s session) logReplies(requests *memberBatches[Order], replies *[placement.GroupSize][]contribution) (err error) {
+	material := new(msglog.Material)
 	for member := range requests.members.All() {
 		s.runEach(len(replies[member]), func(index int) {
 			if err == nil {
-				err = s.logContribution(&requests.batches[member][index], member, &replies[member][index])
+				err = s.logContribution(material, &requests.batches[member][index], member, &replies[member][index])
 			}
 		})
 	}
@@ -85,11 +92,11 @@ func (s session) logReplies(requests *memberBatches[Order], replies *[placement.
 }
 
 // storeSum stores the sum of terms if it matches the writer's digest.
-func (s session) storeSum(order *Order, terms []contribution, confirmed placement.MemberSet) bool {
+func (s session) storeSum(commit *msglog.RepairCommit, order *Order, terms []*contribution, confirmed placement.MemberSet) bool {
 	item := &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
 		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
-	summands, isConsistent := make([][]byte, len(terms)), true
+	summands, isConsistent := make([][]byte, len(terms), placement.SharesPerStripe), true
 	for index, term := range terms {
 		summands[index] = term.data
 		isConsistent = isConsistent && term.digests == item.Digests && term.birth == item.Birth
@@ -104,7 +111,7 @@ func (s session) storeSum(order *Order, terms []contribution, confirmed placemen
 		s.digestMismatchCount.Add(1)
 		return false
 	}
-	if s.logCommit(order, item, confirmed) != nil || s.Replica.AddRebuiltItem(item) != nil {
+	if s.logCommit(commit, order, item, confirmed) != nil || s.Replica.AddRebuiltItem(item) != nil {
 		return false
 	}
 	s.rebuiltCounts[len(terms)].Add(1)

@@ -42,6 +42,7 @@ type Storage interface {
 // PieceCipher encrypts repair pieces at rest under keys that the group key wraps.
 type PieceCipher interface {
 	SealPiece(associatedData, plaintext []byte) ([]byte, error)
+	// OpenPiece may overwrite ciphertext.
 	OpenPiece(associatedData, ciphertext []byte) ([]byte, error)
 }
 

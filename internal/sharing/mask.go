@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 
 	"sharevault/internal/codec"
 )
@@ -21,50 +22,60 @@ type maskedSum struct {
 	coefficients []element
 }
 
-// computeContribution returns the weighted item of the helper at selfIndex plus
+// masker holds what one helper reuses between contributions.
+type masker struct {
+	transcript []byte
+	maskKey    [keySize]byte
+}
+
+// newMaskMAC returns the function from a transcript to the mask key of one pair of helpers.
+func newMaskMAC(pairwiseKey [keySize]byte) (hash.Hash, error) {
+	defer clear(pairwiseKey[:])
+	// A missing key would make the mask public.
+	if zeroKey := [keySize]byte{}; subtle.ConstantTimeCompare(pairwiseKey[:], zeroKey[:]) == 1 {
+		return nil, errors.New("pairwise key is zero")
+	}
+	return hmac.New(sha256.New, pairwiseKey[:]), nil
+}
+
+// addContribution adds to output the weighted item of the helper at selfIndex and
 // one mask per other helper. Both helpers of a pair add the same mask, so the
 // masks cancel in the sum of all contributions and in no partial sum.
-func (m maskedSum) computeContribution(selfIndex int, item []byte, getPairwiseKey func(helperIndex int) [keySize]byte) ([]byte, Form, error) {
+func (m *masker) addContribution(sum maskedSum, selfIndex int, item, output []byte, getMAC func(helperIndex int) (hash.Hash, error)) (Form, error) {
 	if selfIndex < 0 {
-		return nil, Form{}, errors.New("this node is not one of the helpers")
+		return Form{}, errors.New("this node is not one of the helpers")
 	}
 	if err := validateItemSize(len(item)); err != nil {
-		return nil, Form{}, err
+		return Form{}, err
 	}
-	transcript := m.encodeTranscript(len(item))
-	contribution, form := make([]byte, len(item)), Form{Coefficient: uint16(m.coefficients[selfIndex])}
-	for helperIndex := range m.coefficients {
+	defer clear(m.maskKey[:])
+	m.transcript = sum.appendTranscript(m.transcript[:0], len(item))
+	form := Form{Coefficient: uint16(sum.coefficients[selfIndex]), Masks: make([]Mask, 0, len(sum.coefficients)-1)}
+	for helperIndex := range sum.coefficients {
 		if helperIndex == selfIndex {
 			continue
 		}
-		// A missing key would make the mask public.
-		pairwiseKey, zeroKey := getPairwiseKey(helperIndex), [keySize]byte{}
-		if subtle.ConstantTimeCompare(pairwiseKey[:], zeroKey[:]) == 1 {
-			return nil, Form{}, fmt.Errorf("pairwise key for helper index %d is zero", helperIndex)
+		mac, err := getMAC(helperIndex)
+		if err != nil {
+			return Form{}, fmt.Errorf("helper index %d: %w", helperIndex, err)
 		}
-		form.Masks = append(form.Masks, Mask{Partner: uint8(helperIndex), ID: addMask(contribution, &pairwiseKey, transcript)})
-		clear(pairwiseKey[:])
+		mac.Reset()
+		mac.Write(m.transcript)
+		mac.Sum(m.maskKey[:0])
+		addKeystream(&m.maskKey, output)
+		form.Masks = append(form.Masks, Mask{Partner: uint8(helperIndex), ID: identifyMask(&m.maskKey)})
 	}
-	addItemProduct(m.coefficients[selfIndex], item, contribution)
-	return contribution, form, nil
+	addItemProduct(sum.coefficients[selfIndex], item, output)
+	return form, nil
 }
 
-// encodeTranscript returns everything that a mask is bound to.
-func (m maskedSum) encodeTranscript(itemSize int) []byte {
-	transcript := codec.Append(append(make([]byte, 0, 256), m.label...), m.spec)
+// appendTranscript appends everything that a mask is bound to.
+func (m maskedSum) appendTranscript(transcript []byte, itemSize int) []byte {
+	transcript = codec.Append(append(transcript, m.label...), m.spec)
 	for _, coefficient := range m.coefficients {
 		transcript = binary.BigEndian.AppendUint16(transcript, uint16(coefficient))
 	}
 	return binary.BigEndian.AppendUint32(transcript, uint32(itemSize))
-}
-
-func addMask(contribution []byte, pairwiseKey *[keySize]byte, transcript []byte) MaskID {
-	mac := hmac.New(sha256.New, pairwiseKey[:])
-	mac.Write(transcript)
-	maskKey := mac.Sum(nil)
-	addKeystream((*[keySize]byte)(maskKey), contribution)
-	defer clear(maskKey)
-	return identifyMask((*[keySize]byte)(maskKey))
 }
 
 // SumContributions returns the sum of the contributions of all helpers to one

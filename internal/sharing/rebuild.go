@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"fmt"
+	"hash"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -89,5 +90,12 @@ func ComputeRebuildContribution(spec *RebuildSpec, self placement.NodeID, share 
 	// Any 8 distinct shares are a basis, so exactly one solution exists.
 	sum := maskedSum{label: rebuildLabel, spec: spec, coefficients: solveCoefficients(sources, spec.Target.getPosition())}
 	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Holder) bool { return helper.Node == self })
-	return sum.computeContribution(selfIndex, share, func(index int) [keySize]byte { return getPairwiseKey(spec.Helpers[index].Node) })
+	contribution := make([]byte, len(share))
+	form, err := new(masker).addContribution(sum, selfIndex, share, contribution, func(index int) (hash.Hash, error) {
+		return newMaskMAC(getPairwiseKey(spec.Helpers[index].Node))
+	})
+	if err != nil {
+		return nil, Form{}, err
+	}
+	return contribution, form, nil
 }

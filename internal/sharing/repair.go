@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"fmt"
+	"hash"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -93,14 +94,54 @@ func (s *RepairSpec) findEquation() (*repairEquation, error) {
 // spec.Epoch. The caller must check that item is at self's slot in spec, and that
 // placement assigns spec.TargetSlot to spec.Target.
 func ComputeContribution(spec *RepairSpec, self placement.MemberIndex, item []byte, getPairwiseKey func(placement.MemberIndex) [32]byte) ([]byte, Form, error) {
-	equation, err := spec.findEquation()
+	contribution := slices.Clone(item)
+	form, err := NewContributor(self, getPairwiseKey).ReplaceItem(spec, contribution)
 	if err != nil {
 		return nil, Form{}, err
 	}
-	sum := maskedSum{label: repairLabel, spec: spec, coefficients: make([]element, len(spec.Helpers))}
+	return contribution, form, nil
+}
+
+// Contributor computes a batch of one helper's contributions in one epoch. It is not
+// safe for concurrent use.
+type Contributor struct {
+	masker
+	self           placement.MemberIndex
+	getPairwiseKey func(placement.MemberIndex) [32]byte
+	macs           [placement.GroupSize]hash.Hash
+	coefficients   [slotsPerStripe]element
+	itemCopy       []byte
+}
+
+// NewContributor takes the arguments of [ComputeContribution] that a batch shares.
+func NewContributor(self placement.MemberIndex, getPairwiseKey func(placement.MemberIndex) [32]byte) *Contributor {
+	return &Contributor{self: self, getPairwiseKey: getPairwiseKey}
+}
+
+// ReplaceItem overwrites item with the result of [ComputeContribution], or with zeros
+// if it returns an error.
+func (c *Contributor) ReplaceItem(spec *RepairSpec, item []byte) (Form, error) {
+	c.itemCopy = append(c.itemCopy[:0], item...)
+	defer clear(c.itemCopy)
+	clear(item)
+	equation, err := spec.findEquation()
+	if err != nil {
+		return Form{}, err
+	}
+	sum := maskedSum{label: repairLabel, spec: spec, coefficients: c.coefficients[:len(spec.Helpers)]}
 	for index, helper := range spec.Helpers {
 		sum.coefficients[index] = equation.coefficients[helper.Slot]
 	}
-	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Helper) bool { return helper.Member == self })
-	return sum.computeContribution(selfIndex, item, func(index int) [keySize]byte { return getPairwiseKey(spec.Helpers[index].Member) })
+	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Helper) bool { return helper.Member == c.self })
+	form, err := c.addContribution(sum, selfIndex, c.itemCopy, item, func(index int) (mac hash.Hash, err error) {
+		member := spec.Helpers[index].Member
+		if c.macs[member] == nil {
+			c.macs[member], err = newMaskMAC(c.getPairwiseKey(member))
+		}
+		return c.macs[member], err
+	})
+	if err != nil {
+		clear(item)
+	}
+	return form, err
 }
