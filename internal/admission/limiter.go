@@ -16,17 +16,17 @@ import (
 // before it needs many connections.
 const (
 	maxQueueingTime     = 2 * time.Second
-	longQueueLength     = 256
-	maxLongQueueingTime = 200 * time.Millisecond
+	longQueueLength     = 512
+	maxLongQueueingTime = 400 * time.Millisecond
 	maxQueueLength      = 1 << 14
 )
 
 const (
-	minLimit = 64
+	minLimit = 256
 	maxLimit = 4096
 	// targetCongestion is far above the queueing of a cluster below its capacity,
 	// and far below the timeouts that send items to spares.
-	targetCongestion = 30 * time.Millisecond
+	targetCongestion = 100 * time.Millisecond
 	// The limit changes at most once per adjustmentInterval. It rises more slowly than
 	// it falls, because the estimate of the congestion lags behind.
 	adjustmentInterval = 100 * time.Millisecond

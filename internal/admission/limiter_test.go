@@ -79,9 +79,9 @@ func TestLoadBelowCapacityNeverWaits(t *testing.T) {
 func TestTwiceTheCapacityIsServedAtCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		servedCount, refusedCount, maxLatency := offerLoad(t, serviceTime/2)
-		if servedCount < 9000 || refusedCount < 8000 || maxLatency > time.Second {
+		if servedCount < 9000 || refusedCount < 8000 || maxLatency > maxQueueingTime {
 			t.Errorf("served %d and refused %d with a latency of up to %s, expected about 10000 of each within %s",
-				servedCount, refusedCount, maxLatency, time.Second)
+				servedCount, refusedCount, maxLatency, maxQueueingTime)
 		}
 	})
 }

@@ -23,7 +23,7 @@ const (
 	maxResponseSize = 1 << 20
 	// maxConnectionCount exceeds the requests that an overloaded gateway holds. Without
 	// a limit, each late response starts a TLS handshake, which starves the generator.
-	maxConnectionCount = 1024
+	maxConnectionCount = 1536
 	// maxConnectionWait keeps a request from starting just before its deadline, at
 	// which the transport would close its connection.
 	maxConnectionWait = time.Second
