@@ -1,9 +1,6 @@
 package background
 
 import (
-	"cmp"
-	"os"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,12 +11,9 @@ const (
 	// interval above maxInterval contains idle time, and is not measured.
 	measurementPeriod = 2 * time.Millisecond
 	maxInterval       = 20 * time.Millisecond
+	// pauseFactor leaves a task at least a fifth of its speed.
+	pauseFactor = 4
 )
-
-var pauseFactor = func() time.Duration {
-	factor, _ := strconv.Atoi(cmp.Or(os.Getenv("X_PAUSE"), "4"))
-	return time.Duration(factor)
-}()
 
 // contentionBackoff pauses background tasks on a CPU that other processes use too.
 // The kernel makes a busy process wait for its turn, and its requests with it, but

@@ -31,7 +31,7 @@ exited are started, paused ones continue, and partitions heal.`,
 		Example: "  sharevault dev up\n  sudo sharevault dev up --netns --sites 12",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if !process.HasPrivateSession() && os.Getenv("X_SESSION") != "0" {
+			if !process.HasPrivateSession() {
 				return repeatInNewSession(command.Context())
 			}
 			for name, value := range map[string]int{"sites": options.SiteCount, "groups-per-site": options.GroupsPerSite} {

@@ -1,9 +1,7 @@
 package coordinator
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"sharevault/internal/placement"
@@ -14,27 +12,19 @@ import (
 // for others on its connection for as long as that delays no operation, and
 // longer when the cluster is congested. See journal/batching.md.
 const (
-	// slackMargin keeps a delayed call from becoming the last one to be answered.
-	slackMargin = 3 * time.Millisecond
-	// No reader needs a commit notice, because it recognizes a chosen proposal by its votes.
-	// A withdrawal is more urgent, because the promise that it removes slows reads.
+	// A call uses slackPercent of its slack, less slackMargin, so that it does not
+	// become the last one to be answered.
+	slackPercent = 75
+	slackMargin  = 3 * time.Millisecond
+	// No reader needs a commit notice, because it recognizes a chosen proposal by its
+	// votes. A withdrawal is more urgent, because the promise that it removes slows reads.
+	commitDelay     = 100 * time.Millisecond
 	withdrawalDelay = 5 * time.Millisecond
-	// congestionAllowance is the queueing of an unsaturated cluster.
+	// Every call waits batchDelayFactor times the congestion above congestionAllowance,
+	// which is the queueing of an unsaturated cluster, and at most maxBatchDelay.
 	congestionAllowance = time.Millisecond
-)
-
-func env(name string, value int) time.Duration {
-	if parsed, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		value = parsed
-	}
-	return time.Duration(value)
-}
-
-var (
-	commitDelay   = env("X_COMMIT", 100) * time.Millisecond
-	slackPercent  = env("X_SLACK", 75)
-	batchPercent  = env("X_BATCH", 200)
-	maxBatchDelay = env("X_MAXBATCH", 20) * time.Millisecond
+	batchDelayFactor    = 2
+	maxBatchDelay       = 30 * time.Millisecond
 )
 
 func getNoticeDelay(notice protocol.Request) time.Duration {
@@ -47,7 +37,7 @@ func getNoticeDelay(notice protocol.Request) time.Duration {
 // getBatchDelay returns the delay that every call accepts. Larger batches relieve
 // the congestion, which in turn shortens the delay.
 func (c *Coordinator) getBatchDelay() time.Duration {
-	return min(max(c.pool.GetCongestion()-congestionAllowance, 0)*batchPercent/100, maxBatchDelay)
+	return min(max(c.pool.GetCongestion()-congestionAllowance, 0)*batchDelayFactor, maxBatchDelay)
 }
 
 // assignSlack sets the slack of the calls of one step from the round trip of the

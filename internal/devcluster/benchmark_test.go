@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/placement"
 	"sharevault/internal/transport"
@@ -81,11 +83,11 @@ func (c testCluster) readRouterCPUTime() time.Duration {
 		c.t.Fatalf("router has state %d: %v", state, err)
 	}
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	var total time.Duration
 	for _, field := range strings.Fields(string(content))[userTimeIndex : systemTimeIndex+1] {
 		tickCount, err := strconv.Atoi(field)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		total += time.Duration(tickCount) * tick
 	}
 	return total

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/identity"
 	"sharevault/internal/provision"
@@ -23,15 +25,15 @@ func TestLifecycle(t *testing.T) {
 	untouchedPID := c.requireState(newNode(untouched), process.Running)
 	c.writeMarker(killed, "modified")
 
-	requireNoError(t, c.Kill(NewRackTarget(1, 3), false))
+	require.NoError(t, c.Kill(NewRackTarget(1, 3), false))
 	c.requireState(newNode(killed), process.Exited)
 	c.requireState(newGateway(1), process.Running)
-	requireNoError(t, c.Pause(NewSiteTarget(2)))
+	require.NoError(t, c.Pause(NewSiteTarget(2)))
 	c.requireState(newGateway(2), process.Paused)
 	c.checkReachability(c.GetClientConfigFile(), paused, false)
-	requireNoError(t, c.Resume(NewNodeTarget(paused)))
+	require.NoError(t, c.Resume(NewNodeTarget(paused)))
 	c.checkReachability(c.GetClientConfigFile(), paused, true)
-	requireNoError(t, c.Partition(NewNodeTarget(untouched)))
+	require.NoError(t, c.Partition(NewNodeTarget(untouched)))
 
 	startTestCluster(t, Options{Directory: c.directory})
 	c.requireState(newGateway(2), process.Running)
@@ -41,8 +43,8 @@ func TestLifecycle(t *testing.T) {
 		t.Errorf("the second start changed the PID of a running node from %d to %d", untouchedPID, pid)
 	}
 
-	requireNoError(t, c.Pause(NewNodeTarget(paused)))
-	requireNoError(t, c.Down())
+	require.NoError(t, c.Pause(NewNodeTarget(paused)))
+	require.NoError(t, c.Down())
 	if c.hasProcess() {
 		t.Error("a process runs after Down")
 	}
@@ -69,7 +71,7 @@ func TestDiskFaults(t *testing.T) {
 		}
 	}
 
-	requireNoError(t, c.SnapshotData(node, "first"))
+	require.NoError(t, c.SnapshotData(node, "first"))
 	c.requireState(newNode(node), process.Running)
 	c.writeMarker(node, "\x00a\x00b\x00")
 	corruptions, err := c.CorruptData(node, 3, rand.New(rand.NewPCG(1, 2)))
@@ -80,35 +82,35 @@ func TestDiskFaults(t *testing.T) {
 	if c.RollBackData(node, "absent") == nil || c.SnapshotData(node, "../data") == nil {
 		t.Error("an invalid snapshot name was accepted")
 	}
-	requireNoError(t, c.RollBackData(node, "first"))
+	require.NoError(t, c.RollBackData(node, "first"))
 	c.requireState(newNode(node), process.Exited)
 	requireMarker("initial")
 
 	keyFile := provision.GetNodeKeyFile(c.directory, newNode(node).getName())
 	initialKey, err := identity.LoadNodeKey(keyFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireIdentity := func(expectedIncarnation int, isInitialKey bool) {
 		t.Helper()
 		key, err := identity.LoadNodeKey(keyFile)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		credentials, err := provision.GetTLSFiles(c.directory, newNode(node).getName()).LoadCredentials()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if peer := credentials.GetPeer(); int(peer.Incarnation) != expectedIncarnation || (key == initialKey) != isInitialKey {
 			t.Errorf("peer is %v with the initial key: %t, expected incarnation %d and %t", peer, key == initialKey, expectedIncarnation, isInitialKey)
 		}
 		c.checkReachability(c.GetClientConfigFile(), node, true)
 	}
-	requireNoError(t, c.Kill(target, true))
-	requireNoError(t, c.Restart(target))
+	require.NoError(t, c.Kill(target, true))
+	require.NoError(t, c.Restart(target))
 	requireMarker("")
 	requireIdentity(1, true)
-	requireNoError(t, c.RollBackData(node, "first"))
-	requireNoError(t, c.Replace(target))
+	require.NoError(t, c.RollBackData(node, "first"))
+	require.NoError(t, c.Replace(target))
 	requireMarker("")
 	requireIdentity(2, false)
 
-	requireNoError(t, filepath.WalkDir(c.directory, func(file string, entry fs.DirEntry, err error) error {
-		requireNoError(t, err)
+	require.NoError(t, filepath.WalkDir(c.directory, func(file string, entry fs.DirEntry, err error) error {
+		require.NoError(t, err)
 		if info, err := entry.Info(); file != c.directory && (err != nil || info.Mode().Perm()&0o077 != 0) {
 			t.Errorf("%s has the attributes %v, %v, expected no access for other users", file, info, err)
 		}
@@ -134,10 +136,10 @@ func TestFailedStartLeavesNoProcess(t *testing.T) {
 		t.Errorf("error is %v, expected the last log line of the gateway", err)
 	}
 	c, err := Open(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if c.hasProcess() {
 		t.Error("a process runs after a failed start")
-		requireNoError(t, c.Down())
+		require.NoError(t, c.Down())
 	}
 }
 
@@ -160,7 +162,7 @@ func TestStartRejectsInvalidOptions(t *testing.T) {
 func TestStartKeepsForeignFiles(t *testing.T) {
 	directory := t.TempDir()
 	file := filepath.Join(directory, tokenFile)
-	requireNoError(t, os.WriteFile(file, []byte("foreign"), 0o600))
+	require.NoError(t, os.WriteFile(file, []byte("foreign"), 0o600))
 	if _, err := startCluster(t.Context(), Options{Directory: directory}, echoServices); err == nil {
 		t.Error("a cluster was created over a foreign file")
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/config"
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/devcluster/sitenet"
@@ -167,29 +169,22 @@ func startTestCluster(t testing.TB, options Options) testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	c, err := startCluster(ctx, options, echoServices)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, c.Down()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Down()) })
 	return testCluster{c, t}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (c testCluster) loadClient(file string) *config.Client {
 	c.t.Helper()
 	client, err := config.LoadClient(file)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return client
 }
 
 func (c testCluster) openPool(file string) *transport.Pool {
 	c.t.Helper()
 	pool, err := newPool(c.loadClient(file))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(pool.Close)
 	return pool
 }
@@ -214,9 +209,9 @@ func (c testCluster) checkReachability(configFile string, node Node, isExpected 
 func (c testCluster) checkRelay(configFile string, source, destination Node, isExpected bool) {
 	c.t.Helper()
 	body, err := json.Marshal(relayRequest{c.GetNodeID(destination), getCallTimeout(isExpected)})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	reply, err := callOnce(c.loadClient(configFile), c.GetNodeID(source), typeRelay, body, testTimeout)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if string(reply) != fmt.Sprint(isExpected) {
 		c.t.Errorf("call from %v to %v succeeded: %s, expected %t", source, destination, reply, isExpected)
 	}
@@ -226,7 +221,7 @@ func (c testCluster) checkRelay(configFile string, source, destination Node, isE
 func (c testCluster) requireState(s server, expected process.State) int {
 	c.t.Helper()
 	state, pid, err := c.getProcess(s).GetState()
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if state != expected {
 		c.t.Fatalf("%s has state %d, expected %d", s.getName(), state, expected)
 	}
@@ -241,5 +236,5 @@ func (c testCluster) readMarker(node Node) string {
 
 func (c testCluster) writeMarker(node Node, content string) {
 	c.t.Helper()
-	requireNoError(c.t, os.WriteFile(filepath.Join(c.GetDataDirectory(node), markerFile), []byte(content), 0o600))
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.GetDataDirectory(node), markerFile), []byte(content), 0o600))
 }

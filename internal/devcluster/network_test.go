@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/transport"
 )
 
@@ -18,22 +20,22 @@ func TestPartitions(t *testing.T) {
 			c := startTestCluster(t, Options{UseNamespaces: useNamespaces})
 			shell, site0 := c.GetClientConfigFile(), c.GetSiteClientConfigFile(0)
 
-			requireNoError(t, c.Partition(NewSiteTarget(0)))
+			require.NoError(t, c.Partition(NewSiteTarget(0)))
 			c.checkReachability(shell, Node{0, 0, 0}, false)
 			c.checkReachability(site0, Node{1, 0, 0}, false)
 			c.checkRelay(site0, Node{0, 0, 0}, Node{0, 0, 1}, true)
 			c.checkRelay(shell, Node{1, 0, 0}, Node{0, 0, 0}, false)
 			c.checkRelay(shell, Node{1, 0, 0}, Node{2, 0, 0}, true)
-			requireNoError(t, c.checkGateways(t.Context()))
+			require.NoError(t, c.checkGateways(t.Context()))
 
 			// A second partition adds to the first, and survives a restart.
-			requireNoError(t, c.PartitionNodes([]Node{{1, 0, 1}, {1, 0, 2}}))
-			requireNoError(t, c.Restart(NewRackTarget(1, 1)))
+			require.NoError(t, c.PartitionNodes([]Node{{1, 0, 1}, {1, 0, 2}}))
+			require.NoError(t, c.Restart(NewRackTarget(1, 1)))
 			c.checkRelay(shell, Node{1, 0, 0}, Node{1, 0, 1}, false)
 			c.checkRelay(shell, Node{1, 0, 0}, Node{1, 0, 3}, true)
 			c.checkRelay(site0, Node{0, 0, 0}, Node{1, 0, 1}, false)
 
-			requireNoError(t, c.Heal())
+			require.NoError(t, c.Heal())
 			c.checkRelay(site0, Node{0, 0, 0}, Node{1, 0, 1}, true)
 			c.checkEstablishedConnection(Node{2, 0, 5})
 		})
@@ -45,8 +47,8 @@ func TestPartitions(t *testing.T) {
 func (c testCluster) checkEstablishedConnection(node Node) {
 	pool := c.openPool(c.GetClientConfigFile())
 	_, err := pool.Call(c.t.Context(), c.GetNodeID(node), typeEcho, transport.PriorityClient, nil)
-	requireNoError(c.t, err)
-	requireNoError(c.t, c.Partition(NewNodeTarget(node)))
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Partition(NewNodeTarget(node)))
 	results := make(chan error, 1)
 	pool.Send(c.GetNodeID(node), typeEcho, transport.PriorityClient, nil, func(_ []byte, err error) { results <- err })
 	select {
@@ -84,7 +86,7 @@ func TestNamespaces(t *testing.T) {
 	c.checkRelay(c.GetClientConfigFile(), Node{2, 0, 0}, Node{3, 0, 0}, true)
 	c.checkRelay(c.GetClientConfigFile(), Node{1, 0, 0}, Node{1, 0, 1}, true)
 	traffic, err := c.ReadTraffic()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for from, row := range traffic.NodeBytes {
 		for to, byteCount := range row {
 			if isExpected := min(from, to) == 2 && max(from, to) == 3; (byteCount > 0) != isExpected {
@@ -96,13 +98,13 @@ func TestNamespaces(t *testing.T) {
 		t.Errorf("client bytes are %v, expected %d between sites 0 and 1, and none from 0 to 3", traffic.ClientBytes, bodySize)
 	}
 
-	requireNoError(t, c.getHandle(routerName).Kill())
+	require.NoError(t, c.getHandle(routerName).Kill())
 	startTestCluster(t, Options{Directory: c.directory})
 	c.checkRelay(c.GetClientConfigFile(), Node{2, 0, 0}, Node{3, 0, 0}, true)
 
 	pattern := fmt.Sprintf("/run/netns/sharevault-%d-*", c.settings.Block)
 	namespacesBefore, _ := filepath.Glob(pattern)
-	requireNoError(t, c.Down())
+	require.NoError(t, c.Down())
 	namespacesAfter, _ := filepath.Glob(pattern)
 	if isUsed, err := c.settings.Block.IsUsed(); isUsed || err != nil || len(namespacesBefore) != c.GetSiteCount() || len(namespacesAfter) > 0 {
 		t.Errorf("Down changed the namespaces from %v to %v; the block is used: %t, %v", namespacesBefore, namespacesAfter, isUsed, err)

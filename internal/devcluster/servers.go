@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +18,9 @@ import (
 const (
 	// maxParallelism bounds the servers on which one operation works at a time.
 	maxParallelism = 64
-	// minParallelProcessorCount is the share of the machine from which a gateway
-	// gets more than one processor.
-	minParallelProcessorCount = 3
+	// minGatewayProcessorCount is the lower bound of a gateway's GOMAXPROCS, which
+	// is otherwise the machine's processor count divided by the site count.
+	minGatewayProcessorCount = 2
 	// gatewayNiceness lets a gateway refuse requests while the nodes saturate the machine.
 	gatewayNiceness = -10
 	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
@@ -87,7 +86,7 @@ func (c *Cluster) startServer(s server) error {
 
 // getLaunchSettings fits hundreds of mostly idle processes on one machine. Each
 // further processor of a Go runtime adds threads, spinning and sched_yield calls.
-// See journal/cpu-per-operation.md.
+// See journal/local-scheduling.md.
 func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, scheduling process.Scheduling) {
 	scheduling.TimerSlack = serverTimerSlack
 	switch {
@@ -95,19 +94,12 @@ func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, 
 		return "map-service", 1, scheduling
 	case s.isNode():
 		node := c.GetNodeID(s.Node)
-		scheduling.IsBatch, scheduling.IsPinned = os.Getenv("X_SCHED") != "0", c.settings.UseNamespaces && os.Getenv("X_PIN") != "0"
-		scheduling.CPUIndex = int(node.Group)*placement.GroupSize + int(node.Member)
+		scheduling.IsPinned, scheduling.CPUIndex = c.settings.UseNamespaces, int(node.Group)*placement.GroupSize+int(node.Member)
 		return "node", 1, scheduling
-	}
-	if processorCount = runtime.GOMAXPROCS(0) / c.settings.SiteCount; processorCount < minParallelProcessorCount {
-		processorCount = 1
-	}
-	if c.settings.UseNamespaces && os.Getenv("X_NICE") != "0" {
+	case c.settings.UseNamespaces:
 		scheduling.Niceness = gatewayNiceness
 	}
-	if count, err := strconv.Atoi(os.Getenv("X_GWP")); err == nil {
-		processorCount = count
-	}
+	processorCount = max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
 	return "gateway", processorCount, scheduling
 }
 

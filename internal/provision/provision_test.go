@@ -9,38 +9,33 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/config"
 	"sharevault/internal/inventory"
 	"sharevault/internal/placement"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createExample(t *testing.T) Options {
 	hosts, err := inventory.Load("../../deploy/inventory.example.toml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options := Options{Directory: t.TempDir(), Inventory: hosts}
 	_, err = WriteFiles(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return options
 }
 
 // readFiles also requires that only the owner has access.
 func readFiles(t *testing.T, root string) map[string]string {
 	contents := map[string]string{}
-	requireNoError(t, fs.WalkDir(os.DirFS(root), ".", func(file string, entry fs.DirEntry, err error) error {
-		requireNoError(t, err)
+	require.NoError(t, fs.WalkDir(os.DirFS(root), ".", func(file string, entry fs.DirEntry, err error) error {
+		require.NoError(t, err)
 		if info, err := entry.Info(); file != "." && (err != nil || info.Mode().Perm()&0o077 != 0) {
 			t.Errorf("%s has the attributes %v, %v, expected no access for other users", file, info, err)
 		}
 		if !entry.IsDir() {
 			content, err := os.ReadFile(filepath.Join(root, file))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			contents[file] = string(content)
 		}
 		return nil
@@ -64,12 +59,12 @@ func TestBundleHoldsOnlyTheKeysOfItsHost(t *testing.T) {
 func TestGrowthKeepsKeysAndRanges(t *testing.T) {
 	options := createExample(t)
 	initialMap, err := config.LoadMap(filepath.Join(options.Directory, MapFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	editedFile := GetConfigFile(options.Directory, "node-1-0-0")
 	content, err := os.ReadFile(editedFile)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(editedFile, append([]byte("# Edited.\nrepair_delay = '1m'\n"), content...), 0o600))
-	requireNoError(t, os.Remove(GetNodeKeyFile(options.Directory, "node-1-0-1")))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(editedFile, append([]byte("# Edited.\nrepair_delay = '1m'\n"), content...), 0o600))
+	require.NoError(t, os.Remove(GetNodeKeyFile(options.Directory, "node-1-0-1")))
 	initialFiles := readFiles(t, options.Directory)
 
 	// The new group shares the hosts of the first one.
@@ -79,7 +74,7 @@ func TestGrowthKeepsKeysAndRanges(t *testing.T) {
 	}
 	site.Groups = append(site.Groups, group)
 	result, err := WriteFiles(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if fmt.Sprint(result.AddedGroups) != "[5]" || len(result.AddedProcesses) != 10 || result.AddedProcesses[0] != "node-0-1-0" {
 		t.Errorf("added the groups %v and the processes %v, expected group 5 as node-0-1-*", result.AddedGroups, result.AddedProcesses)
 	}
@@ -94,7 +89,7 @@ func TestGrowthKeepsKeysAndRanges(t *testing.T) {
 		t.Error("a deleted node key was generated again")
 	}
 	grownMap, err := config.LoadMapWithAdditions(filepath.Join(GetBundleDirectory(options.Directory, "n1.west-1.example.com"), MapFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(grownMap.Ranges, initialMap.Ranges) || !slices.Equal(grownMap.Groups[:5], initialMap.Groups) || len(grownMap.Groups) != 6 {
 		t.Error("the grown map is not the initial one with one more group")
 	}
@@ -103,14 +98,14 @@ func TestGrowthKeepsKeysAndRanges(t *testing.T) {
 func TestRemovedGroupKeepsItsNames(t *testing.T) {
 	options := createExample(t)
 	clusterMap, err := config.LoadMap(filepath.Join(options.Directory, MapFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clusterMap.Groups[0].State = placement.GroupRemoved
 	if _, err := planMap(options.Inventory, clusterMap); err == nil || !strings.Contains(err.Error(), "was removed from the cluster as group 0") {
 		t.Errorf("error is %v, expected one that names the removed group", err)
 	}
 	options.Inventory.Sites[0].Groups[0].Members[0].Address = "n0.west-1.example.com:8202"
 	planned, err := planMap(options.Inventory, clusterMap)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if first := listProcesses(options.Inventory, planned)[0]; first.Name != "node-0-1-0" || first.node.Group != 5 {
 		t.Errorf("the first process is %+v, expected node-0-1-0 in group 5", first)
 	}
@@ -122,7 +117,7 @@ func TestWriteFilesRefusesContradictions(t *testing.T) {
 		`region is "south", but the cluster map has "west"`:       func(o Options) { o.Inventory.Sites[1].Region = "south" },
 		`already belongs to a node of site "west-2"`:              func(o Options) { o.Inventory.Sites[1].Name = "renamed" },
 		`is not valid for "vault.example.com"`:                    func(o Options) { o.Inventory.Sites[0].GatewayNames = []string{"vault.example.com"} },
-		"exists, but cluster.json does not":                       func(o Options) { requireNoError(t, os.Remove(filepath.Join(o.Directory, MapFile))) },
+		"exists, but cluster.json does not":                       func(o Options) { require.NoError(t, os.Remove(filepath.Join(o.Directory, MapFile))) },
 	} {
 		options := createExample(t)
 		change(options)

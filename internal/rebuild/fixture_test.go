@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -95,13 +97,6 @@ type memoryCluster struct {
 	mutex     sync.Mutex
 }
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newMemoryCluster(t *testing.T) *memoryCluster {
 	c := &memoryCluster{t: t, services: map[placement.NodeID]*Service{}, replicas: map[placement.NodeID]*memoryReplica{}}
 	var sites []placement.Site
@@ -110,14 +105,14 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 		sites, groups = append(sites, placement.Site{Name: fmt.Sprint(site), Region: fmt.Sprint(site)}), append(groups, placement.Group{Site: site})
 	}
 	authority, err := identity.NewAuthority()
-	checkError(t, err)
+	require.NoError(t, err)
 	c.clusterMap, err = placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
-	checkError(t, err)
+	require.NoError(t, err)
 	c.operator, err = authority.Issue(identity.Peer{Role: identity.RoleOperator})
-	checkError(t, err)
+	require.NoError(t, err)
 	for node := range c.clusterMap.AllNodes() {
 		credentials, err := authority.Issue(identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: 1})
-		checkError(t, err)
+		require.NoError(t, err)
 		c.replicas[node] = &memoryReplica{records: map[placement.KeyID]register.Record{}, items: map[sharing.WriteID]register.Item{}}
 		c.services[node] = NewService(ServiceOptions{
 			Map: placement.NewLiveMap(c.clusterMap), Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
@@ -167,11 +162,11 @@ func (c *memoryCluster) writeSecret(path string, version uint64) *write {
 	_, _ = rand.Read(w.WriteID[:])
 	var err error
 	w.split, err = sharing.SplitSecret(rand.Reader, path, w.WriteID, make([]byte, secretSize))
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	w.layout = c.clusterMap.GetLayout(w.Key)
 	for stripe := range placement.StripeCount {
 		for slot := range placement.SlotsPerStripe {
-			checkError(c.t, c.replicas[w.layout.GetNode(stripe, slot)].AddRebuiltItem(w.getItem(stripe, slot)))
+			require.NoError(c.t, c.replicas[w.layout.GetNode(stripe, slot)].AddRebuiltItem(w.getItem(stripe, slot)))
 		}
 	}
 	c.commitValue(w.Key, register.Value{Version: version, WriteID: w.WriteID, Locations: register.GetHomeLocations(w.layout.Primaries)})

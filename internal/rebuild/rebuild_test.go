@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -136,7 +138,7 @@ func TestRunWithTooFewSharesEndsIncomplete(t *testing.T) {
 		c.removeItems(w, stripe, sharing.AllSlots)
 	}
 	report, err := newRunner(defaultOptions, c.clusterMap, c.operator, c.createCaller(c.operator.GetPeer())).runPasses(t.Context())
-	checkError(t, err)
+	require.NoError(t, err)
 	if checkReasons(t, report, map[Reason]int{ReasonTooFewShares: 3}); report.IsWhole {
 		t.Fatal("report claims whole stripes")
 	}
@@ -148,7 +150,7 @@ func TestSpareHelpsOnlyWithConfirmedSlot(t *testing.T) {
 	c.removeItems(w, 0, sharing.AllSlots)
 	c.removeItems(w, 1, 1<<2)
 	spare := w.layout.GetNode(1, placement.SlotsPerStripe)
-	checkError(t, c.replicas[spare].AddRebuiltItem(w.getItem(1, 2)))
+	require.NoError(t, c.replicas[spare].AddRebuiltItem(w.getItem(1, 2)))
 	bindings, termCount := replica.Bindings{{Incarnation: 1, Slots: 1 << 2}}, 0
 	c.replicas[spare].bindings = bindings
 	c.intercept = func(call exchange) error {

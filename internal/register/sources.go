@@ -2,7 +2,6 @@ package register
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 
 // unknownRoundTripTime is assumed for a group that has not been measured.
 const unknownRoundTripTime = 100 * time.Millisecond
-
-var asksThirdGroup, usesBackup = os.Getenv("X_THIRD") != "", os.Getenv("X_BACKUP") != "0"
 
 // shareSources chooses the nodes that one read asks, nearest group first.
 type shareSources struct {
@@ -54,9 +51,6 @@ type sourceGroup struct {
 
 func (s *shareSources) initialize(environment Environment, clusterMap *placement.Map, layout *placement.Layout) {
 	s.environment, s.clusterMap, s.layout, s.neededCount = environment, clusterMap, layout, placement.ShareThreshold
-	if asksThirdGroup {
-		s.addStripe()
-	}
 	for stripe, group := range layout.Primaries {
 		s.primaries[stripe] = sourceGroup{stripe: stripe, group: group, positions: layout.Positions[stripe]}
 		s.measureGroup(&s.primaries[stripe])
@@ -70,7 +64,7 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 		if state.IsAvailable {
 			source.available = source.available.Add(member)
 		}
-		if state.IsLate && usesBackup {
+		if state.IsLate {
 			source.late = source.late.Add(member)
 		}
 		if state.RoundTripTime > 0 && (source.roundTrip == 0 || state.RoundTripTime < source.roundTrip) {
@@ -209,9 +203,6 @@ func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, rece
 	if missingSlots != 0 {
 		source.missingSlots |= missingSlots
 		s.askMembers(source, spares&usable, &ReadRequest{Key: request.Key, Path: s.path, WriteID: request.WriteID, MissingSlots: missingSlots})
-	}
-	if !usesBackup {
-		return pendingCount
 	}
 	return promptCount
 }

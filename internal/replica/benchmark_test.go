@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"sharevault/internal/codec"
@@ -35,13 +36,6 @@ var (
 )
 
 const meanItemSize = 1500
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type pieceCipher struct{ cipher.AEAD }
 
@@ -63,11 +57,11 @@ type benchmarkNode struct {
 func openBenchmarkNode(b *testing.B) *benchmarkNode {
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4),
 		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	block, err := aes.NewCipher(make([]byte, 32))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
 	n := &benchmarkNode{directory: *benchmarkDirectory}
 	n.options = replica.Options{Map: placement.NewLiveMap(clusterMap), Pieces: pieceCipher{aead}, GetTime: func() time.Duration { return 0 }}
@@ -75,7 +69,7 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 		n.directory = b.TempDir()
 	}
 	n.openStore(b)
-	b.Cleanup(func() { requireNoError(b, n.storage.Close()) })
+	b.Cleanup(func() { require.NoError(b, n.storage.Close()) })
 	for number := n.storage.Count(replica.TableRecords); number < *recordCount; number++ {
 		n.writeSecret(b, number)
 	}
@@ -85,7 +79,7 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 func (n *benchmarkNode) openStore(b *testing.B) {
 	var err error
 	n.storage, err = store.Open(store.Options{Directory: n.directory})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	n.options.Storage = n.storage
 }
 
@@ -97,7 +91,7 @@ func (n *benchmarkNode) writeSecret(b *testing.B, number int) {
 	key[0] &= 0x0f // One of 60 groups is primary for 1 in 15 key ranges.
 	var previous register.Record
 	if data, err := n.storage.Get(replica.TableRecords, store.ID(key)); err == nil {
-		requireNoError(b, codec.Decode(data, &previous))
+		require.NoError(b, codec.Decode(data, &previous))
 	}
 	now, nonce := register.Timestamp(time.Now().UnixMicro()), sha256.Sum256(binary.BigEndian.AppendUint64(nil, rand.Uint64()))
 	value := register.Value{Version: previous.Committed.State.Version + 1, WriteID: sharing.WriteID(nonce[:]), CreatedAt: now}
@@ -106,20 +100,20 @@ func (n *benchmarkNode) writeSecret(b *testing.B, number int) {
 		State:  register.State{Value: value, Fence: now - 1, Decisions: []register.Decision{{Tag: rand.Uint64(), Birth: now, Version: value.Version}}},
 	}
 	putValue := func(table store.Table, id store.ID, message codec.Message) {
-		requireNoError(b, n.storage.Put(table, id, codec.Encode(message)))
+		require.NoError(b, n.storage.Put(table, id, codec.Encode(message)))
 	}
 	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: previous.Committed, Promises: []register.Ballot{proposal.Ballot}})
 	if slot := number % placement.GroupSize; slot < placement.SlotsPerStripe {
 		item := n.createItem(b, number, register.ItemHeader{Key: key, WriteID: value.WriteID, Birth: now, Slot: sharing.Slot(slot)})
-		requireNoError(b, n.storage.Put(msglog.ReceiptTable, store.ID(value.WriteID), make([]byte, 80)))
+		require.NoError(b, n.storage.Put(msglog.ReceiptTable, store.ID(value.WriteID), make([]byte, 80)))
 		putValue(replica.TableItems, store.ID(value.WriteID), item)
-		requireNoError(b, n.storage.Delete(msglog.ReceiptTable, store.ID(value.WriteID)))
-		requireNoError(b, n.storage.Delete(replica.TableItems, store.ID(previous.Committed.State.WriteID)))
+		require.NoError(b, n.storage.Delete(msglog.ReceiptTable, store.ID(value.WriteID)))
+		require.NoError(b, n.storage.Delete(replica.TableItems, store.ID(previous.Committed.State.WriteID)))
 	}
 	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: previous.Committed, Accepted: &proposal})
 	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: proposal})
 	if rand.IntN(256) == 0 {
-		requireNoError(b, n.storage.Sync(b.Context()))
+		require.NoError(b, n.storage.Sync(b.Context()))
 	}
 }
 
@@ -128,41 +122,41 @@ func (n *benchmarkNode) createItem(b *testing.B, number int, header register.Ite
 	if !item.IsShare() {
 		var err error
 		item.Data, err = n.options.Pieces.SealPiece(item.WriteID[:], item.Data)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	return item
 }
 
 func evictPageCache(b *testing.B, directory string) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, path := range paths {
 		file, err := os.Open(path)
-		requireNoError(b, err)
-		requireNoError(b, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		require.NoError(b, err)
+		require.NoError(b, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 	}
 }
 
 // resetPeakMemory starts the interval that reportPeakMemory covers.
 func resetPeakMemory(b *testing.B) {
 	debug.FreeOSMemory()
-	requireNoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0o600))
+	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0o600))
 }
 
 func reportPeakMemory(b *testing.B) {
 	status, err := os.ReadFile("/proc/self/status")
-	requireNoError(b, err)
+	require.NoError(b, err)
 	_, field, _ := strings.Cut(string(status), "VmHWM:")
 	var kibibytes float64
 	_, err = fmt.Sscan(field, &kibibytes)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ReportMetric(kibibytes/1024, "peak-RSS-MiB")
 }
 
 // BenchmarkStart times each phase of a start with a cold page cache. Run it with -benchtime 1x.
 func BenchmarkStart(b *testing.B) {
 	n := openBenchmarkNode(b)
-	requireNoError(b, n.storage.Close())
+	require.NoError(b, n.storage.Close())
 	n.storage, n.options.Storage = nil, nil
 	evictPageCache(b, n.directory)
 	resetPeakMemory(b)
@@ -176,9 +170,9 @@ func BenchmarkStart(b *testing.B) {
 	b.ResetTimer()
 	measurePhase("store-open", func() { n.openStore(b) })
 	measurePhase("replica-open", func() { opened, err = replica.Open(n.options) })
-	requireNoError(b, err)
+	require.NoError(b, err)
 	measurePhase("item-scan", func() { _, err = opened.ScanItems(b.Context()) })
-	requireNoError(b, err)
+	require.NoError(b, err)
 	reportPeakMemory(b)
 	if actual := n.storage.Count(replica.TableRecords); actual != *recordCount {
 		b.Errorf("record count = %d, expected %d", actual, *recordCount)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/listing"
 	"sharevault/internal/pathindex"
 	"sharevault/internal/placement"
@@ -19,7 +21,7 @@ import (
 )
 
 func commitVersion(t *testing.T, target *replica.Replica, path string, version uint64) {
-	requireNoError(t, target.MergeRecord(&register.Record{Path: path, Committed: register.Proposal{
+	require.NoError(t, target.MergeRecord(&register.Record{Path: path, Committed: register.Proposal{
 		Ballot: register.Ballot{Time: register.Timestamp(version)}, State: register.State{Value: register.Value{Version: version}},
 	}}))
 }
@@ -28,12 +30,12 @@ func TestLoadPresencesMissesNoRewrittenRecord(t *testing.T) {
 	const pathCount = 1000
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4),
 		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	storage, err := store.Open(store.Options{Directory: "data", FS: storetest.NewFS()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer storage.Close()
 	target, err := replica.Open(replica.Options{Map: placement.NewLiveMap(clusterMap), Storage: storage, GetTime: func() time.Duration { return 0 }})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	commitAll := func(version uint64) {
 		for index := range pathCount {
 			commitVersion(t, target, fmt.Sprint("path/", index), version)
@@ -43,7 +45,7 @@ func TestLoadPresencesMissesNoRewrittenRecord(t *testing.T) {
 	reported := map[string]pathindex.Presence{}
 	target.OnPresenceChange = func(path string, presence pathindex.Presence) { reported[path] = presence }
 	rewriteAll := sync.OnceFunc(func() { commitAll(2) })
-	requireNoError(t, target.LoadPresences(t.Context(), func(path string, presence pathindex.Presence) error {
+	require.NoError(t, target.LoadPresences(t.Context(), func(path string, presence pathindex.Presence) error {
 		rewriteAll()
 		reported[path] = presence
 		return nil
@@ -62,7 +64,7 @@ func TestLoadPresencesMissesNoRewrittenRecord(t *testing.T) {
 func BenchmarkPathIndex(b *testing.B) {
 	n := openBenchmarkNode(b)
 	opened, err := replica.Open(n.options)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	evictPageCache(b, n.directory)
 	getHeapSize := func() float64 {
 		var statistics runtime.MemStats

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 )
 
@@ -13,9 +15,9 @@ func BenchmarkPut(b *testing.B) {
 		b.Run(fmt.Sprintf("records_per_sync=%d", recordsPerSync), func(b *testing.B) {
 			s, value := openStore(b, store.Options{Directory: b.TempDir()}), makeValue(0, 1700)
 			for number := 1; b.Loop(); number++ {
-				requireNoError(b, s.Put(0, makeID(number), value))
+				require.NoError(b, s.Put(0, makeID(number), value))
 				if number%recordsPerSync == 0 {
-					requireNoError(b, s.Sync(b.Context()))
+					require.NoError(b, s.Sync(b.Context()))
 				}
 			}
 		})
@@ -29,8 +31,8 @@ func BenchmarkGet(b *testing.B) {
 			s, ids := openStore(b, store.Options{Directory: b.TempDir()}), make([]store.ID, recordCount)
 			for number := range ids {
 				ids[number] = makeID(number)
-				if requireNoError(b, s.Put(0, ids[number], makeValue(number, size))); number%1000 == 999 {
-					requireNoError(b, s.Sync(b.Context()))
+				if require.NoError(b, s.Put(0, ids[number], makeValue(number, size))); number%1000 == 999 {
+					require.NoError(b, s.Sync(b.Context()))
 				}
 			}
 			for b.Loop() {

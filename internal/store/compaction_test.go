@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -33,14 +35,14 @@ func TestDiskUseIsBounded(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := openStore(t, makeOptions(storetest.NewFS()))
 				for number := range recordCount {
-					requireNoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
+					require.NoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
 				}
 				for step := range 20_000 {
-					requireNoError(t, runStep(s, step))
+					require.NoError(t, runStep(s, step))
 					if step%100 != 0 {
 						continue
 					}
-					requireNoError(t, s.Sync(t.Context()))
+					require.NoError(t, s.Sync(t.Context()))
 					time.Sleep(time.Second)
 					synctest.Wait()
 					if statistics := s.GetStatistics(); statistics.DiskBytes > statistics.LiveBytes*3/2+4*testSegmentSize {
@@ -63,10 +65,10 @@ func TestObsoleteValuesAreErased(t *testing.T) {
 				s := openStore(t, makeOptions(fs))
 				putDurably(t, s, 0, makeValue(0, 1000))
 				putDurably(t, s, 1, []byte("live"))
-				requireNoError(t, makeObsolete(s))
+				require.NoError(t, makeObsolete(s))
 				time.Sleep(store.DefaultErasureDelay + time.Second)
 				requireValue(t, s, 1, []byte("live"))
-				requireNoError(t, s.Close())
+				require.NoError(t, s.Close())
 				for path, content := range fs.ReadFiles() {
 					if len(content) >= 1000 {
 						t.Errorf("%s has %d bytes, so it may hold the obsolete value", path, len(content))
@@ -86,9 +88,9 @@ func TestRestartsDoNotPostponeErasure(t *testing.T) {
 		// The live value keeps the garbage below the ratio that starts a compaction.
 		putDurably(t, s, 1, makeValue(1, 10*valueSize))
 		valuePath := listPaths(fs, ".log")[0]
-		requireNoError(t, s.Delete(0, makeID(0)))
+		require.NoError(t, s.Delete(0, makeID(0)))
 		for restartIndex := range restartCount {
-			requireNoError(t, s.Close())
+			require.NoError(t, s.Close())
 			s = openStore(t, makeOptions(fs))
 			time.Sleep(store.DefaultErasureDelay/restartCount + time.Second)
 			if isPresent := slices.Contains(listPaths(fs, ".log"), valuePath); isPresent != (restartIndex < restartCount-1) {
@@ -106,7 +108,7 @@ func TestTombstoneOutlivesOlderValue(t *testing.T) {
 		s := openStore(t, makeOptions(fs))
 		putDurably(t, s, 0, []byte("deleted"))
 		putDurably(t, s, 1, makeValue(1, 10*testSegmentSize))
-		requireNoError(t, s.Delete(0, makeID(0)))
+		require.NoError(t, s.Delete(0, makeID(0)))
 		putDurably(t, s, 2, makeValue(2, 10*testSegmentSize))
 		paths := listPaths(fs, ".log")
 		putDurably(t, s, 2, nil)
@@ -126,7 +128,7 @@ func TestRestartsLeaveFewSegments(t *testing.T) {
 			putDurably(t, s, number, []byte("value"))
 			time.Sleep(time.Second)
 			requireValue(t, s, number/2, []byte("value"))
-			requireNoError(t, s.Close())
+			require.NoError(t, s.Close())
 		}
 		if count := len(listPaths(fs, ".log")); count > 17 {
 			t.Errorf("%d segments after 60 restarts, expected at most 17", count)

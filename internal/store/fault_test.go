@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -28,7 +30,7 @@ func TestFailedSyncStopsStore(t *testing.T) {
 		s := openStore(t, options)
 		putDurably(t, s, 1, []byte("acknowledged"))
 		fs.FailNextSync()
-		requireNoError(t, s.Put(0, makeID(1), []byte("unacknowledged")))
+		require.NoError(t, s.Put(0, makeID(1), []byte("unacknowledged")))
 		for range 2 {
 			s.OnDurable(func() { t.Error("callback ran after a failed sync") })
 			requireError(t, s.Sync(t.Context()), syscall.EIO)
@@ -65,8 +67,8 @@ func TestFullDisk(t *testing.T) {
 				requireError(t, s.Put(0, makeID(putCount), nil), store.ErrFull)
 				requireValue(t, s, putCount-1, makeValue(putCount-1, valueSize))
 				if valueSize == 100 {
-					requireNoError(t, s.Delete(0, makeID(0)))
-					requireNoError(t, s.Sync(t.Context()))
+					require.NoError(t, s.Delete(0, makeID(0)))
+					require.NoError(t, s.Sync(t.Context()))
 				} else if count := acknowledgedCount.Load(); count != 0 {
 					t.Errorf("%d writes were acknowledged without disk space", count)
 				}
@@ -95,7 +97,7 @@ func TestWriteQueueIsBounded(t *testing.T) {
 	}
 	close(resume)
 	requireError(t, err, store.ErrFull)
-	requireNoError(t, s.Sync(t.Context()))
+	require.NoError(t, s.Sync(t.Context()))
 	putDurably(t, s, 0, nil)
 }
 
@@ -104,7 +106,7 @@ func TestTornTailRestoresPreviousValue(t *testing.T) {
 		fs := storetest.NewFS()
 		s := openStore(t, makeOptions(fs))
 		putDurably(t, s, 1, []byte("old"))
-		requireNoError(t, s.Put(0, makeID(1), []byte("new")))
+		require.NoError(t, s.Put(0, makeID(1), []byte("new")))
 		putDurably(t, s, 2, []byte("after the torn record"))
 		fs = fs.LosePower(nil)
 		fs.FlipBit(listPaths(fs, ".log")[0], recordOverhead+len("old")+headerSize)
@@ -123,11 +125,11 @@ func TestBitRotAtEveryOffset(t *testing.T) {
 				original := storetest.NewFS()
 				s := openStore(t, makeOptions(original))
 				for number := range recordCount {
-					requireNoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
+					require.NoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
 				}
 				time.Sleep(3 * time.Second)
 				if isClosed {
-					requireNoError(t, s.Close())
+					require.NoError(t, s.Close())
 				}
 				original = original.KillProcess()
 				path := listPaths(original, ".log")[0]
@@ -161,9 +163,9 @@ func cloneFS(t *testing.T, original *storetest.FS) *storetest.FS {
 	clone := storetest.NewFS()
 	for path, content := range original.ReadFiles() {
 		file, err := clone.CreateFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt(content, 0)
-		requireNoError(t, errors.Join(err, file.Sync(), file.Close(), clone.SyncDirectory("/data")))
+		require.NoError(t, errors.Join(err, file.Sync(), file.Close(), clone.SyncDirectory("/data")))
 	}
 	return clone
 }
@@ -181,11 +183,11 @@ func TestBitRotExposesNoOlderValue(t *testing.T) {
 	for number := range 3 {
 		putDurably(t, s, number, []byte("old"))
 	}
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	s = openStore(t, makeOptions(fs))
-	requireNoError(t, s.Delete(0, makeID(0)))
+	require.NoError(t, s.Delete(0, makeID(0)))
 	putDurably(t, s, 1, []byte("new"))
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	path := listPaths(fs, ".log")[1]
 	for offset := range fs.ReadFiles()[path] {
 		fs.FlipBit(path, offset)
@@ -193,7 +195,7 @@ func TestBitRotExposesNoOlderValue(t *testing.T) {
 	s = openStore(t, makeOptions(fs))
 	requireGetError(t, s, 1, store.ErrCorrupt)
 	requireCorruptIDs(t, s, makeID(1))
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	s = openStore(t, makeOptions(fs))
 	requireGetError(t, s, 0, store.ErrNotFound)
 	requireGetError(t, s, 1, store.ErrNotFound)
@@ -206,13 +208,13 @@ func TestCompactionOfDamagedSegment(t *testing.T) {
 		for number := range 3 {
 			putDurably(t, s, number, []byte("value"))
 		}
-		requireNoError(t, s.Close())
+		require.NoError(t, s.Close())
 		s = openStore(t, makeOptions(fs))
 		path := listPaths(fs, ".log")[0]
 		fs.FlipBit(listPaths(fs, ".summary")[0], 20)
 		fs.FlipBit(path, headerSize)       // value of record 0
 		fs.FlipBit(path, recordOverhead+5) // header of record 1
-		requireNoError(t, s.Delete(0, makeID(2)))
+		require.NoError(t, s.Delete(0, makeID(2)))
 		time.Sleep(store.DefaultErasureDelay + time.Millisecond)
 		if slices.Contains(listPaths(fs, ".log"), path) {
 			t.Fatal("the damaged segment was not compacted")
@@ -268,7 +270,7 @@ func TestScrubRateLimit(t *testing.T) {
 			putDurably(t, s, number, makeValue(number, 64<<10))
 		}
 		start := time.Now()
-		requireNoError(t, s.Scrub(t.Context(), 1<<20, nil))
+		require.NoError(t, s.Scrub(t.Context(), 1<<20, nil))
 		if elapsed := time.Since(start); elapsed < 4*time.Second || elapsed > 10*time.Second {
 			t.Errorf("scrubbing 6.25 MiB at 1 MiB/s took %v of virtual time", elapsed)
 		}

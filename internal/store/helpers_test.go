@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -24,7 +26,7 @@ func makeOptions(fs store.FS) store.Options {
 func openStore(t testing.TB, options store.Options) *store.Store {
 	t.Helper()
 	opened, err := store.Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -37,13 +39,6 @@ func makeID(number int) store.ID {
 func makeValue(number, size int) []byte {
 	id := makeID(^number)
 	return bytes.Repeat(id[:], size/len(id)+1)[:size]
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireError(t testing.TB, actual, expected error) {
@@ -68,8 +63,8 @@ func requireGetError(t testing.TB, s *store.Store, number int, expected error) {
 
 func putDurably(t testing.TB, s *store.Store, number int, value []byte) {
 	t.Helper()
-	requireNoError(t, s.Put(0, makeID(number), value))
-	requireNoError(t, s.Sync(t.Context()))
+	require.NoError(t, s.Put(0, makeID(number), value))
+	require.NoError(t, s.Sync(t.Context()))
 }
 
 // listPaths returns the paths that end with suffix, in log order.
@@ -80,6 +75,6 @@ func listPaths(fs *storetest.FS, suffix string) []string {
 
 func scrubStore(t testing.TB, s *store.Store) (corrupt []store.ID) {
 	t.Helper()
-	requireNoError(t, s.Scrub(t.Context(), 0, func(_ store.Table, id store.ID) { corrupt = append(corrupt, id) }))
+	require.NoError(t, s.Scrub(t.Context(), 0, func(_ store.Table, id store.ID) { corrupt = append(corrupt, id) }))
 	return corrupt
 }

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -55,8 +57,8 @@ func openInterleavingStore(t *testing.T) (*store.Store, *interleavingFS) {
 	s := openStore(t, makeOptions(fs))
 	putDurably(t, s, 0, []byte("first"))
 	putDurably(t, s, 1, []byte("garbage"))
-	requireNoError(t, s.Delete(0, makeID(1)))
-	requireNoError(t, s.Sync(t.Context()))
+	require.NoError(t, s.Delete(0, makeID(1)))
+	require.NoError(t, s.Sync(t.Context()))
 	return s, fs
 }
 

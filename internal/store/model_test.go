@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -177,7 +179,7 @@ func checkModel(ctx context.Context, seed uint64, wrapFS func(store.FS) store.FS
 func TestModelWithCrashes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for seed := range uint64(100) {
-			requireNoError(t, checkModel(t.Context(), seed, func(fs store.FS) store.FS { return fs }))
+			require.NoError(t, checkModel(t.Context(), seed, func(fs store.FS) store.FS { return fs }))
 		}
 	})
 }

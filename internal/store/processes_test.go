@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"sharevault/internal/store"
@@ -40,14 +41,14 @@ type processResult struct {
 
 func getCPUTime(b *testing.B) time.Duration {
 	var usage unix.Rusage
-	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // getKernelWorkerTime returns the CPU time of the threads that run asynchronous syncs.
 func getKernelWorkerTime(b *testing.B) (total time.Duration) {
 	paths, err := filepath.Glob("/proc/[0-9]*/comm")
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, path := range paths {
 		// A thread that exits during the loop counts as zero.
 		if name, _ := os.ReadFile(path); bytes.HasPrefix(name, []byte("kworker")) {
@@ -72,10 +73,10 @@ func applyVoteLoad(b *testing.B, start time.Time) (result processResult) {
 		offset += time.Duration(rand.ExpFloat64() / *voteRate * float64(time.Second))
 		time.Sleep(time.Until(start.Add(min(offset, loadDuration).Truncate(arrivalInterval))))
 		id, arrivalTime := makeID(number/2), time.Now()
-		requireNoError(b, s.Put(0, id, record))
+		require.NoError(b, s.Put(0, id, record))
 		if number%2 == 0 {
-			requireNoError(b, s.Put(7, id, record[:100]))
-			requireNoError(b, s.Put(1, id, item))
+			require.NoError(b, s.Put(7, id, record[:100]))
+			require.NoError(b, s.Put(1, id, item))
 		}
 		s.OnDurable(func() {
 			mutex.Lock()
@@ -83,11 +84,11 @@ func applyVoteLoad(b *testing.B, start time.Time) (result processResult) {
 			result.Latencies = append(result.Latencies, time.Since(arrivalTime))
 		})
 	}
-	requireNoError(b, s.Sync(b.Context()))
+	require.NoError(b, s.Sync(b.Context()))
 	result.CPUTime += getCPUTime(b)
 	result.SyncCount = s.GetStatistics().SyncCount
 	time.Sleep(loadDuration / 10) // separates the cleanup from the load of other processes
-	requireNoError(b, s.Close())
+	require.NoError(b, s.Close())
 	return result
 }
 
@@ -95,7 +96,7 @@ func applyVoteLoad(b *testing.B, start time.Time) (result processResult) {
 // single-threaded processes share a disk. Run it with -benchtime 1x.
 func BenchmarkManyProcesses(b *testing.B) {
 	if start, err := time.Parse(time.RFC3339Nano, os.Getenv(startTimeVariable)); err == nil {
-		requireNoError(b, json.NewEncoder(os.Stderr).Encode(applyVoteLoad(b, start)))
+		require.NoError(b, json.NewEncoder(os.Stderr).Encode(applyVoteLoad(b, start)))
 		return
 	}
 	start := time.Now().Add(2 * time.Second)

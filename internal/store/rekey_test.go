@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -21,9 +23,9 @@ func TestKeyRotationSurvivesPowerLossAtEachOperation(t *testing.T) {
 		putDurably(t, s, number, makeValue(number, valueSize))
 	}
 	for number := 0; number < recordCount; number += 10 {
-		requireNoError(t, s.Delete(0, makeID(number)))
+		require.NoError(t, s.Delete(0, makeID(number)))
 	}
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	makeRotatedOptions := func(fs store.FS, previousKeys ...[32]byte) store.Options {
 		options := makeOptions(fs)
 		options.NodeKey, options.PreviousNodeKeys = [32]byte{2}, previousKeys

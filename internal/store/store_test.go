@@ -14,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -22,17 +24,17 @@ func TestOperatingSystemFiles(t *testing.T) {
 	options := store.Options{Directory: filepath.Join(t.TempDir(), "node", "data")}
 	s := openStore(t, options)
 	foreignPath := filepath.Join(options.Directory, "epoch.log")
-	requireNoError(t, os.WriteFile(foreignPath, []byte("other package"), 0o600))
+	require.NoError(t, os.WriteFile(foreignPath, []byte("other package"), 0o600))
 	sizes := []int{0, 1, 66 << 10, store.MaxValueSize, store.MaxValueSize, 200}
 	for number, size := range sizes {
-		requireNoError(t, s.Put(0, makeID(number), makeValue(number, size)))
+		require.NoError(t, s.Put(0, makeID(number), makeValue(number, size)))
 		requireValue(t, s, number, makeValue(number, size))
 	}
 	_, err := store.Open(options)
 	requireError(t, err, store.ErrLocked)
 	_, err = store.OpenReadOnly(options)
 	requireError(t, err, store.ErrLocked)
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	requireError(t, s.Put(0, makeID(0), nil), store.ErrClosed)
 	requireGetError(t, s, 0, store.ErrClosed)
 
@@ -45,11 +47,11 @@ func TestOperatingSystemFiles(t *testing.T) {
 		t.Errorf("foreign file = %q, %v; expected it unchanged", foreign, err)
 	}
 	entries, err := os.ReadDir(options.Directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	diskBytes := -int64(len(foreign))
 	for _, entry := range entries {
 		info, err := entry.Info()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		diskBytes += info.Size()
 		if info.Mode().Perm() != 0o600 {
 			t.Errorf("%s has mode %v, expected 0600", entry.Name(), info.Mode())
@@ -66,9 +68,9 @@ func TestInvalidInputIsRejected(t *testing.T) {
 	if s.Put(store.TableCount, store.ID{}, nil) == nil || s.Put(0, store.ID{}, make([]byte, store.MaxValueSize+1)) == nil {
 		t.Error("Put accepted an invalid table or an oversized value")
 	}
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	_, err := fs.CreateFile("/data/segment-v2-00000001.log")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := store.Open(makeOptions(fs)); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("Open = %v, expected a format version error", err)
 	}
@@ -77,9 +79,9 @@ func TestInvalidInputIsRejected(t *testing.T) {
 func TestListIDs(t *testing.T) {
 	s := openStore(t, makeOptions(storetest.NewFS()))
 	for _, id := range []store.ID{{1, 2, 3}, {1, 2, 4}, {1, 2, 5}, {2, 1, 3}} {
-		requireNoError(t, s.Put(3, id, nil))
+		require.NoError(t, s.Put(3, id, nil))
 	}
-	requireNoError(t, s.Delete(3, store.ID{1, 2, 4}))
+	require.NoError(t, s.Delete(3, store.ID{1, 2, 4}))
 	actual := s.ListIDs(3, 0x0102)
 	slices.SortFunc(actual, func(a, b store.ID) int { return bytes.Compare(a[:], b[:]) })
 	if expected := []store.ID{{1, 2, 3}, {1, 2, 5}}; !slices.Equal(actual, expected) {
@@ -104,10 +106,10 @@ func TestWrongKeyAndReadOnlyChangeNoFile(t *testing.T) {
 	requireError(t, err, store.ErrWrongKey)
 
 	s, err := store.OpenReadOnly(makeOptions(fs))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireValue(t, s, 1, []byte("value"))
 	requireError(t, s.Delete(0, makeID(1)), store.ErrReadOnly)
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 }
 
 func TestNoPlaintextOrIDOnDisk(t *testing.T) {
@@ -128,8 +130,8 @@ func TestNoPlaintextOrIDOnDisk(t *testing.T) {
 	for number := range recordCount {
 		putDurably(t, s, number, makeValue(number, 300))
 	}
-	requireNoError(t, s.Delete(0, makeID(0)))
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Delete(0, makeID(0)))
+	require.NoError(t, s.Close())
 	for path, content := range fs.ReadFiles() {
 		if containsRecord(content) {
 			t.Errorf("%s contains an ID or plaintext", path)
@@ -146,7 +148,7 @@ func TestRollbackDoesNotReuseKeystream(t *testing.T) {
 		fs := original.LosePower(nil)
 		s := openStore(t, makeOptions(fs))
 		putDurably(t, s, 1, make([]byte, 256))
-		requireNoError(t, s.Close())
+		require.NoError(t, s.Close())
 		paths := listPaths(fs, ".log")
 		content := fs.ReadFiles()[paths[len(paths)-1]]
 		for offset := range len(content) - 16 {
@@ -173,7 +175,7 @@ func TestGroupCommitDoesNotBlockCalls(t *testing.T) {
 		})
 		var acknowledgedCount atomic.Int64
 		for number := 1; number <= 50; number++ {
-			requireNoError(t, s.Put(0, makeID(number), makeValue(number, 100)))
+			require.NoError(t, s.Put(0, makeID(number), makeValue(number, 100)))
 			s.OnDurable(func() { acknowledgedCount.Add(1) })
 			synctest.Wait()
 			requireValue(t, s, number, makeValue(number, 100))
@@ -197,7 +199,7 @@ func TestLazySyncThenIdle(t *testing.T) {
 		if files := fs.ReadFiles(); len(files) != 0 {
 			t.Errorf("empty store has files %v", slices.Collect(maps.Keys(files)))
 		}
-		requireNoError(t, s.Put(0, store.ID{}, []byte("value")))
+		require.NoError(t, s.Put(0, store.ID{}, []byte("value")))
 		for _, expected := range []struct {
 			delay     time.Duration
 			syncCount int64

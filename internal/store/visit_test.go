@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
 )
@@ -18,14 +20,14 @@ func TestVisitReportsEachUnchangedRecordOnceWhileCompactionIsDue(t *testing.T) {
 		const recordCount, valueSize = 1000, 100
 		s := openStore(t, makeOptions(storetest.NewFS()))
 		for number := range recordCount {
-			requireNoError(t, s.Put(0, makeID(number), []byte("superseded")))
-			requireNoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
-			requireNoError(t, s.Put(1, makeID(number), makeValue(number, valueSize)))
+			require.NoError(t, s.Put(0, makeID(number), []byte("superseded")))
+			require.NoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
+			require.NoError(t, s.Put(1, makeID(number), makeValue(number, valueSize)))
 		}
-		requireNoError(t, s.Delete(0, makeID(0)))
+		require.NoError(t, s.Delete(0, makeID(0)))
 		var mutex sync.Mutex
 		values := map[store.ID][][]byte{}
-		requireNoError(t, s.VisitValues(t.Context(), 0, 2, func(id store.ID, value []byte, readError error) error {
+		require.NoError(t, s.VisitValues(t.Context(), 0, 2, func(id store.ID, value []byte, readError error) error {
 			mutex.Lock()
 			values[id] = append(values[id], bytes.Clone(value))
 			deletedNumber := len(values)
@@ -50,9 +52,9 @@ func TestVisitReportsQueuedAndCorruptRecords(t *testing.T) {
 	s := openStore(t, makeOptions(fs))
 	putDurably(t, s, 0, makeValue(0, 100))
 	fs.FlipBit(listPaths(fs, ".log")[0], 60)
-	requireNoError(t, s.Put(0, makeID(1), []byte("queued")))
+	require.NoError(t, s.Put(0, makeID(1), []byte("queued")))
 	values, readErrors := map[store.ID]string{}, map[store.ID]error{}
-	requireNoError(t, s.VisitValues(t.Context(), 0, 1, func(id store.ID, value []byte, readError error) error {
+	require.NoError(t, s.VisitValues(t.Context(), 0, 1, func(id store.ID, value []byte, readError error) error {
 		values[id], readErrors[id] = string(value), readError
 		return nil
 	}))

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 )
@@ -77,22 +79,22 @@ func runServerProcess(directory string) error {
 
 func (f *fixture) startServerProcess(node placement.NodeID) (address string) {
 	directory := f.TempDir()
-	requireNoError(f, f.authority.Save(filepath.Join(directory, "ca.pem"), filepath.Join(directory, "ca.key")))
-	requireNoError(f, f.issueNodeCredentials(node, 1).Save(filepath.Join(directory, "node.pem"), filepath.Join(directory, "node.key")))
+	require.NoError(f, f.authority.Save(filepath.Join(directory, "ca.pem"), filepath.Join(directory, "ca.key")))
+	require.NoError(f, f.issueNodeCredentials(node, 1).Save(filepath.Join(directory, "node.pem"), filepath.Join(directory, "node.key")))
 	command := exec.Command(os.Args[0])
 	command.Env = append(os.Environ(), serverDirectoryVariable+"="+directory, fmt.Sprint("GOMAXPROCS=", runtime.GOMAXPROCS(0)))
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
-	requireNoError(f, err)
+	require.NoError(f, err)
 	output, err := command.StdoutPipe()
-	requireNoError(f, err)
-	requireNoError(f, command.Start())
+	require.NoError(f, err)
+	require.NoError(f, command.Start())
 	f.Cleanup(func() {
 		_ = input.Close()
-		requireNoError(f, command.Wait())
+		require.NoError(f, command.Wait())
 	})
 	address, err = bufio.NewReader(output).ReadString('\n')
-	requireNoError(f, err)
+	require.NoError(f, err)
 	return strings.TrimSpace(address)
 }
 
@@ -112,7 +114,7 @@ func BenchmarkFanOut(b *testing.B) {
 	sumServerCPUTime := func() (sum time.Duration) {
 		for _, node := range nodes {
 			reply, err := pool.Call(b.Context(), node, typeGetCPUTime, PriorityClient, nil)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			sum += time.Duration(binary.BigEndian.Uint64(reply))
 		}
 		return sum
@@ -199,7 +201,7 @@ func BenchmarkIdleConnection(b *testing.B) {
 			b.Cleanup(pool.Close)
 		}
 		_, err := pool.Call(b.Context(), getNodeID(index), 0, PriorityClient, nil)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	b.ReportMetric((measureMemory()-initialSize)/1024/float64(b.N), "KiB/connection")
 }

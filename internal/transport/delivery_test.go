@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/identity"
 )
 
@@ -76,18 +78,18 @@ func TestCallErrors(t *testing.T) {
 			t.Errorf("error is %v, expected a RemoteError with %q", err, expected)
 		}
 	}
-	requireErrorIs(t, receiveValue(t, startCall(pool, typeEcho, PriorityClient, make([]byte, MaxBodySize+1))), ErrBodyTooLarge)
-	requireNoError(t, receiveValue(t, startCall(pool, typeEcho, PriorityClient, make([]byte, MaxBodySize))))
+	require.ErrorIs(t, receiveValue(t, startCall(pool, typeEcho, PriorityClient, make([]byte, MaxBodySize+1))), ErrBodyTooLarge)
+	require.NoError(t, receiveValue(t, startCall(pool, typeEcho, PriorityClient, make([]byte, MaxBodySize))))
 
 	ctx, cancel := context.WithTimeout(t.Context(), checkInterval)
 	defer cancel()
 	_, err := pool.Call(ctx, testNode, typeIgnore, PriorityClient, nil)
-	requireErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	outstanding := startCall(pool, typeIgnore, PriorityClient, nil)
 	pool.Close()
-	requireErrorIs(t, receiveValue(t, outstanding), ErrClosed)
-	requireErrorIs(t, callEcho(t, pool), ErrClosed)
+	require.ErrorIs(t, receiveValue(t, outstanding), ErrClosed)
+	require.ErrorIs(t, callEcho(t, pool), ErrClosed)
 }
 
 func TestCloseDeliversQueuedMessagesInOrder(t *testing.T) {
@@ -154,7 +156,7 @@ func TestRepliesToOneBatchLeaveInOneFlush(t *testing.T) {
 		last = startCall(pool, 0, PriorityClient, nil)
 	}
 	proxy.isSuspended.Store(false)
-	requireNoError(t, receiveValue(t, last))
+	require.NoError(t, receiveValue(t, last))
 	if len(batchNumbers) != 100 || batchNumbers[0] != batchNumbers[99] {
 		t.Errorf("replies have batch numbers %v, expected 100 equal numbers", batchNumbers)
 	}
@@ -167,7 +169,7 @@ func fillQueue(t *testing.T, pool *Pool, priority Priority) (calls []<-chan erro
 		call := startCall(pool, typeIgnore, priority, body)
 		select {
 		case err := <-call:
-			requireErrorIs(t, err, ErrQueueFull)
+			require.ErrorIs(t, err, ErrQueueFull)
 			return calls
 		default:
 			calls = append(calls, call)
@@ -190,11 +192,11 @@ func TestBlockedBackgroundConnectionDoesNotDelayOtherPriorities(t *testing.T) {
 	pool := f.startPool(PoolOptions{})
 	calls := fillQueue(t, pool, PriorityBackground)
 	for _, priority := range []Priority{PriorityControl, PriorityClient} {
-		requireNoError(t, receiveValue(t, startCall(pool, typeEcho, priority, nil)))
+		require.NoError(t, receiveValue(t, startCall(pool, typeEcho, priority, nil)))
 	}
 	close(release)
 	for _, call := range calls {
-		requireNoError(t, receiveValue(t, call))
+		require.NoError(t, receiveValue(t, call))
 	}
 }
 
@@ -224,7 +226,7 @@ func TestBackpressureDeliversRepliesBeyondQueueLimit(t *testing.T) {
 		calls = append(calls, startCall(pool, 0, PriorityClient, nil))
 	}
 	for _, call := range calls {
-		requireNoError(t, receiveValue(t, call))
+		require.NoError(t, receiveValue(t, call))
 	}
 }
 
@@ -236,7 +238,7 @@ func TestOutstandingCallCountIsBounded(t *testing.T) {
 	for range maxOutstandingCallCount {
 		pool.Send(testNode, typeIgnore, PriorityClient, nil, func([]byte, error) { callbackCount.Add(1) })
 	}
-	requireErrorIs(t, callEcho(t, pool), ErrQueueFull)
+	require.ErrorIs(t, callEcho(t, pool), ErrQueueFull)
 	pool.Close()
 	if actual := callbackCount.Load(); actual != maxOutstandingCallCount {
 		t.Errorf("%d callbacks ran, expected %d", actual, maxOutstandingCallCount)
@@ -248,7 +250,7 @@ func TestTrafficIsCountedByPeerAndType(t *testing.T) {
 	server := f.startServer(func(request *Request) { request.Reply(make([]byte, 7)) })
 	pool := f.startPool(PoolOptions{})
 	pool.Notify(testNode, 1, PriorityBackground, make([]byte, 5))
-	requireNoError(t, receiveValue(t, startCall(pool, 255, PriorityBackground, make([]byte, 100))))
+	require.NoError(t, receiveValue(t, startCall(pool, 255, PriorityBackground, make([]byte, 100))))
 	nodePeer := identity.Peer{Role: identity.RoleNode, Node: testNode}
 	expected := []Traffic{{nodePeer, 1, headerSize + 5, 0}, {nodePeer, 255, headerSize + 100, headerSize + 7}}
 	if actual := pool.ListTraffic(); !slices.Equal(actual, expected) {

@@ -2,12 +2,13 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -50,13 +51,13 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	authority, err := identity.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &fixture{TB: t, authority: authority, timeouts: defaultTimeouts}
 }
 
 func (f *fixture) issueCredentials(peer identity.Peer) *identity.Credentials {
 	credentials, err := f.authority.Issue(peer)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	return credentials
 }
 
@@ -66,7 +67,7 @@ func (f *fixture) issueNodeCredentials(node placement.NodeID, incarnation placem
 
 func (f *fixture) startServerAs(credentials *identity.Credentials, handler func(*Request)) *Server {
 	server, err := Listen("127.0.0.1:0", credentials, handler)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Cleanup(server.Close)
 	f.address.Store(new(server.GetAddress()))
 	return server
@@ -94,7 +95,7 @@ type proxy struct {
 // startProxy inserts a proxy before the current server.
 func (f *fixture) startProxy() *proxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(f, err)
+	require.NoError(f, err)
 	serverAddress := *f.address.Swap(new(listener.Addr().String()))
 	p := &proxy{}
 	var goroutines sync.WaitGroup
@@ -135,20 +136,6 @@ func (p *proxy) forwardBytes(ctx context.Context, source, destination net.Conn) 
 		if _, writeErr := destination.Write(chunk[:size]); err != nil || writeErr != nil {
 			return
 		}
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorIs(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
 	}
 }
 

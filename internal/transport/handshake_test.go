@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/placement"
 )
 
@@ -51,7 +53,7 @@ func TestHandshakeUsesHybridKeyExchange(t *testing.T) {
 	f := newFixture(t)
 	f.startServer(rejectRequests(t))
 	conn, err := f.dialTLS(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if state := conn.ConnectionState(); state.Version != tls.VersionTLS13 || state.CurveID != tls.X25519MLKEM768 {
 		t.Errorf("version is %#x and key exchange is %s", state.Version, state.CurveID)
 	}
@@ -75,10 +77,10 @@ func TestDialerRejectsSupersededIncarnation(t *testing.T) {
 	predecessor := f.startServer(handleTestRequest)
 	pool := f.startPool(PoolOptions{})
 	outstanding := startCall(pool, typeIgnore, PriorityClient, nil)
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 
 	successor := f.startServerAs(f.issueNodeCredentials(testNode, 2), handleTestRequest)
-	requireNoError(t, receiveValue(t, startCall(pool, typeEcho, PriorityBackground, nil)))
+	require.NoError(t, receiveValue(t, startCall(pool, typeEcho, PriorityBackground, nil)))
 	const expectedError = "server has incarnation 1, expected at least 2"
 	requireErrorContains(t, receiveValue(t, outstanding), expectedError)
 	waitUntilReachabilityIs(t, pool, true)
@@ -127,7 +129,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			conn, err := f.dialTLS(nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireClosedByServer(t, conn, data)
 		})
 	}
@@ -136,15 +138,15 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 func TestServerLimitsConnectionCount(t *testing.T) {
 	f := newFixture(t)
 	server, err := ListenWithOptions("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer server.Close()
 	f.address.Store(new(server.GetAddress()))
 	first, second := f.startPool(PoolOptions{}), f.startPool(PoolOptions{})
-	requireNoError(t, callEcho(t, first))
-	requireErrorIs(t, callEcho(t, second), ErrUnreachable)
+	require.NoError(t, callEcho(t, first))
+	require.ErrorIs(t, callEcho(t, second), ErrUnreachable)
 	first.Close()
 	waitUntilReachabilityIs(t, second, true)
-	requireNoError(t, callEcho(t, second))
+	require.NoError(t, callEcho(t, second))
 }
 
 func FuzzReadFrame(f *testing.F) {

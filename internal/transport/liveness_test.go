@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/placement"
 )
 
@@ -25,13 +27,13 @@ func TestClosedServerFailsCallsAndIsRedialed(t *testing.T) {
 		t.Errorf("initial state is %+v", state)
 	}
 	outstanding := startCall(pool, typeIgnore, PriorityClient, nil)
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 	if state := pool.GetPeerState(testNode); state.RoundTripTime <= 0 {
 		t.Errorf("state is %+v, expected a round trip time", state)
 	}
 
 	server.Close()
-	requireErrorIs(t, receiveValue(t, outstanding), ErrConnectionLost)
+	require.ErrorIs(t, receiveValue(t, outstanding), ErrConnectionLost)
 	if node := receiveValue(t, disconnects); node != testNode || pool.GetPeerState(testNode).IsReachable {
 		t.Errorf("OnDisconnect got node %s, state is %+v", node, pool.GetPeerState(testNode))
 	}
@@ -40,12 +42,12 @@ func TestClosedServerFailsCallsAndIsRedialed(t *testing.T) {
 		if len(call) == 0 {
 			t.Fatalf("call with priority %d did not fail before Send returned", priority)
 		}
-		requireErrorIs(t, <-call, ErrUnreachable)
+		require.ErrorIs(t, <-call, ErrUnreachable)
 	}
 
 	f.startServer(handleTestRequest)
 	waitUntilReachabilityIs(t, pool, true)
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 	pool.Close()
 	if len(disconnects) != 0 {
 		t.Errorf("OnDisconnect ran %d more times, expected 0", len(disconnects))
@@ -58,14 +60,14 @@ func TestSilentServerIsSuspectedUntilItResponds(t *testing.T) {
 	f.startServer(handleTestRequest)
 	proxy := f.startProxy()
 	pool := f.startPool(PoolOptions{})
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 	proxy.isSuspended.Store(true)
 	first := startCall(pool, typeEcho, PriorityClient, nil)
 	waitUntilReachabilityIs(t, pool, false)
 	second := startCall(pool, typeEcho, PriorityClient, nil)
 	proxy.isSuspended.Store(false)
-	requireNoError(t, receiveValue(t, first))
-	requireNoError(t, receiveValue(t, second))
+	require.NoError(t, receiveValue(t, first))
+	require.NoError(t, receiveValue(t, second))
 	waitUntilReachabilityIs(t, pool, true)
 }
 
@@ -81,7 +83,7 @@ func TestSilenceClosesConnection(t *testing.T) {
 			proxy := f.startProxy()
 			disconnects := make(chan placement.NodeID, 10)
 			pool := f.startPool(PoolOptions{OnDisconnect: func(node placement.NodeID) { disconnects <- node }})
-			requireNoError(t, callEcho(t, pool))
+			require.NoError(t, callEcho(t, pool))
 			// Without this, a probe would detect the silence.
 			session := pool.findPeer(testNode).foreground.session.Load()
 			waitUntil(t, "the probes are disabled", func() bool {
@@ -93,10 +95,10 @@ func TestSilenceClosesConnection(t *testing.T) {
 			proxy.isSuspended.Store(true)
 			sendMessage(pool)
 			receiveValue(t, disconnects)
-			requireErrorIs(t, callEcho(t, pool), ErrUnreachable)
+			require.ErrorIs(t, callEcho(t, pool), ErrUnreachable)
 			proxy.isSuspended.Store(false)
 			waitUntilReachabilityIs(t, pool, true)
-			requireNoError(t, callEcho(t, pool))
+			require.NoError(t, callEcho(t, pool))
 		})
 	}
 }
@@ -108,10 +110,10 @@ func TestStalledHandshakeFailsCallsAndLaterCompletes(t *testing.T) {
 	proxy := f.startProxy()
 	proxy.isSuspended.Store(true)
 	pool := f.startPool(PoolOptions{})
-	requireErrorIs(t, callEcho(t, pool), ErrUnreachable)
+	require.ErrorIs(t, callEcho(t, pool), ErrUnreachable)
 	proxy.isSuspended.Store(false)
 	waitUntilReachabilityIs(t, pool, true)
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 }
 
 func TestSlowTransferIsNotSilence(t *testing.T) {
@@ -121,9 +123,9 @@ func TestSlowTransferIsNotSilence(t *testing.T) {
 	f.startServer(func(request *Request) { request.Reply(nil) })
 	proxy := f.startProxy()
 	pool := f.startPool(PoolOptions{})
-	requireNoError(t, receiveValue(t, startCall(pool, 0, PriorityBackground, nil)))
+	require.NoError(t, receiveValue(t, startCall(pool, 0, PriorityBackground, nil)))
 	proxy.chunkDelay.Store(int64(20 * time.Millisecond)) // 4 MiB take at least 2.5 s.
-	requireNoError(t, receiveValue(t, startCall(pool, 0, PriorityBackground, make([]byte, 4<<20))))
+	require.NoError(t, receiveValue(t, startCall(pool, 0, PriorityBackground, make([]byte, 4<<20))))
 }
 
 func TestUnansweredCallExpiresOnLiveConnection(t *testing.T) {
@@ -139,9 +141,9 @@ func TestUnansweredCallExpiresOnLiveConnection(t *testing.T) {
 	})
 	pool := f.startPool(PoolOptions{})
 	call := startCall(pool, typeIgnore, PriorityClient, nil)
-	requireErrorIs(t, receiveValue(t, call), ErrCallExpired)
+	require.ErrorIs(t, receiveValue(t, call), ErrCallExpired)
 	receiveValue(t, requests).Reply(nil)
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 	if len(call) != 0 {
 		t.Error("a reply after the expiry ran the callback again")
 	}
@@ -153,9 +155,9 @@ func TestIdleBackgroundConnectionClosesAndReopens(t *testing.T) {
 	f.timeouts.backgroundIdle = checkInterval
 	server := f.startServer(handleTestRequest)
 	pool := f.startPool(PoolOptions{OnDisconnect: func(placement.NodeID) { t.Error("OnDisconnect ran") }})
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 	for range 2 {
-		requireNoError(t, receiveValue(t, startCall(pool, typeEcho, PriorityBackground, nil)))
+		require.NoError(t, receiveValue(t, startCall(pool, typeEcho, PriorityBackground, nil)))
 		waitUntil(t, "only the foreground connection remains", func() bool { return countConnections(server) == 1 })
 	}
 }
@@ -165,7 +167,7 @@ func TestRedialStopsWithoutQueries(t *testing.T) {
 	f := newFixture(t)
 	f.timeouts.redialIdle = 2 * checkInterval
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
 	f.address.Store(new(listener.Addr().String()))
 	var dialCount atomic.Int64
@@ -176,7 +178,7 @@ func TestRedialStopsWithoutQueries(t *testing.T) {
 		}
 	}()
 	pool := f.startPool(PoolOptions{})
-	requireErrorIs(t, callEcho(t, pool), ErrUnreachable)
+	require.ErrorIs(t, callEcho(t, pool), ErrUnreachable)
 	waitUntil(t, "the link is inactive", func() bool { return pool.findPeer(testNode).foreground.session.Load() == nil })
 	finalDialCount := dialCount.Load()
 	time.Sleep(2 * maxRedialDelay)
@@ -185,7 +187,7 @@ func TestRedialStopsWithoutQueries(t *testing.T) {
 	}
 	// The stale failure must not fail the first call to a node that has recovered.
 	f.startServer(handleTestRequest)
-	requireNoError(t, callEcho(t, pool))
+	require.NoError(t, callEcho(t, pool))
 }
 
 func TestEachCallbackRunsOnceAcrossRestarts(t *testing.T) {

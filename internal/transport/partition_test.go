@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/partition"
 )
@@ -15,8 +17,8 @@ func TestEmulatedPartitionSuspendsBothDirections(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "partitions.json")
 	applyTable := func(table partition.Table) {
 		content, err := table.Encode()
-		requireNoError(t, err)
-		requireNoError(t, atomicfile.Write(file, content))
+		require.NoError(t, err)
+		require.NoError(t, atomicfile.Write(file, content))
 		time.Sleep(partition.RefreshInterval)
 	}
 	f := newFixture(t)
@@ -39,7 +41,7 @@ func TestEmulatedPartitionSuspendsBothDirections(t *testing.T) {
 	}
 
 	applyTable(nil)
-	requireNoError(t, receiveValue(t, firstResult))
+	require.NoError(t, receiveValue(t, firstResult))
 	receiveValue(t, requests).Reply(nil)
-	requireNoError(t, receiveValue(t, secondResult))
+	require.NoError(t, receiveValue(t, secondResult))
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/access"
 	"sharevault/internal/identity"
 )
@@ -20,10 +22,10 @@ type credentialFiles struct{ authorityFile, certificateFile, keyFile string }
 func (f *fixture) loadCredentials(peer identity.Peer) (*identity.Credentials, credentialFiles) {
 	directory := f.TempDir()
 	files := credentialFiles{filepath.Join(directory, "ca.pem"), filepath.Join(directory, "peer.pem"), filepath.Join(directory, "peer.key")}
-	requireNoError(f, f.authority.Save(files.authorityFile, filepath.Join(directory, "ca.key")))
-	requireNoError(f, f.issueCredentials(peer).Save(files.certificateFile, files.keyFile))
+	require.NoError(f, f.authority.Save(files.authorityFile, filepath.Join(directory, "ca.key")))
+	require.NoError(f, f.issueCredentials(peer).Save(files.certificateFile, files.keyFile))
 	credentials, err := identity.LoadCredentials(files.authorityFile, files.certificateFile, files.keyFile)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	return credentials, files
 }
 
@@ -47,19 +49,19 @@ func TestRenewalKeepsTheConnectionAndItsCalls(t *testing.T) {
 
 	renewedPeer := clientPeer
 	renewedPeer.Rights = access.GetFullRights()
-	requireNoError(t, f.issueCredentials(renewedPeer).Save(clientFiles.certificateFile, clientFiles.keyFile))
+	require.NoError(t, f.issueCredentials(renewedPeer).Save(clientFiles.certificateFile, clientFiles.keyFile))
 	serverCertificate, err := f.authority.RenewCertificate(serverFiles.authorityFile, serverFiles.certificateFile, time.Hour)
-	requireNoError(t, err)
-	requireNoError(t, serverCredentials.ReloadFiles())
+	require.NoError(t, err)
+	require.NoError(t, serverCredentials.ReloadFiles())
 	waitUntil(t, "each side has the other's new certificate", func() bool {
 		rights, err := pool.Call(t.Context(), testNode, typeEcho, PriorityClient, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		session.mutex.Lock()
 		defer session.mutex.Unlock()
 		return string(rights) == renewedPeer.Rights.String() && session.conn.certificate.Equal(serverCertificate)
 	})
 	request.Reply(nil)
-	requireNoError(t, receiveValue(t, result))
+	require.NoError(t, receiveValue(t, result))
 }
 
 func TestServerEndsTheConnectionOfAnExpiredCertificate(t *testing.T) {
@@ -67,9 +69,9 @@ func TestServerEndsTheConnectionOfAnExpiredCertificate(t *testing.T) {
 	f := newFixture(t)
 	f.startServer(handleTestRequest)
 	credentials, err := f.authority.IssueWithLifetime(clientPeer, 3*time.Second)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	conn, err := f.dialTLS(func(config *tls.Config) { config.Certificates = []tls.Certificate{credentials.GetTLSCertificate()} })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireClosedByServer(t, conn, nil)
 }
 
@@ -79,9 +81,9 @@ func TestPoolEndsTheConnectionOfAnExpiredOrDistrustedServer(t *testing.T) {
 		f := newFixture(t)
 		f.startServer(handleTestRequest)
 		pool := f.startPool(PoolOptions{})
-		requireNoError(t, callEcho(t, pool))
+		require.NoError(t, callEcho(t, pool))
 		session, current := pool.findPeer(testNode).foreground.session.Load(), pool.credentials.GetSnapshot()
-		requireNoError(t, session.checkCertificates(current))
+		require.NoError(t, session.checkCertificates(current))
 		if !isExpired {
 			requireErrorContains(t, session.checkCertificates(newFixture(t).issueCredentials(clientPeer).GetSnapshot()), "unknown authority")
 			continue
@@ -112,18 +114,18 @@ func TestServerRejectsInvalidRenewals(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			conn, err := f.dialTLS(nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			challenge, err := (&secureConn{tlsConn: conn}).getRenewalChallenge(test.isServerSide)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			data := appendFrame(nil, frame{kind: kindCertificate, body: append(test.signer.SignMessage(challenge), test.presented.Certificate.Raw...)})
 			if data = appendFrame(data, frame{kind: kindPing}); !test.isValid {
 				requireClosedByServer(t, conn, data)
 				return
 			}
 			_, err = conn.Write(data)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			_, err = io.ReadFull(conn, make([]byte, headerSize))
-			requireNoError(t, err)
+			require.NoError(t, err)
 		})
 	}
 }
@@ -131,21 +133,21 @@ func TestServerRejectsInvalidRenewals(t *testing.T) {
 func TestOneIdentityOrAddressCannotOccupyAllConnections(t *testing.T) {
 	f := newFixture(t)
 	server, err := ListenWithOptions("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: peerShareDivisor})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer server.Close()
 	f.address.Store(new(server.GetAddress()))
-	requireNoError(t, callEcho(t, f.startPool(PoolOptions{})))
+	require.NoError(t, callEcho(t, f.startPool(PoolOptions{})))
 	other := NewPool(f.issueCredentials(identity.Peer{Role: identity.RoleOperator}), f.getAddress, PoolOptions{})
 	defer other.Close()
-	requireNoError(t, callEcho(t, other))
+	require.NoError(t, callEcho(t, other))
 	conn, err := f.dialTLS(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireClosedByServer(t, conn, appendFrame(nil, frame{kind: kindPing}))
 
 	// The first connection occupies the address's one handshake.
 	for range 2 {
 		silent, err := net.Dial("tcp", server.GetAddress())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer silent.Close()
 	}
 	if _, err := f.dialTLS(nil); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // startShell runs script, and returns when it has written a line to descriptor 3.
@@ -16,23 +18,16 @@ func startShell(t *testing.T, script string) Handle {
 	directory := t.TempDir()
 	handle := Handle{PIDFile: filepath.Join(directory, "pid"), LogFile: filepath.Join(directory, "log")}
 	reader, writer, err := os.Pipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reader.Close()
 	command := exec.Command("sh", "-c", script)
 	command.ExtraFiles = []*os.File{writer}
-	requireNoError(t, handle.Start(command))
-	t.Cleanup(func() { requireNoError(t, handle.Kill()) })
-	requireNoError(t, writer.Close())
+	require.NoError(t, handle.Start(command))
+	t.Cleanup(func() { require.NoError(t, handle.Kill()) })
+	require.NoError(t, writer.Close())
 	_, err = bufio.NewReader(reader).ReadString('\n')
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return handle
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireState(t *testing.T, handle Handle, expected State) {
@@ -45,10 +40,10 @@ func requireState(t *testing.T, handle Handle, expected State) {
 func TestTerminateKillsProcessThatIgnoresSIGTERM(t *testing.T) {
 	handle := startShell(t, `trap '' TERM; echo first; echo last; echo >&3; exec sleep 60`)
 	requireState(t, handle, Running)
-	requireNoError(t, handle.Pause())
+	require.NoError(t, handle.Pause())
 	requireState(t, handle, Paused)
 	_, pid, _ := handle.GetState()
-	requireNoError(t, handle.Terminate(10*time.Millisecond))
+	require.NoError(t, handle.Terminate(10*time.Millisecond))
 	if status, err := readStatus(pid); err == nil && status.state != Exited {
 		t.Errorf("process %d has state %d after Terminate", pid, status.state)
 	}
@@ -60,15 +55,15 @@ func TestTerminateKillsProcessThatIgnoresSIGTERM(t *testing.T) {
 func TestStalePIDFileSignalsNothing(t *testing.T) {
 	current := startShell(t, `echo >&3; exec sleep 60`)
 	content, err := os.ReadFile(current.PIDFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	fields := strings.Split(string(content), "\n")
 	pid, startTime, bootID := fields[0], fields[1], fields[2]
 	for _, staleContent := range []string{pid + "\n1\n" + bootID + "\n", pid + "\n" + startTime + "\nother-boot\n", pid, ""} {
 		stale := Handle{PIDFile: filepath.Join(t.TempDir(), "pid")}
-		requireNoError(t, os.WriteFile(stale.PIDFile, []byte(staleContent), 0o600))
+		require.NoError(t, os.WriteFile(stale.PIDFile, []byte(staleContent), 0o600))
 		requireState(t, stale, Exited)
-		requireNoError(t, stale.Kill())
-		requireNoError(t, current.Pause())
+		require.NoError(t, stale.Kill())
+		require.NoError(t, current.Pause())
 		requireState(t, current, Paused)
 	}
 }

@@ -11,8 +11,6 @@ import (
 type Scheduling struct {
 	// TimerSlack is the time by which the kernel may delay a timer.
 	TimerSlack time.Duration
-	// IsBatch keeps a waking process from preempting another (SCHED_BATCH).
-	IsBatch bool
 	// Niceness, unless 0, replaces the nice value. Only root may lower it.
 	Niceness int
 	// IsPinned restricts the process to the allowed CPU with CPUIndex, modulo their count.
@@ -26,10 +24,6 @@ func (s Scheduling) ApplyToThread() {
 	runtime.LockOSThread()
 	// The settings only save CPU time, and a sandbox may refuse them.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(s.TimerSlack.Nanoseconds()), 0, 0, 0)
-	if attributes, err := unix.SchedGetAttr(0, 0); s.IsBatch && err == nil && attributes.Policy == unix.SCHED_NORMAL {
-		attributes.Policy = unix.SCHED_BATCH
-		_ = unix.SchedSetAttr(0, attributes, 0)
-	}
 	if s.Niceness != 0 {
 		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), s.Niceness)
 	}

@@ -1,13 +1,11 @@
 package sitenet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
-	"strconv"
 	"time"
 	"unsafe"
 
@@ -22,6 +20,9 @@ const (
 	// maxReadBatch bounds the time for which reading postpones due packets.
 	maxReadBatch   = 128
 	routerNiceness = -15
+	// A worker wakes at most once per tick, which adds about that much delay in each
+	// direction and saves a wake-up for most packets. See journal/local-scheduling.md.
+	tick = 400 * time.Microsecond
 )
 
 // RouterOptions configures [RunRouter].
@@ -105,14 +106,8 @@ func (w *routerWorker) forwardPackets(inputs ...int) error {
 		descriptors = append(descriptors, unix.PollFd{Fd: int32(input), Events: unix.POLLIN})
 	}
 	var remainingTime unix.Timespec
-	tickMicroseconds, _ := strconv.Atoi(cmp.Or(os.Getenv("X_TICK"), "400"))
-	tick, isBusy := time.Duration(tickMicroseconds)*time.Microsecond, false
 	for {
-		if isBusy && tick > 0 {
-			remainingTime = unix.NsecToTimespec(int64(tick - w.getTime()%tick))
-			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&remainingTime)), 0, 0)
-		}
-		isBusy = true
+		w.waitForTick()
 		var timeout *unix.Timespec
 		if deliveryTime, ok := w.queue.getNextDeliveryTime(); ok {
 			remainingTime = unix.NsecToTimespec(int64(max(deliveryTime-w.getTime(), 0)))
@@ -159,6 +154,11 @@ func (w *routerWorker) getTime() time.Duration { return time.Since(w.startTime) 
 // The workers use raw system calls. With ordinary ones, the runtime's monitor
 // thread keeps reassigning their processors; see journal/site-emulation.md. The
 // runtime's preemption signal interrupts ppoll, so garbage collection proceeds.
+
+func (w *routerWorker) waitForTick() {
+	remainingTime := unix.NsecToTimespec(int64(tick - w.getTime()%tick))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&remainingTime)), 0, 0) // A signal only shortens the wait.
+}
 
 func pollDescriptors(descriptors []unix.PollFd, timeout *unix.Timespec) error {
 	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
