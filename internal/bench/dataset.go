@@ -70,10 +70,14 @@ func (r *runner) readPreloadedCount(ctx context.Context) (int, error) {
 func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
 	return r.visitSecrets(ctx, "preload", preloadedCount, r.writePreloadedCount, func(ctx context.Context, index int) error {
 		size := r.options.Sizes.DrawSize(rand.New(rand.NewPCG(r.options.Seed, uint64(index))))
-		if r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
-			return r.executeRequest(ctx, request{endpoint, index, size}, time.Now()).outcome == outcomeSucceeded
-		}) {
-			return nil
+		// Workers beyond the client's admission limit are refused for as long as the preload runs.
+		for result := (sample{isOverloaded: true}); result.isOverloaded && ctx.Err() == nil; {
+			if r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
+				result = r.executeRequest(ctx, request{endpoint, index, size}, time.Now())
+				return result.outcome == outcomeSucceeded
+			}) {
+				return nil
+			}
 		}
 		return fmt.Errorf("preload of %s failed %d times; first error: %s", r.getPath(index), maxAttemptCount, r.failures.getFirstError())
 	})

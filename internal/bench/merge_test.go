@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -50,6 +51,46 @@ func mergeFiles(t *testing.T, options MergeOptions) *Report {
 		t.Fatal(err)
 	}
 	return report
+}
+
+func TestPreloadRetriesWhileOverloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &faultyStore{}
+		store.overloadCount.Store(3 * maxAttemptCount)
+		if report := runBenchmark(t, store, newTestOptions()); report.PreloadedCount != 20 || report.WrongAnswerCount != 0 {
+			t.Errorf("expected 20 preloaded secrets and no wrong answer:\n%s", report.FormatText(false))
+		}
+	})
+}
+
+func TestRangeOrderVisitsEachSecretOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, options := &faultyStore{}, newTestOptions()
+		floor, err := newTestFloor(t, "west-1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		options.RangeOrderMap = floor.clusterMap
+		for _, options.SecretCount = range []int{300, 500} {
+			preloadShards(t, options, store, store, store)
+		}
+		for index := range options.SecretCount {
+			if secret, err := store.MemoryStore.Get(t.Context(), fmt.Sprint("bench/", index)); err != nil || secret.Version != 1 {
+				t.Fatalf("secret %d has version %d and error %v, expected version 1", index, secret.Version, err)
+			}
+		}
+		options.ReadAll, store.bug = true, "unreadable secret"
+		report := mergeFiles(t, MergeOptions{SampleFiles: runShards(t, options, store, store)})
+		if expectFailure(t, report, "1 of 500 secrets are unreadable"); report.Total.Reads.SucceededCount != 499 {
+			t.Errorf("shards read %d secrets, expected 499", report.Total.Reads.SucceededCount)
+		}
+		ordered := runner{options: options}
+		indexes := ordered.listWindow(0, options.SecretCount)
+		getRange := func(index int) int { return int(floor.clusterMap.HashPath(ordered.getPath(index)).GetRange()) }
+		if !slices.IsSortedFunc(indexes, func(first, second int) int { return getRange(first) - getRange(second) }) {
+			t.Errorf("indexes %v are not sorted by key range", indexes)
+		}
+	})
 }
 
 func TestPreloadResumesAtItsCheckpoint(t *testing.T) {

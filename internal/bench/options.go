@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sharevault/client"
+	"sharevault/internal/placement"
 	"sharevault/internal/workload"
 )
 
@@ -52,6 +53,9 @@ type Options struct {
 	// StartAt, if set, is the start of the measurement, which the warmup precedes.
 	StartAt time.Time `json:"start_at,omitzero"`
 
+	// RangeOrderMap, if set, makes a preload and a read of all visit the secrets in
+	// the order of its key ranges, and divides the ranges among the shards.
+	RangeOrderMap *placement.Map `json:"-"`
 	// Warmup is load before Duration that is verified but not measured.
 	Warmup time.Duration `json:"-"`
 	// Duration is the length of the measured load; 0 only preloads.
@@ -104,6 +108,9 @@ func isFiniteNonNegative(number float64) bool { return number >= 0 && !math.IsIn
 // getManifestPath returns the path of the secret that holds the preloaded count: all
 // secrets of the shard with a lower index exist.
 func (o *Options) getManifestPath() string {
+	if o.Shard.Count > 0 && o.RangeOrderMap != nil {
+		return fmt.Sprintf("%s/preloaded-count-v1-ranges-%d-of-%d", o.Prefix, o.Shard.Index, o.Shard.Count)
+	}
 	if o.Shard.Count > 0 {
 		return fmt.Sprintf("%s/preloaded-count-v1-%d-of-%d", o.Prefix, o.Shard.Index, o.Shard.Count)
 	}

@@ -19,6 +19,8 @@ type sample struct {
 	floor      time.Duration
 	outcome    outcome
 	isWrite    bool
+	// isOverloaded marks a refusal by admission control. Sample files omit it.
+	isOverloaded bool
 	// groups holds the primary groups from the nearest to the farthest; zeros without a floor.
 	groups [placement.StripeCount]placement.GroupID
 	index  uint32

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -31,6 +32,8 @@ type faultyStore struct {
 	callCount  atomic.Int64
 	extraDelay atomic.Int64
 	firstReads sync.Map
+	// overloadCount is the number of writes of bench/3 that admission control will refuse.
+	overloadCount atomic.Int64
 }
 
 const storeDelay = 10 * time.Millisecond
@@ -65,6 +68,9 @@ func (s *faultyStore) Get(ctx context.Context, path string) (client.Secret, erro
 
 func (s *faultyStore) Put(ctx context.Context, path string, value []byte) (client.Metadata, error) {
 	time.Sleep(storeDelay)
+	if path == "bench/3" && s.overloadCount.Add(-1) >= 0 {
+		return client.Metadata{}, errors.Join(client.ErrUnavailable, client.ErrOverloaded)
+	}
 	metadata, err := s.MemoryStore.Put(ctx, path, value)
 	switch {
 	case s.triggersBug("refused write applies", path):

@@ -74,6 +74,9 @@ func (q *indexQueue) getFinishedCount(minCount, maxCount int) int {
 // visitSecrets calls visit concurrently for each index of the shard from firstIndex on.
 // It passes the finished count to saveCheckpoint, which may be nil, periodically and last.
 func (r *runner) visitSecrets(ctx context.Context, phaseName string, firstIndex int, saveCheckpoint, visit func(context.Context, int) error) error {
+	if r.options.RangeOrderMap != nil {
+		return r.visitSecretsByRange(ctx, phaseName, firstIndex, saveCheckpoint, visit)
+	}
 	shard, secretCount, startedAt := r.options.Shard, r.options.SecretCount, time.Now()
 	bar := startProgressBar(r.options.ProgressOutput, phaseName, shard.countIndexes(firstIndex, secretCount))
 	defer bar.stopBar()

@@ -26,7 +26,7 @@ type benchFlags struct {
 	options             bench.Options
 	fault               bench.Fault
 	killTarget          string
-	wipe                bool
+	wipe, isRangeOrder  bool
 	isJSON, hasTimeline bool
 }
 
@@ -63,6 +63,7 @@ func newBenchCommand() *cobra.Command {
 	set.BoolVar(&options.ReadAll, "read-all", false, "read and verify every secret once, and write nothing")
 	set.StringVar(&options.VersionsFile, "versions-file", "", "file that carries the known versions between runs, to detect lost writes")
 	set.TextVar(&options.Shard, "shard", bench.Shard{}, "INDEX/COUNT of this generator; needs --secrets, and preloads only with --duration 0")
+	set.BoolVar(&flags.isRangeOrder, "range-order", false, "preload and read all by key range, which batches the messages of a large cluster; needs --map")
 	set.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "start of the measurement, in RFC 3339 (default: after the warmup)")
 	set.StringVar(&options.SampleFile, "samples", "", "new file that receives every request, for the merge command")
 	set.StringVar(&flags.killTarget, "kill", "", "kill site:S, rack:S/R or node:S/G/M under load, and time the repair")
@@ -101,6 +102,11 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 	defer closeEndpoints(endpoints)
 	if err != nil {
 		return err
+	}
+	if f.isRangeOrder {
+		if f.options.RangeOrderMap, err = f.loadMap("--range-order"); err != nil {
+			return err
+		}
 	}
 	report, err := bench.Run(command.Context(), endpoints, f.options)
 	if err != nil {

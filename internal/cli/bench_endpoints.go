@@ -36,9 +36,9 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 	set.StringSliceVar(&f.addresses, "address", nil, "URLs of KV v2 servers to use instead (environment: VAULT_TOKEN, VAULT_CACERT)")
 	set.StringVar(&f.mount, "mount", "secret", "KV v2 mount, for --address")
 	set.StringVar(&f.topologyFile, "topology", "", "round trips between the sites, for the floors of --config or --address")
-	set.StringVar(&f.mapFile, "map", "", "cluster map, for --topology")
+	set.StringVar(&f.mapFile, "map", "", "cluster map, for --topology and --range-order")
 	set.StringVar(&f.siteName, "site", "", "name of the site of the client or the gateways, for --topology")
-	command.MarkFlagsRequiredTogether("topology", "map", "site")
+	command.MarkFlagsRequiredTogether("topology", "site")
 	command.MarkFlagsMutuallyExclusive("config", "address", "sites")
 	command.MarkFlagsMutuallyExclusive("config", "http")
 }
@@ -87,11 +87,18 @@ func (f *endpointFlags) loadFloor() (*bench.Floor, error) {
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, err := config.LoadMap(f.mapFile)
+	clusterMap, err := f.loadMap("--topology")
 	if err != nil {
 		return nil, err
 	}
 	return bench.NewSiteFloor(clusterMap, delays, f.siteName)
+}
+
+func (f *endpointFlags) loadMap(flagName string) (*placement.Map, error) {
+	if f.mapFile == "" {
+		return nil, fmt.Errorf("%s needs --map", flagName)
+	}
+	return config.LoadMap(f.mapFile)
 }
 
 func (f *endpointFlags) openSiteEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
