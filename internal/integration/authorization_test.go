@@ -283,7 +283,7 @@ func TestNodeCertificateIsLimitedToItsDuties(t *testing.T) {
 		c.verifyFailure(pool, receiver, &register.ReadRequest{Key: layout.Key, Path: path}, denialMessage)
 		c.verifyFailure(pool, receiver, &register.SubmitRequest{Path: path}, denialMessage)
 	}
-	for messageType := protocol.TypeInventory; messageType <= protocol.TypeReturn; messageType++ {
+	for messageType := protocol.TypeInventory; messageType <= protocol.TypeSurvey; messageType++ {
 		c.verifyFailure(partner, receiver, &repair.Envelope{Type: messageType}, denialMessage)
 	}
 	for _, messageType := range []protocol.Type{protocol.TypeMembership, protocol.TypeRecoverGroup, protocol.TypeStatus} {

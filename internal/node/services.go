@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -64,11 +65,9 @@ func (n *node) createServices(settings *config.Node) {
 		groupCount := max(n.clusterMap.Get().CountActiveGroups(n.clusterMap.GetSite(n.self.Node.Group)), 1)
 		groupBytesPerSecond = float64(settings.RepairBytesPerSecond) / float64(groupCount)
 	}
-	delay := settings.RepairDelay
-	if delay == 0 {
-		delay = repair.DefaultDelay
-	}
-	n.scheduler = repair.NewScheduler(n.agent, groupBytesPerSecond, delay)
+	n.scheduler = repair.NewScheduler(n.agent, groupBytesPerSecond, func(members placement.MemberSet) time.Duration {
+		return cmp.Or(settings.RepairDelay, repair.GetDefaultDelay(members, n.store.Count(replica.TableRecords)))
+	})
 }
 
 func (n *node) sendMembership(member placement.MemberIndex, payload []byte) {

@@ -29,6 +29,7 @@ const (
 	TypeConfirm    Type = 36
 	TypeRelease    Type = 37
 	TypeReturn     Type = 38
+	TypeSurvey     Type = 39
 
 	TypeStatus      Type = 48
 	TypeRevocations Type = 49
@@ -59,7 +60,7 @@ const (
 )
 
 // IsRepair reports whether messages of type t belong to local repair.
-func (t Type) IsRepair() bool { return t >= TypeInventory && t <= TypeRelease }
+func (t Type) IsRepair() bool { return t >= TypeInventory && t <= TypeRelease || t == TypeSurvey }
 
 // IsOperatorRebuild reports whether messages of type t belong to the operator's
 // rebuild across sites. [TypeRebuild] belongs to local repair.

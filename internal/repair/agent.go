@@ -248,6 +248,10 @@ func (b *memberBatches[T]) addElement(member placement.MemberIndex, value T) int
 
 func (b *memberBatches[T]) getBatch(member placement.MemberIndex) []T { return b.batches[member] }
 
+func newBatchSizeError(elementCount, limit int) error {
+	return fmt.Errorf("repair batch has %d elements, the limit is %d", elementCount, limit)
+}
+
 // serveBatch opens a request, passes it to handle and seals the reply.
 func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPointer element[Reply]](
 	s session, requester placement.MemberIndex, envelope *Envelope, handle func([]Request) ([]Reply, error),
@@ -257,7 +261,7 @@ func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPo
 		return nil, err
 	}
 	if len(request.elements) > maxElementCount {
-		return nil, fmt.Errorf("repair batch has %d elements, the limit is %d", len(request.elements), maxElementCount)
+		return nil, newBatchSizeError(len(request.elements), maxElementCount)
 	}
 	replies, err := handle(request.elements)
 	if err != nil {
@@ -280,6 +284,8 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 		return nil, errNotReady
 	}
 	switch envelope.Type {
+	case protocol.TypeSurvey:
+		return serveBatch(s, requester, envelope, s.serveSurvey)
 	case protocol.TypeInventory:
 		return serveBatch(s, requester, envelope, s.serveInventory)
 	case protocol.TypeBind:

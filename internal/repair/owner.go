@@ -63,14 +63,7 @@ func (t *stripeTask) getWriteName() WriteName {
 
 // ListOwnedKeys returns the keys in bucket that this member reconciles in view.
 func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.KeyID {
-	keys := a.Replica.ListKeys(bucket)
-	owned := keys[:0]
-	for _, key := range keys {
-		if positions := placement.GetPositions(key, a.Self.Group); GetOwner(&positions, view.Members) == a.Self.Member {
-			owned = append(owned, key)
-		}
-	}
-	return owned
+	return a.ListKeysToInspect(view, nil, bucket)
 }
 
 // NeedsInspection reports whether this member should inspect a stripe whose

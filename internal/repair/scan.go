@@ -35,14 +35,22 @@ type scan struct {
 }
 
 // scanKeys repairs or queues every owned key whose stripe is not known to be
-// complete. It stops early if the epoch ends.
-func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time) {
+// complete. Unless isExhaustive is true, it relies on the members' summaries. It reports
+// whether it finished before the epoch ended.
+func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time, isExhaustive bool) (isFinished bool) {
+	var survey *Survey
 	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
-	pass.listKeys = func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListOwnedKeys(view, bucket) }
+	pass.listKeys = func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListKeysToInspect(view, survey, bucket) }
 	if s.isScanRequested.Load() {
 		s.scannedEpoch.Store(nil)
 		s.isScanRequested.Store(false)
-		pass.listKeys = s.agent.Replica.ListKeys
+		pass.listKeys, isExhaustive = s.agent.Replica.ListKeys, true
+		// The summaries do not show the loss, so no other member's scan would find it.
+		defer func() {
+			if !isFinished {
+				s.RequestScan()
+			}
+		}()
 	}
 	readinessContext, cancel := context.WithTimeout(ctx, readinessTimeout)
 	for readinessContext.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && !s.agent.IsGroupReady(readinessContext, view) {
@@ -52,11 +60,19 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 	synchronizationContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	s.agent.SynchronizeMembers(synchronizationContext)
 	cancel()
+	if !isExhaustive {
+		surveyContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		var byteCount int
+		survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
+		cancel()
+		s.chargeBudget(ctx, byteCount)
+	}
 	s.activeScan.Store(pass)
 	defer s.activeScan.Store(nil)
-	if s.runWorkers(ctx, view, func() bool { return pass.scanBatch(ctx) }) {
+	if isFinished = s.runWorkers(ctx, view, func() bool { return pass.scanBatch(ctx) }); isFinished {
 		s.scannedEpoch.Store(&view.Epoch)
 	}
+	return isFinished
 }
 
 // estimateRemainingItems extrapolates to the buckets that the scan has not reached.

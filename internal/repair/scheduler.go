@@ -17,13 +17,15 @@ const (
 	// DefaultBytesPerSecondPerGroup is the default repair budget of a site,
 	// divided by its number of groups. It rebuilds a full node in under a minute.
 	DefaultBytesPerSecondPerGroup = 300_000_000
-	// DefaultDelay is how long a member may be absent before spares take its slots.
+	// DefaultDelay is the least result of [GetDefaultDelay].
 	DefaultDelay = 2 * time.Second
+	// restartTimePerRecord is about twice the time in which a node opens its store.
+	restartTimePerRecord = 3 * time.Microsecond
 
 	// idleInterval is the period at which an idle scheduler looks for work. It
 	// also gathers the keys of single commits into batches.
 	idleInterval = 200 * time.Millisecond
-	// rescanInterval is the period of scans in an unchanged epoch.
+	// rescanInterval is the period of the scans that do not rely on summaries.
 	rescanInterval = 30 * time.Minute
 	// readinessTimeout bounds the wait of a scan for members that are catching up.
 	readinessTimeout = 20 * time.Second
@@ -40,6 +42,16 @@ const (
 	maxBytesPerKey = 3 * sharing.MaxItemSize
 )
 
+// GetDefaultDelay returns how long members wait before spares take the slots of the
+// others. If only one is absent, the delay outlasts its restart with recordCount
+// records: a spare stays bound for life, so a rolling restart would use up all 3.
+func GetDefaultDelay(members placement.MemberSet, recordCount int) time.Duration {
+	if members.Count() < placement.GroupSize-1 {
+		return DefaultDelay
+	}
+	return max(DefaultDelay, time.Duration(recordCount)*restartTimePerRecord)
+}
+
 // Scheduler runs an [Agent]: a throttled scan and repair of the owned keys in each
 // new epoch, throttled workers for the queue that scans and commits feed, and
 // unthrottled steps for reads.
@@ -47,7 +59,7 @@ type Scheduler struct {
 	agent *Agent
 	// groupBytesPerSecond is the budget that the members of an epoch share.
 	groupBytesPerSecond float64
-	delay               time.Duration
+	getDelay            func(members placement.MemberSet) time.Duration
 	limiter             *rate.Limiter
 	// bytesPerKey is a decaying peak of the bytes that recent steps moved per key.
 	bytesPerKey atomic.Int64
@@ -64,9 +76,9 @@ type Scheduler struct {
 }
 
 // NewScheduler returns a scheduler that moves at most groupBytesPerSecond for the
-// whole group, and waits for delay after a member leaves the epoch.
-func NewScheduler(agent *Agent, groupBytesPerSecond float64, delay time.Duration) *Scheduler {
-	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, delay: delay}
+// whole group, and waits for getDelay of the remaining members after one leaves the epoch.
+func NewScheduler(agent *Agent, groupBytesPerSecond float64, getDelay func(members placement.MemberSet) time.Duration) *Scheduler {
+	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, getDelay: getDelay}
 	s.bytesPerKey.Store(maxBytesPerKey)
 	s.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
 	s.urgent.wakeup = make(chan struct{}, 1)
@@ -125,7 +137,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 	workers.Go(func() { s.runAnnouncements(ctx) })
 	workers.Go(func() { s.runReturns(ctx) })
 	var members placement.MemberSet
-	var resumeAt, scannedAt time.Time
+	var resumeAt time.Time
+	exhaustiveAt := time.Now().Add(rescanInterval)
 	for ctx.Err() == nil {
 		view := s.agent.GetView()
 		if view == nil || !s.agent.Replica.IsReady() {
@@ -133,14 +146,16 @@ func (s *Scheduler) Run(ctx context.Context) {
 			continue
 		}
 		if members&^view.Members != 0 || members == 0 && view.Members != placement.AllMembers {
-			resumeAt = time.Now().Add(s.delay)
+			resumeAt = time.Now().Add(s.getDelay(view.Members))
 		}
 		members = view.Members
 		s.agent.lastView.Store(view)
 		s.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / float64(members.Count())))
-		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || time.Since(scannedAt) > rescanInterval {
-			s.scanKeys(ctx, view, resumeAt)
-			scannedAt = time.Now()
+		isExhaustive := time.Now().After(exhaustiveAt)
+		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || isExhaustive {
+			if s.scanKeys(ctx, view, resumeAt, isExhaustive) && isExhaustive {
+				exhaustiveAt = time.Now().Add(rescanInterval)
+			}
 			continue
 		}
 		if !time.Now().Before(resumeAt) && s.runStep(ctx, view) {

@@ -99,8 +99,25 @@ func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, pr
 	codec.UseEncoding(&entry.bindings, func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) })
 	if err != nil {
 		entry.bindings = stored
+		return merged, err
 	}
-	return merged, err
+	keys.toggleBindings(key, writeID, stored)
+	keys.toggleBindings(key, writeID, merged)
+	return merged, nil
+}
+
+func (r *Replica) deleteBindings(key placement.KeyID, writeID sharing.WriteID) error {
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	if !r.Storage.Has(TableBindings, store.ID(writeID)) {
+		return nil
+	}
+	stored := r.GetBindings(writeID)
+	err := r.Storage.Delete(TableBindings, store.ID(writeID))
+	if err == nil {
+		keys.toggleBindings(key, writeID, stored)
+	}
+	return err
 }
 
 // A replica that has merged bindings caches those of 16,384 writes.

@@ -82,7 +82,7 @@ func (r *Replica) HasItem(writeID sharing.WriteID) bool {
 func (r *Replica) GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool) {
 	item, err := r.loadItem(writeID)
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		_ = r.Storage.Delete(TableItems, store.ID(writeID)) // The next read retries.
+		_ = r.deleteItem(key, writeID) // The next read retries.
 		r.OnItemLoss(key)
 	}
 	return item, err == nil && item.Key == key
@@ -114,19 +114,20 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	if !item.MatchesDigest() {
 		return errWrongDigest
 	}
-	if stored, err := r.loadItem(item.WriteID); err == nil {
-		clear(stored.Data)
-		if stored.ItemHeader != item.ItemHeader {
+	existing, err := r.loadItem(item.WriteID)
+	isNew := errors.Is(err, store.ErrNotFound)
+	if err == nil {
+		clear(existing.Data)
+		if existing.ItemHeader != item.ItemHeader {
 			return errSecondSlot
 		}
-		if stored.Digests != item.Digests {
+		if existing.Digests != item.Digests {
 			// An acknowledgement would let the sender erase the only genuine copy.
 			return errWrongDigest
 		}
 		return nil
 	}
 	stored := *item
-	var err error
 	if !item.IsShare() {
 		if stored.Data, err = r.Pieces.SealPiece(item.WriteID[:], item.Data); err != nil {
 			return err
@@ -134,6 +135,9 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	}
 	codec.UseEncoding(&stored, func(data []byte) { err = r.Storage.Put(TableItems, store.ID(item.WriteID), data) })
 	if err == nil {
+		if isNew {
+			r.summarizeItemChange(state, item.WriteID)
+		}
 		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
 	}
 	return err
@@ -199,7 +203,21 @@ func (r *Replica) RemoveItem(key placement.KeyID, writeID sharing.WriteID) error
 	if r.isItemOfOtherKey(key, writeID) {
 		return errMisplacedItem
 	}
-	return r.Storage.Delete(TableItems, store.ID(writeID))
+	return r.deleteItem(key, writeID)
+}
+
+// deleteItem removes an item that may be current.
+func (r *Replica) deleteItem(key placement.KeyID, writeID sharing.WriteID) error {
+	return r.trackItem(key, func(state *keyState) error {
+		if !r.HasItem(writeID) {
+			return nil
+		}
+		err := r.Storage.Delete(TableItems, store.ID(writeID))
+		if err == nil {
+			r.summarizeItemChange(state, writeID)
+		}
+		return err
+	})
 }
 
 // isItemOfOtherKey guards each erasure. A writer chooses the write IDs in the
@@ -286,10 +304,8 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 		if r.isItemOfOtherKey(write.key, write.writeID) {
 			continue
 		}
-		for _, table := range []store.Table{TableItems, TableBindings} {
-			if id := store.ID(write.writeID); r.Storage.Has(table, id) && r.Storage.Delete(table, id) != nil {
-				r.retired.addWrite(write.key, write.writeID, now)
-			}
+		if r.HasItem(write.writeID) && r.Storage.Delete(TableItems, store.ID(write.writeID)) != nil || r.deleteBindings(write.key, write.writeID) != nil {
+			r.retired.addWrite(write.key, write.writeID, now)
 		}
 	}
 }

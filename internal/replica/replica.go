@@ -92,6 +92,8 @@ type keyRange struct {
 	mutex sync.Mutex
 	// digests is nil if the range has no record.
 	digests *rangeDigests
+	// summary is nil until it first differs from zero.
+	summary *RangeSummary
 	active  map[placement.KeyID]*keyState
 }
 
@@ -130,15 +132,19 @@ func Open(options Options) (*Replica, error) {
 		return nil, err
 	}
 	workerCount := min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)
-	if err := r.Storage.VisitValues(context.Background(), TableRecords, workerCount, r.indexRecord); err != nil {
+	summaries := &summaryBuilder{replica: r}
+	if err := r.Storage.VisitValues(context.Background(), TableRecords, workerCount, func(id store.ID, data []byte, readError error) error {
+		return r.indexRecord(summaries, id, data, readError)
+	}); err != nil {
 		return nil, err
 	}
+	r.summarizeStripes(summaries.pending)
 	return r, nil
 }
 
 // indexRecord adds a record to the digests. It removes an unreadable
 // record, which catch-up then restores.
-func (r *Replica) indexRecord(id store.ID, data []byte, readError error) error {
+func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byte, readError error) error {
 	if readError != nil {
 		return errors.Join(r.SetComplete(false), r.Storage.Delete(TableRecords, id))
 	}
@@ -147,6 +153,7 @@ func (r *Replica) indexRecord(id store.ID, data []byte, readError error) error {
 	if err := codec.Decode(data, &state.record); err != nil {
 		return fmt.Errorf("read register record: %w", err)
 	}
+	summaries.addValue(key, &state.record.Committed.State.Value)
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	keys.toggleDigest(key, state.record.Committed.Ballot)
@@ -246,6 +253,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	if previous.Ballot != record.Committed.Ballot {
 		keys.toggleDigest(state.key, previous.Ballot)
 		keys.toggleDigest(state.key, record.Committed.Ballot)
+		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)
 		r.retireItems(state, &previous.State.Value)
 	}
 	// Catch-up merges millions of settled records, which must not stay in memory.

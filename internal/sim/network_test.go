@@ -137,7 +137,7 @@ func (w *world) deliverRequest(x *exchange) {
 			n.exchanges = slices.DeleteFunc(n.exchanges, func(x *exchange) bool { return x.onReply == nil })
 		}
 		n.exchanges = append(n.exchanges, x)
-		if x.messageType.IsRepair() && x.messageType != protocol.TypeInventory {
+		if x.messageType.IsRepair() && x.messageType != protocol.TypeInventory && x.messageType != protocol.TypeSurvey {
 			w.envelopes[x.target.Group] = append(w.envelopes[x.target.Group], x)
 		}
 	}

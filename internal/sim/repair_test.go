@@ -77,9 +77,9 @@ func (n *node) runRepair() {
 	n.isRepairing = false
 }
 
-func (n *node) listOwnedKeys(view *repair.View) (keys []placement.KeyID) {
+func (n *node) listOwnedKeys(view *repair.View, survey *repair.Survey) (keys []placement.KeyID) {
 	for _, path := range n.world.paths {
-		keys = append(keys, n.agent.ListOwnedKeys(view, replica.Bucket(binary.BigEndian.Uint16(path.key[:])))...)
+		keys = append(keys, n.agent.ListKeysToInspect(view, survey, replica.Bucket(binary.BigEndian.Uint16(path.key[:])))...)
 	}
 	return keys
 }
@@ -105,7 +105,8 @@ func (n *node) scanKeys(view *repair.View) {
 		if n.catchUp.SynchronizeMembers(context.Background()); !isCurrent() {
 			return
 		}
-		for _, finding := range n.agent.InspectStripes(context.Background(), view, n.listOwnedKeys(view)) {
+		survey, _ := n.agent.TakeSurvey(context.Background(), view)
+		for _, finding := range n.agent.InspectStripes(context.Background(), view, n.listOwnedKeys(view, survey)) {
 			if n.world.logEvent("scan on %v: %+v", n.identity, finding); !finding.IsComplete {
 				n.queueKey(&finding)
 			}

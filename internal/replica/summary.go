@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+	"sharevault/internal/store"
+)
+
+// SectionsPerRange is the number of sections in one key range.
+const SectionsPerRange = BucketsPerRange * SectionsPerBucket
+
+// SectionSummary tells repair, without a disk read, whether a section may need work.
+//
+// A key is irregular on a member if the member is a home without its item or a spare
+// with one, or if the stripe is handed off. The stripes of a section need no work if
+// no member has an irregular key and all have the same bindings.
+//
+// A scan or scrub that removes a damaged record does not know its key and cannot update
+// the summary. It requests an inspection of all keys instead.
+type SectionSummary struct {
+	// Irregular is the XOR of a hash of each irregular key, and Bindings that of each
+	// record of bindings.
+	Irregular, Bindings uint32
+}
+
+// Code implements [codec.Message].
+func (s *SectionSummary) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Irregular)
+	codec.Uint(c, &s.Bindings)
+}
+
+// RangeSummary holds the summary of each section of a range, at its [GetSectionInRange].
+type RangeSummary [SectionsPerRange]SectionSummary
+
+// GetSectionInRange returns the index of the section of key within its range.
+func GetSectionInRange(key placement.KeyID) int {
+	return getBucketIndex(key)*SectionsPerBucket + getSectionIndex(key)
+}
+
+// HasRecords reports whether a range has any committed record.
+func (r *Replica) HasRecords(index placement.RangeIndex) bool {
+	keys := &r.ranges[index]
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	return keys.digests != nil
+}
+
+// GetRangeSummary returns the summary of a range.
+func (r *Replica) GetRangeSummary(index placement.RangeIndex) (summary RangeSummary) {
+	keys := &r.ranges[index]
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	if keys.summary != nil {
+		summary = *keys.summary
+	}
+	return summary
+}
+
+func (k *keyRange) getSummary(key placement.KeyID) *SectionSummary {
+	if k.summary == nil {
+		k.summary = new(RangeSummary)
+	}
+	return &k.summary[GetSectionInRange(key)]
+}
+
+func (k *keyRange) toggleIrregular(key placement.KeyID) {
+	k.getSummary(key).Irregular ^= binary.BigEndian.Uint32(key[len(key)-4:]) | 1
+}
+
+func (k *keyRange) toggleBindings(key placement.KeyID, writeID sharing.WriteID, bindings Bindings) {
+	if bindings == (Bindings{}) {
+		return
+	}
+	input := append(make([]byte, 0, 64), writeID[:]...)
+	for _, binding := range bindings {
+		input = append(binary.AppendUvarint(input, uint64(binding.Incarnation)), byte(binding.Slots))
+	}
+	digest := sha256.Sum256(input)
+	k.getSummary(key).Bindings ^= binary.BigEndian.Uint32(digest[:])
+}
+
+func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe) bool {
+	isHome := placement.GetPositions(key, r.Self.Group).FindPosition(r.Self.Member) < placement.SlotsPerStripe
+	return stripe.IsHandoff || isHome != r.HasItem(stripe.WriteID)
+}
+
+// The caller of the next two functions has locked the range of key.
+
+// summarizeCommit replaces previous with current in the summary.
+func (r *Replica) summarizeCommit(keys *keyRange, key placement.KeyID, previous, current *register.Value) {
+	stripe, isHeld := r.findStripe(previous)
+	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe)
+	if stripe, isHeld = r.findStripe(current); wasIrregular != (isHeld && r.isIrregular(key, &stripe)) {
+		keys.toggleIrregular(key)
+	}
+}
+
+// summarizeItemChange records that the item of writeID was added or removed.
+func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) {
+	if stripe, isHeld := r.findStripe(&state.record.Committed.State.Value); isHeld && stripe.WriteID == writeID && !stripe.IsHandoff {
+		r.ranges[state.key.GetRange()].toggleIrregular(state.key)
+	}
+}
+
+// summaryBuilder computes the summaries during [Open]. It batches the lookups, which
+// would otherwise wait for memory with the store locked. It is safe for concurrent use.
+type summaryBuilder struct {
+	replica *Replica
+	mutex   sync.Mutex
+	pending []keyedStripe
+}
+
+type keyedStripe struct {
+	key    placement.KeyID
+	stripe Stripe
+}
+
+func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
+	stripe, isHeld := b.replica.findStripe(value)
+	if !isHeld {
+		return
+	}
+	var full []keyedStripe
+	b.mutex.Lock()
+	if b.pending = append(b.pending, keyedStripe{key, stripe}); len(b.pending) == store.PrefetchCount {
+		full, b.pending = b.pending, make([]keyedStripe, 0, store.PrefetchCount)
+	}
+	b.mutex.Unlock()
+	b.replica.summarizeStripes(full)
+}
+
+func (r *Replica) summarizeStripes(stripes []keyedStripe) {
+	if len(stripes) == 0 {
+		return
+	}
+	ids := make([]store.ID, len(stripes))
+	for index := range stripes {
+		ids[index] = store.ID(stripes[index].stripe.WriteID)
+	}
+	r.Storage.Prefetch(TableItems, ids)
+	r.Storage.Prefetch(TableBindings, ids)
+	for index := range stripes {
+		key, stripe := stripes[index].key, &stripes[index].stripe
+		if isIrregular, bindings := r.isIrregular(key, stripe), r.GetBindings(stripe.WriteID); isIrregular || bindings != (Bindings{}) {
+			keys := r.lockRange(key)
+			if keys.toggleBindings(key, stripe.WriteID, bindings); isIrregular {
+				keys.toggleIrregular(key)
+			}
+			keys.mutex.Unlock()
+		}
+	}
+}
