@@ -72,6 +72,8 @@ type Agent struct {
 	digestMismatchCount atomic.Uint64
 	// lastView is the latest active epoch that the scheduler saw.
 	lastView atomic.Pointer[View]
+	// intake is nil without a scheduler.
+	intake *intakePacer
 }
 
 // NewAgent returns the agent of one life of a node.

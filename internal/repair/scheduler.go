@@ -36,8 +36,6 @@ const (
 	// stepBudgetTime is the part of the budget that the concurrent steps aim to use. A
 	// step is charged after its bytes have moved, so this is the burst at the helpers.
 	stepBudgetTime = 250 * time.Millisecond
-	// budgetBurstBytes is the largest charge that the limiter takes at once.
-	budgetBurstBytes = 64 << 10
 	// maxBytesPerKey is the traffic of rebuilding the largest item from 3 helpers.
 	maxBytesPerKey = 3 * sharing.MaxItemSize
 )
@@ -81,6 +79,7 @@ func NewScheduler(agent *Agent, groupBytesPerSecond float64, getDelay func(membe
 	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, getDelay: getDelay}
 	s.bytesPerKey.Store(maxBytesPerKey)
 	s.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
+	agent.intake = newIntakePacer(groupBytesPerSecond)
 	s.urgent.wakeup = make(chan struct{}, 1)
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
 	return s
@@ -233,11 +232,5 @@ func (s *Scheduler) recordBytesPerKey(byteCount int) {
 
 // chargeBudget waits until the budget covers byteCount bytes that were just moved.
 func (s *Scheduler) chargeBudget(ctx context.Context, byteCount int) {
-	var delay time.Duration
-	for now := time.Now(); byteCount > 0; byteCount -= budgetBurstBytes {
-		delay = s.limiter.ReserveN(now, min(byteCount, budgetBurstBytes)).DelayFrom(now)
-	}
-	if delay > 0 {
-		sleep(ctx, delay)
-	}
+	waitForBytes(ctx, s.limiter, byteCount, rate.InfDuration)
 }

@@ -22,7 +22,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	var requests memberBatches[Order]
 	// batchIndexes holds the index of each order in the batch of each of its helpers.
 	batchIndexes := make([][placement.SharesPerStripe]int, len(orders))
-	isRequested, commit := make([]bool, len(orders)), new(msglog.RepairCommit)
+	isRequested, requestedCount, commit := make([]bool, len(orders)), 0, new(msglog.RepairCommit)
 	s.runEachOrder(orders, func(index int) {
 		order := &orders[index]
 		order.RepairID = repairID
@@ -33,13 +33,19 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); results[index].isSuccess {
 			return
 		}
-		isRequested[index] = true
+		isRequested[index], requestedCount = true, requestedCount+1
 		for helperIndex, helper := range order.Helpers {
 			batchIndexes[index][helperIndex] = requests.addElement(helper.Member, *order)
 		}
 	})
+	intake := s.intake
+	if s.isUrgent {
+		intake = nil
+	}
+	intake.waitForOrders(ctx, requestedCount)
 	s.wireBytes = new(atomic.Int64)
 	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
+	intake.recordOrders(requestedCount, int(s.wireBytes.Load()))
 	if err := s.logReplies(&requests, &replies); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,133 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"testing"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+	"sharevault/internal/store"
+	"sharevault/internal/store/storetest"
+)
+
+type plaintextCipher struct{}
+
+func (plaintextCipher) SealPiece(_, plaintext []byte) ([]byte, error)  { return plaintext, nil }
+func (plaintextCipher) OpenPiece(_, ciphertext []byte) ([]byte, error) { return ciphertext, nil }
+
+// summaryFixture is member 0 of group 0 in a cluster of 4 groups.
+type summaryFixture struct {
+	*replica.Replica
+	t   *testing.T
+	now time.Duration
+}
+
+func newSummaryFixture(t *testing.T) *summaryFixture {
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
+	requireNoError(t, err)
+	storage, err := store.Open(store.Options{Directory: t.TempDir(), FS: storetest.NewFS()})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, storage.Close()) })
+	f := &summaryFixture{t: t}
+	f.Replica, err = replica.Open(replica.Options{
+		Map: placement.NewLiveMap(clusterMap), Storage: storage, Pieces: plaintextCipher{}, GetTime: func() time.Duration { return f.now },
+	})
+	requireNoError(t, err)
+	return f
+}
+
+func getTestWriteID(path string, version uint64) (writeID sharing.WriteID) {
+	copy(writeID[:], fmt.Sprintf("%s %d", path, version))
+	return writeID
+}
+
+func (f *summaryFixture) commitVersion(path string, version uint64) {
+	primaries := f.Map.GetPrimaries(f.Map.HashPath(path))
+	state := register.State{Value: register.Value{Version: version, WriteID: getTestWriteID(path, version), Locations: register.GetHomeLocations(primaries)}}
+	proposal := register.Proposal{Ballot: register.Ballot{Time: register.Timestamp(version)}, State: state}
+	requireNoError(f.t, f.MergeRecord(&register.Record{Path: path, Committed: proposal}))
+}
+
+func (f *summaryFixture) addItem(path string, version uint64) {
+	key, writeID := f.Map.HashPath(path), getTestWriteID(path, version)
+	stripe, _ := f.Map.FindStripe(key, 0)
+	slot := sharing.Slot(placement.GetPositions(key, 0).FindPosition(0) % placement.SlotsPerStripe)
+	split, err := sharing.SplitSecret(rand.Reader, path, writeID, []byte("secret"))
+	requireNoError(f.t, err)
+	if !f.HasItem(writeID) {
+		requireNoError(f.t, f.AddRebuiltItem(&register.Item{
+			ItemHeader: register.ItemHeader{Key: key, WriteID: writeID, Birth: 1, Stripe: uint8(stripe), Slot: slot},
+			Digests:    split.Digests[stripe], Data: split.Items[stripe][slot],
+		}))
+	}
+}
+
+func getSummary(r *replica.Replica, key placement.KeyID) replica.SectionSummary {
+	return r.GetRangeSummary(key.GetRange())[replica.GetSectionInRange(key)]
+}
+
+func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
+	f, random := newSummaryFixture(t), mathrand.New(mathrand.NewPCG(1, 2)) //nolint:gosec // The sequence must be reproducible.
+	versions := map[string]uint64{}
+	for step := range 2000 {
+		path := fmt.Sprint("path-", random.IntN(20))
+		key, version := f.Map.HashPath(path), max(versions[path], 1)
+		f.commitVersion(path, version)
+		switch random.IntN(5) {
+		case 0:
+			f.addItem(path, version+1)
+			fallthrough
+		case 1:
+			version++
+			f.commitVersion(path, version)
+		case 2:
+			f.addItem(path, version)
+		case 3:
+			requireNoError(t, f.RemoveItem(key, getTestWriteID(path, version)))
+		case 4:
+			_, err := f.MergeBindings(key, getTestWriteID(path, version), 0, replica.Bindings{{Incarnation: 1, Slots: 1 << random.IntN(2)}})
+			requireNoError(t, err)
+		}
+		versions[path], f.now = version, f.now+time.Minute
+		f.Sweep(0)
+
+		writeID, summary := getTestWriteID(path, version), getSummary(f.Replica, key)
+		isHome := placement.GetPositions(key, 0).FindPosition(0) < placement.SlotsPerStripe
+		isIrregular, hasBindings := isHome != f.HasItem(writeID), f.GetBindings(writeID) != replica.Bindings{}
+		if (summary.Irregular != 0) != isIrregular || (summary.Bindings != 0) != hasBindings {
+			t.Fatalf("step %d: summary is %+v, expected an irregular key: %v, and bindings: %v", step, summary, isIrregular, hasBindings)
+		}
+		if step%100 == 0 {
+			reopened, err := replica.Open(f.Options)
+			requireNoError(t, err)
+			for path := range versions {
+				if key := f.Map.HashPath(path); getSummary(reopened, key) != getSummary(f.Replica, key) {
+					t.Fatalf("step %d: summary of %s is %+v after Open, expected %+v", step, path, getSummary(reopened, key), getSummary(f.Replica, key))
+				}
+			}
+		}
+	}
+}
+
+func TestBindingsNeedACurrentWriteOrAnEqualDigest(t *testing.T) {
+	f, bindings := newSummaryFixture(t), replica.Bindings{{Incarnation: 1, Slots: 1}}
+	key := f.Map.HashPath("a")
+	f.commitVersion("a", 1)
+	stripe, proof, _ := f.GetStripeWithProof(key)
+	_, err := f.MergeBindings(key, stripe.WriteID, proof, bindings)
+	if requireNoError(t, err); f.GetRecentBindings(stripe.WriteID) != bindings {
+		t.Errorf("recent bindings are %v, expected %v", f.GetRecentBindings(stripe.WriteID), bindings)
+	}
+	f.commitVersion("a", 2)
+	if _, err := f.MergeBindings(key, stripe.WriteID, proof, bindings); err == nil {
+		t.Error("bindings of a superseded write were merged with an outdated digest")
+	}
+	if _, err := f.MergeBindings(f.Map.HashPath("unknown"), sharing.WriteID{9}, 0, bindings); err == nil {
+		t.Error("bindings of an unknown key were merged without a digest")
+	}
+}
