@@ -33,6 +33,13 @@ const (
 	// Up to maxWorkerCount steps run at once, so that one computes while others wait
 	// for a disk.
 	maxWorkerCount = 6
+	// A smaller budget runs fewer steps, down to minWorkerCount, so that each still moves
+	// efficientStepBytes: a step costs about 25 exchanges and 18 syncs at any size.
+	minWorkerCount     = 3
+	efficientStepBytes = 2 << 20
+	// maxOwnerCount divides the budget of a whole group. A replacement lacks no item of
+	// the keys that it owns, so 9 or 10 owners work, and either is within 6% of the budget.
+	maxOwnerCount = 9.5
 	// stepBudgetTime is the part of the budget that the concurrent steps aim to use. A
 	// step is charged after its bytes have moved, so this is the burst at the helpers.
 	stepBudgetTime = 250 * time.Millisecond
@@ -149,7 +156,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		}
 		members = view.Members
 		s.agent.lastView.Store(view)
-		s.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / float64(members.Count())))
+		s.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / min(float64(members.Count()), maxOwnerCount)))
 		isExhaustive := time.Now().After(exhaustiveAt)
 		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || isExhaustive {
 			if s.scanKeys(ctx, view, resumeAt, isExhaustive) && isExhaustive {
@@ -194,7 +201,8 @@ func (s *Scheduler) getBurstBytes() float64 {
 
 // getWorkerCount keeps the burst within a small budget, although each step takes a key.
 func (s *Scheduler) getWorkerCount() int {
-	return int(min(max(s.getBurstBytes()/maxBytesPerKey, 1), maxWorkerCount))
+	burstBytes := s.getBurstBytes()
+	return int(min(max(burstBytes/maxBytesPerKey, 1), max(burstBytes/efficientStepBytes, minWorkerCount), maxWorkerCount))
 }
 
 // getBatchSize returns the number of keys that one step may repair.
