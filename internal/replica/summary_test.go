@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
@@ -29,15 +31,15 @@ type summaryFixture struct {
 
 func newSummaryFixture(t *testing.T) *summaryFixture {
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	storage, err := store.Open(store.Options{Directory: t.TempDir(), FS: storetest.NewFS()})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, storage.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, storage.Close()) })
 	f := &summaryFixture{t: t}
 	f.Replica, err = replica.Open(replica.Options{
 		Map: placement.NewLiveMap(clusterMap), Storage: storage, Pieces: plaintextCipher{}, GetTime: func() time.Duration { return f.now },
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return f
 }
 
@@ -50,7 +52,7 @@ func (f *summaryFixture) commitVersion(path string, version uint64) {
 	primaries := f.Map.GetPrimaries(f.Map.HashPath(path))
 	state := register.State{Value: register.Value{Version: version, WriteID: getTestWriteID(path, version), Locations: register.GetHomeLocations(primaries)}}
 	proposal := register.Proposal{Ballot: register.Ballot{Time: register.Timestamp(version)}, State: state}
-	requireNoError(f.t, f.MergeRecord(&register.Record{Path: path, Committed: proposal}))
+	require.NoError(f.t, f.MergeRecord(&register.Record{Path: path, Committed: proposal}))
 }
 
 func (f *summaryFixture) addItem(path string, version uint64) {
@@ -58,9 +60,9 @@ func (f *summaryFixture) addItem(path string, version uint64) {
 	stripe, _ := f.Map.FindStripe(key, 0)
 	slot := sharing.Slot(placement.GetPositions(key, 0).FindPosition(0) % placement.SlotsPerStripe)
 	split, err := sharing.SplitSecret(rand.Reader, path, writeID, []byte("secret"))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	if !f.HasItem(writeID) {
-		requireNoError(f.t, f.AddRebuiltItem(&register.Item{
+		require.NoError(f.t, f.AddRebuiltItem(&register.Item{
 			ItemHeader: register.ItemHeader{Key: key, WriteID: writeID, Birth: 1, Stripe: uint8(stripe), Slot: slot},
 			Digests:    split.Digests[stripe], Data: split.Items[stripe][slot],
 		}))
@@ -88,10 +90,10 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 		case 2:
 			f.addItem(path, version)
 		case 3:
-			requireNoError(t, f.RemoveItem(key, getTestWriteID(path, version)))
+			require.NoError(t, f.RemoveItem(key, getTestWriteID(path, version)))
 		case 4:
 			_, err := f.MergeBindings(key, getTestWriteID(path, version), 0, replica.Bindings{{Incarnation: 1, Slots: 1 << random.IntN(2)}})
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		versions[path], f.now = version, f.now+time.Minute
 		f.Sweep(0)
@@ -104,7 +106,7 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 		}
 		if step%100 == 0 {
 			reopened, err := replica.Open(f.Options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for path := range versions {
 				if key := f.Map.HashPath(path); getSummary(reopened, key) != getSummary(f.Replica, key) {
 					t.Fatalf("step %d: summary of %s is %+v after Open, expected %+v", step, path, getSummary(reopened, key), getSummary(f.Replica, key))
@@ -120,7 +122,7 @@ func TestBindingsNeedACurrentWriteOrAnEqualDigest(t *testing.T) {
 	f.commitVersion("a", 1)
 	stripe, proof, _ := f.GetStripeWithProof(key)
 	_, err := f.MergeBindings(key, stripe.WriteID, proof, bindings)
-	if requireNoError(t, err); f.GetRecentBindings(stripe.WriteID) != bindings {
+	if require.NoError(t, err); f.GetRecentBindings(stripe.WriteID) != bindings {
 		t.Errorf("recent bindings are %v, expected %v", f.GetRecentBindings(stripe.WriteID), bindings)
 	}
 	f.commitVersion("a", 2)
