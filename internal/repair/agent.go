@@ -92,6 +92,8 @@ type session struct {
 	*Agent
 	view     *View
 	isUrgent bool
+	// survey, if set, limits the inventories to its suspects.
+	survey *Survey
 	// wireBytes, if set, accumulates the size of the exchanges with other members.
 	wireBytes *atomic.Int64
 }

@@ -55,6 +55,8 @@ type taskStatus struct {
 	Stripe    replica.Stripe
 	Positions placement.Positions
 	Answered  placement.MemberSet
+	// Asked holds the members whose holdings are from the inventory, not assumed.
+	Asked placement.MemberSet
 }
 
 func (t *stripeTask) getWriteName() WriteName {
@@ -94,12 +96,12 @@ func (a *Agent) NeedsInspection(key placement.KeyID, stripe replica.Stripe, isNo
 
 // IsGroupReady reports whether every member of view has caught up.
 func (a *Agent) IsGroupReady(ctx context.Context, view *View) bool {
-	_, answered := session{Agent: a, view: view}.takeInventory(ctx, nil)
+	_, answered := session{Agent: a, view: view}.takeInventory(ctx, new(memberBatches[WriteName]))
 	return answered == view.Members
 }
 
-func (s session) takeInventory(ctx context.Context, names []WriteName) ([placement.GroupSize][]Holding, placement.MemberSet) {
-	return callMembers[Holding](ctx, s, protocol.TypeInventory, s.view.Members, func(placement.MemberIndex) []WriteName { return names })
+func (s session) takeInventory(ctx context.Context, names *memberBatches[WriteName]) ([placement.GroupSize][]Holding, placement.MemberSet) {
+	return callMembers[Holding](ctx, s, protocol.TypeInventory, s.view.Members, names.getBatch)
 }
 
 // InspectStripes returns a finding for each of keys, and changes nothing.
@@ -111,7 +113,8 @@ func (a *Agent) InspectStripes(ctx context.Context, view *View, keys []placement
 // planStripes returns a finding for each key, and a task for each that has work.
 func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findings []Finding, tasks []*stripeTask) {
 	findings = make([]Finding, len(keys))
-	names, held := make([]WriteName, 0, len(keys)), make([]stripeTask, 0, len(keys))
+	var names memberBatches[WriteName]
+	held := make([]stripeTask, 0, len(keys))
 	s.runEachWrite(len(keys), func(index int) WriteName { return WriteName{Key: keys[index]} }, recordTables, func(index int) {
 		key := keys[index]
 		stripe, proof, isHeld := s.Replica.GetStripeWithProof(key)
@@ -120,15 +123,19 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 			task := stripeTask{finding: &findings[index], proof: proof, status: taskStatus{
 				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group),
 			}}
-			held, names = append(held, task), append(names, task.getWriteName())
+			task.status.Asked = s.chooseInventoryMembers(key, &stripe)
+			for member := range task.status.Asked.All() {
+				names.addElement(member, task.getWriteName())
+			}
+			held = append(held, task)
 		}
 	})
 	var preference [4]byte
 	if _, err := io.ReadFull(s.Random, preference[:]); err != nil || len(held) == 0 {
 		return findings, nil
 	}
-	holdings, answered := s.takeInventory(ctx, names)
-	if answered.Count() < placement.MinActiveMemberCount {
+	holdings, answered := s.takeInventory(ctx, &names)
+	if answered.Count() < placement.MinActiveMemberCount || s.survey != nil && !answered.Contains(s.Self.Member) {
 		return findings, nil
 	}
 	status := &StripeStatus{Incarnations: s.view.Incarnations, Answered: answered, IsUrgent: s.isUrgent}
@@ -139,11 +146,23 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		task := &held[index]
 		task.status.Answered = answered
 		status.Key, status.Stripe, status.Positions = task.status.Key, task.status.Stripe, task.status.Positions
-		for member := range answered.All() {
-			status.Holdings[member] = holdings[member][index]
+		for member := range (answered & task.status.Asked).All() {
+			status.Holdings[member], holdings[member] = holdings[member][0], holdings[member][1:]
+		}
+		assumed := answered &^ task.status.Asked
+		for position, member := range status.Positions {
+			if assumed.Contains(member) {
+				status.Holdings[member] = Holding{
+					HasItem: position < placement.SlotsPerStripe, Slot: sharing.Slot(position % placement.SlotsPerStripe), Bindings: status.Holdings[s.Self.Member].Bindings,
+				}
+			}
 		}
 		task.plan = PlanRepair(status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		plan, finding := &task.plan, task.finding
+		// No member checks a release, so it must not rest on an assumption.
+		if assumed != 0 && len(plan.Releases) > 0 {
+			plan.Releases, plan.IsFinal = nil, false
+		}
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
 		finding.MissingShareCount = plan.GetMissingShareCount()
 		finding.IsOwned = GetOwner(&task.status.Positions, s.view.Members) == s.Self.Member

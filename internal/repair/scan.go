@@ -23,6 +23,7 @@ const (
 type scan struct {
 	*Scheduler
 	view     *View
+	survey   *Survey
 	listKeys func(replica.Bucket) []placement.KeyID
 	// resumeAt is the time before which the scan repairs nothing.
 	resumeAt        time.Time
@@ -38,9 +39,10 @@ type scan struct {
 // complete. Unless isExhaustive is true, it relies on the members' summaries. It reports
 // whether it finished before the epoch ended.
 func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time, isExhaustive bool) (isFinished bool) {
-	var survey *Survey
 	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
-	pass.listKeys = func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListKeysToInspect(view, survey, bucket) }
+	pass.listKeys = func(bucket replica.Bucket) []placement.KeyID {
+		return s.agent.ListKeysToInspect(view, pass.survey, bucket)
+	}
 	if s.isScanRequested.Load() {
 		s.scannedEpoch.Store(nil)
 		s.isScanRequested.Store(false)
@@ -63,7 +65,7 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 	if !isExhaustive {
 		surveyContext, cancel := context.WithTimeout(ctx, stepTimeout)
 		var byteCount int
-		survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
+		pass.survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
 		cancel()
 		s.chargeBudget(ctx, byteCount)
 	}
@@ -116,7 +118,7 @@ func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
 // inspectKeys repairs from its own inventory if it may, which saves the queue and a
 // second inventory. It queues what remains.
 func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
-	step := session{Agent: s.agent, view: s.view, wireBytes: new(atomic.Int64)}
+	step := session{Agent: s.agent, view: s.view, survey: s.survey, wireBytes: new(atomic.Int64)}
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	findings, tasks := step.planStripes(stepContext, keys)
 	cancel()

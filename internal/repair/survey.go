@@ -8,6 +8,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/register"
 	"sharevault/internal/replica"
 )
 
@@ -57,19 +58,30 @@ func (s session) serveSurvey(requests []surveyRequest) ([]surveyReply, error) {
 	return replies, nil
 }
 
-// Survey is the set of sections that all 10 members report as needing no work. A nil
-// Survey is empty.
+// maxSuspectCount is the number of suspects above which an inventory asks all members.
+const maxSuspectCount = 1
+
+// Survey holds the suspects of each section: the members with an irregular key, or
+// with other bindings than this member. In a nil Survey, all are suspects.
 type Survey struct {
-	// completeSections has a bit for each section of each bucket.
-	completeSections [replica.BucketCount]uint16
+	// suspects is nil for a range without a survey.
+	suspects [placement.RangeCount]*[replica.SectionsPerRange]placement.MemberSet
 }
 
-// TakeSurvey compares the members' summaries, and returns the bytes that this moved.
-// The survey is nil if a member is outside view.
-func (a *Agent) TakeSurvey(ctx context.Context, view *View) (survey *Survey, byteCount int) {
-	if view.Members != placement.AllMembers {
-		return nil, 0
+func (s *Survey) getSuspects(index placement.RangeIndex, section int) placement.MemberSet {
+	if s == nil || s.suspects[index] == nil {
+		return placement.AllMembers
 	}
+	return s.suspects[index][section]
+}
+
+func (s *Survey) getKeySuspects(key placement.KeyID) placement.MemberSet {
+	return s.getSuspects(key.GetRange(), replica.GetSectionInRange(key))
+}
+
+// TakeSurvey compares the summaries of the members of view, and returns the bytes that
+// this moved.
+func (a *Agent) TakeSurvey(ctx context.Context, view *View) (survey *Survey, byteCount int) {
 	s, survey := session{Agent: a, view: view, wireBytes: new(atomic.Int64)}, new(Survey)
 	var requests []surveyRequest
 	s.runEach(placement.RangeCount, func(index int) {
@@ -79,48 +91,52 @@ func (a *Agent) TakeSurvey(ctx context.Context, view *View) (survey *Survey, byt
 	})
 	for batch := range slices.Chunk(requests, surveyBatchSize) {
 		replies, answered := callMembers[surveyReply](ctx, s, protocol.TypeSurvey, view.Members, func(placement.MemberIndex) []surveyRequest { return batch })
-		if answered != placement.AllMembers {
+		if answered != view.Members {
 			break
 		}
 		s.runEach(len(batch), func(index int) {
-			var summaries [placement.GroupSize]replica.RangeSummary
-			for member := range summaries {
-				summaries[member] = replies[member][index].getSummary()
+			suspects, own := new([replica.SectionsPerRange]placement.MemberSet), replies[a.Self.Member][index].getSummary()
+			for member := range answered.All() {
+				for section, summary := range replies[member][index].getSummary() {
+					if summary != (replica.SectionSummary{Bindings: own[section].Bindings}) {
+						suspects[section] = suspects[section].Add(member)
+					}
+				}
 			}
-			survey.addRange(batch[index].index, &summaries)
+			survey.suspects[batch[index].index] = suspects
 		})
 	}
 	return survey, int(s.wireBytes.Load())
 }
 
-func (s *Survey) addRange(index placement.RangeIndex, summaries *[placement.GroupSize]replica.RangeSummary) {
-	buckets := s.completeSections[int(index)*replica.BucketsPerRange:]
-	for section := range replica.SectionsPerRange {
-		isComplete := true
-		for member := range summaries {
-			isComplete = isComplete && summaries[member][section] == replica.SectionSummary{Bindings: summaries[0][section].Bindings}
-		}
-		if isComplete {
-			buckets[section/replica.SectionsPerBucket] |= 1 << (section % replica.SectionsPerBucket)
-		}
-	}
-}
-
 // ListKeysToInspect returns the keys in bucket that this member owns in view, other
-// than those that survey reports as complete.
+// than those without a suspect or an absent home.
 func (a *Agent) ListKeysToInspect(view *View, survey *Survey, bucket replica.Bucket) []placement.KeyID {
-	var completeSections uint16
-	if survey != nil {
-		completeSections = survey.completeSections[bucket]
+	suspects := placement.AllMembers &^ view.Members
+	for section := range replica.SectionsPerBucket {
+		suspects |= survey.getSuspects(placement.RangeIndex(bucket/replica.BucketsPerRange), int(bucket%replica.BucketsPerRange)*replica.SectionsPerBucket+section)
 	}
-	if completeSections == 1<<replica.SectionsPerBucket-1 {
+	if suspects == 0 {
 		return nil
 	}
 	return slices.DeleteFunc(a.Replica.ListKeys(bucket), func(key placement.KeyID) bool {
-		if completeSections>>(replica.GetSectionInRange(key)%replica.SectionsPerBucket)&1 != 0 {
+		hasSuspects := survey.getKeySuspects(key) != 0
+		if !hasSuspects && view.Members == placement.AllMembers {
 			return true
 		}
 		positions := placement.GetPositions(key, a.Self.Group)
-		return GetOwner(&positions, view.Members) != a.Self.Member
+		isAbsent := func(member placement.MemberIndex) bool { return !view.Members.Contains(member) }
+		return GetOwner(&positions, view.Members) != a.Self.Member || !hasSuspects && !slices.ContainsFunc(positions[:placement.SlotsPerStripe], isAbsent)
 	})
+}
+
+// chooseInventoryMembers returns the members to ask about key. The others are assumed
+// to have this member's bindings, and an item only as homes. If they do not, they refuse
+// the binding or the order, and the next step asks them.
+func (s session) chooseInventoryMembers(key placement.KeyID, stripe *replica.Stripe) placement.MemberSet {
+	suspects := s.survey.getKeySuspects(key)
+	if suspects.Count() > maxSuspectCount || stripe.IsHandoff || stripe.WriterSpares != (register.SpareSlots{}) {
+		return s.view.Members
+	}
+	return suspects.Add(s.Self.Member)
 }
