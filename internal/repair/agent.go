@@ -132,7 +132,8 @@ func (s session) runEachWrite(count int, getName func(index int) WriteName, tabl
 var (
 	recordTables  = []store.Table{replica.TableRecords}
 	holdingTables = []store.Table{replica.TableItems, replica.TableBindings}
-	orderTables   = []store.Table{replica.TableRecords, replica.TableItems}
+	itemTables    = []store.Table{replica.TableItems}
+	storeTables   = []store.Table{replica.TableRecords, replica.TableItems}
 )
 
 // processBytes calls process, whose cost is proportional to byteCount. A small

@@ -8,6 +8,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
+	"sharevault/internal/store"
 )
 
 // maxContributionBytes bounds one reply. The target repeats the refused orders.
@@ -69,13 +70,17 @@ func (s session) isOrderValid(order *Order) bool {
 	if position := placement.GetPositions(order.Key, s.Self.Group).FindPosition(order.Target.Member); position < placement.SlotsPerStripe {
 		return position == int(order.Target.Slot)
 	}
-	stripe, isHeld := s.Replica.GetStripe(order.Key)
+	// A contribution also needs the key and stripe in the item's header to be those of order.
+	stripe, isHeld := replica.Stripe{Index: order.Stripe, WriteID: order.WriteID}, true
+	if !s.Replica.HasOrdinaryItem(order.Key, order.WriteID) {
+		stripe, isHeld = s.Replica.GetStripe(order.Key)
+	}
 	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
 		s.getSpareHistory(order.Key, &stripe).mayReceive(order.Target)
 }
 
-func (s session) runEachOrder(orders []Order, task func(index int)) {
-	s.runEachWrite(len(orders), func(index int) WriteName { return WriteName{orders[index].Key, orders[index].WriteID} }, orderTables, task)
+func (s session) runEachOrder(orders []Order, tables []store.Table, task func(index int)) {
+	s.runEachWrite(len(orders), func(index int) WriteName { return WriteName{orders[index].Key, orders[index].WriteID} }, tables, task)
 }
 
 // setSpec overwrites spec with that of order, reuses its memory and returns it.
@@ -98,7 +103,7 @@ func (s session) serveContribute(ctx context.Context, requester placement.Member
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
 	var err error
-	s.runEachOrder(orders, func(index int) {
+	s.runEachOrder(orders, itemTables, func(index int) {
 		if order := &orders[index]; err == nil && byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
 			contributions[index] = s.computeContribution(contributor, order, s.setSpec(&material.Repair, order))
 			byteCount += len(contributions[index].data)

@@ -23,7 +23,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	// batchIndexes holds the index of each order in the batch of each of its helpers.
 	batchIndexes := make([][placement.SharesPerStripe]int, len(orders))
 	isRequested, requestedCount, commit := make([]bool, len(orders)), 0, new(msglog.RepairCommit)
-	s.runEachOrder(orders, func(index int) {
+	s.runEachOrder(orders, itemTables, func(index int) {
 		order := &orders[index]
 		order.RepairID = repairID
 		// An order of this member is from a fresh plan, and each helper validates it too.
@@ -60,7 +60,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
-	s.runEachOrder(orders, func(index int) {
+	s.runEachOrder(orders, storeTables, func(index int) {
 		if !isRequested[index] {
 			return
 		}

@@ -106,9 +106,7 @@ func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, pr
 	return merged, nil
 }
 
-func (r *Replica) deleteBindings(key placement.KeyID, writeID sharing.WriteID) error {
-	keys := r.lockRange(key)
-	defer keys.mutex.Unlock()
+func (r *Replica) deleteBindings(keys *keyRange, key placement.KeyID, writeID sharing.WriteID) error {
 	if !r.Storage.Has(TableBindings, store.ID(writeID)) {
 		return nil
 	}

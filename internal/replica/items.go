@@ -172,7 +172,7 @@ func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
 	case register.FateUndecided:
 		state.undecided = append(state.undecided, item)
 	case register.FateObsolete:
-		r.retired.addWrite(state.key, item.header.WriteID, r.GetTime())
+		r.retireWrite(state.key, item.header.WriteID)
 	case register.FateCurrent:
 	}
 }
@@ -252,6 +252,7 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 		}
 		return nil
 	})
+	r.hasScannedItems.Store(err == nil)
 	return int(removedCount.Load()), err
 }
 
@@ -260,13 +261,19 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	current := &state.record.Committed.State.Value
 	hasLeft := previous.Locations.NamesGroup(r.Self.Group) && !current.Locations.NamesGroup(r.Self.Group)
 	if previous.HasSecret() && (!current.IsCurrent(previous.WriteID) || hasLeft) {
-		r.retired.addWrite(state.key, previous.WriteID, r.GetTime())
+		r.retireWrite(state.key, previous.WriteID)
 	}
 	undecided := state.undecided
 	state.undecided = undecided[:0]
 	for _, item := range undecided {
 		r.classifyItem(state, item)
 	}
+}
+
+// retireWrite must be called with the range of key locked.
+func (r *Replica) retireWrite(key placement.KeyID, writeID sharing.WriteID) {
+	r.ranges[key.GetRange()].addExceptions(key, 1)
+	r.retired.addWrite(key, writeID, r.GetTime())
 }
 
 // retirementQueue holds obsolete writes in order of retirement.
@@ -301,11 +308,24 @@ func (q *retirementQueue) takeWritesBefore(limit time.Duration) []retiredWrite {
 
 func (r *Replica) eraseRetiredItems(now time.Duration) {
 	for _, write := range r.retired.takeWritesBefore(now - retirementDelay) {
-		if r.isItemOfOtherKey(write.key, write.writeID) {
-			continue
-		}
-		if r.HasItem(write.writeID) && r.Storage.Delete(TableItems, store.ID(write.writeID)) != nil || r.deleteBindings(write.key, write.writeID) != nil {
+		if r.eraseWrite(write.key, write.writeID) != nil {
 			r.retired.addWrite(write.key, write.writeID, now)
 		}
 	}
+}
+
+func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err error) {
+	mayErase := !r.isItemOfOtherKey(key, writeID)
+	if mayErase && r.HasItem(writeID) {
+		err = r.Storage.Delete(TableItems, store.ID(writeID))
+	}
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	if mayErase && err == nil {
+		err = r.deleteBindings(keys, key, writeID)
+	}
+	if err == nil {
+		keys.addExceptions(key, -1)
+	}
+	return err
 }

@@ -76,6 +76,8 @@ type Replica struct {
 	isReady atomic.Bool
 	// hasLostRecord keeps a replica with an unreadable record from becoming ready.
 	hasLostRecord atomic.Bool
+	// hasScannedItems is true once [Replica.ScanItems] has classified every item.
+	hasScannedItems atomic.Bool
 	// isLoadingPresences is true during [Replica.LoadPresences].
 	isLoadingPresences atomic.Bool
 	// inheritedVersion is the highest map version up to which the node has inherited the
@@ -94,7 +96,9 @@ type keyRange struct {
 	digests *rangeDigests
 	// summary is nil until it first differs from zero.
 	summary *RangeSummary
-	active  map[placement.KeyID]*keyState
+	// exceptions is nil until the first exception.
+	exceptions *exceptionCounts
+	active     map[placement.KeyID]*keyState
 }
 
 // keyState is the decoded record of a key. It stays in memory while the key is
@@ -157,6 +161,7 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	keys.toggleDigest(key, state.record.Committed.Ballot)
+	keys.addExceptions(key, r.countExceptions(&state.record.Committed.State.Value))
 	// The disk may be a snapshot from before a life that lacked this proposal and
 	// promised a higher ballot. The proposal is a vote only once it is accepted again.
 	state.record.IsInherited = state.record.Accepted != nil
@@ -254,6 +259,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		keys.toggleDigest(state.key, previous.Ballot)
 		keys.toggleDigest(state.key, record.Committed.Ballot)
 		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)
+		keys.addExceptions(state.key, r.countExceptions(&record.Committed.State.Value)-r.countExceptions(&previous.State.Value))
 		r.retireItems(state, &previous.State.Value)
 	}
 	// Catch-up merges millions of settled records, which must not stay in memory.

@@ -48,14 +48,18 @@ func getTestWriteID(path string, version uint64) (writeID sharing.WriteID) {
 	return writeID
 }
 
-func (f *summaryFixture) commitVersion(path string, version uint64) {
+func (f *summaryFixture) commitVersion(path string, version uint64, spares ...sharing.SlotSet) {
 	primaries := f.Map.GetPrimaries(f.Map.HashPath(path))
 	state := register.State{Value: register.Value{Version: version, WriteID: getTestWriteID(path, version), Locations: register.GetHomeLocations(primaries)}}
+	for stripe := range state.Locations {
+		copy(state.Locations[stripe].PrimarySpares[:], spares)
+	}
+	state.Fence = 1 // An item with this birth is obsolete unless it is current.
 	proposal := register.Proposal{Ballot: register.Ballot{Time: register.Timestamp(version)}, State: state}
 	require.NoError(f.t, f.MergeRecord(&register.Record{Path: path, Committed: proposal}))
 }
 
-func (f *summaryFixture) addItem(path string, version uint64) {
+func (f *summaryFixture) addItem(path string, version, birth uint64) {
 	key, writeID := f.Map.HashPath(path), getTestWriteID(path, version)
 	stripe, _ := f.Map.FindStripe(key, 0)
 	slot := sharing.Slot(placement.GetPositions(key, 0).FindPosition(0) % placement.SlotsPerStripe)
@@ -63,7 +67,7 @@ func (f *summaryFixture) addItem(path string, version uint64) {
 	require.NoError(f.t, err)
 	if !f.HasItem(writeID) {
 		require.NoError(f.t, f.AddRebuiltItem(&register.Item{
-			ItemHeader: register.ItemHeader{Key: key, WriteID: writeID, Birth: 1, Stripe: uint8(stripe), Slot: slot},
+			ItemHeader: register.ItemHeader{Key: key, WriteID: writeID, Birth: register.Timestamp(birth), Stripe: uint8(stripe), Slot: slot},
 			Digests:    split.Digests[stripe], Data: split.Items[stripe][slot],
 		}))
 	}
@@ -82,13 +86,13 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 		f.commitVersion(path, version)
 		switch random.IntN(5) {
 		case 0:
-			f.addItem(path, version+1)
+			f.addItem(path, version+1, 2)
 			fallthrough
 		case 1:
 			version++
 			f.commitVersion(path, version)
 		case 2:
-			f.addItem(path, version)
+			f.addItem(path, version, 2)
 		case 3:
 			require.NoError(t, f.RemoveItem(key, getTestWriteID(path, version)))
 		case 4:
@@ -132,4 +136,49 @@ func TestBindingsNeedACurrentWriteOrAnEqualDigest(t *testing.T) {
 	if _, err := f.MergeBindings(f.Map.HashPath("unknown"), sharing.WriteID{9}, 0, bindings); err == nil {
 		t.Error("bindings of an unknown key were merged without a digest")
 	}
+}
+
+func TestOnlyACurrentItemWithoutWriterSparesIsOrdinary(t *testing.T) {
+	f := newSummaryFixture(t)
+	key := f.Map.HashPath("a")
+	verifyItem := func(situation string, version uint64, expected bool) {
+		t.Helper()
+		require.Equal(t, expected, f.HasOrdinaryItem(key, getTestWriteID("a", version)), situation)
+	}
+	sweepAfter := func(duration time.Duration) {
+		f.now += duration
+		f.Sweep(0)
+	}
+	f.commitVersion("a", 1)
+	f.addItem("a", 1, 2)
+	verifyItem("before the scan", 1, false)
+	_, err := f.ScanItems(t.Context())
+	require.NoError(t, err)
+	verifyItem("current", 1, true)
+	verifyItem("absent", 2, false)
+
+	f.addItem("a", 9, 1)
+	sweepAfter(time.Second)
+	verifyItem("fenced", 9, false)
+	sweepAfter(time.Minute)
+	verifyItem("current after an erasure", 1, true)
+
+	f.addItem("a", 2, 2)
+	sweepAfter(time.Minute)
+	verifyItem("undecided", 2, false)
+	f.commitVersion("a", 2, 1<<3)
+	sweepAfter(time.Minute)
+	verifyItem("with a writer's spare", 2, false)
+	f.Replica, err = replica.Open(f.Options)
+	require.NoError(t, err)
+	_, err = f.ScanItems(t.Context())
+	require.NoError(t, err)
+	verifyItem("with a writer's spare after a restart", 2, false)
+
+	f.commitVersion("a", 3)
+	f.addItem("a", 3, 2)
+	sweepAfter(time.Second)
+	verifyItem("superseded", 2, false)
+	sweepAfter(time.Minute)
+	verifyItem("current again", 3, true)
 }
