@@ -158,3 +158,17 @@ of 40 to 300 from other work, so they do not measure the gain:
 
 In `.ci/run`, the race step took 475 s, of which `sim` alone ran 441 s. The two simulations are
 single-threaded and now skip that step; the total was not measured again.
+
+## Independent check of the tests that map changes altered
+
+By a helper that did not write them, from `git diff 832ed92`.
+
+|Test|Verdict|
+|-|-|
+|Simulation, erasure|As strict. Without a move the primary group is always named, so the old condition is a special case, and it now covers homes in handoff groups too|
+|Simulation, quorums|As strict. With one map nothing changed. With more, it checks every range version that a client may have, and leaves out only nodes whose replies production code discards. It trusts `Role`, which three mutations test|
+|Simulation, convergence|Stricter: a stripe must be in the map's primary group, and only a named group may keep an item. The last availability check gives its client the latest map, so it does not show that a stale client recovers; `TestAddSiteAndDrainAnotherUnderLoad` does|
+|Forgery tests|As strict. The forger first announces a handoff, without which its stores would be refused early and the read would have nothing to reject. The assertions are unchanged|
+|`TestNodeCertificateIsLimitedToItsDuties`|Keeps all 4 refusals, with the announced write ID so that each fails for its own reason, and adds one|
+|`TestOnlyPrimaryAndHandoffGroupsPropose`|Unchanged, but **no longer sufficient**: it uses map version 0, and the rule was off from version 1. The rule is restored for values, with `TestOtherGroupCannotChangeAValueAfterAMapChange`|
+|`TestEndHandoffMovesOnlyItsWrite`|One expectation went from obsolete to undecided, which is the safe side of an intended change. The command's new condition on the primary group had no assertion; it has one now|

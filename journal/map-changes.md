@@ -48,3 +48,17 @@ Locations were relative to the map. They now name their groups, for 8 more bytes
 ## Not done
 
 Former groups keep the register records of their ranges. Deleting them would race with the synchronization among members, which would restore them.
+
+## Independent review
+
+A helper that wrote none of the code read it for interactions with the features built beside it. Each of these has a test in `map_interactions_test.go`.
+
+- **Revoking the operator who had signed the present map stranded every node that later lost its disk.** It refused the map, so it never caught up. Signing again in `certificate revoke` was the first idea, but needs the map service, and leaves a half-spread map stuck. A node now takes such a map from 8 nodes in 2 sites, a coalition that can read secrets anyway.
+- **One lying node with a revoked key could give a map to an operator,** whose next `rebalance` would have signed its successor. A list of revoked keys on clients would be empty in every fresh command, so clients wait for a second node instead. Operations meet 8 nodes anyway, so this adds no round trip.
+- **Any map change, even of one address, let every node delete every key.** Keeping each range's former groups in the map would not cover former handoff groups. Other groups may now only propose the value that the acceptor has, unless its record names them.
+- **`refresh --before` could exit with 0 and skip secrets.** Only stripe 0's group reports a key's age, and during a move the old group no longer did and the new one had no records. Such a scan now counts as failed.
+- **Every refresh pass failed after a drain or loss,** because it scanned removed groups.
+- **A dealer counted a joining group toward its read quorum,** and could report "no secret" without one.
+- **A writer with an earlier map could hand a stripe off to a drained group** between the count of its items and its removal.
+
+Former groups' records were judged harmless: they hold no item, count in no quorum or listing, and a returning group merges a write quorum over them.

@@ -53,15 +53,17 @@ type Exchanger struct {
 	Map         *placement.LiveMap
 	Credentials *identity.Credentials
 	Pool        *transport.Pool
-	// IsRevoked, if set, reports whether the certificate of a signer is revoked.
+	// IsRevoked, if set, reports whether the certificate of a signer is revoked. Without
+	// it, a map from a node takes effect only when a second node has supplied it.
 	IsRevoked func(identity.Peer, *x509.Certificate) bool
 	// Save, if set, receives each later map before it takes effect, and can prevent that.
 	Save func(document []byte) error
 	// OnInstall, if set, runs after a later map has taken effect.
 	OnInstall func(*placement.Map)
 
-	installMutex sync.Mutex
-	exchanges    singleflight.Group
+	installMutex  sync.Mutex
+	exchanges     singleflight.Group
+	confirmations confirmations
 }
 
 // InstallDocument adopts the map in document if it is signed and later than the present one.
@@ -70,11 +72,23 @@ func (e *Exchanger) InstallDocument(document []byte) error {
 	if err != nil {
 		return err
 	}
-	if e.IsRevoked != nil {
-		if signer, certificate, err := parseSigner(e.Credentials.GetAuthorities(), next); err != nil || e.IsRevoked(signer, certificate) {
-			return fmt.Errorf("signer %v of cluster map version %d is revoked", signer, next.Version)
-		}
+	if err := e.checkSigner(next); err != nil {
+		return err
 	}
+	return e.installMap(next)
+}
+
+func (e *Exchanger) checkSigner(next *placement.Map) error {
+	if e.IsRevoked == nil {
+		return nil
+	}
+	if signer, certificate, err := parseSigner(e.Credentials.GetAuthorities(), next); err != nil || e.IsRevoked(signer, certificate) {
+		return fmt.Errorf("signer %v of cluster map version %d is revoked", signer, next.Version)
+	}
+	return nil
+}
+
+func (e *Exchanger) installMap(next *placement.Map) error {
 	e.installMutex.Lock()
 	defer e.installMutex.Unlock()
 	current := e.Map.Get()
@@ -131,7 +145,7 @@ func (e *Exchanger) SendOffer(ctx context.Context, node placement.NodeID, peerVe
 		return 0, err
 	}
 	if len(reply.Document) > 0 && reply.Version > e.Map.Get().Version {
-		err = e.InstallDocument(reply.Document)
+		err = e.installReply(node, reply.Document)
 	}
 	return reply.Version, err
 }
@@ -164,7 +178,7 @@ func (e *Exchanger) ExchangeWithRandomNode(ctx context.Context) error {
 }
 
 // FetchLatest exchanges maps with random nodes of the map, and returns once two have
-// answered or all have failed. It finds a later map while any of them is in the cluster.
+// answered or all have failed. It finds a later map while two of them are in the cluster.
 func (e *Exchanger) FetchLatest(ctx context.Context) {
 	nodes := slices.Collect(e.Map.AllNodes())
 	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })

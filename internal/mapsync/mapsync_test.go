@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/codec/codectest"
 	"sharevault/internal/identity"
@@ -78,6 +80,32 @@ func TestOnlyAnOperatorsLaterMapIsInstalled(t *testing.T) {
 	e.Save = nil
 	if err := errors.Join(e.InstallDocument(EncodeMap(second)), e.InstallDocument(EncodeMap(first))); err != nil || e.Map.Get().Version != 2 {
 		t.Errorf("error is %v and version %d, expected version 2 to stay", err, e.Map.Get().Version)
+	}
+}
+
+func TestUnverifiableSignerNeedsConfirmation(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRevoked func(identity.Peer, *x509.Certificate) bool
+		// insufficient nodes supply the map in order. The next, of another site, confirms it.
+		insufficient []placement.MemberIndex
+	}{
+		"client":               {nil, []placement.MemberIndex{0, 0}},
+		"node, valid signer":   {func(identity.Peer, *x509.Certificate) bool { return false }, nil},
+		"node, revoked signer": {func(identity.Peer, *x509.Certificate) bool { return true }, []placement.MemberIndex{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}},
+	} {
+		e, authority := newExchanger(t)
+		e.IsRevoked = test.isRevoked
+		next, other := e.Map.Get().CreateSuccessor(), e.Map.Get().CreateSuccessor()
+		SignMap(issueCredentials(t, authority, identity.RoleOperator), next)
+		SignMap(issueCredentials(t, authority, identity.RoleOperator), other)
+		for _, member := range test.insufficient {
+			// Another map of the same version confirms nothing.
+			require.ErrorIs(t, e.installReply(placement.NodeID{Group: 2}, EncodeMap(other)), errUnconfirmed, name)
+			require.ErrorIs(t, e.installReply(placement.NodeID{Member: member}, EncodeMap(next)), errUnconfirmed, name)
+		}
+		require.Zero(t, e.Map.Get().Version, name)
+		require.NoError(t, e.installReply(placement.NodeID{Group: 1}, EncodeMap(next)), name)
+		require.Equal(t, EncodeMap(next), EncodeMap(e.Map.Get()), name)
 	}
 }
 

@@ -1,6 +1,6 @@
 // Package mapsync spreads new versions of the cluster map among nodes and clients.
 //
-// An operator signs each version, so a process takes a later map from any peer, and
+// An operator signs each version, so a process takes a later map from its peers, and
 // no node can forge one. The map service takes no part.
 package mapsync
 

@@ -151,6 +151,13 @@ func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreReques
 		if peer.GetPermissions(request.Path)&access.Write == 0 {
 			return newDenial(peer, "write this path")
 		}
+		// A drained group is removed once it is empty, whatever map a writer still has.
+		clusterMap := n.clusterMap.Get()
+		if group := n.self.Node.Group; clusterMap.HasGroup(group) && clusterMap.Groups[group].State != placement.GroupActive {
+			if _, isPrimary := clusterMap.FindStripe(item.Key, group); !isPrimary {
+				return fmt.Errorf("group %d is %s, and takes no handoff", group, clusterMap.Groups[group].State)
+			}
+		}
 		return nil
 	}
 	position := placement.GetPositions(item.Key, peer.Node.Group).FindPosition(peer.Node.Member)
@@ -161,11 +168,23 @@ func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreReques
 	return nil
 }
 
-// mayHoldKey reports whether group can have an item or a promise of key to resolve. Once
-// the map has changed, that is true of any group, because earlier maps are not kept.
-func (n *node) mayHoldKey(key placement.KeyID, group placement.GroupID) bool {
+// mayPropose reports whether a member of group may send a ballot for key, with state if that is
+// not nil. Under an earlier map, which is not kept, any group may have got an item or a promise
+// to resolve. It may change the value only while this node's record names the group.
+func (n *node) mayPropose(key placement.KeyID, group placement.GroupID, state *register.State) bool {
 	clusterMap := n.clusterMap.Get()
-	return clusterMap.Version > 0 || clusterMap.KeepsRange(group, key.GetRange()) || slices.Contains(clusterMap.ListHandoffGroups(key), group)
+	switch {
+	case clusterMap.KeepsRange(group, key.GetRange()) || slices.Contains(clusterMap.ListHandoffGroups(key), group):
+		return true
+	case clusterMap.Version == 0:
+		return false
+	case state == nil || group == n.self.Node.Group:
+		return true
+	}
+	record, err := n.replica.GetRecord(key)
+	latest := &record.GetLatest().State.Value
+	namesGroup := func(value *register.Value) bool { return value.Version != 0 && value.Locations.NamesGroup(group) }
+	return err == nil && (state.Value == *latest || namesGroup(latest) || namesGroup(&record.Committed.State.Value))
 }
 
 // authorizeBallot checks a message of a proposer. state is nil if it carries none.
@@ -178,7 +197,7 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 		return err
 	}
 	if peer.Role == identity.RoleNode {
-		if !n.mayHoldKey(n.clusterMap.HashPath(path), peer.Node.Group) {
+		if !n.mayPropose(n.clusterMap.HashPath(path), peer.Node.Group, state) {
 			return newDenial(peer, "propose for a key that its group cannot hold")
 		}
 		return nil

@@ -87,8 +87,11 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 		return "", err
 	}
 	value := &s.latest.Value
-	switch {
-	case target.WriteID != sharing.WriteID{} && !value.IsCurrent(target.WriteID):
+	switch isSuperseded := target.WriteID != (sharing.WriteID{}) && !value.IsCurrent(target.WriteID); {
+	case !s.isFresh && (isSuperseded || !value.HasSecret()):
+		// Any other stale value ends in a conflict.
+		return "", fmt.Errorf("%w: no read quorum votes under cluster map version %d", errRetry, d.Map.Version)
+	case isSuperseded:
 		return OutcomeSuperseded, nil
 	case !value.HasSecret():
 		return OutcomeNoSecret, nil
@@ -114,7 +117,7 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 	switch status := d.Submit(ctx, target.Path, command); {
 	case status == register.StatusApplied:
 		return OutcomeRefreshed, nil
-	case status == register.StatusConflict && s.latest.IsCommitted:
+	case status == register.StatusConflict && s.latest.IsCommitted && s.isFresh:
 		return OutcomeSuperseded, nil
 	case status == register.StatusConflict || status == register.StatusFenced:
 		// A value that was only accepted may never have been chosen.

@@ -31,12 +31,12 @@ func (h *Holder) loadItem(key placement.KeyID, writeID sharing.WriteID) (item *r
 // HandleLocate answers request.
 func (h *Holder) HandleLocate(request *LocateRequest) *LocateReply {
 	key := h.Replica.Map.HashPath(request.Path)
-	record, err := h.Replica.GetRecord(key)
+	record, role, err := h.Replica.GetRecordWithRole(key)
 	if err != nil || !h.Replica.IsReady() {
 		return new(LocateReply)
 	}
 	latest := record.GetLatest()
-	reply := &LocateReply{IsReady: true, Ballot: latest.Ballot, Value: latest.State.Value, Fence: latest.State.Fence, IsCommitted: record.Accepted == nil}
+	reply := &LocateReply{IsReady: true, Role: role, Ballot: latest.Ballot, Value: latest.State.Value, Fence: latest.State.Fence, IsCommitted: record.Accepted == nil}
 	writeID := request.WriteID
 	if writeID == (sharing.WriteID{}) {
 		writeID = latest.State.WriteID

@@ -95,6 +95,10 @@ type ListReply struct {
 	// NextBucket is [replica.BucketCount] on the last page.
 	NextBucket uint32
 	Candidates []Candidate
+	// MapVersion is that of the node at the end of the page.
+	MapVersion uint64
+	// IsJoining is true if the node may have lacked the records of one of its key ranges.
+	IsJoining bool
 }
 
 // Code implements [codec.Message].
@@ -102,6 +106,8 @@ func (m *ListReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.DiskCreatedAt)
 	codec.Index(c, &m.NextBucket, replica.BucketCount+1)
 	codec.List(c, &m.Candidates, (*Candidate).Code)
+	codec.Uint(c, &m.MapVersion)
+	c.Bool(&m.IsJoining)
 }
 
 type diskRecord struct{ createdAt register.Timestamp }
@@ -126,7 +132,8 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 	if !h.Replica.IsReady() {
 		return nil, errNotReady
 	}
-	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, NextBucket: request.FirstBucket}
+	mapVersion := h.Replica.Map.Get().Version
+	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, NextBucket: request.FirstBucket, IsJoining: h.Replica.IsJoining()}
 	for size, recordCount := 0, 0; reply.NextBucket < replica.BucketCount && size < maxPageSize && recordCount < maxPageRecordCount; reply.NextBucket++ {
 		for _, key := range h.Replica.ListKeys(replica.Bucket(reply.NextBucket)) {
 			positions := placement.GetPositions(key, h.Replica.Self.Group)
@@ -144,6 +151,8 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 			}
 		}
 	}
+	reply.MapVersion = h.Replica.Map.Get().Version
+	reply.IsJoining = reply.IsJoining || reply.MapVersion != mapVersion
 	return reply, nil
 }
 

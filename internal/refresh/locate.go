@@ -17,6 +17,8 @@ type survey struct {
 	layout placement.Layout
 	// latest is the reply with the highest ballot.
 	latest LocateReply
+	// isFresh is false if the read quorum included nodes that vote under another map, or not yet.
+	isFresh bool
 	// holders holds the node that stores each slot of found.
 	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
 	found    [placement.StripeCount]sharing.SlotSet
@@ -26,10 +28,10 @@ type survey struct {
 }
 
 // locateValue asks the 28 homes of path, and the spares if those are no read quorum.
-// The value of a read quorum's highest ballot is not older than any acknowledged one.
+// If the survey is fresh, its value is not older than any acknowledged one.
 func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) {
 	s := &survey{layout: d.Map.GetLayout(d.Map.HashPath(path))}
-	var answered placement.VoterSet
+	var answered, voters placement.VoterSet
 	var callErr error
 	for _, positionCount := range []int{placement.SlotsPerStripe, placement.GroupSize} {
 		var nodes []placement.NodeID
@@ -43,6 +45,9 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 		for index, reply := range replies {
 			if stripe := index / positionCount; reply.IsReady {
 				answered[stripe] = answered[stripe].Add(nodes[index].Member)
+				if reply.Role.IsVoterOf(&s.layout) {
+					voters[stripe] = voters[stripe].Add(nodes[index].Member)
+				}
 			}
 			if !s.latest.Ballot.IsAbove(reply.Ballot) && (reply.Ballot != s.latest.Ballot || reply.IsCommitted) {
 				s.latest = reply
@@ -56,6 +61,7 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 				s.addHolder(nodes[index], &replies[index])
 			}
 		}
+		s.isFresh = s.layout.IsReadQuorum(voters)
 		return s, nil
 	}
 	return nil, fmt.Errorf("%w: no read quorum answered: %w", ErrUnavailable, callErr)

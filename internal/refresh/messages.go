@@ -30,6 +30,7 @@ func (m *LocateRequest) Code(c *codec.Codec) {
 type LocateReply struct {
 	// IsReady is false while the node is catching up. All else is then zero.
 	IsReady bool
+	Role    register.Role
 	// Ballot, Value and Fence are from the proposal with the highest ballot.
 	Ballot      register.Ballot
 	Value       register.Value
@@ -44,6 +45,7 @@ type LocateReply struct {
 // Code implements [codec.Message].
 func (m *LocateReply) Code(c *codec.Codec) {
 	c.Flags(&m.IsReady, &m.IsCommitted)
+	m.Role.Code(c)
 	m.Ballot.Code(c)
 	m.Value.Code(c)
 	codec.Uint(c, &m.Fence)

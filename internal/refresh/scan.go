@@ -25,6 +25,9 @@ type scan struct {
 func (s *scan) scanGroups(ctx context.Context) (failures []error) {
 	errs := make([]error, len(s.dealer.Map.Groups))
 	s.dealer.RunAll(len(errs), func(group int) {
+		if s.dealer.Map.IsRemoved(placement.GroupID(group)) {
+			return
+		}
 		// A second attempt gives the keys of a member that has just failed to another.
 		if errs[group] = s.scanGroup(ctx, placement.GroupID(group)); errs[group] != nil {
 			errs[group] = s.scanGroup(ctx, placement.GroupID(group))
@@ -61,7 +64,9 @@ func (s *scan) scanGroup(ctx context.Context, group placement.GroupID) error {
 	return errors.Join(errs[:]...)
 }
 
-func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *ListRequest) error {
+// scanNode adds all that node reports, also if it returns that a map change may have hidden
+// some keys: only one group reports the age of a key, and a move changes that group.
+func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *ListRequest) (mapErr error) {
 	for request.DealtBefore = s.addCandidates(nil); request.FirstBucket < replica.BucketCount; {
 		var reply ListReply
 		if err := s.dealer.Call(ctx, node, request, &reply); err != nil {
@@ -71,8 +76,11 @@ func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *Lis
 			return fmt.Errorf("node %v continued at bucket %d, expected more than %d", node, reply.NextBucket, request.FirstBucket)
 		}
 		request.FirstBucket, request.DealtBefore = reply.NextBucket, s.addCandidates(reply.Candidates)
+		if reply.IsJoining || reply.MapVersion != s.dealer.Map.Version {
+			mapErr = fmt.Errorf("node %v does not vote on all its key ranges of cluster map version %d; the map is changing", node, s.dealer.Map.Version)
+		}
 	}
-	return nil
+	return mapErr
 }
 
 // addCandidates returns the DealtBefore of the next request.

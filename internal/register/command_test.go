@@ -63,6 +63,7 @@ func TestEndHandoffMovesOnlyItsWrite(t *testing.T) {
 	put.Locations[2] = StripeLocation{IsHandedOff: true, HandoffGroup: handoff, OtherSites: 1 << handoff, PrimarySpares: SpareSlots{1}}
 	state.Apply(&put)
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: makeWriteID(2), Stripe: 2})
+	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: put.WriteID, Stripe: 2, Target: StripeLocation{PrimaryGroup: primary + 1}})
 	if state.GetItemFate(item, handoff, int(handoff)) != FateCurrent || state.GetItemFate(item, handoff+1, int(handoff)+1) != FateUndecided {
 		t.Errorf("location is %+v, expected only group %d to hold the stripe, and a later move to any other to be possible", state.Locations[2], handoff)
 	}

@@ -199,13 +199,8 @@ func (r *Replica) ListKeys(bucket Bucket) []placement.KeyID {
 
 // GetRecord returns the record of key, which is empty for an unknown key.
 func (r *Replica) GetRecord(key placement.KeyID) (register.Record, error) {
-	keys := r.lockRange(key)
-	defer keys.mutex.Unlock()
-	state, err := r.loadKey(keys, key)
-	if err != nil {
-		return register.Record{}, err
-	}
-	return state.record, nil
+	record, _, err := r.GetRecordWithRole(key)
+	return record, err
 }
 
 func (r *Replica) lockRange(key placement.KeyID) *keyRange {

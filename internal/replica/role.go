@@ -23,6 +23,29 @@ func (r *Replica) IsVoter(index placement.RangeIndex) bool {
 	return isVoter
 }
 
+// GetRecordWithRole returns the record of key, and the node's role at that moment.
+func (r *Replica) GetRecordWithRole(key placement.KeyID) (register.Record, register.Role, error) {
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	state, err := r.loadKey(keys, key)
+	if err != nil {
+		return register.Record{}, register.Role{}, err
+	}
+	role, _ := r.getRole(r.Map.Get(), key.GetRange())
+	return state.record, role, nil
+}
+
+// IsJoining reports whether the node has yet to inherit a key range of its group.
+func (r *Replica) IsJoining() bool {
+	clusterMap := r.Map.Get()
+	for index := range placement.RangeIndex(len(clusterMap.JoinVersions)) {
+		if role, _ := r.getRole(clusterMap, index); role.IsJoining {
+			return true
+		}
+	}
+	return false
+}
+
 // GetInheritedVersion returns the highest argument of [Replica.MarkInherited] in this life.
 func (r *Replica) GetInheritedVersion() uint64 { return r.inheritedVersion.Load() }
 

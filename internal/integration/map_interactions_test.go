@@ -1,0 +1,156 @@
+package integration
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/keyadmin"
+	"sharevault/internal/mapsync"
+	"sharevault/internal/placement"
+	"sharevault/internal/rebalance"
+	"sharevault/internal/refresh"
+	"sharevault/internal/register"
+	"sharevault/internal/revocation"
+	"sharevault/internal/rpc"
+	"sharevault/internal/transport"
+)
+
+// publishChange publishes the next version of the map, and moves no secret.
+func (o *mapOperator) publishChange(change func(next *placement.Map)) {
+	o.t.Helper()
+	require.NoError(o.t, o.runSession(func(session *rebalance.Session) error {
+		next := session.GetMap().CreateSuccessor()
+		change(next)
+		return session.Publish(o.t.Context(), next)
+	}))
+	for _, id := range o.listRunningNodes() {
+		o.waitForMapVersion(id, o.clusterMap.Version)
+	}
+}
+
+func (c *cluster) waitForMapVersion(id placement.NodeID, version uint64) {
+	c.t.Helper()
+	pool := c.openPeerPool(getTestPeer(identity.RoleOperator))
+	waitUntil(c.t, fmt.Sprintf("node %v has map version %d", id, version), func() error {
+		var reply mapsync.Offer
+		if err := rpc.CallNode(c.t.Context(), pool, id, transport.PriorityClient, &mapsync.Offer{Version: version}, &reply); err != nil || reply.Version != version {
+			return fmt.Errorf("it has version %d, error %w", reply.Version, err)
+		}
+		return nil
+	})
+}
+
+func TestNodesRegainTheMapOfARevokedOperator(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	secrets, former, replaced := c.createSecrets("app", 4, smallSecretSize), c.newMapOperator(), listSiteNodes(1)[2]
+	firstDisk := c.nodes[replaced].disk.CopyDurableState()
+	former.publishChange(func(*placement.Map) {})
+	signer, err := former.settings.TLS.LoadCredentials()
+	require.NoError(t, err)
+	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
+	require.NoError(t, err)
+	t.Cleanup(operator.Close)
+	_, err = operator.RevokeKeys(t.Context(), revocation.GetPublicKey(signer.GetSnapshot().Certificate))
+	require.NoError(t, err)
+
+	// The node returns with the revocation, and with version 0 of the map.
+	c.killNodes(replaced)
+	c.nodes[replaced].disk = firstDisk
+	c.startNodes(replaced)
+	c.waitForMapVersion(replaced, 1)
+	c.waitUntilSettled(secrets)
+
+	later := c.clusterMap.CreateSuccessor()
+	mapsync.SignMap(signer, later)
+	c.verifyFailure(c.openPeerPool(getNodePeer(replaced)), listSiteNodes(0)[0], &mapsync.Offer{Version: later.Version, Document: mapsync.EncodeMap(later)}, "revoked")
+}
+
+// A client whose map precedes a drain may hand a stripe off to the group after its last item was counted.
+func TestLeavingGroupTakesNoHandoff(t *testing.T) {
+	const path = "app/a"
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	layout, operator, pool := c.getLayout(path), c.newMapOperator(), c.openPeerPool(getTestPeer(identity.RoleClient))
+	group := c.clusterMap.ListHandoffGroups(layout.Key)[0]
+	receiver := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[0]}
+	c.callForReply(pool, receiver, c.createStoreRequest(path, 0, 0), new(register.Vote))
+
+	operator.publishChange(func(next *placement.Map) { next.Groups[group].State = placement.GroupDraining })
+	c.verifyFailure(pool, receiver, c.createStoreRequest(path, 0, 0), "draining")
+	// The group still is a primary group of most of these.
+	c.verifySecrets(c.client, c.createSecrets("primary", 10, smallSecretSize))
+}
+
+func TestRefreshPassCompletesAfterADrain(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	secrets := c.createSecrets("app", 10, smallSecretSize)
+	c.newMapOperator().runUntil(rebalance.Change{Drained: rebalance.Selection{Groups: []placement.GroupID{0}}}, nil)
+	c.killNodes(listSiteNodes(0)...)
+	c.waitUntilSettled(secrets)
+
+	report, err := c.openOperatorSession().Run(t.Context(), getRefreshOptions(0))
+	if require.NoError(t, err); !report.IsComplete() || report.RefreshedCount != len(secrets) {
+		t.Fatalf("report is %+v, expected a complete pass over %d secrets", report, len(secrets))
+	}
+}
+
+// A group that has yet to inherit a key range has none of its records.
+func TestRefreshDoesNotTrustAJoiningGroup(t *testing.T) {
+	const path = "app/a"
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	layout := c.getLayout(path)
+	c.writeSecrets(c.client, secretSet{path: generateValue(smallSecretSize)})
+	c.waitUntilHealthy()
+	// Of each group 7 members remain, which serve but are too few donors.
+	for _, group := range layout.Primaries {
+		c.killNodes(listSiteNodes(int(group))[:3]...)
+	}
+	c.newMapOperator().publishChange(func(next *placement.Map) {
+		next.StartMove(layout.Key.GetRange(), 0, next.ListHandoffGroups(layout.Key)[0])
+	})
+
+	session := c.openOperatorSession()
+	report, err := session.Run(t.Context(), getRefreshOptions(0))
+	if require.NoError(t, err); report.IsComplete() && report.SelectedCount == 0 {
+		t.Errorf("report is %+v, expected the refresh of %s or an incomplete pass", report, path)
+	}
+
+	// The joining group and one other are no read quorum.
+	for _, group := range layout.Primaries[1:3] {
+		c.killNodes(listSiteNodes(int(group))[3:]...)
+	}
+	absentPath := "absent"
+	for index := 0; c.clusterMap.HashPath(absentPath).GetRange() != layout.Key.GetRange(); index++ {
+		absentPath = fmt.Sprint("absent/", index)
+	}
+	if outcome, err := session.RefreshPath(t.Context(), refresh.Target{Path: absentPath}); !errors.Is(err, refresh.ErrUnavailable) {
+		t.Errorf("RefreshPath returned %q and %v, expected %v", outcome, err, refresh.ErrUnavailable)
+	}
+}
+
+func TestOtherGroupCannotChangeAValueAfterAMapChange(t *testing.T) {
+	const path = "app/a"
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	secrets, layout := secretSet{path: generateValue(smallSecretSize)}, c.getLayout(path)
+	c.writeSecrets(c.client, secrets)
+	c.waitUntilSettled(secrets)
+	group, value := c.clusterMap.ListHandoffGroups(layout.Key)[0], c.readValues(secrets)[path]
+	// A draining group is no handoff group.
+	c.newMapOperator().publishChange(func(next *placement.Map) { next.Groups[group].State = placement.GroupDraining })
+
+	pool, voter := c.openPeerPool(getNodePeer(placement.NodeID{Group: group})), layout.GetNode(0, 0)
+	unchanged := register.Proposal{Ballot: newBallot(), State: register.State{Value: value}}
+	deleted, redirected := unchanged, unchanged
+	deleted.State.DeletedAt, redirected.State.Locations[0].PrimaryGroup = 1, group
+	for _, proposal := range []register.Proposal{deleted, redirected} {
+		c.verifyFailure(pool, voter, &register.AcceptRequest{Path: path, Proposal: proposal}, denialMessage)
+		c.verifyFailure(pool, voter, &register.CommitNotice{Path: path, Ballot: proposal.Ballot, State: &proposal.State}, denialMessage)
+	}
+	// It may still fence the items of an abandoned write.
+	c.callForReply(pool, voter, &register.PrepareRequest{Path: path, Ballot: unchanged.Ballot}, new(register.Vote))
+	c.callForReply(pool, voter, &register.AcceptRequest{Path: path, Proposal: unchanged}, new(register.Vote))
+	c.verifySecrets(c.client, secrets)
+}
