@@ -73,8 +73,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("no fault kind is selected, expected some of %v", AllFaultKinds)
 	}
 	for _, kind := range o.ChangeKinds {
-		if !slices.Contains(AllChangeKinds, kind) || kind == Drain && !slices.Contains(o.ChangeKinds, Grow) {
-			return fmt.Errorf("change kind is %q, expected one of %v, and %s only with %s", kind, AllChangeKinds, Drain, Grow)
+		if !slices.Contains(AllChangeKinds, kind) || (kind == Drain || kind == Lose) && !slices.Contains(o.ChangeKinds, Grow) {
+			return fmt.Errorf("change kind is %q, expected one of %v, and %s and %s only with %s", kind, AllChangeKinds, Drain, Lose, Grow)
 		}
 	}
 	for _, kind := range o.FaultKinds {

@@ -24,10 +24,21 @@ const (
 	Rebuild ChangeKind = "rebuild"
 	// Drain empties and removes the group that Grow added.
 	Drain ChangeKind = "drain"
+	// Lose declares the group that Grow added lost, so that its stripes are rebuilt in others.
+	Lose ChangeKind = "lose"
 )
 
-// AllChangeKinds lists every kind, in the order in which a campaign repeats them.
-var AllChangeKinds = []ChangeKind{Grow, Rebuild, Drain}
+// AllChangeKinds lists every kind.
+var AllChangeKinds = []ChangeKind{Grow, Rebuild, Drain, Lose}
+
+// listChangeCycle returns the order in which a campaign repeats kinds. Each removal needs its own growth.
+func listChangeCycle(kinds []ChangeKind) []ChangeKind {
+	cycle := slices.DeleteFunc(slices.Clone(AllChangeKinds), func(kind ChangeKind) bool { return !slices.Contains(kinds, kind) })
+	if slices.Contains(kinds, Drain) && slices.Contains(kinds, Lose) {
+		cycle = slices.Insert(cycle, len(cycle)-1, Grow)
+	}
+	return cycle
+}
 
 // maxAttemptRoundCount bounds the time, in round intervals, after which a command is
 // interrupted and started again.
@@ -63,11 +74,8 @@ func (r *runner) runChanges(ctx, loadContext context.Context) error {
 	random := rand.New(rand.NewPCG(r.options.Seed, changeStream))
 	sites := planner{random: random, clusterMap: r.clusterMap}
 	var added []placement.GroupID
-	for index := 0; len(r.options.ChangeKinds) > 0; index++ {
-		change := ChangeReport{Kind: AllChangeKinds[index%len(AllChangeKinds)], Site: sites.drawSite()}
-		if !slices.Contains(r.options.ChangeKinds, change.Kind) {
-			continue
-		}
+	for index, cycle := 0, listChangeCycle(r.options.ChangeKinds); len(cycle) > 0; index++ {
+		change := ChangeReport{Kind: cycle[index%len(cycle)], Site: sites.drawSite()}
 		if workload.Sleep(loadContext, r.options.RoundInterval/2) != nil {
 			break
 		}
@@ -79,10 +87,13 @@ func (r *runner) runChanges(ctx, loadContext context.Context) error {
 			var group placement.GroupID
 			group, err = operator.AddGroup(ctx, change.Site)
 			added, command = append(added, group), func(ctx context.Context) error { return operator.Rebalance(ctx, rebalance.Change{}) }
-		case Drain:
-			drained := rebalance.Change{Drained: rebalance.Selection{Groups: added}}
+		case Drain, Lose:
+			removal := rebalance.Change{Drained: rebalance.Selection{Groups: added}}
+			if change.Kind == Lose {
+				removal = rebalance.Change{Lost: removal.Drained}
+			}
 			change.Site, added = operator.GetMap().GetSite(added[0]), nil
-			command = func(ctx context.Context) error { return operator.Rebalance(ctx, drained) }
+			command = func(ctx context.Context) error { return operator.Rebalance(ctx, removal) }
 		case Rebuild:
 			err, command = r.replaceSite(ctx, change.Site), operator.Rebuild
 		}

@@ -57,6 +57,9 @@ func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 func (a *availability) hasQuorum(clientSite int, path string, isWrite bool) bool {
 	activeCount, clusterMap := 0, a.getMap()
 	for _, group := range clusterMap.GetPrimaries(clusterMap.HashPath(path)) {
+		if clusterMap.IsRemoved(group) {
+			continue
+		}
 		if int(group) >= len(a.isGroupActive) {
 			group = a.firstGroups[clusterMap.GetSite(group)]
 		}

@@ -58,7 +58,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 	set.IntVar(&options.KeyCount, "keys", 5000, "number of paths")
 	set.DurationVar(&options.Timeout, "timeout", client.DefaultTimeout, "timeout of each operation")
 	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault")
-	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain)}, "operator tasks that run beside the faults; empty for none")
+	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain)}, "operator tasks that run beside the faults, of grow, rebuild, drain and lose; empty for none")
 	set.DurationVar(&options.RoundInterval, "interval", 6*time.Second, "mean time between rounds of one or two faults")
 	set.DurationVar(&options.HealthTimeout, "health-timeout", 2*time.Minute, "longest wait for a healthy cluster")
 	set.Float64Var(&options.MinSuccessRatio, "min-success-ratio", 0.99, "required fraction of answers among operations whose quorums exist")

@@ -38,7 +38,7 @@ func (c *cluster) waitForMapVersion(id placement.NodeID, version uint64) {
 	waitUntil(c.t, fmt.Sprintf("node %v has map version %d", id, version), func() error {
 		var reply mapsync.Offer
 		if err := rpc.CallNode(c.t.Context(), pool, id, transport.PriorityClient, &mapsync.Offer{Version: version}, &reply); err != nil || reply.Version != version {
-			return fmt.Errorf("it has version %d, error %w", reply.Version, err)
+			return errors.Join(err, fmt.Errorf("it has version %d", reply.Version))
 		}
 		return nil
 	})
