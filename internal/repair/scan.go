@@ -17,6 +17,8 @@ const (
 	maxPlanAge = time.Second
 	// maxSampleItemCount is the number of missing items at which a scan waits for resumeAt.
 	maxSampleItemCount = 400
+	// maxSampleWait bounds that wait, during which the backlog is only an estimate.
+	maxSampleWait = 15 * time.Second
 )
 
 // scan is one pass over the keys in one epoch, shared by the workers.
@@ -93,7 +95,8 @@ func getScanBucket(member placement.MemberIndex, index int) replica.Bucket {
 // scanBatch takes the next buckets, and reports whether any remain.
 func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
 	// A queued key needs a second inventory, so before resumeAt the scan takes only a sample.
-	if delay := time.Until(s.resumeAt); delay > 0 && s.awaitingCount.Load() >= maxSampleItemCount && !s.hasEndangeredStripes.Load() {
+	if delay := time.Until(s.resumeAt); delay > 0 && delay < maxSampleWait &&
+		s.awaitingCount.Load() >= maxSampleItemCount && !s.hasEndangeredStripes.Load() {
 		sleep(ctx, min(delay, idleInterval))
 		return true
 	}

@@ -153,6 +153,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 		}
 		if members&^view.Members != 0 || members == 0 && view.Members != placement.AllMembers {
 			resumeAt = time.Now().Add(s.getDelay(view.Members))
+		} else if view.Members == placement.AllMembers {
+			resumeAt = time.Time{} // No repair needs a spare.
 		}
 		members = view.Members
 		s.agent.lastView.Store(view)

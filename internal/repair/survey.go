@@ -31,7 +31,7 @@ type surveyedSection struct {
 func (r *surveyReply) Code(c *codec.Codec) {
 	codec.List(c, &r.sections, func(section *surveyedSection, c *codec.Codec) {
 		codec.Index(c, &section.index, replica.SectionsPerRange)
-		section.SectionSummary.Code(c)
+		section.Code(c)
 	})
 }
 
