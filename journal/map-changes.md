@@ -60,5 +60,8 @@ A helper that wrote none of the code read it for interactions with the features 
 - **Every refresh pass failed after a drain or loss,** because it scanned removed groups.
 - **A dealer counted a joining group toward its read quorum,** and could report "no secret" without one.
 - **A writer with an earlier map could hand a stripe off to a drained group** between the count of its items and its removal.
+- **After `--lost-site` for one of two lost sites, the other could never recover.** A recovery with 2 complete groups waits until the other two answer, and a removed group never does. It now counts as a lost disk. The same dead end was one typing error away, so `--lost-*` now refuses a group that serves.
+
+Not closed: a `rebuild` restores a stripe in the group that the register names, so a lying node can direct it. Rebuilding only in the map's primary group would first need a ballot that ends an undecodable handoff.
 
 Former groups' records were judged harmless: they hold no item, count in no quorum or listing, and a returning group merges a write quorum over them.

@@ -90,7 +90,7 @@ func (r *runner) runChanges(ctx, loadContext context.Context) error {
 		case Drain, Lose:
 			removal := rebalance.Change{Drained: rebalance.Selection{Groups: added}}
 			if change.Kind == Lose {
-				removal = rebalance.Change{Lost: removal.Drained}
+				removal = rebalance.Change{Lost: removal.Drained, IsForced: true}
 			}
 			change.Site, added = operator.GetMap().GetSite(added[0]), nil
 			command = func(ctx context.Context) error { return operator.Rebalance(ctx, removal) }

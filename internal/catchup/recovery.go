@@ -75,6 +75,11 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 	}
 	clusterMap := s.Map.Get()
 	partners, evidence := listPartners(clusterMap, s.Self.Group), make([]groupEvidence, len(clusterMap.Groups))
+	for group := range evidence {
+		if clusterMap.IsRemoved(placement.GroupID(group)) {
+			evidence[group] = evidenceDamaged // It never answers, so waiting cannot yield more.
+		}
+	}
 	var err error
 	if evidence[s.Self.Group], err = s.pullOwnGroup(ctx, view); err != nil {
 		return err

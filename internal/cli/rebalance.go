@@ -62,7 +62,7 @@ func newRebalanceCommand() *cobra.Command {
 		Example: "  sharevault rebalance --dry-run\n  sharevault rebalance --drain-group 7\n  sharevault rebalance --lost-site frankfurt",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options.Change = rebalance.Change{Drained: drained.getSelection(), Kept: kept.getSelection(), Lost: lost.getSelection()}
+			options.Drained, options.Kept, options.Lost = drained.getSelection(), kept.getSelection(), lost.getSelection()
 			options.OnProgress = newProgressLog(command.ErrOrStderr()).printRebalanceProgress
 			return runMapSession(command, &flags, func(session *rebalance.Session) error {
 				report, err := session.Run(command.Context(), options)
@@ -80,6 +80,7 @@ func newRebalanceCommand() *cobra.Command {
 	drained.addFlags(command, "drain", "empty and then remove %s")
 	kept.addFlags(command, "keep", "stop draining %s")
 	lost.addFlags(command, "lost", "remove %s, whose data is gone")
+	command.Flags().BoolVar(&options.IsForced, "force", false, "remove a lost group even if it is serving")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "print the plan and change nothing")
 	command.Flags().Int64Var(&options.BytesPerSecond, "bytes-per-second", rebalance.DefaultBytesPerSecond, "budget for copied items, and for the contributions to lost ones")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/rebalance"
+	"sharevault/internal/rebuild"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/revocation"
@@ -153,4 +155,29 @@ func TestOtherGroupCannotChangeAValueAfterAMapChange(t *testing.T) {
 	c.callForReply(pool, voter, &register.PrepareRequest{Path: path, Ballot: unchanged.Ballot}, new(register.Vote))
 	c.callForReply(pool, voter, &register.AcceptRequest{Path: path, Proposal: unchanged}, new(register.Vote))
 	c.verifySecrets(c.client, secrets)
+}
+
+func TestSecondLostSiteRecoversBesideARemovedOne(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	secrets, operator := c.createSecrets("app", 20, smallSecretSize), c.newMapOperator()
+	c.waitUntilSettled(secrets)
+	lost := rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{0}}}
+	err := operator.runSession(func(session *rebalance.Session) error {
+		_, err := session.Run(t.Context(), rebalance.Options{Change: lost, BytesPerSecond: 1, BatchRangeCount: 1, StallTimeout: 1})
+		return err
+	})
+	require.ErrorContains(t, err, "is serving")
+	require.False(t, c.clusterMap.IsRemoved(0))
+
+	c.destroyNodes(append(listSiteNodes(0), listSiteNodes(1)...)...)
+	operator.runUntil(lost, func(report *rebalance.Report) bool { return report.Phase == rebalance.PhaseWaiting })
+	c.replaceNodes(listSiteNodes(1)...)
+	c.waitUntilServing()
+	// The stripes of the removed group stay incomplete until they have moved.
+	_, err = rebuild.Run(t.Context(), operator.settings, rebuild.Options{BytesPerSecond: rebuild.DefaultBytesPerSecond, StallTimeout: 3 * time.Second, AllowsUnverified: true})
+	require.NoError(t, err)
+	operator.runUntil(rebalance.Change{}, nil)
+	c.waitUntilSettled(secrets)
+	c.killNodes(append(listSiteNodes(2), listSiteNodes(3)...)...)
+	c.verifySecrets(c.openClient(""), secrets)
 }

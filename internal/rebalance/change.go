@@ -1,11 +1,16 @@
 package rebalance
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"sharevault/internal/placement"
 )
+
+// lossProbeTimeout is the wait for the members of a group that is declared lost.
+const lossProbeTimeout = 3 * time.Second
 
 // Selection names groups, singly or by site.
 type Selection struct {
@@ -36,6 +41,8 @@ type Change struct {
 	Drained, Kept Selection
 	// Lost groups are removed at once, and their stripes are rebuilt in other groups.
 	Lost Selection
+	// IsForced permits the loss of a group that is serving.
+	IsForced bool
 }
 
 // applyTo changes next, and refuses a result in which key ranges could not move.
@@ -72,6 +79,27 @@ func (c Change) applyTo(next *placement.Map) error {
 		}
 	}
 	return next.Validate()
+}
+
+// checkLostGroups refuses next if it removes a group that is serving. A removal is permanent,
+// and one by mistake leaves no write quorum to the key ranges shared with the group that is lost.
+func (r *runner) checkLostGroups(ctx context.Context, next *placement.Map) error {
+	if r.IsForced {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lossProbeTimeout)
+	defer cancel()
+	lost := slices.DeleteFunc(listGroupsInState(next, placement.GroupRemoved), func(group placement.GroupID) bool {
+		return !r.current.HasGroup(group) || r.current.IsRemoved(group)
+	})
+	replies, _ := r.describeGroups(ctx, lost) // Failures are expected.
+	answerCounts := map[placement.GroupID]int{}
+	for node := range replies {
+		if answerCounts[node.Group]++; answerCounts[node.Group] == placement.MinActiveMemberCount {
+			return fmt.Errorf("group %d is serving, expected a lost one; drain it, or pass --force to remove it permanently with its data", node.Group)
+		}
+	}
+	return nil
 }
 
 // selectLostMoves returns the moves from removed groups that can start beside the unfinished ones.

@@ -68,6 +68,9 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	r := &runner{Session: s, Options: options, startTime: time.Now()}
+	if err := r.checkLostGroups(ctx, next); err != nil {
+		return nil, err
+	}
 	r.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), refreshItemCount*sharing.MaxItemSize)
 	plan := next.PlanMoves()
 	r.report = Report{Phase: PhasePlanning, MapVersion: s.current.Version, Groups: describeGroups(next, plan), RemainingMoveCount: len(plan) + len(next.Moves)}
