@@ -114,7 +114,10 @@ func (a *auditor) sortLives() {
 		a.lives[subject] = append(a.lives[subject], current)
 	}
 	for _, lives := range a.lives {
-		slices.SortFunc(lives, func(first, second *chain) int { return slices.Compare(first.id[:], second.id[:]) })
+		// A chain ID starts with a time, and the clock of a replacement can be behind.
+		slices.SortFunc(lives, func(first, second *chain) int {
+			return cmp.Or(cmp.Compare(first.Owner.Incarnation, second.Owner.Incarnation), slices.Compare(first.id[:], second.id[:]))
+		})
 	}
 }
 

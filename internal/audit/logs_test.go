@@ -132,6 +132,23 @@ func TestLogEvidence(t *testing.T) {
 			f.editLastFile(f.getNode(1, 1), removeLastByte)
 			f.declareLog(f.getNode(1, 1), false)
 		}, statuses{ClaimLogIntegrity: StatusProved}},
+		{"replacement whose clock is behind", func(f *fixture, _ sharing.WriteID) {
+			// The chain of incarnation 3 gets an earlier start time than that of incarnation 2.
+			node := f.getNode(1, 1)
+			f.incarnations[node.Node]++
+			latest := f.getNode(1, 1)
+			latest.Incarnation++
+			f.closeLog(node)
+			f.declareLog(node, false)
+			require.NoError(f.t, os.Rename(f.getLogDirectory(node), filepath.Join(f.directory, "first")))
+			f.openLog(latest)
+			f.closeLog(latest)
+			require.NoError(f.t, os.Rename(f.getLogDirectory(latest), filepath.Join(f.directory, "third")))
+			second := f.getNode(1, 1)
+			f.openLog(second)
+			f.closeLog(second)
+			f.declareLog(second, false)
+		}, statuses{ClaimLogIntegrity: StatusProved}},
 		{"statement of a truncated log", func(f *fixture, _ sharing.WriteID) {
 			f.editLastFile(f.getNode(1, 1), func(content []byte) []byte { return content[:len(content)/2] })
 			f.replicateLastCheckpoint(f.getNode(1, 1))
