@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
+	"sharevault/internal/keyadmin"
 	"sharevault/internal/mapservice"
 )
 
@@ -70,12 +71,16 @@ func newMapServiceConfigureCommand() *cobra.Command {
 		Use:   "configure",
 		Short: "Make the servers in map_service_addresses the voters of the map service",
 		Long: "Add new and wiped servers to the map service, and remove those that map_service_addresses\n" +
-			"no longer lists. If no server has state, form a new service. Every listed server must run.",
+			"no longer lists. If no server has state, form a new service. Every listed server must run.\n" +
+			"The servers first receive the nodes' certificate revocations.",
 		Example: "  sharevault map-service configure --dir cluster",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
 			if err != nil {
+				return err
+			}
+			if err := copyRevocationsToMapServers(command.Context(), flags.getOperatorConfigFile()); err != nil {
 				return err
 			}
 			if err := service.ConfigureServers(command.Context()); err != nil {
@@ -92,9 +97,23 @@ func newMapServiceConfigureCommand() *cobra.Command {
 	return command
 }
 
+func copyRevocationsToMapServers(ctx context.Context, configFile string) error {
+	settings, err := config.LoadClient(configFile)
+	if err != nil {
+		return err
+	}
+	operator, err := keyadmin.OpenOperator(settings)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	return operator.CopyRevocationsToMapServers(ctx)
+}
+
 func newMapServiceStatusCommand() *cobra.Command {
 	var flags clientFlags
 	var isJSON bool
+	var healthTimeout time.Duration
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show the role and version of each map server",
@@ -106,30 +125,28 @@ func newMapServiceStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			statuses := service.ListServers(command.Context())
+			statuses := service.WaitUntilHealthy(command.Context(), healthTimeout)
 			var text strings.Builder
-			hasLeader, areAllVoters := false, true
 			for _, status := range statuses {
-				isVoter := slices.Contains(status.Voters, status.Member)
-				hasLeader, areAllVoters = hasLeader || status.IsLeader, areAllVoters && isVoter
 				switch {
 				case status.Error != "":
 					fmt.Fprintf(&text, "%s: unreachable: %s\n", status.Address, status.Error)
 				case status.IsLeader:
 					fmt.Fprintf(&text, "%s: leader, version %d\n", status.Address, status.Version)
-				case isVoter:
+				case status.IsVoter():
 					fmt.Fprintf(&text, "%s: follower, version %d\n", status.Address, status.Version)
 				default:
 					fmt.Fprintf(&text, "%s: not a voter; run `sharevault map-service configure`\n", status.Address)
 				}
 			}
-			if err := printReport(command.OutOrStdout(), isJSON, statuses, text.String()); err != nil || hasLeader && areAllVoters {
+			if err := printReport(command.OutOrStdout(), isJSON, statuses, text.String()); err != nil || mapservice.AreServersHealthy(statuses) {
 				return err
 			}
-			return errors.New("the map service is not healthy")
+			return errors.New("the map service is not healthy: expected every server as a voter, and one as the leader")
 		},
 	}
 	flags.addFlags(command)
 	addJSONFlag(command, &isJSON)
+	command.Flags().DurationVar(&healthTimeout, "wait-healthy", 0, "maximum time to wait until all servers are voters and one is the leader")
 	return command
 }

@@ -122,8 +122,19 @@ func (o *Operator) RevokeKeys(ctx context.Context, subjects ...revocation.Public
 		return Delivery{}, err
 	}
 	delivery, err := o.exchangeOrders(ctx, orders)
+	return delivery, errors.Join(err, o.sendOrdersToMapServers(ctx))
+}
+
+// CopyRevocationsToMapServers gives every map server the orders of the nodes that
+// answer. It needs no quorum, because a map server is also replaced while a site is lost.
+func (o *Operator) CopyRevocationsToMapServers(ctx context.Context) error {
+	_, _ = o.exchangeOrders(ctx, nil)
+	return o.sendOrdersToMapServers(ctx)
+}
+
+func (o *Operator) sendOrdersToMapServers(ctx context.Context) (err error) {
 	for _, failure := range mapservice.NewClient(o.credentials, o.settings.MapServiceAddresses).SendRevocations(ctx, o.denylist.ListOrders()) {
 		err = errors.Join(err, fmt.Errorf("%w: a map server did not confirm: %w", client.ErrUnavailable, failure))
 	}
-	return delivery, err
+	return err
 }

@@ -103,8 +103,18 @@ func (c *Client) ListServers(ctx context.Context) []ServerStatus {
 // ConfigureServers makes the servers at the client's addresses the voters of the
 // service. If none of them has state, it forms a new service. Otherwise a majority
 // of the previous voters must run. It is idempotent, and needs the operator role
-// and an answer from every address.
+// and an answer from every address. After success, the service has a leader.
 func (c *Client) ConfigureServers(ctx context.Context) error {
+	if err := c.requestVoters(ctx); err != nil {
+		return err
+	}
+	if !AreServersHealthy(c.WaitUntilHealthy(ctx, operationTimeout)) {
+		return fmt.Errorf("%w: the servers have no leader, or are not all voters, after %v", ErrUnavailable, operationTimeout)
+	}
+	return nil
+}
+
+func (c *Client) requestVoters(ctx context.Context) error {
 	if len(c.addresses) != 3 && len(c.addresses) != 5 {
 		return fmt.Errorf("map_service_addresses has %d addresses, expected 3 or 5", len(c.addresses))
 	}
@@ -124,8 +134,37 @@ func (c *Client) ConfigureServers(ctx context.Context) error {
 	if !slices.ContainsFunc(statuses, func(status ServerStatus) bool { return !status.HasVoters(members) }) {
 		return nil
 	}
-	return c.callLeader(ctx, membersPath, members, &struct{}{})
+	err := c.callLeader(ctx, membersPath, members, &struct{}{})
+	if errors.Is(err, ErrUnavailable) {
+		return fmt.Errorf("%w\na majority of the previous voters must run; if their disks are lost, empty the data directories of all servers and repeat", err)
+	}
+	return err
 }
+
+// AreServersHealthy reports whether every server is a voter, and one is the leader.
+func AreServersHealthy(statuses []ServerStatus) bool {
+	return slices.ContainsFunc(statuses, func(status ServerStatus) bool { return status.IsLeader }) &&
+		!slices.ContainsFunc(statuses, func(status ServerStatus) bool { return !status.IsVoter() })
+}
+
+// WaitUntilHealthy polls until [AreServersHealthy] holds or timeout has passed, and
+// returns the last statuses. It polls at least once.
+func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) []ServerStatus {
+	for deadline := time.Now().Add(timeout); ; {
+		statuses := c.ListServers(ctx)
+		if AreServersHealthy(statuses) || !time.Now().Before(deadline) {
+			return statuses
+		}
+		select {
+		case <-ctx.Done():
+			return statuses
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// IsVoter reports whether the server knows itself as a voter.
+func (s ServerStatus) IsVoter() bool { return slices.Contains(s.Voters, s.Member) }
 
 // HasVoters reports whether members are exactly the voters that the server knows.
 func (s ServerStatus) HasVoters(members []Member) bool {

@@ -53,6 +53,7 @@ func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+documentPath, newRoute(s.getDocument))
 	mux.Handle("GET "+statusPath, newRoute(s.getStatus))
+	mux.Handle("GET "+revocationsPath, newRoute(s.listRevocations))
 	mux.Handle("POST "+documentPath, newOperatorRoute(s.applyUpdate))
 	mux.Handle("POST "+bootstrapPath, newOperatorRoute(s.bootstrapService))
 	mux.Handle("POST "+membersPath, newOperatorRoute(s.setVoters))

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"sharevault/internal/identity"
 	"sharevault/internal/revocation"
@@ -13,6 +14,9 @@ import (
 
 // revocationsPath adds to the local list of one server, so it needs no leader.
 const revocationsPath = "/v1/revocations"
+
+// revocationPullInterval is the time between two pulls from the other voters.
+const revocationPullInterval = 2 * time.Second
 
 // refuseRevokedPeers checks each request, so it also covers open connections.
 func (s *Server) refuseRevokedPeers(next http.Handler) http.HandlerFunc {
@@ -29,6 +33,42 @@ func (s *Server) refuseRevokedPeers(next http.Handler) http.HandlerFunc {
 
 func (s *Server) addRevocations(orders []revocation.Order) error {
 	return s.denylist.AddOrders(orders...)
+}
+
+// listRevocations returns the orders only to other map servers.
+func (s *Server) listRevocations(request *http.Request) (any, error) {
+	if peer, _ := identity.ParsePeer(request.TLS.PeerCertificates[0]); peer.Role != identity.RoleMapServer {
+		return nil, fmt.Errorf("%w: the certificate names %v, expected the role %v", errInvalidRequest, peer, identity.RoleMapServer)
+	}
+	return s.denylist.ListOrders(), nil
+}
+
+// pullRevocations adds the orders of the other voters at once, and then periodically
+// until ctx ends, so that a server learns what it missed while it was unreachable.
+func (s *Server) pullRevocations(ctx context.Context, options ServerOptions) {
+	client := NewClient(options.Credentials, nil)
+	for {
+		voters, _ := s.listVoters() // It fails only during a shutdown.
+		var calls sync.WaitGroup
+		for _, voter := range slices.DeleteFunc(voters, func(voter Member) bool { return voter == s.self }) {
+			calls.Go(func() {
+				var orders []revocation.Order
+				err := client.callServer(ctx, voter.Address, revocationsPath, nil, &orders)
+				if err == nil {
+					err = s.denylist.AddOrders(orders...)
+				}
+				if err != nil {
+					options.Logger.Debug("pull of revocations failed; retrying", "address", voter.Address, "error", err)
+				}
+			})
+		}
+		calls.Wait()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(revocationPullInterval):
+		}
+	}
 }
 
 // SendRevocations delivers orders to every server, and returns the error of each

@@ -2,6 +2,7 @@ package mapservice
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +60,9 @@ type Server struct {
 	consensus  *raft.Raft
 	httpServer *http.Server
 	denylist   *revocation.Denylist
+	// cancelPulls ends the goroutine of pulls, which runs pullRevocations.
+	cancelPulls context.CancelFunc
+	pulls       sync.WaitGroup
 	// appliedTerm is the latest term in which this server, as the leader, has applied
 	// all entries of earlier terms.
 	appliedTerm atomic.Uint64
@@ -102,6 +107,9 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 		return newTLSConfig(options.Credentials.GetSnapshot(), apiProtocol, raftProtocol), nil
 	}})
 	go func() { _ = s.httpServer.Serve(listener) }() // Ends with Close.
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancelPulls = cancel
+	s.pulls.Go(func() { s.pullRevocations(ctx, options) })
 	options.Logger.Info("map server started", "id", s.self.ID, "address", s.self.Address)
 	return s, nil
 }
@@ -139,6 +147,10 @@ func (s *Server) openDatabase(directory string) (err error) {
 
 // Close stops the server.
 func (s *Server) Close() (err error) {
+	if s.cancelPulls != nil {
+		s.cancelPulls()
+		s.pulls.Wait()
+	}
 	if s.httpServer != nil {
 		err = s.httpServer.Close()
 	}

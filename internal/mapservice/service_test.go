@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/revocation"
 )
 
 // refusalTimeout is the time for which an expected unavailability is observed.
@@ -99,6 +101,28 @@ func TestCompareAndSetChecksVersionAndRole(t *testing.T) {
 		}
 	}
 	s.requireDocument(1, "first")
+}
+
+func TestConfiguredServiceIsHealthy(t *testing.T) {
+	s := startTestService(t)
+	client := s.newClient(identity.RoleClient)
+	require.True(t, AreServersHealthy(client.ListServers(t.Context())))
+	s.stopServer(2)
+	require.False(t, AreServersHealthy(client.WaitUntilHealthy(t.Context(), 0)))
+}
+
+func TestRestartedServerLearnsRevocations(t *testing.T) {
+	s := startTestService(t)
+	signer, revoked := s.issueCredentials(identity.RoleOperator), s.issueCredentials(identity.RoleOperator)
+	order := revocation.SignOrder(signer.GetSnapshot(), revocation.GetPublicKey(revoked.GetSnapshot().Certificate))
+	s.stopServer(2)
+	require.Len(t, NewClient(signer, s.addresses).SendRevocations(t.Context(), []revocation.Order{order}), 1)
+	s.startServer(2)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.Contains(t, NewClient(revoked, s.addresses[2:]).ListServers(context.Background())[0].Error, "is revoked")
+	}, time.Minute, retryDelay)
+	err := s.newClient(identity.RoleClient).callServer(t.Context(), s.addresses[0], revocationsPath, nil, &[]revocation.Order{})
+	require.ErrorIs(t, err, errInvalidRequest)
 }
 
 func TestConcurrentUpdatesApplyOnceAcrossRestarts(t *testing.T) {
