@@ -32,8 +32,9 @@ type Inventory struct {
 type Site struct {
 	Name   string `toml:"name"`
 	Region string `toml:"region"`
-	// MapServer is optional.
+	// MapServer and Monitor are optional.
 	MapServer Address   `toml:"map_server,omitempty"`
+	Monitor   Address   `toml:"monitor,omitempty"`
 	Gateways  []Address `toml:"gateways,omitempty"`
 	// GatewayNames are further names in the gateways' HTTPS certificates, such as
 	// that of a load balancer.

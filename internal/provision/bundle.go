@@ -31,12 +31,14 @@ func (p Process) getUnitName() string {
 func (p Process) listFiles() []string {
 	credentials := GetTLSFiles("", p.Name)
 	files := []string{GetConfigFile("", p.Name), credentials.AuthorityFile, credentials.KeyFile, credentials.CertificateFile}
+	https := GetTLSFiles("", p.Name+httpsSuffix)
 	switch p.Kind {
 	case KindNode:
 		return append(files, MapFile, GetNodeKeyFile("", p.Name))
 	case KindGateway:
-		https := GetTLSFiles("", p.Name+httpsSuffix)
 		return append(files, MapFile, WriterKeyFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
+	case KindMonitor:
+		return append(files, MapFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
 	default:
 		return files
 	}

@@ -10,7 +10,7 @@ import (
 	"sharevault/internal/identity"
 )
 
-// httpsSuffix follows a gateway's name in the names of its HTTPS certificate and key.
+// httpsSuffix follows a server's name in the names of its HTTPS certificate and key.
 const httpsSuffix = "-https"
 
 func newClientPeer(name string) identity.Peer {
@@ -50,6 +50,8 @@ func (g *generator) createKeys(process Process) error {
 		return g.saveNodeIdentity(process.Name, credentials)
 	case KindGateway:
 		return g.issueCertificate(newClientPeer(process.Name), process.Name)
+	case KindMonitor:
+		return g.issueCertificate(identity.Peer{Role: identity.RoleMonitor, Name: process.Name}, process.Name)
 	default:
 		return g.issueCertificate(identity.Peer{Role: identity.RoleMapServer, Name: process.Name}, process.Name)
 	}
@@ -63,11 +65,11 @@ func (g *generator) saveNodeIdentity(name string, credentials *identity.Credenti
 	return g.saveCredentials(name, credentials)
 }
 
-func (g *generator) ensureHTTPSCertificate(gateway Process) error {
-	files := GetTLSFiles(g.Directory, gateway.Name+httpsSuffix)
+func (g *generator) ensureHTTPSCertificate(server Process) error {
+	files := GetTLSFiles(g.Directory, server.Name+httpsSuffix)
 	if hasFile(files.CertificateFile) {
 		certificate, err := identity.LoadCertificate(files.CertificateFile)
-		for _, name := range gateway.httpsNames {
+		for _, name := range server.httpsNames {
 			if err == nil && certificate.VerifyHostname(name) != nil {
 				return fmt.Errorf("%s is not valid for %q; remove it to have a new one issued", files.CertificateFile, name)
 			}
@@ -78,7 +80,7 @@ func (g *generator) ensureHTTPSCertificate(gateway Process) error {
 	if err != nil {
 		return err
 	}
-	certificate, key, err := authority.IssueHTTPS(gateway.httpsNames)
+	certificate, key, err := authority.IssueHTTPS(server.httpsNames)
 	if err != nil {
 		return err
 	}

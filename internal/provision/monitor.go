@@ -2,6 +2,7 @@ package provision
 
 import (
 	"errors"
+	"path/filepath"
 
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
@@ -28,19 +29,33 @@ func (g *generator) createMonitorKeys() error {
 	)
 }
 
-// saveMonitorConfig keeps the operator's changes of an existing file, its listen address included.
-func (g *generator) saveMonitorConfig(processes []Process) error {
-	https := GetTLSFiles(".", monitorName+httpsSuffix)
+// newMonitorConfig returns a configuration with the credentials name, for a file from
+// which root is the path of the cluster directory.
+func (o Options) newMonitorConfig(root, name, listenAddress string) config.Monitor {
+	https := GetTLSFiles(root, name+httpsSuffix)
 	settings := config.Monitor{
-		ListenAddress: monitorAddress, HTTPSCertificateFile: https.CertificateFile, HTTPSKeyFile: https.KeyFile,
-		MonitoringTokenFile: MonitoringTokenFile, Client: g.NewClientConfig(".", monitorName),
+		ListenAddress: listenAddress, HTTPSCertificateFile: https.CertificateFile, HTTPSKeyFile: https.KeyFile,
+		MonitoringTokenFile: filepath.Join(root, MonitoringTokenFile), Client: o.NewClientConfig(root, name),
 	}
 	settings.Client.WriterKeyFile = ""
-	for _, process := range processes {
-		if process.Kind == KindGateway {
-			settings.GatewayURLs = append(settings.GatewayURLs, "https://"+string(process.Address))
+	for _, site := range o.Inventory.Sites {
+		for _, address := range site.Gateways {
+			settings.GatewayURLs = append(settings.GatewayURLs, "https://"+string(address))
 		}
 	}
+	return settings
+}
+
+// newHostedMonitorConfig describes a monitor of the inventory, whose bundle is read-only to it.
+func (o Options) newHostedMonitorConfig(monitor Process) config.Monitor {
+	settings := o.newMonitorConfig(configRoot, monitor.Name, getListenAddress(monitor.Address))
+	o.setStateFiles(&settings.Client, monitor)
+	return settings
+}
+
+// saveMonitorConfig keeps the operator's changes of an existing file, its listen address included.
+func (g *generator) saveMonitorConfig() error {
+	settings := g.newMonitorConfig(".", monitorName, monitorAddress)
 	if hasFile(g.getPath(MonitorFile)) {
 		return config.UpdateKeys(g.getPath(MonitorFile), settings, []string{"gateway_urls", "map_service_addresses"})
 	}

@@ -18,6 +18,7 @@ const (
 	KindNode      Kind = "node"
 	KindGateway   Kind = "gateway"
 	KindMapServer Kind = "map"
+	KindMonitor   Kind = "monitor"
 )
 
 // Process is one server of a cluster.
@@ -26,7 +27,7 @@ type Process struct {
 	Name    string            `json:"name"`
 	Kind    Kind              `json:"kind"`
 	Address inventory.Address `json:"address"`
-	// node is set for KindNode, and httpsNames for KindGateway.
+	// node is set for KindNode, and httpsNames for KindGateway and KindMonitor.
 	node       placement.NodeID
 	httpsNames []string
 }
@@ -185,6 +186,11 @@ func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (proce
 		}
 		if site.MapServer != "" {
 			processes = append(processes, Process{Name: fmt.Sprintf("%s-%d", KindMapServer, siteIndex), Kind: KindMapServer, Address: site.MapServer})
+		}
+		if site.Monitor != "" {
+			processes = append(processes, Process{
+				Name: fmt.Sprintf("%s-%d", KindMonitor, siteIndex), Kind: KindMonitor, Address: site.Monitor, httpsNames: []string{site.Monitor.GetHost()},
+			})
 		}
 	}
 	return processes

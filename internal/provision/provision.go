@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -152,7 +153,7 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		})
 	}
 	err = errors.Join(tasks.Wait(),
-		g.saveMonitorConfig(result.Processes),
+		g.saveMonitorConfig(),
 		saveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
 		saveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
 	for group := range placement.GroupID(len(planned.Groups)) {
@@ -165,11 +166,9 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	}
 	if err == nil && g.Local == nil {
 		result.ChangedHosts, err = writeBundles(g.Directory, result.Processes)
-		for _, process := range result.Processes {
-			if process.Kind != KindNode {
-				err = errors.Join(err, removeFromOtherBundles(g.Directory, process))
-			}
-		}
+		prunedHosts, pruneErr := pruneBundles(g.Directory, newObsolescenceCheck(planned, result.Processes))
+		result.ChangedHosts = slices.Compact(slices.Sorted(slices.Values(append(result.ChangedHosts, prunedHosts...))))
+		err = errors.Join(err, pruneErr)
 	}
 	return result, err
 }
@@ -186,6 +185,8 @@ func (g *generator) writeProcess(process Process, needsKeys bool) error {
 		return saveConfig(file, g.newNodeConfig(process))
 	case KindGateway:
 		return errors.Join(g.ensureHTTPSCertificate(process), saveConfig(file, g.newGatewayConfig(process)))
+	case KindMonitor:
+		return errors.Join(g.ensureHTTPSCertificate(process), saveConfig(file, g.newHostedMonitorConfig(process)))
 	default:
 		return saveConfig(file, g.newMapServerConfig(process))
 	}

@@ -3,6 +3,7 @@ package provision
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,6 +48,7 @@ func TestBundleHoldsOnlyTheKeysOfItsHost(t *testing.T) {
 	options := createExample(t)
 	for host, expected := range map[string][]string{
 		"n0.west-1.example.com":      {"map-0.key", "map-0.pem", "node-0-0-0.key", "node-0-0-0.nodekey", "node-0-0-0.pem"},
+		"monitor.west-1.example.com": {"monitor-0-https.key", "monitor-0-https.pem", "monitor-0.key", "monitor-0.pem"},
 		"gateway.west-1.example.com": {"gateway-0-https.key", "gateway-0-https.pem", "gateway-0.key", "gateway-0.pem", "writer.keys"},
 	} {
 		actual, err := fs.Glob(os.DirFS(filepath.Join(GetBundleDirectory(options.Directory, host), KeyDirectory)), "*")
@@ -109,6 +111,32 @@ func TestRemovedGroupKeepsItsNames(t *testing.T) {
 	if first := listProcesses(options.Inventory, planned)[0]; first.Name != "node-0-1-0" || first.node.Group != 5 {
 		t.Errorf("the first process is %+v, expected node-0-1-0 in group 5", first)
 	}
+}
+
+func TestRemovedProcessesLeaveTheirBundles(t *testing.T) {
+	options := createExample(t)
+	options.Inventory.Sites[0].Gateways = nil
+	// The cluster map still has the group of this site.
+	options.Inventory.Sites = slices.Delete(options.Inventory.Sites, 1, 2)
+	result, err := WriteFiles(options)
+	require.NoError(t, err)
+	require.Contains(t, result.ChangedHosts, "gateway.west-1.example.com")
+	require.Equal(t, map[string]string{UnitListFile: ""}, readFiles(t, GetBundleDirectory(options.Directory, "gateway.west-1.example.com")))
+	require.Len(t, readUnitList(GetBundleDirectory(options.Directory, "n0.west-2.example.com")), 1)
+	monitor, err := config.LoadMonitor(GetConfigFile(GetBundleDirectory(options.Directory, "monitor.west-1.example.com"), "monitor-0"))
+	require.NoError(t, err)
+	require.Len(t, monitor.GatewayURLs, 2)
+
+	clusterMap, err := config.LoadMap(filepath.Join(options.Directory, MapFile))
+	require.NoError(t, err)
+	clusterMap.Groups[0].State, options.Inventory.Sites[0].Groups = placement.GroupRemoved, nil
+	changedHosts, err := pruneBundles(options.Directory, newObsolescenceCheck(clusterMap, listProcesses(options.Inventory, clusterMap)))
+	require.NoError(t, err)
+	require.Len(t, changedHosts, placement.GroupSize)
+	sharedBundle := GetBundleDirectory(options.Directory, "n0.west-1.example.com")
+	require.Equal(t, []string{"sharevault-map@0.service"}, readUnitList(sharedBundle))
+	require.ElementsMatch(t, []string{UnitListFile, AuthorityFile, "config/map-0.toml", "keys/map-0.key", "keys/map-0.pem"},
+		slices.Collect(maps.Keys(readFiles(t, sharedBundle))))
 }
 
 func TestWriteFilesRefusesContradictions(t *testing.T) {

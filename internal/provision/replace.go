@@ -7,10 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
-	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -72,24 +69,6 @@ func WriteNodeBundle(root string, clusterMap *placement.Map, node placement.Node
 	if _, err := writeBundle(root, bundle, []Process{process}); err != nil {
 		return "", err
 	}
-	return bundle, removeFromOtherBundles(root, process)
-}
-
-// removeFromOtherBundles keeps a host that process has left from starting it again.
-func removeFromOtherBundles(root string, process Process) error {
-	bundles, err := os.ReadDir(filepath.Join(root, BundleDirectory))
-	for _, entry := range bundles {
-		bundle := GetBundleDirectory(root, entry.Name())
-		if err != nil || entry.Name() == process.Address.GetHost() || !entry.IsDir() || !hasFile(GetConfigFile(bundle, process.Name)) {
-			continue
-		}
-		units := slices.DeleteFunc(readUnitList(bundle), func(unit string) bool { return unit == process.getUnitName() })
-		err = atomicfile.Write(filepath.Join(bundle, UnitListFile), formatUnitList(units))
-		for _, file := range slices.Backward(process.listFiles()) {
-			if strings.HasPrefix(filepath.Base(file), process.Name) {
-				err = errors.Join(err, os.RemoveAll(filepath.Join(bundle, file)))
-			}
-		}
-	}
-	return err
+	_, err := pruneBundles(root, func(name, host string) bool { return name == process.Name && host != process.Address.GetHost() })
+	return bundle, err
 }

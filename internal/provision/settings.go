@@ -16,9 +16,9 @@ const configRoot = ".."
 
 // inventoryKeys are the keys of an existing configuration that follow the inventory.
 // The operator's changes of all other keys stay.
-var inventoryKeys = []string{"listen_address", "advertised_address", "map_service_addresses", "repair_delay", "repair_bytes_per_second"}
+var inventoryKeys = []string{"listen_address", "advertised_address", "map_service_addresses", "gateway_urls", "repair_delay", "repair_bytes_per_second"}
 
-func saveConfig[T config.Node | config.Client | config.Gateway | config.MapServer](file string, settings T) error {
+func saveConfig[T config.Node | config.Client | config.Gateway | config.MapServer | config.Monitor](file string, settings T) error {
 	if hasFile(file) {
 		return config.UpdateKeys(file, settings, inventoryKeys)
 	}
@@ -84,12 +84,16 @@ func (o Options) newGatewayConfig(gateway Process) config.Gateway {
 		settings.AccessLogDirectory = filepath.Join(configRoot, o.Local.LogDirectory, gateway.Name+"-access")
 		return settings
 	}
-	// A bundle is read-only to its processes.
-	state := o.getStateDirectory(gateway)
-	settings.AccessLogDirectory = filepath.Join(state, "access")
-	settings.Client.MessageLogDirectory = filepath.Join(state, config.DefaultMessageLogDirectory)
-	settings.Client.RevocationFile = filepath.Join(state, "revocations.pem")
+	settings.AccessLogDirectory = filepath.Join(o.getStateDirectory(gateway), "access")
+	o.setStateFiles(&settings.Client, gateway)
 	return settings
+}
+
+// setStateFiles moves the files that client writes out of the bundle, which is read-only to process.
+func (o Options) setStateFiles(client *config.Client, process Process) {
+	state := o.getStateDirectory(process)
+	client.MessageLogDirectory = filepath.Join(state, config.DefaultMessageLogDirectory)
+	client.RevocationFile = filepath.Join(state, "revocations.pem")
 }
 
 func (o Options) newMapServerConfig(server Process) config.MapServer {
