@@ -3,13 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/devcluster"
-	"sharevault/internal/devcluster/process"
 	"sharevault/internal/topology"
 )
 
@@ -31,9 +29,6 @@ exited are started, paused ones continue, and partitions heal.`,
 		Example: "  sharevault dev up\n  sudo sharevault dev up --netns --sites 12",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if !process.HasPrivateSession() {
-				return repeatInNewSession(command.Context())
-			}
 			for name, value := range map[string]int{"sites": options.SiteCount, "groups-per-site": options.GroupsPerSite} {
 				if value <= 0 && command.Flags().Changed(name) {
 					return fmt.Errorf("--%s is %d, expected a positive number", name, value)
@@ -58,15 +53,6 @@ exited are started, paused ones continue, and partitions heal.`,
 	flags.Float64Var(&options.LinkMegabitsPerSecond, "link-mbit", 0, "with --netns, cap the traffic that leaves each site, in Mbit/s")
 	flags.DurationVar(&timeout, "timeout", defaultStartTimeout, "maximum time to wait until the cluster serves")
 	return command
-}
-
-// repeatInNewSession exits with the code of a copy that failed, which has reported its error.
-func repeatInNewSession(ctx context.Context) error {
-	exitCode, err := process.RepeatInNewSession(ctx)
-	if exitCode != 0 {
-		os.Exit(exitCode)
-	}
-	return err
 }
 
 func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.Duration) error {

@@ -21,8 +21,6 @@ const (
 	// minGatewayProcessorCount is the lower bound of a gateway's GOMAXPROCS, which
 	// is otherwise the machine's processor count divided by the site count.
 	minGatewayProcessorCount = 2
-	// gatewayNiceness lets a gateway refuse requests while the nodes saturate the machine.
-	gatewayNiceness = -10
 	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
 	// thread. See journal/cpu-per-operation.md.
 	serverTimerSlack = 500 * time.Microsecond
@@ -96,8 +94,6 @@ func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, 
 		node := c.GetNodeID(s.Node)
 		scheduling.IsPinned, scheduling.CPUIndex = c.settings.UseNamespaces, int(node.Group)*placement.GroupSize+int(node.Member)
 		return "node", 1, scheduling
-	case c.settings.UseNamespaces:
-		scheduling.Niceness = gatewayNiceness
 	}
 	processorCount = max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
 	return "gateway", processorCount, scheduling

@@ -40,7 +40,7 @@ type Handle struct {
 	LogFile string
 }
 
-// Start runs command outside the terminal's session, with its output appended to LogFile.
+// Start runs command in a new session, with its output appended to LogFile.
 // The process outlives the caller.
 func (h Handle) Start(command *exec.Cmd) error {
 	log, err := os.OpenFile(h.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -49,7 +49,7 @@ func (h Handle) Start(command *exec.Cmd) error {
 	}
 	defer log.Close()
 	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: !HasPrivateSession(), Setpgid: HasPrivateSession()}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -11,8 +11,6 @@ import (
 type Scheduling struct {
 	// TimerSlack is the time by which the kernel may delay a timer.
 	TimerSlack time.Duration
-	// Niceness, unless 0, replaces the nice value. Only root may lower it.
-	Niceness int
 	// IsPinned restricts the process to the allowed CPU with CPUIndex, modulo their count.
 	IsPinned bool
 	CPUIndex int
@@ -24,9 +22,6 @@ func (s Scheduling) ApplyToThread() {
 	runtime.LockOSThread()
 	// The settings only save CPU time, and a sandbox may refuse them.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(s.TimerSlack.Nanoseconds()), 0, 0, 0)
-	if s.Niceness != 0 {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), s.Niceness)
-	}
 	var allowed, selected unix.CPUSet
 	if !s.IsPinned || unix.SchedGetaffinity(0, &allowed) != nil {
 		return
