@@ -172,3 +172,14 @@ By a helper that did not write them, from `git diff 832ed92`.
 |`TestNodeCertificateIsLimitedToItsDuties`|Keeps all 4 refusals, with the announced write ID so that each fails for its own reason, and adds one|
 |`TestOnlyPrimaryAndHandoffGroupsPropose`|Unchanged, but **no longer sufficient**: it uses map version 0, and the rule was off from version 1. The rule is restored for values, with `TestOtherGroupCannotChangeAValueAfterAMapChange`|
 |`TestEndHandoffMovesOnlyItsWrite`|One expectation went from obsolete to undecided, which is the safe side of an intended change. The command's new condition on the primary group had no assertion; it has one now|
+
+## The campaign with a lost group
+
+`dev campaign --changes grow,lose --rate 100 --keys 300 --refresh-rate 3 --interval 10s --seed 3`, on 5 sites and 16 shared cores at a load average of 150 to 376:
+
+|Duration|Losses|Linearizable and read at the end|Answered with quorums|
+|-|-|-|-|
+|4 min|2|300 of 300, and the audit proved every claim|**98.25%, below the limit of 99%**|
+|65 s|1|300 of 300|99.64%|
+
+Of the first run's 421 failures, 412 came in its first 54 s, while builds and other tests ran, and 93 before any key range moved. Its first growth took 106 s, against 8 s in the second run, which had the same faults and no failure in that period. That points to CPU starvation, but no run on idle cores confirms it. `lose` is therefore not among the default changes.
