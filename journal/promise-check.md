@@ -99,3 +99,77 @@ checks pass, and 17 of 17 doctored records are rejected. The weak handoff test a
 simulation checker were tightened before that.
 
 It passed again at d2d4e72, after the last product change.
+
+## Second check: listing, refresh, map changes and the operator's tasks
+
+Another model that wrote none of the system extended the check, again from the brief, the README and
+`docs/`. The labels are model-labelled. It opened product source only after a failure, in
+`internal/audit`, `internal/msglog` and the delegate, and for the stored cluster's test.
+
+Three clusters now run at once, each under the load above. That load gains 12 paths that are created and
+deleted in turn, 4 listings a second (CLI and HTTP, paged, recursive or not), and a refresh of 20 busy
+paths about every second, whose dealer gets a SIGKILL timeout in 30% of the runs.
+
+|Scenario|Events|
+|-|-|
+|`faults`|The faults above, and an export with two sites down and with one replaced. A node's log is archived before its disk is rolled back|
+|`tasks`|A refresh between disk snapshots; a gateway isolated for 6 s in mid-write; 16 writers at a gateway with `--max-in-flight 2` while a rack dies; its certificate revoked; 4 nodes drained and restarted; a running and a silent node replaced; a restore that is killed and resumed while a rack dies|
+|`moves`|A site added, with `rebalance` killed, a new rack wiped and a site isolated; a site drained and stopped; a site wiped and declared lost|
+
+The 13 earlier checks apply to all three, as far as a scenario has their faults. These are new:
+
+|Promise|Evidence|Doctored records|
+|-|-|-|
+|The message logs prove secrecy, locality, epochs and key confirmation|`audit` proves 9 claims, with ranks 1, 4 and 4, and counts at least the record's acknowledged puts|A gap; too few writes|
+|A listing reflects every acknowledged put and delete, in order, or refuses|Each entry against the writes that could be the latest|An omitted, a deleted and a repeated path|
+|A backup is complete, in versions that were current|Decrypted with `age`, and checked as a listing and as one read for each path|An omitted path; an old version|
+|A restore is exact and resumable, keeps differing secrets, and imports nothing from a truncated file|Reads of every restored path; exit codes|An omitted path|
+|A refresh keeps value, version and creation time; old shares do not combine with new ones|The histories; `recover` on two sites before, after, and one of each|A changed time; an unchanged write ID; a mixed recovery|
+|A gateway settles a write that timed out|A success after more than 5.5 s, no 424, and the histories|A 424|
+|HTTP 429 has no effect|Values, and final versions against the count of other puts|A refused put that applied|
+|A revoked certificate or token, or a missing right, gets nothing|New and open connections, also after a node missed the order|An answer to each revoked one|
+|Drained nodes restart without a refusal; an unsafe drain is refused|Every request of the window; exit codes|A refusal; exit code 0|
+|A replaced machine exits; a silent one needs `--powered-off`; `--id` is idempotent|Its log; exit codes; the incarnation|A machine that runs on; exit code 0|
+|Growth, drain and site loss keep all promises and end balanced|The histories, windows, maps and audit; 2 of the 4 final sites recover every value|A drained site with ranges; an empty recovery|
+
+The audit is the product's own program, so the first row is not independent of it. `recover` selects items
+by write ID, so the mixed recovery shows that the product does not combine them, and not that nobody could.
+
+Not checked from outside: fsync and power loss, wrong shares, full or corrupt disks, the repair budget,
+erasure within an hour, key and authority rotation, certificate expiry, replacement of map servers, import
+from Vault, a token's revocation at an isolated gateway, `--netns`, and any figure.
+
+### Runs
+
+These are all the runs, on 16 cores that other work shared. No run had a wrong answer: the checks of bytes,
+linearizability, refused writes, listings and backups passed in each, as far as it got. A load average far
+above the core count fails the checks of time, whose limits were not changed.
+
+|Commit|Load average|`faults`|`tasks`|`moves`|
+|-|-|-|-|-|
+|1060c96|150 to 230|Pass|Out of time (then one scenario with `moves`)||
+|1060c96|320 to 420|Not run|Stopped; not healthy in 40 s, and a window at 85%|Stopped; growth took over 120 s|
+|da043db|360 to 460|Pass|Out of time; not healthy in 40 s|Out of time; growth took over 120 s|
+|da043db|160 to 270|Not run|**Fail**: 98.5% answered; 16 indeterminate writes during the drained restarts; once not healthy in 40 s|**Fail**: 98.4% answered|
+|fd58df1|30 to 80|Pass|No write needed settling in 3 attempts; all else passed|Pass|
+|baa241f|11 to 65|Pass|Pass, with 1 settled write|Pass|
+
+The last run took 126 s. Its 25,694 operations and 882 listings had no violation, all 6,705 requests in the
+windows were answered, and all 72 doctored records were rejected.
+
+Changes to the check between these runs: `moves` became its own scenario, and both new ones moved to
+memory; the time for a recording rose from 205 to 265 s (450 s in the fourth run); a probe of the revoked
+certificate waits for a free slot, after one got a 429; the drain check names each refusal; and the gateway
+is isolated up to 20 times, until a write needs settling.
+
+### Findings
+
+- **Hot paths recover from CPU starvation later than the others.** In the fourth run, 125 of the 132
+  indeterminate writes in the examined periods were on the 4 hot paths. On one, puts took 3 to 15 s for about
+  17 s during the drain and the site kills, while its reads mostly took under 0.5 s and the median put to
+  other paths, in most periods of 2 s, under 0.3 s. The cause is not known. In the fifth run the slowest
+  request of the drain took 0.56 s.
+- **The audit took a replacement with an earlier clock for a wiped log.** The stored cluster's test found
+  it, with `time.Now` moved back 3 years by an overlay. Chains were ordered by start time alone; now the
+  incarnation comes first. That test passes 3 years back and 25 years ahead, and fails when one letter of the
+  store's key derivation label changes.
