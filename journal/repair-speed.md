@@ -3,7 +3,7 @@
 ## Problem
 
 A full node has 1.87M items and 2.67M records, and must be rebuilt in 30 s. Nothing above 0.25% of
-that size had been measured. The target is still missed; `docs/benchmarks-repair.md` has the figures.
+that size had been measured. `docs/benchmarks-repair.md` has the current figures.
 
 ## Roofline of one item (1.5 KB)
 
@@ -64,15 +64,79 @@ are single runs, so differences below about 15% are noise.
   replacement no less. Those hosts were busier: one sample showed 16% steal, and a quiet read had a
   p99 of 17 ms against 7.
 
+## CPU per item
+
+The profile at 200,000 secrets was flat by function, but not by cause: about 60 index lookups of
+0.9 µs (two cache misses each) and 15 reads of 3 to 4 µs (a system call) per item.
+
+`bench-repair --secrets 200000 --budget 100000000000 --processors 2 --read-rate 20 --write-rate 5`,
+all 10 nodes on 16 vCPUs of a shared machine with a load average of 30 to 370, stores in tmpfs. The
+figure is the group's CPU time per rebuilt item. It is not as robust as assumed: one binary measured
+265 to 328 µs, probably by the load on the sibling hyperthreads. Each row is one run, compared with
+the run just before or after it.
+
+| Change, onto spares | Before | After | In the profile |
+|-|-|-|-|
+| **E (`261b338`).** Prefetch 64 index entries at once | 265 | 285 | Lookups 7.5 → 2.7 s of 44, with F and G |
+| **F (`128d4d8`).** Only a sample before `repair_delay` ends | 285 | 242 | No second inventory |
+| **G (`9820995`).** An equal section digest replaces a spare's record read in a bind; cached bindings | 242 | 213 | Bind 4.8 → 2.3 s, with E |
+| **H (`f0225f6`).** Contributions and pieces in place, reused HMAC states, smaller tasks | 213 | 195 | Masks 2.9 → 1.7 s |
+| **I (`6b18efb`).** Inventories ask only the suspects of the survey | 225 | 205 | 7% fewer bytes |
+| **J (`0f5db6b`).** A helper validates an ordinary item without its record | 209 | 192 | Validation 3.2 → 0.7 s |
+
+E's own gain was lost in the noise. F matters less at full size, where the delay covers a small
+part of the scan. All together, alternating, three runs each:
+
+| CPU-µs per item | Before | After |
+|-|-|-|
+| Onto spares | 308, 318, 328 | 182, 205, 228 |
+| Onto a replacement, with its catch-up | 252, 224, 273 | 203, 219, 208 |
+
+That is 36% and 16% less, **not the half that was the aim**. In the first 30 s after its start, each
+node of this benchmark also redials the 590 absent nodes of the map, up to 11% of these figures.
+
+J keeps the helper's check. It reads the record only to learn that the write is current and that
+the writer used no spare, and a count per section of the exceptions proves both.
+
+Not built: bindings on 7 members instead of 9. It saves two puts, but after a second failure the
+other spares would not know that the first is taken, and no spare would rebuild a share for a read.
+
+## New epochs (`07dd8ab`)
+
+A scan read every record and asked every member, to find nothing. Options:
+
+| Option | Result |
+|-|-|
+| Each member checks its own keys in disk order | Still reads every record in each epoch. Not built. |
+| A set of the irregular keys | 1.87M entries on a replacement. Not built. |
+| A dirty bit per section | Clearing it needs the section's records again. Not built. |
+| **An XOR of the irregular keys per section (chosen)** | Exact, 2 KiB per key range, and it returns to zero by itself. A second XOR covers the bindings, which a replacement must get back. |
+
+The periodic scan ignores the summaries, so an error in them delays a repair by at most 30 minutes.
+
+A restart also outlasted `repair_delay`. Scans always start at the same keys, so three restarts
+would bind all their spares. The default now grows with the record count if only one member is
+absent. **That adds 6 s to the repair of a full node onto spares.** A restart that announces itself
+could avoid this cost, but would not cover a crash, and is not built.
+
+## Budget (`979a16d`, `df2284e`)
+
+100,000 secrets at 50 MB/s onto a replacement, steady and highest second: 45 and 54 MB/s before,
+45 and 51 with the target pacing its intake, 48 and 53 with the budget divided by 9.5.
+
+Wrong guess: that the 10% shortfall was tokens lost during steps. The replacement owns a tenth of
+the keys and lacks no item of them, because it is their spare, so its tenth of the budget was idle.
+
+Running 3 steps of 70 keys instead of 6 of 35 gave 586 → 482 µs per item onto a replacement and
+609 → 599 onto spares. At this budget, messages and wakeups cost more than the items.
+
 ## What remains
 
-No function dominates a survivor's profile: contributions 19%, bindings 15%, the target's part 11%,
-inventories and plans 10%, garbage collection 8%, the scheduler 8%. A replacement uses 3 to 4 of 8 vCPUs;
-its store has one mutex and one writer, and it loads its path index meanwhile.
+Onto spares, after I, of 26 CPU-s: allocation and garbage collection 5.7 (the collector scans
+196,608 index buckets in each cycle), reading and masking the items 3.6, bindings 2.6, transport 2.1,
+the log 2.0, storing 2.0, sealing 1.7.
 
-- A store call that looks up or puts a whole batch under one lock.
-- Bindings per absent member instead of per write (`repair-on-demand.md`): with the helpers' checks,
-  about a quarter of a survivor's CPU, and 1.87M records on each member.
-- Per-section digests of the stored items, so that the scan of a healthy group reads nothing.
-- Each owner's keys and share of the budget are fixed, so the slowest machine sets the end: one run
-  moved 216 MB/s in its middle, which would take 55 s, and took 75 s.
+- Pooled buffers for the item read, the sealed reply and the frame: 17 KB per item.
+- Bindings per absent member instead of per write (`repair-on-demand.md`).
+- A replacement's store has one mutex and one writer, and it loads its path index meanwhile.
+- Each owner's keys and share of the budget are fixed, so the slowest machine sets the end.
