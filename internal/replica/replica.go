@@ -31,6 +31,7 @@ const (
 type Storage interface {
 	Get(table store.Table, id store.ID) ([]byte, error)
 	Has(table store.Table, id store.ID) bool
+	HasEach(table store.Table, ids []store.ID, results []bool)
 	Prefetch(table store.Table, ids []store.ID)
 	Put(table store.Table, id store.ID, value []byte) error
 	Delete(table store.Table, id store.ID) error
@@ -142,7 +143,9 @@ func Open(options Options) (*Replica, error) {
 	}); err != nil {
 		return nil, err
 	}
-	r.summarizeStripes(summaries.pending)
+	for index := range summaries.shards {
+		r.summarizeStripes(summaries.shards[index].pending)
+	}
 	return r, nil
 }
 

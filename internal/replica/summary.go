@@ -85,9 +85,9 @@ func (k *keyRange) toggleBindings(key placement.KeyID, writeID sharing.WriteID, 
 	k.getSummary(key).Bindings ^= binary.BigEndian.Uint32(digest[:])
 }
 
-func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe) bool {
+func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool) bool {
 	isHome := placement.GetPositions(key, r.Self.Group).FindPosition(r.Self.Member) < placement.SlotsPerStripe
-	return stripe.IsHandoff || isHome != r.HasItem(stripe.WriteID)
+	return stripe.IsHandoff || isHome != hasItem
 }
 
 // The caller of the next two functions has locked the range of key.
@@ -95,8 +95,8 @@ func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe) bool {
 // summarizeCommit replaces previous with current in the summary.
 func (r *Replica) summarizeCommit(keys *keyRange, key placement.KeyID, previous, current *register.Value) {
 	stripe, isHeld := r.findStripe(previous)
-	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe)
-	if stripe, isHeld = r.findStripe(current); wasIrregular != (isHeld && r.isIrregular(key, &stripe)) {
+	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe, r.HasItem(stripe.WriteID))
+	if stripe, isHeld = r.findStripe(current); wasIrregular != (isHeld && r.isIrregular(key, &stripe, r.HasItem(stripe.WriteID))) {
 		keys.toggleIrregular(key)
 	}
 }
@@ -112,8 +112,10 @@ func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) 
 // would otherwise wait for memory with the store locked. It is safe for concurrent use.
 type summaryBuilder struct {
 	replica *Replica
-	mutex   sync.Mutex
-	pending []keyedStripe
+	shards  [256]struct {
+		mutex   sync.Mutex
+		pending []keyedStripe
+	}
 }
 
 type keyedStripe struct {
@@ -127,11 +129,12 @@ func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
 		return
 	}
 	var full []keyedStripe
-	b.mutex.Lock()
-	if b.pending = append(b.pending, keyedStripe{key, stripe}); len(b.pending) == store.PrefetchCount {
-		full, b.pending = b.pending, make([]keyedStripe, 0, store.PrefetchCount)
+	shard := &b.shards[key[len(key)-1]]
+	shard.mutex.Lock()
+	if shard.pending = append(shard.pending, keyedStripe{key, stripe}); len(shard.pending) == store.PrefetchCount {
+		full, shard.pending = shard.pending, make([]keyedStripe, 0, store.PrefetchCount)
 	}
-	b.mutex.Unlock()
+	shard.mutex.Unlock()
 	b.replica.summarizeStripes(full)
 }
 
@@ -143,11 +146,16 @@ func (r *Replica) summarizeStripes(stripes []keyedStripe) {
 	for index := range stripes {
 		ids[index] = store.ID(stripes[index].stripe.WriteID)
 	}
-	r.Storage.Prefetch(TableItems, ids)
-	r.Storage.Prefetch(TableBindings, ids)
+	hasItem, hasBindings := make([]bool, len(ids)), make([]bool, len(ids))
+	r.Storage.HasEach(TableItems, ids, hasItem)
+	r.Storage.HasEach(TableBindings, ids, hasBindings)
 	for index := range stripes {
 		key, stripe := stripes[index].key, &stripes[index].stripe
-		if isIrregular, bindings := r.isIrregular(key, stripe), r.GetBindings(stripe.WriteID); isIrregular || bindings != (Bindings{}) {
+		var bindings Bindings
+		if hasBindings[index] {
+			bindings = r.GetBindings(stripe.WriteID)
+		}
+		if isIrregular := r.isIrregular(key, stripe, hasItem[index]); isIrregular || bindings != (Bindings{}) {
 			keys := r.lockRange(key)
 			if keys.toggleBindings(key, stripe.WriteID, bindings); isIrregular {
 				keys.toggleIrregular(key)

@@ -78,6 +78,12 @@ func (d *disk) Get(table store.Table, id store.ID) ([]byte, error) {
 
 func (d *disk) Has(table store.Table, id store.ID) bool { return d.tables[table][id] != nil }
 
+func (d *disk) HasEach(table store.Table, ids []store.ID, results []bool) {
+	for index, id := range ids {
+		results[index] = d.Has(table, id)
+	}
+}
+
 func (d *disk) Prefetch(store.Table, []store.ID) {}
 
 func (d *disk) Put(table store.Table, id store.ID, value []byte) error {
