@@ -116,8 +116,16 @@ The periodic scan ignores the summaries, so an error in them delays a repair by 
 
 A restart also outlasted `repair_delay`. Scans always start at the same keys, so three restarts
 would bind all their spares. The default now grows with the record count if only one member is
-absent. **That adds 6 s to the repair of a full node onto spares.** A restart that announces itself
+absent. **That adds 9 s to the repair of a full node onto spares.** A restart that announces itself
 could avoid this cost, but would not cover a crash, and is not built.
+
+At full size, a restart went from 2.0 GB and 39 CPU-s per survivor (ten virtual machines) to 223 MB
+and 10 CPU-s, 6 of them for the probes (one machine). Two mistakes showed only at that size:
+
+- Computing the summaries raised the start of a node from 5 to 10 s. One store lock per 64 lookups
+  and a sharded batch brought it to 7 s. The other 2 s are not profiled.
+- At 3 µs per record the delay was 8 s and the restart 8.9 s, so 20,000 items were still rebuilt.
+  The default is 4 µs; that setting is not measured.
 
 ## Budget (`979a16d`, `df2284e`)
 
@@ -129,6 +137,13 @@ the keys and lacks no item of them, because it is their spare, so its tenth of t
 
 Running 3 steps of 70 keys instead of 6 of 35 gave 586 → 482 µs per item onto a replacement and
 609 → 599 onto spares. At this budget, messages and wakeups cost more than the items.
+
+## Full size
+
+Ten virtual machines before these changes: 60 s onto spares and 94 s onto a replacement, and 75 and
+89 s at the default budget. After them, all nodes on one 32-vCPU machine with tmpfs: 46 and 69 s, and
+55 and 71 s. The hardware differs, so this is no comparison. An item costs 450 to 480 µs there with
+the probes, twice the figure at 200,000 secrets with 2 processors per node; that gap is not profiled.
 
 ## What remains
 

@@ -19,8 +19,8 @@ const (
 	DefaultBytesPerSecondPerGroup = 300_000_000
 	// DefaultDelay is the least result of [GetDefaultDelay].
 	DefaultDelay = 2 * time.Second
-	// restartTimePerRecord is about twice the time in which a node opens its store.
-	restartTimePerRecord = 3 * time.Microsecond
+	// restartTimePerRecord exceeds the 3.3 µs per record that a restart under load takes.
+	restartTimePerRecord = 4 * time.Microsecond
 
 	// idleInterval is the period at which an idle scheduler looks for work. It
 	// also gathers the keys of single commits into batches.

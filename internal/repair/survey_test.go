@@ -142,6 +142,6 @@ func TestDefaultDelayOutlastsTheRestartOfOneFullNode(t *testing.T) {
 	const fullRecordCount = 2_700_000
 	nineMembers := placement.AllMembers.Remove(0)
 	require.Equal(t, DefaultDelay, GetDefaultDelay(nineMembers, 100_000))
-	require.Greater(t, GetDefaultDelay(nineMembers, fullRecordCount), 8*time.Second)
+	require.Greater(t, GetDefaultDelay(nineMembers, fullRecordCount), 10*time.Second)
 	require.Equal(t, DefaultDelay, GetDefaultDelay(nineMembers.Remove(1), fullRecordCount))
 }
