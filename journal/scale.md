@@ -1,0 +1,49 @@
+# The full-size run
+
+600 nodes on 240 virtual machines, with one vCPU for each node, and 12 client machines of 8 vCPUs. The hosts were shared (steal time of 0 to 24%), and the network was tunnelled by one single-threaded user-space process on each machine. The budget allowed one attempt of about an hour, so each figure is from one run. [The results](../docs/benchmarks-scale.md) are in the docs.
+
+## Bottleneck 1: packets, not bytes or fsyncs
+
+A pilot with 50 nodes stored 6,500 secrets a second from 10 client vCPUs. The guess that 96 would therefore store 60,000 was wrong. A write is about 152 messages. With 50 nodes they share packets; with 600 each has its own.
+
+|Preload of 600 nodes|Writes a second|Limit|
+|-|-|-|
+|12 generators of 1,500 workers, random keys|All but one aborted|Admission control refused the excess workers, and a preload gave up after 20 refusals|
+|12 of 500, random keys|About 15,000|Each client's tunnel at 76 to 98% of a core; storage machines 40 to 50% busy|
+|12 of 250, random keys|About 11,000|Latency|
+|240 of 45, on the storage machines|5,600 and falling; some aborted|144,000 connections, and generators that compete with the nodes for their core. Healthy nodes were suspected, and about 114,000 items were rebuilt|
+|12 of 1,500, one key range at a time|**43,000**|Client CPU and tunnel at about 70%; storage machines 40 to 80% busy|
+
+`--range-order` gives each generator whole key ranges, so its 1,500 requests in flight use 40 connections instead of 600. Every secret still takes the ordinary write path. The same would speed up a bulk import. It does nothing for real traffic, whose keys are random: that needs fewer messages, such as the relay per site in [CPU per operation](cpu-per-operation.md).
+
+A side effect is that a node's log holds runs of about 4,900 secrets of one key range, which may favour the page cache during a repair.
+
+## 140,082 wrong answers that were the harness's
+
+The first closed loop on 600 nodes reported them, all "not found". Four of its 12 preload shards had aborted as above, and the script started the load anyway. The sample files show that every one of these reads was of a key in those four shards, near or beyond the index of the abort, and that none followed a successful write of its key in that load. A preload now retries for as long as admission control is the reason for the refusal.
+
+## Bottleneck 2: the clients' tunnels at the design load
+
+The estimate from message counts was that 2,000 operations a second would use 40% of a client's tunnel. It used 76 to 95%: at a lower rate fewer messages share a packet, so the cost is not proportional. The quiet read p99 was therefore 222 ms through the gateways, and 80 ms from an idle machine. The gateway that refused 30,069 requests had the busiest tunnel when it was sampled later. The idle probe was added only halfway through the repair, so it has no figure for the first rack's death.
+
+A repeat needs at least twice as many client machines, with fewer cores each. The probe's 80 ms against a floor of 34 ms shows that the nodes' own queues would still miss the target.
+
+## Bottleneck 3: repair on one vCPU
+
+The plan allowed 140 s; the repair took 619 s. In the damaged site the machines were 28% in user code, 52% in the kernel and interrupts, and 10% stolen. A node process got about 44% of a core, against 25% in an undamaged site. Each machine sent 24,000 TCP segments a second against 8,000, and read 12 to 38 MB/s from disk. The kernel profile was led by wake-ups and virtual device notifications. The budget was never the limit. Nothing was changed, for lack of time; larger repair batches under CPU contention are the first thing to try.
+
+## Bottleneck 4: compaction under uniform writes
+
+A node in an undamaged site read 6 MB/s from disk and wrote 7 MB/s, for about 0.4 MB/s of new items. The first guess was `ErasureDelay`, but that is an hour. Every store was at 1.15 times its live bytes, which is the garbage limit, so the probable cause is compaction of segments that uniform overwrites leave evenly and slightly obsolete. That would also explain why repair ran 1.7 times as fast under Zipf keys. A higher limit would trade disk for CPU, and the disk target leaves little room.
+
+## Open findings
+
+- After a clean restart of all nodes, status reported up to 245,843 items awaiting repair and "at least 0 of 16 shares" for about 2 minutes. The count fell to zero without any further rebuild, so the scan counts items as missing that are not, perhaps after an inventory times out.
+- Under plain load, a few groups at a time report a stripe that awaits repair, so the cluster is rarely healthy. `bench merge` takes the first unhealthy poll as the fault, and the windows had to be set from the known fault time. The plot joins two runs in the same way.
+- 6, 428 and 16 items stayed unrepaired after three losses, while their homes were down. The 6 were repaired after their node's replacement. Status does not say why an item waits; spares used up in the overloaded preloads are the guess.
+- Seven survivors of one group of the second rack peaked at 512 to 565 MiB. The cause is unknown.
+- The low-space warning of the message log is a percentage, and fired with 24 GB free.
+
+## Not run
+
+The audit was to follow the read-back. The session that drove the run was interrupted for 17 minutes, and the machines had to be returned before the audit's estimated 6 minutes could pass; their logs are gone. The distributed audit is therefore tested only on local clusters. The headroom run, a valid 600-node scale-out run and the comparison of answers between runs were also left out. The pilot and the run used 813 core-hours.
