@@ -35,8 +35,11 @@ its 10 KB. Idling in proportion to the step's duration needs no figure for the c
 
 ## Still open
 
-There is no admission control in the client. At twice the capacity, latency grows to the
-timeout instead of some requests being refused quickly.
+The client now admits operations under a limit that follows the median ping delay. A first version
+refused closed loops of 1,024 workers, so its bounds were raised. At about twice the capacity, each
+late response made the generator open a TLS connection, and throughput collapsed. With paced accepts,
+a bounded generator on its own cores and the earlier bounds, one run served 88% of the capacity. A
+generator on the cluster's cores still collapsed. The final bounds are not measured under overload.
 
 Two cluster tests once failed to write 50 secrets in 2 minutes, with 100 nodes on about half a
 core. The guess was that no ballot finished within its fixed 3 s, so the timeout now grows with
