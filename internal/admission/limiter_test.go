@@ -77,11 +77,13 @@ func TestLoadBelowCapacityNeverWaits(t *testing.T) {
 }
 
 func TestTwiceTheCapacityIsServedAtCapacity(t *testing.T) {
+	// The bound is independent of the limiter's constants, so that a longer queue fails the test.
+	const latencyBound = time.Second
 	synctest.Test(t, func(t *testing.T) {
 		servedCount, refusedCount, maxLatency := offerLoad(t, serviceTime/2)
-		if servedCount < 9000 || refusedCount < 8000 || maxLatency > maxQueueingTime {
+		if servedCount < 9000 || refusedCount < 8000 || maxLatency > latencyBound {
 			t.Errorf("served %d and refused %d with a latency of up to %s, expected about 10000 of each within %s",
-				servedCount, refusedCount, maxLatency, maxQueueingTime)
+				servedCount, refusedCount, maxLatency, latencyBound)
 		}
 	})
 }
