@@ -68,7 +68,10 @@ func formatStatus(report *status.Report) string {
 	}
 	fmt.Fprintf(&text, "\n%d of %d nodes reachable, %d items awaiting repair, %d stripes handed off\n",
 		report.ReachableNodeCount, report.NodeCount, report.AwaitingRepairCount, report.HandedOffStripeCount)
-	fmt.Fprintf(&text, "every secret has at least %d of %d shares on reachable nodes\n", report.MinShareCount, status.TotalShareCount)
+	if report.AwaitingReplacementCount > 0 {
+		fmt.Fprintf(&text, "%d of the items await a replacement node, because no spare is eligible\n", report.AwaitingReplacementCount)
+	}
+	text.WriteString(report.DescribeShares() + "\n")
 	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",
 		report.RebuiltItemCount, report.RebuiltFromThreeCount, report.RepairBytesInSite, report.RepairBytesBetweenSites)
 	if report.OperatorRebuildBytes > 0 {

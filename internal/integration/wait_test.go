@@ -74,5 +74,5 @@ func (c *cluster) waitUntilServing() *status.Report {
 
 func (c *cluster) waitUntilHealthy() *status.Report {
 	c.t.Helper()
-	return c.waitForReport("the cluster is healthy", func(report *status.Report) bool { return report.IsHealthy })
+	return c.waitForReport("the cluster is healthy", func(report *status.Report) bool { return report.IsHealthy && report.UnverifiedStripeCount == 0 })
 }

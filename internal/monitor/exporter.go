@@ -42,7 +42,8 @@ var groupFamilies = []family[*status.Group]{
 	{"group_epoch", "Highest epoch number of a reachable member.", gauge, getEpochNumber},
 	{"group_fewest_shares", "Lower bound on the shares of any stripe in the group.", gauge, func(g *status.Group) float64 { return float64(g.MinShareCount) }},
 	{"group_items_awaiting_repair", "Items that are missing or not on their home.", gauge, func(g *status.Group) float64 { return float64(g.AwaitingRepairCount) }},
-	{"group_incomplete_stripes", "Stripes that are, or may be, incomplete.", gauge, func(g *status.Group) float64 { return float64(g.IncompleteStripeCount) }},
+	{"group_items_awaiting_replacement", "Missing items for which no spare is eligible.", gauge, func(g *status.Group) float64 { return float64(g.AwaitingReplacementCount) }},
+	{"group_incomplete_stripes", "Stripes that are known to be incomplete.", gauge, func(g *status.Group) float64 { return float64(g.IncompleteStripeCount) }},
 	{"group_undecodable_stripes", "Stripes that local repair cannot restore.", gauge, func(g *status.Group) float64 { return float64(g.UndecodableStripeCount) }},
 	{"group_handed_off_stripes", "Whole stripes that the group holds for another.", gauge, func(g *status.Group) float64 { return float64(g.HandedOffStripeCount) }},
 }

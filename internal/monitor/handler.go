@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"embed"
 	"encoding/json"
-	"fmt"
 	"html/template"
 	"net/http"
 
@@ -82,7 +81,7 @@ func serveReport(writer http.ResponseWriter, _ *http.Request, report *status.Rep
 func serveClusterHealth(writer http.ResponseWriter, _ *http.Request, report *status.Report) {
 	problem := ""
 	if !report.IsHealthy {
-		problem = fmt.Sprintf("not every stripe is whole; every secret has at least %d of %d shares", report.MinShareCount, status.TotalShareCount)
+		problem = "not every stripe is known to be whole; " + report.DescribeShares()
 	}
 	metrics.WriteProbeResult(writer, problem)
 }

@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
+	"sharevault/internal/status"
 	"sharevault/internal/transport"
 )
 
@@ -111,7 +112,7 @@ func (n *node) handleRequest(request *transport.Request) {
 			return rebalance.HandleScan(n.replica, n.store.Count(replica.TableItems), message)
 		})
 	case protocol.TypeStatus:
-		request.Reply(codec.Encode(n.getStatus()))
+		request.Reply(status.EncodeReply(n.getStatus(), request.Body))
 	default:
 		if messageType.IsOperatorRebuild() {
 			n.serveRebuild(request)

@@ -32,9 +32,7 @@ func (n *node) openReplica() error {
 			return placement.Epoch{}, false
 		},
 		OnCommit: func(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
-			if n.agent.NeedsInspection(key, stripe, isNotice) {
-				n.scheduler.AddKey(key)
-			}
+			n.scheduler.HandleCommit(key, stripe, isNotice)
 		},
 		OnItemLoss:   func(key placement.KeyID) { n.scheduler.AddKey(key) },
 		OnRecordLoss: func(cause error) { n.stop(fmt.Errorf("%w: %w", errRecordLoss, cause)) },

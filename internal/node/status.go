@@ -21,6 +21,7 @@ func (n *node) getStatus() *status.Node {
 			HandedOffStripeCount: uint64(repairs.ReturnCount), DigestMismatchCount: repairs.DigestMismatchCount,
 			RebuiltItemCount: repairs.RebuiltFromThreeCount + repairs.RebuiltFromFourCount, RebuiltFromThreeCount: repairs.RebuiltFromThreeCount,
 			OperatorRebuildItemCount: n.rebuild.GetStoredCount(),
+			AwaitingReplacementCount: uint64(repairs.UnplacedCount), UnverifiedStripeCount: uint64(repairs.UnverifiedCount + repairs.UnconfirmedCount),
 		},
 	}
 	report.Resources = n.resources.readResources(n.pool.GetCredentials())

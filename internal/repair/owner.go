@@ -28,11 +28,15 @@ type Finding struct {
 	// HasProgressed is true if the step changed the stripe, so that another step
 	// is likely to as well.
 	HasProgressed bool
+	// IsUnverified is true if a member that may hold a slot did not answer. The counts
+	// omit such slots.
+	IsUnverified bool
 	// MissingCount counts the slots that no member holds, and AwaitingCount also
-	// those that await the move back to their home.
-	MissingCount, AwaitingCount int
-	IsUndecodable               bool
-	// MissingShareCount is an upper bound on the shares among the missing slots.
+	// those that await the move back to their home. UnplacedCount counts the missing
+	// slots that await the replacement of their home, because no spare is eligible.
+	MissingCount, AwaitingCount, UnplacedCount int
+	IsUndecodable                              bool
+	// MissingShareCount counts the shares among the missing slots.
 	MissingShareCount int
 	// IsOwned is true if this member is the key's owner.
 	IsOwned bool
@@ -68,32 +72,6 @@ func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.Key
 	return a.ListKeysToInspect(view, nil, bucket)
 }
 
-// NeedsInspection reports whether this member should inspect a stripe whose
-// commit it just learned. It does not call the replica's locked methods.
-func (a *Agent) NeedsInspection(key placement.KeyID, stripe replica.Stripe, isNotice bool) bool {
-	positions := placement.GetPositions(key, a.Self.Group)
-	isHome, hasItem := positions.FindPosition(a.Self.Member) < placement.SlotsPerStripe, a.Replica.HasItem(stripe.WriteID)
-	if isHome && !hasItem || !isHome && hasItem && !isNotice {
-		return true
-	}
-	view := a.GetView()
-	if view == nil || GetOwner(&positions, view.Members) != a.Self.Member {
-		return false
-	}
-	var absentSlots, spareSlots sharing.SlotSet
-	for slot := range sharing.Slot(placement.SlotsPerStripe) {
-		if !view.Members.Contains(positions[slot]) {
-			absentSlots = absentSlots.Add(slot)
-		}
-	}
-	for spare, slots := range stripe.WriterSpares {
-		if view.Members.Contains(positions[placement.SlotsPerStripe+spare]) {
-			spareSlots |= slots
-		}
-	}
-	return !isNotice || stripe.IsHandoff || absentSlots != spareSlots
-}
-
 // IsGroupReady reports whether every member of view has caught up.
 func (a *Agent) IsGroupReady(ctx context.Context, view *View) bool {
 	_, answered := session{Agent: a, view: view}.takeInventory(ctx, new(memberBatches[WriteName]))
@@ -104,10 +82,20 @@ func (s session) takeInventory(ctx context.Context, names *memberBatches[WriteNa
 	return callMembers[Holding](ctx, s, protocol.TypeInventory, s.view.Members, names.getBatch)
 }
 
-// InspectStripes returns a finding for each of keys, and changes nothing.
-func (a *Agent) InspectStripes(ctx context.Context, view *View, keys []placement.KeyID) []Finding {
-	findings, _ := session{Agent: a, view: view}.planStripes(ctx, keys)
-	return findings
+// Inspection is the result of one inventory.
+type Inspection struct {
+	// Findings has an element for each key.
+	Findings []Finding
+	step     session
+	// tasks has an element for each key that has work.
+	tasks []*stripeTask
+}
+
+// InspectStripes takes an inventory of keys among the suspects of survey, and changes nothing.
+func (a *Agent) InspectStripes(ctx context.Context, view *View, survey *Survey, keys []placement.KeyID) Inspection {
+	step := session{Agent: a, view: view, survey: survey, wireBytes: new(atomic.Int64)}
+	findings, tasks := step.planStripes(ctx, keys)
+	return Inspection{Findings: findings, step: step, tasks: tasks}
 }
 
 // planStripes returns a finding for each key, and a task for each that has work.
@@ -119,7 +107,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		key := keys[index]
 		stripe, proof, isHeld := s.Replica.GetStripeWithProof(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
-			findings[index].MissingShareCount = placement.SharesPerStripe // Until the inventory succeeds.
+			findings[index].IsUnverified = true // Until the inventory succeeds.
 			task := stripeTask{finding: &findings[index], proof: proof, status: taskStatus{
 				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group),
 			}}
@@ -164,10 +152,10 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 			plan.Releases, plan.IsFinal = nil, false
 		}
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
-		finding.MissingShareCount = plan.GetMissingShareCount()
+		finding.MissingShareCount, finding.UnplacedCount, finding.IsUnverified = plan.GetMissingShareCount(), plan.UnplacedCount, plan.Unknown != 0
 		finding.IsOwned = GetOwner(&task.status.Positions, s.view.Members) == s.Self.Member
 		finding.IsHandoff = task.status.Stripe.IsHandoff
-		finding.AwaitsReturn = finding.IsHandoff && finding.MissingCount == 0
+		finding.AwaitsReturn = finding.IsHandoff && plan.Available == sharing.AllSlots
 		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {
 			tasks = append(tasks, task)
 		}

@@ -44,22 +44,28 @@ type Plan struct {
 	// Holders holds a member that stores each slot of Available.
 	Holders   [placement.SlotsPerStripe]placement.MemberIndex
 	Available sharing.SlotSet
+	// Unknown holds the other slots whose home or assigned spare is awaited.
+	Unknown sharing.SlotSet
 	// AwaitingCount counts the items that are missing, or that await the move
 	// from a spare back to their home.
 	AwaitingCount int
+	// UnplacedCount counts those of them whose home is absent, and for which no spare is eligible.
+	UnplacedCount int
 	// IsFinal is true if nothing remains to do once the orders and releases succeed.
 	IsFinal bool
 	// IsUndecodable is true if items are missing and the rest determine none of them.
 	IsUndecodable bool
 }
 
-// GetMissingCount returns the number of slots that no member holds.
-func (p *Plan) GetMissingCount() int { return placement.SlotsPerStripe - p.Available.Count() }
+// GetMissingCount returns the number of slots that are known to be on no member.
+func (p *Plan) GetMissingCount() int {
+	return placement.SlotsPerStripe - (p.Available | p.Unknown).Count()
+}
 
-// GetMissingShareCount returns the number of shares that no member holds.
+// GetMissingShareCount returns the number of shares among them.
 func (p *Plan) GetMissingShareCount() int {
 	const shareSlots sharing.SlotSet = 1<<placement.SharesPerStripe - 1
-	return (shareSlots &^ p.Available).Count()
+	return (shareSlots &^ (p.Available | p.Unknown)).Count()
 }
 
 // HasWork reports whether the stripe differs from its intended state.
@@ -86,7 +92,7 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 		canDecode = plan.addSlot(status, slot, preference) || canDecode
 	}
 	plan.deferFourHelperOrders(status)
-	plan.IsUndecodable = plan.GetMissingCount() > 0 && !canDecode
+	plan.IsUndecodable = plan.GetMissingCount() > 0 && plan.Unknown == 0 && !canDecode
 	for member := range status.Answered.All() {
 		plan.NeedsBind = plan.NeedsBind || status.Holdings[member].Bindings != plan.Bindings
 	}
@@ -107,12 +113,19 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 	case isAvailable && !status.Answered.Contains(home):
 		p.IsFinal = p.IsFinal && !status.Awaited.Contains(home)
 		return false
+	case status.Awaited.Contains(home) || !isAvailable && !status.Answered.Contains(home) && p.isSpareAwaited(status, slot):
+		p.Unknown, p.IsFinal = p.Unknown.Add(slot), false
+		return false
 	}
 	p.AwaitingCount++
 	helperSlots, canDecode := sharing.ChooseHelpers(int(status.Stripe.Index), slot, p.Available&^sharing.SlotSet(0).Add(slot), preference)
 	target, hasTarget := home, status.Answered.Contains(home)
-	if canDecode && !hasTarget && !status.Awaited.Contains(home) {
-		target, hasTarget = p.bindSpare(status, slot)
+	if canDecode && !hasTarget {
+		if target, hasTarget = p.bindSpare(status, slot); !hasTarget {
+			if _, isEligible := p.getSpareHistory(status).chooseSpare(slot, status.Awaited); !isEligible {
+				p.UnplacedCount++
+			}
+		}
 	}
 	if canDecode && hasTarget {
 		p.addOrder(status.Key, &status.Stripe, Holder{Member: target, Slot: slot}, helperSlots)
@@ -139,9 +152,20 @@ func (p *Plan) deferFourHelperOrders(status *StripeStatus) {
 	}
 }
 
+func (p *Plan) getSpareHistory(status *StripeStatus) spareHistory {
+	return spareHistory{stripe: &status.Stripe, positions: &status.Positions, incarnations: &status.Incarnations, bindings: &p.Bindings}
+}
+
+// isSpareAwaited reports whether an awaited spare was assigned slot, and so may hold it.
+// Binding a second spare to slot would leave one fewer for the next loss.
+func (p *Plan) isSpareAwaited(status *StripeStatus, slot sharing.Slot) bool {
+	history := p.getSpareHistory(status)
+	spare, isFound := history.chooseSpare(slot, status.Awaited)
+	return isFound && history.getSlots(spare) != 0
+}
+
 func (p *Plan) bindSpare(status *StripeStatus, slot sharing.Slot) (placement.MemberIndex, bool) {
-	history := spareHistory{stripe: &status.Stripe, positions: &status.Positions, incarnations: &status.Incarnations, bindings: &p.Bindings}
-	spare, isFound := history.chooseSpare(slot, status.Answered)
+	spare, isFound := p.getSpareHistory(status).chooseSpare(slot, status.Answered)
 	if !isFound {
 		return 0, false
 	}

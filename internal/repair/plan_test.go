@@ -39,6 +39,12 @@ func TestPlanRepair(t *testing.T) {
 		{"wiped home", func(s *StripeStatus) { s.Holdings[2] = Holding{} }, []Holder{{2, 2}}, nil, false, true},
 		{"absent home", func(s *StripeStatus) { s.Answered = withoutHome }, []Holder{{7, 2}}, nil, true, true},
 		{"awaited home", func(s *StripeStatus) { s.Answered, s.Awaited = withoutHome, 1<<2 }, nil, nil, false, false},
+		{"awaited spare that was bound to the slot", func(s *StripeStatus) {
+			for member := range s.Holdings {
+				s.Holdings[member].Bindings[0] = replica.Binding{Incarnation: 2, Slots: 1 << 2}
+			}
+			s.Answered, s.Awaited = withoutHome.Remove(7), 1<<7
+		}, nil, nil, false, false},
 		{"two absent homes", func(s *StripeStatus) { s.Answered = withoutHome.Remove(5) }, []Holder{{7, 2}, {8, 5}}, nil, true, true},
 		{"spare that the writer used for another slot", func(s *StripeStatus) {
 			s.Answered, s.Stripe.WriterSpares = withoutHome, register.SpareSlots{1 << 3}
@@ -82,6 +88,16 @@ func TestPlanRepairReportsUndecodableStripe(t *testing.T) {
 	clear(status.Holdings[:5])
 	if plan := PlanRepair(status, 0); !plan.IsUndecodable || plan.IsFinal || len(plan.Orders) > 0 || plan.GetMissingCount() != 5 {
 		t.Errorf("plan for 2 surviving items is %+v, expected an undecodable stripe without orders", plan)
+	}
+}
+
+func TestPlanRepairDoesNotCountTheSlotsOfAwaitedMembersAsMissing(t *testing.T) {
+	status := newWholeStatus()
+	status.Awaited = 1<<0 | 1<<1 | 1<<3
+	status.Answered &^= status.Awaited
+	plan := PlanRepair(status, 0)
+	if plan.AwaitingCount != 0 || plan.GetMissingCount() != 0 || plan.GetMissingShareCount() != 0 || plan.IsUndecodable || plan.IsFinal {
+		t.Errorf("plan with 3 awaited homes is %+v, expected no missing item and another step", plan)
 	}
 }
 

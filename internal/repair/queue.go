@@ -28,8 +28,11 @@ type queue struct {
 
 type queueEntry struct {
 	missingCount, awaitingCount, failureCount uint8
-	missingShareCount                         uint8
-	isUndecodable                             bool
+	missingShareCount, unplacedCount          uint8
+	isUndecodable, isUnverified               bool
+	// isUnconfirmed is true while nothing shows that the stripe lacks an item. It ends when a
+	// step finds an item missing, or after maxRetryShift steps without progress.
+	isUnconfirmed bool
 	// isRequeued is true if the key was added again, perhaps during its step.
 	isRequeued bool
 }
@@ -41,11 +44,15 @@ type delayedKey struct {
 
 // Backlog summarizes the stripes that a node has yet to complete.
 type Backlog struct {
-	// StripeCount counts the stripes that are, or may be, incomplete, other than
-	// those in ReturnCount.
+	// StripeCount counts the incomplete stripes, other than those in ReturnCount.
 	StripeCount int
-	// ItemCount counts the items that await repair.
-	ItemCount int
+	// UnverifiedCount counts the stripes for which a member did not answer the last inventory.
+	UnverifiedCount int
+	// UnconfirmedCount counts the stripes in state [CommitUnconfirmed]. No other count has them.
+	UnconfirmedCount int
+	// ItemCount counts the items that await repair, and UnplacedCount those of them
+	// that await the replacement of their home.
+	ItemCount, UnplacedCount int
 	// UndecodableCount counts the stripes that local repair cannot restore.
 	UndecodableCount int
 	// ReturnCount counts the whole stripes that await the move to their primary group.
@@ -56,7 +63,17 @@ type Backlog struct {
 }
 
 func (b *Backlog) addEntry(entry queueEntry, sign int) {
+	if entry.isUnconfirmed {
+		b.UnconfirmedCount += sign
+		return
+	}
+	if entry.isUnverified {
+		if b.UnverifiedCount += sign; entry.missingCount == 0 && entry.awaitingCount == 0 {
+			return
+		}
+	}
 	b.ItemCount += sign * int(entry.awaitingCount)
+	b.UnplacedCount += sign * int(entry.unplacedCount)
 	if entry.isUndecodable {
 		b.UndecodableCount += sign
 	}
@@ -68,9 +85,10 @@ func (b *Backlog) addEntry(entry queueEntry, sign int) {
 func (q *queue) updateEntry(entry queueEntry, finding *Finding) queueEntry {
 	entry.missingCount, entry.awaitingCount = uint8(finding.MissingCount), uint8(finding.AwaitingCount)
 	entry.missingShareCount = max(entry.missingShareCount, uint8(finding.MissingShareCount))
-	// All homes of an undecodable stripe keep it queued, so only its owner counts it.
-	if entry.isUndecodable = finding.IsUndecodable && finding.IsOwned; finding.IsUndecodable && !finding.IsOwned {
-		entry.awaitingCount = 0
+	entry.unplacedCount, entry.isUnverified = uint8(finding.UnplacedCount), finding.IsUnverified
+	// Several members may keep a stripe queued that none can repair, so only its owner counts it.
+	if entry.isUndecodable = finding.IsUndecodable && finding.IsOwned; (finding.IsUndecodable || finding.UnplacedCount > 0) && !finding.IsOwned {
+		entry.awaitingCount, entry.unplacedCount = 0, 0
 	}
 	if previous, isPresent := q.entries[finding.Key]; isPresent {
 		q.totals.addEntry(previous, -1)
@@ -94,6 +112,18 @@ func (q *queue) addKey(finding *Finding) {
 	previous, isPresent := q.entries[finding.Key]
 	if entry := q.updateEntry(queueEntry{isRequeued: isPresent, missingShareCount: previous.missingShareCount}, finding); !isPresent {
 		q.markReady(finding.Key, entry)
+	}
+}
+
+// addUnconfirmedKey queues key without changing the counts of incomplete stripes.
+func (q *queue) addUnconfirmedKey(key placement.KeyID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if entry, isPresent := q.entries[key]; isPresent {
+		entry.isRequeued = true
+		q.entries[key] = entry
+	} else {
+		q.markReady(key, q.updateEntry(queueEntry{isUnconfirmed: true}, &Finding{Key: key}))
 	}
 }
 
@@ -134,10 +164,11 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 			q.entries, q.ready = nil, [urgencyCount][]placement.KeyID{} // A map does not shrink.
 		}
 	case finding.HasProgressed:
-		q.markReady(finding.Key, q.updateEntry(queueEntry{}, finding))
+		q.markReady(finding.Key, q.updateEntry(queueEntry{isUnconfirmed: entry.isUnconfirmed && finding.MissingCount == 0}, finding))
 	default:
 		shift := entry.failureCount
-		q.updateEntry(queueEntry{failureCount: min(shift+1, maxRetryShift)}, finding)
+		isUnconfirmed := entry.isUnconfirmed && finding.MissingCount == 0 && shift < maxRetryShift
+		q.updateEntry(queueEntry{failureCount: min(shift+1, maxRetryShift), isUnconfirmed: isUnconfirmed}, finding)
 		q.delayed[shift] = append(q.delayed[shift], delayedKey{key: finding.Key, retryAt: now.Add(minRetryDelay << shift)})
 	}
 }

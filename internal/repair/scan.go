@@ -56,7 +56,11 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 			}
 		}()
 	}
-	readinessContext, cancel := context.WithTimeout(ctx, readinessTimeout)
+	timeout := readinessTimeout
+	if view.Members == placement.AllMembers {
+		timeout = fullGroupReadinessTimeout
+	}
+	readinessContext, cancel := context.WithTimeout(ctx, timeout)
 	for readinessContext.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && !s.agent.IsGroupReady(readinessContext, view) {
 		sleep(readinessContext, idleInterval)
 	}
@@ -87,7 +91,10 @@ func (s *scan) estimateRemainingItems() int {
 
 // getScanBucket returns the bucket that member scans at index. Each key range has one
 // mutex, so consecutive buckets are in different ranges, and the members start apart.
-func getScanBucket(member placement.MemberIndex, index int) replica.Bucket {
+// Each epoch starts at another bucket: short absences of 3 members would otherwise bind
+// all spares of the first keys.
+func getScanBucket(member placement.MemberIndex, epoch placement.Epoch, index int) replica.Bucket {
+	index = (index + int(epoch.Nonce%replica.BucketCount)) % replica.BucketCount
 	rangeIndex := (index + int(member)*placement.RangeCount/placement.GroupSize) % placement.RangeCount
 	return replica.Bucket(rangeIndex*replica.BucketsPerRange + index/placement.RangeCount)
 }
@@ -108,7 +115,7 @@ func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
 			}
 			index := int(s.nextBucketIndex.Add(1) - 1)
 			if hasBuckets = index < replica.BucketCount; hasBuckets {
-				keys = append(keys, s.listKeys(getScanBucket(s.agent.Self.Member, index))...)
+				keys = append(keys, s.listKeys(getScanBucket(s.agent.Self.Member, s.view.Epoch, index))...)
 			}
 		})
 	}
@@ -121,10 +128,10 @@ func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
 // inspectKeys repairs from its own inventory if it may, which saves the queue and a
 // second inventory. It queues what remains.
 func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
-	step := session{Agent: s.agent, view: s.view, survey: s.survey, wireBytes: new(atomic.Int64)}
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-	findings, tasks := step.planStripes(stepContext, keys)
+	inspection := s.agent.InspectStripes(stepContext, s.view, s.survey, keys)
 	cancel()
+	step, findings, tasks := inspection.step, inspection.Findings, inspection.tasks
 	for _, task := range tasks {
 		if s.awaitingCount.Add(int64(task.finding.AwaitingCount)); task.finding.MissingCount > 1 {
 			s.hasEndangeredStripes.Store(true)

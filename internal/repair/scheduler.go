@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -27,9 +28,12 @@ const (
 	idleInterval = 200 * time.Millisecond
 	// rescanInterval is the period of the scans that do not rely on summaries.
 	rescanInterval = 30 * time.Minute
-	// readinessTimeout bounds the wait of a scan for members that are catching up.
-	readinessTimeout = 20 * time.Second
-	stepTimeout      = 10 * time.Second
+	// readinessTimeout bounds the wait of a scan for members that are catching up. A scan
+	// without their answers inspects and queues every key, so it waits for up to
+	// fullGroupReadinessTimeout if no member is absent.
+	readinessTimeout          = 20 * time.Second
+	fullGroupReadinessTimeout = 2 * time.Minute
+	stepTimeout               = 10 * time.Second
 	// Up to maxWorkerCount steps run at once, so that one computes while others wait
 	// for a disk.
 	maxWorkerCount = 6
@@ -98,6 +102,17 @@ func (s *Scheduler) AddKey(key placement.KeyID) {
 	s.queue.addKey(&Finding{Key: key, MissingShareCount: 1})
 }
 
+// HandleCommit queues key if its newly learned stripe needs an inspection. It does not block.
+func (s *Scheduler) HandleCommit(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
+	switch s.agent.ClassifyCommit(key, stripe, isNotice) {
+	case CommitIncomplete:
+		s.AddKey(key)
+	case CommitUnconfirmed:
+		s.queue.addUnconfirmedKey(key)
+	case CommitRegular:
+	}
+}
+
 // RequestScan starts a scan of all keys, owned or not, after the node lost items
 // whose keys it does not know.
 func (s *Scheduler) RequestScan() { s.isScanRequested.Store(true) }
@@ -128,7 +143,7 @@ func (s *Scheduler) GetStatistics() Statistics {
 		backlog.ItemCount += active.estimateRemainingItems()
 	}
 	return Statistics{
-		IsScanComplete: isScanComplete, Backlog: backlog, DigestMismatchCount: s.agent.digestMismatchCount.Load(),
+		IsScanComplete: isScanComplete && backlog.UnverifiedCount == 0, Backlog: backlog, DigestMismatchCount: s.agent.digestMismatchCount.Load(),
 		RebuiltFromThreeCount: s.agent.rebuiltCounts[3].Load(), RebuiltFromFourCount: s.agent.rebuiltCounts[4].Load(),
 	}
 }
@@ -151,10 +166,14 @@ func (s *Scheduler) Run(ctx context.Context) {
 			sleep(ctx, idleInterval)
 			continue
 		}
-		if members&^view.Members != 0 || members == 0 && view.Members != placement.AllMembers {
-			resumeAt = time.Now().Add(s.getDelay(view.Members))
-		} else if view.Members == placement.AllMembers {
+		switch {
+		case view.Members == placement.AllMembers:
 			resumeAt = time.Time{} // No repair needs a spare.
+		case members == 0:
+			// This node has just started, so the absent members are probably starting too.
+			resumeAt = time.Now().Add(s.getDelay(placement.AllMembers))
+		case members&^view.Members != 0:
+			resumeAt = time.Now().Add(s.getDelay(view.Members))
 		}
 		members = view.Members
 		s.agent.lastView.Store(view)

@@ -14,8 +14,7 @@ import (
 	"sharevault/internal/store/storetest"
 )
 
-// The status page's lower bound would otherwise count such a stripe as whole.
-func TestStripeWithoutAnInventoryCountsAsLackingEveryShare(t *testing.T) {
+func TestStripeWithoutAnInventoryCountsAsNeitherWholeNorMissing(t *testing.T) {
 	clusterMap, mapErr := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
 	storage, err := store.Open(store.Options{Directory: t.TempDir(), FS: storetest.NewFS()})
 	if err = errors.Join(mapErr, err); err != nil {
@@ -36,10 +35,37 @@ func TestStripeWithoutAnInventoryCountsAsLackingEveryShare(t *testing.T) {
 		Map: liveMap, Replica: records, Random: rand.Reader, GetView: func() *View { return view },
 		IsReachable: func(placement.NodeID) bool { return false }, RunAll: func(int, func(int)) {},
 	})
-	var pending queue
-	pending.addKey(&agent.InspectStripes(t.Context(), view, []placement.KeyID{layout.Key})[0])
-	pending.addKey(&Finding{Key: layout.Key, MissingShareCount: 1})
-	if counts := pending.getBacklog().CountsByMissingShares; counts != [...]int{0, 0, 0, 0, 1} {
-		t.Errorf("stripes by missing shares are %v, expected one that lacks 4", counts)
+	scheduler := NewScheduler(agent, 1, nil)
+	scheduler.scannedEpoch.Store(&view.Epoch)
+	if !scheduler.GetStatistics().IsScanComplete {
+		t.Fatal("the scan is incomplete with an empty queue")
+	}
+	scheduler.queue.addKey(&agent.InspectStripes(t.Context(), view, nil, []placement.KeyID{layout.Key}).Findings[0])
+	scheduler.queue.addUnconfirmedKey(layout.Key)
+	// With a complete scan, the status page's lower bound would count the stripe as whole.
+	if statistics := scheduler.GetStatistics(); statistics != (Statistics{Backlog: Backlog{UnverifiedCount: 1}}) {
+		t.Errorf("statistics are %+v, expected an incomplete scan with one unverified stripe", statistics)
+	}
+}
+
+func TestUnconfirmedKeyCountsOnceItLacksAnItemOrKeepsFailing(t *testing.T) {
+	for name, test := range map[string]struct {
+		finding           Finding
+		expectedStepCount int
+	}{
+		"missing item":       {Finding{MissingCount: 1, AwaitingCount: 1}, 1},
+		"item on a spare":    {Finding{AwaitingCount: 1}, maxRetryShift + 1},
+		"inventory timeouts": {Finding{IsUnverified: true}, maxRetryShift + 1},
+	} {
+		var pending queue
+		pending.addUnconfirmedKey(test.finding.Key)
+		stepCount := 0
+		for now := time.Now(); pending.getBacklog() == (Backlog{UnconfirmedCount: 1}) && stepCount < 100; now = now.Add(time.Hour) {
+			stepCount += len(pending.takeKeys(now, 1))
+			pending.finishStep(&test.finding, now)
+		}
+		if backlog := pending.getBacklog(); stepCount != test.expectedStepCount || backlog.StripeCount+backlog.UnverifiedCount != 1 {
+			t.Errorf("%s: the backlog is %+v after %d steps, expected one stripe after %d", name, backlog, stepCount, test.expectedStepCount)
+		}
 	}
 }

@@ -99,7 +99,7 @@ func (s *Scheduler) serveDemands(ctx context.Context, demands []Demand) {
 		if isStored[index] {
 			s.urgent.releaseWaiters(demand.Key)
 			// The home may have been alive. The owner's scan would then miss the spare's copy.
-			s.AddKey(demand.Key)
+			s.queue.addUnconfirmedKey(demand.Key)
 		} else {
 			remaining = append(remaining, demand.Key)
 		}

@@ -122,7 +122,7 @@ func (n *node) createServices() {
 			return n.view.repair.Epoch, n.view.isActive()
 		},
 		OnCommit: func(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
-			if n.agent.NeedsInspection(key, stripe, isNotice) {
+			if n.agent.ClassifyCommit(key, stripe, isNotice) != repair.CommitRegular {
 				n.queueKey(&repair.Finding{Key: key})
 			}
 		},

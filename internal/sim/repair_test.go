@@ -106,7 +106,7 @@ func (n *node) scanKeys(view *repair.View) {
 			return
 		}
 		survey, _ := n.agent.TakeSurvey(context.Background(), view)
-		for _, finding := range n.agent.InspectStripes(context.Background(), view, n.listOwnedKeys(view, survey)) {
+		for _, finding := range n.agent.InspectStripes(context.Background(), view, survey, n.listOwnedKeys(view, survey)).Findings {
 			if n.world.logEvent("scan on %v: %+v", n.identity, finding); !finding.IsComplete {
 				n.queueKey(&finding)
 			}

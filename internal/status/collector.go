@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sharevault/internal/codec"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/placement"
@@ -56,12 +55,12 @@ func (c *Collector) Collect(ctx context.Context) (*Report, error) {
 	var calls errgroup.Group
 	for id := range clusterMap.AllNodes() {
 		calls.Go(func() error {
-			body, err := c.pool.Call(ctx, id, uint8(protocol.TypeStatus), transport.PriorityClient, nil)
+			body, err := c.pool.Call(ctx, id, uint8(protocol.TypeStatus), transport.PriorityClient, []byte{replyVersion})
 			if _, isRefused := errors.AsType[*transport.RemoteError](err); isRefused {
 				return fmt.Errorf("status of node %v: %w", id, err)
 			}
-			if node := new(Node); err == nil && codec.Decode(body, node) == nil {
-				nodes[id.Group][id.Member] = node
+			if err == nil {
+				nodes[id.Group][id.Member] = decodeReply(body)
 			}
 			return nil
 		})

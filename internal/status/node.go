@@ -11,7 +11,7 @@ import (
 type Counters struct {
 	// AwaitingRepairCount counts the items that are missing or not on their home.
 	AwaitingRepairCount uint64 `json:"items_awaiting_repair"`
-	// IncompleteStripeCount counts the stripes that are, or may be, incomplete.
+	// IncompleteStripeCount counts the stripes that are known to be incomplete.
 	IncompleteStripeCount uint64 `json:"incomplete_stripes"`
 	// UndecodableStripeCount counts the stripes that local repair cannot restore.
 	UndecodableStripeCount uint64 `json:"undecodable_stripes"`
@@ -30,14 +30,28 @@ type Counters struct {
 	// node-to-node traffic of the rebuild command. Neither is part of repair.
 	OperatorRebuildItemCount uint64 `json:"operator_rebuild_items"`
 	OperatorRebuildBytes     uint64 `json:"operator_rebuild_bytes"`
+	// AwaitingReplacementCount counts the items of AwaitingRepairCount whose home is absent,
+	// and for which no spare is eligible.
+	AwaitingReplacementCount uint64 `json:"items_awaiting_replacement"`
+	// UnverifiedStripeCount counts the stripes that await an inspection, and are not known
+	// to lack an item.
+	UnverifiedStripeCount uint64 `json:"unverified_stripes"`
 }
 
-func (c *Counters) listFields() []*uint64 {
+func (c *Counters) listVersion1Fields() []*uint64 {
 	return []*uint64{
 		&c.AwaitingRepairCount, &c.IncompleteStripeCount, &c.UndecodableStripeCount, &c.HandedOffStripeCount, &c.OverdueKeyCount,
 		&c.RebuiltItemCount, &c.RebuiltFromThreeCount, &c.DigestMismatchCount,
 		&c.RepairBytesInSite, &c.RepairBytesBetweenSites, &c.HandoffReturnBytes, &c.OperatorRebuildItemCount, &c.OperatorRebuildBytes,
 	}
+}
+
+func (c *Counters) listVersion2Fields() []*uint64 {
+	return []*uint64{&c.AwaitingReplacementCount, &c.UnverifiedStripeCount}
+}
+
+func (c *Counters) listFields() []*uint64 {
+	return append(c.listVersion1Fields(), c.listVersion2Fields()...)
 }
 
 func (c *Counters) addCounters(other *Counters) {
@@ -95,7 +109,7 @@ type Node struct {
 	Counters
 }
 
-// Code implements [codec.Message].
+// Code implements [codec.Message] with version 1 of the reply.
 func (n *Node) Code(c *codec.Codec) {
 	c.String(&n.Version)
 	codec.Uint(c, &n.Incarnation)
@@ -107,7 +121,7 @@ func (n *Node) Code(c *codec.Codec) {
 	for _, flag := range []*bool{&n.IsCaughtUp, &n.IsScanComplete, &n.IsDiskFull} {
 		c.Bool(flag)
 	}
-	for _, field := range append(n.listFields(), &n.RecordCount, &n.ItemCount, &n.LiveBytes, &n.DiskBytes, &n.SyncCount) {
+	for _, field := range append(n.listVersion1Fields(), &n.RecordCount, &n.ItemCount, &n.LiveBytes, &n.DiskBytes, &n.SyncCount) {
 		codec.Uint(c, field)
 	}
 }

@@ -21,6 +21,9 @@ type Report struct {
 	ReachableNodeCount int  `json:"reachable_nodes"`
 	// MinShareCount is a lower bound on the shares of any secret that reachable nodes hold.
 	MinShareCount int `json:"fewest_shares_lower_bound"`
+	// UnverifiedGroupCount counts the groups whose bound is 0 only because their first scan
+	// is in progress. MinShareCount then says nothing about a loss.
+	UnverifiedGroupCount int `json:"unverified_groups"`
 	Counters
 	Groups []Group `json:"groups"`
 }
@@ -132,6 +135,8 @@ func (g *Group) describeRepair(scanningCount int) string {
 		return fmt.Sprintf("%d stripes are beyond local repair", g.UndecodableStripeCount)
 	case scanningCount > 0:
 		return fmt.Sprintf("%d nodes are checking their stripes", scanningCount)
+	case g.AwaitingReplacementCount > 0:
+		return fmt.Sprintf("%d stripes await repair; %d items have no eligible spare and await a replacement node", g.IncompleteStripeCount, g.AwaitingReplacementCount)
 	case g.IncompleteStripeCount > 0:
 		return fmt.Sprintf("%d stripes await repair", g.IncompleteStripeCount)
 	default:

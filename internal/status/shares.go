@@ -1,6 +1,7 @@
 package status
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -57,9 +58,13 @@ func (h *ScanHistory) RefineReport(report *Report) {
 // a handoff or a range move has put its stripes.
 func (r *Report) boundShares(previousScans map[placement.GroupID]scanResult) {
 	siteBounds := map[int]int{}
+	r.UnverifiedGroupCount = 0
 	for index := range r.Groups {
 		group := &r.Groups[index]
-		group.MinShareCount = group.boundShares(previousScans[group.ID])
+		var isUnverified bool
+		if group.MinShareCount, isUnverified = group.boundShares(previousScans[group.ID]); isUnverified {
+			r.UnverifiedGroupCount++
+		}
 		if bound, isPresent := siteBounds[group.SiteIndex]; !isPresent || group.MinShareCount < bound {
 			siteBounds[group.SiteIndex] = group.MinShareCount
 		}
@@ -74,10 +79,11 @@ func (r *Report) boundShares(previousScans map[placement.GroupID]scanResult) {
 // complete scan, every incomplete stripe is in a repair queue. Otherwise previous
 // applies: a member holds at most one slot of a stripe, so each that has restarted
 // since then, or is unreachable, costs at most one share.
-func (g *Group) boundShares(previous scanResult) int {
-	queueBound, historyBound := placement.SharesPerStripe, previous.minShareCount
+func (g *Group) boundShares(previous scanResult) (bound int, isUnverified bool) {
+	queueBound, historyBound, reachableCount := placement.SharesPerStripe, previous.minShareCount, 0
 	for member, node := range g.Nodes {
 		if node != nil {
+			reachableCount++
 			queueBound = min(queueBound, placement.SharesPerStripe-int(node.MaxMissingShareCount))
 		}
 		if node == nil || node.StartUnixMicroseconds != previous.startTimes[member] {
@@ -85,7 +91,15 @@ func (g *Group) boundShares(previous scanResult) int {
 		}
 	}
 	if g.IsScanComplete {
-		return queueBound
+		return queueBound, false
 	}
-	return max(min(queueBound, historyBound), 0)
+	return max(min(queueBound, historyBound), 0), historyBound <= 0 && queueBound > 0 && reachableCount >= placement.MinActiveMemberCount
+}
+
+// DescribeShares returns a sentence that states MinShareCount, or that it is not known yet.
+func (r *Report) DescribeShares() string {
+	if r.UnverifiedGroupCount > 0 {
+		return fmt.Sprintf("the number of shares is unknown until %d groups have checked their stripes", r.UnverifiedGroupCount)
+	}
+	return fmt.Sprintf("every secret has at least %d of %d shares on reachable nodes", r.MinShareCount, TotalShareCount)
 }

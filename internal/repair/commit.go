@@ -1,0 +1,57 @@
+package repair
+
+import (
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// CommitState is what a member can tell about a stripe from its commit alone.
+type CommitState uint8
+
+const (
+	// CommitRegular needs no inspection by this member.
+	CommitRegular CommitState = iota
+	// CommitUnconfirmed needs an inspection, although the writer placed every item on a
+	// member. Load causes it without a fault: a writer sends the item of a slow home to a
+	// spare too, and a peer's record can arrive before the commit notice.
+	CommitUnconfirmed
+	// CommitIncomplete lacks an item, or is handed off.
+	CommitIncomplete
+)
+
+// ClassifyCommit evaluates a stripe whose commit this member just learned. It does not
+// call the replica's locked methods.
+func (a *Agent) ClassifyCommit(key placement.KeyID, stripe replica.Stripe, isNotice bool) CommitState {
+	positions, view := placement.GetPositions(key, a.Self.Group), a.GetView()
+	position, hasItem := positions.FindPosition(a.Self.Member), a.Replica.HasItem(stripe.WriteID)
+	isHome := position < placement.SlotsPerStripe
+	needsInspection := isHome && !hasItem || !isHome && hasItem && !isNotice
+	isOwner := view != nil && GetOwner(&positions, view.Members) == a.Self.Member
+	if !needsInspection && !isOwner {
+		return CommitRegular
+	}
+	if view == nil {
+		return CommitIncomplete
+	}
+	// absentSlots are known not to be on their home.
+	var absentSlots, spareSlots sharing.SlotSet
+	for slot := range sharing.AllSlots.All() {
+		if !view.Members.Contains(positions[slot]) || int(slot) == position && !hasItem {
+			absentSlots = absentSlots.Add(slot)
+		}
+	}
+	for spare, slots := range stripe.WriterSpares {
+		if view.Members.Contains(positions[placement.SlotsPerStripe+spare]) {
+			spareSlots |= slots
+		}
+	}
+	switch {
+	case stripe.IsHandoff || absentSlots&^spareSlots != 0:
+		return CommitIncomplete
+	case needsInspection || !isNotice || absentSlots != spareSlots:
+		return CommitUnconfirmed
+	default:
+		return CommitRegular
+	}
+}

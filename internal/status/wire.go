@@ -1,0 +1,37 @@
+package status
+
+import "sharevault/internal/codec"
+
+// replyVersion is the latest layout of a status reply. The body of a request is the latest
+// version that its sender decodes, or is empty for version 1. A node that knows only version 1
+// ignores the body.
+const replyVersion = 2
+
+// version2Reply appends the counters of version 2 to version 1.
+type version2Reply struct{ node *Node }
+
+func (r version2Reply) Code(c *codec.Codec) {
+	r.node.Code(c)
+	for _, field := range r.node.listVersion2Fields() {
+		codec.Uint(c, field)
+	}
+}
+
+// EncodeReply returns the answer of node to a status request with requestBody.
+func EncodeReply(node *Node, requestBody []byte) []byte {
+	if len(requestBody) > 0 && requestBody[0] >= replyVersion {
+		return codec.Encode(version2Reply{node})
+	}
+	return codec.Encode(node)
+}
+
+// decodeReply accepts each version. It returns nil if body is malformed.
+func decodeReply(body []byte) *Node {
+	if node := new(Node); codec.Decode(body, version2Reply{node}) == nil {
+		return node
+	}
+	if node := new(Node); codec.Decode(body, node) == nil {
+		return node
+	}
+	return nil
+}
