@@ -19,8 +19,12 @@ import (
 	"sharevault/internal/identity"
 )
 
-// lowSpacePercent is the available part of the disk below which each rotation logs a warning.
-const lowSpacePercent = 10
+// Each rotation logs a warning while the available space is below both limits.
+const (
+	lowSpacePercent = 10
+	// lowSpaceBytes is 64 segments of the default size.
+	lowSpaceBytes = 4 << 30
+)
 
 // segmentFile is the part of [diskio.File] that an open segment uses.
 type segmentFile interface {
@@ -240,9 +244,13 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 // by itself, because a deleted segment would be a gap in every later audit.
 func (f *chainFiles) warnAboutLowSpace() {
 	var fileSystem syscall.Statfs_t
-	if f.options.getFileSystem(f.options.Directory, &fileSystem) == nil && fileSystem.Bavail*100 < fileSystem.Blocks*lowSpacePercent {
+	if f.options.getFileSystem(f.options.Directory, &fileSystem) != nil {
+		return
+	}
+	availableBytes := fileSystem.Bavail * uint64(fileSystem.Bsize)
+	if availableBytes < lowSpaceBytes && fileSystem.Bavail*100 < fileSystem.Blocks*lowSpacePercent {
 		f.options.Logger.Warn("the message log's disk is nearly full, and writes stop when it is full; run sharevault log archive",
-			"directory", f.options.Directory, "available_percent", fileSystem.Bavail*100/fileSystem.Blocks)
+			"directory", f.options.Directory, "available_bytes", availableBytes, "available_percent", fileSystem.Bavail*100/fileSystem.Blocks)
 	}
 }
 

@@ -305,19 +305,20 @@ func TestArchiveMovesFinishedSegments(t *testing.T) {
 }
 
 func TestRotationWarnsOnlyAboutNearlyFullDisk(t *testing.T) {
-	for availableBlockCount, isWarningExpected := range map[uint64]bool{lowSpacePercent - 1: true, lowSpacePercent: false} {
+	type disk struct{ totalGibibytes, availableGibibytes uint64 }
+	for current, isWarningExpected := range map[disk]bool{{20, 1}: true, {20, 2}: false, {250, 3}: true, {250, 4}: false, {250, 24}: false} {
 		var output strings.Builder
 		options := newOptions(t)
 		options.SegmentSize, options.Logger = 1500, slog.New(slog.NewTextHandler(&output, nil))
 		options.getFileSystem = func(_ string, result *syscall.Statfs_t) error {
-			result.Blocks, result.Bavail = 100, availableBlockCount
+			result.Bsize, result.Blocks, result.Bavail = 1<<30, current.totalGibibytes, current.availableGibibytes
 			return nil
 		}
 		w := openWriter(t, options)
 		appendItems(t, w, 30)
 		require.NoError(t, w.Close())
 		if strings.Contains(output.String(), "nearly full") != isWarningExpected {
-			t.Errorf("with %d%% available, the output is %q; expected a warning: %t", availableBlockCount, output.String(), isWarningExpected)
+			t.Errorf("with disk %+v, the output is %q; expected a warning: %t", current, output.String(), isWarningExpected)
 		}
 	}
 }
