@@ -138,7 +138,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 
 	n.store, err = store.Open(store.Options{
 		Directory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous, FS: options.FS, OnFatal: n.stop, Logger: logger,
-		Gate: n.gate,
+		Gate: n.gate, BulkTables: []store.Table{replica.TableItems},
 	})
 	if err != nil {
 		return err

@@ -78,7 +78,7 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 
 func (n *benchmarkNode) openStore(b *testing.B) {
 	var err error
-	n.storage, err = store.Open(store.Options{Directory: n.directory})
+	n.storage, err = store.Open(store.Options{Directory: n.directory, BulkTables: []store.Table{replica.TableItems}})
 	require.NoError(b, err)
 	n.options.Storage = n.storage
 }
@@ -143,14 +143,24 @@ func resetPeakMemory(b *testing.B) {
 	require.NoError(b, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0o600))
 }
 
+// readProcessCounter returns the number after label in the file /proc/self/fileName.
+func readProcessCounter(b *testing.B, fileName, label string) (counter float64) {
+	content, err := os.ReadFile("/proc/self/" + fileName)
+	require.NoError(b, err)
+	_, field, _ := strings.Cut(string(content), label)
+	_, err = fmt.Sscan(field, &counter)
+	require.NoError(b, err)
+	return counter
+}
+
 func reportPeakMemory(b *testing.B) {
-	status, err := os.ReadFile("/proc/self/status")
-	require.NoError(b, err)
-	_, field, _ := strings.Cut(string(status), "VmHWM:")
-	var kibibytes float64
-	_, err = fmt.Sscan(field, &kibibytes)
-	require.NoError(b, err)
-	b.ReportMetric(kibibytes/1024, "peak-RSS-MiB")
+	b.ReportMetric(readProcessCounter(b, "status", "VmHWM:")/1024, "peak-RSS-MiB")
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage unix.Rusage
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkStart times each phase of a start with a cold page cache. Run it with -benchtime 1x.
@@ -161,8 +171,9 @@ func BenchmarkStart(b *testing.B) {
 	evictPageCache(b, n.directory)
 	resetPeakMemory(b)
 	measurePhase := func(name string, runPhase func()) {
-		start := time.Now()
+		start, initialCPUTime := time.Now(), getCPUTime(b)
 		runPhase()
+		b.ReportMetric((getCPUTime(b) - initialCPUTime).Seconds(), name+"-CPU-s")
 		b.ReportMetric(time.Since(start).Seconds(), name+"-s")
 	}
 	var opened *replica.Replica
@@ -191,6 +202,7 @@ func BenchmarkOverwrite(b *testing.B) {
 	}
 	resetPeakMemory(b)
 	initial, maxDiskBytes := n.storage.GetStatistics(), int64(0)
+	initialWrittenBytes, initialCPUTime := readProcessCounter(b, "io", "wchar:"), getCPUTime(b)
 	for number, start := 0, time.Now(); b.Loop(); number++ {
 		if n.writeSecret(b, rand.IntN(*recordCount)); number%256 == 0 {
 			time.Sleep(time.Until(start.Add(time.Duration(number) * time.Second / time.Duration(*overwriteRate))))
@@ -200,5 +212,7 @@ func BenchmarkOverwrite(b *testing.B) {
 	b.ReportMetric(float64(maxDiskBytes)/itemBytes, "max-disk/item-bytes")
 	b.ReportMetric(float64(initial.LiveBytes)/itemBytes, "live/item-bytes")
 	b.ReportMetric(float64(n.storage.GetStatistics().CompactedBytes-initial.CompactedBytes)/float64(b.N), "compacted-B/op")
+	b.ReportMetric((readProcessCounter(b, "io", "wchar:")-initialWrittenBytes)/float64(b.N), "written-B/op")
+	b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
 	reportPeakMemory(b)
 }

@@ -14,6 +14,8 @@ const (
 	maxBatchSize = 4 << 20
 	// lazySyncDelay bounds the wait of a write for which no sync is requested.
 	lazySyncDelay = time.Second
+	// segmentNumberStride leaves numbers below the active segment for the outputs of compaction.
+	segmentNumberStride = 16
 )
 
 // batch is a run of encoded records that one write and one fsync commit.
@@ -109,7 +111,7 @@ func (s *Store) handleLazySyncTimeout() {
 func (s *Store) appendTombstone(table Table, id ID) error {
 	deletionSegment := s.lastSegmentNumber
 	if s.activeSegment == nil {
-		deletionSegment++
+		deletionSegment += segmentNumberStride
 	}
 	return s.appendRecord(recordHeader{table: table, id: id, isTombstone: true, deletionSegment: deletionSegment}, nil)
 }
@@ -136,9 +138,7 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 		s.lazySyncTimer = time.AfterFunc(lazySyncDelay, s.handleLazySyncTimeout)
 	}
 
-	// Segments grow with the store: a small store reclaims space in small steps,
-	// and a large one needs few file descriptors.
-	if active.size >= min(max(s.statistics.LiveBytes/16, s.options.minSegmentSize), maxSegmentSize) {
+	if active.size >= s.getTargetSegmentSize() {
 		s.sealActiveSegment()
 	} else if len(open.data) >= maxBatchSize {
 		s.requestSync()
@@ -163,52 +163,82 @@ func (s *Store) checkAdmission(header *recordHeader) error {
 	return nil
 }
 
-// applyRecord updates the index and space accounting for the next record of the
-// log, which is in owner.
-func (s *Store) applyRecord(owner *segment, applied *record) {
-	addedBytes := getDiskUse(uint32(applied.getEndOffset() - owner.size))
+// countRecord adds the next record of owner to the used space.
+func (s *Store) countRecord(owner *segment, counted *record) {
+	addedBytes := getDiskUse(uint32(counted.getEndOffset() - owner.size))
 	s.usedBytes += addedBytes
 	owner.usedBytes += addedBytes
-	owner.size = applied.getEndOffset()
-	size := getDiskUse(applied.getEncodedSize())
+	owner.size = counted.getEndOffset()
+	if counted.isTombstone {
+		owner.tombstoneBytes += getDiskUse(counted.getEncodedSize())
+		owner.maxDeletionSegment = max(owner.maxDeletionSegment, counted.deletionSegment)
+	}
+}
+
+// applyRecord updates the index and space accounting for the next record of owner.
+func (s *Store) applyRecord(owner *segment, applied *record) {
+	s.countRecord(owner, applied)
 	var previous location
 	var existed bool
-	if applied.isTombstone {
-		if !applied.isCommitMarker() {
-			previous, existed = s.tables[applied.table].removeLocation(applied.id)
-		}
-		owner.tombstoneBytes += size
-		owner.maxDeletionSegment = max(owner.maxDeletionSegment, applied.deletionSegment)
-	} else {
+	if !applied.isTombstone {
 		previous, existed = s.tables[applied.table].setLocation(applied.id, applied.getLocation(owner.number))
+		size := getDiskUse(applied.getEncodedSize())
 		owner.liveBytes += size
+		owner.liveCounts[applied.table]++
 		s.statistics.LiveBytes += size
+	} else if !applied.isCommitMarker() {
+		previous, existed = s.tables[applied.table].removeLocation(applied.id)
 	}
 	if !existed {
 		return
 	}
-	previousOwner := s.segments[previous.segment]
+	previousOwner := owner
+	if previous.segment != owner.number {
+		previousOwner = s.segments[previous.segment]
+	}
 	previousOwner.liveBytes -= getDiskUse(previous.size)
+	previousOwner.liveCounts[applied.table]--
 	s.statistics.LiveBytes -= getDiskUse(previous.size)
-	if previousOwner.rewriteTime.IsZero() {
-		previousOwner.rewriteTime = s.getErasureDeadline(owner)
+	switch isFirst := previousOwner.rewriteTime.IsZero(); {
+	case owner != s.activeSegment: // Open or compaction is running, so the compactor needs no signal.
+		if isFirst {
+			previousOwner.rewriteTime = s.getErasureDeadline(previousOwner)
+		}
+	case isFirst:
+		previousOwner.rewriteTime = time.Now().Add(s.options.ErasureDelay)
 		sendSignal(s.compactorSignal)
-	} else if s.hasExcessGarbage(0) {
+	case s.hasExcessGarbage(0):
 		sendSignal(s.compactorSignal)
 	}
+}
+
+// getTargetSegmentSize grows with the store: a small store reclaims space in small
+// steps, and a large one needs few file descriptors.
+func (s *Store) getTargetSegmentSize() int64 {
+	return min(max(s.statistics.LiveBytes/16, s.options.minSegmentSize), maxSegmentSize)
+}
+
+// reserveSegmentNumbers makes the count numbers after lastOutputNumber available.
+func (s *Store) reserveSegmentNumbers(count segmentNumber) error {
+	if s.lastSegmentNumber >= math.MaxUint32-count {
+		return errors.New("segment numbers are exhausted")
+	}
+	s.lastOutputNumber = s.lastSegmentNumber
+	s.lastSegmentNumber += count
+	return nil
 }
 
 // startSegment never continues an existing segment: after a torn tail or a disk
 // rollback, that would reuse nonces.
 func (s *Store) startSegment() error {
-	if s.lastSegmentNumber == math.MaxUint32 {
-		return errors.New("segment numbers are exhausted")
+	if err := s.reserveSegmentNumbers(segmentNumberStride); err != nil {
+		return err
 	}
-	started, err := newSegment(&s.options, s.lastSegmentNumber+1, generateSalt())
+	started, err := newSegment(&s.options, s.lastSegmentNumber, generateSalt())
 	if err != nil {
 		return err
 	}
-	s.segments[started.number], s.activeSegment, s.lastSegmentNumber = started, started, started.number
+	s.segments[started.number], s.activeSegment = started, started
 	return nil
 }
 

@@ -2,54 +2,36 @@ package store
 
 import (
 	"errors"
-	"math"
+	"slices"
 	"time"
 )
 
-const (
-	// Compaction starts when garbage exceeds garbageAllowance, limited to the range
-	// from minGarbagePercent to maxGarbagePercent of the live bytes. A small store
-	// therefore saves processor time, and a large one disk space.
-	garbageAllowance  = 512 << 20
-	minGarbagePercent = 15
-	maxGarbagePercent = 30
-	// urgentMarginPercent is the further garbage at which compaction stops yielding to other writes.
-	urgentMarginPercent = 5
-
-	// Compaction waits for a sync after each step, so a step is the most that it
-	// adds to the group commit of other writes.
-	compactionStepSize       = 512 << 10
-	urgentCompactionStepSize = 8 << 20
-
-	// maxSmallSegmentCount bounds the small segments that restarts leave.
-	maxSmallSegmentCount = 16
-)
-
-// errVisitInProgress postpones a copy, which VisitValues would miss.
-var errVisitInProgress = errors.New("a visit is in progress")
+// compactionStepSize is the number of bytes that compaction writes between syncs.
+// It bounds the disk time for which a commit queues behind compaction.
+const compactionStepSize = 1 << 20
 
 // runCompactor sleeps until a segment is due for compaction.
 func (s *Store) runCompactor() {
 	for s.lifetime.Err() == nil {
 		s.mutex.Lock()
-		victim, nextRewriteTime := s.chooseVictim(time.Now())
-		if victim != nil && victim == s.activeSegment && !s.statistics.IsDiskFull {
+		victims, nextRewriteTime := s.chooseVictims(time.Now())
+		if victims != nil && victims[0].segment == s.activeSegment && !s.statistics.IsDiskFull {
 			s.sealActiveSegment()
 		}
-		isSealed := victim != nil && victim.isSealed
+		isSealed := victims != nil && victims[0].isSealed
 		s.mutex.Unlock()
 
 		var timeout <-chan time.Time
 		switch {
 		case isSealed:
-			err := s.compactSegment(victim)
-			if errors.Is(err, ErrFull) || errors.Is(err, errVisitInProgress) {
+			err := s.compactSegments(victims)
+			if errors.Is(err, ErrFull) {
 				s.sleepFor(spaceRetryInterval)
 			} else if err != nil && s.lifetime.Err() == nil && !errors.Is(err, ErrClosed) {
 				s.stopWithError(err)
 			}
 			continue
-		case victim != nil:
+		case victims != nil:
 			timeout = time.After(spaceRetryInterval)
 		case !nextRewriteTime.IsZero():
 			timeout = time.After(time.Until(nextRewriteTime))
@@ -69,159 +51,99 @@ func (s *Store) sleepFor(duration time.Duration) {
 	}
 }
 
-// getErasureDeadline returns when a value that a record in source makes obsolete
-// is due for removal. A replayed record has no time of its own, so it counts from
-// the creation of source, and no restart extends the deadline.
-func (s *Store) getErasureDeadline(source *segment) time.Time {
+// getErasureDeadline returns when a value in holder that became obsolete at an unknown
+// time is due for removal. It counts from the creation of holder, so neither a restart
+// nor a copy of the record that superseded the value extends the deadline.
+func (s *Store) getErasureDeadline(holder *segment) time.Time {
 	now := time.Now()
-	if source == s.activeSegment {
-		return now.Add(s.options.ErasureDelay)
-	}
-	return now.Add(s.options.ErasureDelay - max(0, now.Sub(source.getCreationTime())))
+	return now.Add(s.options.ErasureDelay - max(0, now.Sub(holder.getCreationTime())))
 }
 
-// hasExcessGarbage reports whether the bytes of obsolete values and tombstones
-// exceed their limit by marginPercent of the live bytes plus one small segment.
-// The caller holds mutex.
-func (s *Store) hasExcessGarbage(marginPercent int64) bool {
-	liveBytes := s.statistics.LiveBytes
-	limit := min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
-	return s.usedBytes-liveBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
-}
-
-// findTombstoneHorizon returns the number of the oldest segment, other than
-// excluded, that may hold an obsolete value. A tombstone whose deletionSegment is
-// at most that number hides nothing that a replay could resurrect: the values in
-// its deletionSegment precede the original tombstone in the same file. The caller
-// holds mutex.
-func (s *Store) findTombstoneHorizon(excluded *segment) segmentNumber {
-	horizon := segmentNumber(math.MaxUint32)
-	for _, candidate := range s.segments {
-		if candidate != excluded && !candidate.rewriteTime.IsZero() {
-			horizon = min(horizon, candidate.number)
-		}
-	}
-	return horizon
-}
-
-// chooseVictim returns the segment to compact now, or else the time at which the
-// next one is due, if any. The caller holds mutex.
-func (s *Store) chooseVictim(now time.Time) (victim *segment, nextRewriteTime time.Time) {
-	var (
-		horizon                       = s.findTombstoneHorizon(nil)
-		sparsest, earliest, smallest  *segment
-		maxGarbageRatio               float64
-		retainedBytes, smallFileCount int64
-	)
-	for _, candidate := range s.segments {
-		copiedBytes := candidate.liveBytes
-		if candidate.maxDeletionSegment > horizon {
-			copiedBytes += candidate.tombstoneBytes
-			retainedBytes += candidate.tombstoneBytes
-		}
-		if copiedBytes == 0 && candidate.isSealed {
-			return candidate, time.Time{} // needs no space, so it works on a full disk
-		}
-		if ratio := 1 - float64(copiedBytes)/float64(candidate.usedBytes); ratio > maxGarbageRatio {
-			sparsest, maxGarbageRatio = candidate, ratio
-		}
-		if !candidate.rewriteTime.IsZero() && (earliest == nil || candidate.rewriteTime.Before(earliest.rewriteTime)) {
-			earliest = candidate
-		}
-		if candidate.isSealed && candidate.size < s.options.minSegmentSize/2 {
-			smallFileCount++
-			if smallest == nil || candidate.size < smallest.size {
-				smallest = candidate
-			}
-		}
-	}
-	hasExcess := s.hasExcessGarbage(0)
-	switch {
-	case earliest != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentMarginPercent):
-		return earliest, time.Time{}
-	case hasExcess && retainedBytes > (s.usedBytes-s.statistics.LiveBytes)/2:
-		return s.segments[horizon], time.Time{} // makes the retained tombstones removable
-	case hasExcess:
-		return sparsest, time.Time{}
-	case smallFileCount > maxSmallSegmentCount:
-		return smallest, time.Time{}
-	case earliest != nil:
-		return nil, earliest.rewriteTime
-	}
-	return nil, time.Time{}
-}
-
-// compactSegment appends the records of victim that are still needed to the log,
-// and removes its files.
-func (s *Store) compactSegment(victim *segment) error {
-	records, err := s.listRecords(victim)
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	horizon := s.findTombstoneHorizon(victim)
-	s.mutex.Unlock()
-	reader := segmentReader{file: victim.file, size: victim.size}
-	stepBytes, stepStart := 0, time.Now()
-	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > horizon }
-	for original := range s.selectCurrentRecords(victim, records, isNeeded) {
-		var size int
-		if s.options.Gate.RunEach(1, func(int) { size, err = s.copyRecord(victim, &reader, original) }); err != nil {
+// compactSegments copies the records of victims that are still needed to new segments,
+// and removes the files of victims.
+func (s *Store) compactSegments(victims []victim) error {
+	if victims[0].copiedBytes > 0 {
+		if err := s.moveRecords(victims); err != nil {
 			return err
 		}
-		if stepBytes += size; stepBytes < compactionStepSize {
-			continue
-		}
-		s.mutex.Lock()
-		isUrgent := s.hasExcessGarbage(urgentMarginPercent)
-		s.mutex.Unlock()
-		if isUrgent && stepBytes < urgentCompactionStepSize {
-			continue
-		}
-		if err := s.waitUntilDurable(s.lifetime); err != nil {
-			return err
-		}
-		if !isUrgent {
-			s.sleepFor(min(time.Since(stepStart), spaceRetryInterval))
-		}
-		stepBytes, stepStart = 0, time.Now()
 	}
-	// The copies must be durable, and so must the writes that made the other
-	// records obsolete.
+	// The writes that made the other records obsolete must be durable.
 	if err := s.waitUntilDurable(s.lifetime); err != nil {
 		return err
 	}
-	return s.removeSegment(victim)
+	removed := make([]*segment, len(victims))
+	for index := range victims {
+		removed[index] = victims[index].segment
+	}
+	return s.removeSegments(removed)
 }
 
-// copyRecord appends original to the log if it is still current, and returns the
-// number of appended bytes.
-func (s *Store) copyRecord(victim *segment, reader *segmentReader, original *record) (int, error) {
-	header := original.recordHeader
-	var value []byte
-	if !original.isTombstone {
-		var isAuthentic bool
-		var err error
-		if value, isAuthentic, err = reader.readValue(victim.cipher, original); err != nil {
-			return 0, err
+// moveRecords makes durable copies, and then points the index at them.
+func (s *Store) moveRecords(victims []victim) error {
+	outputs, err := s.createOutputs()
+	if err != nil {
+		return err
+	}
+	for index := 0; index < len(victims) && err == nil; index++ {
+		err = s.copyRecords(&victims[index], outputs)
+	}
+	outputs = slices.DeleteFunc(outputs, (*output).isEmpty)
+	for index := 0; index < len(outputs) && err == nil; index++ {
+		err = s.finishOutput(outputs[index])
+	}
+	if err == nil {
+		err = s.options.FS.SyncDirectory(s.options.Directory)
+	}
+	if err != nil {
+		return s.discardOutputs(outputs, err)
+	}
+	for _, finished := range outputs {
+		if err := s.publishOutput(finished); err != nil {
+			return err
 		}
-		if header.isCorrupt = !isAuthentic; header.isCorrupt {
-			header.valueSize = 0
+	}
+	return nil
+}
+
+// copyRecords appends the needed records of source to outputs.
+func (s *Store) copyRecords(source *victim, outputs []*output) error {
+	records, err := s.listRecords(source.segment)
+	if err != nil {
+		return err
+	}
+	reader := segmentReader{file: source.file, size: source.size}
+	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > source.horizon }
+	for group := range s.selectCurrentRecords(source.segment, records, isNeeded) {
+		s.options.Gate.RunEach(len(group), func(index int) {
+			if original := &group[index]; err == nil {
+				err = outputs[s.getClass(&original.recordHeader)].appendCopy(source.segment, &reader, original)
+			}
+		})
+		for _, target := range outputs {
+			if err == nil && len(target.buffer) >= compactionStepSize {
+				err = s.runStep(target)
+			}
 		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runStep flushes target. Unless compaction is urgent, it then pauses for as long as the step took.
+func (s *Store) runStep(target *output) error {
+	if err := s.flushOutput(target); err != nil {
+		return err
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isRecordCurrent(victim, original) {
-		return 0, nil
+	isUrgent := s.hasExcessGarbage(urgentMarginPercent)
+	s.mutex.Unlock()
+	if !isUrgent {
+		s.sleepFor(min(time.Since(target.stepStart), spaceRetryInterval))
 	}
-	if s.visitCount > 0 {
-		return 0, errVisitInProgress
-	}
-	if err := s.appendRecord(header, value); err != nil {
-		return 0, err
-	}
-	s.statistics.CompactedBytes += int64(header.getEncodedSize())
-	return int(header.getEncodedSize()), nil
+	target.stepStart = time.Now()
+	return s.lifetime.Err()
 }
 
 // isRecordCurrent reports whether the index agrees with a record of owner. The
@@ -234,20 +156,24 @@ func (s *Store) isRecordCurrent(owner *segment, candidate *record) bool {
 	return current == candidate.getLocation(owner.number)
 }
 
-func (s *Store) removeSegment(victim *segment) error {
-	if err := s.options.FS.RemoveFile(victim.logPath); err != nil {
-		return err
+func (s *Store) removeSegments(segments []*segment) (err error) {
+	for _, removed := range segments {
+		if err := errors.Join(s.removeFileIfExists(removed.logPath), s.removeFileIfExists(removed.summaryPath)); err != nil {
+			return err
+		}
 	}
-	if err := s.removeFileIfExists(victim.summaryPath); err != nil {
-		return err
-	}
-	// The segment holds back the tombstone horizon until its removal is durable.
+	// A segment holds back the tombstone horizon until its removal is durable.
 	if err := s.options.FS.SyncDirectory(s.options.Directory); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	delete(s.segments, victim.number)
-	s.usedBytes -= victim.usedBytes
-	s.mutex.Unlock()
-	return victim.file.Close()
+	for _, removed := range segments {
+		s.mutex.Lock()
+		delete(s.segments, removed.number)
+		s.usedBytes -= removed.usedBytes
+		s.mutex.Unlock()
+		if removed.file != nil {
+			err = errors.Join(err, removed.file.Close())
+		}
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package store_test
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -133,5 +134,69 @@ func TestRestartsLeaveFewSegments(t *testing.T) {
 		if count := len(listPaths(fs, ".log")); count > 17 {
 			t.Errorf("%d segments after 60 restarts, expected at most 17", count)
 		}
+	})
+}
+
+func TestCompactionSeparatesBulkTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, smallSize, bulkSize = 200, 10, 2000
+		fs := storetest.NewFS()
+		s := openStore(t, makeOptions(fs))
+		for number := range recordCount {
+			require.NoError(t, s.Put(0, makeID(number), nil))
+			require.NoError(t, s.Put(1, makeID(number), makeValue(number, bulkSize)))
+			putDurably(t, s, number, makeValue(number, smallSize))
+		}
+		time.Sleep(2 * store.DefaultErasureDelay)
+		require.NoError(t, s.Close())
+		counter := &readCountingFS{FS: fs}
+		s = openStore(t, makeOptions(counter))
+		visitCount := 0
+		require.NoError(t, s.VisitValues(t.Context(), 0, 1, func(_ store.ID, _ []byte, readError error) error {
+			visitCount++
+			return readError
+		}))
+		require.Equal(t, recordCount, visitCount)
+		require.Less(t, counter.readBytes.Load(), int64(recordCount*bulkSize/5))
+	})
+}
+
+type readCountingFS struct {
+	store.FS
+	readBytes atomic.Int64
+}
+
+type readCountingFile struct {
+	store.File
+	fs *readCountingFS
+}
+
+func (f *readCountingFS) OpenFile(path string, isReadOnly bool) (store.File, error) {
+	file, err := f.FS.OpenFile(path, isReadOnly)
+	return readCountingFile{file, f}, err
+}
+
+func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fs.readBytes.Add(int64(len(buffer)))
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestRestartAfterACopyOfATombstoneDoesNotPostponeErasure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := storetest.NewFS()
+		s := openStore(t, makeOptions(fs))
+		putDurably(t, s, 0, []byte("deleted"))
+		putDurably(t, s, 1, makeValue(1, 10*testSegmentSize))
+		require.NoError(t, s.Delete(0, makeID(0)))
+		putDurably(t, s, 2, makeValue(2, 10*testSegmentSize))
+		paths := listPaths(fs, ".log")
+		time.Sleep(store.DefaultErasureDelay / 2)
+		putDurably(t, s, 2, nil)
+		time.Sleep(time.Minute)
+		require.NotContains(t, listPaths(fs, ".log"), paths[1], "segment of the tombstone")
+		require.NoError(t, s.Close())
+		openStore(t, makeOptions(fs))
+		time.Sleep(store.DefaultErasureDelay / 2)
+		require.NotContains(t, listPaths(fs, ".log"), paths[0], "segment of the deleted value")
 	})
 }

@@ -18,6 +18,7 @@ import (
 // an interleaving that concurrent goroutines rarely produce.
 type interleavingFS struct {
 	store.FS
+	disk           *storetest.FS
 	beforeNextRead atomic.Pointer[func()]
 }
 
@@ -53,7 +54,8 @@ func (f *interleavingFile) Close() error {
 // openInterleavingStore returns a store whose next compaction, due after
 // DefaultErasureDelay, copies record 0 and nothing else.
 func openInterleavingStore(t *testing.T) (*store.Store, *interleavingFS) {
-	fs := &interleavingFS{FS: storetest.NewFS()}
+	disk := storetest.NewFS()
+	fs := &interleavingFS{FS: disk, disk: disk}
 	s := openStore(t, makeOptions(fs))
 	putDurably(t, s, 0, []byte("first"))
 	putDurably(t, s, 1, []byte("garbage"))
@@ -83,5 +85,37 @@ func TestCompactionKeepsAPutThatOvertakesItsCopy(t *testing.T) {
 		}))
 		time.Sleep(2 * store.DefaultErasureDelay)
 		requireValue(t, s, 0, []byte("second"))
+	})
+}
+
+func TestReplayAppliesACopyBeforeTheChangeThatOvertookIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, fs := openInterleavingStore(t)
+		fs.beforeNextRead.Store(new(func() {
+			if err := s.Delete(0, makeID(0)); err != nil {
+				t.Error(err)
+			}
+		}))
+		time.Sleep(store.DefaultErasureDelay + time.Minute)
+		require.NotZero(t, s.GetStatistics().CompactedBytes)
+		requireGetError(t, openStore(t, makeOptions(fs.disk.LosePower(nil))), 0, store.ErrNotFound)
+	})
+}
+
+func TestCopyThatAChangeOvertookIsErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, fs := openInterleavingStore(t)
+		// The live value keeps the output of compaction from becoming empty.
+		putDurably(t, s, 2, makeValue(2, 1000))
+		fs.beforeNextRead.Store(new(func() {
+			if err := s.Delete(0, makeID(0)); err != nil {
+				t.Error(err)
+			}
+		}))
+		time.Sleep(store.DefaultErasureDelay + time.Minute)
+		outputPath := listPaths(fs.disk, ".log")[0]
+		time.Sleep(store.DefaultErasureDelay)
+		require.NotContains(t, listPaths(fs.disk, ".log"), outputPath)
+		requireValue(t, s, 2, makeValue(2, 1000))
 	})
 }

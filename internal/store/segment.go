@@ -26,7 +26,7 @@ const (
 	maxSegmentSize        = 32 << 20
 )
 
-// segmentNumber orders segments. The first is 1.
+// segmentNumber orders segments. It is never 0.
 type segmentNumber uint32
 
 // segmentName is a segment's metadata. It is in the file name, so that no damage
@@ -96,6 +96,7 @@ type segment struct {
 	usedBytes          int64
 	liveBytes          int64
 	tombstoneBytes     int64
+	liveCounts         [TableCount]int32
 	maxDeletionSegment segmentNumber
 	// rewriteTime is when compaction of the segment is due. It is zero unless the
 	// segment has obsolete values, a corrupt summary or a previous node key.

@@ -73,6 +73,9 @@ type Options struct {
 	ErasureDelay time.Duration
 	// Gate, if set, lets requests run between the records that compaction copies.
 	Gate *background.Gate
+	// BulkTables have large values. Compaction moves these to segments of their own, so
+	// that the other tables occupy few pages on disk and in the page cache.
+	BulkTables []Table
 
 	minSegmentSize int64 // 0 selects defaultMinSegmentSize
 }
@@ -116,8 +119,9 @@ type Store struct {
 	segments          map[segmentNumber]*segment
 	activeSegment     *segment // nil until the next append
 	lastSegmentNumber segmentNumber
-	queue             []*batch // not yet durable, in log order
-	idleBatches       []*batch // nil while the store is idle
+	lastOutputNumber  segmentNumber // the numbers from here to activeSegment are unused
+	queue             []*batch      // not yet durable, in log order
+	idleBatches       []*batch      // nil while the store is idle
 	queuedBytes       int
 	usedBytes         int64       // sum over segments
 	lazySyncTimer     *time.Timer // nil while the store is idle

@@ -8,8 +8,8 @@ import (
 
 // A summary file lists the records of a sealed segment, so that Open need not
 // read the segment, and a damaged header cannot expose an older value. It is
-// written only after the segment is durable and is never synced: if it is
-// missing or corrupt, the segment is scanned instead.
+// written only after the segment is durable. If it is missing or corrupt, the
+// segment is scanned instead.
 
 const (
 	summaryEntrySize = headerPlaintextSize + 4
@@ -72,13 +72,16 @@ func (s *Store) loadSummary(source *segment) (records []record, err error) {
 	return parseSummary(plaintext)
 }
 
-func (s *Store) saveSummary(target *segment, records []record) error {
+func (s *Store) saveSummary(target *segment, records []record, needsSync bool) error {
 	file, err := s.options.FS.CreateFile(target.summaryPath)
 	if err != nil {
 		return err
 	}
 	plaintext := encodeSummary(records)
 	_, err = file.WriteAt(target.summaryCipher.Seal(plaintext[:0], nil, plaintext, nil), 0)
+	if err == nil && needsSync {
+		err = file.Sync()
+	}
 	return errors.Join(err, file.Close())
 }
 
@@ -94,7 +97,7 @@ func getSummarySize(records []record) int64 {
 // only logged.
 func (s *Store) finishSegment(target *segment) {
 	truncateError := target.file.Truncate(target.size)
-	summaryError := s.saveSummary(target, target.records)
+	summaryError := s.saveSummary(target, target.records, false)
 	if err := errors.Join(truncateError, summaryError); err != nil {
 		s.options.Logger.Warn("segment has no summary or is not truncated", "segment", target.number, "error", err)
 	}

@@ -18,7 +18,7 @@ type Visitor func(id ID, value []byte, readError error) error
 // VisitValues calls visit once for each record of table that no Put or Delete
 // changes meanwhile, and at most once for any other. It reads in disk order, which
 // is many times faster than Get, and calls visit from max(workerCount, 1) goroutines.
-// Compaction copies no record until it returns.
+// Compaction moves no record until it returns.
 func (s *Store) VisitValues(ctx context.Context, table Table, workerCount int, visit Visitor) error {
 	if err := checkTable(table); err != nil {
 		return err
@@ -50,29 +50,31 @@ type visitedSegment struct {
 }
 
 func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table Table, visit Visitor) error {
-	if ctx.Err() != nil || !s.hasLiveRecords(source.segment) {
+	if ctx.Err() != nil || !s.hasLiveRecords(source.segment, table) {
 		return ctx.Err()
 	}
 	reader := s.createReader(source.segment)
 	records, err := s.listRecords(source.segment)
-	if err != nil && s.hasLiveRecords(source.segment) {
+	if err != nil && s.hasLiveRecords(source.segment, table) {
 		return err // Otherwise compaction may have removed the files.
 	}
 	isVisited := func(r *record) bool {
 		return r.table == table && !r.isTombstone && int64(r.offset) < source.initialSize
 	}
-	for current := range s.selectCurrentRecords(source.segment, records, isVisited) {
-		if err := cmp.Or(ctx.Err(), s.visitRecord(source.segment, &reader, current, visit)); err != nil {
-			return err
+	for group := range s.selectCurrentRecords(source.segment, records, isVisited) {
+		for index := range group {
+			if err := cmp.Or(ctx.Err(), s.visitRecord(source.segment, &reader, &group[index], visit)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // selectCurrentRecords yields the records of owner that isSelected accepts and that
-// were current a moment ago. It looks them up in groups, so that cache misses overlap.
-func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelected func(*record) bool) iter.Seq[*record] {
-	return func(yield func(*record) bool) {
+// were current a moment ago. It yields them in groups, so that cache misses overlap.
+func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelected func(*record) bool) iter.Seq[[]record] {
+	return func(yield func([]record) bool) {
 		group := make([]record, 0, PrefetchCount)
 		for index := 0; index < len(records); {
 			for group = group[:0]; index < len(records) && len(group) < PrefetchCount; index++ {
@@ -84,19 +86,17 @@ func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelecte
 			prefetchRecords(&s.tables, group)
 			group = slices.DeleteFunc(group, func(candidate record) bool { return !s.isRecordCurrent(owner, &candidate) })
 			s.mutex.Unlock()
-			for i := range group {
-				if !yield(&group[i]) {
-					return
-				}
+			if !yield(group) {
+				return
 			}
 		}
 	}
 }
 
-func (s *Store) hasLiveRecords(source *segment) bool {
+func (s *Store) hasLiveRecords(source *segment, table Table) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return source.liveBytes > 0
+	return source.liveCounts[table] > 0
 }
 
 func (s *Store) visitRecord(source *segment, reader *segmentReader, visited *record, visit Visitor) error {

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Compaction starts when garbage exceeds garbageAllowance, limited to the range
+	// from minGarbagePercent to maxGarbagePercent of the live bytes. A small store
+	// therefore saves processor time, and a large one disk space.
+	garbageAllowance  = 512 << 20
+	minGarbagePercent = 18
+	maxGarbagePercent = 30
+	// urgentMarginPercent is the further garbage at which compaction stops yielding to other writes.
+	urgentMarginPercent = 2
+
+	// maxSmallSegmentCount bounds the small segments that restarts and compaction leave.
+	maxSmallSegmentCount = 16
+
+	// A segment that holds both classes of values makes a visit of one class read the
+	// other. maxMixedSegments bounds the size of those with a garbage ratio above
+	// minMixedGarbageRatio, in units of the least segment size.
+	maxMixedSegments     = 128
+	minMixedGarbageRatio = 0.125
+)
+
+// victim is a segment that compaction may remove.
+type victim struct {
+	*segment
+	// copiedBytes is an upper bound on the disk use of the records that need a copy.
+	copiedBytes  int64
+	garbageRatio float64
+	// horizon is [Store.findTombstoneHorizon] without this segment.
+	horizon segmentNumber
+}
+
+// The caller of each function below holds mutex.
+
+// hasExcessGarbage reports whether the bytes of obsolete values and tombstones
+// exceed their limit by marginPercent of the live bytes plus one small segment.
+func (s *Store) hasExcessGarbage(marginPercent int64) bool {
+	liveBytes := s.statistics.LiveBytes
+	limit := min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
+	return s.usedBytes-liveBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
+}
+
+// findTombstoneHorizon returns the number of the oldest segment, other than
+// excluded, that may hold an obsolete value. A tombstone whose deletionSegment is
+// at most that number hides nothing that a replay could resurrect: the values in
+// its deletionSegment precede the original tombstone in the same file.
+func (s *Store) findTombstoneHorizon(excluded *segment) segmentNumber {
+	horizon := segmentNumber(math.MaxUint32)
+	for _, candidate := range s.segments {
+		if candidate != excluded && !candidate.rewriteTime.IsZero() {
+			horizon = min(horizon, candidate.number)
+		}
+	}
+	return horizon
+}
+
+// chooseVictims returns the segments to compact now, or else the time at which the
+// next one is due, if any. Only the first may be unsealed.
+func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime time.Time) {
+	var (
+		horizon                                     = s.findTombstoneHorizon(nil)
+		candidates                                  = make([]victim, 0, len(s.segments))
+		oldest, earliest, mixed, sparsest, smallest victim
+		retainedBytes, mixedBytes, smallCount       int64
+	)
+	for _, current := range s.segments {
+		candidate := victim{segment: current, copiedBytes: current.liveBytes}
+		if current.maxDeletionSegment > horizon {
+			candidate.copiedBytes += current.tombstoneBytes
+			retainedBytes += current.tombstoneBytes
+		}
+		if candidate.copiedBytes == 0 && current.isSealed {
+			candidate.horizon = horizon
+			return []victim{candidate}, time.Time{} // needs no space, so it works on a full disk
+		}
+		candidate.garbageRatio = 1 - float64(candidate.copiedBytes)/float64(current.usedBytes)
+		candidates = append(candidates, candidate)
+		if candidate.garbageRatio > sparsest.garbageRatio {
+			sparsest = candidate
+		}
+		if current.number == horizon {
+			oldest = candidate
+		}
+		if !current.rewriteTime.IsZero() && (earliest.segment == nil || current.rewriteTime.Before(earliest.rewriteTime)) {
+			earliest = candidate
+		}
+		if s.isSmall(current) {
+			if smallCount++; smallest.segment == nil || current.size < smallest.size {
+				smallest = candidate
+			}
+		}
+		if current.isSealed && candidate.garbageRatio > minMixedGarbageRatio && s.isMixed(current) {
+			if mixedBytes += current.size; mixed.segment == nil || current.number > mixed.number {
+				mixed = candidate // The newest is most likely to be in the page cache.
+			}
+		}
+	}
+	hasExcess := s.hasExcessGarbage(0)
+	var first victim
+	switch {
+	case earliest.segment != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentMarginPercent):
+		first = earliest
+	case hasExcess && retainedBytes > (s.usedBytes-s.statistics.LiveBytes)/2:
+		first = oldest // makes the retained tombstones removable
+	case hasExcess:
+		first = sparsest
+	case mixedBytes > maxMixedSegments*s.options.minSegmentSize:
+		first = mixed
+	case smallCount > maxSmallSegmentCount:
+		first = smallest
+	case earliest.segment != nil:
+		return nil, earliest.rewriteTime
+	}
+	if first.segment == nil {
+		return nil, time.Time{}
+	}
+	return s.addCompanions(first, candidates, smallCount > maxSmallSegmentCount), time.Time{}
+}
+
+// addCompanions returns first and the short segments that share its outputs, which
+// would otherwise shrink with each compaction.
+func (s *Store) addCompanions(first victim, candidates []victim, mergesSmallSegments bool) []victim {
+	targetSize := s.getTargetSegmentSize()
+	candidates = slices.DeleteFunc(candidates, func(candidate victim) bool {
+		isWorthwhile := candidate.isSealed && candidate.size < targetSize/2 && candidate.garbageRatio > first.garbageRatio*3/4
+		return candidate.segment == first.segment || !isWorthwhile && (!mergesSmallSegments || !s.isSmall(candidate.segment))
+	})
+	slices.SortFunc(candidates, func(a, b victim) int { return cmp.Compare(a.size, b.size) })
+	// The least limit admits more small segments than there are outputs.
+	victims, remainingBytes := []victim{first}, min(max(targetSize, 4*s.options.minSegmentSize), maxSegmentSize)-first.copiedBytes
+	for _, candidate := range candidates {
+		if remainingBytes -= candidate.copiedBytes; remainingBytes < 0 {
+			break
+		}
+		victims = append(victims, candidate)
+	}
+	for index := range victims {
+		// The removals are not ordered, so each victim's horizon includes the others.
+		victims[index].horizon = s.findTombstoneHorizon(victims[index].segment)
+	}
+	return victims
+}
+
+func (s *Store) isSmall(candidate *segment) bool {
+	return candidate.isSealed && candidate.size < s.options.minSegmentSize/2
+}
+
+// isMixed reports whether candidate has current values of both classes.
+func (s *Store) isMixed(candidate *segment) bool {
+	var hasClass [classCount]bool
+	for table, count := range candidate.liveCounts {
+		if count > 0 {
+			hasClass[s.getClass(&recordHeader{table: Table(table)})] = true
+		}
+	}
+	return hasClass[classSmall] && hasClass[classBulk]
+}
