@@ -257,6 +257,7 @@ func (s *Store) getOpenBatch() *batch {
 			return last
 		}
 	}
+	s.requestSync() // The writer would never pass a batch that is not due.
 	var open *batch
 	if last := len(s.idleBatches) - 1; last >= 0 {
 		open, s.idleBatches = s.idleBatches[last], s.idleBatches[:last]
