@@ -12,10 +12,6 @@ import (
 // for others on its connection for as long as that delays no operation, and
 // longer when the cluster is congested. See journal/batching.md.
 const (
-	// A call uses slackPercent of its slack, less slackMargin, so that it does not
-	// become the last one to be answered.
-	slackPercent = 75
-	slackMargin  = 3 * time.Millisecond
 	// No reader needs a commit notice, because it recognizes a chosen proposal by its
 	// votes. A withdrawal is more urgent, because the promise that it removes slows reads.
 	commitDelay     = 100 * time.Millisecond
@@ -40,11 +36,12 @@ func (c *Coordinator) getBatchDelay() time.Duration {
 	return min(max(c.pool.GetCongestion()-congestionAllowance, 0)*batchDelayFactor, maxBatchDelay)
 }
 
-// assignSlack sets the slack of the calls of one step from the round trip of the
-// group whose replies end the step: for votes the third-nearest, and otherwise
-// the farthest.
+// assignSlack lets each call of a write's step wait until it would reach its node
+// together with the calls to the group whose replies end the step: for votes the
+// third-nearest, and otherwise the farthest. Readers then seldom find a proposal in
+// some groups only.
 func (c *Coordinator) assignSlack(calls []outgoingMessage) {
-	if len(calls) < placement.ShareThreshold || hasBackupShare(calls) {
+	if len(calls) < placement.ShareThreshold {
 		return
 	}
 	roundTrips := make([]time.Duration, 0, placement.StripeCount)
@@ -52,7 +49,6 @@ func (c *Coordinator) assignSlack(calls []outgoingMessage) {
 		if index == 0 || calls[index].node.Group != calls[index-1].node.Group {
 			roundTrips = append(roundTrips, c.pool.GetPeerState(calls[index].node).RoundTripTime)
 		}
-		calls[index].slack = roundTrips[len(roundTrips)-1]
 	}
 	slices.Sort(roundTrips)
 	messageType, critical := calls[0].request.GetType(), roundTrips[len(roundTrips)-1]
@@ -61,20 +57,8 @@ func (c *Coordinator) assignSlack(calls []outgoingMessage) {
 		critical = roundTrips[placement.WriteGroupCount-1]
 	}
 	for index := range calls {
-		call := &calls[index]
-		roundTrip := call.slack
-		if roundTrip == 0 {
-			call.slack = 0
-		} else {
-			// A group beyond the critical one is needed only after a failure.
-			call.slack = max((critical-roundTrip).Abs()*slackPercent/100-slackMargin, 0)
+		if roundTrip := c.pool.GetPeerState(calls[index].node).RoundTripTime; roundTrip > 0 {
+			calls[index].slack = max(critical-roundTrip, 0) / 2
 		}
 	}
-}
-
-// hasBackupShare reports whether calls ask for more shares than a read needs, but
-// for no write quorum. The farthest group may then not be waited for.
-func hasBackupShare(calls []outgoingMessage) bool {
-	const writeQuorumSize = placement.WriteGroupCount * placement.MinActiveMemberCount
-	return calls[0].request.GetType() == protocol.TypeRead && len(calls) > placement.ShareThreshold && len(calls) < writeQuorumSize
 }

@@ -85,7 +85,9 @@ func (e *execution) stepOperation(step func()) {
 	hasStores, logErr := e.logStoresLocked()
 	outbox, isDone := e.outbox, e.operation.IsDone()
 	e.outbox = nil
-	e.coordinator.assignSlack(outbox)
+	if !e.isRead {
+		e.coordinator.assignSlack(outbox)
+	}
 	e.senderCount++
 	if isDone && e.timer != nil {
 		e.timer.Stop()

@@ -37,12 +37,17 @@ type Reader struct {
 	// failedShareCount is the number of shares at the last failed combination.
 	failedShareCount int
 
-	hasAskedWriteQuorum         bool
-	quickPollCount, timerCount  int
-	writtenBack                 *candidate
-	resolution                  *submission
-	result                      ReaderResult
-	isDone, expectsContendedKey bool
+	recheck recheck
+	// hedgeAt is the elapsed time of the next escalation, and quorumDueAt the time
+	// at which the replies of a write quorum are expected.
+	hedgeAt, quorumDueAt time.Duration
+
+	hasAskedWriteQuorum             bool
+	quickPollCount, escalationCount int
+	writtenBack                     *candidate
+	resolution                      *submission
+	result                          ReaderResult
+	isDone, expectsContendedKey     bool
 }
 
 // ReaderResult is the result of a finished [Reader].
@@ -94,15 +99,38 @@ func (r *Reader) Start() {
 // resetTimer schedules the next escalation for when all replies are overdue.
 func (r *Reader) resetTimer() {
 	delay := r.sources.takeLongestRoundTrip() + minHedgeDelay + r.environment.GetQueueingDelay()
-	if r.timerCount > 0 {
-		delay += min(pollInterval<<min(r.timerCount-1, 8), maxPollInterval)
+	if r.escalationCount > 0 {
+		delay += min(pollInterval<<min(r.escalationCount-1, 8), maxPollInterval)
 	}
-	r.environment.SetTimer(delay)
+	r.hedgeAt = r.environment.GetElapsedTime() + delay
+	r.setTimer()
+}
+
+// setTimer selects the next step of the recheck, which precedes any escalation.
+func (r *Reader) setTimer() {
+	expiry := r.hedgeAt
+	if len(r.recheck.steps) > 0 {
+		expiry = r.recheck.steps[0].sendAt
+	}
+	r.environment.SetTimer(max(expiry-r.environment.GetElapsedTime(), 0))
 }
 
 func (r *Reader) askWriteQuorum() {
 	r.hasAskedWriteQuorum = true
 	r.sources.askWriteQuorum(r.evidence.answered)
+	r.quorumDueAt = max(r.quorumDueAt, r.environment.GetElapsedTime()+r.sources.longestRoundTrip)
+}
+
+// handlePromise reacts to a promise above every known proposal, which may have been
+// accepted by the groups that the read has not asked.
+func (r *Reader) handlePromise() {
+	if !r.hasAskedWriteQuorum {
+		r.askWriteQuorum()
+	}
+	if r.recheck.request == nil && r.escalationCount == 0 {
+		r.recheck.scheduleSteps(&r.sources, r.quorumDueAt)
+		r.setTimer()
+	}
 }
 
 // HandleReply implements [Operation].
@@ -110,6 +138,11 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	hasFailed := false
 	switch request := call.(type) {
 	case *ReadRequest:
+		if request == r.recheck.request {
+			r.recheck.pendingCount--
+		} else {
+			r.sources.endCall(node)
+		}
 		answer, _ := reply.(*ReadReply)
 		if hasFailed = answer == nil || !answer.IsReady; hasFailed {
 			r.sources.handleFailure(node)
@@ -123,8 +156,8 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			r.sources.handleAbstention(node)
 		}
 		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot
-		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) && !r.hasAskedWriteQuorum {
-			r.askWriteQuorum()
+		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) {
+			r.handlePromise()
 		}
 	case *AcceptRequest:
 		if vote, _ := reply.(*Vote); vote != nil && vote.IsGranted && vote.Role.IsVoterOf(&r.layout) {
@@ -171,10 +204,11 @@ func (r *Reader) advance(hasFailed bool) {
 	case hasFailed:
 		r.sources.askShareHolders(nil, r.shares)
 	}
-	if target == nil && !r.sources.hasPendingCall() {
+	if target == nil && !r.sources.hasPendingCall() && !r.recheck.isActive() {
 		if !r.hasAskedWriteQuorum {
 			r.askWriteQuorum()
-		} else if r.quickPollCount < maxQuickPollCount {
+		}
+		if r.quickPollCount < maxQuickPollCount {
 			r.quickPollCount++
 			r.sources.askShareHoldersAgain()
 		}
@@ -225,10 +259,15 @@ func (r *Reader) combineShares(value *Value) bool {
 	return err == nil
 }
 
-// HandleTimer implements [Operation]. The first timer hedges to one more group.
+// HandleTimer implements [Operation]. The first escalation hedges to one more group.
 // Later ones poll every node and help an unfinished ballot.
 func (r *Reader) HandleTimer() {
-	r.timerCount++
+	if len(r.recheck.steps) > 0 {
+		r.recheck.sendNextStep(r.environment)
+		r.setTimer()
+		return
+	}
+	r.escalationCount++
 	r.failedShareCount = 0
 	target := r.finishOrFindTarget()
 	if r.isDone {
@@ -238,7 +277,7 @@ func (r *Reader) HandleTimer() {
 	if target != nil {
 		value = &target.value
 	}
-	if r.timerCount == 1 {
+	if r.escalationCount == 1 {
 		r.sources.addStripe()
 		r.sources.askShareHolders(value, r.shares)
 		if target == nil && r.hasAskedWriteQuorum {
@@ -263,7 +302,7 @@ func (r *Reader) resolveBallots() {
 		r.writtenBack = highest
 		newRound(r.environment, &r.layout, &AcceptRequest{Path: r.path, Proposal: *highest.proposal}).askVoters(placement.GroupSize)
 	}
-	if r.timerCount <= resolvePollCount {
+	if r.escalationCount <= resolvePollCount {
 		return
 	}
 	if r.resolution == nil {

@@ -273,9 +273,14 @@ func (s *shareSources) askAllNodes(target *Value) {
 // addStripe makes askShareHolders ask for one more stripe of shares.
 func (s *shareSources) addStripe() { s.neededCount += placement.SharesPerStripe }
 
+func (s *shareSources) endCall(node placement.NodeID) {
+	source := s.findGroup(node.Group)
+	source.pending = source.pending.Remove(node.Member)
+}
+
 func (s *shareSources) handleFailure(node placement.NodeID) {
 	source := s.findGroup(node.Group)
-	source.pending, source.failed = source.pending.Remove(node.Member), source.failed.Add(node.Member)
+	source.failed = source.failed.Add(node.Member)
 }
 
 // handleAbstention records that node is no voter of the layout. It can still supply shares.
@@ -286,7 +291,7 @@ func (s *shareSources) handleAbstention(node placement.NodeID) {
 
 func (s *shareSources) handleReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {
 	source := s.findGroup(node.Group)
-	source.pending, source.answered = source.pending.Remove(node.Member), source.answered.Add(node.Member)
+	source.answered = source.answered.Add(node.Member)
 	copy(source.searched[node.Member][:], reply.ListWriteIDs(request))
 }
 
