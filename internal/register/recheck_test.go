@@ -1,0 +1,87 @@
+package register
+
+import (
+	"testing"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/sim/eventqueue"
+)
+
+// delayedCluster delivers the calls of one operation in virtual time.
+type delayedCluster struct {
+	*scriptedCluster
+	operation  Operation
+	roundTrips [placement.StripeCount]time.Duration
+	events     eventqueue.Queue[func()]
+	timerCount int
+}
+
+func (c *delayedCluster) GetPeerState(node placement.NodeID) PeerState {
+	return PeerState{IsAvailable: true, RoundTripTime: c.roundTrips[node.Group]}
+}
+
+func (c *delayedCluster) Send(node placement.NodeID, call Call) {
+	delay := c.roundTrips[node.Group] / 2
+	c.events.AddEvent(c.now+delay, func() {
+		reply := c.serveRequest(node, call)
+		c.events.AddEvent(c.now+delay, func() { c.operation.HandleReply(node, call, reply) })
+	})
+}
+
+func (c *delayedCluster) SetTimer(delay time.Duration) {
+	c.timerCount++
+	timerIndex := c.timerCount
+	c.events.AddEvent(c.now+delay, func() {
+		if timerIndex == c.timerCount {
+			c.operation.HandleTimer()
+		}
+	})
+}
+
+func (c *delayedCluster) runUntilDone() {
+	for c.operation.Start(); !c.operation.IsDone(); {
+		event, at, isFound := c.events.TakeEvent(time.Second)
+		if c.now = at; !isFound {
+			return
+		}
+		event()
+	}
+}
+
+func TestReadOfAKeyBeingWrittenEndsWithTheThirdGroup(t *testing.T) {
+	const millisecond = time.Millisecond
+	roundTrips := [...]time.Duration{12 * millisecond, 38 * millisecond, 60 * millisecond, 78 * millisecond}
+	for acceptedAt := time.Duration(0); acceptedAt < roundTrips[3]; acceptedAt += millisecond {
+		scripted := newScriptedCluster(t)
+		scripted.writeSecret(t, makePut(1, 10), "first")
+		var accepts []scriptedMessage
+		scripted.isLost = func(node placement.NodeID, request protocol.Request) bool {
+			if request.GetType() == protocol.TypeAccept {
+				accepts = append(accepts, scriptedMessage{node, request})
+			}
+			return request.GetType() != protocol.TypeStore
+		}
+		scripted.writeSecret(t, makePut(2, 10), "second")
+
+		scripted.now = 0
+		cluster := &delayedCluster{scriptedCluster: scripted, roundTrips: roundTrips}
+		cluster.events.AddEvent(acceptedAt, func() {
+			for _, accept := range accepts {
+				scripted.serveRequest(accept.node, accept.request)
+			}
+		})
+		reader := NewReader(cluster, scripted.clusterMap, scenarioPath, true)
+		cluster.operation = reader
+		cluster.runUntilDone()
+
+		expected := "second"
+		if acceptedAt > roundTrips[2]/2 {
+			expected = "first"
+		}
+		if secret := string(reader.GetResult().Secret); secret != expected || cluster.now > roundTrips[2] {
+			t.Errorf("with accepts at %v, read returned %q after %v, expected %q within %v", acceptedAt, secret, cluster.now, expected, roundTrips[2])
+		}
+	}
+}
