@@ -17,7 +17,10 @@ import (
 )
 
 // maxCachedReadSize bounds the time for which a read is not preemptible.
-const maxCachedReadSize = 128 << 10
+const maxCachedReadSize = 256 << 10
+
+// ErrNotCached reports bytes that are not in the page cache.
+var ErrNotCached = errors.New("read would wait for the disk")
 
 // File is a regular file. Its methods, including Close, may run concurrently.
 type File struct {
@@ -47,30 +50,60 @@ func (f *File) Close() error {
 	return f.File.Close()
 }
 
-// ReadAt implements [io.ReaderAt]. It blocks its thread only if the bytes are not
-// in the page cache.
+// ReadAt implements [io.ReaderAt]. If the bytes are not in the page cache, it blocks
+// its thread, and other goroutines run meanwhile.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
-	if f.readCached(buffer, offset) {
-		return len(buffer), nil
+	count, isMiss := f.readCached(buffer, offset)
+	if isMiss {
+		f.mutex.RLock()
+		if missedCount, errno := readBlocking(f.descriptor, buffer[count:], offset+int64(count)); errno == 0 {
+			count += missedCount
+		}
+		f.mutex.RUnlock()
 	}
-	return f.File.ReadAt(buffer, offset)
+	return f.readRemainder(buffer, offset, count)
 }
 
-// readCached reports whether it filled buffer from the page cache.
-func (f *File) readCached(buffer []byte, offset int64) bool {
+// ReadCachedAt is [File.ReadAt], but returns [ErrNotCached] instead of waiting for the
+// disk. The kernel has then begun to read. A file system that cannot report this waits.
+func (f *File) ReadCachedAt(buffer []byte, offset int64) (int, error) {
+	count, isMiss := f.readCached(buffer, offset)
+	if isMiss {
+		return count, ErrNotCached
+	}
+	return f.readRemainder(buffer, offset, count)
+}
+
+// readRemainder fills buffer from index count on, or reports why it cannot.
+func (f *File) readRemainder(buffer []byte, offset int64, count int) (int, error) {
+	if count == len(buffer) {
+		return count, nil
+	}
+	remainingCount, err := f.File.ReadAt(buffer[count:], offset+int64(count))
+	return count + remainingCount, err
+}
+
+// readCached fills a prefix of buffer from the page cache. isMiss is true if the page
+// cache lacks the rest, which may also be beyond the end of the file.
+func (f *File) readCached(buffer []byte, offset int64) (count int, isMiss bool) {
 	if len(buffer) == 0 || len(buffer) > maxCachedReadSize || offset < 0 || f.lacksCachedReads.Load() {
-		return false
+		return 0, false
 	}
 	vector := unix.Iovec{Base: &buffer[0]}
 	vector.SetLen(len(buffer))
 	f.mutex.RLock()
-	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1,
+	result, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1,
 		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	f.mutex.RUnlock()
-	if errno != 0 && errno != unix.EAGAIN {
+	switch errno {
+	case 0:
+		return int(result), int(result) < len(buffer)
+	case unix.EAGAIN:
+		return 0, true
+	default:
 		f.lacksCachedReads.Store(true)
+		return 0, false
 	}
-	return errno == 0 && int(count) == len(buffer)
 }
 
 // Sync makes the content and size durable, like fdatasync. It omits timestamps,

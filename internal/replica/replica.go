@@ -30,6 +30,7 @@ const (
 // Storage is the part of [store.Store] that a replica uses.
 type Storage interface {
 	Get(table store.Table, id store.ID) ([]byte, error)
+	Read(table store.Table, id store.ID, options store.ReadOptions) ([]byte, error)
 	Has(table store.Table, id store.ID) bool
 	HasEach(table store.Table, ids []store.ID, results []bool)
 	Prefetch(table store.Table, ids []store.ID)

@@ -76,6 +76,10 @@ func (d *disk) Get(table store.Table, id store.ID) ([]byte, error) {
 	return nil, store.ErrNotFound
 }
 
+func (d *disk) Read(table store.Table, id store.ID, _ store.ReadOptions) ([]byte, error) {
+	return d.Get(table, id)
+}
+
 func (d *disk) Has(table store.Table, id store.ID) bool { return d.tables[table][id] != nil }
 
 func (d *disk) HasEach(table store.Table, ids []store.ID, results []bool) {

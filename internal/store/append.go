@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -181,7 +183,7 @@ func (s *Store) applyRecord(owner *segment, applied *record) {
 	var previous location
 	var existed bool
 	if !applied.isTombstone {
-		previous, existed = s.tables[applied.table].setLocation(applied.id, applied.getLocation(owner.number))
+		previous, existed = s.tables[applied.table].setLocation(applied.id, applied.getLocation(owner))
 		size := getDiskUse(applied.getEncodedSize())
 		owner.liveBytes += size
 		owner.liveCounts[applied.table]++
@@ -192,10 +194,7 @@ func (s *Store) applyRecord(owner *segment, applied *record) {
 	if !existed {
 		return
 	}
-	previousOwner := owner
-	if previous.segment != owner.number {
-		previousOwner = s.segments[previous.segment]
-	}
+	previousOwner := s.handles[previous.segment]
 	previousOwner.liveBytes -= getDiskUse(previous.size)
 	previousOwner.liveCounts[applied.table]--
 	s.statistics.LiveBytes -= getDiskUse(previous.size)
@@ -238,7 +237,22 @@ func (s *Store) startSegment() error {
 	if err != nil {
 		return err
 	}
-	s.segments[started.number], s.activeSegment = started, started
+	if err = s.addSegment(started); err == nil {
+		s.activeSegment = started
+	}
+	return err
+}
+
+// addSegment assigns a handle to added.
+func (s *Store) addSegment(added *segment) error {
+	handle := 1 + slices.Index(s.handles[1:], nil)
+	if handle == 0 {
+		if handle = len(s.handles); handle == maxHandleCount {
+			return fmt.Errorf("store has reached the limit of %d segments", maxHandleCount-1)
+		}
+		s.handles = append(s.handles, nil)
+	}
+	added.handle, s.handles[handle], s.segments[added.number] = segmentHandle(handle), added, added
 	return nil
 }
 

@@ -153,7 +153,7 @@ func (s *Store) isRecordCurrent(owner *segment, candidate *record) bool {
 	if candidate.isTombstone {
 		return !exists
 	}
-	return current == candidate.getLocation(owner.number)
+	return current == candidate.getLocation(owner)
 }
 
 func (s *Store) removeSegments(segments []*segment) (err error) {
@@ -169,6 +169,7 @@ func (s *Store) removeSegments(segments []*segment) (err error) {
 	for _, removed := range segments {
 		s.mutex.Lock()
 		delete(s.segments, removed.number)
+		s.handles[removed.handle] = nil
 		s.usedBytes -= removed.usedBytes
 		s.mutex.Unlock()
 		if removed.file != nil {

@@ -54,7 +54,7 @@ func TestIndexMatchesMap(t *testing.T) {
 		var exists bool
 		// Alternating phases make the buckets grow and shrink.
 		if isGrowing := step/20_000%2 == 0; isGrowing == (random.IntN(20) > 0) {
-			expected[id] = location{1 + segmentNumber(random.Uint32N(1<<31)), random.Uint32N(maxSegmentSize), random.Uint32N(uint32(maxRecordSize) + 1)}
+			expected[id] = location{1 + segmentHandle(random.Uint32N(maxHandleCount-1)), random.Uint32N(maxSegmentSize), random.Uint32N(uint32(maxRecordSize) + 1)}
 			previous, exists = actual.setLocation(id, expected[id])
 		} else {
 			delete(expected, id)

@@ -2,89 +2,115 @@ package store
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"math/bits"
+	"math/rand/v2"
 	"runtime"
 )
 
+// segmentHandle is the index of an open segment in Store.handles. It is never 0.
+type segmentHandle uint32
+
 // location is the position of an encoded record. Its zero value means none.
 type location struct {
-	segment segmentNumber
+	segment segmentHandle
 	offset  uint32
 	size    uint32
 }
 
-const offsetBitCount = 26
+const (
+	offsetBitCount = 25
+	sizeBitCount   = 21
+	maxHandleCount = 1 << (64 - offsetBitCount - sizeBitCount)
+)
 
 // Invariant: every offset and record size fits its bit field in an indexEntry.
 const (
-	_ = uint(1<<offsetBitCount - maxSegmentSize - maxRecordSize)
-	_ = uint(1<<(48-offsetBitCount) - 1 - maxRecordSize)
+	_ = uint(1<<offsetBitCount - maxSegmentSize)
+	_ = uint(1<<sizeBitCount - 1 - maxRecordSize)
 )
 
-// idSuffix is an ID without the two bytes that select its bucket.
-type idSuffix [14]byte
+// indexKey is an ID as two big-endian integers.
+type indexKey struct{ high, low uint64 }
 
-// indexEntry packs an ID and a location into 24 bytes without pointers, so the
-// garbage collector does not scan it. An entry with segment 0 is empty.
+func makeIndexKey(id *ID) indexKey {
+	return indexKey{binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(id[8:])}
+}
+
+// indexEntry has 24 bytes and no pointers, so the garbage collector does not scan it.
 type indexEntry struct {
-	suffix            idSuffix
-	sizeLow           uint16
-	segment           segmentNumber
-	sizeHighAndOffset uint32
+	key indexKey
+	// packedLocation is 0 in an empty entry.
+	packedLocation uint64
 }
 
 func (e *indexEntry) getLocation() location {
 	return location{
-		segment: e.segment,
-		offset:  e.sizeHighAndOffset & (1<<offsetBitCount - 1),
-		size:    e.sizeHighAndOffset>>offsetBitCount<<16 | uint32(e.sizeLow),
+		segment: segmentHandle(e.packedLocation >> (offsetBitCount + sizeBitCount)),
+		offset:  uint32(e.packedLocation>>sizeBitCount) & (1<<offsetBitCount - 1),
+		size:    uint32(e.packedLocation) & (1<<sizeBitCount - 1),
 	}
 }
 
+func (l location) pack() uint64 {
+	return (uint64(l.segment)<<offsetBitCount|uint64(l.offset))<<sizeBitCount | uint64(l.size)
+}
+
 // bucket is the linear-probing hash table of one ID prefix. If it has entries,
-// at least one is empty. One table per prefix makes ListIDs proportional to its
-// result, and keeps each resize short.
+// at least one is empty.
 type bucket struct {
 	entries []indexEntry
 	count   int
 }
 
+const (
+	// bucketBitCount is the length of the prefix that selects a bucket. More buckets would
+	// shorten each resize and ListIDs, but their headers would not stay in the CPU cache.
+	bucketBitCount = 12
+	// A bucket grows above maxLoadPercent, and a resize leaves at most resizedLoadPercent.
+	maxLoadPercent     = 85
+	resizedLoadPercent = 70
+	// minShrunkEntryCount keeps a bucket of short-lived records from being reallocated.
+	minShrunkEntryCount = 16
+)
+
 // index maps the IDs of one table to locations.
 type index struct {
-	buckets [256]*[256]bucket // by the first and second ID byte; allocated on use
+	buckets *[1 << bucketBitCount]bucket // allocated on use
 	count   int
 }
 
-var hashSeed = maphash.MakeSeed()
+func (x *index) getBucket(key indexKey) *bucket { return &x.buckets[key.high>>(64-bucketBitCount)] }
 
 func (x *index) findLocation(id ID) (location, bool) {
-	page := x.buckets[id[0]]
-	if page == nil || page[id[1]].count == 0 {
+	if x.count == 0 {
 		return location{}, false
 	}
-	b := &page[id[1]]
-	entry := &b.entries[b.findSlot(idSuffix(id[2:]))]
-	return entry.getLocation(), entry.segment != 0
+	key := makeIndexKey(&id)
+	b := x.getBucket(key)
+	if b.count == 0 {
+		return location{}, false
+	}
+	entry := &b.entries[b.findSlot(key)]
+	return entry.getLocation(), entry.packedLocation != 0
 }
 
 // setLocation inserts or updates id and returns its previous location.
 func (x *index) setLocation(id ID, at location) (location, bool) {
-	if x.buckets[id[0]] == nil {
-		x.buckets[id[0]] = new([256]bucket)
+	if x.buckets == nil {
+		x.buckets = new([1 << bucketBitCount]bucket)
 	}
-	b := &x.buckets[id[0]][id[1]]
-	if (b.count+1)*8 > len(b.entries)*7 {
+	key := makeIndexKey(&id)
+	b := x.getBucket(key)
+	if (b.count+1)*100 > len(b.entries)*maxLoadPercent {
 		b.resizeEntries()
 	}
-	suffix := idSuffix(id[2:])
-	entry := &b.entries[b.findSlot(suffix)]
+	entry := &b.entries[b.findSlot(key)]
 	previous := entry.getLocation()
 	if previous.segment == 0 {
 		b.count++
 		x.count++
 	}
-	*entry = indexEntry{suffix, uint16(at.size), at.segment, at.size>>16<<offsetBitCount | at.offset}
+	*entry = indexEntry{key, at.pack()}
 	return previous, previous.segment != 0
 }
 
@@ -92,25 +118,24 @@ func (x *index) setLocation(id ID, at location) (location, bool) {
 func (x *index) removeLocation(id ID) (location, bool) {
 	previous, exists := x.findLocation(id)
 	if exists {
-		b := &x.buckets[id[0]][id[1]]
-		b.clearSlot(b.findSlot(idSuffix(id[2:])))
+		key := makeIndexKey(&id)
+		b := x.getBucket(key)
+		b.clearSlot(b.findSlot(key))
 		x.count--
 	}
 	return previous, exists
 }
 
-func (x *index) listIDs(prefix uint16) []ID {
-	page := x.buckets[prefix>>8]
-	if page == nil || page[uint8(prefix)].count == 0 {
+func (x *index) listIDs(prefix uint16) (ids []ID) {
+	if x.count == 0 {
 		return nil
 	}
-	b := &page[uint8(prefix)]
-	ids := make([]ID, 0, b.count)
-	var id ID
-	binary.BigEndian.PutUint16(id[:], prefix)
-	for slot := range b.entries {
-		if entry := &b.entries[slot]; entry.segment != 0 {
-			copy(id[2:], entry.suffix[:])
+	entries := x.getBucket(indexKey{high: uint64(prefix) << 48}).entries
+	for slot := range entries {
+		if entry := &entries[slot]; uint16(entry.key.high>>48) == prefix && entry.packedLocation != 0 {
+			var id ID
+			binary.BigEndian.PutUint64(id[:], entry.key.high)
+			binary.BigEndian.PutUint64(id[8:], entry.key.low)
 			ids = append(ids, id)
 		}
 	}
@@ -120,31 +145,24 @@ func (x *index) listIDs(prefix uint16) []ID {
 // PrefetchCount is the number of lookups whose cache misses overlap.
 const PrefetchCount = 64
 
+// prefetchedEntryCount covers most probe sequences. It is about 3 cache lines.
+const prefetchedEntryCount = 7
+
 // prefetchEntries loads the initial slots of count IDs, at most PrefetchCount, into the
-// CPU cache. The loads of each loop are independent, so their cache misses overlap.
+// CPU cache. The loads of the second loop are independent, so their cache misses overlap.
 func prefetchEntries(tables *[TableCount]index, count int, getID func(index int) (Table, *ID)) {
-	var buckets [PrefetchCount]*bucket
-	var entries [PrefetchCount]*indexEntry
-	sum := 0
+	var runs [PrefetchCount][]indexEntry
 	for i := range count {
-		if table, id := getID(i); tables[table].buckets[id[0]] != nil {
-			buckets[i] = &tables[table].buckets[id[0]][id[1]]
+		if table, id := getID(i); tables[table].count > 0 {
+			key := makeIndexKey(id)
+			b := tables[table].getBucket(key)
+			runs[i] = b.entries[b.getInitialSlot(key):]
 		}
 	}
-	for _, b := range buckets[:count] {
-		if b != nil {
-			sum += b.count
-		}
-	}
-	for i, b := range buckets[:count] {
-		if b != nil && b.count > 0 {
-			_, id := getID(i)
-			entries[i] = &b.entries[b.getInitialSlot((*idSuffix)(id[2:]))]
-		}
-	}
-	for _, entry := range entries[:count] {
-		if entry != nil {
-			sum += int(entry.segment)
+	var sum uint64
+	for _, run := range runs[:count] {
+		for slot := 0; slot < min(len(run), prefetchedEntryCount); slot += 2 {
+			sum += run[slot].key.high
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -154,52 +172,65 @@ func prefetchRecords(tables *[TableCount]index, records []record) {
 	prefetchEntries(tables, len(records), func(index int) (Table, *ID) { return records[index].table, &records[index].id })
 }
 
-func (b *bucket) getInitialSlot(suffix *idSuffix) int {
-	slot, _ := bits.Mul64(maphash.Bytes(hashSeed, suffix[:]), uint64(len(b.entries)))
+// hashSeeds are secret, because a client chooses its write IDs and could make them collide.
+var hashSeeds = [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}
+
+// getInitialSlot scales a hash of key to the size of b. The order of the slots therefore
+// hardly depends on that size, and a resize reads and writes sequentially.
+func (b *bucket) getInitialSlot(key indexKey) int {
+	high, low := bits.Mul64(key.high^hashSeeds[0], key.low^hashSeeds[1])
+	high, low = bits.Mul64(high^low, hashSeeds[2])
+	slot, _ := bits.Mul64(high^low, uint64(len(b.entries)))
 	return int(slot)
 }
 
-func (b *bucket) getNextSlot(slot int) int {
-	if slot+1 == len(b.entries) {
-		return 0
-	}
-	return slot + 1
-}
-
-// findSlot returns the slot of suffix, or the empty slot where it belongs.
-func (b *bucket) findSlot(suffix idSuffix) int {
-	slot := b.getInitialSlot(&suffix)
-	for b.entries[slot].segment != 0 && b.entries[slot].suffix != suffix {
-		slot = b.getNextSlot(slot)
+// findSlot returns the slot of key, or the empty slot where it belongs.
+func (b *bucket) findSlot(key indexKey) int {
+	entries, slot := b.entries, b.getInitialSlot(key)
+	for entries[slot].packedLocation != 0 && entries[slot].key != key {
+		if slot++; slot == len(entries) {
+			slot = 0
+		}
 	}
 	return slot
 }
 
-// clearSlot removes an entry and reinserts the rest of its probe sequence.
-func (b *bucket) clearSlot(slot int) {
-	b.entries[slot] = indexEntry{}
-	b.count--
-	for slot = b.getNextSlot(slot); b.entries[slot].segment != 0; slot = b.getNextSlot(slot) {
-		entry := b.entries[slot]
-		b.entries[slot] = indexEntry{}
-		b.entries[b.findSlot(entry.suffix)] = entry
+// clearSlot removes an entry, and fills the gap with the later entries whose probe
+// sequences cross it.
+func (b *bucket) clearSlot(gap int) {
+	size := len(b.entries)
+	getDistance := func(from, to int) int {
+		if to < from {
+			return to + size - from
+		}
+		return to - from
 	}
-	if b.count == 0 {
-		b.entries = nil
-	} else if len(b.entries) > 16 && b.count*4 < len(b.entries) {
+	for slot := gap + 1; ; slot++ {
+		if slot == size {
+			slot = 0
+		}
+		entry := &b.entries[slot]
+		if entry.packedLocation == 0 {
+			break
+		}
+		if getDistance(b.getInitialSlot(entry.key), slot) >= getDistance(gap, slot) {
+			b.entries[gap], gap = *entry, slot
+		}
+	}
+	b.entries[gap] = indexEntry{}
+	if b.count--; size > minShrunkEntryCount && b.count*3 < size {
 		b.resizeEntries()
 	}
 }
 
-// resizeEntries rehashes to a load factor of at most 2/3.
 func (b *bucket) resizeEntries() {
 	previous := b.entries
 	// Append rounds the capacity up to the allocator's size class.
-	b.entries = append([]indexEntry(nil), make([]indexEntry, b.count*3/2+2)...)
+	b.entries = append([]indexEntry(nil), make([]indexEntry, b.count*100/resizedLoadPercent+2)...)
 	b.entries = b.entries[:cap(b.entries)]
 	for slot := range previous {
-		if entry := &previous[slot]; entry.segment != 0 {
-			b.entries[b.findSlot(entry.suffix)] = *entry
+		if entry := &previous[slot]; entry.packedLocation != 0 {
+			b.entries[b.findSlot(entry.key)] = *entry
 		}
 	}
 }

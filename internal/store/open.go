@@ -39,6 +39,7 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		pacer:           newSyncPacer(),
 		compactorSignal: make(chan struct{}, 1),
 		segments:        make(map[segmentNumber]*segment),
+		handles:         make([]*segment, 1),
 	}
 	if err := s.lockDirectory(); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
@@ -99,7 +100,10 @@ func (s *Store) replayLog() error {
 		if current.number == s.lastSegmentNumber {
 			return fmt.Errorf("two files have segment number %08x", current.number)
 		}
-		s.segments[current.number], s.lastSegmentNumber = current, current.number
+		if err := s.addSegment(current); err != nil {
+			return err
+		}
+		s.lastSegmentNumber = current.number
 		if err := s.replaySegment(current, load); err != nil {
 			return err
 		}

@@ -83,7 +83,7 @@ func (o *output) appendCopy(source *segment, reader *segmentReader, original *re
 		}
 	}
 	o.buffer, o.hasBufferedTombstone = o.cipher.sealRecord(o.buffer, &copied, value), o.hasBufferedTombstone || copied.isTombstone
-	o.copies, o.origins = append(o.copies, copied), append(o.origins, original.getLocation(source.number))
+	o.copies, o.origins = append(o.copies, copied), append(o.origins, original.getLocation(source))
 	return nil
 }
 
@@ -101,8 +101,11 @@ func (s *Store) flushOutput(target *output) error {
 			return convertSpaceError(err)
 		}
 		s.mutex.Lock()
-		target.file, s.segments[target.number] = file, target.segment
+		target.file, err = file, s.addSegment(target.segment)
 		s.mutex.Unlock()
+		if err != nil {
+			return err
+		}
 	}
 	if _, err := target.file.WriteAt(target.buffer, target.fileSize); err != nil {
 		return convertSpaceError(err)

@@ -54,8 +54,8 @@ func (h *recordHeader) getEncodedSize() uint32 {
 
 func (r *record) getEndOffset() int64 { return int64(r.offset) + int64(r.getEncodedSize()) }
 
-func (r *record) getLocation(number segmentNumber) location {
-	return location{segment: number, offset: r.offset, size: r.getEncodedSize()}
+func (r *record) getLocation(owner *segment) location {
+	return location{segment: owner.handle, offset: r.offset, size: r.getEncodedSize()}
 }
 
 // appendHeader appends the plaintext of h. Its size is fixed, so that a scan can

@@ -139,7 +139,7 @@ func (s *Store) listIndexedRecords(source *segment) (records []record) {
 		for prefix := range math.MaxUint16 + 1 {
 			s.mutex.Lock()
 			for _, id := range s.tables[table].listIDs(uint16(prefix)) {
-				if at, _ := s.tables[table].findLocation(id); at.segment == source.number {
+				if at, _ := s.tables[table].findLocation(id); s.handles[at.segment] == source {
 					header := recordHeader{table: table, id: id, valueSize: at.size - uint32(headerSize) - tagSize}
 					records = append(records, record{header, at.offset})
 				}

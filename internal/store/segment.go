@@ -80,17 +80,18 @@ func parseFileName(fileName string) (name segmentName, extension string, err err
 type segment struct {
 	segmentName
 	logPath, summaryPath string
-	cipher               recordCipher
 	summaryCipher        cipher.AEAD
+	cipher               recordCipher
 
-	file        File  // nil until the first batch is written
+	file File // nil until the first batch is written
+	// isSealed is true once the segment is durable and its writer is done with it.
+	isSealed    bool
+	handle      segmentHandle
 	size        int64 // end of the last record, including queued ones
 	fileSize    int64 // includes preallocated zeros
 	summarySize int64
 	// records lists all records until the summary is saved; then it is nil.
 	records []record
-	// isSealed is true once the segment is durable and the writer is done with it.
-	isSealed bool
 
 	// The byte counts are sums of getDiskUse.
 	usedBytes          int64

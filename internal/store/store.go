@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"sharevault/internal/background"
+	"sharevault/internal/diskio"
 )
 
 // Table is a namespace of IDs, below [TableCount]. Its meaning is the caller's.
@@ -39,6 +40,8 @@ var (
 	ErrNotFound = errors.New("record not found")
 	// ErrCorrupt reports a record that is unreadable or fails authentication.
 	ErrCorrupt = errors.New("record is corrupt")
+	// ErrNotCached reports a read that [ReadOptions.IsCachedOnly] prevented.
+	ErrNotCached = diskio.ErrNotCached
 	// ErrFull reports a write that was rejected without effect and may be retried.
 	ErrFull = errors.New("disk or write queue is full")
 	// ErrWrongKey reports a segment that was written under another node key.
@@ -117,7 +120,8 @@ type Store struct {
 	mutex             sync.Mutex
 	tables            [TableCount]index
 	segments          map[segmentNumber]*segment
-	activeSegment     *segment // nil until the next append
+	handles           []*segment // by segmentHandle; nil if unused
+	activeSegment     *segment   // nil until the next append
 	lastSegmentNumber segmentNumber
 	lastOutputNumber  segmentNumber // the numbers from here to activeSegment are unused
 	queue             []*batch      // not yet durable, in log order
@@ -157,60 +161,6 @@ func (s *Store) Delete(table Table, id ID) error {
 		return s.checkWritable()
 	}
 	return s.appendTombstone(table, id)
-}
-
-// Get returns the record's authenticated value, which the caller owns.
-func (s *Store) Get(table Table, id ID) ([]byte, error) {
-	if err := checkTable(table); err != nil {
-		return nil, err
-	}
-	var failedLocation location
-	var readError error
-	for {
-		s.mutex.Lock()
-		current, exists := s.tables[table].findLocation(id)
-		source, file, encoded := s.findRecord(current)
-		isClosed := s.isClosed
-		s.mutex.Unlock()
-		switch {
-		case isClosed:
-			return nil, ErrClosed
-		case !exists:
-			return nil, ErrNotFound
-		case current == failedLocation:
-			return nil, fmt.Errorf("%w: segment %d, offset %d: %w", ErrCorrupt, current.segment, current.offset, readError)
-		}
-		readError = nil
-		if encoded == nil {
-			encoded = make([]byte, current.size)
-			_, readError = file.ReadAt(encoded, int64(current.offset))
-		}
-		if readError == nil {
-			var value []byte
-			if value, readError = source.cipher.openValue(encoded, current.offset); readError == nil {
-				return value, nil
-			}
-		}
-		// Compaction may have moved the record and closed the file, so only a
-		// failure at the record's current location is corruption.
-		failedLocation = current
-	}
-}
-
-// findRecord returns the segment at a location and either its file or, if the
-// record is still queued, a copy of the record. The caller holds mutex.
-func (s *Store) findRecord(at location) (*segment, File, []byte) {
-	source := s.segments[at.segment]
-	if source == nil {
-		return nil, nil, nil
-	}
-	for _, queued := range s.queue {
-		start := int64(at.offset) - queued.offset
-		if queued.segment == source && start >= 0 && start < int64(len(queued.data)) {
-			return source, nil, append([]byte(nil), queued.data[start:start+int64(at.size)]...)
-		}
-	}
-	return source, source.file, nil
 }
 
 // Has reports whether the index contains the record. It does not read the disk.
