@@ -43,6 +43,22 @@ func TestReadAtReturnsCachedAndEvictedBytes(t *testing.T) {
 	}
 }
 
+func TestReadCachedAtReturnsTheBytesOrErrNotCached(t *testing.T) {
+	content := bytes.Repeat([]byte("0123456789"), 2000)
+	file, buffer := createFile(t, content), make([]byte, len(content))
+	if _, err := file.ReadCachedAt(buffer, 0); err != nil || !bytes.Equal(buffer, content) {
+		t.Errorf("ReadCachedAt after a write: error = %v, expected the content", err)
+	}
+	clear(buffer)
+	if err := errors.Join(file.Sync(), unix.Fadvise(file.descriptor, 0, 0, unix.FADV_DONTNEED)); err != nil {
+		t.Fatal(err)
+	}
+	// A file system in memory evicts nothing.
+	if _, err := file.ReadCachedAt(buffer, 0); !errors.Is(err, ErrNotCached) && (err != nil || !bytes.Equal(buffer, content)) {
+		t.Errorf("ReadCachedAt after an eviction: error = %v, expected ErrNotCached or the content", err)
+	}
+}
+
 func TestClosedFileDoesNotUseReusedDescriptor(t *testing.T) {
 	file := createFile(t, []byte("first"))
 	if err := file.Close(); err != nil {

@@ -22,7 +22,9 @@ import (
 
 const (
 	maxTaskCount = 1024
-	taskTimeout  = 20 * time.Second
+	// maxDiskReadCount bounds the threads that wait for the disk on behalf of reads.
+	maxDiskReadCount = 32
+	taskTimeout      = 20 * time.Second
 )
 
 // handleRequest runs on a connection's reader goroutine. Only requests that call
@@ -202,10 +204,23 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 	}()
 }
 
-// serveRead answers a read. If the node should hold the share and lacks it, it
-// rebuilds the share first, which is faster than the client's trip to a third site.
+// serveRead answers a read. One that waits for the disk gets a goroutine of its own, so
+// that the later requests of its connection need not wait too.
 func (n *node) serveRead(request *transport.Request, message *register.ReadRequest) {
-	reply := n.replica.HandleRead(message)
+	if reply, isCached := n.replica.HandleCachedRead(message); isCached {
+		n.completeRead(request, message, reply)
+		return
+	}
+	n.diskReadSlots <- struct{}{}
+	go func() {
+		defer func() { <-n.diskReadSlots }()
+		n.completeRead(request, message, n.replica.HandleRead(message))
+	}()
+}
+
+// completeRead sends reply. If the node should hold the share and lacks it, it rebuilds
+// the share first, which is faster than the client's trip to a third site.
+func (n *node) completeRead(request *transport.Request, message *register.ReadRequest, reply *register.ReadReply) {
 	if reply.IsReady && len(reply.Shares) == 0 {
 		if demand, isFound := n.agent.FindDemand(message.Key, message.MissingSlots); isFound {
 			n.scheduler.RepairNow(demand, func() { n.sendReadReply(request, message.Key, n.replica.HandleRead(message)) })

@@ -71,6 +71,8 @@ type node struct {
 	rebuildSlots chan struct{}
 	// taskSlots bounds the goroutines that serve repair and catch-up requests.
 	taskSlots chan struct{}
+	// diskReadSlots bounds the goroutines of reads that missed the page cache.
+	diskReadSlots chan struct{}
 	// viewChanged wakes the catch-up loop.
 	viewChanged chan struct{}
 	// mapChanged wakes the inheritance loop.
@@ -125,7 +127,8 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	}
 	n := &node{
 		clusterMap: placement.NewLiveMap(clusterMap), self: self, logger: logger, started: make(chan struct{}),
-		taskSlots: make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
+		diskReadSlots: make(chan struct{}, maxDiskReadCount),
+		taskSlots:     make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
 	}
 	n.resources = resourceReader{startedAt: time.Now(), dataDirectory: settings.DataDirectory}
 	n.createLifeContext(ctx, options.ShouldDrain)

@@ -83,12 +83,20 @@ func (n *benchmarkNode) openStore(b *testing.B) {
 	n.options.Storage = n.storage
 }
 
+func formatPath(number int) string {
+	return fmt.Sprintf("production/service-%08d/database-password", number)
+}
+
+func (n *benchmarkNode) getKey(number int) placement.KeyID {
+	key := n.options.Map.HashPath(formatPath(number))
+	key[0] &= 0x0f // One of 60 groups is primary for 1 in 15 key ranges.
+	return key
+}
+
 // writeSecret writes a new version of a secret. The node holds a share of 4 in 10
 // secrets, and a piece of 3 in 10.
 func (n *benchmarkNode) writeSecret(b *testing.B, number int) {
-	path := fmt.Sprintf("production/service-%08d/database-password", number)
-	key := n.options.Map.HashPath(path)
-	key[0] &= 0x0f // One of 60 groups is primary for 1 in 15 key ranges.
+	path, key := formatPath(number), n.getKey(number)
 	var previous register.Record
 	if data, err := n.storage.Get(replica.TableRecords, store.ID(key)); err == nil {
 		require.NoError(b, codec.Decode(data, &previous))
@@ -215,4 +223,26 @@ func BenchmarkOverwrite(b *testing.B) {
 	b.ReportMetric((readProcessCounter(b, "io", "wchar:")-initialWrittenBytes)/float64(b.N), "written-B/op")
 	b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
 	reportPeakMemory(b)
+}
+
+// BenchmarkRead reads random secrets of which the node holds a share.
+func BenchmarkRead(b *testing.B) {
+	n := openBenchmarkNode(b)
+	opened, err := replica.Open(n.options)
+	require.NoError(b, err)
+	opened.MarkReady()
+	var keys []placement.KeyID
+	for number := range *recordCount {
+		if key := n.getKey(number); len(opened.HandleRead(&register.ReadRequest{Key: key}).Shares) == 1 {
+			keys = append(keys, key)
+		}
+	}
+	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	initialCPUTime := getCPUTime(b)
+	for index := 0; b.Loop(); index++ {
+		if reply := opened.HandleRead(&register.ReadRequest{Key: keys[index%len(keys)]}); len(reply.Shares) != 1 {
+			b.Fatalf("read returned %d shares, expected 1", len(reply.Shares))
+		}
+	}
+	b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
 }

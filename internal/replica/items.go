@@ -80,16 +80,22 @@ func (r *Replica) HasItem(writeID sharing.WriteID) bool {
 // GetItem returns the node's item of writeID. It removes an unreadable item, so
 // that repair replaces it.
 func (r *Replica) GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool) {
-	item, err := r.loadItem(writeID)
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		_ = r.deleteItem(key, writeID) // The next read retries.
-		r.OnItemLoss(key)
-	}
+	item, err := r.readItem(key, writeID, store.ReadOptions{})
 	return item, err == nil && item.Key == key
 }
 
-func (r *Replica) loadItem(writeID sharing.WriteID) (*register.Item, error) {
-	data, err := r.Storage.Get(TableItems, store.ID(writeID))
+// readItem is loadItem, and removes an unreadable item.
+func (r *Replica) readItem(key placement.KeyID, writeID sharing.WriteID, options store.ReadOptions) (*register.Item, error) {
+	item, err := r.loadItem(writeID, options)
+	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrNotCached) {
+		_ = r.deleteItem(key, writeID) // The next read retries.
+		r.OnItemLoss(key)
+	}
+	return item, err
+}
+
+func (r *Replica) loadItem(writeID sharing.WriteID, options store.ReadOptions) (*register.Item, error) {
+	data, err := r.Storage.Read(TableItems, store.ID(writeID), options)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +120,7 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	if !item.MatchesDigest() {
 		return errWrongDigest
 	}
-	existing, err := r.loadItem(item.WriteID)
+	existing, err := r.loadItem(item.WriteID, store.ReadOptions{})
 	isNew := errors.Is(err, store.ErrNotFound)
 	if err == nil {
 		clear(existing.Data)
@@ -223,7 +229,9 @@ func (r *Replica) deleteItem(key placement.KeyID, writeID sharing.WriteID) error
 // isItemOfOtherKey guards each erasure. A writer chooses the write IDs in the
 // states of its own paths, so such a state can name the write of another path.
 func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID) bool {
-	data, err := r.Storage.Get(TableItems, store.ID(writeID))
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	data, err := r.Storage.Read(TableItems, store.ID(writeID), store.ReadOptions{Buffer: scratch.buffer[:]})
 	defer clear(data)
 	var item register.Item
 	return err == nil && codec.Decode(data, &item) == nil && item.Key != key
@@ -234,7 +242,8 @@ func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID)
 func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 	var removedCount atomic.Int64
 	// Half of the processors remain for requests.
-	err := r.Storage.VisitValues(ctx, TableItems, min(runtime.GOMAXPROCS(0)/2, maxOpenWorkerCount), func(id store.ID, data []byte, err error) error {
+	options := store.VisitOptions{WorkerCount: min(runtime.GOMAXPROCS(0)/2, maxOpenWorkerCount), IsBackground: true}
+	err := r.Storage.VisitValues(ctx, TableItems, options, func(id store.ID, data []byte, err error) error {
 		defer clear(data)
 		var item *register.Item
 		if err == nil {

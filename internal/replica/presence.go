@@ -41,7 +41,7 @@ func (r *Replica) LoadPresences(ctx context.Context, add func(path string, prese
 		}
 		r.isLoadingPresences.Store(false)
 	}()
-	return r.Storage.VisitValues(ctx, TableRecords, 1, func(_ store.ID, data []byte, err error) error {
+	return r.Storage.VisitValues(ctx, TableRecords, store.VisitOptions{IsBackground: true}, func(_ store.ID, data []byte, err error) error {
 		var record register.Record
 		if err == nil {
 			err = codec.Decode(data, &record)

@@ -37,7 +37,7 @@ type Storage interface {
 	Put(table store.Table, id store.ID, value []byte) error
 	Delete(table store.Table, id store.ID) error
 	ListIDs(table store.Table, prefix uint16) []store.ID
-	VisitValues(ctx context.Context, table store.Table, workerCount int, visit store.Visitor) error
+	VisitValues(ctx context.Context, table store.Table, options store.VisitOptions, visit store.Visitor) error
 	OnDurable(callback func())
 }
 
@@ -139,14 +139,12 @@ func Open(options Options) (*Replica, error) {
 	}
 	workerCount := min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)
 	summaries := &summaryBuilder{replica: r}
-	if err := r.Storage.VisitValues(context.Background(), TableRecords, workerCount, func(id store.ID, data []byte, readError error) error {
+	if err := r.Storage.VisitValues(context.Background(), TableRecords, store.VisitOptions{WorkerCount: workerCount}, func(id store.ID, data []byte, readError error) error {
 		return r.indexRecord(summaries, id, data, readError)
 	}); err != nil {
 		return nil, err
 	}
-	for index := range summaries.shards {
-		r.summarizeStripes(summaries.shards[index].pending)
-	}
+	summaries.flushBatches()
 	return r, nil
 }
 
@@ -157,20 +155,22 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 		return errors.Join(r.SetComplete(false), r.Storage.Delete(TableRecords, id))
 	}
 	key := placement.KeyID(id)
-	state := &keyState{key: key}
-	if err := codec.Decode(data, &state.record); err != nil {
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	record := &scratch.record
+	if err := codec.Decode(data, record); err != nil {
 		return fmt.Errorf("read register record: %w", err)
 	}
-	summaries.addValue(key, &state.record.Committed.State.Value)
+	summaries.addValue(key, &record.Committed.State.Value)
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
-	keys.toggleDigest(key, state.record.Committed.Ballot)
-	keys.addExceptions(key, r.countExceptions(&state.record.Committed.State.Value))
+	keys.toggleDigest(key, record.Committed.Ballot)
+	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
 	// The disk may be a snapshot from before a life that lacked this proposal and
 	// promised a higher ballot. The proposal is a vote only once it is accepted again.
-	state.record.IsInherited = state.record.Accepted != nil
-	if !state.record.IsSettled() {
-		r.activateKey(keys, state)
+	record.IsInherited = record.Accepted != nil
+	if !record.IsSettled() {
+		r.activateKey(keys, &keyState{key: key, record: *record})
 	}
 	return nil
 }
@@ -218,23 +218,31 @@ func (r *Replica) loadKey(keys *keyRange, key placement.KeyID) (*keyState, error
 	if state := keys.active[key]; state != nil {
 		return state, nil
 	}
-	state, err := r.decodeKey(key)
-	if err != nil {
-		r.ReportRecordLoss(err)
-	}
-	return state, err
-}
-
-func (r *Replica) decodeKey(key placement.KeyID) (*keyState, error) {
-	state := &keyState{key: key}
-	data, err := r.Storage.Get(TableRecords, store.ID(key))
-	if err == nil {
-		err = codec.Decode(data, &state.record)
-	}
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		return nil, fmt.Errorf("read register record: %w", err)
+	state, scratch := &keyState{key: key}, acquireScratch()
+	defer releaseScratch(scratch)
+	if err := r.decodeRecord(key, store.ReadOptions{Buffer: scratch.buffer[:]}, &state.record); err != nil {
+		return nil, err
 	}
 	return state, nil
+}
+
+// decodeRecord fills the zero value record, which stays empty for an unknown key and
+// does not alias options.Buffer. An error other than [store.ErrNotCached] stops the replica.
+func (r *Replica) decodeRecord(key placement.KeyID, options store.ReadOptions, record *register.Record) error {
+	data, err := r.Storage.Read(TableRecords, store.ID(key), options)
+	switch {
+	case err == nil:
+		err = codec.Decode(data, record)
+	case errors.Is(err, store.ErrNotFound):
+		return nil
+	case errors.Is(err, store.ErrNotCached):
+		return err
+	}
+	if err != nil {
+		err = fmt.Errorf("read register record: %w", err)
+		r.ReportRecordLoss(err)
+	}
+	return err
 }
 
 func (r *Replica) activateKey(keys *keyRange, state *keyState) {

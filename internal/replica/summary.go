@@ -112,15 +112,17 @@ func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) 
 // would otherwise wait for memory with the store locked. It is safe for concurrent use.
 type summaryBuilder struct {
 	replica *Replica
-	shards  [256]struct {
-		mutex   sync.Mutex
-		pending []keyedStripe
-	}
+	// batches outnumber the workers, so that these rarely wait for each other.
+	batches [4 * maxOpenWorkerCount]stripeBatch
 }
 
-type keyedStripe struct {
-	key    placement.KeyID
-	stripe Stripe
+type stripeBatch struct {
+	mutex                sync.Mutex
+	count                int
+	keys                 [store.PrefetchCount]placement.KeyID
+	stripes              [store.PrefetchCount]Stripe
+	ids                  [store.PrefetchCount]store.ID
+	hasItem, hasBindings [store.PrefetchCount]bool
 }
 
 func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
@@ -128,34 +130,34 @@ func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
 	if !isHeld {
 		return
 	}
-	var full []keyedStripe
-	shard := &b.shards[key[len(key)-1]]
-	shard.mutex.Lock()
-	if shard.pending = append(shard.pending, keyedStripe{key, stripe}); len(shard.pending) == store.PrefetchCount {
-		full, shard.pending = shard.pending, make([]keyedStripe, 0, store.PrefetchCount)
+	batch := &b.batches[int(key[len(key)-1])%len(b.batches)]
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	batch.keys[batch.count], batch.stripes[batch.count], batch.ids[batch.count] = key, stripe, store.ID(stripe.WriteID)
+	if batch.count++; batch.count == store.PrefetchCount {
+		b.replica.summarizeBatch(batch)
 	}
-	shard.mutex.Unlock()
-	b.replica.summarizeStripes(full)
 }
 
-func (r *Replica) summarizeStripes(stripes []keyedStripe) {
-	if len(stripes) == 0 {
-		return
+// flushBatches must follow the last addValue.
+func (b *summaryBuilder) flushBatches() {
+	for index := range b.batches {
+		b.replica.summarizeBatch(&b.batches[index])
 	}
-	ids := make([]store.ID, len(stripes))
-	for index := range stripes {
-		ids[index] = store.ID(stripes[index].stripe.WriteID)
-	}
-	hasItem, hasBindings := make([]bool, len(ids)), make([]bool, len(ids))
-	r.Storage.HasEach(TableItems, ids, hasItem)
-	r.Storage.HasEach(TableBindings, ids, hasBindings)
-	for index := range stripes {
-		key, stripe := stripes[index].key, &stripes[index].stripe
+}
+
+// summarizeBatch adds the stripes of batch to the summaries, and empties it.
+func (r *Replica) summarizeBatch(batch *stripeBatch) {
+	ids := batch.ids[:batch.count]
+	r.Storage.HasEach(TableItems, ids, batch.hasItem[:len(ids)])
+	r.Storage.HasEach(TableBindings, ids, batch.hasBindings[:len(ids)])
+	for index, key := range batch.keys[:len(ids)] {
+		stripe := &batch.stripes[index]
 		var bindings Bindings
-		if hasBindings[index] {
+		if batch.hasBindings[index] {
 			bindings = r.GetBindings(stripe.WriteID)
 		}
-		if isIrregular := r.isIrregular(key, stripe, hasItem[index]); isIrregular || bindings != (Bindings{}) {
+		if isIrregular := r.isIrregular(key, stripe, batch.hasItem[index]); isIrregular || bindings != (Bindings{}) {
 			keys := r.lockRange(key)
 			if keys.toggleBindings(key, stripe.WriteID, bindings); isIrregular {
 				keys.toggleIrregular(key)
@@ -163,4 +165,5 @@ func (r *Replica) summarizeStripes(stripes []keyedStripe) {
 			keys.mutex.Unlock()
 		}
 	}
+	batch.count = 0
 }

@@ -168,37 +168,3 @@ func (r *Replica) updateRecord(path string, isNotice bool, update func(*register
 	}
 	return nil
 }
-
-// HandleRead returns the record and shares that request asks for.
-func (r *Replica) HandleRead(request *register.ReadRequest) *register.ReadReply {
-	reply := r.readRecord(request)
-	position := placement.GetPositions(request.Key, r.Self.Group).FindPosition(r.Self.Member)
-	if !reply.IsReady || position >= placement.SharesPerStripe && position < placement.SlotsPerStripe {
-		return reply
-	}
-	for _, writeID := range reply.ListWriteIDs(request) {
-		if item, isPresent := r.GetItem(request.Key, writeID); isPresent && item.IsShare() {
-			reply.Shares = append(reply.Shares, register.Share{
-				WriteID: writeID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot],
-			})
-		}
-	}
-	return reply
-}
-
-func (r *Replica) readRecord(request *register.ReadRequest) *register.ReadReply {
-	keys := r.lockRange(request.Key)
-	defer keys.mutex.Unlock()
-	state, err := r.loadKey(keys, request.Key)
-	if err != nil || !r.IsReady() {
-		return new(register.ReadReply)
-	}
-	var voter register.Voter
-	clusterMap := r.Map.Get()
-	if state.record.Accepted != nil && state.unsyncedCount.Load() == 0 {
-		voter, _ = r.getVoter(clusterMap, request.Key)
-	}
-	reply := register.NewReadReply(&state.record, request, voter)
-	reply.Role, _ = r.getRole(clusterMap, request.Key.GetRange())
-	return reply
-}

@@ -152,7 +152,7 @@ func TestCompactionSeparatesBulkTables(t *testing.T) {
 		counter := &readCountingFS{FS: fs}
 		s = openStore(t, makeOptions(counter))
 		visitCount := 0
-		require.NoError(t, s.VisitValues(t.Context(), 0, 1, func(_ store.ID, _ []byte, readError error) error {
+		require.NoError(t, s.VisitValues(t.Context(), 0, store.VisitOptions{}, func(_ store.ID, _ []byte, readError error) error {
 			visitCount++
 			return readError
 		}))

@@ -12,7 +12,7 @@ const (
 	// from minGarbagePercent to maxGarbagePercent of the live bytes. A small store
 	// therefore saves processor time, and a large one disk space.
 	garbageAllowance  = 512 << 20
-	minGarbagePercent = 18
+	minGarbagePercent = 17
 	maxGarbagePercent = 30
 	// urgentMarginPercent is the further garbage at which compaction stops yielding to other writes.
 	urgentMarginPercent = 2

@@ -9,17 +9,26 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/background"
 )
 
 // Visitor receives a record's value, which is valid during the call, or the
 // [ErrCorrupt] that Get would return. It may use the store. An error ends the visit.
 type Visitor func(id ID, value []byte, readError error) error
 
+// VisitOptions modify [Store.VisitValues].
+type VisitOptions struct {
+	// WorkerCount is the number of goroutines that call the visitor; 0 selects 1.
+	WorkerCount int
+	// IsBackground runs the visitor as a task of [Options.Gate].
+	IsBackground bool
+}
+
 // VisitValues calls visit once for each record of table that no Put or Delete
 // changes meanwhile, and at most once for any other. It reads in disk order, which
-// is many times faster than Get, and calls visit from max(workerCount, 1) goroutines.
-// Compaction moves no record until it returns.
-func (s *Store) VisitValues(ctx context.Context, table Table, workerCount int, visit Visitor) error {
+// is many times faster than Get. Compaction moves no record until it returns.
+func (s *Store) VisitValues(ctx context.Context, table Table, options VisitOptions, visit Visitor) error {
 	if err := checkTable(table); err != nil {
 		return err
 	}
@@ -36,9 +45,13 @@ func (s *Store) VisitValues(ctx context.Context, table Table, workerCount int, v
 		s.mutex.Unlock()
 	}()
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(max(workerCount, 1))
+	workers.SetLimit(max(options.WorkerCount, 1))
+	var gate *background.Gate
+	if options.IsBackground {
+		gate = s.options.Gate
+	}
 	for _, source := range segments {
-		workers.Go(func() error { return s.visitSegment(ctx, source, table, visit) })
+		workers.Go(func() error { return s.visitSegment(ctx, source, table, gate, visit) })
 	}
 	return workers.Wait()
 }
@@ -49,7 +62,7 @@ type visitedSegment struct {
 	initialSize int64
 }
 
-func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table Table, visit Visitor) error {
+func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table Table, gate *background.Gate, visit Visitor) error {
 	if ctx.Err() != nil || !s.hasLiveRecords(source.segment, table) {
 		return ctx.Err()
 	}
@@ -62,10 +75,14 @@ func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table T
 		return r.table == table && !r.isTombstone && int64(r.offset) < source.initialSize
 	}
 	for group := range s.selectCurrentRecords(source.segment, records, isVisited) {
-		for index := range group {
-			if err := cmp.Or(ctx.Err(), s.visitRecord(source.segment, &reader, &group[index], visit)); err != nil {
-				return err
+		var err error
+		gate.RunEach(len(group), func(index int) {
+			if err == nil {
+				err = s.visitRecord(source.segment, &reader, &group[index], visit)
 			}
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
 		}
 	}
 	return nil

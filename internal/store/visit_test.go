@@ -27,7 +27,7 @@ func TestVisitReportsEachUnchangedRecordOnceWhileCompactionIsDue(t *testing.T) {
 		require.NoError(t, s.Delete(0, makeID(0)))
 		var mutex sync.Mutex
 		values := map[store.ID][][]byte{}
-		require.NoError(t, s.VisitValues(t.Context(), 0, 2, func(id store.ID, value []byte, readError error) error {
+		require.NoError(t, s.VisitValues(t.Context(), 0, store.VisitOptions{WorkerCount: 2}, func(id store.ID, value []byte, readError error) error {
 			mutex.Lock()
 			values[id] = append(values[id], bytes.Clone(value))
 			deletedNumber := len(values)
@@ -54,7 +54,7 @@ func TestVisitReportsQueuedAndCorruptRecords(t *testing.T) {
 	fs.FlipBit(listPaths(fs, ".log")[0], 60)
 	require.NoError(t, s.Put(0, makeID(1), []byte("queued")))
 	values, readErrors := map[store.ID]string{}, map[store.ID]error{}
-	require.NoError(t, s.VisitValues(t.Context(), 0, 1, func(id store.ID, value []byte, readError error) error {
+	require.NoError(t, s.VisitValues(t.Context(), 0, store.VisitOptions{}, func(id store.ID, value []byte, readError error) error {
 		values[id], readErrors[id] = string(value), readError
 		return nil
 	}))
@@ -62,5 +62,5 @@ func TestVisitReportsQueuedAndCorruptRecords(t *testing.T) {
 	if values[makeID(1)] != "queued" {
 		t.Errorf("value = %q, expected the queued one", values[makeID(1)])
 	}
-	requireError(t, s.VisitValues(t.Context(), 0, 1, func(store.ID, []byte, error) error { return context.Canceled }), context.Canceled)
+	requireError(t, s.VisitValues(t.Context(), 0, store.VisitOptions{}, func(store.ID, []byte, error) error { return context.Canceled }), context.Canceled)
 }

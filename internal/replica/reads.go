@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"errors"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/store"
+)
+
+// HandleRead returns the record and shares that request asks for.
+func (r *Replica) HandleRead(request *register.ReadRequest) *register.ReadReply {
+	reply, _ := r.answerRead(request, false)
+	return reply
+}
+
+// HandleCachedRead is [Replica.HandleRead], unless that would wait for the disk.
+func (r *Replica) HandleCachedRead(request *register.ReadRequest) (reply *register.ReadReply, isCached bool) {
+	return r.answerRead(request, true)
+}
+
+func (r *Replica) answerRead(request *register.ReadRequest, isCachedOnly bool) (reply *register.ReadReply, isAnswered bool) {
+	if reply, isAnswered = r.readRecord(request, isCachedOnly); !isAnswered || !reply.IsReady {
+		return reply, isAnswered
+	}
+	position := placement.GetPositions(request.Key, r.Self.Group).FindPosition(r.Self.Member)
+	if position >= placement.SharesPerStripe && position < placement.SlotsPerStripe {
+		return reply, true
+	}
+	for _, writeID := range reply.ListWriteIDs(request) {
+		item, err := r.readItem(request.Key, writeID, store.ReadOptions{IsCachedOnly: isCachedOnly})
+		if errors.Is(err, store.ErrNotCached) {
+			for _, share := range reply.Shares {
+				clear(share.Data)
+			}
+			return nil, false
+		}
+		if err == nil && item.Key == request.Key && item.IsShare() {
+			reply.Shares = append(reply.Shares, register.Share{
+				WriteID: writeID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot],
+			})
+		}
+	}
+	return reply, true
+}
+
+func (r *Replica) readRecord(request *register.ReadRequest, isCachedOnly bool) (reply *register.ReadReply, isAnswered bool) {
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	keys := r.lockRange(request.Key)
+	defer keys.mutex.Unlock()
+	record, isDurable := &scratch.record, true
+	var err error
+	if state := keys.active[request.Key]; state != nil {
+		record, isDurable = &state.record, state.unsyncedCount.Load() == 0
+	} else {
+		err = r.decodeRecord(request.Key, store.ReadOptions{Buffer: scratch.buffer[:], IsCachedOnly: isCachedOnly}, record)
+	}
+	if err != nil || !r.IsReady() {
+		return new(register.ReadReply), !errors.Is(err, store.ErrNotCached)
+	}
+	var voter register.Voter
+	clusterMap := r.Map.Get()
+	if record.Accepted != nil && isDurable {
+		voter, _ = r.getVoter(clusterMap, request.Key)
+	}
+	reply = register.NewReadReply(record, request, voter)
+	reply.Role, _ = r.getRole(clusterMap, request.Key.GetRange())
+	return reply, true
+}
