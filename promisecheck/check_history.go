@@ -1,0 +1,145 @@
+package main
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+func countOperations(r *record, matches func(operation) bool) (count int) {
+	for _, o := range r.Operations {
+		if matches(o) {
+			count++
+		}
+	}
+	return count
+}
+
+// findWindow returns the window of one of faults in which o started.
+func findWindow(r *record, o operation, faults ...faultKind) (window, bool) {
+	for _, w := range r.Windows {
+		if slices.Contains(faults, w.Fault) && w.containsOperation(o) {
+			return w, true
+		}
+	}
+	return window{}, false
+}
+
+func indexPutsByValue(r *record) map[int]operation {
+	puts := map[int]operation{}
+	for _, o := range r.Operations {
+		if o.hasValueToWrite() {
+			puts[o.ValueID] = o
+		}
+	}
+	return puts
+}
+
+func indexFinalReads(r *record) map[string]operation {
+	reads := map[string]operation{}
+	for _, o := range r.Operations {
+		if o.IsFinal {
+			reads[o.Path] = o
+		}
+	}
+	return reads
+}
+
+func checkValues(r *record, v *verdict) {
+	puts := indexPutsByValue(r)
+	for _, o := range r.Operations {
+		if o.hasReturnedValue() && puts[o.ValueID].Path != o.Path {
+			v.addViolation("no client wrote the bytes of %v", o)
+		}
+	}
+	v.addEvidence(countOperations(r, operation.hasReturnedValue), "values compared")
+	v.addEvidence(countOperations(r, func(o operation) bool {
+		_, isInRepair := findWindow(r, o, faultRackLost, faultGroupSplit)
+		return isInRepair && o.isAcknowledgedPut() && o.Version > 1
+	}), "rewrites during repair")
+}
+
+func checkWritesApplyOnce(r *record, v *verdict) {
+	puts, versions := indexPutsByValue(r), map[int]int{}
+	isRejectedPut := func(o operation) bool {
+		return o.hasValueToWrite() && (o.Outcome == outcomeRefused || o.Outcome == outcomeConflict)
+	}
+	for _, o := range r.Operations {
+		if !o.hasReturnedValue() && !o.isAcknowledgedPut() {
+			continue
+		}
+		if isRejectedPut(puts[o.ValueID]) {
+			v.addViolation("%v returned the value of %v", o, puts[o.ValueID])
+		}
+		if version, isSeen := versions[o.ValueID]; isSeen && version != o.Version {
+			v.addViolation("version %d also has the value of %v", version, o)
+		}
+		versions[o.ValueID] = o.Version
+	}
+	v.addEvidence(countOperations(r, operation.isAcknowledgedPut), "acknowledged puts")
+	v.addEvidence(countOperations(r, isRejectedPut), "refused or conflicting")
+	v.addEvidence(countOperations(r, operation.isUndecidedWrite), "indeterminate writes")
+}
+
+// findLatestWrites returns the writes in history whose effect an observation from start to end may
+// show. The zero operation stands for the state before the first write.
+func findLatestWrites(history []operation, start, end time.Duration) []operation {
+	latestStart := time.Duration(-1) // Of a write that was acknowledged before start.
+	for _, o := range history {
+		if o.isWrite() && o.Outcome == outcomeSuccess && o.End < start {
+			latestStart = max(latestStart, o.Start)
+		}
+	}
+	var writes []operation
+	if latestStart < 0 {
+		writes = append(writes, operation{})
+	}
+	for _, o := range history {
+		isUnsuperseded := o.isWrite() && o.Outcome == outcomeSuccess && o.End >= latestStart
+		if o.Start <= end && (isUnsuperseded || o.isUndecidedWrite()) {
+			writes = append(writes, o)
+		}
+	}
+	return writes
+}
+
+func checkFinalReads(r *record, v *verdict) {
+	reads := indexFinalReads(r)
+	for path, history := range groupByPath(r.Operations) {
+		read := reads[path]
+		hasSameValue := func(write operation) bool { return write.ValueID == read.ValueID }
+		switch {
+		case !slices.ContainsFunc(history, operation.isWrite):
+		case !read.isAnswered():
+			v.addViolation("the final read of %s has no answer: %s", path, read.Message)
+		case !slices.ContainsFunc(findLatestWrites(history, read.Start, math.MaxInt64), hasSameValue):
+			v.addViolation("no latest write explains %v", read)
+		}
+	}
+	v.addEvidence(len(reads), "paths read after the last fault")
+}
+
+func checkListings(r *record, v *verdict) {
+	histories := groupByPath(r.Operations)
+	isAnsweredListing := func(o operation) bool { return o.Kind == kindList && o.isAnswered() }
+	for _, listing := range r.Operations {
+		if !isAnsweredListing(listing) {
+			continue
+		}
+		isListed := map[string]bool{}
+		for index, path := range listing.Paths {
+			isListed[path] = true
+			if histories[path] == nil || index > 0 && listing.Paths[index-1] >= path {
+				v.addViolation("%s is unknown, repeated or out of order in %v", path, listing)
+			}
+		}
+		for path, history := range histories {
+			hasSamePresence := func(write operation) bool { return write.hasValueToWrite() == isListed[path] }
+			if history[0].isInDirectory(listing.Path) &&
+				!slices.ContainsFunc(findLatestWrites(history, listing.Start, listing.End), hasSamePresence) {
+				v.addViolation("no latest write explains listed=%t of %s in %v", isListed[path], path, listing)
+			}
+		}
+	}
+	v.addEvidence(countOperations(r, isAnsweredListing), "listings")
+}

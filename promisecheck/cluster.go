@@ -1,0 +1,133 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+const (
+	siteCount   = 5
+	memberCount = 10
+	// waitTimeout bounds each command and each wait for a condition. It is no promise of speed.
+	waitTimeout = 5 * time.Minute
+)
+
+// A cluster runs the commands of one binary on one local cluster. The first failure of a required
+// step cancels ctx, so that all later commands and waits return at once.
+type cluster struct {
+	ctx       context.Context
+	abort     context.CancelCauseFunc
+	binary    string
+	directory string
+}
+
+type commandResult struct {
+	stdout   []byte
+	stderr   string
+	exitCode int // -1 if the command did not start or was killed.
+}
+
+func (c *cluster) requireNoError(err error) {
+	if err != nil {
+		c.abort(err)
+	}
+}
+
+func (c *cluster) joinPath(elements ...string) string {
+	return filepath.Join(c.directory, filepath.Join(elements...))
+}
+
+func (c *cluster) findFiles(pattern string) []string {
+	names, err := filepath.Glob(c.joinPath(pattern))
+	c.requireNoError(err)
+	return names
+}
+
+func (c *cluster) runCommand(stdin []byte, arguments ...string) commandResult {
+	ctx, cancel := context.WithTimeout(c.ctx, waitTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, c.binary, arguments...)
+	command.Env = append(os.Environ(), "SHAREVAULT_DIR="+c.directory)
+	var stdout, stderr bytes.Buffer
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(stdin), &stdout, &stderr
+	if err := command.Run(); err != nil && command.ProcessState == nil {
+		stderr.WriteString(err.Error())
+	}
+	return commandResult{stdout.Bytes(), strings.TrimSpace(stderr.String()), command.ProcessState.ExitCode()}
+}
+
+// requireCommand returns the standard output of a command that must exit with 0.
+func (c *cluster) requireCommand(arguments ...string) []byte {
+	result := c.runCommand(nil, arguments...)
+	if result.exitCode != 0 {
+		c.abort(fmt.Errorf("sharevault %s: exit code %d: %s", strings.Join(arguments, " "), result.exitCode, result.stderr))
+	}
+	return result.stdout
+}
+
+func (c *cluster) sleepFor(duration time.Duration) {
+	select {
+	case <-c.ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func (c *cluster) waitUntil(description string, condition func() bool) {
+	deadline := time.Now().Add(waitTimeout)
+	for c.ctx.Err() == nil && !condition() {
+		if time.Now().After(deadline) {
+			c.abort(fmt.Errorf("timeout after %v waiting until %s", waitTimeout, description))
+		}
+		c.sleepFor(200 * time.Millisecond)
+	}
+}
+
+// stopProcesses ends every process of the cluster, also after an abort.
+func (c *cluster) stopProcesses() {
+	detached := *c
+	detached.ctx = context.WithoutCancel(c.ctx)
+	detached.requireCommand("dev", "down")
+}
+
+func formatSiteTarget(site int) string { return fmt.Sprintf("site:%d", site) }
+
+func formatNodeTarget(site, member int) string { return fmt.Sprintf("node:%d/0/%d", site, member) }
+
+func formatNodeName(site, member int) string { return fmt.Sprintf("node-%d-0-%d", site, member) }
+
+// limitRepair restarts site with a repair budget of bytesPerSecond.
+func (c *cluster) limitRepair(site, bytesPerSecond int) {
+	for member := range memberCount {
+		name := c.joinPath("config", formatNodeName(site, member)+".toml")
+		content, err := os.ReadFile(name)
+		c.requireNoError(err)
+		content = fmt.Appendf(nil, "repair_bytes_per_second = %d\n%s", bytesPerSecond, content)
+		c.requireNoError(os.WriteFile(name, content, 0o600))
+	}
+	c.requireCommand("dev", "restart", formatSiteTarget(site))
+}
+
+// snapshotDisk copies the data directory of a node, without its message log, while it is paused.
+func (c *cluster) snapshotDisk(site, member int) {
+	name := formatNodeName(site, member)
+	snapshot := c.joinPath("..", "snapshots", name)
+	c.requireCommand("dev", "pause", formatNodeTarget(site, member))
+	c.requireNoError(errors.Join(
+		os.CopyFS(snapshot, os.DirFS(c.joinPath("data", name))),
+		os.RemoveAll(filepath.Join(snapshot, "message-log"))))
+	c.requireCommand("dev", "resume", formatNodeTarget(site, member))
+}
+
+// rollBackDisk kills a node, archives its message log, and restores the copy from snapshotDisk.
+func (c *cluster) rollBackDisk(site, member int) {
+	name := formatNodeName(site, member)
+	c.requireCommand("dev", "kill", "--wipe", formatNodeTarget(site, member))
+	c.requireNoError(os.Rename(c.joinPath("..", "snapshots", name), c.joinPath("data", name)))
+}

@@ -1,0 +1,179 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// Each site has one group, whose index equals the site's.
+const (
+	repairSite      = 0 // Loses a rack and is split. Its repaired shares must serve the later reads.
+	oldNodesSite    = 1 // Two of its nodes are rolled back.
+	replacedSite    = 2
+	isolatedSite    = 3
+	rolledBackSite  = 4
+	oldNodeCount    = 2 // Local repair restores any 2 items of a stripe, but not any 3.
+	lostRack        = "rack:0/3"
+	minActiveCount  = 7
+	faultDuration   = 4 * time.Second
+	splitRoundCount = 3
+	// repairBytesPerSecond makes a repair in repairSite last long enough to be interrupted.
+	repairBytesPerSecond = 700_000
+)
+
+func (s *scenario) holdFault() { s.sleepFor(faultDuration) }
+
+func (s *scenario) waitForMemberCount(site, count int, label statusLabel) {
+	s.waitForStatus(fmt.Sprintf("group %d has %d members", site, count), label, func(sample statusSample) bool {
+		return len(sample.Groups[site].Members) == count
+	})
+}
+
+func (s *scenario) snapshotDisks() {
+	for member := range oldNodeCount {
+		s.snapshotDisk(oldNodesSite, member)
+	}
+	for member := range memberCount {
+		s.snapshotDisk(rolledBackSite, member)
+	}
+	s.waitUntilHealthy()
+}
+
+func (s *scenario) loseRack() {
+	s.recordWindow(window{Name: "rack wiped and repaired", Fault: faultRackLost}, func() {
+		s.requireCommand("dev", "kill", "--wipe", lostRack)
+		s.waitForStatus("the rack is repaired onto spares", labelRackRepaired, func(sample statusSample) bool {
+			return sample.IsHealthy && len(sample.Groups[repairSite].Members) == memberCount-1
+		})
+	})
+}
+
+// splitGroup starts the lost rack with an empty disk. While its items are rebuilt, it repeatedly
+// isolates members until 8 remain, or in the first round 6, and merges the group again.
+func (s *scenario) splitGroup() {
+	isolateMembers := func(members ...int) {
+		for _, member := range members {
+			s.requireCommand("dev", "partition", formatNodeTarget(repairSite, member))
+		}
+	}
+	isRepairing := func(sample statusSample) bool {
+		group := sample.Groups[repairSite]
+		return len(group.Members) == memberCount && group.IsServing && (group.AwaitingCount > 0 || sample.IsHealthy)
+	}
+	s.recordWindow(window{Name: "group split in mid-repair", Fault: faultGroupSplit}, func() {
+		s.requireCommand("dev", "restart", lostRack)
+		s.waitForStatus("the empty node is being repaired", "", isRepairing)
+		for round := range splitRoundCount {
+			isolateMembers(4+2*round, 5+2*round)
+			s.waitForMemberCount(repairSite, memberCount-2, "")
+			if round == 0 {
+				isolateMembers(0, 1)
+				s.waitForMemberCount(repairSite, minActiveCount-1, "")
+				s.waitForMemberCount(repairSite, minActiveCount-1, labelMinority)
+				s.holdFault()
+				s.waitForMemberCount(repairSite, minActiveCount-1, labelMinority)
+			}
+			s.requireCommand("dev", "heal")
+			s.waitForStatus("the group has merged", labelMerged, isRepairing)
+		}
+		s.waitUntilHealthy()
+	})
+}
+
+func (s *scenario) rollBackNodes() {
+	s.recordWindow(window{Name: "two nodes rolled back", Fault: faultOldDisks}, func() {
+		for member := range oldNodeCount {
+			s.rollBackDisk(oldNodesSite, member)
+		}
+		s.restoreCluster()
+	})
+}
+
+func (s *scenario) pauseSite() {
+	s.recorder.setDisabledSites(replacedSite)
+	s.requireCommand("dev", "pause", formatSiteTarget(replacedSite))
+	s.recordWindow(window{Name: "site paused", Fault: faultSiteDown}, s.holdFault)
+	s.restoreCluster()
+}
+
+// isolateSite keeps sending requests to the gateway of the isolated site.
+func (s *scenario) isolateSite() {
+	probeRevocation := s.createProbedToken()
+	s.requireCommand("dev", "partition", formatSiteTarget(isolatedSite))
+	s.waitForMemberCount(isolatedSite, 0, "")
+	s.recordWindow(window{Name: "site isolated", Fault: faultSiteIsolated, IsolatedSite: isolatedSite}, s.holdFault)
+	probeRevocation(func() { s.requireCommand("dev", "heal") })
+	s.waitUntilHealthy()
+}
+
+func (s *scenario) killSites() {
+	s.recorder.setDisabledSites(oldNodesSite)
+	s.requireCommand("dev", "kill", formatSiteTarget(oldNodesSite))
+	s.recordWindow(window{Name: "site killed", Fault: faultSiteDown}, s.holdFault)
+
+	s.recorder.setDisabledSites(oldNodesSite, isolatedSite)
+	s.requireCommand("dev", "kill", formatSiteTarget(isolatedSite))
+	s.recordWindow(window{Name: "two sites killed", Fault: faultTwoSitesDown}, func() {
+		s.recorder.executeForPaths(operation{Kind: kindGet}, listPaths(staticDirectory, staticPathCount))
+		s.holdFault()
+	})
+	s.restoreCluster()
+}
+
+// crashCluster kills every process under load. Four sites must restart without the fifth, which
+// then returns with the disks from the start of the run.
+func (s *scenario) crashCluster() {
+	for site := range siteCount {
+		s.requireCommand("dev", "kill", formatSiteTarget(site))
+	}
+	s.recoverFromSites(false)
+	for member := range memberCount {
+		s.rollBackDisk(rolledBackSite, member)
+	}
+	s.recorder.setDisabledSites(rolledBackSite)
+	for site := range rolledBackSite {
+		s.requireCommand("dev", "restart", formatSiteTarget(site))
+	}
+	s.waitForStatus("4 groups serve", "", func(sample statusSample) bool {
+		servingCount := 0
+		for _, group := range sample.Groups {
+			if group.IsServing {
+				servingCount++
+			}
+		}
+		return servingCount == siteCount-1
+	})
+	s.requireCommand("dev", "up")
+	s.recorder.setDisabledSites()
+	s.recorder.executeForPaths(operation{Kind: kindGet}, s.recorder.listWrittenPaths())
+	s.requireCommand("rebuild")
+	s.waitUntilHealthy()
+}
+
+func (s *scenario) replaceSite() {
+	s.recorder.setDisabledSites(replacedSite)
+	s.requireCommand("dev", "replace", formatSiteTarget(replacedSite))
+	s.recordWindow(window{Name: "site replaced and rebuilt", Fault: faultSiteDown}, func() {
+		s.requireCommand("rebuild")
+		s.waitUntilHealthy()
+	})
+	s.restoreCluster()
+}
+
+func (s *scenario) maintainCluster() {
+	s.recordWindow(window{Name: "drained nodes restarted", Fault: faultMaintenance}, func() {
+		for site := range siteCount {
+			s.requireCommand("node", "drain", formatNodeName(site, site))
+			s.requireCommand("dev", "restart", formatNodeTarget(site, site))
+		}
+		s.waitUntilHealthy()
+	})
+	s.recordWindow(window{Name: "shares refreshed", Fault: faultMaintenance}, func() {
+		s.requireCommand(append([]string{"refresh", "--rate", "300"}, listPaths(staticDirectory, staticPathCount)...)...)
+	})
+	s.recordWindow(window{Name: "group added", Fault: faultMaintenance}, func() {
+		s.requireCommand("dev", "add-group", "--site", strconv.Itoa(oldNodesSite))
+		s.requireCommand("rebalance")
+	})
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+const (
+	shareCount     = 16
+	shareThreshold = 8
+	subsetCount    = 25
+)
+
+var heldSharesPattern = regexp.MustCompile(`the disks hold (\d+) of write`)
+
+// A manifestEntry is one line of `sharevault recover --all`.
+type manifestEntry struct {
+	Path, Status, File, Error string
+	WriteID                   string `json:"write_id"`
+}
+
+func (s *scenario) runRecover(dataDirectories []string, flags ...string) commandResult {
+	return s.runCommand(nil, slices.Concat([]string{"recover", "--key", s.joinPath("keys")}, flags, dataDirectories)...)
+}
+
+// recoverAll calls visit for each path on the disks, with its value if that was recovered.
+func (s *scenario) recoverAll(dataDirectories []string, visit func(entry manifestEntry, value []byte)) {
+	outputDirectory := s.joinPath("..", "recovered")
+	result := s.runRecover(dataDirectories, "--all", "--output", outputDirectory)
+	if len(result.stdout) == 0 {
+		s.abort(fmt.Errorf("sharevault recover printed no manifest for %v: %s", dataDirectories, result.stderr))
+	}
+	for line := range bytes.Lines(result.stdout) {
+		var entry manifestEntry
+		var value []byte
+		err := json.Unmarshal(line, &entry)
+		if entry.Status == "recovered" {
+			value, err = os.ReadFile(filepath.Join(outputDirectory, entry.File))
+		}
+		s.requireNoError(err)
+		visit(entry, value)
+	}
+	s.requireNoError(os.RemoveAll(outputDirectory))
+}
+
+// recoverFromSites records what each site, and each pair of sites, recovers. No node may be running.
+func (s *scenario) recoverFromSites(isFinal bool) {
+	stopTime := s.recorder.getElapsedTime()
+	for first := range siteCount {
+		for second := first; second < siteCount; second++ {
+			result := recovery{isFinal, stopTime, slices.Compact([]int{first, second}), map[string]recoveredSecret{}}
+			s.recoverAll(s.findFiles(fmt.Sprintf("data/node-[%d%d]-*", first, second)), func(entry manifestEntry, value []byte) {
+				if entry.Status == "recovered" {
+					result.Secrets[entry.Path] = recoveredSecret{identifyValue(entry.Path, value), entry.WriteID}
+				}
+			})
+			s.record.Recoveries = append(s.record.Recoveries, result)
+		}
+	}
+}
+
+// countShares fills record.ShareCounts from the errors of a recovery from each single node.
+func (s *scenario) countShares() {
+	s.record.ShareCounts = map[string]map[string]int{}
+	for _, dataDirectory := range s.findFiles("data/node-*") {
+		s.recoverAll([]string{dataDirectory}, func(entry manifestEntry, _ []byte) {
+			match := heldSharesPattern.FindStringSubmatch(entry.Error)
+			if match == nil || match[1] == "0" {
+				return
+			}
+			if s.record.ShareCounts[entry.Path] == nil {
+				s.record.ShareCounts[entry.Path] = map[string]int{}
+			}
+			s.record.ShareCounts[entry.Path][filepath.Base(dataDirectory)], _ = strconv.Atoi(match[1])
+		})
+	}
+}
+
+// probeAnyEightShares recovers static secrets from random sets of 8 share holders, and of 7.
+func (s *scenario) probeAnyEightShares(seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	for _, path := range listPaths(staticDirectory, subsetCount) {
+		var holders []string
+		for _, node := range slices.Sorted(maps.Keys(s.record.ShareCounts[path])) {
+			holders = append(holders, s.joinPath("data", node))
+		}
+		if len(holders) != shareCount {
+			continue // With a redundant copy on a spare, 8 holders can have 7 distinct shares.
+		}
+		random.Shuffle(shareCount, func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+		for _, count := range []int{shareThreshold - 1, shareThreshold} {
+			isRecovered := identifyValue(path, s.runRecover(holders[:count], "--path", path).stdout) != corruptValueID
+			s.addProbe(topicAnyEight, fmt.Sprintf("%v recover %s", holders[:count], path), count == shareThreshold, isRecovered)
+		}
+	}
+}
+
+// probePlaintext searches the files of the cluster. Only access logs may name paths.
+func (s *scenario) probePlaintext() {
+	for _, directory := range []string{"data", "archive", "message-logs", "logs"} {
+		patterns := []string{valueMarker, s.recorder.gateways.token, rootDirectory + "/"}
+		var matchingFiles []string
+		s.requireNoError(filepath.WalkDir(s.joinPath(directory), func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			content, err := os.ReadFile(name)
+			for _, pattern := range patterns {
+				isAllowed := pattern == rootDirectory+"/" && filepath.Ext(name) == ".jsonl"
+				if !isAllowed && bytes.Contains(content, []byte(pattern)) {
+					matchingFiles = append(matchingFiles, name)
+				}
+			}
+			return err
+		}))
+		s.addProbe(topicPlaintext, "files with a secret, token or path in "+directory, "[]", matchingFiles)
+	}
+}
+
+// auditLogs records the audit, and probes that it fails while one log segment is missing.
+func (s *scenario) auditLogs() {
+	result := s.runCommand(nil, "audit", "--json")
+	segments := s.findFiles("data/" + formatNodeName(repairSite, 0) + "/message-log/*.msglog")
+	if err := json.Unmarshal(result.stdout, &s.record.Audit); err != nil || len(segments) == 0 {
+		s.abort(fmt.Errorf("sharevault audit printed no report, or a node has no log: %s", result.stderr))
+		return
+	}
+	s.addProbe(topicAudit, "exit code with all logs", 0, result.exitCode)
+	movedSegment := s.joinPath("..", "moved-segment")
+	s.requireNoError(os.Rename(segments[0], movedSegment))
+	s.addProbe(topicAudit, "exit code without one segment", 1, s.runCommand(nil, "audit").exitCode)
+	s.requireNoError(os.Rename(movedSegment, segments[0]))
+}

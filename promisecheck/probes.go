@@ -1,0 +1,103 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+)
+
+const maxRevocationDelay = 30 * time.Second
+
+func (s *scenario) addProbe(topic probeTopic, name string, expected, actual any) {
+	s.record.Probes = append(s.record.Probes, probe{topic, name, fmt.Sprint(expected), fmt.Sprint(actual)})
+}
+
+// requestStatus returns the HTTP status and error class of one request, or its transport error.
+func (s *scenario) requestStatus(site int, token, method, path string, body any) string {
+	response, err := s.recorder.gateways.sendRequest(site, token, method, "data/"+path, body)
+	if err != nil {
+		return err.Error()
+	}
+	return response.formatStatus()
+}
+
+func (s *scenario) probeInput() {
+	const path = "probes/input"
+	putValue := func(path string, size int) string {
+		return s.requestStatus(0, s.recorder.gateways.token, http.MethodPost, path, buildPutBody(make([]byte, size)))
+	}
+	s.addProbe(topicInput, "CLI put of 0 B", 1, s.runCommand(nil, "put", path).exitCode)
+	s.addProbe(topicInput, "CLI put above 64 KiB", 1, s.runCommand(make([]byte, maxValueSize+1), "put", path).exitCode)
+	s.addProbe(topicInput, "HTTP put above 64 KiB is invalid", true, strings.HasSuffix(putValue(path, maxValueSize+1), " invalid"))
+	s.addProbe(topicInput, "HTTP put to a path of 513 B", "400 invalid", putValue(strings.Repeat("p", 513), 1))
+	s.addProbe(topicInput, "CLI get after the invalid puts", 2, s.runCommand(nil, "get", path).exitCode)
+	s.addProbe(topicInput, "HTTP put of 1 B", "200", putValue(path, 1))
+}
+
+// probeBackup exports secrets and deletes them. A truncated backup must restore none of them, and
+// the whole one all.
+func (s *scenario) probeBackup() {
+	const directory = "probes/backup"
+	paths := listPaths(directory, 3)
+	countRestored := func() (count int) {
+		for _, path := range paths {
+			if identifyValue(path, s.runCommand(nil, "get", path).stdout) != corruptValueID {
+				count++
+			}
+		}
+		return count
+	}
+	for index, path := range paths {
+		s.runCommand(encodeValue(path, index), "put", path)
+	}
+	key, backup, truncated := s.joinPath("..", "backup.key"), s.joinPath("..", "backup.age"), s.joinPath("..", "truncated.age")
+	recipient := strings.TrimSpace(string(s.requireCommand("backup-key", key)))
+	s.requireCommand("export", backup, "--prefix", directory, "--recipient", recipient)
+	for _, path := range paths {
+		s.requireCommand("delete", path)
+	}
+	content, err := os.ReadFile(backup)
+	s.requireNoError(err)
+	s.requireNoError(os.WriteFile(truncated, content[:max(len(content)-1, 0)], 0o600))
+	s.runCommand(nil, "import", truncated, "--identity", key)
+	s.addProbe(topicBackup, "secrets restored from a truncated backup", 0, countRestored())
+	s.requireCommand("import", backup, "--identity", key)
+	s.addProbe(topicBackup, "secrets restored from the whole backup", len(paths), countRestored())
+}
+
+// createProbedToken creates a token and probes its rights. The returned function revokes it, calls
+// endFault, and probes that every gateway denies it within maxRevocationDelay.
+func (s *scenario) createProbedToken() (probeRevocation func(endFault func())) {
+	var created struct{ Token, Accessor string }
+	output := s.requireCommand("token", "create", "probe", "--allow", "read:"+staticDirectory, "--json")
+	s.requireNoError(json.Unmarshal(output, &created))
+	path := formatPath(staticDirectory, 0)
+	for site := range siteCount {
+		s.addProbe(topicTokens, "get with a new token", "200", s.requestStatus(site, created.Token, http.MethodGet, path, nil))
+	}
+	for name, status := range map[string]string{
+		"get without a token":      s.requestStatus(0, "", http.MethodGet, path, nil),
+		"get outside the prefix":   s.requestStatus(0, created.Token, http.MethodGet, formatPath(hotDirectory, 0), nil),
+		"delete without the right": s.requestStatus(0, created.Token, http.MethodDelete, path, nil),
+	} {
+		s.addProbe(topicTokens, name, "403 denied", status)
+	}
+	return func(endFault func()) {
+		s.requireCommand("token", "revoke", created.Accessor)
+		deadline := time.Now().Add(maxRevocationDelay)
+		endFault()
+		for site := range siteCount {
+			isAcceptedLate := false
+			s.waitUntil("the revoked token is denied", func() bool {
+				isLate := time.Now().After(deadline)
+				status := s.requestStatus(site, created.Token, http.MethodGet, path, nil)
+				isAcceptedLate = isLate && status == "200"
+				return isAcceptedLate || status == "403 denied"
+			})
+			s.addProbe(topicTokens, "a token is accepted 30 s after its revocation", false, isAcceptedLate)
+		}
+	}
+}

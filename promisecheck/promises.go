@@ -1,0 +1,46 @@
+package main
+
+type promise struct {
+	name, statement string
+	check           func(*record, *verdict)
+}
+
+// checkedPromises come from README.md and docs/, chiefly docs/guarantees.md.
+var checkedPromises = []promise{
+	{"linearizable", "a read returns the latest acknowledged version or a concurrent one, or refuses", checkLinearizability},
+	{"values", "a read returns, unmixed, bytes that were written to its path, also during repair", checkValues},
+	{"at-most-once", "a write applies at most once, and a refused or conflicting one never", checkWritesApplyOnce},
+	{"no-loss", "no acknowledged write is lost, and no deleted secret returns", checkFinalReads},
+	{"durable", "an acknowledged put has 4 shares in each of 4 sites; no put succeeds with 3 sites", checkDurability},
+	{"any-8", "16 nodes hold a share each, and any 8 of them recover the secret", checkAnyEightShares},
+	{"listing", "a listing reflects every acknowledged put and delete, in byte order", checkListings},
+	{"minority", "an isolated site answers nothing", checkMinority},
+	{"rack-loss", "no request fails while nodes of one group are lost, split or rolled back", checkAvailability(faultRackLost, faultGroupSplit, faultOldDisks)},
+	{"one-site-down", "reads and writes continue with one site down", checkAvailability(faultSiteDown, faultSiteIsolated)},
+	{"two-sites-down", "reads continue with two sites down", checkAvailability(faultTwoSitesDown)},
+	{"maintenance", "drained restarts, refresh and growth refuse no request", checkAvailability(faultMaintenance)},
+	{"convergence", "the cluster restarts unattended, and repair or rebuild makes every stripe whole", checkConvergence},
+	{"local-repair", "a lost item is rebuilt inside its site, from 3 helpers", checkLocalRepair},
+	{"epochs", "repair uses only a current epoch of at least 7 members", checkRepairEpochs},
+	{"merge", "a merged group confirms one new key before repair resumes", checkMerges},
+	{"secrecy", "no node, group or site can determine a secret, and the message logs prove it", checkSecrecy},
+	{"refresh", "a refresh replaces the shares, and keeps value, version and creation time", checkRefresh},
+	{"plaintext", "no file of a node, and no log, holds a secret or token; only access logs name paths", checkProbes(topicPlaintext)},
+	{"tokens", "a token has only its rights, and stops working within 30 s of its revocation", checkProbes(topicTokens)},
+	{"backup", "a backup restores every secret, and a damaged one imports nothing", checkProbes(topicBackup)},
+	{"interface", "statuses, exit codes and size limits are as documented", checkInterface},
+}
+
+// unobservedPromises are documented, but this program has no evidence for them.
+var unobservedPromises = []string{
+	"fsync before the acknowledgement, and power loss: SIGKILL keeps the page cache",
+	"the 12 repair pieces at the time of the acknowledgement: no command counts them",
+	"the truth of the message logs, and the algebra of shares and masks: the audit is the binary's own",
+	"wrong shares, forged values and lying nodes: they need a modified node",
+	"full or corrupt disks, clock jumps, one-way partitions, and a rollback of two sites",
+	"the repair budget: status does not separate repairs on demand, which are exempt from it",
+	"erasure within an hour, certificate expiry and key rotation: they outlast a run",
+	"certificate rights and revocation, fencing of a replaced machine, draining or removing a group",
+	"the Go library, Vault's clients, PATCH, paged listings, monitoring and upgrades",
+	"every figure of latency, throughput, memory and scale",
+}

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// The directories of the load. Each path in staticDirectory or freshDirectory gets one put.
+const (
+	rootDirectory   = "wayward"
+	hotDirectory    = rootDirectory + "/hot"    // Contended by all clients.
+	warmDirectory   = rootDirectory + "/warm"   // Rewritten with a Zipf distribution.
+	churnDirectory  = rootDirectory + "/churn"  // Deleted and created in turn.
+	staticDirectory = rootDirectory + "/static" // Written before the first fault.
+	freshDirectory  = rootDirectory + "/fresh"  // Written throughout the run.
+)
+
+// A record holds all observations of one run. Its times count from the start of the run.
+type record struct {
+	Operations []operation
+	Windows    []window
+	Statuses   []statusSample
+	Probes     []probe
+	Recoveries []recovery
+	Audit      auditReport
+	// ShareCounts maps a path and a node to the shares of the latest version on its final disk.
+	ShareCounts map[string]map[string]int
+	// AbortReason is empty if the scenario ran to its end.
+	AbortReason string
+}
+
+type operationKind string
+
+const (
+	kindGet         operationKind = "get"
+	kindPut         operationKind = "put"
+	kindCheckAndSet operationKind = "check-and-set"
+	kindDelete      operationKind = "delete"
+	kindList        operationKind = "list"
+)
+
+type outcome string
+
+const (
+	outcomeSuccess       outcome = "success"
+	outcomeNotFound      outcome = "not-found"
+	outcomeConflict      outcome = "conflict"
+	outcomeRefused       outcome = "refused"       // A write never takes effect.
+	outcomeIndeterminate outcome = "indeterminate" // A write takes effect at most once.
+	outcomeUndocumented  outcome = "undocumented"  // Counts as indeterminate, and as a violation.
+)
+
+// unknownVersion is the version of an answer that names none.
+const unknownVersion = -1
+
+// An operation is one request of a client, with its result.
+type operation struct {
+	Kind            operationKind
+	Path            string // A directory for kindList.
+	Site            int
+	UsesCLI         bool
+	ShortTimeout    time.Duration // If not 0, the CLI gives up after it, usually in mid-protocol.
+	ExpectedVersion int           // The condition of kindCheckAndSet.
+	IsFinal         bool          // A get after the last write and the last fault.
+
+	Start, End  time.Duration
+	Outcome     outcome
+	ValueID     int // The value that was sent or returned.
+	Version     int // The version that was written or read, or that a conflict or deletion names.
+	CreatedTime string
+	Paths       []string // The result of kindList.
+	Message     string
+}
+
+func (o operation) hasValueToWrite() bool { return o.Kind == kindPut || o.Kind == kindCheckAndSet }
+
+func (o operation) isWrite() bool { return o.hasValueToWrite() || o.Kind == kindDelete }
+
+func (o operation) isAnswered() bool {
+	return o.Outcome == outcomeSuccess || o.Outcome == outcomeNotFound || o.Outcome == outcomeConflict
+}
+
+func (o operation) isUndecidedWrite() bool {
+	return o.isWrite() && (o.Outcome == outcomeIndeterminate || o.Outcome == outcomeUndocumented)
+}
+
+func (o operation) isAcknowledgedPut() bool {
+	return o.hasValueToWrite() && o.Outcome == outcomeSuccess
+}
+
+func (o operation) hasReturnedValue() bool { return o.Kind == kindGet && o.Outcome == outcomeSuccess }
+
+func (o operation) isInDirectory(directory string) bool {
+	return strings.HasPrefix(o.Path, directory+"/")
+}
+
+func (o operation) String() string {
+	return fmt.Sprintf("%s %s (site %d, CLI %t, %.3f to %.3f s): %s, version %d, value %d %s",
+		o.Kind, o.Path, o.Site, o.UsesCLI, o.Start.Seconds(), o.End.Seconds(), o.Outcome, o.Version, o.ValueID, o.Message)
+}
+
+// A faultKind names the state of the cluster during a window.
+type faultKind string
+
+const (
+	faultRackLost     faultKind = "rack lost"
+	faultGroupSplit   faultKind = "group split"
+	faultOldDisks     faultKind = "old disks"
+	faultSiteDown     faultKind = "one site down"
+	faultSiteIsolated faultKind = "site isolated"
+	faultTwoSitesDown faultKind = "two sites down"
+	faultMaintenance  faultKind = "maintenance"
+)
+
+// A window is a period of one fault. The fault lasts until each operation that started in the
+// window has ended.
+type window struct {
+	Name         string
+	Fault        faultKind
+	Start, End   time.Duration
+	IsolatedSite int // Valid for faultSiteIsolated.
+	// CPUPressure is the fraction of the window in which a runnable task waited for a processor.
+	CPUPressure float64
+}
+
+func (w window) containsOperation(o operation) bool { return w.Start <= o.Start && o.Start <= w.End }
+
+// A statusSample is one output of `sharevault status --json`.
+type statusSample struct {
+	Label            statusLabel
+	IsHealthy        bool          `json:"is_healthy"`
+	DigestMismatches int           `json:"digest_mismatches"`
+	InSiteBytes      int           `json:"repair_bytes_in_site"`
+	CrossSiteBytes   int           `json:"repair_bytes_between_sites"`
+	Groups           []groupStatus `json:"groups"`
+}
+
+type groupStatus struct {
+	Epoch             string `json:"epoch"`
+	KeyFingerprint    string `json:"key_fingerprint"`
+	Members           []int  `json:"members"`
+	IsServing         bool   `json:"is_serving"`
+	AwaitingCount     int    `json:"items_awaiting_repair"`
+	RebuiltCount      int    `json:"rebuilt_items"`
+	RebuiltFrom3Count int    `json:"rebuilt_from_3_helpers"`
+}
+
+// A statusLabel marks a sample that shows group repairSite in a known state.
+type statusLabel string
+
+const (
+	labelRackRepaired statusLabel = "rack repaired"
+	labelMinority     statusLabel = "6 members"
+	labelMerged       statusLabel = "merged"
+)
+
+// A probe compares one observation with its documented value.
+type probe struct {
+	Topic            probeTopic
+	Name             string
+	Expected, Actual string
+}
+
+type probeTopic string
+
+const (
+	topicInput     probeTopic = "input"
+	topicTokens    probeTopic = "tokens"
+	topicBackup    probeTopic = "backup"
+	topicPlaintext probeTopic = "plaintext"
+	topicAudit     probeTopic = "audit"
+	topicAnyEight  probeTopic = "any 8 shares"
+)
+
+// A recovery is the result of `sharevault recover --all` on the stopped disks of Sites.
+type recovery struct {
+	IsFinal bool          // False for the disks after the crash of all processes.
+	Time    time.Duration // No node ran between Time and the recovery.
+	Sites   []int
+	Secrets map[string]recoveredSecret
+}
+
+type recoveredSecret struct {
+	ValueID int
+	WriteID string
+}
+
+// An auditReport is the output of `sharevault audit --json`.
+type auditReport struct {
+	Claims []auditClaim
+	// Worst maps "node", "group" and "site" to the holder with the highest rank.
+	Worst   map[string]struct{ Rank int }
+	History struct{ Writes, Repairs, Merges int }
+}
+
+type auditClaim struct{ Name, Status string }

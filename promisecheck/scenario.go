@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"time"
+)
+
+// A scenario applies the faults in order, and fills its record.
+type scenario struct {
+	*cluster
+	recorder *recorder
+	record   record
+}
+
+// recordScenario runs a cluster in directory through all faults, and leaves it stopped.
+func recordScenario(parent context.Context, binary, directory string, rate float64, seed uint64) *record {
+	ctx, abort := context.WithCancelCause(parent)
+	defer abort(nil)
+	s := &scenario{cluster: &cluster{ctx, abort, binary, filepath.Join(directory, "cluster")}}
+	s.recorder = &recorder{
+		cluster: s.cluster, startTime: time.Now(), inFlight: map[*operation]bool{}, latestVersions: map[string]int{},
+	}
+
+	s.runSteps(step{"start the cluster and store secrets", s.startCluster})
+	stopLoad := s.recorder.startLoad(rate, seed)
+	s.runSteps(
+		step{"probe input limits and backups", func() { s.probeInput(); s.probeBackup() }},
+		step{"copy disks", s.snapshotDisks},
+		step{"lose a rack", s.loseRack},
+		step{"split and merge a group in mid-repair", s.splitGroup},
+		step{"roll two nodes back", s.rollBackNodes},
+		step{"pause a site", s.pauseSite},
+		step{"isolate a site, and revoke a token", s.isolateSite},
+		step{"kill one site, then two", s.killSites},
+		step{"kill everything, and restart with one site rolled back", s.crashCluster},
+		step{"replace and rebuild a site", s.replaceSite},
+		step{"restart drained nodes, refresh, and add a group", s.maintainCluster},
+	)
+	stopLoad()
+	s.runSteps(step{"read every path", func() {
+		s.waitUntilHealthy()
+		s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
+	}})
+	s.stopProcesses()
+	s.runSteps(
+		step{"recover from the disks", func() { s.recoverFromSites(true); s.countShares(); s.probeAnyEightShares(seed) }},
+		step{"audit the message logs", func() { s.probePlaintext(); s.auditLogs() }},
+	)
+
+	s.record.Operations = s.recorder.operations
+	if ctx.Err() != nil {
+		s.record.AbortReason = context.Cause(ctx).Error()
+	}
+	return &s.record
+}
+
+type step struct {
+	name string
+	run  func()
+}
+
+func (s *scenario) runSteps(steps ...step) {
+	for _, next := range steps {
+		if s.ctx.Err() == nil {
+			log.Printf("[%3.0f s] %s", s.recorder.getElapsedTime().Seconds(), next.name)
+			next.run()
+		}
+	}
+}
+
+func (s *scenario) startCluster() {
+	s.requireCommand("dev", "up", "--sites", strconv.Itoa(siteCount))
+	s.limitRepair(repairSite, repairBytesPerSecond)
+	gateways, err := newGatewayClient(string(s.requireCommand("dev", "env")))
+	s.requireNoError(err)
+	s.recorder.gateways = gateways
+	s.restoreCluster()
+	s.recorder.executeForPaths(operation{Kind: kindPut}, listPaths(staticDirectory, staticPathCount))
+	s.recorder.executeForPaths(operation{Kind: kindPut}, listPaths(warmDirectory, warmPathCount))
+	s.waitUntilHealthy()
+}
+
+// restoreCluster ends every fault, and waits until the cluster is healthy.
+func (s *scenario) restoreCluster() {
+	s.requireCommand("dev", "up")
+	s.recorder.setDisabledSites()
+	s.waitUntilHealthy()
+}
+
+// waitForStatus records samples until one satisfies condition, and gives that one label.
+func (s *scenario) waitForStatus(description string, label statusLabel, condition func(statusSample) bool) {
+	s.waitUntil(description, func() bool {
+		var sample statusSample
+		result := s.runCommand(nil, "status", "--json")
+		if err := json.Unmarshal(result.stdout, &sample); err != nil || len(sample.Groups) < siteCount {
+			s.abort(fmt.Errorf("sharevault status printed no report of %d groups: %s", siteCount, result.stderr))
+			return false
+		}
+		isSatisfied := condition(sample)
+		if isSatisfied {
+			sample.Label = label
+		}
+		s.record.Statuses = append(s.record.Statuses, sample)
+		return isSatisfied
+	})
+}
+
+func (s *scenario) waitUntilHealthy() {
+	s.waitForStatus("the cluster is healthy", "", func(sample statusSample) bool { return sample.IsHealthy })
+}
+
+// recordWindow records the duration of body as w, and waits for the operations that began in it.
+func (s *scenario) recordWindow(w window, body func()) {
+	stallTime := readCPUStallTime()
+	w.Start = s.recorder.getElapsedTime()
+	body()
+	w.End = s.recorder.getElapsedTime()
+	s.waitUntil("the operations of the window have ended", func() bool { return !s.recorder.hasInFlightOperation(w) })
+	w.CPUPressure = float64(readCPUStallTime()-stallTime) / float64(s.recorder.getElapsedTime()-w.Start)
+	s.record.Windows = append(s.record.Windows, w)
+}
+
+var stallTimePattern = regexp.MustCompile(`some .* total=(\d+)`)
+
+// readCPUStallTime returns the total time in which a runnable task of the machine has waited for a
+// processor, or 0 if the kernel has no pressure stall information.
+func readCPUStallTime() time.Duration {
+	content, _ := os.ReadFile("/proc/pressure/cpu")
+	match := stallTimePattern.FindSubmatch(content)
+	if match == nil {
+		return 0
+	}
+	microseconds, _ := strconv.ParseInt(string(match[1]), 10, 64)
+	return time.Duration(microseconds) * time.Microsecond
+}
