@@ -28,8 +28,8 @@ func checkDurability(r *record, v *verdict) {
 				v.addViolation("3 sites acknowledged %v", o)
 			}
 		}
-		isOnlyPut := o.isAcknowledgedPut() && (o.isInDirectory(staticDirectory) || o.isInDirectory(freshDirectory))
-		if isOnlyPut && crashIndex >= 0 && o.End < r.Recoveries[crashIndex].Time {
+		isOnlyPut := slices.ContainsFunc([]string{staticDirectory, freshDirectory, burstDirectory}, o.isInDirectory)
+		if isOnlyPut && o.isAcknowledgedPut() && crashIndex >= 0 && o.End < r.Recoveries[crashIndex].Time {
 			durableCount++
 			if count := countRecoveringPairs(r, false, o); count < sitePairCount {
 				v.addViolation("after the crash, %d of %d pairs of sites recover %v", count, sitePairCount, o)

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -112,22 +111,4 @@ func (c *cluster) limitRepair(site, bytesPerSecond int) {
 		c.requireNoError(os.WriteFile(name, content, 0o600))
 	}
 	c.requireCommand("dev", "restart", formatSiteTarget(site))
-}
-
-// snapshotDisk copies the data directory of a node, without its message log, while it is paused.
-func (c *cluster) snapshotDisk(site, member int) {
-	name := formatNodeName(site, member)
-	snapshot := c.joinPath("..", "snapshots", name)
-	c.requireCommand("dev", "pause", formatNodeTarget(site, member))
-	c.requireNoError(errors.Join(
-		os.CopyFS(snapshot, os.DirFS(c.joinPath("data", name))),
-		os.RemoveAll(filepath.Join(snapshot, "message-log"))))
-	c.requireCommand("dev", "resume", formatNodeTarget(site, member))
-}
-
-// rollBackDisk kills a node, archives its message log, and restores the copy from snapshotDisk.
-func (c *cluster) rollBackDisk(site, member int) {
-	name := formatNodeName(site, member)
-	c.requireCommand("dev", "kill", "--wipe", formatNodeTarget(site, member))
-	c.requireNoError(os.Rename(c.joinPath("..", "snapshots", name), c.joinPath("data", name)))
 }

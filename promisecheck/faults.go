@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -81,11 +82,12 @@ func (s *scenario) splitGroup() {
 	})
 }
 
-func (s *scenario) rollBackNodes() {
-	s.recordWindow(window{Name: "two nodes rolled back", Fault: faultOldDisks}, func() {
+func (s *scenario) damageDisks() {
+	s.recordWindow(window{Name: "two disks rolled back and one corrupted", Fault: faultBadDisks}, func() {
 		for member := range oldNodeCount {
 			s.rollBackDisk(oldNodesSite, member)
 		}
+		s.corruptDisk(isolatedSite, 0)
 		s.restoreCluster()
 	})
 }
@@ -124,9 +126,14 @@ func (s *scenario) killSites() {
 // crashCluster kills every process under load. Four sites must restart without the fifth, which
 // then returns with the disks from the start of the run.
 func (s *scenario) crashCluster() {
+	var burst sync.WaitGroup
+	burst.Go(func() {
+		s.recorder.executeForPaths(operation{Kind: kindPut}, listPaths(burstDirectory, burstPathCount))
+	})
 	for site := range siteCount {
 		s.requireCommand("dev", "kill", formatSiteTarget(site))
 	}
+	burst.Wait()
 	s.recoverFromSites(false)
 	for member := range memberCount {
 		s.rollBackDisk(rolledBackSite, member)

@@ -15,6 +15,7 @@ const (
 	warmPathCount   = 1000
 	churnPathCount  = 12
 	staticPathCount = 1000
+	burstPathCount  = 400
 )
 
 func formatPath(directory string, index int) string { return fmt.Sprintf("%s/%d", directory, index) }
@@ -95,15 +96,22 @@ func (r *recorder) startLoad(rate float64, seed uint64) (stopLoad func()) {
 
 // executeForPaths executes a copy of template for each of paths.
 func (r *recorder) executeForPaths(template operation, paths []string) {
+	runConcurrently(len(paths), func(index int) {
+		o := template
+		o.Path = paths[index]
+		if r.cluster.ctx.Err() == nil && r.beginOperation(&o) {
+			r.completeOperation(&o)
+		}
+	})
+}
+
+// runConcurrently calls task for each index below count, 16 at a time.
+func runConcurrently(count int, task func(index int)) {
 	var group errgroup.Group
 	group.SetLimit(16)
-	for _, path := range paths {
+	for index := range count {
 		group.Go(func() error {
-			o := template
-			o.Path = path
-			if r.cluster.ctx.Err() == nil && r.beginOperation(&o) {
-				r.completeOperation(&o)
-			}
+			task(index)
 			return nil
 		})
 	}

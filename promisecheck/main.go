@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"syscall"
@@ -36,6 +37,9 @@ func main() {
 // checkBinary records one run and prints its report. It keeps the cluster directory and the record
 // unless every promise holds.
 func checkBinary(binary string, rate float64, seed uint64) error {
+	if _, err := exec.LookPath(binary); err != nil {
+		return fmt.Errorf("--binary must be absolute, or relative to promisecheck/: %w", err)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	directory, err := os.MkdirTemp("", "promisecheck-")

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 )
 
 const (
@@ -26,62 +27,71 @@ var heldSharesPattern = regexp.MustCompile(`the disks hold (\d+) of write`)
 type manifestEntry struct {
 	Path, Status, File, Error string
 	WriteID                   string `json:"write_id"`
+	valueID                   int    // 0 unless the path was recovered.
 }
 
 func (s *scenario) runRecover(dataDirectories []string, flags ...string) commandResult {
 	return s.runCommand(nil, slices.Concat([]string{"recover", "--key", s.joinPath("keys")}, flags, dataDirectories)...)
 }
 
-// recoverAll calls visit for each path on the disks, with its value if that was recovered.
-func (s *scenario) recoverAll(dataDirectories []string, visit func(entry manifestEntry, value []byte)) {
-	outputDirectory := s.joinPath("..", "recovered")
+// recoverAll returns an entry for each path on the disks.
+func (s *scenario) recoverAll(dataDirectories []string) (entries []manifestEntry) {
+	outputDirectory := s.joinPath("..", fmt.Sprintf("recovered-%x", rand.Uint64()))
 	result := s.runRecover(dataDirectories, "--all", "--output", outputDirectory)
 	if len(result.stdout) == 0 {
 		s.abort(fmt.Errorf("sharevault recover printed no manifest for %v: %s", dataDirectories, result.stderr))
 	}
 	for line := range bytes.Lines(result.stdout) {
 		var entry manifestEntry
-		var value []byte
-		err := json.Unmarshal(line, &entry)
+		s.requireNoError(json.Unmarshal(line, &entry))
 		if entry.Status == "recovered" {
-			value, err = os.ReadFile(filepath.Join(outputDirectory, entry.File))
+			value, err := os.ReadFile(filepath.Join(outputDirectory, entry.File))
+			s.requireNoError(err)
+			entry.valueID = identifyValue(entry.Path, value)
 		}
-		s.requireNoError(err)
-		visit(entry, value)
+		entries = append(entries, entry)
 	}
 	s.requireNoError(os.RemoveAll(outputDirectory))
+	return entries
 }
 
 // recoverFromSites records what each site, and each pair of sites, recovers. No node may be running.
 func (s *scenario) recoverFromSites(isFinal bool) {
 	stopTime := s.recorder.getElapsedTime()
+	var group sync.WaitGroup
 	for first := range siteCount {
 		for second := first; second < siteCount; second++ {
-			result := recovery{isFinal, stopTime, slices.Compact([]int{first, second}), map[string]recoveredSecret{}}
-			s.recoverAll(s.findFiles(fmt.Sprintf("data/node-[%d%d]-*", first, second)), func(entry manifestEntry, value []byte) {
-				if entry.Status == "recovered" {
-					result.Secrets[entry.Path] = recoveredSecret{identifyValue(entry.Path, value), entry.WriteID}
+			secrets := map[string]recoveredSecret{}
+			s.record.Recoveries = append(s.record.Recoveries, recovery{isFinal, stopTime, slices.Compact([]int{first, second}), secrets})
+			group.Go(func() {
+				for _, entry := range s.recoverAll(s.findFiles(fmt.Sprintf("data/node-[%d%d]-*", first, second))) {
+					if entry.valueID != 0 {
+						secrets[entry.Path] = recoveredSecret{entry.valueID, entry.WriteID}
+					}
 				}
 			})
-			s.record.Recoveries = append(s.record.Recoveries, result)
 		}
 	}
+	group.Wait()
 }
 
 // countShares fills record.ShareCounts from the errors of a recovery from each single node.
 func (s *scenario) countShares() {
+	dataDirectories := s.findFiles("data/node-*")
+	manifests := make([][]manifestEntry, len(dataDirectories))
+	runConcurrently(len(manifests), func(index int) { manifests[index] = s.recoverAll(dataDirectories[index : index+1]) })
 	s.record.ShareCounts = map[string]map[string]int{}
-	for _, dataDirectory := range s.findFiles("data/node-*") {
-		s.recoverAll([]string{dataDirectory}, func(entry manifestEntry, _ []byte) {
+	for index, manifest := range manifests {
+		for _, entry := range manifest {
 			match := heldSharesPattern.FindStringSubmatch(entry.Error)
 			if match == nil || match[1] == "0" {
-				return
+				continue
 			}
 			if s.record.ShareCounts[entry.Path] == nil {
 				s.record.ShareCounts[entry.Path] = map[string]int{}
 			}
-			s.record.ShareCounts[entry.Path][filepath.Base(dataDirectory)], _ = strconv.Atoi(match[1])
-		})
+			s.record.ShareCounts[entry.Path][filepath.Base(dataDirectories[index])], _ = strconv.Atoi(match[1])
+		}
 	}
 }
 

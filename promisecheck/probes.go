@@ -101,3 +101,16 @@ func (s *scenario) createProbedToken() (probeRevocation func(endFault func())) {
 		}
 	}
 }
+
+func (s *scenario) probeCertificate() {
+	s.requireCommand("certificate", "issue", "probe", "--allow", "read:"+staticDirectory, "--output-directory", s.joinPath(".."))
+	runAsClient := func(arguments ...string) int {
+		return s.runCommand(nil, append(arguments, "--config", s.joinPath("..", "probe.toml"))...).exitCode
+	}
+	path := formatPath(staticDirectory, 0)
+	s.addProbe(topicCertificates, "get with the right", 0, runAsClient("get", path))
+	s.addProbe(topicCertificates, "get outside the prefix", 6, runAsClient("get", formatPath(hotDirectory, 0)))
+	s.addProbe(topicCertificates, "delete without the right", 6, runAsClient("delete", path))
+	s.requireCommand("certificate", "revoke", s.joinPath("..", "probe.pem"))
+	s.addProbe(topicCertificates, "get after the revocation", 4, runAsClient("get", path))
+}

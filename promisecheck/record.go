@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The directories of the load. Each path in staticDirectory or freshDirectory gets one put.
+// The directories of the load. Each path in the last three gets one put.
 const (
 	rootDirectory   = "wayward"
 	hotDirectory    = rootDirectory + "/hot"    // Contended by all clients.
@@ -14,6 +14,7 @@ const (
 	churnDirectory  = rootDirectory + "/churn"  // Deleted and created in turn.
 	staticDirectory = rootDirectory + "/static" // Written before the first fault.
 	freshDirectory  = rootDirectory + "/fresh"  // Written throughout the run.
+	burstDirectory  = rootDirectory + "/burst"  // Written in a closed loop as the cluster crashes.
 )
 
 // A record holds all observations of one run. Its times count from the start of the run.
@@ -106,7 +107,7 @@ type faultKind string
 const (
 	faultRackLost     faultKind = "rack lost"
 	faultGroupSplit   faultKind = "group split"
-	faultOldDisks     faultKind = "old disks"
+	faultBadDisks     faultKind = "old and corrupt disks"
 	faultSiteDown     faultKind = "one site down"
 	faultSiteIsolated faultKind = "site isolated"
 	faultTwoSitesDown faultKind = "two sites down"
@@ -165,12 +166,13 @@ type probe struct {
 type probeTopic string
 
 const (
-	topicInput     probeTopic = "input"
-	topicTokens    probeTopic = "tokens"
-	topicBackup    probeTopic = "backup"
-	topicPlaintext probeTopic = "plaintext"
-	topicAudit     probeTopic = "audit"
-	topicAnyEight  probeTopic = "any 8 shares"
+	topicInput        probeTopic = "input"
+	topicTokens       probeTopic = "tokens"
+	topicCertificates probeTopic = "certificates"
+	topicBackup       probeTopic = "backup"
+	topicPlaintext    probeTopic = "plaintext"
+	topicAudit        probeTopic = "audit"
+	topicAnyEight     probeTopic = "any 8 shares"
 )
 
 // A recovery is the result of `sharevault recover --all` on the stopped disks of Sites.

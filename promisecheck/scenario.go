@@ -31,11 +31,11 @@ func recordScenario(parent context.Context, binary, directory string, rate float
 	s.runSteps(step{"start the cluster and store secrets", s.startCluster})
 	stopLoad := s.recorder.startLoad(rate, seed)
 	s.runSteps(
-		step{"probe input limits and backups", func() { s.probeInput(); s.probeBackup() }},
+		step{"probe input limits, backups and certificates", func() { s.probeInput(); s.probeBackup(); s.probeCertificate() }},
 		step{"copy disks", s.snapshotDisks},
 		step{"lose a rack", s.loseRack},
 		step{"split and merge a group in mid-repair", s.splitGroup},
-		step{"roll two nodes back", s.rollBackNodes},
+		step{"roll two disks back, and corrupt one", s.damageDisks},
 		step{"pause a site", s.pauseSite},
 		step{"isolate a site, and revoke a token", s.isolateSite},
 		step{"kill one site, then two", s.killSites},

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	testStaticPath = staticDirectory + "/0"
+	testHotPath    = hotDirectory + "/0"
+	testChurnPath  = churnDirectory + "/0"
+)
+
+// A fixture is a small record that satisfies every promise. Tests address its operations by name.
+type fixture struct {
+	record
+	indexByName map[string]int
+}
+
+func (f *fixture) getOperation(name string) *operation {
+	index, isKnown := f.indexByName[name]
+	if !isKnown {
+		panic("the fixture has no operation " + name)
+	}
+	return &f.Operations[index]
+}
+
+func (f *fixture) getEndTime() time.Duration { return time.Duration(len(f.Operations)) * time.Second }
+
+// appendOperation appends an operation that overlaps no other, in a window of fault unless that is empty.
+func (f *fixture) appendOperation(name string, fault faultKind, kind operationKind, path string, result outcome, version, valueID int) {
+	start := f.getEndTime()
+	f.indexByName[name] = len(f.Operations)
+	f.Operations = append(f.Operations, operation{
+		Kind: kind, Path: path, Start: start, End: start + time.Millisecond, Outcome: result, Version: version, ValueID: valueID,
+	})
+	if fault == "" {
+		return
+	}
+	if len(f.Windows) == 0 || f.Windows[len(f.Windows)-1].Fault != fault {
+		f.Windows = append(f.Windows, window{Name: string(fault), Fault: fault, Start: start, IsolatedSite: isolatedSite})
+	}
+	f.Windows[len(f.Windows)-1].End = start
+}
+
+func newFixture() *fixture {
+	f := &fixture{indexByName: map[string]int{}}
+	f.appendOperation("static put", "", kindPut, testStaticPath, outcomeSuccess, 1, 1)
+	f.appendOperation("first put", "", kindPut, testHotPath, outcomeSuccess, 1, 2)
+	f.appendOperation("rewrite", faultRackLost, kindPut, testHotPath, outcomeSuccess, 2, 3)
+	f.appendOperation("get after rewrite", faultGroupSplit, kindGet, testHotPath, outcomeSuccess, 2, 3)
+	f.appendOperation("conflict", faultBadDisks, kindCheckAndSet, testHotPath, outcomeConflict, 2, 4)
+	f.appendOperation("indeterminate put", "", kindPut, testHotPath, outcomeIndeterminate, unknownVersion, 5)
+	f.appendOperation("get of indeterminate", faultSiteDown, kindGet, testHotPath, outcomeSuccess, 3, 5)
+	f.appendOperation("majority put", faultSiteIsolated, kindPut, testChurnPath, outcomeSuccess, 1, 6)
+	f.appendOperation("minority get", faultSiteIsolated, kindGet, testChurnPath, outcomeRefused, unknownVersion, 0)
+	f.appendOperation("get from 3 sites", faultTwoSitesDown, kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	f.appendOperation("put to 3 sites", faultTwoSitesDown, kindPut, testHotPath, outcomeRefused, unknownVersion, 7)
+	f.appendOperation("list after put", "", kindList, churnDirectory, outcomeSuccess, unknownVersion, 0)
+	f.appendOperation("delete", faultMaintenance, kindDelete, testChurnPath, outcomeSuccess, unknownVersion, 0)
+	f.appendOperation("list after delete", "", kindList, churnDirectory, outcomeNotFound, unknownVersion, 0)
+	f.appendOperation("check-and-set", "", kindCheckAndSet, testHotPath, outcomeSuccess, 4, 8)
+	f.appendOperation("final static", "", kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	f.appendOperation("final hot", "", kindGet, testHotPath, outcomeSuccess, 4, 8)
+	f.appendOperation("final churn", "", kindGet, testChurnPath, outcomeNotFound, 1, 0)
+	f.getOperation("conflict").ExpectedVersion = 1
+	f.getOperation("check-and-set").ExpectedVersion = 3
+	f.getOperation("minority get").Site = isolatedSite
+	f.getOperation("list after put").Paths = []string{testChurnPath}
+	for _, name := range []string{"final static", "final hot", "final churn"} {
+		f.getOperation(name).IsFinal = true
+	}
+	f.addStatuses()
+	f.addDisks()
+
+	for _, name := range []string{
+		"secrecy", "one_slot_per_node", "one_stripe_per_site", "unique_masks", "repair_locality",
+		"repair_epoch", "key_confirmation", "matching", "log_integrity",
+	} {
+		f.Audit.Claims = append(f.Audit.Claims, auditClaim{name, "proved"})
+	}
+	f.Audit.Worst = map[string]struct{ Rank int }{"node": {1}, "group": {4}, "site": {4}}
+	f.Audit.History.Writes, f.Audit.History.Repairs, f.Audit.History.Merges = 7, 9, 1
+	for _, topic := range []probeTopic{topicInput, topicTokens, topicCertificates, topicBackup, topicPlaintext, topicAudit, topicAnyEight} {
+		f.Probes = append(f.Probes, probe{topic, "probe", "0", "0"})
+	}
+	return f
+}
+
+func (f *fixture) addStatuses() {
+	minority := groupStatus{Epoch: "2", KeyFingerprint: "b", RebuiltCount: 5}
+	f.Statuses = []statusSample{
+		{Label: labelRackRepaired, Groups: []groupStatus{{Epoch: "1", KeyFingerprint: "a", RebuiltCount: 9, RebuiltFrom3Count: 9}}},
+		{Label: labelMinority, Groups: []groupStatus{minority}},
+		{Label: labelMinority, Groups: []groupStatus{minority}},
+		{Label: labelMerged, Groups: []groupStatus{{Epoch: "3", KeyFingerprint: "c", AwaitingCount: 4}}},
+		{IsHealthy: true},
+	}
+}
+
+// addDisks adds, after the crash and then at the end, a recovery from site 0 and from 6 pairs of sites.
+func (f *fixture) addDisks() {
+	for _, isFinal := range []bool{false, true} {
+		f.Recoveries = append(f.Recoveries, recovery{isFinal, f.getEndTime(), []int{0}, map[string]recoveredSecret{}})
+		for _, sites := range [][]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}} {
+			f.Recoveries = append(f.Recoveries, recovery{isFinal, f.getEndTime(), sites, map[string]recoveredSecret{
+				testStaticPath: {1, fmt.Sprint("refreshed=", isFinal)},
+				testHotPath:    {8, "hot"},
+			}})
+		}
+	}
+	f.ShareCounts = map[string]map[string]int{testStaticPath: {}, testHotPath: {}}
+	for _, counts := range f.ShareCounts {
+		for index := range shareCount {
+			counts[formatNodeName(index/4, index%4)] = 1
+		}
+	}
+}
+
+func (f *fixture) setResult(name string, result outcome, version, valueID int) {
+	o := f.getOperation(name)
+	o.Outcome, o.Version, o.ValueID = result, version, valueID
+}
+
+func (f *fixture) setClaimStatus(name, status string) {
+	f.Audit.Claims[slices.IndexFunc(f.Audit.Claims, func(claim auditClaim) bool { return claim.Name == name })].Status = status
+}
+
+func (f *fixture) failProbe(topic probeTopic) {
+	f.Probes = append(f.Probes, probe{topic, "doctored probe", "0", "1"})
+}

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type mutations map[string]func(*fixture)
+
+func refuseOperation(name string) func(*fixture) {
+	return func(f *fixture) { f.getOperation(name).Outcome = outcomeRefused }
+}
+
+// violationsByPromise has, for each promise, changes of the fixture that its check must reject.
+var violationsByPromise = map[string]mutations{
+	"linearizable": {
+		"stale read":                        func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 1, 2) },
+		"old value under the new version":   func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 2, 2) },
+		"read of a later write":             func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 3, 5) },
+		"existing secret not found":         func(f *fixture) { f.setResult("get after rewrite", outcomeNotFound, unknownVersion, 0) },
+		"check-and-set on an old version":   func(f *fixture) { f.getOperation("check-and-set").ExpectedVersion = 2 },
+		"conflict on the current version":   func(f *fixture) { f.getOperation("conflict").ExpectedVersion = 2 },
+		"conflict names an old version":     func(f *fixture) { f.getOperation("conflict").Version = 1 },
+		"deleted secret returns":            func(f *fixture) { f.setResult("final churn", outcomeSuccess, 1, 6) },
+		"refused delete applies":            refuseOperation("delete"),
+		"version without a write":           func(f *fixture) { f.appendOperation("", "", kindPut, testHotPath, outcomeSuccess, 6, 9) },
+		"indeterminate write applies twice": func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 5) },
+	},
+	"values": {
+		"mixed bytes":           func(f *fixture) { f.getOperation("final hot").ValueID = corruptValueID },
+		"value of another path": func(f *fixture) { f.getOperation("final hot").ValueID = 1 },
+	},
+	"at-most-once": {
+		"refused put applies":         func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 7) },
+		"conflicting put applies":     func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 4) },
+		"one value with two versions": func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 5) },
+	},
+	"no-loss": {
+		"lost rewrite":           func(f *fixture) { f.setResult("final hot", outcomeSuccess, 2, 3) },
+		"lost secret":            func(f *fixture) { f.setResult("final static", outcomeNotFound, 0, 0) },
+		"unreadable secret":      refuseOperation("final static"),
+		"deleted secret returns": func(f *fixture) { f.setResult("final churn", outcomeSuccess, 1, 6) },
+	},
+	"durable": {
+		"share missing after the crash": func(f *fixture) { delete(f.Recoveries[1].Secrets, testStaticPath) },
+		"put acknowledged by 3 sites":   func(f *fixture) { f.setResult("put to 3 sites", outcomeSuccess, 4, 7) },
+	},
+	"any-8": {
+		"15 holders":               func(f *fixture) { delete(f.ShareCounts[testHotPath], formatNodeName(0, 0)) },
+		"two sites fail":           func(f *fixture) { delete(f.Recoveries[8].Secrets, testHotPath) },
+		"deleted secret recovered": func(f *fixture) { f.Recoveries[8].Secrets[testChurnPath] = recoveredSecret{ValueID: 6} },
+		"8 holders fail":           func(f *fixture) { f.failProbe(topicAnyEight) },
+	},
+	"listing": {
+		"omitted path":  func(f *fixture) { f.getOperation("list after put").Paths = nil },
+		"deleted path":  func(f *fixture) { f.getOperation("list after delete").Paths = []string{testChurnPath} },
+		"repeated path": func(f *fixture) { f.getOperation("list after put").Paths = []string{testChurnPath, testChurnPath} },
+		"unknown path":  func(f *fixture) { f.getOperation("list after delete").Paths = []string{churnDirectory + "/9"} },
+	},
+	"minority":       {"answer": func(f *fixture) { f.setResult("minority get", outcomeSuccess, 1, 6) }},
+	"rack-loss":      {"indeterminate write": func(f *fixture) { f.getOperation("rewrite").Outcome = outcomeIndeterminate }},
+	"one-site-down":  {"refused put": refuseOperation("majority put")},
+	"two-sites-down": {"refused get": refuseOperation("get from 3 sites")},
+	"maintenance":    {"refused delete": refuseOperation("delete")},
+	"convergence": {
+		"timeout":              func(f *fixture) { f.AbortReason = "timeout" },
+		"unhealthy at the end": func(f *fixture) { f.Statuses = append(f.Statuses, statusSample{}) },
+	},
+	"local-repair": {
+		"traffic between sites": func(f *fixture) { f.Statuses[3].CrossSiteBytes = 1 },
+		"wrong rebuilt item":    func(f *fixture) { f.Statuses[3].DigestMismatches = 1 },
+		"more than 3 helpers":   func(f *fixture) { f.Statuses[0].Groups[0].RebuiltFrom3Count-- },
+		"violated claim":        func(f *fixture) { f.setClaimStatus("repair_locality", "violated") },
+	},
+	"epochs": {
+		"6 members repair": func(f *fixture) { f.Statuses[2].Groups[0].RebuiltCount++ },
+		"6 members serve":  func(f *fixture) { f.Statuses[2].Groups[0].IsServing = true },
+		"violated claim":   func(f *fixture) { f.setClaimStatus("repair_epoch", "violated") },
+	},
+	"merge": {
+		"two keys in one epoch": func(f *fixture) { f.Statuses[2].Groups[0].KeyFingerprint = "x" },
+		"key reused":            func(f *fixture) { f.Statuses[3].Groups[0].KeyFingerprint = "a" },
+		"violated claim":        func(f *fixture) { f.setClaimStatus("key_confirmation", "violated") },
+	},
+	"secrecy": {
+		"gap in the logs":             func(f *fixture) { f.setClaimStatus("secrecy", "gap") },
+		"site with rank 5":            func(f *fixture) { f.Audit.Worst["site"] = struct{ Rank int }{5} },
+		"writes missing in the audit": func(f *fixture) { f.Audit.History.Writes = 1 },
+		"two shares on a node":        func(f *fixture) { f.ShareCounts[testHotPath][formatNodeName(0, 0)] = 2 },
+		"one site recovers":           func(f *fixture) { f.Recoveries[0].Secrets[testHotPath] = recoveredSecret{ValueID: 8} },
+		"audit ignores a missing log": func(f *fixture) { f.failProbe(topicAudit) },
+	},
+	"refresh": {
+		"changed creation time": func(f *fixture) { f.getOperation("final static").CreatedTime = "later" },
+		"unchanged write ID": func(f *fixture) {
+			for _, result := range f.Recoveries[8:] {
+				result.Secrets[testStaticPath] = f.Recoveries[1].Secrets[testStaticPath]
+			}
+		},
+	},
+	"plaintext":    {"failed probe": func(f *fixture) { f.failProbe(topicPlaintext) }},
+	"tokens":       {"failed probe": func(f *fixture) { f.failProbe(topicTokens) }},
+	"certificates": {"failed probe": func(f *fixture) { f.failProbe(topicCertificates) }},
+	"backup":       {"failed probe": func(f *fixture) { f.failProbe(topicBackup) }},
+	"interface": {
+		"failed probe":        func(f *fixture) { f.failProbe(topicInput) },
+		"undocumented status": func(f *fixture) { f.getOperation("minority get").Outcome = outcomeUndocumented },
+	},
+}
+
+func TestCorrectRecordPasses(t *testing.T) {
+	var output strings.Builder
+	require.True(t, printReport(&output, &newFixture().record), output.String())
+}
+
+func TestEachCheckRejectsDoctoredRecords(t *testing.T) {
+	for _, p := range checkedPromises {
+		require.NotEmpty(t, violationsByPromise[p.name], "no doctored record for %s", p.name)
+		for name, mutate := range violationsByPromise[p.name] {
+			t.Run(p.name+"/"+name, func(t *testing.T) {
+				f := newFixture()
+				mutate(f)
+				var v verdict
+				p.check(&f.record, &v)
+				require.NotEmpty(t, v.violations)
+				require.NotContains(t, v.violations[0], "not exercised")
+			})
+		}
+	}
+}
+
+func TestNoCheckPassesWithoutEvidence(t *testing.T) {
+	for _, p := range checkedPromises {
+		var v verdict
+		p.check(&record{}, &v)
+		require.NotEmpty(t, v.violations, p.name)
+	}
+}
+
+func TestPermittedHistoriesAreLinearizable(t *testing.T) {
+	for name, mutate := range (mutations{
+		"concurrent read returns the old version": func(f *fixture) {
+			f.setResult("get after rewrite", outcomeSuccess, 1, 2)
+			f.getOperation("get after rewrite").Start = f.getOperation("rewrite").Start
+		},
+		"indeterminate put applies unseen": refuseOperation("get of indeterminate"),
+		"indeterminate put never applies":  func(f *fixture) { f.getOperation("put to 3 sites").Outcome = outcomeIndeterminate },
+		"indeterminate put applies after a later write": func(f *fixture) {
+			f.getOperation("put to 3 sites").Outcome = outcomeIndeterminate
+			f.setResult("final hot", outcomeSuccess, 5, 7)
+		},
+		"indeterminate delete applies": func(f *fixture) { f.getOperation("delete").Outcome = outcomeIndeterminate },
+	}) {
+		f := newFixture()
+		mutate(f)
+		var v verdict
+		checkLinearizability(&f.record, &v)
+		require.Empty(t, v.violations, name)
+	}
+}
+
+func TestStarvationIsLabelledAndStillFails(t *testing.T) {
+	for pressure, expected := range map[float64]string{0.1: `(?m)^FAIL +maintenance`, 0.9: `(?m)^STARVED +maintenance`} {
+		f := newFixture()
+		f.getOperation("list after delete").Outcome = outcomeRefused
+		lastWindow := &f.Windows[len(f.Windows)-1]
+		lastWindow.End, lastWindow.CPUPressure = f.getEndTime(), pressure
+		var output strings.Builder
+		require.False(t, printReport(&output, &f.record))
+		require.Regexp(t, expected, output.String())
+	}
+}
