@@ -24,9 +24,29 @@ Four shares would let local repair restore the pieces, but local repair needs th
 
 If the target chose them, as in local repair, it could name an accomplice spare as the holder of any slot. The other 7 terms and the target's own item then reveal that share, and repeating this gives two nodes a whole stripe. So the operator signs the helper lists, a target's request carries only the order ID, and a spare counts only with 3 witnesses. Sending the order once to each participant also keeps its certificates out of every target-to-helper request.
 
+## A false holder
+
+Any node that may propose can commit a state, and the rebuild took its target and its helpers from that state. `TestFalseHolderReceivesNoTerm` names a fifth group as the holder of each stripe in turn: it received 672 terms, which are all 28 items, so two of its members had 8. A second flaw appeared while reading for the first. A node whose group is named as a holder becomes a helper without having the share, and with a lying target it derives that share from the other 7 terms (`TestFalseHolderIsNoHelper`).
+
+|Option for the target|Result|
+|-|-|
+|Require surviving items in the holder group as witnesses|A replaced handoff group has none|
+|Rebuild in a handoff group only while the primary group is down|Each outage would give the false holder another stripe|
+|Only the group that the signed map names|Chosen. A lost handoff is rebuilt in the primary group, and a ballot then ends it. It waits while that group is down|
+
+Restricting the helpers to the map's groups too would leave 8 shares, and no verification, whenever another stripe is handed off. So another group counts if 4 members hold items of the stripe. A description has no stripe index, and the first draft would have counted honest members with items of another stripe; they now omit such an item.
+
+|Other path|Finding|
+|-|-|
+|Handoff return and move|The sender already takes the group from the map|
+|Refresh|A group named for all stripes received all deltas (84 in 3 attempts). The dealer now requires distinct sites|
+|Write, read, `recover`|A writer uses only the map. The others send no item to a node|
+|Site history before a move|Open. Only the writer knows its handoffs, and no node can verify a writer's statement. Refusing states that shrink the history fails against a node that commits before the writer does. Refreshing before every move would be sound if the sender could verify it, and costs 56 more items for each 7. Neither was built|
+|Slot of a spare|Open. A lying spare can change its recorded slot, or reset its binding with a higher incarnation, and so repair each slot of its own stripe. Closing one route gains nothing while helpers cannot verify that a binding reached 7 members. Found by reading|
+
 ## Finding the stripes
 
-Asking each group for its undecodable keys misses a replaced handoff group: catch-up restores only the ranges for which a group is primary, so the group does not know what it lost. The command therefore compares the lists of all nodes, and has a voter announce the record to such a group. The cost is about 40 list entries per key and pass, which has not been measured beyond 1,001 keys.
+Asking each group for its undecodable keys misses a replaced handoff group: catch-up restores only the ranges for which a group is primary, so the group does not know what it lost. The command therefore compares the lists of all nodes. The cost is about 40 list entries per key and pass, which has not been measured beyond 1,001 keys.
 
 ## Measurements
 

@@ -5,7 +5,6 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
-	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/rebuild"
 	"sharevault/internal/transport"
@@ -13,10 +12,7 @@ import (
 
 func (n *node) createRebuildService(credentials *identity.Credentials) {
 	n.rebuild = rebuild.NewService(rebuild.ServiceOptions{
-		Map: n.clusterMap, Credentials: credentials, Replica: n.replica, Call: n.callNode, Sync: n.store.Sync,
-		Notify: func(peer placement.NodeID, request protocol.Request) {
-			n.pool.Notify(peer, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
-		},
+		Map: n.clusterMap, Credentials: credentials, Replica: n.replica, Call: n.callNode, Sync: n.store.Sync, Submit: n.submitCommand,
 		IsActive: func() bool { return n.getRepairView() != nil },
 		OnStore:  n.scheduler.AddKey, MessageLog: n.messageLog, Logger: n.logger,
 	})

@@ -84,6 +84,12 @@ func (m *Map) KeepsRange(group GroupID, index RangeIndex) bool {
 	return isMoving && move.From == group || slices.Contains(m.Ranges[index][:], group)
 }
 
+// AssignsStripe reports whether group is the primary group of stripe of key, or was
+// before an unfinished move.
+func (m *Map) AssignsStripe(key KeyID, stripe int, group GroupID) bool {
+	return m.GetPrimaries(key)[stripe] == group || m.GetPreviousPrimaries(key.GetRange())[stripe] == group
+}
+
 // CreateSuccessor returns a modifiable copy of m with the next version.
 func (m *Map) CreateSuccessor() *Map {
 	next := *m

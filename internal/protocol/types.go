@@ -38,9 +38,10 @@ const (
 
 	TypeReplicateCheckpoint Type = 52
 
+	// Type 58 is retired.
+	TypeRebuildEndHandoff Type = 55
 	TypeRebuildList       Type = 56
 	TypeRebuildDescribe   Type = 57
-	TypeRebuildAnnounce   Type = 58
 	TypeRebuildOpen       Type = 59
 	TypeRebuildAuthorize  Type = 60
 	TypeRebuildSum        Type = 61
@@ -64,7 +65,7 @@ func (t Type) IsRepair() bool { return t >= TypeInventory && t <= TypeRelease ||
 
 // IsOperatorRebuild reports whether messages of type t belong to the operator's
 // rebuild across sites. [TypeRebuild] belongs to local repair.
-func (t Type) IsOperatorRebuild() bool { return t >= TypeRebuildList && t <= TypeRebuildClose }
+func (t Type) IsOperatorRebuild() bool { return t >= TypeRebuildEndHandoff && t <= TypeRebuildClose }
 
 // Request is a message that starts an exchange.
 type Request interface {

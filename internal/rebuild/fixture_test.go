@@ -84,7 +84,7 @@ type exchange struct {
 	reply    codec.Message
 }
 
-// memoryCluster connects 40 services by function calls.
+// memoryCluster connects 50 services by function calls.
 type memoryCluster struct {
 	t          *testing.T
 	clusterMap *placement.Map
@@ -101,7 +101,7 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 	c := &memoryCluster{t: t, services: map[placement.NodeID]*Service{}, replicas: map[placement.NodeID]*memoryReplica{}}
 	var sites []placement.Site
 	var groups []placement.Group
-	for site := range placement.StripeCount {
+	for site := range placement.StripeCount + 1 {
 		sites, groups = append(sites, placement.Site{Name: fmt.Sprint(site), Region: fmt.Sprint(site)}), append(groups, placement.Group{Site: site})
 	}
 	authority, err := identity.NewAuthority()
@@ -117,6 +117,7 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 		c.services[node] = NewService(ServiceOptions{
 			Map: placement.NewLiveMap(c.clusterMap), Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
 			Sync: func(context.Context) error { return nil }, IsActive: func() bool { return true },
+			Submit:  c.submitCommand,
 			OnStore: func(placement.KeyID) {}, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
@@ -181,6 +182,18 @@ func (c *memoryCluster) commitValue(key placement.KeyID, value register.Value) {
 	}
 }
 
+// submitCommand commits the effect of command on the key that has its write.
+func (c *memoryCluster) submitCommand(_ context.Context, _ string, command register.Command) bool {
+	for key, record := range c.replicas[placement.NodeID{}].records {
+		if state := record.Committed.State; state.IsCurrent(command.WriteID) {
+			state.Apply(&command)
+			c.commitValue(key, state.Value)
+			return true
+		}
+	}
+	return false
+}
+
 func (c *memoryCluster) removeItems(w *write, stripe int, slots sharing.SlotSet) {
 	for slot := range slots.All() {
 		delete(c.replicas[w.layout.GetNode(stripe, int(slot))].items, w.WriteID)
@@ -200,10 +213,14 @@ func (c *memoryCluster) getStoredSlots(w *write, stripe int) (slots sharing.Slot
 	return slots
 }
 
+func (c *memoryCluster) newRunner(options Options) *runner {
+	return newRunner(options, c.clusterMap, c.operator, c.createCaller(c.operator.GetPeer()))
+}
+
 // runPass scans and rebuilds once.
 func (c *memoryCluster) runPass(options Options) *Report {
 	c.t.Helper()
-	r := newRunner(options, c.clusterMap, c.operator, c.createCaller(c.operator.GetPeer()))
+	r := c.newRunner(options)
 	r.runPass(c.t.Context())
 	return &r.report
 }

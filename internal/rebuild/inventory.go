@@ -5,8 +5,6 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
-	"sharevault/internal/protocol"
-	"sharevault/internal/register"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
@@ -14,7 +12,7 @@ import (
 const (
 	// maxListEntryCount keeps a list below the transport's body limit.
 	maxListEntryCount = 50_000
-	// maxDescribeCount bounds the writes of a description and of an announcement.
+	// maxDescribeCount bounds the writes of a description.
 	maxDescribeCount = 1024
 )
 
@@ -36,7 +34,7 @@ func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
 				if position := placement.GetPositions(key, s.self.Node.Group).FindPosition(s.self.Node.Member); position < placement.SlotsPerStripe {
 					entry.Slots = entry.Slots.Add(sharing.Slot(position))
 				} else {
-					entry.Slots, _ = s.summarizeItem(WriteName{Key: key, WriteID: entry.Value.WriteID})
+					_, entry.Slots, _ = s.summarizeItem(WriteName{Key: key, WriteID: entry.Value.WriteID})
 				}
 			}
 			inventory.Entries = append(inventory.Entries, entry)
@@ -48,17 +46,17 @@ func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
 	return inventory, nil
 }
 
-// summarizeItem ignores an item that differs from its digest.
-func (s *Service) summarizeItem(name WriteName) (sharing.SlotSet, *ItemSummary) {
+// summarizeItem returns a nil summary if the item is absent or differs from its digest.
+func (s *Service) summarizeItem(name WriteName) (stripe uint8, slots sharing.SlotSet, summary *ItemSummary) {
 	item, isPresent := s.Replica.GetItem(name.Key, name.WriteID)
 	if !isPresent {
-		return 0, nil
+		return 0, 0, nil
 	}
 	defer clear(item.Data)
 	if !item.MatchesDigest() {
-		return 0, nil
+		return 0, 0, nil
 	}
-	return sharing.SlotSet(0).Add(item.Slot), &ItemSummary{Birth: item.Birth, Size: uint32(len(item.Data)), Digests: item.Digests}
+	return item.Stripe, slots.Add(item.Slot), &ItemSummary{Birth: item.Birth, Size: uint32(len(item.Data)), Digests: item.Digests}
 }
 
 func (s *Service) describeWrites(request *DescribeRequest) (codec.Message, error) {
@@ -68,35 +66,17 @@ func (s *Service) describeWrites(request *DescribeRequest) (codec.Message, error
 	inventory := &Inventory{Incarnation: s.self.Incarnation}
 	for _, name := range request.Writes {
 		// The item precedes the record: if a newer write erased it, the record shows that write.
-		slots, summary := s.summarizeItem(name)
+		stripe, slots, summary := s.summarizeItem(name)
 		entry, err := s.getEntry(name.Key)
 		if err != nil {
 			return nil, err
 		}
-		entry.Slots, entry.Item, entry.Bindings = slots, summary, new(s.Replica.GetBindings(name.WriteID))
+		// A description has no stripe index, so it omits an item that the value assigns elsewhere.
+		if !entry.Value.IsCurrent(name.WriteID) || entry.Value.Locations[stripe].NamesGroup(s.self.Node.Group) {
+			entry.Slots, entry.Item = slots, summary
+		}
+		entry.Bindings = new(s.Replica.GetBindings(name.WriteID))
 		inventory.Entries = append(inventory.Entries, entry)
 	}
 	return inventory, nil
-}
-
-func (s *Service) announceRecords(request *AnnounceRequest) (codec.Message, error) {
-	if len(request.Keys) > maxDescribeCount {
-		return nil, fmt.Errorf("request names %d keys, expected at most %d", len(request.Keys), maxDescribeCount)
-	}
-	for _, key := range request.Keys {
-		record, err := s.Replica.GetRecord(key)
-		if err != nil {
-			return nil, err
-		}
-		notice := &register.CommitNotice{Path: record.Path, Ballot: record.Committed.Ballot, State: &record.Committed.State}
-		for _, location := range notice.State.Locations {
-			if !location.IsHandedOff || !s.Map.HasGroup(location.HandoffGroup) {
-				continue
-			}
-			for member := range placement.AllMembers.All() {
-				s.Notify(placement.NodeID{Group: location.HandoffGroup, Member: member}, notice)
-			}
-		}
-	}
-	return &protocol.Empty{}, nil
 }

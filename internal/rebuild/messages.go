@@ -98,15 +98,21 @@ func (m *Inventory) Code(c *codec.Codec) {
 	codec.List(c, &m.Entries, (*Entry).Code)
 }
 
-// AnnounceRequest asks a node to send its committed record of each of Keys to the
-// record's handoff groups. Catch-up restores records only to primary groups.
-type AnnounceRequest struct{ Keys []placement.KeyID }
+// EndHandoffRequest tells a member of a primary group that its group can serve Stripe of
+// a write, which the handoff group has lost. The member runs the ballot that records this.
+type EndHandoffRequest struct {
+	WriteName
+	Stripe uint8
+}
 
 // GetType implements [protocol.Request].
-func (*AnnounceRequest) GetType() protocol.Type { return protocol.TypeRebuildAnnounce }
+func (*EndHandoffRequest) GetType() protocol.Type { return protocol.TypeRebuildEndHandoff }
 
 // Code implements [codec.Message].
-func (m *AnnounceRequest) Code(c *codec.Codec) { codec.List(c, &m.Keys, (*placement.KeyID).Code) }
+func (m *EndHandoffRequest) Code(c *codec.Codec) {
+	m.WriteName.Code(c)
+	codec.Index(c, &m.Stripe, placement.StripeCount)
+}
 
 // OpenRequest starts a session. The reply is a [Signed] ephemeral public key.
 type OpenRequest struct{ ID OrderID }

@@ -19,6 +19,7 @@ const (
 	ReasonGroupDown       Reason = "group_unavailable"
 	ReasonHomeDown        Reason = "home_unavailable"
 	ReasonMissingRecord   Reason = "awaiting_record"
+	ReasonMisplaced       Reason = "group_not_in_map"
 	ReasonTooFewShares    Reason = "too_few_shares"
 	ReasonUnverifiable    Reason = "unverifiable"
 	ReasonDigestsDisagree Reason = "digests_disagree"
@@ -26,17 +27,17 @@ const (
 	ReasonInterrupted     Reason = "interrupted"
 )
 
-// minWitnessCount is the number of other members that must know a spare's slot.
-// A binding is durable on 7 members, of which 3 may be down.
+// minWitnessCount is the number of other members that must know a spare's slot, or
+// hold the stripe of a helper whose group the map does not name. A binding is durable
+// on 7 members, of which 3 may be down.
 const minWitnessCount = 3
 
 // keyView is what the nodes reported about one key.
 type keyView struct {
 	key     placement.KeyID
 	entries map[placement.NodeID]*Entry
-	// latest is the entry with the highest ballot, and came from latestNode.
-	latest     *Entry
-	latestNode placement.NodeID
+	// latest is the entry with the highest ballot.
+	latest *Entry
 }
 
 // groupEntries returns a view of each key that a node of inventories reported.
@@ -51,11 +52,15 @@ func groupEntries(inventories map[placement.NodeID]*Inventory) map[placement.Key
 				views[entry.Key] = view
 			}
 			if view.entries[node] = entry; view.latest == nil || entry.Ballot.IsAbove(view.latest.Ballot) {
-				view.latest, view.latestNode = entry, node
+				view.latest = entry
 			}
 		}
 	}
 	return views
+}
+
+func (v *keyView) getWriteName() WriteName {
+	return WriteName{Key: v.key, WriteID: v.latest.Value.WriteID}
 }
 
 func (v *keyView) getHolderGroup(stripe uint8) placement.GroupID {
@@ -80,22 +85,24 @@ func (v *keyView) isListedWhole() bool {
 	return !slices.ContainsFunc(slots[:], func(stored sharing.SlotSet) bool { return stored != sharing.AllSlots })
 }
 
-// stripeView is what the members of the holder group described.
+// stripeView is what the members of one group described.
 type stripeView struct {
 	group placement.GroupID
 	// entries is indexed by position, and is nil for a member that did not answer.
 	entries   [placement.GroupSize]*Entry
 	positions placement.Positions
 	stored    sharing.SlotSet
+	// answerCount counts the entries that are not nil.
+	answerCount int
 }
 
-func (v *keyView) getStripe(stripe uint8) *stripeView {
-	view := &stripeView{group: v.getHolderGroup(stripe)}
-	view.positions = placement.GetPositions(v.key, view.group)
+func (v *keyView) getStripe(group placement.GroupID) *stripeView {
+	view := &stripeView{group: group, positions: placement.GetPositions(v.key, group)}
 	for position := range view.entries {
 		if entry := v.entries[view.getNode(position)]; entry != nil {
 			view.entries[position] = entry
 			view.stored |= entry.Slots
+			view.answerCount++
 		}
 	}
 	return view
@@ -110,7 +117,7 @@ func (s *stripeView) getNode(position int) placement.NodeID {
 // would, together with a target, learn that share from the other 7 terms.
 func (s *stripeView) isSpareConfirmed(position int, location *register.StripeLocation, incarnation placement.Incarnation) bool {
 	spare, writerSpares, witnessCount := position-placement.SlotsPerStripe, location.PrimarySpares, 0
-	if location.IsHandedOff {
+	if s.group != location.PrimaryGroup {
 		writerSpares = location.HandoffSpares
 	}
 	for other, entry := range s.entries {
@@ -128,6 +135,19 @@ func (s *stripeView) isSpareConfirmed(position int, location *register.StripeLoc
 	return witnessCount >= minWitnessCount
 }
 
+// isHolderConfirmed reports whether enough members hold items under value. A node that
+// could name its group as a holder would, together with a target, learn the share for
+// which it is a helper from the other 7 terms.
+func (s *stripeView) isHolderConfirmed(value *register.Value) bool {
+	holderCount := 0
+	for _, entry := range s.entries {
+		if entry != nil && entry.Item != nil && entry.Value == *value {
+			holderCount++
+		}
+	}
+	return holderCount > minWitnessCount
+}
+
 // plannedTask is a task with its target group and the bytes of its terms.
 type plannedTask struct {
 	Task
@@ -138,24 +158,46 @@ type plannedTask struct {
 // planner turns the descriptions of one key into tasks.
 type planner struct {
 	*keyView
+	clusterMap       *placement.Map
 	inventories      map[placement.NodeID]*Inventory
 	allowsUnverified bool
 }
 
-// planStripe returns no reason for a whole stripe, and a task with [ReasonRebuilding].
-func (p planner) planStripe(stripe uint8) (*plannedTask, Reason) {
-	view := p.getStripe(stripe)
-	if view.stored == sharing.AllSlots {
-		return nil, ""
+// stripePlan is the next step for one stripe. Its zero value means that the stripe is whole.
+type stripePlan struct {
+	reason Reason
+	// task is set only with [ReasonRebuilding].
+	task *plannedTask
+	// endsHandoff is true if the primary group can serve a stripe that the handoff group has lost.
+	endsHandoff bool
+}
+
+// planStripe plans a rebuild only in the primary group, also for a handed-off stripe.
+func (p planner) planStripe(stripe uint8) stripePlan {
+	locations := &p.latest.Value.Locations
+	holder, primary := p.getStripe(p.getHolderGroup(stripe)), p.getStripe(locations[stripe].PrimaryGroup)
+	switch {
+	case holder.stored == sharing.AllSlots:
+		return stripePlan{}
+	case holder.answerCount < placement.MinActiveMemberCount:
+		return stripePlan{reason: ReasonGroupDown}
+	case locations[stripe].IsHandedOff && isDecodable(stripe, holder.stored):
+		return stripePlan{reason: ReasonLocalRepair}
 	}
-	task := &plannedTask{group: view.group, Task: Task{WriteName: WriteName{Key: p.key, WriteID: p.latest.Value.WriteID}, Stripe: stripe}}
+	task, reason := p.planTask(stripe, primary)
+	return stripePlan{reason: reason, task: task, endsHandoff: locations[stripe].IsHandedOff && reason == ReasonLocalRepair}
+}
+
+// planTask returns a task with [ReasonRebuilding]. view is of the primary group.
+func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason) {
+	task := &plannedTask{group: view.group, Task: Task{WriteName: p.getWriteName(), Stripe: stripe}}
 	var homes sharing.SlotSet
-	answerCount, hasRecords, hasEqualDigests := 0, true, true
+	hasRecords, hasEqualDigests := true, true
 	for position, entry := range view.entries {
 		if entry == nil {
 			continue
 		}
-		answerCount, hasRecords = answerCount+1, hasRecords && p.isCurrent(entry)
+		hasRecords = hasRecords && p.isCurrent(entry)
 		if position < placement.SlotsPerStripe {
 			homes = homes.Add(sharing.Slot(position))
 		}
@@ -165,7 +207,7 @@ func (p planner) planStripe(stripe uint8) (*plannedTask, Reason) {
 		}
 	}
 	switch {
-	case answerCount < placement.MinActiveMemberCount:
+	case view.answerCount < placement.MinActiveMemberCount:
 		return nil, ReasonGroupDown
 	case !hasRecords:
 		return nil, ReasonMissingRecord
@@ -173,6 +215,8 @@ func (p planner) planStripe(stripe uint8) (*plannedTask, Reason) {
 		return nil, ReasonDigestsDisagree
 	case isDecodable(stripe, view.stored):
 		return nil, ReasonLocalRepair
+	case !mayRebuild(p.clusterMap, p.key, &p.latest.Value.Locations, stripe):
+		return nil, ReasonMisplaced
 	case task.Digests != nil:
 		task.Slots = chooseSlots(stripe, view.stored, homes)
 	case homes == sharing.AllSlots:
@@ -206,9 +250,12 @@ func chooseSlots(stripe uint8, stored, candidates sharing.SlotSet) (chosen shari
 	return chosen
 }
 
-// listSources returns one usable holder of each share of stripe.
-func (p planner) listSources(stripe uint8) (sources []Source) {
-	view := p.getStripe(stripe)
+// listSources returns one usable holder in group of each share of stripe.
+func (p planner) listSources(stripe uint8, group placement.GroupID) (sources []Source) {
+	view := p.getStripe(group)
+	if !p.clusterMap.AssignsStripe(p.key, int(stripe), group) && !view.isHolderConfirmed(&p.latest.Value) {
+		return nil
+	}
 	for slot := range sharing.Slot(placement.SharesPerStripe) {
 		for position, entry := range view.entries {
 			if !p.isCurrent(entry) || entry.Item == nil || !entry.Slots.Contains(slot) {
@@ -228,13 +275,13 @@ func (p planner) addSources(task *plannedTask) (*plannedTask, Reason) {
 	var sources []Source
 	for stripe := range uint8(placement.StripeCount) {
 		if stripe != task.Stripe {
-			sources = append(sources, p.listSources(stripe)...)
+			sources = append(sources, p.listSources(stripe, p.getHolderGroup(stripe))...)
 		}
 	}
 	if task.Digests != nil {
 		// A random choice spreads the load, and lets a retry avoid a wrong helper.
 		rand.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
-		sources = append(sources, p.listSources(task.Stripe)...)
+		sources = append(sources, p.listSources(task.Stripe, task.group)...)
 	}
 	// Of at most 15 sources, only one birth and size can have 8.
 	type shape struct {

@@ -137,7 +137,7 @@ func TestRunWithTooFewSharesEndsIncomplete(t *testing.T) {
 	for stripe := range 3 {
 		c.removeItems(w, stripe, sharing.AllSlots)
 	}
-	report, err := newRunner(defaultOptions, c.clusterMap, c.operator, c.createCaller(c.operator.GetPeer())).runPasses(t.Context())
+	report, err := c.newRunner(defaultOptions).runPasses(t.Context())
 	require.NoError(t, err)
 	if checkReasons(t, report, map[Reason]int{ReasonTooFewShares: 3}); report.IsWhole {
 		t.Fatal("report claims whole stripes")
@@ -264,7 +264,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		order := new(Order)
 		for _, message := range []codec.Message{
-			new(ListRequest), new(DescribeRequest), new(Inventory), new(AnnounceRequest), new(OpenRequest),
+			new(ListRequest), new(DescribeRequest), new(Inventory), new(EndHandoffRequest), new(OpenRequest),
 			new(Signed), new(Contributions), new(CloseRequest), new(Results), order,
 		} {
 			if codec.Decode(data, message) == nil && len(codec.Encode(message)) > len(data) {

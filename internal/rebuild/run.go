@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/replica"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
 
@@ -83,11 +85,7 @@ func Run(ctx context.Context, settings *config.Client, options Options) (*Report
 	}
 	defer pool.Close()
 	call := func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-		body, err := pool.Call(ctx, node, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
-		if err != nil {
-			return err
-		}
-		return codec.Decode(body, reply)
+		return rpc.CallNode(ctx, pool, node, transport.PriorityBackground, request, reply)
 	}
 	return newRunner(options, clusterMap.Get(), credentials, call).runPasses(ctx)
 }
@@ -246,16 +244,19 @@ func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inven
 	return tasks
 }
 
-// describeKeys asks the listing members of each key's holder groups about its latest write.
+// describeKeys asks the listing members of each key's holder and primary groups about its latest write.
 func (r *runner) describeKeys(ctx context.Context, lists map[placement.NodeID]*Inventory, suspects []*keyView) map[placement.NodeID]*Inventory {
 	byGroup := map[placement.GroupID]*DescribeRequest{}
 	for _, view := range suspects {
-		for stripe := range uint8(placement.StripeCount) {
-			group := view.getHolderGroup(stripe)
+		groups := map[placement.GroupID]bool{}
+		for _, location := range view.latest.Value.Locations {
+			groups[location.PrimaryGroup], groups[location.GetHolder()] = true, true
+		}
+		for group := range groups {
 			if byGroup[group] == nil {
 				byGroup[group] = new(DescribeRequest)
 			}
-			byGroup[group].Writes = append(byGroup[group].Writes, WriteName{Key: view.key, WriteID: view.latest.Value.WriteID})
+			byGroup[group].Writes = append(byGroup[group].Writes, view.getWriteName())
 		}
 	}
 	requests := map[placement.NodeID]protocol.Request{}
@@ -272,7 +273,7 @@ func (r *runner) describeKeys(ctx context.Context, lists map[placement.NodeID]*I
 func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inventory, suspects []*keyView) (tasks []*plannedTask) {
 	descriptions := r.describeKeys(ctx, lists, suspects)
 	views, reasonCounts := groupEntries(descriptions), map[Reason]int{}
-	announced := map[placement.NodeID][]placement.KeyID{}
+	var endings []func()
 	for _, listed := range suspects {
 		view := views[listed.key]
 		if view == nil {
@@ -280,30 +281,23 @@ func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inven
 			continue
 		}
 		if listed.latest.Ballot.IsAbove(view.latest.Ballot) {
-			view.latest, view.latestNode = listed.latest, listed.latestNode
+			view.latest = listed.latest
 		}
 		// A later write committed only after all its 28 items were durable.
 		if !listed.isCurrent(view.latest) {
 			continue
 		}
-		lacksRecord := false
 		for stripe := range uint8(placement.StripeCount) {
-			task, reason := planner{keyView: view, inventories: descriptions, allowsUnverified: r.AllowsUnverified}.planStripe(stripe)
-			if reasonCounts[reason]++; task != nil {
-				tasks = append(tasks, task)
+			plan := planner{keyView: view, clusterMap: r.Map, inventories: descriptions, allowsUnverified: r.AllowsUnverified}.planStripe(stripe)
+			if reasonCounts[plan.reason]++; plan.task != nil {
+				tasks = append(tasks, plan.task)
 			}
-			lacksRecord = lacksRecord || reason == ReasonMissingRecord && view.latest.Value.Locations[stripe].IsHandedOff
-		}
-		if lacksRecord {
-			announced[view.latestNode] = append(announced[view.latestNode], view.key)
+			if plan.endsHandoff {
+				endings = append(endings, func() { r.endHandoff(ctx, view, stripe) })
+			}
 		}
 	}
-	requests := map[placement.NodeID]protocol.Request{}
-	for node, keys := range announced {
-		requests[node] = &AnnounceRequest{Keys: keys}
-	}
-	_, failures := callNodes[protocol.Empty](ctx, r.callNode, requests)
-	r.recordFailures(failures)
+	rpc.RunAll(len(endings), func(index int) { endings[index]() })
 	maps.DeleteFunc(reasonCounts, func(reason Reason, _ int) bool { return reason == "" })
 	r.updateReport(func(report *Report) {
 		for reason, count := range reasonCounts {
@@ -311,4 +305,17 @@ func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inven
 		}
 	})
 	return tasks
+}
+
+// endHandoff asks a random member of the primary group, among those that described the key.
+func (r *runner) endHandoff(ctx context.Context, view *keyView, stripe uint8) {
+	primary := view.getStripe(view.latest.Value.Locations[stripe].PrimaryGroup)
+	for _, position := range rand.Perm(placement.GroupSize) {
+		if node := primary.getNode(position); primary.entries[position] != nil {
+			if err := r.callNode(ctx, node, &EndHandoffRequest{WriteName: view.getWriteName(), Stripe: stripe}, new(protocol.Empty)); err != nil {
+				r.recordFailures(map[placement.NodeID]error{node: err})
+			}
+			return
+		}
+	}
 }

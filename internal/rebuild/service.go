@@ -53,8 +53,8 @@ type ServiceOptions struct {
 	Credentials *identity.Credentials
 	Replica     Replica
 	Call        CallFunc
-	// Notify sends a request that has no reply.
-	Notify func(node placement.NodeID, request protocol.Request)
+	// Submit runs a ballot for command, and reports whether it applied.
+	Submit func(ctx context.Context, path string, command register.Command) bool
 	// Sync returns once the replica's earlier changes are durable.
 	Sync func(ctx context.Context) error
 	// IsActive reports whether the node is in an active epoch.
@@ -120,8 +120,8 @@ func (s *Service) HandleRequest(ctx context.Context, peer identity.Peer, message
 		return serveRequest(body, s.listEntries)
 	case protocol.TypeRebuildDescribe:
 		return serveRequest(body, s.describeWrites)
-	case protocol.TypeRebuildAnnounce:
-		return serveRequest(body, s.announceRecords)
+	case protocol.TypeRebuildEndHandoff:
+		return serveRequest(body, func(request *EndHandoffRequest) (codec.Message, error) { return s.endHandoff(ctx, request) })
 	case protocol.TypeRebuildOpen:
 		return serveRequest(body, s.openSession)
 	case protocol.TypeRebuildAuthorize:
@@ -278,17 +278,24 @@ func checkTarget(order *Order, target identity.Peer) error {
 	return nil
 }
 
+// mayRebuild reports whether stripe of key may be rebuilt in the primary group that
+// locations names. Any node can commit a state, so the signed map must name that group too.
+func mayRebuild(clusterMap *placement.Map, key placement.KeyID, locations *register.Locations, stripe uint8) bool {
+	return locations.HasDistinctSites(clusterMap) && clusterMap.AssignsStripe(key, int(stripe), locations[stripe].PrimaryGroup)
+}
+
 // isTaskValid reports whether, by this node's own record, task is for the current
 // write, and the target and each source are where placement puts their slots.
 func (s *Service) isTaskValid(order *Order, task *Task) bool {
 	record, err := s.Replica.GetRecord(task.Key)
 	value := &record.Committed.State.Value
-	if err != nil || !value.IsCurrent(task.WriteID) || value.Locations[task.Stripe].GetHolder() != order.TargetGroup {
+	if err != nil || !value.IsCurrent(task.WriteID) || value.Locations[task.Stripe].PrimaryGroup != order.TargetGroup ||
+		!mayRebuild(s.Map.Get(), task.Key, &value.Locations, task.Stripe) {
 		return false
 	}
 	for _, source := range task.Sources {
 		position := placement.GetPositions(task.Key, source.Node.Group).FindPosition(source.Node.Member)
-		if source.Node.Group != value.Locations[source.Stripe].GetHolder() || position < placement.SlotsPerStripe && position != int(source.Slot) {
+		if !value.Locations[source.Stripe].NamesGroup(source.Node.Group) || position < placement.SlotsPerStripe && position != int(source.Slot) {
 			return false
 		}
 	}

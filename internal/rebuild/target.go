@@ -169,3 +169,18 @@ func (s *Service) storeItem(order *Order, taskIndex int, digests *sharing.Stripe
 	}}
 	return (task.Digests == nil || *task.Digests == *digests) && s.isTaskValid(order, task) && s.Replica.AddRebuiltItem(item) == nil
 }
+
+// endHandoff changes nothing unless the write is current and this group is its primary group.
+func (s *Service) endHandoff(ctx context.Context, request *EndHandoffRequest) (codec.Message, error) {
+	record, err := s.Replica.GetRecord(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	command := register.Command{
+		Kind: register.CommandEndHandoff, WriteID: request.WriteID, Stripe: request.Stripe, Target: register.StripeLocation{PrimaryGroup: s.self.Node.Group},
+	}
+	if record.Committed.State.IsCurrent(request.WriteID) && !s.Submit(ctx, record.Path, command) {
+		return nil, errors.New("no write quorum accepted the end of a handoff")
+	}
+	return &protocol.Empty{}, nil
+}

@@ -95,6 +95,9 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 		return OutcomeSuperseded, nil
 	case !value.HasSecret():
 		return OutcomeNoSecret, nil
+	case !value.Locations.HasDistinctSites(d.Map):
+		// The deltas of two stripes determine all deltas.
+		return "", fmt.Errorf("%w: the value names a site for two stripes, or a group that cluster map version %d lacks", ErrUnavailable, d.Map.Version)
 	}
 	for stripe := range s.isSkipped {
 		group := s.getGroup(stripe)

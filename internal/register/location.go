@@ -101,6 +101,23 @@ func (l *Locations) NamesGroup(group placement.GroupID) bool {
 	return l[0].NamesGroup(group) || l[1].NamesGroup(group) || l[2].NamesGroup(group) || l[3].NamesGroup(group)
 }
 
+// HasDistinctSites reports whether clusterMap has each group that l names, and no site
+// is named for two stripes. With a current map, only a false state fails this check.
+func (l *Locations) HasDistinctSites(clusterMap *placement.Map) bool {
+	if !l.areInMap(clusterMap) {
+		return false
+	}
+	var usedSites placement.SiteSet
+	for stripe := range l {
+		sites := placement.SiteSet(0).Add(clusterMap.GetSite(l[stripe].PrimaryGroup)).Add(clusterMap.GetSite(l[stripe].GetHolder()))
+		if usedSites&sites != 0 {
+			return false
+		}
+		usedSites |= sites
+	}
+	return true
+}
+
 // AllOtherGroups iterates over the groups outside primaries that v names.
 func (v *Value) AllOtherGroups(primaries [placement.StripeCount]placement.GroupID) iter.Seq[placement.GroupID] {
 	return func(yield func(placement.GroupID) bool) {
