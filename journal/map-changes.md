@@ -65,3 +65,16 @@ A helper that wrote none of the code read it for interactions with the features 
 Not closed: a `rebuild` restores a stripe in the group that the register names, so a lying node can direct it. Rebuilding only in the map's primary group would first need a ballot that ends an undecodable handoff.
 
 Former groups' records were judged harmless: they hold no item, count in no quorum or listing, and a returning group merges a write quorum over them.
+
+## A revoked signer
+
+A client had no revocations and took a map from any 2 nodes, so two liars with a revoked operator's key could give it one. A wiped node took a map from one liar before its first pull of revocations. Eight such nodes, poisoned one at a time, would have been the quorum that makes every other node accept the map. Both are reproduced in `mapsync/confirmation_test.go`.
+
+|Option|Result|
+|-|-|
+|Clients pull and save the revocations|Not built. A new client still needs a quorum to know that its list is complete, and the same quorum can confirm the map|
+|Wait until 8 nodes in 2 sites have supplied the map in the periodic exchanges|Not built. At one exchange in 2 s, that takes 16 s or more|
+|Poll 8 nodes in 2 sites of the present map|Failed `TestAddSiteAndDrainAnotherUnderLoad`: a client with the first map file reaches one of its sites, and the other serving site is new|
+|Also poll the groups that the new map adds|Chosen. Known groups keep their known addresses, states and incarnations, so a false map cannot revive their retired certificates|
+
+A node cannot wait for a quorum to have a new map, because some node must be first. It pulls the revocations of a quorum instead, for each version.

@@ -25,7 +25,7 @@ const (
 
 // startExchanger installs the cached map of a client, and keeps clusterMap current.
 func startExchanger(settings *config.Client, clusterMap *placement.LiveMap, credentials *identity.Credentials, pool *transport.Pool) *mapsync.Exchanger {
-	exchanger := &mapsync.Exchanger{Map: clusterMap, Credentials: credentials, Pool: pool}
+	exchanger := &mapsync.Exchanger{Map: clusterMap, Credentials: credentials, Pool: pool, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile}
 	// Without a usable cache, nodes supply the map again.
 	if document, err := os.ReadFile(settings.GetMapCacheFile()); err == nil {
 		_ = exchanger.InstallDocument(document)

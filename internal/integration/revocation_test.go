@@ -69,15 +69,17 @@ func TestRevokedCertificateIsRefusedByEveryNode(t *testing.T) {
 	t.Logf("all connections are closed %v after the revocation", time.Since(revokedAt))
 
 	c.startNodes(stopped)
-	startedAt, prober := time.Now(), c.openPeerPool(getTestPeer(identity.RoleOperator))
-	waitUntil(t, "the stopped node has pulled the order", func() error {
-		var reply revocation.OrderReply
-		if c.callForReply(prober, stopped, new(revocation.OrderRequest), &reply); len(reply.Orders) != 1 {
-			return fmt.Errorf("it has %d orders", len(reply.Orders))
+	prober := c.openPeerPool(getTestPeer(identity.RoleOperator))
+	waitUntil(t, "the stopped node answers reads", func() error {
+		var reply register.ReadReply
+		if c.callForReply(prober, stopped, new(register.ReadRequest), &reply); !reply.IsReady {
+			return errors.New("it is catching up")
 		}
 		return nil
 	})
-	t.Logf("the stopped node has the order %v after its start", time.Since(startedAt))
+	var known revocation.OrderReply
+	c.callForReply(prober, stopped, new(revocation.OrderRequest), &known)
+	require.Len(t, known.Orders, 1, "orders of a node that has caught up")
 	c.waitForDisconnection(c.openPool(stolen.GetCredentials().GetPeer()), stopped)
 	operations.waitForProgress()
 	operations.verifyHistories(secrets)

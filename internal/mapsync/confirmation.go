@@ -1,62 +1,127 @@
 package mapsync
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
-	"sync"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
 
+	"sharevault/internal/identity"
 	"sharevault/internal/placement"
+	"sharevault/internal/rpc"
+	"sharevault/internal/transport"
 )
 
-// A signature alone does not suffice if its key may be revoked. Honest nodes take no new map
-// from such a key, so a map that enough nodes have was published before the revocation.
+// A signature alone does not suffice, because its key may be revoked. Honest nodes take no new
+// map from such a key, so a map that a quorum has was published before the revocation.
 const (
-	// clientConfirmationCount applies to every map of a process that has no list of revoked keys.
-	clientConfirmationCount = 2
-	// revokedConfirmationCount nodes, in at least revokedSiteCount sites, give a node the map
-	// of a revoked signer. That many colluding nodes can already read secrets.
-	revokedConfirmationCount = placement.ShareThreshold
-	revokedSiteCount         = 2
+	// A quorum is quorumNodeCount nodes in quorumSiteCount sites. That many colluding
+	// nodes can already read secrets.
+	quorumNodeCount = placement.ShareThreshold
+	quorumSiteCount = 2
+	// A poll asks up to maxPolledNodeCount nodes, maxPendingPollCount at a time.
+	maxPolledNodeCount  = 64
+	maxPendingPollCount = 2 * quorumNodeCount
 )
 
-var errUnconfirmed = errors.New("too few nodes have confirmed the cluster map")
+var errUnconfirmed = errors.New("fewer than 8 nodes in 2 sites have confirmed the cluster map")
 
-// confirmations holds the digest of the latest document that each node has supplied.
-type confirmations struct {
-	mutex   sync.Mutex
-	digests map[placement.NodeID][sha256.Size]byte
+// admitDocument adopts the map in document, which a peer has supplied. Concurrent calls
+// for one document share their polls.
+func (e *Exchanger) admitDocument(document []byte) error {
+	digest := sha256.Sum256(document)
+	_, err, _ := e.admissions.Do(string(digest[:]), func() (any, error) {
+		next, err := DecodeSignedMap(e.Credentials.GetAuthorities(), document)
+		if err != nil || next.Version <= e.Map.Get().Version {
+			return nil, err
+		}
+		if err := e.Map.Get().CheckSuccessor(next); err != nil {
+			return nil, err
+		}
+		if !e.confirmSigner(next) && !e.confirmMap(next) {
+			return nil, errors.Join(e.checkSigner(next), errUnconfirmed)
+		}
+		return nil, e.installMap(next)
+	})
+	return err
 }
 
-// addDocument records that node has document, and counts the nodes and sites that have it.
-func (c *confirmations) addDocument(clusterMap *placement.Map, node placement.NodeID, document []byte) (nodeCount, siteCount int) {
-	digest := sha256.Sum256(document)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.digests == nil {
-		c.digests = map[placement.NodeID][sha256.Size]byte{}
+// confirmSigner reports whether neither this process nor a quorum knows a revocation of the
+// signer of next. The local list is not enough: the node may have been wiped or cut off.
+func (e *Exchanger) confirmSigner(next *placement.Map) bool {
+	return e.IsRevoked != nil && e.checkSigner(next) == nil &&
+		e.pollQuorum(e.Map.Get(), func(ctx context.Context, node placement.NodeID) bool { return e.PullRevocations(ctx, node) == nil }) &&
+		e.checkSigner(next) == nil
+}
+
+// confirmMap reports whether a quorum has installed next. The groups that next adds count
+// too, because few nodes of an old map may remain. Their certificates authenticate them.
+func (e *Exchanger) confirmMap(next *placement.Map) bool {
+	document, present := EncodeMap(next), e.Map.Get()
+	polled, addedPool := *present, e.Pool
+	if len(next.Groups) > len(present.Groups) {
+		polled.Groups = slices.Concat(present.Groups, next.Groups[len(present.Groups):])
+		addedPool = transport.NewPool(e.Credentials, polled.GetAddress, transport.PoolOptions{SourceAddress: e.SourceAddress, PartitionFile: e.PartitionFile})
+		defer func() { go addedPool.Close() }() // Close waits for queued messages.
 	}
-	c.digests[node] = digest
-	sites := map[int]bool{}
-	for other, otherDigest := range c.digests {
-		if otherDigest == digest {
-			nodeCount, sites[clusterMap.GetSite(other.Group)] = nodeCount+1, true
+	return e.pollQuorum(&polled, func(ctx context.Context, node placement.NodeID) bool {
+		pool := e.Pool
+		if !present.HasGroup(node.Group) {
+			pool = addedPool
+		}
+		var reply Offer
+		err := rpc.CallNode(ctx, pool, node, transport.PriorityClient, &Offer{Version: next.Version - 1}, &reply)
+		return err == nil && bytes.Equal(reply.Document, document)
+	})
+}
+
+// pollQuorum reports whether ask returns true for a quorum of the nodes of clusterMap.
+func (e *Exchanger) pollQuorum(clusterMap *placement.Map, ask func(context.Context, placement.NodeID) bool) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), exchangeTimeout)
+	defer cancel()
+	nodes := e.choosePolledNodes(clusterMap)
+	// Each answer is the node's site, or the empty set for a failure.
+	answers := make(chan placement.SiteSet, len(nodes))
+	var sites placement.SiteSet
+	for startedCount, answerCount, successCount := 0, 0, 0; answerCount < len(nodes); answerCount++ {
+		for ; startedCount < min(len(nodes), answerCount+maxPendingPollCount); startedCount++ {
+			go func(node placement.NodeID) {
+				var answer placement.SiteSet
+				if ask(ctx, node) {
+					answer = answer.Add(clusterMap.GetSite(node.Group))
+				}
+				answers <- answer
+			}(nodes[startedCount])
+		}
+		if answer := <-answers; answer != 0 {
+			sites, successCount = sites|answer, successCount+1
+		}
+		if successCount >= quorumNodeCount && bits.OnesCount64(uint64(sites)) >= quorumSiteCount {
+			return true
 		}
 	}
-	return nodeCount, len(sites)
+	return false
 }
 
-// installReply adopts the map in document, which node has, once enough nodes have supplied it.
-func (e *Exchanger) installReply(node placement.NodeID, document []byte) error {
-	next, err := DecodeSignedMap(e.Credentials.GetAuthorities(), document)
-	if err != nil {
-		return err
+// choosePolledNodes returns random nodes other than this one: first connected ones, which
+// need no handshake, and last those that seem unreachable.
+func (e *Exchanger) choosePolledNodes(clusterMap *placement.Map) []placement.NodeID {
+	nodes, self := slices.Collect(clusterMap.AllNodes()), e.Credentials.GetPeer()
+	nodes = slices.DeleteFunc(nodes, func(node placement.NodeID) bool { return self.Role == identity.RoleNode && node == self.Node })
+	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	ranks := map[placement.NodeID]int{}
+	for _, node := range nodes {
+		if !e.Pool.GetPeerState(node).IsReachable {
+			ranks[node] = 1
+		}
 	}
-	nodeCount, siteCount := e.confirmations.addDocument(e.Map.Get(), node, document)
-	if e.IsRevoked == nil && nodeCount < clientConfirmationCount {
-		return errUnconfirmed
+	for _, node := range e.Pool.ListConnectedNodes() {
+		ranks[node] = -1
 	}
-	if err := e.checkSigner(next); err != nil && (nodeCount < revokedConfirmationCount || siteCount < revokedSiteCount) {
-		return errors.Join(err, errUnconfirmed)
-	}
-	return e.installMap(next)
+	slices.SortStableFunc(nodes, func(a, b placement.NodeID) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return nodes[:min(len(nodes), maxPolledNodeCount)]
 }

@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/rpc"
 	"sharevault/internal/transport"
 )
 
@@ -53,20 +54,25 @@ type Exchanger struct {
 	Map         *placement.LiveMap
 	Credentials *identity.Credentials
 	Pool        *transport.Pool
+	// SourceAddress and PartitionFile are those of Pool.
+	SourceAddress, PartitionFile string
 	// IsRevoked, if set, reports whether the certificate of a signer is revoked. Without
-	// it, a map from a node takes effect only when a second node has supplied it.
+	// it, a map from a peer takes effect only once 8 nodes in 2 sites have it.
 	IsRevoked func(identity.Peer, *x509.Certificate) bool
+	// PullRevocations adds the revocations of node to those of IsRevoked, and is set with it.
+	PullRevocations func(ctx context.Context, node placement.NodeID) error
 	// Save, if set, receives each later map before it takes effect, and can prevent that.
 	Save func(document []byte) error
 	// OnInstall, if set, runs after a later map has taken effect.
 	OnInstall func(*placement.Map)
 
-	installMutex  sync.Mutex
-	exchanges     singleflight.Group
-	confirmations confirmations
+	installMutex sync.Mutex
+	exchanges    singleflight.Group
+	admissions   singleflight.Group
 }
 
 // InstallDocument adopts the map in document if it is signed and later than the present one.
+// document must come from a trusted source, not from a peer.
 func (e *Exchanger) InstallDocument(document []byte) error {
 	next, err := DecodeSignedMap(e.Credentials.GetAuthorities(), document)
 	if err != nil {
@@ -112,7 +118,7 @@ func (e *Exchanger) installMap(next *placement.Map) error {
 // HandleOffer installs the map of offer, and returns this one's if the sender's is earlier.
 func (e *Exchanger) HandleOffer(offer *Offer) (*Offer, error) {
 	if len(offer.Document) > 0 && offer.Version > e.Map.Get().Version {
-		if err := e.InstallDocument(offer.Document); err != nil {
+		if err := e.admitDocument(offer.Document); err != nil {
 			return nil, err
 		}
 	}
@@ -136,16 +142,13 @@ func (e *Exchanger) SendOffer(ctx context.Context, node placement.NodeID, peerVe
 	if len(offer.Document) > maxClientDocumentSize && e.Credentials.GetPeer().Role == identity.RoleClient {
 		offer.Document = nil
 	}
-	body, err := e.Pool.Call(ctx, node, uint8(offer.GetType()), transport.PriorityClient, codec.Encode(offer))
+	var reply Offer
+	err := rpc.CallNode(ctx, e.Pool, node, transport.PriorityClient, offer, &reply)
 	if err != nil {
 		return 0, err
 	}
-	var reply Offer
-	if err := codec.Decode(body, &reply); err != nil {
-		return 0, err
-	}
 	if len(reply.Document) > 0 && reply.Version > e.Map.Get().Version {
-		err = e.installReply(node, reply.Document)
+		err = e.admitDocument(reply.Document)
 	}
 	return reply.Version, err
 }
@@ -178,7 +181,7 @@ func (e *Exchanger) ExchangeWithRandomNode(ctx context.Context) error {
 }
 
 // FetchLatest exchanges maps with random nodes of the map, and returns once two have
-// answered or all have failed. It finds a later map while two of them are in the cluster.
+// answered or all have failed. It finds a later map while one of them is in the cluster.
 func (e *Exchanger) FetchLatest(ctx context.Context) {
 	nodes := slices.Collect(e.Map.AllNodes())
 	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })

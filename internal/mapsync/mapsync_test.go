@@ -1,17 +1,17 @@
 package mapsync
 
 import (
+	"context"
 	"crypto/x509"
 	"errors"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"sharevault/internal/codec"
 	"sharevault/internal/codec/codectest"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
+	"sharevault/internal/transport"
 )
 
 func issueCredentials(t testing.TB, authority *identity.Authority, role identity.Role) *identity.Credentials {
@@ -83,37 +83,15 @@ func TestOnlyAnOperatorsLaterMapIsInstalled(t *testing.T) {
 	}
 }
 
-func TestUnverifiableSignerNeedsConfirmation(t *testing.T) {
-	for name, test := range map[string]struct {
-		isRevoked func(identity.Peer, *x509.Certificate) bool
-		// insufficient nodes supply the map in order. The next, of another site, confirms it.
-		insufficient []placement.MemberIndex
-	}{
-		"client":               {nil, []placement.MemberIndex{0, 0}},
-		"node, valid signer":   {func(identity.Peer, *x509.Certificate) bool { return false }, nil},
-		"node, revoked signer": {func(identity.Peer, *x509.Certificate) bool { return true }, []placement.MemberIndex{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}},
-	} {
-		e, authority := newExchanger(t)
-		e.IsRevoked = test.isRevoked
-		next, other := e.Map.Get().CreateSuccessor(), e.Map.Get().CreateSuccessor()
-		SignMap(issueCredentials(t, authority, identity.RoleOperator), next)
-		SignMap(issueCredentials(t, authority, identity.RoleOperator), other)
-		for _, member := range test.insufficient {
-			// Another map of the same version confirms nothing.
-			require.ErrorIs(t, e.installReply(placement.NodeID{Group: 2}, EncodeMap(other)), errUnconfirmed, name)
-			require.ErrorIs(t, e.installReply(placement.NodeID{Member: member}, EncodeMap(next)), errUnconfirmed, name)
-		}
-		require.Zero(t, e.Map.Get().Version, name)
-		require.NoError(t, e.installReply(placement.NodeID{Group: 1}, EncodeMap(next)), name)
-		require.Equal(t, EncodeMap(next), EncodeMap(e.Map.Get()), name)
-	}
-}
-
 func FuzzOffer(f *testing.F) {
 	e, authority := newExchanger(f)
 	next := e.Map.Get().CreateSuccessor()
 	next.StartMove(0, 0, next.ListHandoffGroups(placement.KeyID{})[0])
 	SignMap(issueCredentials(f, authority, identity.RoleOperator), next)
+	e.Pool = transport.NewPool(e.Credentials, e.Map.GetAddress, transport.PoolOptions{})
+	f.Cleanup(e.Pool.Close)
+	e.IsRevoked = func(identity.Peer, *x509.Certificate) bool { return false }
+	e.PullRevocations = func(context.Context, placement.NodeID) error { return nil }
 	codectest.FuzzMessages(f, func(t *testing.T, message codec.Message) {
 		_, _ = e.HandleOffer(message.(*Offer))
 		if installed := e.Map.Get(); installed.Version != 0 && string(EncodeMap(installed)) != string(EncodeMap(next)) {

@@ -12,6 +12,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/revocation"
 	"sharevault/internal/transport"
 )
@@ -53,7 +54,7 @@ func (n *node) startCredentialTasks() error {
 		}
 	})
 	n.pool.StartPeriodicTask(remotePullInterval, func(ctx context.Context) {
-		donor := placement.NodeID{Group: placement.GroupID(rand.N(len(n.clusterMap.Get().Groups))), Member: n.self.Node.Member}
+		donor := chooseCounterpart(n.clusterMap.Get(), n.self.Node)
 		n.logFailure("pull revocations", n.revocations.PullFromNode(ctx, n.pool, donor, transport.PriorityBackground))
 		n.pullRevokedKeys(ctx, donor, transport.PriorityBackground)
 	})
@@ -68,6 +69,18 @@ func (n *node) pullRevokedKeys(ctx context.Context, donor placement.NodeID, prio
 	n.logFailure("pull revoked keys", n.denylist.ExchangeWithNode(ctx, n.pool, donor, priority, nil))
 }
 
+// callDonor is callNode for catch-up. It first pulls the revoked keys of each donor, so that
+// a node that was down or wiped never serves a key whose revocation its group has confirmed.
+func (n *node) callDonor(ctx context.Context, donor placement.NodeID, request protocol.Request, reply codec.Message) error {
+	if request.GetType() == protocol.TypeCompareRanges && !n.replica.IsReady() {
+		// An order that this node cannot verify or save must not keep it from catching up.
+		if err := n.denylist.ExchangeWithNode(ctx, n.pool, donor, transport.PriorityBackground, nil); err != nil && !errors.Is(err, revocation.ErrNotAdded) {
+			return err
+		}
+	}
+	return n.callNode(ctx, donor, request, reply)
+}
+
 func (n *node) recordReplacement(certificate *x509.Certificate) {
 	n.logFailure("record a replacement", n.revocations.AddCertificates(certificate.Raw))
 }
@@ -80,10 +93,8 @@ func (n *node) applyRevocation(replacement identity.Peer, certificate *x509.Cert
 		n.stopAsReplaced(fmt.Errorf("%w: the certificate of %v is revoked by a higher incarnation", ErrReplaced, n.self))
 	} else if n.hasStarted() && replacement.Node.Group == n.self.Node.Group {
 		request := &revocation.Request{Certificate: certificate.Raw}
-		for group := range placement.GroupID(len(n.clusterMap.Get().Groups)) {
-			if group != n.self.Node.Group {
-				n.pool.Notify(placement.NodeID{Group: group, Member: n.self.Node.Member}, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
-			}
+		for _, peer := range listCounterparts(n.clusterMap.Get(), n.self.Node) {
+			n.pool.Notify(peer, uint8(request.GetType()), transport.PriorityBackground, codec.Encode(request))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"sharevault/internal/config"
@@ -12,6 +13,7 @@ import (
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/store"
+	"sharevault/internal/transport"
 )
 
 const (
@@ -44,10 +46,14 @@ func (n *node) loadSavedMap() error {
 	return nil
 }
 
-func (n *node) createExchanger(credentials *identity.Credentials) {
+func (n *node) createExchanger(credentials *identity.Credentials, settings *config.Node) {
 	n.mapChanged = make(chan struct{}, 1)
 	n.maps = &mapsync.Exchanger{
 		Map: n.clusterMap, Credentials: credentials, Pool: n.pool, IsRevoked: n.denylist.IsCertificateRevoked,
+		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
+		PullRevocations: func(ctx context.Context, peer placement.NodeID) error {
+			return n.denylist.ExchangeWithNode(ctx, n.pool, peer, transport.PriorityClient, nil)
+		},
 		Save: func(document []byte) error {
 			if err := n.store.Put(tableMap, store.ID{}, document); err != nil {
 				return err
@@ -73,11 +79,26 @@ func (n *node) exchangeMap(ctx context.Context, peer placement.NodeID) {
 func (n *node) runMapExchanges() {
 	for n.waitFor(mapsync.Interval/2, nil) {
 		n.logFailure("exchange cluster maps", n.maps.ExchangeWithRandomNode(n.ctx))
-		clusterMap := n.clusterMap.Get()
-		if group := placement.GroupID(rand.N(len(clusterMap.Groups))); n.waitFor(mapsync.Interval/2, nil) && !clusterMap.IsRemoved(group) {
-			n.exchangeMap(n.ctx, placement.NodeID{Group: group, Member: n.self.Node.Member})
+		if n.waitFor(mapsync.Interval/2, nil) {
+			n.exchangeMap(n.ctx, chooseCounterpart(n.clusterMap.Get(), n.self.Node))
 		}
 	}
+}
+
+// listCounterparts returns the member with the index of self in each other group that is not removed.
+func listCounterparts(clusterMap *placement.Map, self placement.NodeID) []placement.NodeID {
+	return slices.DeleteFunc(slices.Collect(clusterMap.AllNodes()), func(node placement.NodeID) bool {
+		return node.Member != self.Member || node == self
+	})
+}
+
+// chooseCounterpart returns a random element of [listCounterparts].
+func chooseCounterpart(clusterMap *placement.Map, self placement.NodeID) placement.NodeID {
+	counterparts := listCounterparts(clusterMap, self)
+	if len(counterparts) == 0 {
+		return self
+	}
+	return counterparts[rand.N(len(counterparts))]
 }
 
 // runInheritance makes the node a voter of each key range that its group joins.

@@ -171,7 +171,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
 	})
 	defer n.pool.Close()
-	n.createExchanger(credentials)
+	n.createExchanger(credentials, settings)
 	if err := n.startCredentialTasks(); err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (n *node) createServices(settings *config.Node) {
 	n.delegate = proposers.NewDelegate(n.getBallotFloor, n.learnProposal)
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
-		Call: n.callNode, Sync: n.store.Sync, RunAll: rpc.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
+		Call: n.callDonor, Sync: n.store.Sync, RunAll: rpc.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
 		GetGenerationHint: func() uint64 { return uint64(time.Now().Unix()) },
 	})
 	n.agent = repair.NewAgent(repair.Options{

@@ -30,6 +30,10 @@ const (
 	orderBlockType = "SHAREVAULT REVOCATION ORDER V1"
 )
 
+// ErrNotAdded reports an exchange whose valid orders are in effect, but of which some are
+// invalid or not durable.
+var ErrNotAdded = errors.New("add the revocations of a node")
+
 // OrderRequest delivers Orders, and asks for the orders outside KnownIDs.
 type OrderRequest struct {
 	KnownIDs []OrderID
@@ -197,5 +201,8 @@ func (d *Denylist) ExchangeWithNode(ctx context.Context, pool *transport.Pool, n
 	if err := rpc.CallNode(ctx, pool, node, priority, request, &reply); err != nil {
 		return err
 	}
-	return d.AddOrders(reply.Orders...)
+	if err := d.AddOrders(reply.Orders...); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotAdded, err)
+	}
+	return nil
 }
