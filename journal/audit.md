@@ -65,3 +65,15 @@ Linking and replicating client chains was not built. A send matters only if a no
 No default can keep a full log disk from stopping writes: deleting unaudited segments makes every later audit a gap, and sending without a record breaks the log's guarantee. The writer now warns at each rotation below 10% of available space.
 
 The saved state reduces a matched item to its holder, but keeps contributions whole. With mask facts, that was 20 MB for 107 MB of logs with one repair per write. It never drops a write, because the logs do not show when the last copy of a write is erased, and each run rewrites it. That is the limit for a long history.
+
+## A delta for a replaced spare
+
+A delta counted as the item of both writes. If it reached the replacement of a spare, and repair later gave that machine another slot, `one_slot_per_node` failed although the machine could derive one item.
+
+|Option|Result|
+|-|-|
+|Ignore a delta whose receiver lacks the item|Unsound: with the new item, the receiver derives the previous one|
+|The node logs whether it had the item|A send without a receipt has no such record, and it changes the log format|
+|Join two short lists after all writes|Chosen: nodes with a stray delta, and replacements with a delta and other material of one write. Joining by key, not write, covers chains of refreshes|
+
+A delta for a node whose predecessor did not hold the item is still a violation, so the seeded cases are unchanged. With saved state, a client's store of an item merges with an earlier delta of the same slot and is not seen as other material; no client sends an item of a refresh.

@@ -65,8 +65,9 @@ type auditor struct {
 	chains     map[msglog.ChainID]*chain
 	// lives holds the chains of each subject in the order of their start.
 	lives map[party][]*chain
-	// gaps and incarnations are guarded by the mutex of findings.
-	gaps []gap
+	// gaps, strays and incarnations are guarded by the mutex of findings.
+	gaps   []gap
+	strays strayDeltas
 	// incarnations holds the node incarnations that some record names, with its time.
 	incarnations map[party]uint64
 }
@@ -141,6 +142,7 @@ func (a *auditor) runPhases(ctx context.Context, state *stateDirectory) error {
 	if err := a.evaluateAllFacts(ctx, files, state); err != nil {
 		return err
 	}
+	a.concludeStrayDeltas()
 	a.concludeGaps()
 	if state == nil || slices.ContainsFunc(a.report.Claims, func(claim Claim) bool { return claim.Status == StatusViolated }) {
 		return nil

@@ -22,6 +22,8 @@ type evaluator struct {
 	worst    Exposures
 	write    write
 	spans    spanCache
+	// strays is this worker's part of those of the auditor.
+	strays strayDeltas
 }
 
 // evaluateAllFacts evaluates the facts of the logs and of state, and then the masks in them.
@@ -60,6 +62,7 @@ func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state
 		a.updateReport(func(report *Report) {
 			report.History.addCounts(&e.counts)
 			report.Worst.addExposures(&e.worst)
+			a.strays.addAll(&e.strays)
 		})
 		return e.masks.flushFacts()
 	})

@@ -46,12 +46,13 @@ func (h holderID) getOwner(level scope) holderID {
 	}
 }
 
-// knowledge states that holder knows the payload of contribution, or else item.
+// knowledge states that holder knows the payload of received, or else item.
 type knowledge struct {
-	id           holderID
-	holder       *party
-	item         item
-	contribution *transfer
+	id     holderID
+	holder *party
+	item   item
+	// received is nil if holder sent or stored item.
+	received *transfer
 }
 
 // findIncarnation returns the incarnation of node that had started last at instant,
@@ -79,10 +80,7 @@ func (e *evaluator) listKnowledge() {
 	w.knowledge = w.knowledge[:0]
 	for index := range w.transfers {
 		t := &w.transfers[index]
-		received := knowledge{id: e.getHolderID(&t.receiver), holder: &t.receiver, item: t.item}
-		if t.purpose.IsContribution() {
-			received.contribution = t
-		}
+		received := knowledge{id: e.getHolderID(&t.receiver), holder: &t.receiver, item: t.item, received: t}
 		if w.knowledge = append(w.knowledge, received); t.sender.isNode() {
 			w.knowledge = append(w.knowledge, knowledge{id: e.getHolderID(&t.sender), holder: &t.sender, item: t.item})
 		}
@@ -109,7 +107,12 @@ func (e *evaluator) computeExposures() (worst Exposures) {
 			for count < len(rest) && rest[count].id.getOwner(level) == owner {
 				count++
 			}
-			span := e.computeSpan(level, rest[:count])
+			var span *sharing.Span
+			if level == scopeNode {
+				span = e.computeNodeSpan(rest[:count])
+			} else {
+				span = e.computeSpan(level, rest[:count])
+			}
 			e.checkSpan(level, rest[0].holder, span)
 			if own := worst.getExposure(level); own.isBelow(span.Rank, span.HasSecret) {
 				own.Rank, own.HasSecret = span.Rank, span.HasSecret
@@ -168,10 +171,10 @@ func (e *evaluator) computeSpan(level scope, known []knowledge) *sharing.Span {
 	contributions := e.write.terms[:0]
 	for _, entry := range known {
 		// A contribution from inside the set is a function of an item and masks that the set has.
-		if entry.contribution == nil {
+		if entry.received == nil || !entry.received.purpose.IsContribution() {
 			items |= 1 << entry.item.getIndex()
-		} else if !isOwn(&entry.contribution.sender) {
-			contributions = append(contributions, entry.contribution)
+		} else if !isOwn(&entry.received.sender) {
+			contributions = append(contributions, entry.received)
 		}
 	}
 	if e.write.terms = contributions; len(cache.byItems) >= maxCachedSpanCount || len(cache.byMatrix) >= maxCachedSpanCount || cache.byItems == nil {

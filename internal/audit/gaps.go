@@ -227,7 +227,11 @@ func (a *auditor) concludeGaps() {
 	a.addUnlocatedLosses()
 	a.mergeGaps()
 	for index, first := range a.gaps {
-		a.report.Gaps = append(a.report.Gaps, Gap{Subject: first.Subject.String(), From: getTime(first.From), Until: getTime(first.Until)})
+		reported := Gap{Subject: first.Subject.String(), Until: getTime(first.Until)}
+		if first.From != 0 {
+			reported.From = getTime(first.From)
+		}
+		a.report.Gaps = append(a.report.Gaps, reported)
 		for _, name := range allClaims {
 			if claim := a.report.GetClaim(name); claim.Status == StatusProved {
 				claim.Status = StatusReconstructed
@@ -237,7 +241,7 @@ func (a *auditor) concludeGaps() {
 			if second.From > first.Until+a.margin {
 				break
 			}
-			a.concludeOverlap(first.Subject, second.Subject, second.From)
+			a.concludeOverlap(first.Subject, second.Subject, cmp.Or(second.From, min(first.Until, second.Until)))
 		}
 	}
 	a.lowerDependents(ClaimLogIntegrity, allClaims)
@@ -253,14 +257,14 @@ func (a *auditor) lowerDependents(premise ClaimName, dependents []ClaimName) {
 	}
 }
 
-func (a *auditor) concludeOverlap(first, second party, from uint64) {
+func (a *auditor) concludeOverlap(first, second party, instant uint64) {
 	if !first.isNode() && !second.isNode() {
 		return
 	}
 	isOneSite := a.isClusterNode(&first) && a.isClusterNode(&second) && a.options.Map.GetSite(first.Node.Group) == a.options.Map.GetSite(second.Node.Group)
 	for _, name := range allClaims {
 		if !isOneSite || !slices.Contains(siteClaims, name) {
-			a.lowerStatus(name, StatusGap, "%v and %v both lack a log near %s, so an exchange between them could be in neither", first, second, formatTime(getTime(from)))
+			a.lowerStatus(name, StatusGap, "%v and %v both lack a log near %s, so an exchange between them could be in neither", first, second, formatTime(getTime(instant)))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -263,4 +264,20 @@ func FuzzParseStatement(f *testing.F) {
 			t.Errorf("accepted a statement about %v, which the operator did not sign", parsed.subject)
 		}
 	})
+}
+
+func TestGapWithoutAKnownStartHasNoStartTime(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, lost := range []party{f.getNode(0, 0), f.getNode(1, 0)} {
+		f.deleteLog(lost)
+		f.declareLog(lost, true)
+	}
+	f.closeLogs()
+	report := f.runAudit()
+	require.Len(t, report.Gaps, 2)
+	encoded, err := json.Marshal(report)
+	require.NoError(t, err)
+	require.NotRegexp(t, "(1970|0001)-01-01", report.FormatText()+string(encoded))
+	require.Contains(t, report.FormatText(), "from its start until")
 }

@@ -22,6 +22,7 @@ type partResult struct {
 	Part           int
 	Gaps           []gap
 	Report         Report
+	Strays         strayDeltas
 }
 
 // mergedExtracts is an auditor in its state after the first phase.
@@ -121,7 +122,7 @@ func EvaluatePart(ctx context.Context, options Options, extractDirectories []str
 		return nil, err
 	}
 	m.mergeGaps()
-	return &m.report.History, saveDocument(resultFile, &partResult{m.digest, part, m.gaps, m.report})
+	return &m.report.History, saveDocument(resultFile, &partResult{m.digest, part, m.gaps, m.report, m.strays})
 }
 
 // Conclude returns the report that [Run] gives for all logs together. It needs the
@@ -142,10 +143,12 @@ func Conclude(options Options, extractDirectories, resultFiles []string) (*Repor
 		}
 		hasResult[result.Part], m.gaps = true, append(m.gaps, result.Gaps...)
 		m.report.addReport(&result.Report)
+		m.strays.addAll(&result.Strays)
 	}
 	if part := slices.Index(hasResult, false); part >= 0 {
 		return nil, fmt.Errorf("part %d of %d has no result", part, len(hasResult))
 	}
+	m.concludeStrayDeltas()
 	m.concludeGaps()
 	return m.completeReport(), nil
 }

@@ -1,6 +1,12 @@
 package audit
 
-import "sharevault/internal/msglog"
+import (
+	"slices"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
 
 // purposeNextRefresh marks a delta among the facts of the write that it refreshes.
 // No log contains it.
@@ -17,4 +23,97 @@ func (s *scanner) addPreviousItem(material *msglog.Material) {
 	previous := s.transfer
 	previous.purpose = purposeNextRefresh
 	s.addFact(factKey(material.PreviousWriteID), kindTransfer, &previous)
+}
+
+// keyHolder is a node incarnation with the key of some of its material.
+type keyHolder struct {
+	Key  placement.KeyID
+	Node party
+}
+
+// strayDeltas decides across writes whether a stray delta gave a node a second item.
+//
+// A delta is stray if it reached the replacement of its item's holder, which lacks that
+// item. It then reveals the previous item only together with the new one. The node can
+// derive that only from a write for which it received both a delta and other material,
+// because each further delta adds an unknown item.
+type strayDeltas struct {
+	// Suspects holds the nodes that have one item of a write, and a stray delta of another.
+	Suspects []strayDelta
+	// Unmaskers holds the replacements that received a delta and other material of one write.
+	Unmaskers []keyHolder
+}
+
+type strayDelta struct {
+	Holder  keyHolder
+	WriteID sharing.WriteID
+}
+
+func (s *strayDeltas) addAll(other *strayDeltas) {
+	s.Suspects, s.Unmaskers = append(s.Suspects, other.Suspects...), append(s.Unmaskers, other.Unmaskers...)
+}
+
+// isStray reports whether t is a stray delta. It needs w.knowledge.
+func (w *write) isStray(t *transfer) (hasPredecessor bool) {
+	if t.purpose != purposeNextRefresh || t.receiver.Incarnation <= 1 {
+		return false
+	}
+	for _, known := range w.knowledge {
+		if known.holder.Node != t.receiver.Node || known.item != t.item || known.received != nil && known.received.purpose.IsContribution() {
+			continue
+		}
+		if *known.holder == t.receiver && (known.received == nil || known.received.purpose != purposeNextRefresh) {
+			return false
+		}
+		hasPredecessor = hasPredecessor || known.holder.Incarnation < t.receiver.Incarnation
+	}
+	return hasPredecessor
+}
+
+// computeNodeSpan is [evaluator.computeSpan] for one node. If only stray deltas raise
+// the rank above 1, it omits them, and leaves them to [auditor.concludeStrayDeltas].
+func (e *evaluator) computeNodeSpan(known []knowledge) *sharing.Span {
+	span := e.computeSpan(scopeNode, known)
+	if known[0].holder.Incarnation <= 1 {
+		return span
+	}
+	e.findUnmasker(known)
+	if span.Rank <= 1 {
+		return span
+	}
+	isStray := func(entry knowledge) bool { return entry.received != nil && e.write.isStray(entry.received) }
+	if index := slices.IndexFunc(known, isStray); index >= 0 {
+		if rest := slices.DeleteFunc(slices.Clone(known), isStray); len(rest) > 0 {
+			e.strays.Suspects = append(e.strays.Suspects, strayDelta{keyHolder{known[index].received.key, *known[index].holder}, e.write.id})
+			return e.computeSpan(scopeNode, rest)
+		}
+	}
+	return span
+}
+
+// findUnmasker counts an item from the saved state, which has no purpose, as a delta.
+func (e *evaluator) findUnmasker(known []knowledge) {
+	var delta *transfer
+	hasOtherMaterial := false
+	for _, entry := range known {
+		switch t := entry.received; {
+		case t == nil || t.purpose == purposeNextRefresh:
+		case t.purpose == msglog.PurposeRefresh || t.evidence.containsAll(evidenceSettled):
+			delta = t
+		default:
+			hasOtherMaterial = true
+		}
+	}
+	if delta != nil && hasOtherMaterial {
+		e.strays.Unmaskers = append(e.strays.Unmaskers, keyHolder{delta.key, delta.receiver})
+	}
+}
+
+// concludeStrayDeltas must follow the evaluation of all writes.
+func (a *auditor) concludeStrayDeltas() {
+	for _, suspect := range a.strays.Suspects {
+		if slices.Contains(a.strays.Unmaskers, suspect.Holder) {
+			a.addViolation(ClaimOneSlotPerNode, "%v has an item of write %x, and can derive another from a delta and a later write", suspect.Holder.Node, suspect.WriteID)
+		}
+	}
 }

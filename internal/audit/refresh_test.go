@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -40,6 +42,53 @@ func TestRefreshClearsTheHistoryOfASpare(t *testing.T) {
 		checkReport(t, report, statuses{ClaimSecrecy: StatusProved, ClaimOneSlotPerNode: StatusProved, ClaimMatching: StatusProved})
 		if worst := report.Worst; report.History.WriteCount != 4 || worst.Node.Rank != 1 || worst.Site.Rank != 4 {
 			t.Errorf("history = %+v and worst = %+v, expected 4 writes and ranks 1 and 4", report.History, worst)
+		}
+	}
+}
+
+// The delta for a spare reaches its replacement, to which repair then gives another slot.
+func TestDeltaForAReplacedSpareCountsOnlyWithTheNewItem(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// laterRefreshCount refreshes follow. If leaks is true, the spare then gets its slot of the last.
+		laterRefreshCount   int
+		leaks, hasNoReceipt bool
+	}{
+		"received": {}, "without a receipt": {hasNoReceipt: true}, "new item": {leaks: true}, "item of a later refresh": {laterRefreshCount: 1, leaks: true},
+	} {
+		for _, hasState := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", saved state ", hasState), func(t *testing.T) {
+				t.Parallel()
+				f := newFixture(t)
+				id, former := f.storeWrite(), f.getNode(1, spareMember)
+				f.logPayloads(f.createItem(id, 1, 3, former))
+				spare, latest := f.replaceNode(former), id
+				f.promiseEpoch(1, placement.AllMembers)
+				f.installEpoch(1, placement.AllMembers)
+				for range 1 + test.laterRefreshCount {
+					delta := f.createRefresh(latest)[placement.SlotsPerStripe+3]
+					delta.receiver, latest = spare, delta.WriteID
+					if f.logSend(delta); !test.hasNoReceipt {
+						f.logReceipt(delta)
+					}
+				}
+				if hasState {
+					f.options.StateDirectory, f.options.Until = t.TempDir(), time.UnixMicro(1)
+					f.syncLogs()
+					checkReport(t, f.runAudit(), statuses{ClaimOneSlotPerNode: StatusProved})
+					f.options.Until = time.Time{}
+				}
+				f.logRepair(f.createRepair(id, spare))
+				expected := StatusProved
+				if test.leaks {
+					item := f.createItem(latest, 1, 3, spare)
+					item.sender, item.Purpose = f.getNode(1, 3), msglog.PurposeReturn
+					f.logPayloads(item)
+					expected = StatusViolated
+				}
+				f.closeLogs()
+				checkReport(t, f.runAudit(), statuses{ClaimOneSlotPerNode: expected})
+			})
 		}
 	}
 }

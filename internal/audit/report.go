@@ -103,9 +103,10 @@ func (e *Exposures) addExposures(other *Exposures) {
 
 // Gap is a period for which an operator has declared the log of Subject lost.
 type Gap struct {
-	Subject string    `json:"subject"`
-	From    time.Time `json:"from"`
-	Until   time.Time `json:"until"`
+	Subject string `json:"subject"`
+	// From is zero if the log is lost from its start.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until"`
 }
 
 // ReadCounts describe what one run read. They exclude what the saved state covers.

@@ -29,7 +29,11 @@ func (r *Report) FormatText() string {
 		printLine("damage    %d corrupt files replaced by another copy, %d records without material omitted", r.Read.DamagedCopyCount, r.Read.OmittedRecordCount)
 	}
 	for _, gap := range r.Gaps {
-		printLine("lost log  %s, from %s until %s", gap.Subject, formatTime(gap.From), formatTime(gap.Until))
+		from := "its start"
+		if !gap.From.IsZero() {
+			from = formatTime(gap.From)
+		}
+		printLine("lost log  %s, from %s until %s", gap.Subject, from, formatTime(gap.Until))
 	}
 	printLine("")
 	for level, name := range scopeNames {

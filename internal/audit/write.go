@@ -224,7 +224,7 @@ func (e *evaluator) saveWrite() {
 	var settled settledItems
 	for index := range w.transfers {
 		t := &w.transfers[index]
-		if t.purpose.IsContribution() || !t.evidence.containsAll(evidenceSent) || t.sender.isNode() || len(settled.holdings) == maxHoldingCount {
+		if t.purpose.IsContribution() || !t.evidence.containsAll(evidenceSent) || t.sender.isNode() || w.isStray(t) || len(settled.holdings) == maxHoldingCount {
 			e.output.addFact(factKey(w.id), kindTransfer, t)
 		} else {
 			settled.key, settled.holdings = t.key, append(settled.holdings, holding{t.item, t.receiver})
