@@ -52,3 +52,11 @@ Requiring the receiver's record to name the sender as the handoff group was reje
 ## Seeded bugs
 
 With the key comparison before an erasure removed, `TestWriterCannotEraseTheItemsOfAnotherPath` fails because the other path's secret is unreadable. With the relay removed, `TestReadOnlyClientCompletesAnAbandonedWrite` fails because the reader never gets an answer from two groups.
+
+## Defaults that leaked or lost data
+
+|Default|Problem|Change|
+|-|-|-|
+|A node pulled revocations 2 s after its start|It caught up sooner and served shares to a revoked key, one more with each restart|It pulls from each donor of its catch-up|
+|`recover` without a writer key ring|It returned a forged value with exit code 0|It needs the ring or `--allow-unverified`. Finding the ring in a `--key` directory was rejected, because a node can supply that directory|
+|The access log kept 4 GiB|Any token could displace the records of its earlier requests, in about 4 hours at 1,000 reads a second|Nothing is deleted without a configured limit. A full disk refuses requests|

@@ -1,8 +1,9 @@
 // Package accesslog writes a gateway's record of who accessed which path, as one
-// JSON object per line, into private files of bounded total size.
+// JSON object per line, into private files.
 package accesslog
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// DefaultMaxSize is the default limit, in bytes, on all files of a log.
-	DefaultMaxSize = 4 << 30
+	// defaultMaxFileSize applies to a log without a size limit.
+	defaultMaxFileSize = 64 << 20
 	// maxFileCount files share the size limit equally.
 	maxFileCount = 64
 
@@ -50,6 +51,7 @@ type Record struct {
 type Log struct {
 	directory   string
 	maxFileSize int64
+	isLimited   bool
 	logger      *slog.Logger
 	rotations   sync.WaitGroup
 
@@ -61,10 +63,10 @@ type Log struct {
 	isClosed  bool
 }
 
-// Open starts a new file in directory, which it creates if needed. The oldest
-// files are removed so that all files together stay below maxSize bytes.
+// Open starts a new file in directory, which it creates if needed. Unless maxSize
+// is 0, the oldest files are removed so that all files together stay below maxSize bytes.
 func Open(directory string, maxSize int64, logger *slog.Logger) (*Log, error) {
-	log := &Log{directory: directory, maxFileSize: maxSize / maxFileCount, logger: logger}
+	log := &Log{directory: directory, maxFileSize: cmp.Or(maxSize/maxFileCount, defaultMaxFileSize), isLimited: maxSize > 0, logger: logger}
 	if err := log.startFile(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
 	}
@@ -123,7 +125,9 @@ func (l *Log) startFile() error {
 		return err
 	}
 	l.fileSize = 0
-	l.rotations.Go(func() { l.removeOldestFiles(numbers) })
+	if l.isLimited {
+		l.rotations.Go(func() { l.removeOldestFiles(numbers) })
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package accesslog
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -64,7 +65,7 @@ func TestRotationKeepsTheLatestRecordsWithinTheLimit(t *testing.T) {
 
 func TestPathCannotForgeARecord(t *testing.T) {
 	directory, expected := t.TempDir(), Record{Path: `a","outcome":"success"}` + "\n{\x1b[2J\u2028", Outcome: "denied"}
-	log := openLog(t, directory, DefaultMaxSize)
+	log := openLog(t, directory, 0)
 	defer log.Close()
 	require.NoError(t, log.Append(&expected))
 	if records, _ := readRecords(t, directory); len(records) != 1 || records[0] != expected {
@@ -87,7 +88,7 @@ func TestAppendRecoversFromAFailedRotation(t *testing.T) {
 }
 
 func BenchmarkAppend(b *testing.B) {
-	log := openLog(b, b.TempDir(), DefaultMaxSize)
+	log := openLog(b, b.TempDir(), 0)
 	defer log.Close()
 	record := Record{
 		Time: time.Now().UTC(), Request: "6ba7b810-9dad-11d1-80b4-00c04fd430c8", RemoteAddress: "192.0.2.10:50000", Accessor: "0123456789abcdef",
@@ -100,4 +101,13 @@ func BenchmarkAppend(b *testing.B) {
 	}
 	line, _ := json.Marshal(record)
 	b.ReportMetric(float64(len(line)+1), "bytes/record")
+}
+
+func TestLogWithoutALimitRemovesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	oldest := filepath.Join(directory, fmt.Sprintf(fileNameFormat, 1))
+	require.NoError(t, os.WriteFile(oldest, nil, 0o600))
+	require.NoError(t, os.Truncate(oldest, 8<<30)) // The file is sparse.
+	require.NoError(t, openLog(t, directory, 0).Close())
+	require.FileExists(t, oldest)
 }

@@ -66,7 +66,7 @@ func newGatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.Gateway, maxInFlightCount int, logger *slog.Logger) error {
-	accessLog, err := accesslog.Open(settings.AccessLogDirectory, cmp.Or(settings.AccessLogMaxBytes, accesslog.DefaultMaxSize), logger)
+	accessLog, err := accesslog.Open(settings.AccessLogDirectory, settings.AccessLogMaxBytes, logger)
 	if err != nil {
 		return err
 	}

@@ -22,24 +22,25 @@ type recoverFlags struct {
 	keyPaths                       []string
 	mapFile, path, writeID, output string
 	writerKeyFile                  string
-	recoversAll                    bool
+	recoversAll, allowsUnverified  bool
 }
 
 func newRecoverCommand() *cobra.Command {
 	var flags recoverFlags
 	command := &cobra.Command{
-		Use:   "recover --key FILE_OR_DIRECTORY (--path PATH | --all --output DIRECTORY) DATA_DIRECTORY...",
+		Use:   "recover --key FILE_OR_DIRECTORY --writer-keys FILE (--path PATH | --all --output DIRECTORY) DATA_DIRECTORY...",
 		Short: "Recover secrets offline from the disks of stopped nodes",
 		Long: "Combine any 8 shares from the data directories, without a running cluster and without changing them.\n" +
 			"The result is the latest version that these disks show. Its freshness is unverified.",
-		Example: "  sharevault recover --key .sharevault/keys --map .sharevault/cluster.json --path db/password .sharevault/data/*",
+		Example: "  sharevault recover --key .sharevault/keys --writer-keys .sharevault/keys/writer.keys --path db/password .sharevault/data/*",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
 			return flags.runRecovery(command.Context(), directories, command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}
 	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "node key file, or directory of them; repeatable")
-	command.Flags().StringVar(&flags.writerKeyFile, "writer-keys", "", "writer key ring; without it, the writer of each value is unverified")
+	command.Flags().StringVar(&flags.writerKeyFile, "writer-keys", "", "writer key ring, which authenticates each value")
+	command.Flags().BoolVar(&flags.allowsUnverified, "allow-unverified", false, "recover without --writer-keys; a value that a node forged is then not detected")
 	command.Flags().StringVar(&flags.mapFile, "map", "", "cluster map file; lets errors name the nodes that hold missing shares")
 	command.Flags().StringVar(&flags.path, "path", "", "path of the secret to recover")
 	command.Flags().StringVar(&flags.writeID, "write-id", "", "with --path: recover this write, even if it is superseded, deleted or uncommitted")
@@ -71,6 +72,9 @@ func (f *recoverFlags) runRecovery(ctx context.Context, directories []string, st
 	writeID, err := f.parseSelection()
 	if err != nil {
 		return err
+	}
+	if f.writerKeyFile == "" && !f.allowsUnverified {
+		return errors.New("recover needs --writer-keys FILE to detect a forged value, or --allow-unverified if the writer key ring is lost")
 	}
 	keys, err := recovery.LoadKeys(f.keyPaths)
 	if err != nil {

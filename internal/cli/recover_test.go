@@ -34,8 +34,8 @@ func TestRecoverCommand(t *testing.T) {
 		{[]string{"--path", "live"}, 0, secret, "freshness is unverified"},
 		{[]string{"--path", "live", "--output", outputFile}, 0, "", `recovered version 1 of "live" (committed)`},
 		{[]string{"--path", "live", "--output", outputFile}, exitFailure, "", "file exists"},
-		{[]string{"--path", "live"}, 0, secret, "the writer is unverified"},
-		{[]string{"--path", "live", "--writer-keys", ringFile}, 0, secret, "recovered version 1"},
+		{[]string{"--path", "live", "--writer-keys", ""}, exitFailure, "", "recover needs --writer-keys"},
+		{[]string{"--path", "live", "--writer-keys", "", "--allow-unverified"}, 0, secret, "the writer is unverified"},
 		{[]string{"--path", "live", "--writer-keys", otherRingFile}, exitFailure, "", "writer key is not in the key ring"},
 		{[]string{"--path", "deleted"}, exitNotFound, "", "is deleted"},
 		{[]string{"--path", "absent"}, exitNotFound, "", "no version"},
@@ -47,7 +47,7 @@ func TestRecoverCommand(t *testing.T) {
 		root := newRootCommand()
 		root.SetOut(&stdout)
 		root.SetErr(&stderr)
-		root.SetArgs(slices.Concat([]string{"recover", "--key", cluster.KeyDirectory}, testCase.flags, directories))
+		root.SetArgs(slices.Concat([]string{"recover", "--key", cluster.KeyDirectory, "--writer-keys", ringFile}, testCase.flags, directories))
 		exitCode := 0
 		if err := root.ExecuteContext(t.Context()); err != nil {
 			exitCode = getExitCode(err)

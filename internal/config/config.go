@@ -129,7 +129,7 @@ type Gateway struct {
 	HTTPSCertificateFile string `toml:"https_certificate_file"`
 	HTTPSKeyFile         string `toml:"https_key_file"`
 	AccessLogDirectory   string `toml:"access_log_directory"`
-	// AccessLogMaxBytes limits the size of all access log files. 0 selects the default.
+	// AccessLogMaxBytes limits the size of all access log files. With 0, no file is deleted.
 	AccessLogMaxBytes int64 `toml:"access_log_max_bytes,omitempty"`
 	// MonitoringTokenFile holds the tokens that may read /metrics. If it is empty, none may.
 	MonitoringTokenFile string `toml:"monitoring_token_file,omitempty"`

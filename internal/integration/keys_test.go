@@ -212,7 +212,7 @@ func (f *keyFixture) rotateNodeKeys() {
 func (f *keyFixture) restoreLostKeys() {
 	f.runStep("dev", "down")
 	for rack := range 2 {
-		f.expectFailure("needs the node key", "recover", "--path", "app/0000",
+		f.expectFailure("needs the node key", "recover", "--allow-unverified", "--path", "app/0000",
 			"--key", f.getFile(fmt.Sprintf("old-%d.nodekey", rack)), f.local.GetDataDirectory(devcluster.Node{Member: rack}))
 	}
 	identityFile, backup := f.getFile("backup.identity"), f.getFile("keys.age")
