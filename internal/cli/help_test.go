@@ -11,13 +11,39 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"sharevault/internal/docstest"
 )
 
 var (
 	// An invocation ends at a shell operator or a comment.
 	invocationPattern = regexp.MustCompile(`(?:^|[\s(])sharevault ([^|;&<>)#\n]*)`)
-	flagPattern       = regexp.MustCompile(`(?:^|\s)--([a-z][a-z0-9-]*)`)
+	// nonInvocationPattern matches the binary's name as the argument of another program, a
+	// placeholder for a command, and the labels of the formats.
+	nonInvocationPattern = regexp.MustCompile(`(?:-C|") sharevault |sharevault (?:COMMAND|[\w ]*\bv1\b)`)
+	flagPattern          = regexp.MustCompile(`(?:^|\s)--([a-z][a-z0-9-]*)`)
+	// codePattern matches the shell blocks of a Markdown page, and code spans that start with the binary.
+	codePattern = regexp.MustCompile("(?s)```sh.*?```|`sharevault [^`]*`")
 )
+
+// checkInvocations returns the commands that the shell script text invokes, and an error
+// for each command or flag in it that does not exist.
+func checkInvocations(root *cobra.Command, text string) (commands []*cobra.Command, err error) {
+	for _, match := range invocationPattern.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", " "), -1) {
+		command, _, findErr := root.Find(strings.Fields(match[1]))
+		if findErr != nil {
+			err = errors.Join(err, fmt.Errorf("%q: %w", match[0], findErr))
+			continue
+		}
+		commands = append(commands, command)
+		for _, flag := range flagPattern.FindAllStringSubmatch(match[1], -1) {
+			if command.Flag(flag[1]) == nil && flag[1] != "help" {
+				err = errors.Join(err, fmt.Errorf("%q has the unknown flag --%s", match[0], flag[1]))
+			}
+		}
+	}
+	return commands, err
+}
 
 // checkHelp returns what the help of command lacks, and each command or flag that
 // its example names but that does not exist.
@@ -31,21 +57,9 @@ func checkHelp(command *cobra.Command) (err error) {
 			report("--%s has no description", flag.Name)
 		}
 	})
-	isShown := false
-	for _, match := range invocationPattern.FindAllStringSubmatch(strings.ReplaceAll(command.Example, "\\\n", " "), -1) {
-		invoked, _, findErr := command.Root().Find(strings.Fields(match[1]))
-		if findErr != nil {
-			report("example %q: %v", match[0], findErr)
-			continue
-		}
-		isShown = isShown || invoked == command
-		for _, flag := range flagPattern.FindAllStringSubmatch(match[1], -1) {
-			if invoked.Flag(flag[1]) == nil && flag[1] != "help" {
-				report("example %q has the unknown flag --%s", match[0], flag[1])
-			}
-		}
-	}
-	if !isShown && !command.HasSubCommands() {
+	invoked, exampleErr := checkInvocations(command.Root(), command.Example)
+	err = errors.Join(err, exampleErr)
+	if !slices.Contains(invoked, command) && !command.HasSubCommands() {
 		report("Example does not invoke %q", command.CommandPath())
 	}
 	return err
@@ -61,6 +75,17 @@ func TestEveryCommandHasHelpAndAValidExample(t *testing.T) {
 			t.Errorf("%s: %v", command.CommandPath(), err)
 		}
 	})
+}
+
+func TestManualInvokesExistingCommandsAndFlags(t *testing.T) {
+	root := newRootCommand()
+	for page, content := range docstest.ReadManual(t) {
+		for _, code := range codePattern.FindAllString(content, -1) {
+			if _, err := checkInvocations(root, strings.Trim(nonInvocationPattern.ReplaceAllString(code, ""), "`")); err != nil {
+				t.Errorf("%s: %v", page, err)
+			}
+		}
+	}
 }
 
 func TestCheckHelpFindsDefects(t *testing.T) {
