@@ -4,6 +4,7 @@ package heap
 import (
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +30,14 @@ func SetGrowth(percent, minBytes int) {
 		_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
 		debug.SetGCPercent(percent)
 	}
+}
+
+// GetHeldBytes returns the memory that the Go runtime has mapped and not released,
+// without the ballast, which is not resident.
+func GetHeldBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() - samples[1].Value.Uint64() - uint64(len(ballast))
 }
 
 // commandGrowthPercent raises the heap size of the first collection from 4 to 16 MiB.

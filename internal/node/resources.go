@@ -1,10 +1,11 @@
 package node
 
 import (
-	"runtime/metrics"
+	"runtime"
 	"syscall"
 	"time"
 
+	"sharevault/internal/heap"
 	"sharevault/internal/identity"
 	"sharevault/internal/status"
 )
@@ -16,13 +17,11 @@ type resourceReader struct {
 }
 
 func (r resourceReader) readResources(credentials *identity.Credentials) status.Resources {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/sched/goroutines:goroutines"}}
-	metrics.Read(samples)
 	resources := status.Resources{
 		StartUnixMicroseconds:        uint64(r.startedAt.UnixMicro()),
 		CertificateExpiryUnixSeconds: uint64(credentials.GetSnapshot().Certificate.NotAfter.Unix()),
-		MemoryBytes:                  samples[0].Value.Uint64() - samples[1].Value.Uint64(),
-		GoroutineCount:               samples[2].Value.Uint64(),
+		MemoryBytes:                  heap.GetHeldBytes(),
+		GoroutineCount:               uint64(runtime.NumGoroutine()),
 	}
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {

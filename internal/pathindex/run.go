@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sort"
 )
 
@@ -110,7 +111,8 @@ func (w *runWriter) appendEntry(path []byte, presence Presence) error {
 
 func (w *runWriter) sealBlock() {
 	index := len(w.blocks) - 1
-	w.data = w.cipher.Seal(w.data, getBlockNonce(index), w.block, nil)
+	// Seal would grow the buffer by only one block, and copy it each time.
+	w.data = w.cipher.Seal(slices.Grow(w.data, len(w.block)+w.cipher.Overhead()), getBlockNonce(index), w.block, nil)
 	w.blocks[index].size = len(w.block) + w.cipher.Overhead()
 	w.size, w.block = w.size+int64(w.blocks[index].size), w.block[:0]
 }

@@ -16,6 +16,8 @@ const (
 	maxBatchSize = 4 << 20
 	// lazySyncDelay bounds the wait of a write for which no sync is requested.
 	lazySyncDelay = time.Second
+	// maxActiveRecordCount bounds the memory of the list from which a summary is written.
+	maxActiveRecordCount = 1 << 17
 	// segmentNumberStride leaves numbers below the active segment for the outputs of compaction.
 	segmentNumberStride = 16
 )
@@ -140,7 +142,7 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 		s.lazySyncTimer = time.AfterFunc(lazySyncDelay, s.handleLazySyncTimeout)
 	}
 
-	if active.size >= s.getTargetSegmentSize() {
+	if active.size >= s.getTargetSegmentSize() || len(active.records) >= maxActiveRecordCount {
 		s.sealActiveSegment()
 	} else if len(open.data) >= maxBatchSize {
 		s.requestSync()

@@ -1,0 +1,17 @@
+package heap
+
+import (
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHeldBytesExcludeTheBallast(t *testing.T) {
+	t.Setenv("GOGC", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	initialBytes := GetHeldBytes()
+	SetGrowth(NodeGrowthPercent, MinNodeGrowthBytes)
+	require.NotEmpty(t, ballast)
+	require.Less(t, GetHeldBytes(), initialBytes+uint64(len(ballast))/2)
+}
