@@ -107,6 +107,26 @@ func (s session) runEach(count int, task func(index int)) {
 	gate.RunEach(count, task)
 }
 
+// readAhead loads the records that table has for the writes of getName into the page cache.
+// One blocking read after another would leave both the disk and the processor idle.
+func (s session) readAhead(ctx context.Context, table store.Table, count int, getName func(index int) WriteName) {
+	if s.isUrgent || count == 0 {
+		return
+	}
+	ids := make([]store.ID, count)
+	for index := range ids {
+		ids[index] = getStoreID(table, getName(index))
+	}
+	s.Replica.Storage.ReadAhead(ctx, table, ids)
+}
+
+func getStoreID(table store.Table, name WriteName) store.ID {
+	if table == replica.TableRecords {
+		return store.ID(name.Key)
+	}
+	return store.ID(name.WriteID)
+}
+
 // runEachWrite is runEach for tasks that look up the write of getName in tables.
 func (s session) runEachWrite(count int, getName func(index int) WriteName, tables []store.Table, task func(index int)) {
 	ids := make([]store.ID, min(count, store.PrefetchCount))
@@ -115,11 +135,7 @@ func (s session) runEachWrite(count int, getName func(index int) WriteName, tabl
 			ids := ids[:min(len(ids), count-index)]
 			for _, table := range tables {
 				for offset := range ids {
-					if name := getName(index + offset); table == replica.TableRecords {
-						ids[offset] = store.ID(name.Key)
-					} else {
-						ids[offset] = store.ID(name.WriteID)
-					}
+					ids[offset] = getStoreID(table, getName(index+offset))
 				}
 				s.Replica.Storage.Prefetch(table, ids)
 			}
@@ -292,7 +308,7 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeSurvey:
 		return serveBatch(s, requester, envelope, s.serveSurvey)
 	case protocol.TypeInventory:
-		return serveBatch(s, requester, envelope, s.serveInventory)
+		return serveBatch(s, requester, envelope, func(names []WriteName) ([]Holding, error) { return s.serveInventory(ctx, names) })
 	case protocol.TypeBind:
 		return serveBatch(s, requester, envelope, func(requests []bindRequest) ([]result, error) { return s.serveBind(ctx, requests) })
 	case protocol.TypeRebuild:

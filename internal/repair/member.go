@@ -18,9 +18,10 @@ func (s session) getPosition(key placement.KeyID) int {
 	return placement.GetPositions(key, s.Self.Group).FindPosition(s.Self.Member)
 }
 
-func (s session) serveInventory(names []WriteName) ([]Holding, error) {
-	holdings := make([]Holding, len(names))
-	s.runEachWrite(len(names), func(index int) WriteName { return names[index] }, holdingTables, func(index int) {
+func (s session) serveInventory(ctx context.Context, names []WriteName) ([]Holding, error) {
+	holdings, getName := make([]Holding, len(names)), func(index int) WriteName { return names[index] }
+	s.readAhead(ctx, replica.TableBindings, len(names), getName)
+	s.runEachWrite(len(names), getName, holdingTables, func(index int) {
 		name, holding := &names[index], &holdings[index]
 		holding.Bindings = s.Replica.GetBindings(name.WriteID)
 		if !s.Replica.HasItem(name.WriteID) {
@@ -80,7 +81,11 @@ func (s session) isOrderValid(order *Order) bool {
 }
 
 func (s session) runEachOrder(orders []Order, tables []store.Table, task func(index int)) {
-	s.runEachWrite(len(orders), func(index int) WriteName { return WriteName{orders[index].Key, orders[index].WriteID} }, tables, task)
+	s.runEachWrite(len(orders), getOrderNames(orders), tables, task)
+}
+
+func getOrderNames(orders []Order) func(index int) WriteName {
+	return func(index int) WriteName { return WriteName{Key: orders[index].Key, WriteID: orders[index].WriteID} }
 }
 
 // setSpec overwrites spec with that of order, reuses its memory and returns it.
@@ -103,6 +108,7 @@ func (s session) serveContribute(ctx context.Context, requester placement.Member
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
 	var err error
+	s.readAhead(ctx, replica.TableItems, len(orders), getOrderNames(orders))
 	s.runEachOrder(orders, itemTables, func(index int) {
 		if order := &orders[index]; err == nil && byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
 			contributions[index] = s.computeContribution(contributor, order, s.setSpec(&material.Repair, order))

@@ -103,7 +103,9 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	findings = make([]Finding, len(keys))
 	var names memberBatches[WriteName]
 	held := make([]stripeTask, 0, len(keys))
-	s.runEachWrite(len(keys), func(index int) WriteName { return WriteName{Key: keys[index]} }, recordTables, func(index int) {
+	getName := func(index int) WriteName { return WriteName{Key: keys[index]} }
+	s.readAhead(ctx, replica.TableRecords, len(keys), getName)
+	s.runEachWrite(len(keys), getName, recordTables, func(index int) {
 		key := keys[index]
 		stripe, proof, isHeld := s.Replica.GetStripeWithProof(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// scanBatchSize is the least number of keys in one inventory of a scan, but the last.
-	scanBatchSize = 640
+	// scanBatchSize is the number of keys in one inventory of a scan, but the last.
+	scanBatchSize = 2 * maxBatchSize
 	// maxPlanAge bounds the use of one inventory when the budget is small.
 	maxPlanAge = time.Second
 	// maxSampleItemCount is the number of missing items at which a scan waits for resumeAt.
@@ -24,12 +24,11 @@ const (
 // scan is one pass over the keys in one epoch, shared by the workers.
 type scan struct {
 	*Scheduler
-	view     *View
-	survey   *Survey
-	listKeys func(replica.Bucket) []placement.KeyID
+	view   *View
+	survey *Survey
+	cursor keyCursor
 	// resumeAt is the time before which the scan repairs nothing.
-	resumeAt        time.Time
-	nextBucketIndex atomic.Int64
+	resumeAt time.Time
 	// awaitingCount counts the items that the scan has found awaiting repair.
 	awaitingCount atomic.Int64
 	// hasEndangeredStripes is true once a stripe lacked two items. The scan then only
@@ -42,13 +41,14 @@ type scan struct {
 // whether it finished before the epoch ended.
 func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time, isExhaustive bool) (isFinished bool) {
 	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
-	pass.listKeys = func(bucket replica.Bucket) []placement.KeyID {
+	pass.cursor = keyCursor{gate: s.agent.Gate, locate: s.agent.Replica.Storage.LocateRecords, startFraction: uint16(view.Epoch.Nonce)}
+	pass.cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID {
 		return s.agent.ListKeysToInspect(view, pass.survey, bucket)
 	}
 	if s.isScanRequested.Load() {
 		s.scannedEpoch.Store(nil)
 		s.isScanRequested.Store(false)
-		pass.listKeys, isExhaustive = s.agent.Replica.ListKeys, true
+		pass.cursor.listKeys, isExhaustive = s.agent.Replica.ListKeys, true
 		// The summaries do not show the loss, so no other member's scan would find it.
 		defer func() {
 			if !isFinished {
@@ -83,46 +83,22 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 	return isFinished
 }
 
-// estimateRemainingItems extrapolates to the buckets that the scan has not reached.
-func (s *scan) estimateRemainingItems() int {
-	scannedCount := min(max(s.nextBucketIndex.Load(), 1), replica.BucketCount)
-	return int(s.awaitingCount.Load() * (replica.BucketCount - scannedCount) / scannedCount)
-}
+// estimateRemainingItems extrapolates to the keys that the scan has not reached.
+func (s *scan) estimateRemainingItems() int { return s.cursor.extrapolate(int(s.awaitingCount.Load())) }
 
-// getScanBucket returns the bucket that member scans at index. Each key range has one
-// mutex, so consecutive buckets are in different ranges, and the members start apart.
-// Each epoch starts at another bucket: short absences of 3 members would otherwise bind
-// all spares of the first keys.
-func getScanBucket(member placement.MemberIndex, epoch placement.Epoch, index int) replica.Bucket {
-	index = (index + int(epoch.Nonce%replica.BucketCount)) % replica.BucketCount
-	rangeIndex := (index + int(member)*placement.RangeCount/placement.GroupSize) % placement.RangeCount
-	return replica.Bucket(rangeIndex*replica.BucketsPerRange + index/placement.RangeCount)
-}
-
-// scanBatch takes the next buckets, and reports whether any remain.
-func (s *scan) scanBatch(ctx context.Context) (hasBuckets bool) {
+// scanBatch takes the next keys, and reports whether more may remain.
+func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
 	// A queued key needs a second inventory, so before resumeAt the scan takes only a sample.
 	if delay := time.Until(s.resumeAt); delay > 0 && delay < maxSampleWait &&
 		s.awaitingCount.Load() >= maxSampleItemCount && !s.hasEndangeredStripes.Load() {
 		sleep(ctx, min(delay, idleInterval))
 		return true
 	}
-	var keys []placement.KeyID
-	for hasBuckets = true; hasBuckets && len(keys) < scanBatchSize; {
-		s.agent.Gate.RunEach(replica.BucketsPerRange, func(int) {
-			if len(keys) >= scanBatchSize {
-				return
-			}
-			index := int(s.nextBucketIndex.Add(1) - 1)
-			if hasBuckets = index < replica.BucketCount; hasBuckets {
-				keys = append(keys, s.listKeys(getScanBucket(s.agent.Self.Member, s.view.Epoch, index))...)
-			}
-		})
+	keys := s.cursor.takeKeys(scanBatchSize)
+	if len(keys) > 0 {
+		s.inspectKeys(ctx, keys)
 	}
-	for batch := range slices.Chunk(keys, maxElementCount) {
-		s.inspectKeys(ctx, batch)
-	}
-	return hasBuckets
+	return len(keys) == scanBatchSize
 }
 
 // inspectKeys repairs from its own inventory if it may, which saves the queue and a

@@ -9,6 +9,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -50,6 +51,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		return nil, err
 	}
 	waitForLog := s.MessageLog.StartSync()
+	s.readAhead(ctx, replica.TableRecords, len(orders), getOrderNames(orders))
 
 	// The commit point. The target and 3 helpers are 4 members that had promised no
 	// later epoch after the contributions arrived, so no later epoch was active.

@@ -34,6 +34,8 @@ type Storage interface {
 	Has(table store.Table, id store.ID) bool
 	HasEach(table store.Table, ids []store.ID, results []bool)
 	Prefetch(table store.Table, ids []store.ID)
+	ReadAhead(ctx context.Context, table store.Table, ids []store.ID)
+	LocateRecords(table store.Table, ids []store.ID, positions []store.Position)
 	Put(table store.Table, id store.ID, value []byte) error
 	Delete(table store.Table, id store.ID) error
 	ListIDs(table store.Table, prefix uint16) []store.ID

@@ -90,6 +90,12 @@ func (d *disk) HasEach(table store.Table, ids []store.ID, results []bool) {
 
 func (d *disk) Prefetch(store.Table, []store.ID) {}
 
+func (d *disk) ReadAhead(context.Context, store.Table, []store.ID) {}
+
+func (d *disk) LocateRecords(_ store.Table, _ []store.ID, positions []store.Position) {
+	clear(positions)
+}
+
 func (d *disk) Put(table store.Table, id store.ID, value []byte) error {
 	if d.isFull && table != tableEpochState {
 		return store.ErrFull

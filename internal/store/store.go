@@ -113,6 +113,7 @@ type Store struct {
 	cancelLifetime context.CancelFunc
 	workers        sync.WaitGroup
 	closeOnce      func() error
+	readAheadMutex sync.Mutex
 
 	// mutex guards the fields below and the mutable fields of segments and
 	// batches. It is never held during I/O. Lookups are too short to gain from a

@@ -1,0 +1,58 @@
+package repair
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+	"sharevault/internal/store"
+)
+
+// newTestCursor has keysPerBucket keys in each bucket. The third byte of a key is its segment.
+func newTestCursor(keysPerBucket int, startFraction uint16) *keyCursor {
+	return &keyCursor{
+		startFraction: startFraction,
+		listKeys: func(bucket replica.Bucket) []placement.KeyID {
+			keys := make([]placement.KeyID, keysPerBucket)
+			for index := range keys {
+				binary.BigEndian.PutUint16(keys[index][:], uint16(bucket))
+				keys[index][2] = byte(index)
+			}
+			return keys
+		},
+		locate: func(_ store.Table, ids []store.ID, positions []store.Position) {
+			for index, id := range ids {
+				positions[index] = store.Position(id[2]) << 32
+			}
+		},
+	}
+}
+
+func TestCursorReturnsEachKeyOnceAcrossWindows(t *testing.T) {
+	const keysPerBucket = maxWindowKeyCount/replica.BucketCount + 2
+	cursor, isReturned := newTestCursor(keysPerBucket, 12345), map[placement.KeyID]bool{}
+	for keys := cursor.takeKeys(1000); len(keys) > 0; keys = cursor.takeKeys(1000) {
+		for _, key := range keys {
+			if isReturned[key] {
+				t.Fatalf("key %x is returned twice", key)
+			}
+			isReturned[key] = true
+		}
+		require.Equal(t, keysPerBucket*replica.BucketCount-len(isReturned), cursor.extrapolate(len(isReturned)))
+	}
+	require.Len(t, isReturned, keysPerBucket*replica.BucketCount)
+}
+
+func TestCursorFollowsTheDiskOrderFromItsStart(t *testing.T) {
+	cursor := newTestCursor(4, 1<<15)
+	for _, expectedSegment := range []byte{2, 3, 0, 1} {
+		for _, key := range cursor.takeKeys(replica.BucketCount) {
+			if key[2] != expectedSegment {
+				t.Fatalf("key %x is in segment %d, expected %d", key, key[2], expectedSegment)
+			}
+		}
+	}
+}
