@@ -18,7 +18,7 @@ that is cut off with them has to return it, because it may be acknowledged.
 ## Options
 
 Real clusters were too noisy to compare variants: 97 to 168 ms for one binary on a shared machine. Commit
-`COMMIT` therefore runs the real state machines in virtual time, with 2 ms of mean delay for each
+`2a47e2a` therefore runs the real state machines in virtual time, with 2 ms of mean delay for each
 message and 5 ms for each sync. It gives 93 ms for the old code, and 55.8 ms for uniform keys where the
 cluster gave 56. Cells are the read p99 in ms for four seeds, at 5,000 operations/s on 500,000 keys.
 
