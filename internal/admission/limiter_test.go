@@ -88,6 +88,27 @@ func TestTwiceTheCapacityIsServedAtCapacity(t *testing.T) {
 	})
 }
 
+func TestClosedLoopIsSlowedButNeverRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := new(cluster)
+		limiter := NewLimiter(server.getCongestion)
+		var workers sync.WaitGroup
+		for range 700 {
+			workers.Go(func() {
+				for range 20 {
+					if err := limiter.AcquireSlot(t.Context()); err != nil {
+						t.Errorf("AcquireSlot = %v, expected a wait", err)
+						return
+					}
+					server.runOperation()
+					limiter.ReleaseSlot()
+				}
+			})
+		}
+		workers.Wait()
+	})
+}
+
 func TestFullLimiterHonorsDeadlinesAndExemptions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := NewLimiter(func() time.Duration { return 0 })

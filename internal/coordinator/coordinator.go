@@ -51,8 +51,9 @@ type nodeHint struct {
 	refusesVotesUntil atomic.Int64
 	// nextProbeAt is nonzero while the node is known to be catching up.
 	nextProbeAt atomic.Int64
-	// readDueAt is nonzero from a read until the node's next reply to any read.
-	readDueAt atomic.Int64
+	// readDueAt is nonzero from a read until the node's next reply to any read, and
+	// voteDueAt likewise for the calls that wait for its disk.
+	readDueAt, voteDueAt atomic.Int64
 }
 
 // New returns a coordinator that sends through pool and logs no item.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sharevault/internal/codec"
@@ -26,6 +27,8 @@ type execution struct {
 
 	mutex     sync.Mutex
 	operation register.Operation
+	// steppedAt is the time of a write's current step. A read judges lateness at its start.
+	steppedAt time.Duration
 	timer     *time.Timer
 	// timerAt is the time of the timer's pending expiry if hasTimer is true.
 	timerAt  time.Duration
@@ -81,6 +84,9 @@ func (e *execution) stepOperation(step func()) {
 		e.mutex.Unlock()
 		return
 	}
+	if !e.isRead {
+		e.steppedAt = time.Since(e.startedAt)
+	}
 	step()
 	hasStores, logErr := e.logStoresLocked()
 	outbox, isDone := e.outbox, e.operation.IsDone()
@@ -126,14 +132,10 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
 	sentAt := time.Since(e.startedAt) + message.slack
-	readDueAt := &e.coordinator.nodes[node.Group][node.Member].readDueAt
-	if read, isRead := call.(*register.ReadRequest); isRead && read.MissingSlots == 0 && readDueAt.Load() == 0 {
-		replyTime := pool.GetPeerState(node).RoundTripTime + e.GetQueueingDelay() + latenessMargin
-		readDueAt.Store(int64(e.getStartUptime() + sentAt + replyTime))
-	}
+	dueAt := e.expectReply(node, call, sentAt)
 	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
-		if messageType == protocol.TypeRead {
-			readDueAt.Store(0)
+		if dueAt != nil {
+			dueAt.Store(0)
 		}
 		reply := call.NewReply()
 		if err != nil || codec.Decode(body, reply) != nil {
@@ -159,6 +161,28 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	}
 }
 
+// expectReply makes node late unless it answers call, or a similar one, in time. The
+// reply must clear the result, which is nil for a call that may wait for other nodes.
+func (e *execution) expectReply(node placement.NodeID, call register.Call, sentAt time.Duration) (dueAt *atomic.Int64) {
+	hint := &e.coordinator.nodes[node.Group][node.Member]
+	var timeout time.Duration
+	switch call := call.(type) {
+	case *register.SubmitRequest:
+		return nil
+	case *register.ReadRequest:
+		if call.MissingSlots != 0 {
+			return nil
+		}
+		dueAt, timeout = &hint.readDueAt, e.GetQueueingDelay()+latenessMargin
+	default:
+		dueAt, timeout = &hint.voteDueAt, register.GetVoteTimeout(e.coordinator.writeDelay.GetEstimate())
+	}
+	if dueAt.Load() == 0 {
+		dueAt.Store(int64(e.getStartUptime() + sentAt + e.coordinator.pool.GetPeerState(node).RoundTripTime + timeout))
+	}
+	return dueAt
+}
+
 func (e *execution) getStartUptime() time.Duration { return e.startedAt.Sub(e.coordinator.startedAt) }
 
 func (e *execution) getEstimator() *quantile.Tracker {
@@ -172,9 +196,13 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	state := e.coordinator.pool.GetPeerState(node)
 	isRefusing := state.IsReachable && e.coordinator.isRefusing(node, e.isRead)
 	e.hasAvoidedNode = e.hasAvoidedNode || isRefusing
-	readDueAt := time.Duration(e.coordinator.nodes[node.Group][node.Member].readDueAt.Load())
+	hint := &e.coordinator.nodes[node.Group][node.Member]
+	dueAt := hint.voteDueAt.Load()
+	if e.isRead {
+		dueAt = hint.readDueAt.Load()
+	}
 	return register.PeerState{
-		IsLate:        readDueAt != 0 && readDueAt < e.getStartUptime(),
+		IsLate:        dueAt != 0 && dueAt < int64(e.getStartUptime()+e.steppedAt),
 		IsAvailable:   state.IsReachable && !isRefusing,
 		RoundTripTime: state.RoundTripTime,
 	}

@@ -50,13 +50,13 @@ func (d *dispersal) start() {
 }
 
 func (d *dispersal) startAttempt(attempt *stripeAttempt) {
-	available := getAvailableMembers(d.environment, attempt.group)
-	if available.Count() < placement.SlotsPerStripe {
+	prompt := getPromptMembers(d.environment, attempt.group)
+	if prompt.Count() < placement.SlotsPerStripe {
 		d.handOff(attempt)
 		return
 	}
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
-		if home := attempt.positions[slot]; available.Contains(home) {
+		if home := attempt.positions[slot]; prompt.Contains(home) {
 			d.sendSlot(attempt, slot, home)
 		} else {
 			d.sendToSpare(attempt, slot)
@@ -71,9 +71,9 @@ func (d *dispersal) sendSlot(attempt *stripeAttempt, slot sharing.Slot, member p
 }
 
 func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot) {
+	prompt := getPromptMembers(d.environment, attempt.group)
 	for spare, member := range attempt.positions[placement.SlotsPerStripe:] {
-		node := placement.NodeID{Group: attempt.group, Member: member}
-		if attempt.spares[spare] == 0 && d.environment.GetPeerState(node).IsAvailable {
+		if attempt.spares[spare] == 0 && prompt.Contains(member) {
 			attempt.spares[spare] = attempt.spares[spare].Add(slot)
 			d.sendSlot(attempt, slot, member)
 			return
@@ -120,7 +120,7 @@ func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, i
 	}
 }
 
-// handleTick sends each slot whose holder is unavailable or overdue to a spare.
+// handleTick sends each slot whose holder is unavailable, late or overdue to a spare.
 // A spare can take only one slot of a write, ever, so none is spent when the
 // spares cannot cover the late slots: the group or this client is then at fault.
 func (d *dispersal) handleTick() {
@@ -130,7 +130,7 @@ func (d *dispersal) handleTick() {
 			continue
 		}
 		available := getAvailableMembers(d.environment, attempt.group)
-		lateSlots := attempt.getLateSlots(available, now-timeout)
+		lateSlots := attempt.getLateSlots(getPromptMembers(d.environment, attempt.group), now-timeout)
 		if lateSlots.Count() <= placement.SpareCount {
 			for slot := range lateSlots.All() {
 				d.sendToSpare(attempt, slot)

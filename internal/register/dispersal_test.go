@@ -1,6 +1,7 @@
 package register
 
 import (
+	"crypto/rand"
 	"testing"
 
 	"sharevault/internal/placement"
@@ -33,5 +34,44 @@ func TestSparesReceiveOnlySlotsThatTheyCanCover(t *testing.T) {
 				t.Errorf("spares received %d items, expected %d", spareCount, testCase.expectedSpareCount)
 			}
 		})
+	}
+}
+
+// stalledCluster reports the first stalledCount homes of one group as late.
+type stalledCluster struct {
+	*scriptedCluster
+	layout       placement.Layout
+	stalledCount int
+}
+
+func (c stalledCluster) GetPeerState(node placement.NodeID) PeerState {
+	isLate := node.Group == c.layout.Primaries[0] && c.layout.Positions[0].FindPosition(node.Member) < c.stalledCount
+	return PeerState{IsAvailable: true, IsLate: isLate}
+}
+
+func TestWriteAvoidsFewLateHomes(t *testing.T) {
+	for lateCount, expectedSpareCount := range []int{0, 1, 2, 0, 0} {
+		scripted := newScriptedCluster(t)
+		cluster := stalledCluster{scripted, scripted.clusterMap.GetLayout(scripted.clusterMap.HashPath(scenarioPath)), lateCount}
+		// A second group is silent in the accept phase, so the group with the late homes must vote.
+		scripted.isLost = func(node placement.NodeID, request protocol.Request) bool {
+			isStalled := expectedSpareCount > 0 && cluster.GetPeerState(node).IsLate
+			return isStalled || node.Group == cluster.layout.Primaries[1] && request.GetType() == protocol.TypeAccept
+		}
+		command := makePut(1, 1)
+		split, err := sharing.SplitSecret(rand.Reader, scenarioPath, command.WriteID, []byte("secret"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		writer := NewWriter(cluster, scripted.clusterMap, scenarioPath, command, split, false)
+		scripted.runOperation(writer)
+		result, spareCount := writer.GetResult(), 0
+		for _, slots := range result.Command.Locations[0].PrimarySpares {
+			spareCount += slots.Count()
+		}
+		if result.Status != StatusApplied || scripted.now != 0 || spareCount != expectedSpareCount {
+			t.Errorf("with %d late homes, write has status %v after %v and used %d spares, expected success before any timer and %d spares",
+				lateCount, result.Status, scripted.now, spareCount, expectedSpareCount)
+		}
 	}
 }

@@ -12,7 +12,8 @@ import (
 // costs time only.
 type PeerState struct {
 	IsAvailable bool
-	// IsLate is true while the node's reply to an earlier read is overdue.
+	// IsLate is true while the node's reply to an earlier operation of the same kind,
+	// read or write, is overdue.
 	IsLate bool
 	// RoundTripTime is zero if unknown.
 	RoundTripTime time.Duration
@@ -58,6 +59,27 @@ func getAvailableMembers(environment Environment, group placement.GroupID) place
 		}
 	}
 	return members
+}
+
+// maxAvoidedCount is the number of members of a group, unavailable or late, up to
+// which a write avoids the late ones. More suggest a common cause, such as overload.
+const maxAvoidedCount = placement.SpareCount - 1
+
+// getPromptMembers returns the members of group that a write should prefer. It omits
+// one whose disk has stalled, which still answers pings.
+func getPromptMembers(environment Environment, group placement.GroupID) placement.MemberSet {
+	var available, prompt placement.MemberSet
+	for member := range placement.AllMembers.All() {
+		if state := environment.GetPeerState(placement.NodeID{Group: group, Member: member}); state.IsAvailable {
+			if available = available.Add(member); !state.IsLate {
+				prompt = prompt.Add(member)
+			}
+		}
+	}
+	if placement.GroupSize-prompt.Count() > maxAvoidedCount {
+		return available
+	}
+	return prompt
 }
 
 // getAvailableVoters returns the voters of layout that seem available.

@@ -13,6 +13,11 @@ const (
 	minVoteTimeout = 300 * time.Millisecond
 )
 
+// GetVoteTimeout returns the wait for a vote before a write turns to other members.
+func GetVoteTimeout(queueingDelay time.Duration) time.Duration {
+	return minVoteTimeout + 2*queueingDelay
+}
+
 // round collects a write quorum of votes for one prepare or accept.
 type round struct {
 	environment Environment
@@ -41,7 +46,7 @@ func (r *round) markAsked(stripe int, member placement.MemberIndex) {
 
 // askVoters sends the call to further voters, in position order, until each
 // group has memberCount votes that count or are pending. A voter whose vote is
-// from another epoch than the rest is asked again.
+// from another epoch than the rest is asked again, and a late one is not relied on.
 func (r *round) askVoters(memberCount int) {
 	counted := r.tally.getVoters()
 	for stripe := range r.layout.Primaries {
@@ -50,10 +55,14 @@ func (r *round) askVoters(memberCount int) {
 		missingCount := memberCount - expected.Count()
 		for position := 0; position < placement.GroupSize && missingCount > 0; position++ {
 			node := r.layout.GetNode(stripe, position)
-			if !excluded.Contains(node.Member) && r.environment.GetPeerState(node).IsAvailable {
+			if excluded.Contains(node.Member) {
+				continue
+			}
+			if state := r.environment.GetPeerState(node); state.IsAvailable {
 				r.markAsked(stripe, node.Member)
-				r.environment.Send(node, r.call)
-				missingCount--
+				if r.environment.Send(node, r.call); !state.IsLate {
+					missingCount--
+				}
 			}
 		}
 	}
@@ -103,7 +112,7 @@ func (r *round) discardOlderVotes(stripe int) {
 func (r *round) handleTick() {
 	available := getAvailableVoters(r.environment, r.layout)
 	now := r.environment.GetElapsedTime()
-	isOverdue := now-r.askedAllAt > minVoteTimeout+2*r.environment.GetQueueingDelay()
+	isOverdue := now-r.askedAllAt > GetVoteTimeout(r.environment.GetQueueingDelay())
 	for stripe, pending := range r.pending {
 		isOverdue = isOverdue || pending&^available[stripe] != 0
 	}
