@@ -122,10 +122,15 @@ func (x *execution) stepOperation(step func()) {
 	}
 }
 
+// Each operation believes one of latenessPeriod hosts late.
+const latenessPeriod = 61
+
 func (x *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	e, w, host := x.endpoint, x.endpoint.world, getHost(node)
 	return register.PeerState{
-		IsAvailable:   e.isReachable(node) && e.refusingUntil[host] <= w.now && !x.misjudged.containsHost(host),
+		IsAvailable: e.isReachable(node) && e.refusingUntil[host] <= w.now && !x.misjudged.containsHost(host),
+		// The start time stands in for a random draw, which would differ between calls.
+		IsLate:        (int64(x.startedAt/time.Microsecond)+int64(host))%latenessPeriod == 0,
 		RoundTripTime: 2 * w.latencies[w.sites[e.host]][w.sites[host]],
 	}
 }
