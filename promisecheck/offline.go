@@ -31,7 +31,8 @@ type manifestEntry struct {
 }
 
 func (s *scenario) runRecover(dataDirectories []string, flags ...string) commandResult {
-	return s.runCommand(nil, slices.Concat([]string{"recover", "--key", s.joinPath("keys")}, flags, dataDirectories)...)
+	command := []string{"recover", "--key", s.joinPath("keys"), "--writer-keys", s.joinPath("keys", "writer.keys")}
+	return s.runCommand(nil, slices.Concat(command, flags, dataDirectories)...)
 }
 
 // recoverAll returns an entry for each path on the disks.
@@ -39,7 +40,7 @@ func (s *scenario) recoverAll(dataDirectories []string) (entries []manifestEntry
 	outputDirectory := s.joinPath("..", fmt.Sprintf("recovered-%x", rand.Uint64()))
 	result := s.runRecover(dataDirectories, "--all", "--output", outputDirectory)
 	if len(result.stdout) == 0 {
-		s.abort(fmt.Errorf("sharevault recover printed no manifest for %v: %s", dataDirectories, result.stderr))
+		s.abort(fmt.Errorf("sharevault recover printed no manifest for %d data directories: %s", len(dataDirectories), result.stderr))
 	}
 	for line := range bytes.Lines(result.stdout) {
 		var entry manifestEntry

@@ -54,5 +54,8 @@ func printReport(output io.Writer, r *record) bool {
 	for _, statement := range unobservedPromises {
 		fmt.Fprintf(output, "%-10s %s\n", "UNOBSERVED", statement)
 	}
+	if r.AbortReason != "" {
+		fmt.Fprintf(output, "%-10s checks also fail for the evidence that is missing after: %s\n", "ABORTED", r.AbortReason)
+	}
 	return isPassed
 }
