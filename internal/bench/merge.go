@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"sharevault/internal/placement"
 )
 
 // Interval is a named period, from the start of the earliest measurement.
@@ -30,6 +32,10 @@ type MergeOptions struct {
 	Intervals   []Interval
 	// Observations, if set, describe a fault and its repair.
 	Observations []Observation
+	// FaultOffset, if positive, is the time of that fault from the start of the measurement.
+	FaultOffset time.Duration
+	// FaultGroups, if set, are the only groups whose health starts and ends the repair.
+	FaultGroups []placement.GroupID
 	// VersionsFile, if set, receives the highest version of each secret in it or in the samples.
 	VersionsFile string
 }
@@ -65,11 +71,12 @@ func Merge(options MergeOptions) (*Report, error) {
 	for _, result := range runs.samples {
 		samples.addSample(runs.startedAt.Add(result.offset), result)
 	}
-	if report.Options.ReadAll {
-		duration = time.Duration(len(samples.seconds)) * time.Second
+	// An interrupted load ends before the duration in its header.
+	if sampledDuration := time.Duration(len(samples.seconds)) * time.Second; report.Options.ReadAll || sampledDuration < duration {
+		duration = sampledDuration
 	}
 	report.addSamples(samples, duration)
-	report.addRepair(samples, duration, options.Observations)
+	report.addRepair(samples, duration, options)
 	for _, interval := range options.Intervals {
 		report.Windows = append(report.Windows, NamedWindow{interval.Name, samples.summarizeWindow(interval.Start, interval.End)})
 	}

@@ -195,6 +195,37 @@ func TestMergeTimesTheObservedRepair(t *testing.T) {
 	})
 }
 
+func TestMergeIgnoresDamageOutsideTheGivenFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, options := &faultyStore{}, newTestOptions()
+		preloadShards(t, options, store)
+		startAt := time.Now().Add(3 * time.Second)
+		merge := MergeOptions{SampleFiles: runShards(t, options, store), FaultOffset: 1500 * time.Millisecond, FaultGroups: []placement.GroupID{2}}
+		for second, groups := range [][]placement.GroupID{{2}, {}, {1}, {1, 2}, {1}} {
+			merge.Observations = append(merge.Observations, Observation{Time: startAt.Add(time.Duration(second) * time.Second), DamagedGroups: groups})
+		}
+		if fault := mergeFiles(t, merge).Fault; !fault.IsRepaired || fault.RepairSeconds != 2.5 {
+			t.Errorf("repaired: %t after %g s, expected true after 2.5 s", fault.IsRepaired, fault.RepairSeconds)
+		}
+	})
+}
+
+func TestMergeEndsWithAnInterruptedLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, options := &faultyStore{}, newTestOptions()
+		preloadShards(t, options, store)
+		options.Shard, options.Duration, options.SampleFile = Shard{0, 1}, time.Hour, filepath.Join(t.TempDir(), "samples")
+		ctx, cancel := context.WithTimeout(t.Context(), options.Warmup+2500*time.Millisecond)
+		defer cancel()
+		if _, err := Run(ctx, []Endpoint{{Store: store}}, options); err == nil {
+			t.Fatal("interrupted load succeeded, expected an error")
+		}
+		if report := mergeFiles(t, MergeOptions{SampleFiles: []string{options.SampleFile}}); report.Total.EndSeconds != 3 {
+			t.Errorf("merged load ends at %g s, expected 3 s", report.Total.EndSeconds)
+		}
+	})
+}
+
 func FuzzReadSamples(f *testing.F) {
 	name := filepath.Join(f.TempDir(), "samples")
 	file, err := createSampleFile(name, sampleHeader{Options: newTestOptions()})

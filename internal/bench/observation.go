@@ -48,23 +48,36 @@ func ReadObservations(source io.Reader) (observations []Observation, err error) 
 	return observations, nil
 }
 
-// addRepair reports the first period of the measurement in which the cluster was not
-// healthy. The period runs from the healthy observation before it to the one after it,
-// so it exceeds the true one by up to two polling intervals.
-func (r *Report) addRepair(samples *recorder, duration time.Duration, all []Observation) {
+// restrictToGroups ignores the damage of other groups. The counters still cover the cluster.
+func (o *Observation) restrictToGroups(groups []placement.GroupID) {
+	o.DamagedGroups = slices.DeleteFunc(slices.Clone(o.DamagedGroups), func(group placement.GroupID) bool { return !slices.Contains(groups, group) })
+	o.IsHealthy = len(o.DamagedGroups) == 0
+}
+
+// addRepair reports the first period after options.FaultOffset in which the cluster was not
+// healthy. The period starts at that offset, or else at the healthy observation before it, and
+// ends at the next healthy one, so it exceeds the true one by up to two polling intervals.
+func (r *Report) addRepair(samples *recorder, duration time.Duration, options MergeOptions) {
 	var observations []Observation
-	for _, observation := range all {
+	for _, observation := range options.Observations {
 		if offset := observation.Time.Sub(samples.startedAt); offset >= 0 && offset <= duration {
-			observation.Seconds = offset.Seconds()
+			if observation.Seconds = offset.Seconds(); len(options.FaultGroups) > 0 {
+				observation.restrictToGroups(options.FaultGroups)
+			}
 			observations = append(observations, observation)
 		}
 	}
-	firstDamaged := slices.IndexFunc(observations, func(observation Observation) bool { return !observation.IsHealthy })
+	firstDamaged := slices.IndexFunc(observations, func(observation Observation) bool {
+		return !observation.IsHealthy && observation.Seconds >= options.FaultOffset.Seconds()
+	})
 	if firstDamaged < 0 {
 		return
 	}
 	initial := observations[max(firstDamaged-1, 0)]
 	fault := &FaultReport{Description: "the fault", Observations: observations, injectedAt: initial.Time, baseCount: initial.RebuiltItemCount}
+	if options.FaultOffset > 0 {
+		fault.injectedAt = samples.startedAt.Add(options.FaultOffset)
+	}
 	var damagedGroups []placement.GroupID
 	for _, observation := range observations[firstDamaged:] {
 		for _, group := range observation.DamagedGroups {

@@ -35,7 +35,7 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 	set.IntSliceVar(&f.sites, "sites", nil, "sites of the local cluster that have clients (default: all)")
 	set.StringSliceVar(&f.addresses, "address", nil, "URLs of KV v2 servers to use instead (environment: VAULT_TOKEN, VAULT_CACERT)")
 	set.StringVar(&f.mount, "mount", "secret", "KV v2 mount, for --address")
-	set.StringVar(&f.topologyFile, "topology", "", "round trips between the sites, for the floors of --config or --address")
+	set.StringVar(&f.topologyFile, "topology", "", "round trips between the sites, for the floors of a deployed cluster or --address")
 	set.StringVar(&f.mapFile, "map", "", "cluster map, for --topology and --range-order")
 	set.StringVar(&f.siteName, "site", "", "name of the site of the client or the gateways, for --topology")
 	command.MarkFlagsRequiredTogether("topology", "site")
@@ -45,12 +45,12 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 
 // openEndpoints also returns, with an error, the endpoints that it opened.
 func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
-	floor, err := f.loadFloor()
+	_, err = devcluster.Open(f.directory)
+	isDeployed := errors.Is(err, devcluster.ErrNoCluster) && !f.useHTTP && len(f.sites)+len(f.addresses) == 0
+	floor, err := f.loadFloor(f.configFile == "" && len(f.addresses) == 0 && !isDeployed)
 	if err != nil {
 		return nil, err
 	}
-	_, err = devcluster.Open(f.directory)
-	isDeployed := errors.Is(err, devcluster.ErrNoCluster) && !f.useHTTP && len(f.sites)+len(f.addresses) == 0
 	if f.configFile != "" || isDeployed {
 		vault, err := openConnectedClient(ctx, f.getClientConfigFile())
 		if err != nil {
@@ -76,12 +76,12 @@ func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.En
 }
 
 // loadFloor returns nil without --topology.
-func (f *endpointFlags) loadFloor() (*bench.Floor, error) {
+func (f *endpointFlags) loadFloor(isLocalCluster bool) (*bench.Floor, error) {
 	if f.topologyFile == "" {
 		return nil, nil //nolint:nilnil // A nil floor is zero for every request.
 	}
-	if f.configFile == "" && len(f.addresses) == 0 {
-		return nil, errors.New("--topology needs --config or --address; a local cluster has its own")
+	if isLocalCluster {
+		return nil, errors.New("--topology needs a deployed cluster or --address; a local cluster has its own")
 	}
 	delays, err := topology.Load(f.topologyFile)
 	if err != nil {

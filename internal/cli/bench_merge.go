@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/bench"
+	"sharevault/internal/placement"
 	"sharevault/internal/status"
 	"sharevault/internal/workload"
 )
@@ -26,6 +27,7 @@ const minWatchInterval = 100 * time.Millisecond
 func newBenchMergeCommand() *cobra.Command {
 	var options bench.MergeOptions
 	var windows []string
+	var faultGroups []uint
 	var observationFile string
 	var isJSON, hasTimeline bool
 	command := &cobra.Command{
@@ -41,6 +43,15 @@ func newBenchMergeCommand() *cobra.Command {
 			}
 			if options.Intervals, err = parseIntervals(windows); err != nil {
 				return err
+			}
+			if options.FaultOffset < 0 || observationFile == "" && (options.FaultOffset > 0 || len(faultGroups) > 0) {
+				return errors.New("--fault-at and --fault-groups need --observations, and --fault-at must not be negative")
+			}
+			for _, group := range faultGroups {
+				if group >= placement.MaxGroupCount {
+					return fmt.Errorf("--fault-groups has %d, expected less than %d", group, placement.MaxGroupCount)
+				}
+				options.FaultGroups = append(options.FaultGroups, placement.GroupID(group))
 			}
 			if observationFile != "" {
 				content, err := os.ReadFile(observationFile)
@@ -62,6 +73,8 @@ func newBenchMergeCommand() *cobra.Command {
 	set.DurationVar(&options.ClockMargin, "clock-margin", 100*time.Millisecond, "bound on the difference between the clocks of two generators")
 	set.StringArrayVar(&windows, "window", nil, "also report NAME=START:END, in durations from the start of the measurement; repeatable")
 	set.StringVar(&observationFile, "observations", "", "output of the watch command, from which the first fault and its repair are timed")
+	set.DurationVar(&options.FaultOffset, "fault-at", 0, "time of the fault from the start of the measurement (default: the poll before the first damage)")
+	set.UintSliceVar(&faultGroups, "fault-groups", nil, "groups whose health times the repair (default: all)")
 	set.StringVar(&options.VersionsFile, "versions-file", "", "file that receives the highest version of each secret, for bench --read-all")
 	set.BoolVar(&hasTimeline, "timeline", false, "print one row per second")
 	set.BoolVar(&isJSON, "json", false, "print the report, with the timeline, as JSON")
