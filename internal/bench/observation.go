@@ -23,10 +23,11 @@ type Observation struct {
 	// Seconds is Time from the start of the measurement; only [Merge] sets it.
 	Seconds float64 `json:"seconds,omitempty"`
 	RepairState
-	ReachableNodeCount      int    `json:"reachable_nodes"`
-	HandedOffStripeCount    uint64 `json:"handed_off_stripes"`
-	RepairBytesInSite       uint64 `json:"repair_bytes_in_site"`
-	RepairBytesBetweenSites uint64 `json:"repair_bytes_between_sites"`
+	ReachableNodeCount       int    `json:"reachable_nodes"`
+	AwaitingReplacementCount uint64 `json:"items_awaiting_replacement"`
+	HandedOffStripeCount     uint64 `json:"handed_off_stripes"`
+	RepairBytesInSite        uint64 `json:"repair_bytes_in_site"`
+	RepairBytesBetweenSites  uint64 `json:"repair_bytes_between_sites"`
 	// DamagedGroups are the groups that are not whole, and Problem describes the first.
 	DamagedGroups []placement.GroupID `json:"damaged_groups,omitempty"`
 	Problem       string              `json:"problem,omitempty"`

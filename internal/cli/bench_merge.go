@@ -153,7 +153,8 @@ func getRepairState(report *status.Report) bench.RepairState {
 func newObservation(instant time.Time, report *status.Report) bench.Observation {
 	observation := bench.Observation{
 		FormatVersion: bench.ObservationFormatVersion, Time: instant, RepairState: getRepairState(report), ReachableNodeCount: report.ReachableNodeCount,
-		HandedOffStripeCount: report.HandedOffStripeCount, RepairBytesInSite: report.RepairBytesInSite, RepairBytesBetweenSites: report.RepairBytesBetweenSites,
+		AwaitingReplacementCount: report.AwaitingReplacementCount, HandedOffStripeCount: report.HandedOffStripeCount,
+		RepairBytesInSite: report.RepairBytesInSite, RepairBytesBetweenSites: report.RepairBytesBetweenSites,
 	}
 	for _, group := range report.Groups {
 		if group.Problem != "" {
