@@ -1,8 +1,12 @@
-# The full-size run
+# The full-size runs
 
-600 nodes on 240 virtual machines, with one vCPU for each node, and 12 client machines of 8 vCPUs. The hosts were shared (steal time of 0 to 24%), and the network was tunnelled by one single-threaded user-space process on each machine. The budget allowed one attempt of about an hour, so each figure is from one run. [The results](../docs/benchmarks-scale.md) are in the docs.
+[The docs](../docs/benchmarks-scale.md) have the results of the second run. Those of the first are in that page's history, at commit `bccd749`.
 
-## Bottleneck 1: packets, not bytes or fsyncs
+## First run
+
+600 nodes on 240 virtual machines, with one vCPU for each node, and 12 client machines of 8 vCPUs. The hosts were shared (steal time of 0 to 24%), and the network was tunnelled by one single-threaded user-space process on each machine. The budget allowed one attempt of about an hour, so each figure is from one run. The rack repair took 619 s, the read p99 was 222 ms quiet and 540 ms in repair, and 30,748 requests were refused.
+
+### Bottleneck 1: packets, not bytes or fsyncs
 
 A pilot with 50 nodes stored 6,500 secrets a second from 10 client vCPUs. The guess that 96 would therefore store 60,000 was wrong. A write is about 152 messages. With 50 nodes they share packets; with 600 each has its own.
 
@@ -18,25 +22,25 @@ A pilot with 50 nodes stored 6,500 secrets a second from 10 client vCPUs. The gu
 
 A side effect is that a node's log holds runs of about 4,900 secrets of one key range, which may favour the page cache during a repair.
 
-## 140,082 wrong answers that were the harness's
+### 140,082 wrong answers that were the harness's
 
 The first closed loop on 600 nodes reported them, all "not found". Four of its 12 preload shards had aborted as above, and the script started the load anyway. The sample files show that every one of these reads was of a key in those four shards, near or beyond the index of the abort, and that none followed a successful write of its key in that load. A preload now retries for as long as admission control is the reason for the refusal.
 
-## Bottleneck 2: the clients' tunnels at the design load
+### Bottleneck 2: the clients' tunnels at the design load
 
 The estimate from message counts was that 2,000 operations a second would use 40% of a client's tunnel. It used 76 to 95%: at a lower rate fewer messages share a packet, so the cost is not proportional. The quiet read p99 was therefore 222 ms through the gateways, and 80 ms from an idle machine. The gateway that refused 30,069 requests had the busiest tunnel when it was sampled later. The idle probe was added only halfway through the repair, so it has no figure for the first rack's death.
 
 A repeat needs at least twice as many client machines, with fewer cores each. The probe's 80 ms against a floor of 34 ms shows that the nodes' own queues would still miss the target.
 
-## Bottleneck 3: repair on one vCPU
+### Bottleneck 3: repair on one vCPU
 
 The plan allowed 140 s; the repair took 619 s. In the damaged site the machines were 28% in user code, 52% in the kernel and interrupts, and 10% stolen. A node process got about 44% of a core, against 25% in an undamaged site. Each machine sent 24,000 TCP segments a second against 8,000, and read 12 to 38 MB/s from disk. The kernel profile was led by wake-ups and virtual device notifications. The budget was never the limit. Nothing was changed, for lack of time; larger repair batches under CPU contention are the first thing to try.
 
-## Bottleneck 4: compaction under uniform writes
+### Bottleneck 4: compaction under uniform writes
 
 A node in an undamaged site read 6 MB/s from disk and wrote 7 MB/s, for about 0.4 MB/s of new items. The first guess was `ErasureDelay`, but that is an hour. Every store was at 1.15 times its live bytes, which is the garbage limit, so the probable cause is compaction of segments that uniform overwrites leave evenly and slightly obsolete. That would also explain why repair ran 1.7 times as fast under Zipf keys. A higher limit would trade disk for CPU, and the disk target leaves little room.
 
-## Open findings
+### Open findings
 
 - After a clean restart of all nodes, status reported up to 245,843 items awaiting repair and "at least 0 of 16 shares" for about 2 minutes. The count fell to zero without any further rebuild, so the scan counts items as missing that are not, perhaps after an inventory times out.
 - Under plain load, a few groups at a time report a stripe that awaits repair, so the cluster is rarely healthy. `bench merge` takes the first unhealthy poll as the fault, and the windows had to be set from the known fault time. The plot joins two runs in the same way.
@@ -44,6 +48,45 @@ A node in an undamaged site read 6 MB/s from disk and wrote 7 MB/s, for about 0.
 - Seven survivors of one group of the second rack peaked at 512 to 565 MiB. The cause is unknown.
 - The low-space warning of the message log is a percentage, and fired with 24 GB free.
 
-## Not run
+### Not run
 
 The audit was to follow the read-back. The session that drove the run was interrupted for 17 minutes, and the machines had to be returned before the audit's estimated 6 minutes could pass; their logs are gone. The distributed audit is therefore tested only on local clusters. The headroom run, a valid 600-node scale-out run and the comparison of answers between runs were also left out. The pilot and the run used 813 core-hours.
+
+## Pilot for the second run
+
+60 full nodes in 6 sites, at `e9de97f`, with the load per node of the full system: 2,400 operations a second with uniform keys, through 6 gateways on machines of 3 vCPUs. One group had a machine of 4 vCPUs for each node; the others had 5 nodes on each machine of 5 vCPUs. It cost 40 core-hours, and rehearsed every step of the run. Each figure is from one run.
+
+### The read tail is mostly the test bed's
+
+The first run's idle probe saw a p99 of 80 ms against a floor of 34 ms, and the guess was queues in the nodes. That guess was wrong, at least for machines of 5 vCPUs. The probe now had a p99 of 54 ms. A bare UDP echo to the same machines, under the same load, exceeded its minimum by 1.8 ms at the median, 9.6 ms at p99 and 41 ms at p99.9. A read waits for the slowest of 8 replies, so its p99 is near a single reply's p99.9. In an execution trace of a node, all goroutines together waited 171 ms in 8 s for a processor, and 43 ms in 15 s for locks.
+
+With 400 operations a second on each gateway instead of 2,000, the tunnels were 44% busy, and the gateways' read p99 was 61 ms against a floor of 51 ms.
+
+### Where a node's CPU goes
+
+|State|Cores|Largest parts|
+|-|-|-|
+|Quiet|0.17 to 0.22|Socket reads and writes 27%, reads from the store 20%, the store's writer 16%, scheduler 14%, allocation 11%, sweep 7%, compaction 4%|
+|Repair|0.6|Contributions 22%, scan 9%, flushes 9%, bindings 6%, sums 6%; across these, reads from the store 21% and allocation with collection 17%|
+
+Reads that missed the page cache ran on the connection's goroutine, and delayed its later requests. Compaction, the first run's bottleneck 4, cost disk bandwidth but little CPU.
+
+### Repair was bound by latency, and by the yielding on one processor
+
+|Hardware|Items a second, one group|Machines busy|
+|-|-|-|
+|4 vCPUs for each node|15,000 to 32,000|51%|
+|5 nodes on 5 vCPUs|7,000 to 9,000|87%|
+|The same with `GOMAXPROCS=1`|2,000 to 3,500|61%|
+|The same, onto a replacement after a partition, from the queue instead of the scan|2,400|70%, beside a read of all secrets|
+
+- With 4 vCPUs, fewer than 3 batches were in flight on a node, and each waited for several round trips of 1.5 to 3 ms.
+- On shared machines, a rebuilt item cost about 5 TCP segments, and the kernel took more time than the nodes.
+- With one processor, repair held its only slot during cold reads and paused under contention, so it left the machine idle. That rate matches the first run's 2,200 a second for each group.
+
+The second run therefore leaves `GOMAXPROCS` at the machine's vCPU count.
+
+### False reports
+
+- After three groups restarted at once, status reported 420,798 missing items for 15 s, with every node up.
+- After a partition of 15 s in mid-repair, a group reported 552 stripes as beyond local repair. The count fell to 6 within 5 minutes, without a rebuild.
