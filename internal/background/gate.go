@@ -11,6 +11,9 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // timeSlice is the run time after which a task on the only processor lets requests run.
@@ -25,13 +28,12 @@ type Gate struct {
 	yielder *yielder
 }
 
-// yielder passes its caller through the network poller, by means of a pipe.
+// yielder passes its caller through the network poller, by means of an eventfd.
 type yielder struct {
-	reader, writer *os.File
-	poller         syscall.RawConn
+	event  *os.File
+	poller syscall.RawConn
 	// runTime is the time that tasks have run since the last yield.
 	runTime time.Duration
-	backoff contentionBackoff
 }
 
 // NewGate returns a gate for a process with processorCount as its GOMAXPROCS.
@@ -39,22 +41,23 @@ func NewGate(processorCount int) (g *Gate, err error) {
 	if g = (&Gate{slots: make(chan struct{}, max(processorCount-1, 1))}); processorCount > 1 {
 		return g, nil
 	}
-	g.yielder = new(yielder)
-	if g.yielder.reader, g.yielder.writer, err = os.Pipe(); err != nil {
-		return nil, err
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
 	}
-	if g.yielder.poller, err = g.yielder.reader.SyscallConn(); err != nil {
+	g.yielder = &yielder{event: os.NewFile(uintptr(descriptor), "eventfd")}
+	if g.yielder.poller, err = g.yielder.event.SyscallConn(); err != nil {
 		return nil, errors.Join(err, g.Close())
 	}
 	return g, nil
 }
 
-// Close releases the pipe. Later tasks still run, without polling the network.
+// Close releases the eventfd. Later tasks still run, without polling the network.
 func (g *Gate) Close() error {
 	if g.yielder == nil {
 		return nil
 	}
-	return errors.Join(g.yielder.reader.Close(), g.yielder.writer.Close())
+	return g.yielder.event.Close()
 }
 
 // RunEach calls task for each index below count, in order, and lets requests run
@@ -78,7 +81,6 @@ func (y *yielder) runInSlices(count int, task func(index int)) {
 	for index := range count {
 		if time.Since(resumedAt) >= timeSlice {
 			y.yieldProcessor()
-			y.backoff.pauseIfContended()
 			resumedAt = time.Now()
 		}
 		task(index)
@@ -89,17 +91,18 @@ func (y *yielder) runInSlices(count int, task func(index int)) {
 // yieldProcessor parks until the poller has run, and then queues behind the other
 // goroutines that it woke. A timer would idle the processor for a millisecond.
 func (y *yielder) yieldProcessor() {
-	var buffer [1]byte
 	isWritten := false
 	// An error means that the gate is closed.
 	_ = y.poller.Read(func(descriptor uintptr) (isDone bool) {
 		if isWritten {
-			_, _ = syscall.Read(int(descriptor), buffer[:])
 			return true
 		}
-		_, err := y.writer.Write(buffer[:])
+		// The poller is edge-triggered and each write is an edge, so the counter needs no read.
+		// A raw system call does not wake the runtime's monitor thread.
+		increment := uint64(1)
+		_, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 		isWritten = true
-		return err != nil
+		return errno != 0
 	})
 	runtime.Gosched()
 }

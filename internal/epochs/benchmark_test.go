@@ -20,7 +20,7 @@ func BenchmarkRekey(b *testing.B) {
 func BenchmarkSealAndOpenPiece(b *testing.B) {
 	ring, piece := generateDataKeys().newKeyRing(), make([]byte, 1536)
 	for b.Loop() {
-		if _, err := ring.openMessage(testAssociatedData, ring.sealMessage(testAssociatedData, piece)); err != nil {
+		if _, err := ring.openMessage(testAssociatedData, ring.appendSealed(nil, testAssociatedData, piece)); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
+	"slices"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/membership"
@@ -54,11 +55,10 @@ func newKeyRing(getKey func(index int) tgdh.Key) *keyRing {
 	return &ring
 }
 
-func (r *keyRing) sealMessage(associatedData, plaintext []byte) []byte {
+func (r *keyRing) appendSealed(output, associatedData, plaintext []byte) []byte {
 	index := mathrand.N(keyRingSize) //nolint:gosec // the index is public
-	header := make([]byte, keyRingHeaderSize, keyRingHeaderSize+len(plaintext)+r[index].Overhead())
-	header[0], header[1] = keyRingFormat, byte(index)
-	return r[index].Seal(header, nil, plaintext, associatedData)
+	output = append(slices.Grow(output, keyRingHeaderSize+len(plaintext)+r[index].Overhead()), keyRingFormat, byte(index))
+	return r[index].Seal(output, nil, plaintext, associatedData)
 }
 
 func (r *keyRing) openMessage(associatedData, ciphertext []byte) ([]byte, error) {
@@ -140,9 +140,9 @@ func NewView(installed *membership.View) *View {
 	}
 }
 
-// SealRepair encrypts a repair message for the members of this epoch.
-func (v *View) SealRepair(associatedData, plaintext []byte) []byte {
-	return v.keys.repair.sealMessage(associatedData, plaintext)
+// AppendSealedRepair encrypts a repair message for the members of this epoch, and appends it to output.
+func (v *View) AppendSealedRepair(output, associatedData, plaintext []byte) []byte {
+	return v.keys.repair.appendSealed(output, associatedData, plaintext)
 }
 
 // OpenRepair decrypts a repair message of this epoch, or returns [ErrDecryption].

@@ -158,7 +158,7 @@ func (s *Service) SealPiece(associatedData, plaintext []byte) ([]byte, error) {
 	if keys == nil {
 		return nil, ErrNoDataKeys
 	}
-	return keys.sealMessage(associatedData, plaintext), nil
+	return keys.appendSealed(nil, associatedData, plaintext), nil
 }
 
 // OpenPiece decrypts a result of SealPiece in place. After [ErrNoDataKeys] or

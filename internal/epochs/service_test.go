@@ -28,7 +28,7 @@ func TestRepairMessageOpensOnlyInItsEpoch(t *testing.T) {
 		if views[0].GetPairwiseKey(1) != g.services[1].GetView().GetPairwiseKey(0) || views[0].GetPairwiseKey(1) == views[0].GetPairwiseKey(2) {
 			t.Error("pairwise keys are not symmetric and distinct")
 		}
-		plaintext, err := g.services[9].GetView().OpenRepair(testAssociatedData, views[0].SealRepair(testAssociatedData, testPlaintext))
+		plaintext, err := g.services[9].GetView().OpenRepair(testAssociatedData, views[0].AppendSealedRepair(nil, testAssociatedData, testPlaintext))
 		if err != nil || !bytes.Equal(plaintext, testPlaintext) {
 			t.Errorf("OpenRepair at another member = %q, %v", plaintext, err)
 		}
@@ -40,7 +40,7 @@ func TestRepairMessageOpensOnlyInItsEpoch(t *testing.T) {
 			if expected := sealer.Members != minority; sealer.IsActive != expected {
 				t.Errorf("view %d: IsActive = %t, expected %t", sealerIndex, sealer.IsActive, expected)
 			}
-			ciphertext := sealer.SealRepair(testAssociatedData, testPlaintext)
+			ciphertext := sealer.AppendSealedRepair(nil, testAssociatedData, testPlaintext)
 			for openerIndex, opener := range views {
 				if _, err := opener.OpenRepair(testAssociatedData, ciphertext); (err == nil) != (opener == sealer) {
 					t.Errorf("sealed in view %d, opened in view %d: error = %v", sealerIndex, openerIndex, err)

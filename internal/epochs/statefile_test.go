@@ -72,7 +72,7 @@ func FuzzDecryption(f *testing.F) {
 	defer file.Close()
 	expected, content := saveTestState(f, file, 1, keys)
 	f.Add(content[slotSize:])
-	f.Add(ring.sealMessage(nil, testPlaintext))
+	f.Add(ring.appendSealed(nil, nil, testPlaintext))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if state, _, err := file.decodeSlot(data); err == nil && state != expected {
 			t.Error("a modified slot was accepted")

@@ -98,6 +98,8 @@ type blockContext struct {
 type blockEncoder struct {
 	blockContext
 	data []byte
+	// details is a copy of the last contribution, which keeps each material off the heap.
+	details contributionDetails
 }
 
 func getFlag(isSet bool, flag byte) byte {
@@ -136,9 +138,8 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 		data = append(data, material.PreviousWriteID[:]...)
 	}
 	if e.data = data; material.Purpose.IsContribution() {
-		// The copy keeps the material of an item from escaping to the heap.
-		details := contributionDetails(*material)
-		e.appendBody(&details)
+		e.details = contributionDetails(*material)
+		e.appendBody(&e.details)
 	}
 }
 

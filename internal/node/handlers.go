@@ -196,10 +196,14 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 		defer func() { <-n.taskSlots }()
 		ctx, cancel := context.WithTimeout(n.ctx, taskTimeout)
 		defer cancel()
-		if reply, err := handle(ctx); err != nil {
+		reply, err := handle(ctx)
+		if err != nil {
 			request.Fail(err.Error())
-		} else {
-			codec.UseEncoding(reply, request.Reply)
+			return
+		}
+		codec.UseEncoding(reply, request.Reply)
+		if envelope, isRepair := reply.(*repair.Envelope); isRepair {
+			envelope.Release()
 		}
 	}()
 }

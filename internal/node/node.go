@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sharevault/internal/background"
@@ -77,6 +78,8 @@ type node struct {
 	viewChanged chan struct{}
 	// mapChanged wakes the inheritance loop.
 	mapChanged chan struct{}
+	// repairView caches the result of getRepairView.
+	repairView atomic.Pointer[repair.View]
 	// onRepairView may be nil.
 	onRepairView func(*epochs.View)
 }

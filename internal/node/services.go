@@ -108,7 +108,13 @@ func (n *node) getRepairView() *repair.View {
 	if n.onRepairView != nil {
 		n.onRepairView(installed)
 	}
-	return &repair.View{Epoch: installed.Epoch, Members: installed.Members, Incarnations: installed.Incarnations, Keys: installed}
+	// Repair checks the epoch several times for each item.
+	view := n.repairView.Load()
+	if view == nil || view.Keys != installed {
+		view = &repair.View{Epoch: installed.Epoch, Members: installed.Members, Incarnations: installed.Incarnations, Keys: installed}
+		n.repairView.Store(view)
+	}
+	return view
 }
 
 func (n *node) getBallotFloor(path string) register.Timestamp {

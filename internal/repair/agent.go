@@ -19,7 +19,7 @@ import (
 
 // EpochKeys are the keys of one epoch.
 type EpochKeys interface {
-	SealRepair(associatedData, plaintext []byte) []byte
+	AppendSealedRepair(output, associatedData, plaintext []byte) []byte
 	OpenRepairInPlace(associatedData, ciphertext []byte) ([]byte, error)
 	GetPairwiseKey(member placement.MemberIndex) [32]byte
 }
@@ -96,6 +96,10 @@ type session struct {
 	survey *Survey
 	// wireBytes, if set, accumulates the size of the exchanges with other members.
 	wireBytes *atomic.Int64
+	// waitForBudget, if set, is called before the orders of keyCount keys are sent.
+	waitForBudget func(keyCount int)
+	// contributions, if set, holds the data of the contributions that this member computes.
+	contributions *batchBuffer
 }
 
 // runEach calls task for each index below count, at the priority of the session.
@@ -187,8 +191,18 @@ func getAssociatedData(messageType protocol.Type, requester, responder placement
 
 func (s session) sealMessage(messageType protocol.Type, associatedData []byte, message codec.Message) *Envelope {
 	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch, IsUrgent: s.isUrgent}
-	codec.UseEncoding(message, func(plaintext []byte) {
-		s.processBytes(len(plaintext), func() { envelope.Sealed = s.view.Keys.SealRepair(associatedData, plaintext) })
+	if s.contributions == nil {
+		codec.UseEncoding(message, func(plaintext []byte) {
+			s.processBytes(len(plaintext), func() { envelope.Sealed = s.view.Keys.AppendSealedRepair(nil, associatedData, plaintext) })
+		})
+		return envelope
+	}
+	s.processBytes(len(s.contributions.data), func() {
+		plaintext := acquireBatchBuffer()
+		defer plaintext.release()
+		plaintext.data, envelope.buffer = codec.Append(plaintext.data, message), acquireBatchBuffer()
+		envelope.buffer.data = s.view.Keys.AppendSealedRepair(envelope.buffer.data, associatedData, plaintext.data)
+		envelope.Sealed = envelope.buffer.data
 	})
 	return envelope
 }
@@ -314,6 +328,10 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeRebuild:
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, requester, orders) })
 	case protocol.TypeContribute:
+		if !s.isUrgent {
+			s.contributions = acquireBatchBuffer()
+			defer s.contributions.release()
+		}
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(ctx, requester, orders) })
 	case protocol.TypeConfirm:
 		return serveBatch(s, requester, envelope, func([]result) ([]result, error) { return nil, nil })

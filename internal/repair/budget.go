@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,35 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int, max
 	}
 	if delay > 0 {
 		sleep(ctx, min(delay, maxDelay))
+	}
+}
+
+// ownerBudget is one owner's part of the group's budget. A step pays its estimate before its
+// helpers send, so the number of concurrent steps does not affect the peak rate. It is safe for
+// concurrent use.
+type ownerBudget struct {
+	limiter *rate.Limiter
+	// debt is the bytes that finished steps moved beyond their estimates. It may be negative.
+	debt atomic.Int64
+}
+
+// getStepBytes returns the bytes that one step aims to move.
+func (b *ownerBudget) getStepBytes() int {
+	return int(min(float64(b.limiter.Limit())*stepBudgetTime.Seconds(), math.MaxInt32))
+}
+
+// payEstimate waits until the budget covers the debt and estimate.
+func (b *ownerBudget) payEstimate(ctx context.Context, estimate int) {
+	// The bound keeps failed steps from accumulating credit for a burst.
+	debt := max(int(b.debt.Swap(0)), -estimate/4)
+	waitForBytes(ctx, b.limiter, debt+estimate, rate.InfDuration)
+}
+
+// addDebt records byteCount bytes that have moved without payment. A small debt is paid with
+// the next estimate, and a large one at once.
+func (b *ownerBudget) addDebt(ctx context.Context, byteCount int) {
+	if b.debt.Add(int64(byteCount)) > int64(b.getStepBytes()) {
+		b.payEstimate(ctx, 0)
 	}
 }
 

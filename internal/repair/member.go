@@ -14,6 +14,9 @@ import (
 // maxContributionBytes bounds one reply. The target repeats the refused orders.
 const maxContributionBytes = 4 << 20
 
+// itemBufferSize holds the record of an item of a 4 KiB secret. A larger one gets its own buffer.
+const itemBufferSize = 5 << 10
+
 func (s session) getPosition(key placement.KeyID) int {
 	return placement.GetPositions(key, s.Self.Group).FindPosition(s.Self.Member)
 }
@@ -107,11 +110,12 @@ func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.Repair
 func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
+	itemBuffer := make([]byte, itemBufferSize)
 	var err error
 	s.readAhead(ctx, replica.TableItems, len(orders), getOrderNames(orders))
 	s.runEachOrder(orders, itemTables, func(index int) {
 		if order := &orders[index]; err == nil && byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
-			contributions[index] = s.computeContribution(contributor, order, s.setSpec(&material.Repair, order))
+			contributions[index] = s.computeContribution(contributor, itemBuffer, order, s.setSpec(&material.Repair, order))
 			byteCount += len(contributions[index].data)
 			err = s.logContribution(material, order, s.Self.Member, &contributions[index])
 		}
@@ -122,21 +126,22 @@ func (s session) serveContribute(ctx context.Context, requester placement.Member
 	return contributions, s.MessageLog.Sync(ctx)
 }
 
-func (s session) computeContribution(contributor *sharing.Contributor, order *Order, spec *sharing.RepairSpec) contribution {
-	item, isPresent := s.Replica.GetItem(order.Key, order.WriteID)
+func (s session) computeContribution(contributor *sharing.Contributor, itemBuffer []byte, order *Order, spec *sharing.RepairSpec) contribution {
+	item, isPresent := s.Replica.ReadItem(order.Key, order.WriteID, itemBuffer)
 	if !isPresent {
 		return contribution{}
 	}
+	defer clear(item.Data)
 	// A helper outside the epoch has no pairwise key, so its mask would be known.
 	if item.Stripe != order.Stripe || slices.ContainsFunc(order.Helpers, func(helper Holder) bool {
 		return !s.view.Members.Contains(helper.Member) || helper.Member == s.Self.Member && helper.Slot != item.Slot
 	}) {
-		clear(item.Data)
 		return contribution{}
 	}
-	form, err := contributor.ReplaceItem(spec, item.Data)
+	data := s.contributions.allocateBytes(len(item.Data))
+	form, err := contributor.WriteContribution(spec, item.Data, data)
 	if err != nil {
 		return contribution{}
 	}
-	return contribution{birth: item.Birth, digests: item.Digests, form: form, data: item.Data}
+	return contribution{birth: item.Birth, digests: item.Digests, form: form, data: data}
 }

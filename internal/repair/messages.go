@@ -17,6 +17,14 @@ type Envelope struct {
 	// IsUrgent gives the exchange the priority of the read that waits for it.
 	IsUrgent bool
 	Sealed   []byte
+	// buffer, if set, holds Sealed.
+	buffer *batchBuffer
+}
+
+// Release reuses the memory of a reply that has been sent. The call is optional.
+func (m *Envelope) Release() {
+	m.buffer.release()
+	m.buffer, m.Sealed = nil, nil
 }
 
 // GetType implements [protocol.Request].

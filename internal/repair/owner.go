@@ -79,7 +79,13 @@ func (a *Agent) IsGroupReady(ctx context.Context, view *View) bool {
 }
 
 func (s session) takeInventory(ctx context.Context, names *memberBatches[WriteName]) ([placement.GroupSize][]Holding, placement.MemberSet) {
-	return callMembers[Holding](ctx, s, protocol.TypeInventory, s.view.Members, names.getBatch)
+	// Every member answered the survey, so one without names needs no empty request.
+	var omitted placement.MemberSet
+	if s.survey != nil {
+		omitted = s.getReachableMembers() &^ names.members
+	}
+	holdings, answered := callMembers[Holding](ctx, s, protocol.TypeInventory, s.view.Members&^omitted, names.getBatch)
+	return holdings, answered | omitted
 }
 
 // Inspection is the result of one inventory.
@@ -211,11 +217,16 @@ func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayRetur
 func (s session) sendOrders(ctx context.Context, tasks []*stripeTask) (byteCount int) {
 	var orders memberBatches[Order]
 	var orderTasks memberBatches[*stripeTask]
+	keyCount := 0
 	for _, task := range tasks {
 		for _, order := range task.plan.Orders {
 			orders.addElement(order.Target.Member, order)
 			orderTasks.addElement(order.Target.Member, task)
 		}
+		keyCount += min(len(task.plan.Orders), 1)
+	}
+	if s.waitForBudget != nil && keyCount > 0 {
+		s.waitForBudget(keyCount)
 	}
 	results, answered := callMembers[result](ctx, s, protocol.TypeRebuild, orders.members, orders.getBatch)
 	return applyResults(&orderTasks, &results, answered, func(finding *Finding) { finding.AwaitingCount-- })

@@ -38,7 +38,7 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 			s.returns.finishStep(finding, time.Now())
 		}
 		sleep(ctx, returnIdleFactor*time.Since(startedAt))
-		s.chargeBudget(ctx, byteCount)
+		s.budget.addDebt(ctx, byteCount)
 	}
 }
 

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,10 +10,12 @@ import (
 )
 
 const (
-	// scanBatchSize is the number of keys in one inventory of a scan, but the last.
-	scanBatchSize = 2 * maxBatchSize
-	// maxPlanAge bounds the use of one inventory when the budget is small.
-	maxPlanAge = time.Second
+	// The number of keys in one inventory adapts, so that about stepsPerInspection steps
+	// repair them. maxPlanAge bounds the use of an inventory if they take longer.
+	initialInspectionSize = 64
+	maxInspectionSize     = stepsPerInspection * maxBatchSize
+	stepsPerInspection    = 2
+	maxPlanAge            = 3 * time.Second
 	// maxSampleItemCount is the number of missing items at which a scan waits for resumeAt.
 	maxSampleItemCount = 400
 	// maxSampleWait bounds that wait, during which the backlog is only an estimate.
@@ -28,7 +29,8 @@ type scan struct {
 	survey *Survey
 	cursor keyCursor
 	// resumeAt is the time before which the scan repairs nothing.
-	resumeAt time.Time
+	resumeAt       time.Time
+	inspectionSize atomic.Int64
 	// awaitingCount counts the items that the scan has found awaiting repair.
 	awaitingCount atomic.Int64
 	// hasEndangeredStripes is true once a stripe lacked two items. The scan then only
@@ -73,8 +75,9 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 		var byteCount int
 		pass.survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
 		cancel()
-		s.chargeBudget(ctx, byteCount)
+		s.budget.addDebt(ctx, byteCount)
 	}
+	pass.inspectionSize.Store(initialInspectionSize)
 	s.activeScan.Store(pass)
 	defer s.activeScan.Store(nil)
 	if isFinished = s.runWorkers(ctx, view, func() bool { return pass.scanBatch(ctx) }); isFinished {
@@ -94,11 +97,12 @@ func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
 		sleep(ctx, min(delay, idleInterval))
 		return true
 	}
-	keys := s.cursor.takeKeys(scanBatchSize)
+	size := int(s.inspectionSize.Load())
+	keys := s.cursor.takeKeys(size)
 	if len(keys) > 0 {
 		s.inspectKeys(ctx, keys)
 	}
-	return len(keys) == scanBatchSize
+	return len(keys) == size
 }
 
 // inspectKeys repairs from its own inventory if it may, which saves the queue and a
@@ -113,23 +117,36 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 			s.hasEndangeredStripes.Store(true)
 		}
 	}
-	s.chargeBudget(ctx, int(step.wireBytes.Swap(0)))
-	for deadline := time.Now().Add(maxPlanAge); len(tasks) > 0 && s.mayRepair(deadline); {
-		count := min(len(tasks), s.getBatchSize())
-		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-		byteCount := step.executePlans(stepContext, tasks[:count], false) + int(step.wireBytes.Swap(0))
-		cancel()
-		if slices.ContainsFunc(tasks[:count], func(task *stripeTask) bool { return task.finding.HasProgressed }) {
-			s.recordBytesPerKey(byteCount / count)
-		}
+	s.budget.addDebt(ctx, int(step.wireBytes.Swap(0)))
+	deadline, nextSize := time.Now().Add(maxPlanAge), 2*len(keys)
+	if len(tasks) > 0 && s.mayRepair(deadline) {
+		nextSize = min(nextSize, stepsPerInspection*s.getBatchSize()*len(keys)/len(tasks))
+	}
+	s.inspectionSize.Store(int64(min(nextSize, maxInspectionSize)))
+	for len(tasks) > 0 && s.mayRepair(deadline) {
+		// Rounding avoids a small last step.
+		batchSize := s.getBatchSize()
+		count := len(tasks) / max((len(tasks)+batchSize*3/4)/batchSize, 1)
+		s.executeTasks(ctx, step, tasks[:count])
 		tasks = tasks[count:]
-		s.chargeBudget(ctx, byteCount)
 	}
 	for index := range findings {
 		if !findings[index].IsComplete {
 			s.queue.addKey(&findings[index])
 		}
 	}
+}
+
+func (s *scan) executeTasks(ctx context.Context, step session, tasks []*stripeTask) {
+	s.runPacedStep(ctx, step, func(ctx context.Context, step session) (byteCount, progressCount int) {
+		byteCount = step.executePlans(ctx, tasks, false) + int(step.wireBytes.Swap(0))
+		for _, task := range tasks {
+			if task.finding.HasProgressed {
+				progressCount++
+			}
+		}
+		return byteCount, progressCount
+	})
 }
 
 func (s *scan) mayRepair(deadline time.Time) bool {

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,18 +34,14 @@ const (
 	fullGroupReadinessTimeout = 2 * time.Minute
 	stepTimeout               = 10 * time.Second
 	// Up to maxWorkerCount steps run at once, so that one computes while others wait
-	// for a disk.
+	// for a disk, a peer or the budget.
 	maxWorkerCount = 6
-	// A smaller budget runs fewer steps, down to minWorkerCount, so that each still moves
-	// efficientStepBytes: a step costs about 25 exchanges and 18 syncs at any size.
-	minWorkerCount     = 3
-	efficientStepBytes = 2 << 20
 	// maxOwnerCount divides the budget of a whole group. A replacement lacks no item of
 	// the keys that it owns, so 9 or 10 owners work, and either is within 6% of the budget.
 	maxOwnerCount = 9.5
-	// stepBudgetTime is the part of the budget that the concurrent steps aim to use. A
-	// step is charged after its bytes have moved, so this is the burst at the helpers.
-	stepBudgetTime = 250 * time.Millisecond
+	// stepBudgetTime is the part of an owner's budget that one step aims to use. A step
+	// costs about 25 exchanges and 18 syncs at any size, and its bytes move in one burst.
+	stepBudgetTime = 100 * time.Millisecond
 	// maxBytesPerKey is the traffic of rebuilding the largest item from 3 helpers.
 	maxBytesPerKey = 3 * sharing.MaxItemSize
 )
@@ -69,7 +64,7 @@ type Scheduler struct {
 	// groupBytesPerSecond is the budget that the members of an epoch share.
 	groupBytesPerSecond float64
 	getDelay            func(members placement.MemberSet) time.Duration
-	limiter             *rate.Limiter
+	budget              ownerBudget
 	// bytesPerKey is a decaying peak of the bytes that recent steps moved per key.
 	bytesPerKey atomic.Int64
 	// returns holds the whole stripes that await the move to their primary group.
@@ -89,7 +84,7 @@ type Scheduler struct {
 func NewScheduler(agent *Agent, groupBytesPerSecond float64, getDelay func(members placement.MemberSet) time.Duration) *Scheduler {
 	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, getDelay: getDelay}
 	s.bytesPerKey.Store(maxBytesPerKey)
-	s.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
+	s.budget.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
 	agent.intake = newIntakePacer(groupBytesPerSecond)
 	s.urgent.wakeup = make(chan struct{}, 1)
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
@@ -177,7 +172,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		}
 		members = view.Members
 		s.agent.lastView.Store(view)
-		s.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / min(float64(members.Count()), maxOwnerCount)))
+		s.budget.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / min(float64(members.Count()), maxOwnerCount)))
 		isExhaustive := time.Now().After(exhaustiveAt)
 		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || isExhaustive {
 			if s.scanKeys(ctx, view, resumeAt, isExhaustive) && isExhaustive {
@@ -216,50 +211,54 @@ func sleep(ctx context.Context, duration time.Duration) {
 	}
 }
 
-func (s *Scheduler) getBurstBytes() float64 {
-	return float64(s.limiter.Limit()) * stepBudgetTime.Seconds()
-}
-
 // getWorkerCount keeps the burst within a small budget, although each step takes a key.
 func (s *Scheduler) getWorkerCount() int {
-	burstBytes := s.getBurstBytes()
-	return int(min(max(burstBytes/maxBytesPerKey, 1), max(burstBytes/efficientStepBytes, minWorkerCount), maxWorkerCount))
+	return min(1+3*s.budget.getStepBytes()/maxBytesPerKey, maxWorkerCount)
 }
 
 // getBatchSize returns the number of keys that one step may repair.
 func (s *Scheduler) getBatchSize() int {
-	stepBytes := s.getBurstBytes() / float64(s.getWorkerCount())
-	return int(min(max(stepBytes/float64(s.bytesPerKey.Load()), 1), maxBatchSize))
+	return min(max(s.budget.getStepBytes()/int(s.bytesPerKey.Load()), 1), maxBatchSize)
+}
+
+// runPacedStep calls execute with step, whose orders then wait for the budget. execute returns
+// the bytes that it moved, and the number of keys that progressed.
+func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func(context.Context, session) (byteCount, progressCount int)) {
+	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	estimate := 0
+	step.waitForBudget = func(keyCount int) {
+		estimate = min(keyCount*int(s.bytesPerKey.Load()), s.budget.getStepBytes())
+		s.budget.payEstimate(stepContext, estimate)
+	}
+	byteCount, progressCount := execute(stepContext, step)
+	if progressCount > 0 && estimate > 0 {
+		s.bytesPerKey.Store(max(int64(byteCount/progressCount), s.bytesPerKey.Load()/2, 1))
+	}
+	s.budget.addDebt(ctx, byteCount-estimate)
 }
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.
 func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 	batchSize := s.getBatchSize()
 	keys := s.queue.takeKeys(time.Now(), batchSize)
-	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	findings, byteCount := session{Agent: s.agent, view: view}.repairStripes(stepContext, keys, false)
-	for index := range findings {
-		finding := &findings[index]
-		// Both cases need a ballot, which runReturns paces.
-		if isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0; isWhole || finding.IsHandoff && finding.IsUndecodable {
-			s.returns.addKey(&Finding{Key: finding.Key})
-			finding.IsComplete = isWhole
+	s.runPacedStep(ctx, session{Agent: s.agent, view: view}, func(ctx context.Context, step session) (byteCount, progressCount int) {
+		findings, byteCount := step.repairStripes(ctx, keys, false)
+		for index := range findings {
+			if s.finishQueuedStep(&findings[index]); findings[index].HasProgressed {
+				progressCount++
+			}
 		}
-		s.queue.finishStep(finding, time.Now())
-	}
-	if slices.ContainsFunc(findings, func(finding Finding) bool { return finding.HasProgressed }) {
-		s.recordBytesPerKey(byteCount / len(keys))
-	}
-	s.chargeBudget(ctx, byteCount)
+		return byteCount, progressCount
+	})
 	return len(keys) == batchSize
 }
 
-func (s *Scheduler) recordBytesPerKey(byteCount int) {
-	s.bytesPerKey.Store(max(int64(byteCount), s.bytesPerKey.Load()/2, 1))
-}
-
-// chargeBudget waits until the budget covers byteCount bytes that were just moved.
-func (s *Scheduler) chargeBudget(ctx context.Context, byteCount int) {
-	waitForBytes(ctx, s.limiter, byteCount, rate.InfDuration)
+func (s *Scheduler) finishQueuedStep(finding *Finding) {
+	// Both cases need a ballot, which runReturns paces.
+	if isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0; isWhole || finding.IsHandoff && finding.IsUndecodable {
+		s.returns.addKey(&Finding{Key: finding.Key})
+		finding.IsComplete = isWhole
+	}
+	s.queue.finishStep(finding, time.Now())
 }

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -25,7 +24,9 @@ import (
 // plaintextKeys encrypts neither messages nor pieces.
 type plaintextKeys struct{ EpochKeys }
 
-func (plaintextKeys) SealRepair(_, plaintext []byte) []byte                  { return bytes.Clone(plaintext) }
+func (plaintextKeys) AppendSealedRepair(output, _, plaintext []byte) []byte {
+	return append(output, plaintext...)
+}
 func (plaintextKeys) OpenRepairInPlace(_, ciphertext []byte) ([]byte, error) { return ciphertext, nil }
 func (plaintextKeys) SealPiece(_, plaintext []byte) ([]byte, error)          { return plaintext, nil }
 func (plaintextKeys) OpenPiece(_, ciphertext []byte) ([]byte, error)         { return ciphertext, nil }

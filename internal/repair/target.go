@@ -62,6 +62,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
+	itemBuffer := make([]byte, itemBufferSize)
 	s.runEachOrder(orders, storeTables, func(index int) {
 		if !isRequested[index] {
 			return
@@ -73,7 +74,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 			}
 		}
 		if len(terms) == len(orders[index].Helpers) {
-			results[index].isSuccess = s.storeSum(commit, &orders[index], terms, confirmed)
+			results[index].isSuccess = s.storeSum(commit, itemBuffer, &orders[index], terms, confirmed)
 		}
 	})
 	if len(results) > 0 {
@@ -100,7 +101,7 @@ func (s session) logReplies(requests *memberBatches[Order], replies *[placement.
 }
 
 // storeSum stores the sum of terms if it matches the writer's digest.
-func (s session) storeSum(commit *msglog.RepairCommit, order *Order, terms []*contribution, confirmed placement.MemberSet) bool {
+func (s session) storeSum(commit *msglog.RepairCommit, itemBuffer []byte, order *Order, terms []*contribution, confirmed placement.MemberSet) bool {
 	item := &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
 		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
@@ -110,7 +111,7 @@ func (s session) storeSum(commit *msglog.RepairCommit, order *Order, terms []*co
 		isConsistent = isConsistent && term.digests == item.Digests && term.birth == item.Birth
 	}
 	var err error
-	item.Data, err = sharing.SumContributions(summands)
+	item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)
 	defer clear(item.Data)
 	for _, summand := range summands {
 		clear(summand)

@@ -80,7 +80,12 @@ func (r *Replica) HasItem(writeID sharing.WriteID) bool {
 // GetItem returns the node's item of writeID. It removes an unreadable item, so
 // that repair replaces it.
 func (r *Replica) GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool) {
-	item, err := r.readItem(key, writeID, store.ReadOptions{})
+	return r.ReadItem(key, writeID, nil)
+}
+
+// ReadItem is [Replica.GetItem], but the item's data is in buffer if that is large enough.
+func (r *Replica) ReadItem(key placement.KeyID, writeID sharing.WriteID, buffer []byte) (*register.Item, bool) {
+	item, err := r.readItem(key, writeID, store.ReadOptions{Buffer: buffer})
 	return item, err == nil && item.Key == key
 }
 

@@ -82,6 +82,11 @@ func (m maskedSum) appendTranscript(transcript []byte, itemSize int) []byte {
 // repair or rebuild. The result is pseudorandom if a contribution is missing or
 // belongs to another spec, so the caller must compare it with the writer's digest.
 func SumContributions(contributions [][]byte) ([]byte, error) {
+	return SumContributionsInto(nil, contributions)
+}
+
+// SumContributionsInto is [SumContributions], but uses buffer for the sum if that is large enough.
+func SumContributionsInto(buffer []byte, contributions [][]byte) ([]byte, error) {
 	if len(contributions) < minHelperCount {
 		return nil, fmt.Errorf("sum has %d contributions, expected at least %d", len(contributions), minHelperCount)
 	}
@@ -89,7 +94,7 @@ func SumContributions(contributions [][]byte) ([]byte, error) {
 	if err := validateItemSize(itemSize); err != nil {
 		return nil, err
 	}
-	item := make([]byte, itemSize)
+	item := append(buffer[:0], make([]byte, itemSize)...)
 	for index, contribution := range contributions {
 		if len(contribution) != itemSize {
 			return nil, fmt.Errorf("contribution %d has %d bytes, expected %d", index, len(contribution), itemSize)

@@ -94,8 +94,8 @@ func (s *RepairSpec) findEquation() (*repairEquation, error) {
 // spec.Epoch. The caller must check that item is at self's slot in spec, and that
 // placement assigns spec.TargetSlot to spec.Target.
 func ComputeContribution(spec *RepairSpec, self placement.MemberIndex, item []byte, getPairwiseKey func(placement.MemberIndex) [32]byte) ([]byte, Form, error) {
-	contribution := slices.Clone(item)
-	form, err := NewContributor(self, getPairwiseKey).ReplaceItem(spec, contribution)
+	contribution := make([]byte, len(item))
+	form, err := NewContributor(self, getPairwiseKey).WriteContribution(spec, item, contribution)
 	if err != nil {
 		return nil, Form{}, err
 	}
@@ -110,7 +110,6 @@ type Contributor struct {
 	getPairwiseKey func(placement.MemberIndex) [32]byte
 	macs           [placement.GroupSize]hash.Hash
 	coefficients   [slotsPerStripe]element
-	itemCopy       []byte
 }
 
 // NewContributor takes the arguments of [ComputeContribution] that a batch shares.
@@ -118,12 +117,10 @@ func NewContributor(self placement.MemberIndex, getPairwiseKey func(placement.Me
 	return &Contributor{self: self, getPairwiseKey: getPairwiseKey}
 }
 
-// ReplaceItem overwrites item with the result of [ComputeContribution], or with zeros
-// if it returns an error.
-func (c *Contributor) ReplaceItem(spec *RepairSpec, item []byte) (Form, error) {
-	c.itemCopy = append(c.itemCopy[:0], item...)
-	defer clear(c.itemCopy)
-	clear(item)
+// WriteContribution overwrites output, which has the length of item, with the result of
+// [ComputeContribution], or with zeros if it returns an error.
+func (c *Contributor) WriteContribution(spec *RepairSpec, item, output []byte) (Form, error) {
+	clear(output)
 	equation, err := spec.findEquation()
 	if err != nil {
 		return Form{}, err
@@ -133,7 +130,7 @@ func (c *Contributor) ReplaceItem(spec *RepairSpec, item []byte) (Form, error) {
 		sum.coefficients[index] = equation.coefficients[helper.Slot]
 	}
 	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Helper) bool { return helper.Member == c.self })
-	form, err := c.addContribution(sum, selfIndex, c.itemCopy, item, func(index int) (mac hash.Hash, err error) {
+	form, err := c.addContribution(sum, selfIndex, item, output, func(index int) (mac hash.Hash, err error) {
 		member := spec.Helpers[index].Member
 		if c.macs[member] == nil {
 			c.macs[member], err = newMaskMAC(c.getPairwiseKey(member))
@@ -141,7 +138,7 @@ func (c *Contributor) ReplaceItem(spec *RepairSpec, item []byte) (Form, error) {
 		return c.macs[member], err
 	})
 	if err != nil {
-		clear(item)
+		clear(output)
 	}
 	return form, err
 }

@@ -53,7 +53,7 @@ var mutations = []struct {
 	}, errStaleQuorum},
 	{"map change: ignore the sites of a write", []replacement{{"register/move.go", "case location.OtherSites.Contains(site), other", "case other"}}, errSecondStripe},
 	{"store a wrong sum", []replacement{
-		{"repair/target.go", "item.Data, err = sharing.SumContributions(summands)", "item.Data, err = sharing.SumContributions(summands[1:])"},
+		{"repair/target.go", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands[1:])"},
 		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
 	}, errWrongItem},
 }

@@ -166,8 +166,8 @@ func (k oracleKeys) getSealer() *epochs.View {
 	return k.round.sealer
 }
 
-func (k oracleKeys) SealRepair(associatedData, plaintext []byte) []byte {
-	return k.getSealer().SealRepair(associatedData, plaintext)
+func (k oracleKeys) AppendSealedRepair(output, associatedData, plaintext []byte) []byte {
+	return k.getSealer().AppendSealedRepair(output, associatedData, plaintext)
 }
 
 func (k oracleKeys) OpenRepairInPlace(associatedData, ciphertext []byte) ([]byte, error) {
