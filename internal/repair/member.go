@@ -24,16 +24,25 @@ func (s session) getPosition(key placement.KeyID) int {
 func (s session) serveInventory(ctx context.Context, names []WriteName) ([]Holding, error) {
 	holdings, getName := make([]Holding, len(names)), func(index int) WriteName { return names[index] }
 	s.readAhead(ctx, replica.TableBindings, len(names), getName)
+	// A home stores no slot but its own, so only a spare reads its item.
+	var spareIndexes []int
 	s.runEachWrite(len(names), getName, holdingTables, func(index int) {
 		name, holding := &names[index], &holdings[index]
 		holding.Bindings = s.Replica.GetBindings(name.WriteID)
 		if !s.Replica.HasItem(name.WriteID) {
 			return
 		}
-		// A home stores no slot but its own, so only a spare reads the disk.
 		if position := s.getPosition(name.Key); position < placement.SlotsPerStripe {
 			holding.HasItem, holding.Slot = true, sharing.Slot(position)
-		} else if item, isPresent := s.Replica.GetItem(name.Key, name.WriteID); isPresent {
+		} else {
+			spareIndexes = append(spareIndexes, index)
+		}
+	})
+	getSpareName, itemBuffer := func(index int) WriteName { return names[spareIndexes[index]] }, make([]byte, itemBufferSize)
+	s.readAhead(ctx, replica.TableItems, len(spareIndexes), getSpareName)
+	s.runEach(len(spareIndexes), func(index int) {
+		name, holding := getSpareName(index), &holdings[spareIndexes[index]]
+		if item, isPresent := s.Replica.ReadItem(name.Key, name.WriteID, itemBuffer); isPresent {
 			holding.HasItem, holding.Slot = true, item.Slot
 			clear(item.Data)
 		}

@@ -36,9 +36,11 @@ const (
 	// Up to maxWorkerCount steps run at once, so that one computes while others wait
 	// for a disk, a peer or the budget.
 	maxWorkerCount = 6
+	// budgetFraction leaves room for the owners' steps that coincide in one second.
+	budgetFraction = 0.95
 	// maxOwnerCount divides the budget of a whole group. A replacement lacks no item of
-	// the keys that it owns, so 9 or 10 owners work, and either is within 6% of the budget.
-	maxOwnerCount = 9.5
+	// the keys that it owns, so usually 9 owners work. With 10, the rate is 6% above the budget.
+	maxOwnerCount = placement.GroupSize - 1
 	// stepBudgetTime is the part of an owner's budget that one step aims to use. A step
 	// costs about 25 exchanges and 18 syncs at any size, and its bytes move in one burst.
 	stepBudgetTime = 100 * time.Millisecond
@@ -172,7 +174,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		}
 		members = view.Members
 		s.agent.lastView.Store(view)
-		s.budget.limiter.SetLimit(rate.Limit(s.groupBytesPerSecond / min(float64(members.Count()), maxOwnerCount)))
+		s.budget.limiter.SetLimit(rate.Limit(budgetFraction * s.groupBytesPerSecond / float64(min(members.Count(), maxOwnerCount))))
 		isExhaustive := time.Now().After(exhaustiveAt)
 		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || isExhaustive {
 			if s.scanKeys(ctx, view, resumeAt, isExhaustive) && isExhaustive {

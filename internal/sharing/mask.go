@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"slices"
 
 	"sharevault/internal/codec"
 )
@@ -94,7 +95,8 @@ func SumContributionsInto(buffer []byte, contributions [][]byte) ([]byte, error)
 	if err := validateItemSize(itemSize); err != nil {
 		return nil, err
 	}
-	item := append(buffer[:0], make([]byte, itemSize)...)
+	item := slices.Grow(buffer[:0], itemSize)[:itemSize]
+	clear(item)
 	for index, contribution := range contributions {
 		if len(contribution) != itemSize {
 			return nil, fmt.Errorf("contribution %d has %d bytes, expected %d", index, len(contribution), itemSize)
