@@ -33,9 +33,13 @@ type File struct {
 	lacksCachedReads atomic.Bool
 }
 
-// OpenFile is [os.OpenFile] for a file that only its owner may access.
+// OpenFile is [os.OpenFile] for a file that only its owner may access. Its reads do not
+// update the access time if the process owns it, because that update can wait for the disk.
 func OpenFile(path string, flags int) (*File, error) {
-	file, err := os.OpenFile(path, flags, 0o600)
+	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)
+	if errors.Is(err, unix.EPERM) {
+		file, err = os.OpenFile(path, flags, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}

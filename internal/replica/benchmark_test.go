@@ -32,6 +32,7 @@ import (
 var (
 	recordCount        = flag.Int("replica.records", 10_000, "register records of the benchmarked node; a full node has 2670000")
 	overwriteRate      = flag.Int("replica.rate", 10_000, "writes per second in BenchmarkOverwrite")
+	hasBindings        = flag.Bool("replica.bindings", false, "load bindings for each item, as on a member of a repaired group")
 	benchmarkDirectory = flag.String("replica.directory", "", "data directory that the benchmarks load once and keep")
 )
 
@@ -73,6 +74,9 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 	for number := n.storage.Count(replica.TableRecords); number < *recordCount; number++ {
 		n.writeSecret(b, number)
 	}
+	if *hasBindings && n.storage.Count(replica.TableBindings) == 0 {
+		n.writeBindings(b)
+	}
 	return n
 }
 
@@ -81,6 +85,18 @@ func (n *benchmarkNode) openStore(b *testing.B) {
 	n.storage, err = store.Open(store.Options{Directory: n.directory, BulkTables: []store.Table{replica.TableItems}})
 	require.NoError(b, err)
 	n.options.Storage = n.storage
+}
+
+func (n *benchmarkNode) writeBindings(b *testing.B) {
+	bindings := codec.Encode(&replica.Bindings{{Slots: 1}})
+	for prefix := range 1 << 16 {
+		for _, id := range n.storage.ListIDs(replica.TableItems, uint16(prefix)) {
+			require.NoError(b, n.storage.Put(replica.TableBindings, id, bindings))
+		}
+		if prefix%1024 == 0 {
+			require.NoError(b, n.storage.Sync(b.Context()))
+		}
+	}
 }
 
 func formatPath(number int) string {

@@ -101,8 +101,7 @@ func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, pr
 		entry.bindings = stored
 		return merged, err
 	}
-	keys.toggleBindings(key, writeID, stored)
-	keys.toggleBindings(key, writeID, merged)
+	keys.toggleBindings(key, hashBindings(writeID, stored)^hashBindings(writeID, merged))
 	return merged, nil
 }
 
@@ -113,7 +112,7 @@ func (r *Replica) deleteBindings(keys *keyRange, key placement.KeyID, writeID sh
 	stored := r.GetBindings(writeID)
 	err := r.Storage.Delete(TableBindings, store.ID(writeID))
 	if err == nil {
-		keys.toggleBindings(key, writeID, stored)
+		keys.toggleBindings(key, hashBindings(writeID, stored))
 	}
 	return err
 }

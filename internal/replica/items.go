@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -321,9 +322,17 @@ func (q *retirementQueue) takeWritesBefore(limit time.Duration) []retiredWrite {
 }
 
 func (r *Replica) eraseRetiredItems(now time.Duration) {
-	for _, write := range r.retired.takeWritesBefore(now - retirementDelay) {
-		if r.eraseWrite(write.key, write.writeID) != nil {
-			r.retired.addWrite(write.key, write.writeID, now)
+	var ids []store.ID
+	for writes := range slices.Chunk(r.retired.takeWritesBefore(now-retirementDelay), store.PrefetchCount) {
+		ids = ids[:0]
+		for _, write := range writes {
+			ids = append(ids, store.ID(write.writeID))
+		}
+		r.Storage.Prefetch(TableItems, ids)
+		for _, write := range writes {
+			if r.eraseWrite(write.key, write.writeID) != nil {
+				r.retired.addWrite(write.key, write.writeID, now)
+			}
 		}
 	}
 }

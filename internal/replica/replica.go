@@ -31,6 +31,7 @@ const (
 type Storage interface {
 	Get(table store.Table, id store.ID) ([]byte, error)
 	Read(table store.Table, id store.ID, options store.ReadOptions) ([]byte, error)
+	Count(table store.Table) int
 	Has(table store.Table, id store.ID) bool
 	HasEach(table store.Table, ids []store.ID, results []bool)
 	Prefetch(table store.Table, ids []store.ID)
@@ -103,6 +104,8 @@ type keyRange struct {
 	// exceptions is nil until the first exception.
 	exceptions *exceptionCounts
 	active     map[placement.KeyID]*keyState
+	// peakActiveCount is the largest size that a sweep found in the current active map.
+	peakActiveCount int
 }
 
 // keyState is the decoded record of a key. It stays in memory while the key is
@@ -139,9 +142,13 @@ func Open(options Options) (*Replica, error) {
 	if err := r.loadMetadata(); err != nil {
 		return nil, err
 	}
-	workerCount := min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)
-	summaries := &summaryBuilder{replica: r}
-	if err := r.Storage.VisitValues(context.Background(), TableRecords, store.VisitOptions{WorkerCount: workerCount}, func(id store.ID, data []byte, readError error) error {
+	visitOptions := store.VisitOptions{WorkerCount: min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)}
+	bindings, err := loadBindingsTable(r.Storage, visitOptions)
+	if err != nil {
+		return nil, err
+	}
+	summaries := &summaryBuilder{replica: r, bindings: bindings}
+	if err := r.Storage.VisitValues(context.Background(), TableRecords, visitOptions, func(id store.ID, data []byte, readError error) error {
 		return r.indexRecord(summaries, id, data, readError)
 	}); err != nil {
 		return nil, err

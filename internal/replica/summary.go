@@ -73,16 +73,23 @@ func (k *keyRange) toggleIrregular(key placement.KeyID) {
 	k.getSummary(key).Irregular ^= binary.BigEndian.Uint32(key[len(key)-4:]) | 1
 }
 
-func (k *keyRange) toggleBindings(key placement.KeyID, writeID sharing.WriteID, bindings Bindings) {
+func (k *keyRange) toggleBindings(key placement.KeyID, bindingsHash uint32) {
+	if bindingsHash != 0 {
+		k.getSummary(key).Bindings ^= bindingsHash
+	}
+}
+
+// hashBindings returns 0 for empty bindings.
+func hashBindings(writeID sharing.WriteID, bindings Bindings) uint32 {
 	if bindings == (Bindings{}) {
-		return
+		return 0
 	}
 	input := append(make([]byte, 0, 64), writeID[:]...)
 	for _, binding := range bindings {
 		input = append(binary.AppendUvarint(input, uint64(binding.Incarnation)), byte(binding.Slots))
 	}
 	digest := sha256.Sum256(input)
-	k.getSummary(key).Bindings ^= binary.BigEndian.Uint32(digest[:])
+	return binary.BigEndian.Uint32(digest[:])
 }
 
 func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool) bool {
@@ -111,18 +118,19 @@ func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) 
 // summaryBuilder computes the summaries during [Open]. It batches the lookups, which
 // would otherwise wait for memory with the store locked. It is safe for concurrent use.
 type summaryBuilder struct {
-	replica *Replica
+	replica  *Replica
+	bindings bindingsTable
 	// batches outnumber the workers, so that these rarely wait for each other.
 	batches [4 * maxOpenWorkerCount]stripeBatch
 }
 
 type stripeBatch struct {
-	mutex                sync.Mutex
-	count                int
-	keys                 [store.PrefetchCount]placement.KeyID
-	stripes              [store.PrefetchCount]Stripe
-	ids                  [store.PrefetchCount]store.ID
-	hasItem, hasBindings [store.PrefetchCount]bool
+	mutex   sync.Mutex
+	count   int
+	keys    [store.PrefetchCount]placement.KeyID
+	stripes [store.PrefetchCount]Stripe
+	ids     [store.PrefetchCount]store.ID
+	hasItem [store.PrefetchCount]bool
 }
 
 func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
@@ -135,31 +143,27 @@ func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
 	defer batch.mutex.Unlock()
 	batch.keys[batch.count], batch.stripes[batch.count], batch.ids[batch.count] = key, stripe, store.ID(stripe.WriteID)
 	if batch.count++; batch.count == store.PrefetchCount {
-		b.replica.summarizeBatch(batch)
+		b.summarizeBatch(batch)
 	}
 }
 
 // flushBatches must follow the last addValue.
 func (b *summaryBuilder) flushBatches() {
 	for index := range b.batches {
-		b.replica.summarizeBatch(&b.batches[index])
+		b.summarizeBatch(&b.batches[index])
 	}
 }
 
 // summarizeBatch adds the stripes of batch to the summaries, and empties it.
-func (r *Replica) summarizeBatch(batch *stripeBatch) {
-	ids := batch.ids[:batch.count]
+func (b *summaryBuilder) summarizeBatch(batch *stripeBatch) {
+	r, ids := b.replica, batch.ids[:batch.count]
 	r.Storage.HasEach(TableItems, ids, batch.hasItem[:len(ids)])
-	r.Storage.HasEach(TableBindings, ids, batch.hasBindings[:len(ids)])
+	bindingsHashes := b.bindings.findHashes(ids)
 	for index, key := range batch.keys[:len(ids)] {
-		stripe := &batch.stripes[index]
-		var bindings Bindings
-		if batch.hasBindings[index] {
-			bindings = r.GetBindings(stripe.WriteID)
-		}
-		if isIrregular := r.isIrregular(key, stripe, batch.hasItem[index]); isIrregular || bindings != (Bindings{}) {
+		stripe, bindingsHash := &batch.stripes[index], bindingsHashes[index]
+		if isIrregular := r.isIrregular(key, stripe, batch.hasItem[index]); isIrregular || bindingsHash != 0 {
 			keys := r.lockRange(key)
-			if keys.toggleBindings(key, stripe.WriteID, bindings); isIrregular {
+			if keys.toggleBindings(key, bindingsHash); isIrregular {
 				keys.toggleIrregular(key)
 			}
 			keys.mutex.Unlock()

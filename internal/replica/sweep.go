@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		var due []*keyState
+		keys.peakActiveCount = max(keys.peakActiveCount, len(keys.active))
 		for key, state := range keys.active {
 			if state.record.IsSettled() && len(state.undecided) == 0 {
 				if now-state.changedAt > cacheTime {
@@ -49,6 +51,7 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 				due = append(due, state)
 			}
 		}
+		keys.shrinkActiveMap()
 		// Map order is random; a seeded simulation needs a fixed one.
 		slices.SortFunc(due, func(a, b *keyState) int { return bytes.Compare(a.key[:], b.key[:]) })
 		overdueCount += len(due)
@@ -61,6 +64,17 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 		keys.mutex.Unlock()
 	}
 	return resolutions, overdueCount
+}
+
+// minShrunkKeyCount is the peak size above which an active map is worth replacing.
+const minShrunkKeyCount = 32
+
+// shrinkActiveMap replaces a mostly empty map. A Go map keeps the memory of its peak
+// size, and each sweep would iterate over all of it.
+func (k *keyRange) shrinkActiveMap() {
+	if k.peakActiveCount > minShrunkKeyCount && len(k.active) < k.peakActiveCount/4 {
+		k.active, k.peakActiveCount = maps.Collect(maps.All(k.active)), len(k.active)
+	}
 }
 
 func (r *Replica) getResolution(state *keyState, now time.Duration) (resolution Resolution, isOverdue bool) {

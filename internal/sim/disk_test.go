@@ -80,6 +80,8 @@ func (d *disk) Read(table store.Table, id store.ID, _ store.ReadOptions) ([]byte
 	return d.Get(table, id)
 }
 
+func (d *disk) Count(table store.Table) int { return len(d.tables[table]) }
+
 func (d *disk) Has(table store.Table, id store.ID) bool { return d.tables[table][id] != nil }
 
 func (d *disk) HasEach(table store.Table, ids []store.ID, results []bool) {

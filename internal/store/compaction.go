@@ -84,6 +84,9 @@ func (s *Store) moveRecords(victims []victim) error {
 	if err != nil {
 		return err
 	}
+	for _, created := range outputs {
+		defer outputBufferPool.Put(created.memory)
+	}
 	for index := 0; index < len(victims) && err == nil; index++ {
 		err = s.copyRecords(&victims[index], outputs)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -30,10 +31,16 @@ type output struct {
 	origins []location
 	// buffer holds the bytes from fileSize on.
 	buffer []byte
+	memory *outputBuffer
 	// hasBufferedTombstone is true if buffer includes a tombstone.
 	hasBufferedTombstone bool
 	stepStart            time.Time
 }
+
+// outputBuffer holds a step and the group of records that completes it, unless these are large.
+type outputBuffer [compactionStepSize * 5 / 4]byte
+
+var outputBufferPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 
 func (o *output) isEmpty() bool { return len(o.copies) == 0 }
 
@@ -63,6 +70,8 @@ func (s *Store) createOutputs() ([]*output, error) {
 			return nil, err
 		}
 		outputs[class] = &output{segment: created, stepStart: time.Now()}
+		outputs[class].memory, _ = outputBufferPool.Get().(*outputBuffer)
+		outputs[class].buffer = outputs[class].memory[:0]
 	}
 	return outputs, nil
 }
