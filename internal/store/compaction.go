@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// compactionStepSize is the number of bytes that compaction writes between syncs.
-// It bounds the disk time for which a commit queues behind compaction.
-const compactionStepSize = 1 << 20
+// A step is what compaction writes between two syncs: 1 MiB by default. It bounds the
+// disk time for which a commit queues behind compaction.
+const stepsPerSmallSegment = 2
 
 // runCompactor sleeps until a segment is due for compaction.
 func (s *Store) runCompactor() {
@@ -123,7 +123,7 @@ func (s *Store) copyRecords(source *victim, outputs []*output) error {
 			}
 		})
 		for _, target := range outputs {
-			if err == nil && len(target.buffer) >= compactionStepSize {
+			if err == nil && int64(len(target.buffer)) >= s.options.minSegmentSize/stepsPerSmallSegment {
 				err = s.runStep(target)
 			}
 		}

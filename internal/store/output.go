@@ -38,7 +38,7 @@ type output struct {
 }
 
 // outputBuffer holds a step and the group of records that completes it, unless these are large.
-type outputBuffer [compactionStepSize * 5 / 4]byte
+type outputBuffer [defaultMinSegmentSize / stepsPerSmallSegment * 5 / 4]byte
 
 var outputBufferPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 
