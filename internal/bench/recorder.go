@@ -16,9 +16,11 @@ type sample struct {
 	// startDelay is the load generator's lateness, which latency includes.
 	startDelay time.Duration
 	latency    time.Duration
-	floor      time.Duration
-	outcome    outcome
-	isWrite    bool
+	// failureTime is the actual latency of a failed request. Sample files omit it.
+	failureTime time.Duration
+	floor       time.Duration
+	outcome     outcome
+	isWrite     bool
 	// isOverloaded marks a refusal by admission control. Sample files omit it.
 	isOverloaded bool
 	// groups holds the primary groups from the nearest to the farthest; zeros without a floor.

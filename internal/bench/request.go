@@ -58,7 +58,7 @@ func (r *runner) executeRequest(ctx context.Context, request request, scheduledA
 	result.floor, result.groups = request.endpoint.Floor.getLatency(path, request.isWrite())
 	if err != nil {
 		result.isOverloaded = errors.Is(err, client.ErrOverloaded)
-		result.latency = max(result.latency, r.options.Timeout)
+		result.failureTime, result.latency = result.latency, max(result.latency, r.options.Timeout)
 		r.failures.addFailure(result.outcome, fmt.Sprintf("%s: %v", path, err))
 	}
 	return result

@@ -28,6 +28,8 @@ type Summary struct {
 	Floor Percentiles `json:"floor_ms"`
 	// StartDelay is the part of Latency that passed before the request was sent.
 	StartDelay Percentiles `json:"start_delay_ms"`
+	// FailureTime is the time until a failed request was refused or given up.
+	FailureTime Percentiles `json:"failure_time_ms,omitzero"`
 }
 
 // Window describes the requests scheduled in one interval of the measurement.
@@ -39,8 +41,8 @@ type Window struct {
 }
 
 type summaryBuilder struct {
-	outcomeCounts                  [outcomeWrong + 1]int
-	latencies, floors, startDelays []time.Duration
+	outcomeCounts                                [outcomeWrong + 1]int
+	latencies, floors, startDelays, failureTimes []time.Duration
 }
 
 func (b *summaryBuilder) addSample(result *sample) {
@@ -48,6 +50,9 @@ func (b *summaryBuilder) addSample(result *sample) {
 	b.latencies = append(b.latencies, result.latency)
 	b.floors = append(b.floors, result.floor)
 	b.startDelays = append(b.startDelays, result.startDelay)
+	if result.failureTime > 0 {
+		b.failureTimes = append(b.failureTimes, result.failureTime)
+	}
 }
 
 func (b *summaryBuilder) buildSummary(duration time.Duration) Summary {
@@ -64,11 +69,15 @@ func (b *summaryBuilder) buildSummary(duration time.Duration) Summary {
 		Latency:            computePercentiles(b.latencies),
 		Floor:              computePercentiles(b.floors),
 		StartDelay:         computePercentiles(b.startDelays),
+		FailureTime:        computePercentiles(b.failureTimes),
 	}
 }
 
-// computePercentiles sorts durations, which must not be empty.
+// computePercentiles sorts durations. Its result is zero if there are none.
 func computePercentiles(durations []time.Duration) Percentiles {
+	if len(durations) == 0 {
+		return Percentiles{}
+	}
 	slices.Sort(durations)
 	getQuantile := func(perMille int) float64 {
 		rank := (len(durations)*perMille + 999) / 1000
