@@ -11,7 +11,7 @@ import (
 )
 
 func BenchmarkPut(b *testing.B) {
-	for _, recordsPerSync := range []int{1, 16, 256} {
+	for _, recordsPerSync := range []int{1, 16, 64, 256} {
 		b.Run(fmt.Sprintf("records_per_sync=%d", recordsPerSync), func(b *testing.B) {
 			s, value := openStore(b, store.Options{Directory: b.TempDir()}), makeValue(0, 1700)
 			for number := 1; b.Loop(); number++ {

@@ -137,6 +137,10 @@ func (f osFile) DropCache() error {
 	})
 }
 
+func (f osFile) AllocateSpace(offset, size int64) error {
+	return f.RunSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, size) })
+}
+
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -249,3 +249,17 @@ func TestConcurrentUseDuringCompaction(t *testing.T) {
 	}
 	workers.Wait()
 }
+
+func TestSpaceAfterALargeBatchIsAllocatedAndRecoverable(t *testing.T) {
+	const largeSize, minRemainingBytes = 200 << 10, 128 << 10
+	directory, snapshot := t.TempDir(), t.TempDir()
+	s := openStore(t, store.Options{Directory: directory})
+	putDurably(t, s, 0, makeValue(0, largeSize))
+	putDurably(t, s, 1, []byte("small"))
+	require.Greater(t, s.GetStatistics().DiskBytes, int64(largeSize+minRemainingBytes))
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(directory)))
+	recovered := openStore(t, store.Options{Directory: snapshot})
+	requireValue(t, recovered, 0, makeValue(0, largeSize))
+	requireValue(t, recovered, 1, []byte("small"))
+	require.Zero(t, recovered.GetStatistics().DamagedRecordCount)
+}

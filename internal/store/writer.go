@@ -16,6 +16,9 @@ const (
 	// zeroChunkSize bounds the page cache folios under the zeros. Each later write
 	// and fsync iterates over all blocks of the folios that it touches.
 	zeroChunkSize = 64 << 10
+	// minUnzeroedBatchSize is the batch size from which writing each byte twice costs more
+	// than the journal commit that it saves. The space is then allocated without a write.
+	minUnzeroedBatchSize = 64 << 10
 
 	spaceRetryInterval = 250 * time.Millisecond
 )
@@ -122,6 +125,9 @@ func (s *Store) preallocateSpace(target *segment, endOffset int64, batchSize int
 		if int64(batchSize) > size {
 			size /= 4 // Another batch of this size extends the file in any case.
 		}
+		if batchSize >= minUnzeroedBatchSize {
+			s.allocateSpace(target, endOffset+size)
+		}
 		for target.fileSize < endOffset+size {
 			chunkSize := min(zeroChunkSize-target.fileSize%zeroChunkSize, endOffset+size-target.fileSize)
 			if err := s.writeBytes(target, zeros[:chunkSize], target.fileSize); err != nil {
@@ -131,6 +137,20 @@ func (s *Store) preallocateSpace(target *segment, endOffset int64, batchSize int
 	}
 	s.setDiskFull(false)
 	return nil
+}
+
+// spaceAllocator is a [File] that can grow by allocated zeros without writing them.
+type spaceAllocator interface {
+	AllocateSpace(offset, size int64) error
+}
+
+// allocateSpace extends target to fileSize if it can. The caller writes the zeros that it does not add.
+func (s *Store) allocateSpace(target *segment, fileSize int64) {
+	if allocator, canAllocate := target.file.(spaceAllocator); canAllocate && allocator.AllocateSpace(target.fileSize, fileSize-target.fileSize) == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		target.fileSize = fileSize
+	}
 }
 
 // probeDiskSpace retries the preallocation that found the disk full.
