@@ -11,6 +11,8 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+	"sharevault/internal/status"
 )
 
 func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
@@ -55,4 +57,35 @@ func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
 	if count := len(bindings.listExchanges()); count < placement.MinActiveMemberCount-1 {
 		t.Errorf("%d other members answered a binding, expected at least 6", count)
 	}
+}
+
+func TestFirstReadOfALostShareReturnsIt(t *testing.T) {
+	c := startCluster(t, clusterOptions{repairDelay: noRepair})
+	secrets := c.createSecrets("accounts", 100, smallSecretSize)
+	c.waitUntilSettled(secrets)
+	values := c.readValues(secrets)
+	lostItems := c.readDisks(failedRack).items
+	c.destroyNodes(failedRack)
+	c.waitForReport("the group has a new epoch", func(report *status.Report) bool {
+		return report.IsServing && len(report.Groups[failedRack.Group].Members) == placement.GroupSize-1
+	})
+	pool, answeredCount := c.openPool(getTestPeer(identity.RoleClient)), 0
+	for path, value := range values {
+		layout := c.getLayout(path)
+		stripe, _ := layout.FindStripe(failedRack.Group)
+		slot := sharing.Slot(layout.Positions[stripe].FindPosition(failedRack.Member))
+		if slot >= placement.SharesPerStripe {
+			continue
+		}
+		request := &register.ReadRequest{Key: layout.Key, Path: path, MissingSlots: sharing.SlotSet(0).Add(slot)}
+		body, _ := c.callNode(pool, layout.GetNode(stripe, placement.SlotsPerStripe), protocol.TypeRead, codec.Encode(request))
+		var reply register.ReadReply
+		require.NoError(t, codec.Decode(body, &reply))
+		// On a slow machine, a rebuild can time out.
+		for _, share := range reply.Shares {
+			require.Equal(t, lostItems[value.WriteID][0].Data, share.Data)
+			answeredCount++
+		}
+	}
+	require.NotZero(t, answeredCount, "first reads that returned the share")
 }

@@ -227,7 +227,9 @@ func (n *node) serveRead(request *transport.Request, message *register.ReadReque
 func (n *node) completeRead(request *transport.Request, message *register.ReadRequest, reply *register.ReadReply) {
 	if reply.IsReady && len(reply.Shares) == 0 {
 		if demand, isFound := n.agent.FindDemand(message.Key, message.MissingSlots); isFound {
-			n.scheduler.RepairNow(demand, func() { n.sendReadReply(request, message.Key, n.replica.HandleRead(message)) })
+			n.scheduler.RepairNow(demand, func(item *register.Item) {
+				n.sendReadReply(request, message.Key, n.replica.HandleReadWithItem(message, item))
+			})
 			return
 		}
 	}

@@ -72,8 +72,10 @@ type Agent struct {
 	digestMismatchCount atomic.Uint64
 	// lastView is the latest active epoch that the scheduler saw.
 	lastView atomic.Pointer[View]
-	// intake is nil without a scheduler.
-	intake *intakePacer
+	// intake and onUrgentItem are nil without a scheduler. onUrgentItem receives each share
+	// that was rebuilt for a read, before it is stored, and must not retain it.
+	intake       *intakePacer
+	onUrgentItem func(*register.Item)
 }
 
 // NewAgent returns the agent of one life of a node.

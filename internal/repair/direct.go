@@ -60,11 +60,32 @@ func (a *Agent) RebuildDirectly(ctx context.Context, view *View, demands []Deman
 			task.finding, tasks = &findings[index], append(tasks, task)
 		}
 	}
-	s.sendOrders(ctx, s.bindSpares(ctx, tasks))
+	tasks = s.bindSpares(ctx, tasks)
+	for _, task := range tasks {
+		task.preferBoundHelpers()
+	}
+	s.sendOrders(ctx, tasks)
 	for index := range findings {
 		isStored = append(isStored, findings[index].HasProgressed)
 	}
 	return isStored
+}
+
+// preferBoundHelpers changes the one order of a direct task to 3 helpers that were among
+// the first to confirm its binding, if there are such. The others are slow at the moment.
+func (t *stripeTask) preferBoundHelpers() {
+	var slots sharing.SlotSet
+	for slot := range t.plan.Available.All() {
+		if t.bound.Contains(t.plan.Holders[slot]) {
+			slots = slots.Add(slot)
+		}
+	}
+	target := t.plan.Orders[0].Target
+	helperSlots, canDecode := sharing.ChooseHelpers(int(t.status.Stripe.Index), target.Slot, slots, uint32(t.status.Key[15]))
+	if canDecode && helperSlots.Count() < placement.SharesPerStripe {
+		t.plan.Orders = nil
+		t.plan.addOrder(t.status.Key, &t.status.Stripe, target, helperSlots)
+	}
 }
 
 // planDirectly returns nil if demand needs an inventory.

@@ -51,6 +51,8 @@ type stripeTask struct {
 	finding *Finding
 	// proof saves the members without an item a read of their record.
 	proof replica.Digest
+	// bound holds the members that have confirmed the bindings of this step.
+	bound placement.MemberSet
 }
 
 // taskStatus is the part of a [StripeStatus] that outlives the planning.
@@ -275,13 +277,12 @@ func (s session) bindSpares(ctx context.Context, tasks []*stripeTask) (proceedin
 	getRequests := func(placement.MemberIndex) []bindRequest { return requests }
 	results, answered := callMembersUntil(ctx, s, protocol.TypeBind, binding[0].status.Answered, getRequests, isSufficient)
 	for index, task := range binding {
-		var bound placement.MemberSet
 		for member := range answered.All() {
 			if results[member][index].isSuccess {
-				bound = bound.Add(member)
+				task.bound = task.bound.Add(member)
 			}
 		}
-		mayProceed := bound.Count() >= placement.MinActiveMemberCount
+		mayProceed := task.bound.Count() >= placement.MinActiveMemberCount
 		for _, spare := range task.plan.Releases {
 			mayProceed = mayProceed && answered.Contains(task.status.Positions[spare.Slot])
 		}

@@ -88,6 +88,7 @@ func NewScheduler(agent *Agent, groupBytesPerSecond float64, getDelay func(membe
 	s.bytesPerKey.Store(maxBytesPerKey)
 	s.budget.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
 	agent.intake = newIntakePacer(groupBytesPerSecond)
+	agent.onUrgentItem = s.urgent.passItem
 	s.urgent.wakeup = make(chan struct{}, 1)
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
 	return s

@@ -56,6 +56,26 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	// The commit point. The target and 3 helpers are 4 members that had promised no
 	// later epoch after the contributions arrived, so no later epoch was active.
 	_, confirmed := callMembers[result](ctx, s, protocol.TypeConfirm, answered, func(placement.MemberIndex) []result { return nil })
+	computeItem := func(index int, buffer []byte) *register.Item {
+		if !isRequested[index] {
+			return nil
+		}
+		terms := make([]*contribution, 0, placement.SharesPerStripe)
+		for helperIndex, helper := range orders[index].Helpers {
+			if member, batchIndex := helper.Member, batchIndexes[index][helperIndex]; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
+				terms = append(terms, &replies[member][batchIndex])
+			}
+		}
+		if len(terms) != len(orders[index].Helpers) {
+			return nil
+		}
+		return s.commitSum(commit, buffer, &orders[index], terms, confirmed)
+	}
+	if s.isUrgent && s.onUrgentItem != nil {
+		items := s.answerReads(len(orders), computeItem)
+		defer clearItems(items)
+		computeItem = func(index int, _ []byte) *register.Item { return items[index] }
+	}
 	if err := waitForLog(ctx); err != nil {
 		return nil, err
 	}
@@ -64,17 +84,11 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	}
 	itemBuffer := make([]byte, itemBufferSize)
 	s.runEachOrder(orders, storeTables, func(index int) {
-		if !isRequested[index] {
-			return
-		}
-		terms := make([]*contribution, 0, placement.SharesPerStripe)
-		for helperIndex, helper := range orders[index].Helpers {
-			if member, batchIndex := helper.Member, batchIndexes[index][helperIndex]; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
-				terms = append(terms, &replies[member][batchIndex])
+		if item := computeItem(index, itemBuffer); item != nil {
+			if results[index].isSuccess = s.Replica.AddRebuiltItem(item) == nil; results[index].isSuccess {
+				s.rebuiltCounts[len(orders[index].Helpers)].Add(1)
 			}
-		}
-		if len(terms) == len(orders[index].Helpers) {
-			results[index].isSuccess = s.storeSum(commit, itemBuffer, &orders[index], terms, confirmed)
+			clear(item.Data)
 		}
 	})
 	if len(results) > 0 {
@@ -85,6 +99,27 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		return results, nil
 	}
 	return results, s.Sync(ctx)
+}
+
+// answerReads computes count items, each of which may be nil, and passes them to the waiting
+// reads. Only storing an item must wait until this member's log is durable: the helpers' records
+// already are, and the record of each share that it sends follows those of the contributions.
+func (s session) answerReads(count int, computeItem func(index int, buffer []byte) *register.Item) []*register.Item {
+	items := make([]*register.Item, count)
+	for index := range items {
+		if items[index] = computeItem(index, nil); items[index] != nil && items[index].IsShare() && s.isCurrent() {
+			s.onUrgentItem(items[index])
+		}
+	}
+	return items
+}
+
+func clearItems(items []*register.Item) {
+	for _, item := range items {
+		if item != nil {
+			clear(item.Data)
+		}
+	}
 }
 
 // logReplies logs the contributions that this member received for requests.
@@ -100,8 +135,9 @@ func (s session) logReplies(requests *memberBatches[Order], replies *[placement.
 	return err
 }
 
-// storeSum stores the sum of terms if it matches the writer's digest.
-func (s session) storeSum(commit *msglog.RepairCommit, itemBuffer []byte, order *Order, terms []*contribution, confirmed placement.MemberSet) bool {
+// commitSum logs and returns the sum of terms, or nil if it differs from the writer's digest.
+// The item's data is in itemBuffer if that is large enough.
+func (s session) commitSum(commit *msglog.RepairCommit, itemBuffer []byte, order *Order, terms []*contribution, confirmed placement.MemberSet) *register.Item {
 	item := &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
 		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
@@ -112,17 +148,14 @@ func (s session) storeSum(commit *msglog.RepairCommit, itemBuffer []byte, order 
 	}
 	var err error
 	item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)
-	defer clear(item.Data)
 	for _, summand := range summands {
 		clear(summand)
 	}
 	if err != nil || !isConsistent || !item.MatchesDigest() {
 		s.digestMismatchCount.Add(1)
-		return false
+	} else if s.logCommit(commit, order, item, confirmed) == nil {
+		return item
 	}
-	if s.logCommit(commit, order, item, confirmed) != nil || s.Replica.AddRebuiltItem(item) != nil {
-		return false
-	}
-	s.rebuiltCounts[len(terms)].Add(1)
-	return true
+	clear(item.Data)
+	return nil
 }

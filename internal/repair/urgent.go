@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 )
 
 const (
@@ -21,28 +22,32 @@ const (
 	rekeyPollInterval = time.Millisecond
 )
 
+// Waiter is a read that waits for a share. It is called once: with the rebuilt item, which it
+// must not retain or modify, or with nil if the item is already stored or the rebuild failed.
+type Waiter func(*register.Item)
+
 // urgentQueue holds the keys for which reads are waiting.
 type urgentQueue struct {
 	mutex sync.Mutex
 	// waiters has an entry for each key that is queued or in a step.
-	waiters map[placement.KeyID][]func()
+	waiters map[placement.KeyID][]Waiter
 	demands []Demand
 	wakeup  chan struct{}
 }
 
 // RepairNow rebuilds the share of demand outside the budget, and then calls onDone,
 // whether it succeeded or not. It does not block.
-func (s *Scheduler) RepairNow(demand Demand, onDone func()) {
+func (s *Scheduler) RepairNow(demand Demand, onDone Waiter) {
 	q, key := &s.urgent, demand.Key
 	q.mutex.Lock()
 	waiters, isQueued := q.waiters[key]
 	if !isQueued && len(q.waiters) >= maxUrgentKeyCount {
 		q.mutex.Unlock()
-		onDone()
+		onDone(nil)
 		return
 	}
 	if q.waiters == nil {
-		q.waiters = map[placement.KeyID][]func(){}
+		q.waiters = map[placement.KeyID][]Waiter{}
 	}
 	if q.waiters[key] = append(waiters, onDone); !isQueued {
 		q.demands = append(q.demands, demand)
@@ -63,13 +68,26 @@ func (q *urgentQueue) takeDemands() []Demand {
 	return demands
 }
 
+// passItem answers the reads that wait for item. Its key stays in the queue until it is stored.
+func (q *urgentQueue) passItem(item *register.Item) {
+	q.mutex.Lock()
+	waiters, isQueued := q.waiters[item.Key]
+	if isQueued {
+		q.waiters[item.Key] = nil
+	}
+	q.mutex.Unlock()
+	for _, onDone := range waiters {
+		onDone(item)
+	}
+}
+
 func (q *urgentQueue) releaseWaiters(key placement.KeyID) {
 	q.mutex.Lock()
 	waiters := q.waiters[key]
 	delete(q.waiters, key)
 	q.mutex.Unlock()
 	for _, onDone := range waiters {
-		onDone()
+		onDone(nil)
 	}
 }
 

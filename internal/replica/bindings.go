@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"sync"
 
@@ -117,10 +118,11 @@ func (r *Replica) deleteBindings(keys *keyRange, key placement.KeyID, writeID sh
 	return err
 }
 
-// A replica that has merged bindings caches those of 16,384 writes.
+// A replica that has merged bindings caches those of 65,536 writes, in 4 MiB. The steps
+// that 9 owners have in progress cover up to 28,000.
 const (
 	bindingShardCount  = 64
-	recentBindingCount = 256
+	recentBindingCount = 1024
 )
 
 // bindingShard serializes the merges of its writes. Its mutex is taken after a key range's.
@@ -142,5 +144,5 @@ func (r *Replica) lockBindings(writeID sharing.WriteID) *bindingShard {
 }
 
 func (s *bindingShard) getEntry(writeID sharing.WriteID) *recentBindings {
-	return &s.recent[writeID[1]]
+	return &s.recent[binary.BigEndian.Uint16(writeID[1:])%recentBindingCount]
 }

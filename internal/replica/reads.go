@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
@@ -12,6 +13,23 @@ import (
 func (r *Replica) HandleRead(request *register.ReadRequest) *register.ReadReply {
 	reply, _ := r.answerRead(request, false)
 	return reply
+}
+
+// HandleReadWithItem is [Replica.HandleRead] as if the node stored item, which is a verified
+// share of the key, or nil.
+func (r *Replica) HandleReadWithItem(request *register.ReadRequest, item *register.Item) *register.ReadReply {
+	reply := r.HandleRead(request)
+	if item != nil && reply.IsReady && slices.Contains(reply.ListWriteIDs(request), item.WriteID) &&
+		!slices.ContainsFunc(reply.Shares, func(share register.Share) bool { return share.WriteID == item.WriteID }) {
+		share := getShare(item)
+		share.Data = slices.Clone(share.Data)
+		reply.Shares = append(reply.Shares, share)
+	}
+	return reply
+}
+
+func getShare(item *register.Item) register.Share {
+	return register.Share{WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot]}
 }
 
 // HandleCachedRead is [Replica.HandleRead], unless that would wait for the disk.
@@ -36,9 +54,7 @@ func (r *Replica) answerRead(request *register.ReadRequest, isCachedOnly bool) (
 			return nil, false
 		}
 		if err == nil && item.Key == request.Key && item.IsShare() {
-			reply.Shares = append(reply.Shares, register.Share{
-				WriteID: writeID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot],
-			})
+			reply.Shares = append(reply.Shares, getShare(item))
 		}
 	}
 	return reply, true
