@@ -127,6 +127,20 @@ func (q *queue) addUnconfirmedKey(key placement.KeyID) {
 	}
 }
 
+// expireUndecodableStripes makes them unverified, because a new epoch may have other holders.
+func (q *queue) expireUndecodableStripes() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.totals.UndecodableCount == 0 {
+		return
+	}
+	for key, entry := range q.entries {
+		if entry.isUndecodable {
+			q.updateEntry(queueEntry{isRequeued: entry.isRequeued}, &Finding{Key: key, IsUnverified: true})
+		}
+	}
+}
+
 // takeKeys returns up to limit keys, each of which must be passed to
 // finishStep.
 func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID) {

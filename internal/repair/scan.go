@@ -16,6 +16,9 @@ const (
 	maxInspectionSize     = stepsPerInspection * maxBatchSize
 	stepsPerInspection    = 2
 	maxPlanAge            = 3 * time.Second
+	// itemsPerEndangeredStripe is the ratio above which stripes that lack several items are
+	// not worth a second inventory of all others. The loss of two members gives a ratio of 3.
+	itemsPerEndangeredStripe = 20
 	// maxSampleItemCount is the number of missing items at which a scan waits for resumeAt.
 	maxSampleItemCount = 400
 	// maxSampleWait bounds that wait, during which the backlog is only an estimate.
@@ -31,9 +34,10 @@ type scan struct {
 	// resumeAt is the time before which the scan repairs nothing.
 	resumeAt       time.Time
 	inspectionSize atomic.Int64
-	// awaitingCount counts the items that the scan has found awaiting repair.
-	awaitingCount atomic.Int64
-	// hasEndangeredStripes is true once a stripe lacked two items. The scan then only
+	// awaitingCount counts the items that the scan has found awaiting repair, and
+	// endangeredCount the decodable stripes that lacked several.
+	awaitingCount, endangeredCount atomic.Int64
+	// hasEndangeredStripes is true once endangeredCount is significant. The scan then only
 	// queues keys, so that all such stripes are repaired before the others.
 	hasEndangeredStripes atomic.Bool
 }
@@ -113,9 +117,14 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 	cancel()
 	step, findings, tasks := inspection.step, inspection.Findings, inspection.tasks
 	for _, task := range tasks {
-		if s.awaitingCount.Add(int64(task.finding.AwaitingCount)); task.finding.MissingCount > 1 {
-			s.hasEndangeredStripes.Store(true)
+		if finding := task.finding; !finding.IsUndecodable {
+			if s.awaitingCount.Add(int64(finding.AwaitingCount)); finding.MissingCount > 1 {
+				s.endangeredCount.Add(1)
+			}
 		}
+	}
+	if s.endangeredCount.Load()*itemsPerEndangeredStripe > s.awaitingCount.Load() {
+		s.hasEndangeredStripes.Store(true)
 	}
 	s.budget.addDebt(ctx, int(step.wireBytes.Swap(0)))
 	deadline, nextSize := time.Now().Add(maxPlanAge), 2*len(keys)
@@ -131,8 +140,13 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 		tasks = tasks[count:]
 	}
 	for index := range findings {
-		if !findings[index].IsComplete {
-			s.queue.addKey(&findings[index])
+		switch finding := &findings[index]; {
+		case finding.IsUndecodable && time.Until(s.resumeAt) < maxSampleWait:
+			// The items of a superseded write are gone too, and this member may have yet to
+			// learn the commit. A step after the scan decides.
+			s.queue.addKey(&Finding{Key: finding.Key, IsUnverified: true})
+		case !finding.IsComplete:
+			s.queue.addKey(finding)
 		}
 	}
 }

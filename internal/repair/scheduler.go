@@ -46,6 +46,8 @@ const (
 	stepBudgetTime = 100 * time.Millisecond
 	// maxBytesPerKey is the traffic of rebuilding the largest item from 3 helpers.
 	maxBytesPerKey = 3 * sharing.MaxItemSize
+	// typicalBytesPerKey is that of a secret of 4 KiB.
+	typicalBytesPerKey = 3 * 4 << 10
 )
 
 // GetDefaultDelay returns how long members wait before spares take the slots of the
@@ -174,7 +176,9 @@ func (s *Scheduler) Run(ctx context.Context) {
 			resumeAt = time.Now().Add(s.getDelay(view.Members))
 		}
 		members = view.Members
-		s.agent.lastView.Store(view)
+		if last := s.agent.lastView.Swap(view); last != nil && last.Epoch != view.Epoch {
+			s.queue.expireUndecodableStripes()
+		}
 		s.budget.limiter.SetLimit(rate.Limit(budgetFraction * s.groupBytesPerSecond / float64(min(members.Count(), maxOwnerCount))))
 		isExhaustive := time.Now().After(exhaustiveAt)
 		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || isExhaustive {
@@ -235,8 +239,10 @@ func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func
 		s.budget.payEstimate(stepContext, estimate)
 	}
 	byteCount, progressCount := execute(stepContext, step)
-	if progressCount > 0 && estimate > 0 {
-		s.bytesPerKey.Store(max(int64(byteCount/progressCount), s.bytesPerKey.Load()/2, 1))
+	if previous := s.bytesPerKey.Load(); progressCount > 0 && estimate > 0 {
+		s.bytesPerKey.Store(max(int64(byteCount/progressCount), previous/2, 1))
+	} else if estimate == 0 && byteCount > 0 && previous > typicalBytesPerKey {
+		s.bytesPerKey.Store(previous / 2) // Steps without orders need large batches too.
 	}
 	s.budget.addDebt(ctx, byteCount-estimate)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
@@ -68,4 +70,14 @@ func TestUnconfirmedKeyCountsOnceItLacksAnItemOrKeepsFailing(t *testing.T) {
 			t.Errorf("%s: the backlog is %+v after %d steps, expected one stripe after %d", name, backlog, stepCount, test.expectedStepCount)
 		}
 	}
+}
+
+func TestUndecodableStripeIsUnverifiedInTheNextEpoch(t *testing.T) {
+	var pending queue
+	finding := &Finding{IsOwned: true, IsUndecodable: true, MissingCount: 7, AwaitingCount: 7, MissingShareCount: 4}
+	pending.addKey(finding)
+	require.Equal(t, Backlog{StripeCount: 1, ItemCount: 7, UndecodableCount: 1, CountsByMissingShares: [...]int{4: 1}}, pending.getBacklog())
+
+	pending.expireUndecodableStripes()
+	require.Equal(t, Backlog{UnverifiedCount: 1}, pending.getBacklog())
 }
