@@ -3,7 +3,10 @@ package catchup_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
@@ -13,26 +16,25 @@ import (
 	"sharevault/internal/store"
 )
 
-// recoverEmptyGroup runs one group recovery on an empty disk, with a constant
-// generation hint. The other groups are ready, and have the lives that getLife returns.
-func recoverEmptyGroup(t *testing.T, life uint64, getLife func(placement.NodeID) uint64) (generation uint64, err error) {
+func newFourSiteMap(t *testing.T) *placement.Map {
 	t.Helper()
-	checkError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4),
 		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
-	checkError(err)
+	require.NoError(t, err)
+	return clusterMap
+}
+
+// newEmptyService returns the service of self, a member of group 0, on an empty disk and with a
+// constant generation hint. The other groups are ready, and have the lives that getLife returns.
+func newEmptyService(t *testing.T, clusterMap *placement.Map, self placement.NodeID, life uint64, getLife func(placement.NodeID) uint64) *catchup.Service {
+	t.Helper()
 	storage, err := store.Open(store.Options{Directory: t.TempDir()})
-	checkError(err)
-	defer func() { checkError(storage.Close()) }()
-	local, err := replica.Open(replica.Options{Map: placement.NewLiveMap(clusterMap), Storage: storage})
-	checkError(err)
-	service := catchup.New(catchup.Options{
-		Map: placement.NewLiveMap(clusterMap), Replica: local, Life: life, Sync: storage.Sync, Logger: slog.New(slog.DiscardHandler),
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, storage.Close()) })
+	local, err := replica.Open(replica.Options{Map: placement.NewLiveMap(clusterMap), Self: self, Storage: storage})
+	require.NoError(t, err)
+	return catchup.New(catchup.Options{
+		Map: placement.NewLiveMap(clusterMap), Self: self, Replica: local, Life: life, Sync: storage.Sync, Logger: slog.New(slog.DiscardHandler),
 		GetView:           func() *catchup.View { return &catchup.View{Members: placement.AllMembers} },
 		GetGenerationHint: func() uint64 { return 1_800_000_000 },
 		RunAll: func(count int, task func(int)) {
@@ -41,14 +43,42 @@ func recoverEmptyGroup(t *testing.T, life uint64, getLife func(placement.NodeID)
 			}
 		},
 		Call: func(_ context.Context, node placement.NodeID, _ protocol.Request, reply codec.Message) error {
-			isPartner := node.Group != 0
-			reply.(*catchup.CompareReply).DonorStatus = catchup.DonorStatus{Life: getLife(node), IsReady: isPartner, IsComplete: isPartner, SharesEpoch: !isPartner}
+			isPartner, compared := node.Group != 0, reply.(*catchup.CompareReply)
+			compared.DonorStatus = catchup.DonorStatus{Life: getLife(node), IsReady: isPartner, IsComplete: isPartner, SharesEpoch: !isPartner}
+			compared.MapVersion = clusterMap.Version
 			return nil
 		},
 	})
+}
+
+// recoverEmptyGroup runs one group recovery on an empty disk.
+func recoverEmptyGroup(t *testing.T, life uint64, getLife func(placement.NodeID) uint64) (generation uint64, err error) {
+	t.Helper()
+	service := newEmptyService(t, newFourSiteMap(t), placement.NodeID{}, life, getLife)
 	service.HandleRecover()
 	err = service.AttemptGroupRecovery(t.Context())
-	return local.GetGenerations()[0], err
+	return service.Replica.GetGenerations()[0], err
+}
+
+// Each recovery raises the generation and so aborts the others of its group.
+func TestOneMemberRecoversTheVotesOfAFinishedMove(t *testing.T) {
+	clusterMap := newFourSiteMap(t).CreateSuccessor()
+	clusterMap.StartMove(0, slices.Index(clusterMap.Ranges[0][:], 0), 0)
+	clusterMap.Moves = nil
+	var recovered placement.MemberSet
+	for member := range placement.AllMembers.All() {
+		service := newEmptyService(t, clusterMap, placement.NodeID{Member: member}, 1, func(placement.NodeID) uint64 { return 1 })
+		require.NoError(t, service.CompleteCatchUp(t.Context()))
+		require.ErrorContains(t, service.AttemptInheritance(t.Context(), true), "has finished")
+		require.NoError(t, service.AttemptGroupRecovery(t.Context()))
+		if service.Replica.GetGenerations()[0] != 0 {
+			require.False(t, service.NeedsInheritance())
+			recovered = recovered.Add(member)
+		}
+	}
+	if recovered.Count() != 1 {
+		t.Errorf("the members %010b recovered the group, expected one", recovered)
+	}
 }
 
 func TestRecoveryFailsIfADonorRestarts(t *testing.T) {

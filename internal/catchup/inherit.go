@@ -78,7 +78,7 @@ func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool
 		return nil
 	}
 	ranges, _ = s.listJoinedRanges(clusterMap, s.Replica.GetInheritedVersion())
-	if err := s.pullPreviousPrimaries(ctx, clusterMap, ranges); err != nil {
+	if err := s.pullPreviousPrimaries(ctx, view, clusterMap, ranges); err != nil {
 		return err
 	}
 	return s.completeInheritance(ctx, clusterMap.Version)
@@ -93,13 +93,16 @@ func (s *Service) completeInheritance(ctx context.Context, version uint64) error
 }
 
 // pullPreviousPrimaries merges a write quorum of the previous primary groups of each of ranges.
-func (s *Service) pullPreviousPrimaries(ctx context.Context, clusterMap *placement.Map, ranges []placement.RangeIndex) error {
+func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, clusterMap *placement.Map, ranges []placement.RangeIndex) error {
 	shared := make([][]placement.RangeIndex, len(clusterMap.Groups))
 	for _, index := range ranges {
 		if move, isMoving := clusterMap.FindMove(index); !isMoving || clusterMap.Ranges[index][move.Stripe] != s.Self.Group {
 			// A group that lost its disks can have recovered under a map without the range.
-			s.hasLostRanges.Store(true)
-			s.HandleRecover()
+			// The leader lacks the votes too, and the others merge it after its recovery.
+			if view.getLeader() == s.Self.Member {
+				s.hasLostRanges.Store(true)
+				s.HandleRecover()
+			}
 			return fmt.Errorf("the move of key range %d has finished, and no member that has its votes answers", index)
 		}
 		for _, group := range clusterMap.GetPreviousPrimaries(index) {

@@ -11,6 +11,7 @@ package catchup
 import (
 	"context"
 	"log/slog"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,6 +33,12 @@ type View struct {
 
 func (v *View) containsLife(member placement.MemberIndex, life uint64) bool {
 	return v != nil && v.Members.Contains(member) && v.Lives[member] == life
+}
+
+// getLeader returns the one member that runs group recoveries. Concurrent recoveries would
+// abort each other, because each raises the group's generation.
+func (v *View) getLeader() placement.MemberIndex {
+	return placement.MemberIndex(bits.TrailingZeros16(uint16(v.Members)))
 }
 
 // Options are the dependencies of a [Service].
@@ -125,12 +132,9 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 	if candidates.Count() >= placement.MinActiveMemberCount {
 		return nil
 	}
-	for leader := range view.Members.All() {
-		// The leader reports its recovery in a pull, so an earlier pull must not count.
-		s.donors = s.donors.Remove(leader)
-		return s.Call(ctx, s.getMember(leader), new(RecoverRequest), new(protocol.Empty))
-	}
-	return nil
+	// The leader reports its recovery in a pull, so an earlier pull must not count.
+	s.donors = s.donors.Remove(view.getLeader())
+	return s.Call(ctx, s.getMember(view.getLeader()), new(RecoverRequest), new(protocol.Empty))
 }
 
 // prefetchRecords pulls a part of the ranges from each of members at once. It
