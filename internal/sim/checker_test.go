@@ -118,6 +118,7 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 	case *register.AcceptRequest:
 		c.proposals[request.Proposal.Ballot] = &request.Proposal.State
 		if request.Proposal.State.HasSecret() {
+			c.recordSkippedStripe(&request.Proposal.State)
 			c.checkDispersal(request.Proposal.State.WriteID)
 		}
 	case *register.CommitNotice:

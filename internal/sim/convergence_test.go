@@ -35,7 +35,7 @@ func (w *world) waitForConvergence(findDivergence func() error) {
 // voter has settled on the chosen state, every current stripe is whole at its
 // homes, and no other item remains.
 func (w *world) findDivergence() error {
-	for _, m := range w.machines {
+	for _, m := range w.listSurvivingMachines() {
 		if n := m.life; n == nil || !n.replica.IsReady() || n.view == nil || n.view.repair.Members != placement.AllMembers {
 			return fmt.Errorf("node %v is not caught up in an epoch of all members", m.id)
 		}
@@ -48,7 +48,7 @@ func (w *world) findDivergence() error {
 			return fmt.Errorf("path %s: %w", path.name, err)
 		}
 	}
-	for _, m := range w.machines {
+	for _, m := range w.listSurvivingMachines() {
 		if err := w.findOrphan(m); err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func (w *world) checkSpareRelease() {
 	}
 	w.counters[counterRescans]++
 	w.runFor(rescanDelay)
-	for _, m := range w.machines {
+	for _, m := range w.listSurvivingMachines() {
 		m.life.scannedEpoch = placement.Epoch{}
 		m.life.wakeRepair()
 	}

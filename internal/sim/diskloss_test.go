@@ -94,7 +94,7 @@ func (w *world) listDestroyedSlots(machines []*machine, keptCounts []int) map[*w
 func (w *world) admitLoss(machines []*machine, destroyed map[*writeRecord]sharing.SlotSet) bool {
 	var lostCounts [maxSiteCount]int
 	for _, m := range w.machines {
-		if m.hasLostData || slices.Contains(machines, m) {
+		if m.hasLostData || slices.Contains(machines, m) || w.lostGroup != nil && w.lostGroup.id == m.id.Group {
 			lostCounts[m.id.Group]++
 		}
 	}

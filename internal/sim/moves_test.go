@@ -30,21 +30,7 @@ const (
 
 func TestMapChanges(t *testing.T) {
 	t.Parallel()
-	totals := map[counter]int{}
-	for seed := uint64(firstMoveSeed); seed < firstMoveSeed+40; seed++ {
-		result := runSeed(runOptions{seed: seed})
-		if result.violation != nil {
-			t.Errorf("seed %d: %v", seed, result.violation)
-		}
-		for name, count := range result.counters {
-			totals[name] += count
-		}
-	}
-	for _, name := range []counter{counterMaps, counterInheritances, counterMovedStripes} {
-		if totals[name] == 0 {
-			t.Errorf("the seeds had no %s", name)
-		}
-	}
+	checkSeeds(t, firstMoveSeed, 40, counterMaps, counterInheritances, counterMovedStripes)
 }
 
 // operator follows package rebalance, but chooses its moves at random, and waits for
@@ -59,13 +45,11 @@ func (w *world) startOperator() {
 	o := &operator{endpoint: w.newEndpoint(operatorHost)}
 	o.dealer = o.newDealer()
 	o.startTask(func() {
-		for o.sleepFor(w.drawDuration(2 * time.Second)); w.now < faultPeriod; o.sleepFor(w.drawLogDuration(time.Millisecond, time.Second)) {
-			o.publishMap(o.drawMoves())
-			o.waitForInheritance()
-			for range w.random.IntN(maxPassCount + 1) {
-				o.moveSecrets()
-			}
-			o.waitForInheritance()
+		if o.sleepFor(w.drawDuration(2 * time.Second)); w.lostGroup != nil {
+			o.loseGroup()
+		}
+		for ; w.now < faultPeriod; o.sleepFor(w.drawLogDuration(time.Millisecond, time.Second)) {
+			o.runBatch(o.drawMoves())
 		}
 		w.mapExchangeRate = 1
 		for o.sleepFor(2 * time.Second); o.moveSecrets() > 0; {
@@ -74,9 +58,19 @@ func (w *world) startOperator() {
 		finished := w.clusterMap.CreateSuccessor()
 		finished.Moves = nil
 		o.publishMap(finished)
-		o.exchangeMap(context.Background(), w.machines[0].id)
+		o.exchangeMap(context.Background(), w.listSurvivingMachines()[0].id)
 	})
 	w.operator = o
+}
+
+// runBatch publishes next, and returns once the targets of its moves vote.
+func (o *operator) runBatch(next *placement.Map) {
+	o.publishMap(next)
+	o.waitForInheritance()
+	for range o.world.random.IntN(maxPassCount + 1) {
+		o.moveSecrets()
+	}
+	o.waitForInheritance()
 }
 
 // drawMoves gives a stripe of some paths to the one group that is not among their primaries.
@@ -137,7 +131,7 @@ func (o *operator) moveSecrets() int {
 	var paths []string
 	for _, index := range w.random.Perm(len(w.machines)) {
 		n := w.machines[index].life
-		if n == nil || n.liveMap.Get() != w.clusterMap {
+		if n == nil || n.liveMap.Get() != w.clusterMap || w.clusterMap.IsRemoved(n.identity.Group) {
 			continue
 		}
 		reply, err := rebalance.HandleScan(n.replica, 0, request)
@@ -155,15 +149,15 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	w := o.world
 	step, command := register.PlanMove(w.clusterMap, path.key, value)
 	w.logEvent("move %s, reported by %v: step %d, stripe %d", path.name, reporter, step, command.Stripe)
+	if step == register.MoveAfterRefresh {
+		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, WriteID: value.WriteID, IsBeforeMove: true})
+		w.logEvent("refresh of %s before its move: %q, error %v", path.name, outcome, err)
+	}
 	if write := w.checker.writes[value.WriteID]; w.now > faultPeriod && path.chosen.State.IsCurrent(write.id) && (write.isBeyondRepair() || w.hasCycle(path, value)) {
 		// The simulation has no rebuild, so a new version replaces a write that needs one.
 		o.awaitCallback(func(callback func()) {
 			(&client{endpoint: o.endpoint}).runRequest(path, history.Put, defaultTimeout, func(history.Outcome) { callback() })
 		})
-	}
-	if step == register.MoveAfterRefresh {
-		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, WriteID: value.WriteID, IsBeforeMove: true})
-		w.logEvent("refresh of %s before its move: %q, error %v", path.name, outcome, err)
 	}
 	down := w.drawMembers(drawElement(w, []int{0, 0, 1, 3}))
 	isAvailable := func(node placement.NodeID) bool {
@@ -206,7 +200,7 @@ func (w *world) findMapDivergence() error {
 	if w.operator != nil && len(w.operator.tasks) > 0 {
 		return fmt.Errorf("the operator has not finished the moves %v", w.clusterMap.Moves)
 	}
-	for _, m := range w.machines {
+	for _, m := range w.listSurvivingMachines() {
 		if m.life.liveMap.Get() != w.clusterMap || m.life.catchUp.NeedsInheritance() {
 			return fmt.Errorf("node %v does not vote under map %d", m.id, w.clusterMap.Version)
 		}

@@ -52,6 +52,9 @@ var mutations = []struct {
 		{"register/messages.go", "r.RangeVersion == layout.RangeVersion && !r.IsJoining", "!r.IsJoining"},
 	}, errStaleQuorum},
 	{"map change: ignore the sites of a write", []replacement{{"register/move.go", "case location.OtherSites.Contains(site), other", "case other"}}, errSecondStripe},
+	{"lost group: count it as a donor", []replacement{
+		{"catchup/inherit.go", "voters[stripe] = donors[group]", "if voters[stripe] = donors[group]; clusterMap.IsRemoved(group) { voters[stripe] = placement.AllMembers }"},
+	}, errStaleQuorum},
 	{"store a wrong sum", []replacement{
 		{"repair/target.go", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands[1:])"},
 		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
@@ -91,10 +94,8 @@ func TestMutationsAreCaught(t *testing.T) {
 		}
 		t.Run(mutation.name, func(t *testing.T) {
 			class := mutation.expected.Error()
-			firstSeed := 0
-			if strings.HasPrefix(mutation.name, "map change") {
-				firstSeed = firstMoveSeed
-			}
+			scenario, _, _ := strings.Cut(mutation.name, ":")
+			firstSeed := map[string]int{"map change": firstMoveSeed, "lost group": firstLossSeed}[scenario]
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation.replacements), "-vet=off", "-run", "^TestSeeds$", ".",
 				"-seeds", fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
 			if failure := regexp.MustCompile(`seed \d+: ` + class + ".*").Find(output); failure != nil {

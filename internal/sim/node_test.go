@@ -74,7 +74,7 @@ var errCallFailed = errors.New("call failed")
 
 // startNode starts a life of m, unless it has one.
 func (m *machine) startNode(isNewCluster bool) {
-	if m.life != nil {
+	if m.life != nil || m.isDestroyed() {
 		return
 	}
 	w := m.world
@@ -202,6 +202,10 @@ func (n *node) installView(view *installedView) {
 
 func (n *node) handleRequest(x *exchange) {
 	w := n.world
+	if x.messageType != protocol.TypeExchangeMap && n.isRefused(x.caller) {
+		w.sendReply(x, nil)
+		return
+	}
 	switch x.messageType {
 	case protocol.TypeRead:
 		n.serveRead(x, decodeRequest[register.ReadRequest](x))

@@ -80,6 +80,26 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// checkSeeds runs seedCount seeds from firstSeed, and requires that each of expectedCounters advanced.
+func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedCounters ...counter) {
+	t.Helper()
+	totals := map[counter]int{}
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+		result := runSeed(runOptions{seed: seed})
+		if result.violation != nil {
+			t.Errorf("seed %d: %v", seed, result.violation)
+		}
+		for name, count := range result.counters {
+			totals[name] += count
+		}
+	}
+	for _, name := range expectedCounters {
+		if totals[name] == 0 {
+			t.Errorf("the seeds had no %s", name)
+		}
+	}
+}
+
 func TestSeedReplaysIdentically(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}

@@ -92,6 +92,7 @@ type world struct {
 	clusterMap *placement.Map
 	maps       []*placement.Map
 	operator   *operator
+	lostGroup  *lostGroup
 	machines   []*machine
 	dealers    []*endpoint
 	paths      []*pathRecord
@@ -219,7 +220,9 @@ func newWorld(options runOptions) *world {
 		m := &machine{world: w, id: id, host: getHost(id), incarnation: 1}
 		m.disk.machine, w.sites[m.host], w.machines = m, int(id.Group), append(w.machines, m)
 	}
-	w.drawParameters()
+	if w.drawParameters(); options.seed >= firstLossSeed {
+		w.reserveLostGroup()
+	}
 	return w
 }
 
