@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	// The number of keys in one inventory adapts, so that about stepsPerInspection steps
-	// repair them. maxPlanAge bounds the use of an inventory if they take longer.
+	// The number of keys in one inventory adapts, so that usually one step repairs them.
+	// maxPlanAge bounds the use of an inventory that needs several.
 	initialInspectionSize = 64
-	maxInspectionSize     = stepsPerInspection * maxBatchSize
-	stepsPerInspection    = 2
+	maxInspectionSize     = 2 * maxBatchSize
 	maxPlanAge            = 3 * time.Second
 	// itemsPerEndangeredStripe is the ratio above which stripes that lack several items are
 	// not worth a second inventory of all others. The loss of two members gives a ratio of 3.
@@ -129,7 +128,7 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 	s.budget.addDebt(ctx, int(step.wireBytes.Swap(0)))
 	deadline, nextSize := time.Now().Add(maxPlanAge), 2*len(keys)
 	if len(tasks) > 0 && s.mayRepair(deadline) {
-		nextSize = min(nextSize, stepsPerInspection*s.getBatchSize()*len(keys)/len(tasks))
+		nextSize = min(nextSize, s.getBatchSize()*len(keys)/len(tasks))
 	}
 	s.inspectionSize.Store(int64(min(nextSize, maxInspectionSize)))
 	for len(tasks) > 0 && s.mayRepair(deadline) {

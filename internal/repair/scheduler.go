@@ -10,7 +10,6 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
-	"sharevault/internal/sharing"
 )
 
 const (
@@ -44,10 +43,6 @@ const (
 	// stepBudgetTime is the part of an owner's budget that one step aims to use. A step
 	// costs about 25 exchanges and 18 syncs at any size, and its bytes move in one burst.
 	stepBudgetTime = 100 * time.Millisecond
-	// maxBytesPerKey is the traffic of rebuilding the largest item from 3 helpers.
-	maxBytesPerKey = 3 * sharing.MaxItemSize
-	// typicalBytesPerKey is that of a secret of 4 KiB.
-	typicalBytesPerKey = 3 * 4 << 10
 )
 
 // GetDefaultDelay returns how long members wait before spares take the slots of the
@@ -69,8 +64,7 @@ type Scheduler struct {
 	groupBytesPerSecond float64
 	getDelay            func(members placement.MemberSet) time.Duration
 	budget              ownerBudget
-	// bytesPerKey is a decaying peak of the bytes that recent steps moved per key.
-	bytesPerKey atomic.Int64
+	sizer               *stepSizer
 	// returns holds the whole stripes that await the move to their primary group.
 	queue, returns queue
 	urgent         urgentQueue
@@ -86,8 +80,7 @@ type Scheduler struct {
 // NewScheduler returns a scheduler that moves at most groupBytesPerSecond for the
 // whole group, and waits for getDelay of the remaining members after one leaves the epoch.
 func NewScheduler(agent *Agent, groupBytesPerSecond float64, getDelay func(members placement.MemberSet) time.Duration) *Scheduler {
-	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, getDelay: getDelay}
-	s.bytesPerKey.Store(maxBytesPerKey)
+	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, getDelay: getDelay, sizer: newStepSizer()}
 	s.budget.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
 	agent.intake = newIntakePacer(groupBytesPerSecond)
 	agent.onUrgentItem = s.urgent.passItem
@@ -225,7 +218,7 @@ func (s *Scheduler) getWorkerCount() int {
 
 // getBatchSize returns the number of keys that one step may repair.
 func (s *Scheduler) getBatchSize() int {
-	return min(max(s.budget.getStepBytes()/int(s.bytesPerKey.Load()), 1), maxBatchSize)
+	return s.sizer.getKeyCount(s.budget.getStepBytes())
 }
 
 // runPacedStep calls execute with step, whose orders then wait for the budget. execute returns
@@ -233,18 +226,17 @@ func (s *Scheduler) getBatchSize() int {
 func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func(context.Context, session) (byteCount, progressCount int)) {
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	estimate := 0
+	var cost stepCost
+	estimate, startedAt := 0, time.Now()
 	step.waitForBudget = func(keyCount int) {
-		estimate = min(keyCount*int(s.bytesPerKey.Load()), s.budget.getStepBytes())
+		cost.orderedCount, estimate = keyCount, min(s.sizer.estimateBytes(keyCount), s.budget.getStepBytes())
 		s.budget.payEstimate(stepContext, estimate)
+		startedAt = time.Now()
 	}
-	byteCount, progressCount := execute(stepContext, step)
-	if previous := s.bytesPerKey.Load(); progressCount > 0 && estimate > 0 {
-		s.bytesPerKey.Store(max(int64(byteCount/progressCount), previous/2, 1))
-	} else if estimate == 0 && byteCount > 0 && previous > typicalBytesPerKey {
-		s.bytesPerKey.Store(previous / 2) // Steps without orders need large batches too.
-	}
-	s.budget.addDebt(ctx, byteCount-estimate)
+	cost.byteCount, cost.progressCount = execute(stepContext, step)
+	cost.duration = time.Since(startedAt)
+	s.sizer.recordStep(cost)
+	s.budget.addDebt(ctx, cost.byteCount-estimate)
 }
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.

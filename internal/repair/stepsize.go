@@ -1,0 +1,75 @@
+package repair
+
+import (
+	"sync"
+	"time"
+
+	"sharevault/internal/sharing"
+)
+
+const (
+	// maxBytesPerKey is the traffic of rebuilding the largest item from 3 helpers, and
+	// typicalBytesPerKey that for a secret of 4 KiB.
+	maxBytesPerKey     = 3 * sharing.MaxItemSize
+	typicalBytesPerKey = 3 * 4 << 10
+	// maxStepDuration keeps steps well within stepTimeout when a target is the bottleneck,
+	// and the steps of all owners wait in its queue.
+	maxStepDuration = 1500 * time.Millisecond
+	minKeyLimit     = 32
+)
+
+// stepSizer derives the number of keys in a step from the cost of recent steps. It is safe
+// for concurrent use.
+type stepSizer struct {
+	mutex sync.Mutex
+	// bytesPerKey is a decaying peak of the bytes that recent steps moved per key.
+	bytesPerKey int
+	// keyLimit is the size at which a step takes about maxStepDuration.
+	keyLimit int
+}
+
+func newStepSizer() *stepSizer {
+	return &stepSizer{bytesPerKey: maxBytesPerKey, keyLimit: maxBatchSize}
+}
+
+// stepCost describes a finished step.
+type stepCost struct {
+	// orderedCount counts the keys with an order, and progressCount those that changed.
+	orderedCount, progressCount int
+	byteCount                   int
+	duration                    time.Duration
+}
+
+// getKeyCount returns the size of a step that moves about stepBytes.
+func (s *stepSizer) getKeyCount(stepBytes int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(max(stepBytes/s.bytesPerKey, 1), s.keyLimit)
+}
+
+func (s *stepSizer) estimateBytes(keyCount int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return keyCount * s.bytesPerKey
+}
+
+func (s *stepSizer) recordStep(cost stepCost) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cost.orderedCount == 0 {
+		// Steps that only inspect or release need large batches too.
+		if cost.byteCount > 0 && s.bytesPerKey > typicalBytesPerKey {
+			s.bytesPerKey /= 2
+		}
+		return
+	}
+	if cost.progressCount > 0 {
+		s.bytesPerKey = max(cost.byteCount/cost.progressCount, s.bytesPerKey/2, 1)
+	}
+	if cost.duration > maxStepDuration {
+		s.keyLimit = max(int(time.Duration(cost.orderedCount)*maxStepDuration/cost.duration), minKeyLimit)
+	} else {
+		s.keyLimit += s.keyLimit / 8
+	}
+	s.keyLimit = min(s.keyLimit, maxBatchSize)
+}
