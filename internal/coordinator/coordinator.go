@@ -26,9 +26,6 @@ const (
 	latenessMargin = 5 * time.Millisecond
 	// probeInterval is the least time between checks of a node that is catching up.
 	probeInterval = 100 * time.Millisecond
-	// minCombiningCongestion is the congestion from which a read waits for an earlier
-	// one of its path. Below it, the wait would cost more than the saved messages gain.
-	minCombiningCongestion = 10 * time.Millisecond
 )
 
 // queueingDelayOptions track the 99.5th percentile of the reply times, less their round trips.
@@ -47,7 +44,6 @@ type Coordinator struct {
 	// lastTimestamp is the state of the hybrid logical clock.
 	lastTimestamp         atomic.Uint64
 	readDelay, writeDelay quantile.Tracker
-	combiner              readCombiner
 }
 
 // nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
@@ -65,8 +61,7 @@ func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
 	return &Coordinator{
 		clusterMap: clusterMap, pool: pool, startedAt: time.Now(),
 		readDelay: quantile.Tracker{Options: queueingDelayOptions}, writeDelay: quantile.Tracker{Options: queueingDelayOptions},
-		nodes:    make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
-		combiner: readCombiner{waiters: map[string][]readWaiter{}},
+		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
 }
 
@@ -81,16 +76,8 @@ func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp 
 	}
 }
 
-// Read runs a [register.Reader] until it finishes or ctx ends. In a congested cluster,
-// concurrent reads of path share one.
+// Read runs a [register.Reader] until it finishes or ctx ends.
 func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *register.ReaderResult {
-	if c.pool.GetCongestion() < minCombiningCongestion {
-		return c.runReader(ctx, path, isContended)
-	}
-	return c.combiner.readPath(ctx, path, func(ctx context.Context) *register.ReaderResult { return c.runReader(ctx, path, isContended) })
-}
-
-func (c *Coordinator) runReader(ctx context.Context, path string, isContended bool) *register.ReaderResult {
 	for {
 		execution := c.newExecution(true)
 		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
