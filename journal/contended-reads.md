@@ -36,3 +36,18 @@ Holding reads was rejected: for 2 ms it would make reads depend on the disk. The
 mispredicted contention caused the tail; a more eager predictor changes nothing. Asking all four groups
 always decides in one round, but the farthest is up to 78 ms away, so it was not built. Write latency
 and uniform reads did not change.
+
+## Combining the reads of a hot path
+
+Under congestion, `6b13e81` ran one read of a path at a time and answered all callers that arrived
+meanwhile with the next. Cells are operations/s in a closed loop with Zipf keys on 5 sites, three runs.
+
+| Workers | Without | With |
+|-|-|-|
+| 1,024 | 11,006, 12,139, 11,255 | 10,309, 11,596, 12,725 |
+| 2,048 | 11,026, 13,442, 12,795 | 11,418, 13,939, 13,385 |
+| 4,096 | 10,732, 13,122, 13,119 | 12,765, 14,195, 14,282 |
+
+It gains only far beyond saturation, so it was removed. The guess was that hot reads make Zipf keys
+dearer than uniform ones. The profile points to the delegates' ballots, whose node-to-node connections
+are too idle to batch. `SCHED_BATCH` for all processes made no difference in the same runs.

@@ -45,3 +45,19 @@ Two cluster tests once failed to write 50 secrets in 2 minutes, with 100 nodes o
 core. The guess was that no ballot finished within its fixed 3 s, so the timeout now grows with
 the queueing delay. An attempt to reproduce it starved the clusters too much to start, before and
 after the change, so the cause is unconfirmed.
+
+## A stalled disk
+
+A node whose disk stalls still answers pings and reads. Each write that had a slot there waited 700 ms
+before it used a spare, for as long as the stall lasted. A client now remembers that the node owes a
+vote for over 300 ms, and writes around it. It does so only while at most 2 members of the group are
+late or down, because more suggest the overload above. With one file system frozen for 4 s at 1,500
+operations/s, on shared cores:
+
+| Version | Write p99, uniform | Write p99, Zipf | Slowest write |
+|-|-|-|-|
+| Before | 926 ms | 994 ms | 2,792 ms |
+| New writes avoid the node | 854 ms | 924, 871 ms | 2,897 ms |
+| Writes in progress leave it too | 255 ms | 313, 368, 334 ms | 658 ms |
+
+Reads were unaffected in every run.
