@@ -2,6 +2,7 @@ package main
 
 import (
 	"math"
+	"path/filepath"
 	"slices"
 	"time"
 )
@@ -120,7 +121,10 @@ func checkFinalReads(r *record, v *verdict) {
 }
 
 func checkListings(r *record, v *verdict) {
-	histories := groupByPath(r.Operations)
+	histories, pathsByDirectory := groupByPath(r.Operations), map[string][]string{}
+	for path := range histories {
+		pathsByDirectory[filepath.Dir(path)] = append(pathsByDirectory[filepath.Dir(path)], path)
+	}
 	isAnsweredListing := func(o operation) bool { return o.Kind == kindList && o.isAnswered() }
 	for _, listing := range r.Operations {
 		if !isAnsweredListing(listing) {
@@ -129,14 +133,13 @@ func checkListings(r *record, v *verdict) {
 		isListed := map[string]bool{}
 		for index, path := range listing.Paths {
 			isListed[path] = true
-			if histories[path] == nil || index > 0 && listing.Paths[index-1] >= path {
+			if histories[path] == nil || filepath.Dir(path) != listing.Path || index > 0 && listing.Paths[index-1] >= path {
 				v.addViolation("%s is unknown, repeated or out of order in %v", path, listing)
 			}
 		}
-		for path, history := range histories {
+		for _, path := range pathsByDirectory[listing.Path] {
 			hasSamePresence := func(write operation) bool { return write.hasValueToWrite() == isListed[path] }
-			if history[0].isInDirectory(listing.Path) &&
-				!slices.ContainsFunc(findLatestWrites(history, listing.Start, listing.End), hasSamePresence) {
+			if !slices.ContainsFunc(findLatestWrites(histories[path], listing.Start, listing.End), hasSamePresence) {
 				v.addViolation("no latest write explains listed=%t of %s in %v", isListed[path], path, listing)
 			}
 		}

@@ -132,7 +132,6 @@ type statusSample struct {
 	Label            statusLabel
 	IsHealthy        bool          `json:"is_healthy"`
 	DigestMismatches int           `json:"digest_mismatches"`
-	InSiteBytes      int           `json:"repair_bytes_in_site"`
 	CrossSiteBytes   int           `json:"repair_bytes_between_sites"`
 	Groups           []groupStatus `json:"groups"`
 }
