@@ -1,151 +1,128 @@
 # Independent check of the promises
 
-A model that wrote none of the system made this check. The list, and each pass or fail label, is
-model-labelled. The list comes from the brief, the README and `docs/` only.
+Three models that wrote none of the system checked it in turn. Each listed the promises from the brief, the
+README and `docs/` only. The lists, and each pass or fail label, are model-labelled.
 
-## Method
+The first two used a Python program outside the repository, which is lost; their findings are
+[below](#the-two-earlier-checks). The third wrote [`promisecheck/`](../promisecheck), so that anyone can
+repeat the check, and opened no file of `internal/`.
 
-A Python recorder and checker, outside the repository and sharing no code with it, use the binary
-from a clean export. One default 5-site loopback cluster gets an open loop of up to 95 operations a
-second through all gateways and the CLI: 4 hot paths, 60 warm ones, and 60 that are written once.
-Values are unique, of 256 B to 4 KB, and 1% have 64 KiB. From the third run, 5% of the operations are
-CLI writes with a short timeout (40 to 800 ms in the last run), so that some expire in mid-protocol.
+## What is promised
 
-Faults, in order: a rack wiped and replaced; 3 nodes rolled back to copies of their directories; a
-group partitioned to 7 and then 6 members during a repair, healed, and split 3 more times; a site
-paused; a site isolated; one and then two sites killed; everything killed and restarted with one site
-rolled back; a site replaced and rebuilt. Then `recover` reads the stopped disks.
+The name is that of the line in the program's report.
 
-The checker has its own linearizability search, in which a refused write never applies and an
-indeterminate one at most once. Each run also checks 17 doctored copies of its record, such as a stale
-read, mixed bytes, a lost write, a deleted secret that returns, and a refused write that appears. Each
-copy must fail the check that it targets.
+|Promise|Source|Name|Evidence|
+|-|-|-|-|
+|A read returns the latest acknowledged version or refuses; puts, check-and-sets and deletes are linearizable|Brief, guarantees|`linearizable`|Porcupine on each path, with versions, also those that a conflict or a deletion names|
+|No mix of versions, also when a secret is rewritten during its repair|Brief|`values`|Every byte of every read|
+|A write applies at most once; a refused or conflicting one never|Guarantees|`at-most-once`|Unique values against versions|
+|Old or empty disks lose no write and bring back no deleted secret|Guarantees|`no-loss`|Every path, read after the last fault|
+|A put is acknowledged only with 16 shares stored|Brief|`durable`|After SIGKILL of all nodes in a burst of puts, 6 pairs of sites recover each put to a write-once path. No put succeeds with 3 sites|
+|The shares are on distinct nodes, and any 8 return the secret|Brief, recovery|`any-8`|`recover` on each node, each pair of sites, and 25 random sets of 8 and of 7 holders|
+|A listing reflects each acknowledged write|Listing|`listing`|Each entry and omission against the writes that could be the latest|
+|A minority never answers|Guarantees|`minority`|The gateway and the CLI of an isolated site|
+|No request fails in a rack loss; puts continue with one site down, reads with two; maintenance refuses nothing|README, guarantees, runbooks|`rack-loss`, `one-site-down`, `two-sites-down`, `maintenance`|100% of the requests of 11 windows|
+|A cluster restarts unattended, also with one site down; `rebuild` restores a site|Guarantees|`convergence`|`status` and exit codes|
+|Repair stays in the site, with 3 helpers|Brief|`local-repair`|`status`, audit|
+|Repair never uses a superseded epoch|Brief|`epochs`|6 members neither serve nor rebuild; audit|
+|A merged group has one key before repair resumes|Brief|`merge`|One new fingerprint for each epoch, over 3 merges in mid-repair; audit|
+|No node, group or site can determine a secret, and the logs prove it|Brief, audit|`secrecy`|The audit's claims and ranks, over at least the acknowledged puts. It fails without one segment. No site recovers anything, and no node has 2 shares|
+|A refresh changes only the shares|Refresh|`refresh`|Write IDs on the disks, and creation times|
+|Files hold no plaintext|Guarantees, access control|`plaintext`|A search of data and logs|
+|Rights and revocation; backups; statuses, exit codes and limits|Their pages|`tokens`, `certificates`, `backup`, `interface`|Probes, and every result of the load|
 
-## Promises
+Promised but not observed; the report prints this list too:
 
-| Promise | Evidence | Result |
-|-|-|-|
-| A read returns the latest acknowledged version or refuses; check-and-set and delete are linearizable | Search over each path | Pass |
-| A read never mixes versions, also during repair | Bytes of each read | Pass |
-| A success applies once; a conflict or refusal never; an indeterminate write at most once | Values and versions | Pass |
-| An acknowledged write survives restarts, old disks and empty disks | All paths read after the restart and at the end | Pass |
-| Any 8 shares return it | Write-once paths read with two sites down, from repaired sites | Pass, for one pair of sites |
-| A put is acknowledged only with 28 durable items | No put succeeds on 3 sites | Pass, in part: SIGKILL does not test fsync |
-| A minority never answers | The isolated site's gateway and CLI | Pass |
-| Puts continue with one site down, and reads with two | Windows from up to 2.5 s after each fault | Pass; hot and warm paths not required with two down |
-| Repair uses 3 helpers and stays in the site | `status` | Pass, by the system's own counters |
-| A merged group has one key before repair; no superseded epoch is used | 10 members after each heal, one fingerprint per epoch, no rebuild with 6 members | Pass, in part: the order of events is not visible to a user |
-| No node or group can determine a secret | `recover` fails on each single site; no plaintext or token in data or logs | Pass at rest |
-| The per-node message log proves that | None: 02a1631 has no message log | **Not checked** |
-| `rebuild` restores a site; `recover` needs any 8 shares | Two sets of 3 sites recover each final value | Pass |
-| Statuses, exit codes and limits are as documented | The record, and bad input | Pass, after the corrections below |
+- fsync and power loss, and the 12 pieces at the time of the acknowledgement;
+- wrong shares, forged values, lying nodes and modified clients;
+- full disks, clock jumps, one-way partitions, and a rollback of two sites;
+- the repair budget, erasure within an hour, certificate expiry and key rotation;
+- fencing of a replaced machine, and draining or removing a group;
+- the Go library, Vault's clients, `PATCH`, paged listings, monitoring, upgrades, and every figure.
 
-Not checked: the repair budget, wrong shares, full or corrupt disks, clock jumps, `--netns`, the `vault`
-CLI, and any figure for scale or latency.
+`audit`, `status` and `recover` are the product's own programs, so the order of epochs, keys and repairs rests
+on its logs. `dev partition` isolates one target, so a group splits into one large side and single nodes.
+The second check covered some tasks that this one omits: fencing, site drain, `--lost-site`, and HTTP 429.
+
+## Design
+
+- **Recording and checking are separate.** Each check is a pure function of the record. Its unit test starts
+  from one correct record, and requires the rejection of 61 doctored ones. No check passes on an empty record.
+- **Availability has no grace period.** The first check began its windows up to 2.5 s after a fault. Now the
+  windows of one group's faults include the fault itself, and those of a site begin when the command has returned
+  or, for isolation, when `status` shows it. A fault lasts until every request of its window has ended, so a
+  slow refusal cannot fall outside it. Exempt are only CLI writes with a deliberately short timeout, and with two
+  sites down everything but reads of write-once paths, because an interrupted writer may block a path.
+- **Waits are for conditions.** Fixed time budgets expired in four runs of the second check. Each wait now has 5 minutes.
+  A request that fails under a CPU pressure above 50% is labelled `STARVED`, and still fails the run.
+- **The search stays small.** A site has at most 3 operations in flight on one path, and draws another path
+  beyond that. An indeterminate put whose value was read counts as a success with that version; any other may only
+  create a version that no known write has.
+- **A repair must last long enough to be interrupted.** At the default budget, the 1,100 items of a rack were
+  rebuilt between two manual calls of `status`. One site therefore has a budget of 0.7 MB/s.
 
 ## Runs
 
-These are all the runs, on 8 shared cores at the lowest priority, with a load average near 300. The
-generator did not reach its rate in three of them.
+These are all the runs. Other work shared the cores, and the load average at their ends was 37 to 117. The rate is 200 operations a
+second, with 18 cores and the cluster in memory, unless stated.
 
-| Commit | Seconds | Operations | Indeterminate or disconnected | Answered in the windows | Violations | Doctored records rejected |
-|-|-|-|-|-|-|-|
-| f27f7ec | 121 | 7,242 | 17 | 1,514 of 1,514 | 0 | 17 of 17 |
-| b6e5b4e | 109 | 9,900 | 17 | 2,106 of 2,106 | 0 | 17 of 17 |
-| 02a1631 | 141 | 6,861 | 29 | 1,202 of 1,202 | 0 | 17 of 17 |
-| 02a1631 | 122 | 6,920 | 40 | 1,216 of 1,216 | 0 | 17 of 17 |
+|Commit|Seed|Seconds|Operations|Indeterminate|Answered in the windows|CPU pressure|Result|
+|-|-|-|-|-|-|-|-|
+|e9de97f|1|298|55,432|22|26,170 of 26,170|6 to 62%|Pass, 22 checks|
+|49fdd44|1|282|58,091|44|29,037 of 29,037|33 to 82%|Pass, 23 checks|
+|e0899e7; 12 cores, disk|2|130|27,498|48|16,345 of 16,345|10 to 55%|**Aborted** at the first `recover`|
+|8c7af23; 12 cores, disk|2|323|61,023|55|28,393 of 28,393|41 to 83%|Pass|
+|599ba28; 600 a second|3|539|256,737|165|126,966 of 126,966|67 to 90%|Pass|
+|fe50fdc|4|271|55,194|54|26,852 of 26,852|14 to 69%|Pass|
 
-## As a new user
+The aborted run met an intended change: since dc44aca, `recover` needs `--writer-keys`, which the program now
+passes. Its other changes between runs: the burst of puts, the corrupt disk and the certificate probes were added
+after the first, and recoveries and the listing check were made faster. No limit changed. One more run was
+interrupted on purpose after 25 s, and left no process. The time on idle cores is not measured.
 
-The README's cluster commands, `demo`, the library example, `bench`, a 20 s `dev campaign`, `rebuild`
-and `recover` work. The full test suite was not run. Empty and oversized secrets, bad paths, tokens and
-targets, and missing directories all give an error and the documented code.
+**Control.** A copy of the program rolled all 5 sites back by about 8 s, which is beyond the documented bound. The
+checks found 427 histories that were not linearizable, 335 wrong final reads and 3,298 wrong listing entries.
 
-- Corrected in `docs/`: `delete` has no `--json`; an unknown body field has the class `invalid`; a
-  version above the latest answers 404; `PATCH` turns stored bytes into an object; `status` had no section.
-- `status` says "N stripes are beyond local repair" with N 8 times too high (152 for 19).
-- A refused read ends in Go's "context deadline exceeded". `get`, and `status`, with a missing
-  directory name a TOML file, and lack the hint to run `dev up` that the `dev` commands give.
-- `dev up --sites 3` is refused but leaves an empty directory.
+## The two earlier checks
 
-## The corrected tests
+### First check
 
-**`TestReadRefusesWithSevenShares` is as strict as its purpose needs.** It reads with exactly 8 shares,
-requires `ErrUnavailable` with 7 while a read quorum exists, and reads again after the heal. It does
-not show that 6 members refuse to repair: it passes with that rule removed, because no spare is reachable.
+One 5-site cluster took up to 95 operations a second, through faults like those above. Four runs at f27f7ec,
+b6e5b4e and 02a1631 (twice), of 6,861 to 9,900 operations at a load average near 300, had no violation, answered
+every request in their windows, and rejected 17 of 17 doctored records. The generator missed its rate in three.
+The message log did not exist yet. The lead's repeats at b49bbe4 and d2d4e72 passed.
 
-**`TestStripesLostWithTheirHandoffSiteAreReported` is too weak.** Each stripe counts 8 times, so "at
-least 19" holds once 3 of 19 are reported. With an overlay that drops some announcements, 8 of the 19
-lost stripes had no record in the handoff site, the counter was 88, and the test passed. It should
-require a record of each path on that site's disks: that count was 11 with the bug and 19 without.
-A wait in `rebuild_test.go` uses the same comparison.
+As a new user, it found:
 
-## Changes to the simulation's checkers
+- Five errors in `docs/`, which it corrected: `delete` has no `--json`; an unknown body field is `invalid`; a
+  version above the latest answers 404; `PATCH` turns bytes into an object; `status` had no section.
+- `status` counted each stripe beyond local repair 8 times (152 for 19).
+- A refused read ended in Go's "context deadline exceeded"; `get` and `status` gave no hint to run `dev up`;
+  `dev up --sites 3` left an empty directory.
 
-Through 02a1631, no seed was excluded and no timeout of a checker raised. These changes weaken a check:
+It also judged changed tests. `TestReadRefusesWithSevenShares` was strict enough, but does not show that 6 members
+refuse to repair: it passes without that rule, because no spare is reachable.
+`TestStripesLostWithTheirHandoffSiteAreReported` was too weak: with the eightfold count, it passed when a seeded
+bug left 8 of 19 stripes without a record. No seed of the simulation was excluded and no timeout raised, but these
+changes weakened its checkers:
 
-| Commit | Change | Assessment |
+|Commit|Change|Assessment|
 |-|-|-|
-| b73afe8, c3208d5 | A spare may keep a redundant copy until a forced rescan, which now waits 30 s first | Loosened after failures, and disclosed. It matches the documented 30-minute rescan, and missing items still get no rescan |
-| b73afe8 | A commit notice is checked by the state of its ballot's accept, and no longer by the state that it carries | Adds notices without a state, but nothing compares the two states. Not disclosed |
-| b73afe8 | Orphans in destroyed handoff stripes were exempt | Reverted in 7870c3c |
-| e252133 | Three mutations that survive were removed from the list | Disclosed. The simulation does not verify those three rules |
-| b73afe8 | Faults begin only after the first start, which avoids seed 224 | Disclosed. a5ad974 fixes that bug, but the simulation still waits |
+|b73afe8, c3208d5|A spare may keep a redundant copy until a forced rescan, which waits 30 s first|Loosened after failures, and disclosed. It matches the documented 30-minute rescan|
+|b73afe8|A commit notice is checked by the state of its ballot's accept, not by the state that it carries|Nothing compared the two states. Not disclosed|
+|b73afe8|Orphans in destroyed handoff stripes were exempt|Reverted in 7870c3c|
+|e252133|Three mutations that survive were removed from the list|Disclosed. The simulation does not verify those three rules|
+|b73afe8|Faults begin only after the first start, which avoids seed 224|Disclosed. a5ad974 fixes that bug, but the simulation still waited|
 
-## Repeat at b49bbe4
+The weak handoff test and the loosened simulation checker were tightened before b49bbe4.
 
-The same recorder and checker, run by the lead on the merged code: 10,637 operations, 13 of 13
-checks pass, and 17 of 17 doctored records are rejected. The weak handoff test and the loosened
-simulation checker were tightened before that.
+### Second check
 
-It passed again at d2d4e72, after the last product change.
+It added listings, refresh, backups, the audit and the operator's tasks, in three concurrent clusters: `faults`,
+`tasks` (a gateway isolated in mid-write, HTTP 429, revocation, drained restarts, replacement, a resumed restore)
+and `moves` (growth, drain and loss of a site). It opened product source only after a failure. No run had a wrong answer.
 
-## Second check: listing, refresh, map changes and the operator's tasks
-
-Another model that wrote none of the system extended the check, again from the brief, the README and
-`docs/`. The labels are model-labelled. It opened product source only after a failure, in
-`internal/audit`, `internal/msglog` and the delegate, and for the stored cluster's test.
-
-Three clusters now run at once, each under the load above. That load gains 12 paths that are created and
-deleted in turn, 4 listings a second (CLI and HTTP, paged, recursive or not), and a refresh of 20 busy
-paths about every second, whose dealer gets a SIGKILL timeout in 30% of the runs.
-
-|Scenario|Events|
-|-|-|
-|`faults`|The faults above, and an export with two sites down and with one replaced. A node's log is archived before its disk is rolled back|
-|`tasks`|A refresh between disk snapshots; a gateway isolated for 6 s in mid-write; 16 writers at a gateway with `--max-in-flight 2` while a rack dies; its certificate revoked; 4 nodes drained and restarted; a running and a silent node replaced; a restore that is killed and resumed while a rack dies|
-|`moves`|A site added, with `rebalance` killed, a new rack wiped and a site isolated; a site drained and stopped; a site wiped and declared lost|
-
-The 13 earlier checks apply to all three, as far as a scenario has their faults. These are new:
-
-|Promise|Evidence|Doctored records|
-|-|-|-|
-|The message logs prove secrecy, locality, epochs and key confirmation|`audit` proves 9 claims, with ranks 1, 4 and 4, and counts at least the record's acknowledged puts|A gap; too few writes|
-|A listing reflects every acknowledged put and delete, in order, or refuses|Each entry against the writes that could be the latest|An omitted, a deleted and a repeated path|
-|A backup is complete, in versions that were current|Decrypted with `age`, and checked as a listing and as one read for each path|An omitted path; an old version|
-|A restore is exact and resumable, keeps differing secrets, and imports nothing from a truncated file|Reads of every restored path; exit codes|An omitted path|
-|A refresh keeps value, version and creation time; old shares do not combine with new ones|The histories; `recover` on two sites before, after, and one of each|A changed time; an unchanged write ID; a mixed recovery|
-|A gateway settles a write that timed out|A success after more than 5.5 s, no 424, and the histories|A 424|
-|HTTP 429 has no effect|Values, and final versions against the count of other puts|A refused put that applied|
-|A revoked certificate or token, or a missing right, gets nothing|New and open connections, also after a node missed the order|An answer to each revoked one|
-|Drained nodes restart without a refusal; an unsafe drain is refused|Every request of the window; exit codes|A refusal; exit code 0|
-|A replaced machine exits; a silent one needs `--powered-off`; `--id` is idempotent|Its log; exit codes; the incarnation|A machine that runs on; exit code 0|
-|Growth, drain and site loss keep all promises and end balanced|The histories, windows, maps and audit; 2 of the 4 final sites recover every value|A drained site with ranges; an empty recovery|
-
-The audit is the product's own program, so the first row is not independent of it. `recover` selects items
-by write ID, so the mixed recovery shows that the product does not combine them, and not that nobody could.
-
-Not checked from outside: fsync and power loss, wrong shares, full or corrupt disks, the repair budget,
-erasure within an hour, key and authority rotation, certificate expiry, replacement of map servers, import
-from Vault, a token's revocation at an isolated gateway, `--netns`, and any figure.
-
-### Runs
-
-These are all the runs, on 16 cores that other work shared. No run had a wrong answer: the checks of bytes,
-linearizability, refused writes, listings and backups passed in each, as far as it got. A load average far
-above the core count fails the checks of time, whose limits were not changed.
-
-|Commit|Load average|`faults`|`tasks`|`moves`|
+|Commit|Load average, 16 cores|`faults`|`tasks`|`moves`|
 |-|-|-|-|-|
 |1060c96|150 to 230|Pass|Out of time (then one scenario with `moves`)||
 |1060c96|320 to 420|Not run|Stopped; not healthy in 40 s, and a window at 85%|Stopped; growth took over 120 s|
@@ -154,22 +131,13 @@ above the core count fails the checks of time, whose limits were not changed.
 |fd58df1|30 to 80|Pass|No write needed settling in 3 attempts; all else passed|Pass|
 |baa241f|11 to 65|Pass|Pass, with 1 settled write|Pass|
 
-The last run took 126 s. Its 25,694 operations and 882 listings had no violation, all 6,705 requests in the
-windows were answered, and all 72 doctored records were rejected.
+The last run had 25,694 operations, answered all 6,705 requests in its windows, and rejected 72 of 72 doctored
+records. Between the runs, two clusters moved to memory, the time for a recording rose from 205 to 265 s (450 s in
+the fourth run), a probe waited for a free slot after a 429, and the gateway was isolated up to 20 times until a
+write needed settling. No promise's limit changed.
 
-Changes to the check between these runs: `moves` became its own scenario, and both new ones moved to
-memory; the time for a recording rose from 205 to 265 s (450 s in the fourth run); a probe of the revoked
-certificate waits for a free slot, after one got a 429; the drain check names each refusal; and the gateway
-is isolated up to 20 times, until a write needs settling.
-
-### Findings
-
-- **Hot paths recover from CPU starvation later than the others.** In the fourth run, 125 of the 132
-  indeterminate writes in the examined periods were on the 4 hot paths. On one, puts took 3 to 15 s for about
-  17 s during the drain and the site kills, while its reads mostly took under 0.5 s and the median put to
-  other paths, in most periods of 2 s, under 0.3 s. The cause is not known. In the fifth run the slowest
-  request of the drain took 0.56 s.
-- **The audit took a replacement with an earlier clock for a wiped log.** The stored cluster's test found
-  it, with `time.Now` moved back 3 years by an overlay. Chains were ordered by start time alone; now the
-  incarnation comes first. That test passes 3 years back and 25 years ahead, and fails when one letter of the
-  store's key derivation label changes.
+- **Hot paths recover from CPU starvation later than the others.** In the fourth run, 125 of 132 indeterminate
+  writes were on the 4 hot paths. On one, puts took 3 to 15 s for about 17 s, while its reads mostly took under
+  0.5 s and the median put to other paths under 0.3 s. The cause is not known.
+- **The audit took a replacement with an earlier clock for a wiped log.** The stored cluster's test found it, with
+  the clock 3 years back. Chains were ordered by start time alone; now the incarnation comes first.
