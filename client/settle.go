@@ -8,6 +8,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/timing"
 )
 
 // settleRetryDelay is the wait after an attempt that found no write quorum.
@@ -52,10 +53,8 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 			return Metadata{}, writeErr
 		default:
 		}
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, settleRetryDelay) != nil {
 			return Metadata{}, writeErr
-		case <-time.After(settleRetryDelay):
 		}
 	}
 }

@@ -48,11 +48,16 @@ func publishFile(file string, write func(io.Writer) error, assignName func(oldNa
 	if err != nil {
 		return err
 	}
-	parent, err := os.Open(directory)
+	return SyncDirectory(directory)
+}
+
+// SyncDirectory makes the creation, renaming and removal of the entries of directory durable.
+func SyncDirectory(directory string) error {
+	handle, err := os.Open(directory)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(handle.Sync(), handle.Close())
 }
 
 // Replace is like [Write] for an existing file, and keeps its owner, group and

@@ -172,11 +172,7 @@ func (a *auditor) saveState(s *stateDirectory) error {
 			}
 		}
 	}
-	generation, err := os.Open(filepath.Join(s.directory, s.next.Generation))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(generation.Sync(), generation.Close()); err != nil {
+	if err := atomicfile.SyncDirectory(filepath.Join(s.directory, s.next.Generation)); err != nil {
 		return err
 	}
 	if err := saveDocument(filepath.Join(s.directory, stateFile), &s.next); err != nil {

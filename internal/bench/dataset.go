@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"sharevault/client"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 // until it returns true. It reports whether one did.
 func (r *runner) retryOnEndpoints(ctx context.Context, firstEndpoint int, attempt func(Endpoint) bool) bool {
 	for attemptIndex := range maxAttemptCount {
-		if workload.Sleep(ctx, time.Duration(attemptIndex)*retryDelay) != nil {
+		if timing.SleepFor(ctx, time.Duration(attemptIndex)*retryDelay) != nil {
 			return false
 		}
 		if attempt(r.endpoints[(firstEndpoint+attemptIndex)%len(r.endpoints)]) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 // RepairState is one observation of the cluster.
@@ -67,7 +67,7 @@ func (f *Fault) runFault(ctx context.Context, startedAt time.Time) (*FaultReport
 	if err != nil {
 		return nil, fmt.Errorf("get status before the fault: %w", err)
 	}
-	if err := workload.Sleep(ctx, time.Until(startedAt.Add(f.After))); err != nil {
+	if err := timing.SleepFor(ctx, time.Until(startedAt.Add(f.After))); err != nil {
 		return nil, err
 	}
 	report := &FaultReport{Description: f.Description, injectedAt: time.Now()}
@@ -77,7 +77,7 @@ func (f *Fault) runFault(ctx context.Context, startedAt time.Time) (*FaultReport
 	ctx, cancel := context.WithTimeout(ctx, f.RepairTimeout)
 	defer cancel()
 	report.baseCount = initialState.RebuiltItemCount
-	for !report.IsRepaired && workload.Sleep(ctx, f.PollInterval) == nil {
+	for !report.IsRepaired && timing.SleepFor(ctx, f.PollInterval) == nil {
 		if state, err := f.GetRepairState(ctx); err == nil {
 			report.addState(state)
 		}

@@ -4,19 +4,18 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"time"
 
 	"github.com/tidwall/gjson"
 
 	"sharevault/client"
 	"sharevault/internal/gateway"
+	"sharevault/internal/identity"
 )
 
 const (
@@ -56,12 +55,8 @@ func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
 	}
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if options.AuthorityFile != "" {
-		certificates, err := os.ReadFile(options.AuthorityFile)
-		if err != nil {
+		if tlsConfig.RootCAs, err = identity.LoadAuthorities(options.AuthorityFile); err != nil {
 			return nil, err
-		}
-		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("authority file %s has no PEM certificate", options.AuthorityFile)
 		}
 	}
 	return &HTTPStore{

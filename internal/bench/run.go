@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sharevault/internal/timing"
 	"sharevault/internal/workload"
 )
 
@@ -91,7 +92,7 @@ func (r *runner) startRecorder(ctx context.Context) (samples *recorder, err erro
 		if remaining := time.Until(startAt); remaining < 0 {
 			return nil, fmt.Errorf("start time %s passed %v ago", startAt.Format(time.RFC3339), -remaining)
 		}
-		if err := workload.Sleep(ctx, time.Until(startAt)-warmup); err != nil {
+		if err := timing.SleepFor(ctx, time.Until(startAt)-warmup); err != nil {
 			return nil, err
 		}
 		warmup = time.Until(startAt)
@@ -117,7 +118,7 @@ func (r *runner) measureLoad(ctx context.Context, samples *recorder, report *Rep
 		}
 	}
 	if err == nil {
-		err = workload.Sleep(ctx, time.Until(samples.startedAt.Add(duration)))
+		err = timing.SleepFor(ctx, time.Until(samples.startedAt.Add(duration)))
 	}
 	stopLoad()
 	tasks.Wait()
@@ -145,7 +146,7 @@ func (r *runner) generateLoad(ctx context.Context, keys *workload.Zipf, samples 
 	for workerIndex := range r.options.Concurrency {
 		workers.Go(func() {
 			random := r.newRandom(workerIndex)
-			for backoff := time.Duration(0); workload.Sleep(ctx, backoff) == nil; {
+			for backoff := time.Duration(0); timing.SleepFor(ctx, backoff) == nil; {
 				startedAt := time.Now()
 				result := r.executeRequest(ctx, r.drawRequest(random, keys), startedAt)
 				samples.addSample(startedAt, result)
@@ -168,7 +169,7 @@ func (r *runner) showElapsedTime(ctx context.Context) {
 	bar := startProgressBar(r.options.ProgressOutput, "load (seconds)", int((r.options.Warmup + r.options.Duration).Seconds()))
 	defer bar.stopBar()
 	for startedAt, second := time.Now(), time.Second; bar != nil; second += time.Second {
-		if workload.Sleep(ctx, time.Until(startedAt.Add(second))) != nil && time.Since(startedAt) < second-time.Second/10 {
+		if timing.SleepFor(ctx, time.Until(startedAt.Add(second))) != nil && time.Since(startedAt) < second-time.Second/10 {
 			return
 		}
 		bar.incrementCount()

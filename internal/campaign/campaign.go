@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 // Each user of Options.Seed has its own random stream.
@@ -139,7 +139,7 @@ func (r *runner) runFaultsUnderLoad(ctx context.Context) error {
 	loadTask.Go(func() { changeError = r.runChanges(ctx, loadContext) })
 	plan := newPlanner(r.clusterMap, r.options)
 	var err error
-	for next := plan.drawRound(); err == nil && workload.Sleep(loadContext, next.recoveryDuration) == nil; next = plan.drawRound() {
+	for next := plan.drawRound(); err == nil && timing.SleepFor(loadContext, next.recoveryDuration) == nil; next = plan.drawRound() {
 		err = r.runRound(loadContext, next)
 	}
 	stopLoad()
@@ -189,7 +189,7 @@ func (r *runner) runRound(ctx context.Context, next round) error {
 		// A restart has ended as soon as it is injected.
 		r.setFaults(slices.DeleteFunc(slices.Clone(injected), func(fault Fault) bool { return fault.Kind == Restart }))
 		// The end of ctx only shortens the round.
-		_ = workload.Sleep(ctx, next.holdDuration)
+		_ = timing.SleepFor(ctx, next.holdDuration)
 	}
 	err = errors.Join(err, r.injector.revertFaults(injected))
 	r.setFaults(nil)
@@ -212,7 +212,7 @@ func (r *runner) waitUntil(ctx context.Context, state string, check func(context
 		if time.Now().After(deadline) {
 			return fmt.Errorf("cluster is not %s after %v: %w", state, r.options.HealthTimeout, err)
 		}
-		if err := workload.Sleep(ctx, healthPollInterval); err != nil {
+		if err := timing.SleepFor(ctx, healthPollInterval); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"sharevault/internal/devcluster"
 	"sharevault/internal/placement"
 	"sharevault/internal/rebalance"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 // ChangeKind is an operator's task that runs beside the faults.
@@ -76,7 +76,7 @@ func (r *runner) runChanges(ctx, loadContext context.Context) error {
 	var added []placement.GroupID
 	for index, cycle := 0, listChangeCycle(r.options.ChangeKinds); len(cycle) > 0; index++ {
 		change := ChangeReport{Kind: cycle[index%len(cycle)], Site: sites.drawSite()}
-		if workload.Sleep(loadContext, r.options.RoundInterval/2) != nil {
+		if timing.SleepFor(loadContext, r.options.RoundInterval/2) != nil {
 			break
 		}
 		change.StartSeconds = time.Since(r.load.startedAt).Seconds()
@@ -137,7 +137,7 @@ func (r *runner) repeatCommand(ctx context.Context, random *rand.Rand, command f
 		timeout := time.Duration((0.1 + random.Float64()) * maxAttemptRoundCount * float64(r.options.RoundInterval))
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		err = command(attemptContext)
-		if cancel(); err == nil || workload.Sleep(ctx, healthPollInterval) != nil {
+		if cancel(); err == nil || timing.SleepFor(ctx, healthPollInterval) != nil {
 			return interruptionCount, err
 		}
 		r.options.Logger.Info("resuming the change", "error", err)

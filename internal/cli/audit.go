@@ -18,7 +18,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 // checkpointDelay is the time within which a running node signs a checkpoint.
@@ -135,7 +135,7 @@ func waitForCheckpoints(ctx context.Context, directories []string) error {
 	if err != nil || !slices.ContainsFunc(segments, isRecent) {
 		return err
 	}
-	return workload.Sleep(ctx, checkpointDelay)
+	return timing.SleepFor(ctx, checkpointDelay)
 }
 
 func newAuditDeclareCommand(flags *logFlags) *cobra.Command {

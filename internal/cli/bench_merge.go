@@ -18,7 +18,7 @@ import (
 	"sharevault/internal/bench"
 	"sharevault/internal/placement"
 	"sharevault/internal/status"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 // minWatchInterval bounds the polls that wait for an unreachable node at one time.
@@ -126,7 +126,7 @@ func newBenchWatchCommand() *cobra.Command {
 func watchRepair(ctx context.Context, collector *status.Collector, interval, duration time.Duration, output io.Writer) (firstErr error) {
 	var polls sync.WaitGroup
 	var mutex sync.Mutex
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && ctx.Err() == nil; _ = workload.Sleep(ctx, interval) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && ctx.Err() == nil; _ = timing.SleepFor(ctx, interval) {
 		polls.Go(func() {
 			startedAt := time.Now()
 			report, err := collector.Collect(ctx)

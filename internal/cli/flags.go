@@ -50,7 +50,7 @@ func (f *operatorFlags) addFlags(command *cobra.Command) {
 	addJSONFlag(command, &f.isJSON)
 }
 
-func (f *operatorFlags) runAsOperator(operation func(*keyadmin.Operator) error) error {
+func (f *clientFlags) runAsOperator(operation func(*keyadmin.Operator) error) error {
 	settings, err := config.LoadClient(f.getOperatorConfigFile())
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
 	"sharevault/internal/keyadmin"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 const retirementPollInterval = 200 * time.Millisecond
@@ -80,7 +80,7 @@ func newNodeKeyRetireCommand() *cobra.Command {
 			return runForNodeConfigs(command, files, "has only the current key", func(settings *config.Node) error {
 				for {
 					err := keyadmin.RetireNodeKeys(settings)
-					if !errors.Is(err, keyadmin.ErrRotationPending) || workload.Sleep(ctx, retirementPollInterval) != nil {
+					if !errors.Is(err, keyadmin.ErrRotationPending) || timing.SleepFor(ctx, retirementPollInterval) != nil {
 						return err
 					}
 				}

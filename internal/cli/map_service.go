@@ -80,7 +80,10 @@ func newMapServiceConfigureCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := copyRevocationsToMapServers(command.Context(), flags.getOperatorConfigFile()); err != nil {
+			err = flags.runAsOperator(func(operator *keyadmin.Operator) error {
+				return operator.CopyRevocationsToMapServers(command.Context())
+			})
+			if err != nil {
 				return err
 			}
 			if err := service.ConfigureServers(command.Context()); err != nil {
@@ -95,19 +98,6 @@ func newMapServiceConfigureCommand() *cobra.Command {
 	}
 	flags.addFlags(command)
 	return command
-}
-
-func copyRevocationsToMapServers(ctx context.Context, configFile string) error {
-	settings, err := config.LoadClient(configFile)
-	if err != nil {
-		return err
-	}
-	operator, err := keyadmin.OpenOperator(settings)
-	if err != nil {
-		return err
-	}
-	defer operator.Close()
-	return operator.CopyRevocationsToMapServers(ctx)
 }
 
 func newMapServiceStatusCommand() *cobra.Command {

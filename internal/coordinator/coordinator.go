@@ -15,6 +15,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/quantile"
 	"sharevault/internal/register"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -102,10 +103,7 @@ func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(reg
 // AwaitRefusalExpiry waits until the refusals that a write has met no longer count,
 // and the probes that it sent have returned. It returns early when ctx ends.
 func AwaitRefusalExpiry(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(refusalBackoff + probeInterval):
-	}
+	_ = timing.SleepFor(ctx, refusalBackoff+probeInterval)
 }
 
 // Propose runs a [register.Proposer] until it finishes or ctx ends.

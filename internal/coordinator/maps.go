@@ -13,6 +13,7 @@ import (
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -123,10 +124,7 @@ func (e *execution) awaitMapChange(ctx context.Context) bool {
 	}
 	_ = e.coordinator.exchanger.ExchangeMap(ctx, *node) // The next attempt meets other nodes.
 	if !e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
-		select {
-		case <-ctx.Done():
-		case <-time.After(mapRetryDelay):
-		}
+		_ = timing.SleepFor(ctx, mapRetryDelay)
 	}
 	return true
 }

@@ -3,7 +3,6 @@ package devcluster
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/devcluster/sitenet"
+	"sharevault/internal/identity"
 	"sharevault/internal/provision"
 )
 
@@ -179,12 +179,10 @@ func (c *Cluster) checkProcesses() error {
 }
 
 func (c *Cluster) checkGateways(ctx context.Context) error {
-	authority, err := os.ReadFile(c.GetAuthorityFile())
+	authorities, err := identity.LoadAuthorities(c.GetAuthorityFile())
 	if err != nil {
 		return err
 	}
-	authorities := x509.NewCertPool()
-	authorities.AppendCertsFromPEM(authority)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true}
 	for _, url := range c.GetGatewayURLs() {
 		request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+"/v1/sys/health", http.NoBody)

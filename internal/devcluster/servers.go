@@ -13,6 +13,7 @@ import (
 
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/placement"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -137,10 +138,8 @@ func waitUntilReady(ctx context.Context, interval time.Duration, checkFailure, p
 		if err := checkFailure(); err != nil || probeErr == nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, interval) != nil {
 			return fmt.Errorf("%w: %w", ctx.Err(), probeErr)
-		case <-time.After(interval):
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"sharevault/internal/atomicfile"
 	"sharevault/internal/codec"
 	"sharevault/internal/membership"
 	"sharevault/internal/tgdh"
@@ -124,21 +125,13 @@ func (f *stateFile) allocateFile() error {
 		_, err = file.WriteAt(make([]byte, slotCount*slotSize-info.Size()), info.Size())
 	}
 	if err == nil {
-		err = syncDirectory(filepath.Dir(f.path))
+		err = atomicfile.SyncDirectory(filepath.Dir(f.path))
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	f.file = file
 	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // saveState makes state durable, with keys wrapped under its installed epoch.

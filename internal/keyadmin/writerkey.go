@@ -13,6 +13,7 @@ import (
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/provision"
+	"sharevault/internal/timing"
 	"sharevault/internal/writerkey"
 )
 
@@ -146,9 +147,7 @@ func retryOperation(ctx context.Context, operation func() error) error {
 		if !isTransient || attemptCount == maxAttemptCount {
 			return err
 		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, retryDelay) != nil {
 			return err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -155,10 +156,8 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) []
 		if AreServersHealthy(statuses) || !time.Now().Before(deadline) {
 			return statuses
 		}
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, retryDelay) != nil {
 			return statuses
-		case <-time.After(retryDelay):
 		}
 	}
 }
@@ -191,10 +190,8 @@ func (c *Client) callLeader(ctx context.Context, path string, request, reply any
 				failures[index] = err
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, retryDelay) != nil {
 			return fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
-		case <-time.After(retryDelay):
 		}
 	}
 }

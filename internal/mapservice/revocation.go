@@ -10,6 +10,7 @@ import (
 
 	"sharevault/internal/identity"
 	"sharevault/internal/revocation"
+	"sharevault/internal/timing"
 )
 
 // revocationsPath adds to the local list of one server, so it needs no leader.
@@ -63,10 +64,8 @@ func (s *Server) pullRevocations(ctx context.Context, options ServerOptions) {
 			})
 		}
 		calls.Wait()
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, revocationPullInterval) != nil {
 			return
-		case <-time.After(revocationPullInterval):
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"sharevault/internal/atomicfile"
 )
 
 // newClusterMarker is the name of a file that exists from the creation of a
@@ -36,9 +38,5 @@ func consumeNewClusterMarker(directory string, markComplete func() error) error 
 	if err := markComplete(); err != nil {
 		return err
 	}
-	handle, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.Remove(marker), handle.Sync(), handle.Close())
+	return errors.Join(os.Remove(marker), atomicfile.SyncDirectory(directory))
 }

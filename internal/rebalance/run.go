@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/rebuild"
 	"sharevault/internal/sharing"
+	"sharevault/internal/timing"
 )
 
 // Defaults of [Options].
@@ -292,9 +293,6 @@ func (r *runner) repeatUntilDone(ctx context.Context, attempt func() (remainingC
 			return fmt.Errorf("%w for %v in the phase %s", ErrStalled, r.StallTimeout, r.report.Phase)
 		}
 		// Scans take at most half of the time, up to a limit that keeps a long attempt from doubling.
-		select {
-		case <-ctx.Done():
-		case <-time.After(min(max(pollInterval, time.Since(startTime)), 10*pollInterval)):
-		}
+		_ = timing.SleepFor(ctx, min(max(pollInterval, time.Since(startTime)), 10*pollInterval))
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/replica"
 	"sharevault/internal/rpc"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -135,10 +136,7 @@ func (r *runner) runPasses(ctx context.Context) (*Report, error) {
 		} else if time.Since(progressTime) >= r.StallTimeout {
 			return report, nil
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(passInterval):
-		}
+		_ = timing.SleepFor(ctx, passInterval)
 	}
 }
 

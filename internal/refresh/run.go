@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"sharevault/internal/register"
+	"sharevault/internal/timing"
 )
 
 // Defaults of [Options].
@@ -120,10 +121,8 @@ func (s *Session) Run(ctx context.Context, options Options) (Report, error) {
 		if p.runPass(ctx); !options.IsContinuous || ctx.Err() != nil {
 			return p.report, ctx.Err()
 		}
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, options.ScanInterval) != nil {
 			return p.report, ctx.Err()
-		case <-time.After(options.ScanInterval):
 		}
 	}
 }
@@ -173,11 +172,7 @@ func (p *pass) refreshBatch(ctx context.Context, batch []Candidate) {
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentCount)
 	for _, candidate := range batch {
-		select {
-		case <-time.After(p.limiter.Reserve().Delay()):
-		case <-ctx.Done():
-		}
-		if ctx.Err() != nil {
+		if timing.SleepFor(ctx, p.limiter.Reserve().Delay()) != nil {
 			break
 		}
 		tasks.Go(func() error {

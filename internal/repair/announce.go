@@ -7,6 +7,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/timing"
 )
 
 // announcementBatchSize bounds the concurrent ballots of the announcements.
@@ -23,7 +24,7 @@ type announcement struct {
 // never report the stripes that it lost. Every such loss raises the group's
 // recovery generation.
 func (s *Scheduler) runAnnouncements(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, idleInterval) {
+	for ; ctx.Err() == nil; _ = timing.SleepFor(ctx, idleInterval) {
 		view, generations := s.agent.GetView(), s.agent.Replica.GetGenerations()
 		if view == nil || !s.agent.Replica.IsReady() || s.hasAnnounced(generations) {
 			continue
@@ -35,7 +36,7 @@ func (s *Scheduler) runAnnouncements(ctx context.Context) {
 				failed = append(failed, s.sendAnnouncements(ctx, batch)...)
 			}
 			if pending = failed; len(pending) > 0 {
-				sleep(ctx, minRetryDelay<<maxRetryShift)
+				_ = timing.SleepFor(ctx, minRetryDelay<<maxRetryShift)
 			}
 		}
 		s.announcedGenerations.Store(&generations)

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sharevault/internal/timing"
+
 	"golang.org/x/time/rate"
 )
 
@@ -29,7 +31,7 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int, max
 		}
 	}
 	if delay > 0 {
-		sleep(ctx, min(delay, maxDelay))
+		_ = timing.SleepFor(ctx, min(delay, maxDelay))
 	}
 }
 

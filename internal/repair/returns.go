@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/timing"
 )
 
 // A return costs the cluster as much as a write, and a site that comes back is
@@ -22,7 +23,7 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 		view := s.agent.GetView()
 		keys := s.takeReturnableKeys(view)
 		if len(keys) == 0 {
-			sleep(ctx, idleInterval)
+			_ = timing.SleepFor(ctx, idleInterval)
 			continue
 		}
 		startedAt := time.Now()
@@ -37,7 +38,7 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 			}
 			s.returns.finishStep(finding, time.Now())
 		}
-		sleep(ctx, returnIdleFactor*time.Since(startedAt))
+		_ = timing.SleepFor(ctx, returnIdleFactor*time.Since(startedAt))
 		s.budget.addDebt(ctx, byteCount)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 	}
 	readinessContext, cancel := context.WithTimeout(ctx, timeout)
 	for readinessContext.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && !s.agent.IsGroupReady(readinessContext, view) {
-		sleep(readinessContext, idleInterval)
+		_ = timing.SleepFor(readinessContext, idleInterval)
 	}
 	cancel()
 	synchronizationContext, cancel := context.WithTimeout(ctx, stepTimeout)
@@ -97,7 +98,7 @@ func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
 	// A queued key needs a second inventory, so before resumeAt the scan takes only a sample.
 	if delay := time.Until(s.resumeAt); delay > 0 && delay < maxSampleWait &&
 		s.awaitingCount.Load() >= maxSampleItemCount && !s.hasEndangeredStripes.Load() {
-		sleep(ctx, min(delay, idleInterval))
+		_ = timing.SleepFor(ctx, min(delay, idleInterval))
 		return true
 	}
 	size := int(s.inspectionSize.Load())

@@ -10,6 +10,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -156,7 +157,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		view := s.agent.GetView()
 		if view == nil || !s.agent.Replica.IsReady() {
-			sleep(ctx, idleInterval)
+			_ = timing.SleepFor(ctx, idleInterval)
 			continue
 		}
 		switch {
@@ -183,7 +184,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		if !time.Now().Before(resumeAt) && s.runStep(ctx, view) {
 			s.runFullSteps(ctx, view)
 		}
-		sleep(ctx, idleInterval)
+		_ = timing.SleepFor(ctx, idleInterval)
 	}
 }
 
@@ -202,13 +203,6 @@ func (s *Scheduler) runWorkers(ctx context.Context, view *View, work func() bool
 		}
 	})
 	return isCurrent()
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 // getWorkerCount keeps the burst within a small budget, although each step takes a key.

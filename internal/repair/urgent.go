@@ -7,6 +7,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -142,7 +143,7 @@ func (s *Scheduler) serveDemands(ctx context.Context, demands []Demand) {
 func (s *Scheduler) waitForView(ctx context.Context) *View {
 	view := s.agent.GetView()
 	for deadline := time.Now().Add(maxRekeyWait); view == nil && ctx.Err() == nil && time.Now().Before(deadline); view = s.agent.GetView() {
-		sleep(ctx, rekeyPollInterval)
+		_ = timing.SleepFor(ctx, rekeyPollInterval)
 	}
 	return view
 }

@@ -14,8 +14,8 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/status"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
-	"sharevault/internal/workload"
 )
 
 // driver applies the scenarios from the machine of the failing member.
@@ -91,7 +91,7 @@ func (d *driver) waitUntilHealthy(ctx context.Context, members placement.MemberS
 			return snapshots, nil
 		}
 		d.Logger.Debug("waiting", "problem", current.Problem, "missing_items", current.countMissingItems(d.SecretCount))
-		if err := errors.Join(d.checkProcesses(members), workload.Sleep(ctx, pollInterval)); err != nil {
+		if err := errors.Join(d.checkProcesses(members), timing.SleepFor(ctx, pollInterval)); err != nil {
 			return nil, fmt.Errorf("group is not healthy (%s): %w", current.Problem, err)
 		}
 	}

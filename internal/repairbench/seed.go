@@ -17,7 +17,7 @@ import (
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 	"sharevault/internal/store"
-	"sharevault/internal/workload"
+	"sharevault/internal/timing"
 )
 
 // seedChunkSize is the number of secrets after which a worker waits for the disks.
@@ -49,7 +49,7 @@ func openDisk(ctx context.Context, clusterMap *placement.Map, settings *config.N
 	}
 	defer pieces.Close()
 	for pieces.GetView() == nil {
-		if err := workload.Sleep(ctx, pollInterval); err != nil {
+		if err := timing.SleepFor(ctx, pollInterval); err != nil {
 			return nil, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"sharevault/internal/coordinator"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -81,10 +82,8 @@ func (c *Collector) WaitUntil(ctx context.Context, timeout time.Duration, isDone
 		if err != nil || isDone(report) || !time.Now().Before(deadline) {
 			return report, err
 		}
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, pollInterval) != nil {
 			return nil, context.Cause(ctx)
-		case <-time.After(pollInterval):
 		}
 	}
 }

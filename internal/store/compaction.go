@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"sharevault/internal/timing"
 )
 
 // A step is what compaction writes between two syncs: 1 MiB by default. It bounds the
@@ -45,10 +47,7 @@ func (s *Store) runCompactor() {
 }
 
 func (s *Store) sleepFor(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-s.lifetime.Done():
-	}
+	_ = timing.SleepFor(s.lifetime, duration)
 }
 
 // getErasureDeadline returns when a value in holder that became obsolete at an unknown

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sharevault/internal/atomicfile"
 	"sharevault/internal/diskio"
 )
 
@@ -101,11 +102,7 @@ func (osFS) ListDirectory(directory string) ([]string, error) {
 }
 
 func (osFS) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return atomicfile.SyncDirectory(directory)
 }
 
 func (osFS) CreateFile(path string) (File, error) {

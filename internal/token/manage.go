@@ -11,6 +11,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/access"
+	"sharevault/internal/timing"
 )
 
 const maxRetryDelay = 100 * time.Millisecond
@@ -101,10 +102,8 @@ func (r Registry) updateTable(ctx context.Context, change func(*table) (isChange
 		case !errors.Is(err, client.ErrConflict):
 			return cmp.Or(indeterminateErr, err)
 		}
-		select {
-		case <-ctx.Done():
+		if timing.SleepFor(ctx, rand.N(maxRetryDelay)) != nil {
 			return cmp.Or(indeterminateErr, fmt.Errorf("%w: concurrent changes of the token table: %w", client.ErrUnavailable, ctx.Err()))
-		case <-time.After(rand.N(maxRetryDelay)):
 		}
 	}
 }

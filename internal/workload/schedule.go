@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"sharevault/internal/timing"
 )
 
 // RunOpenLoop starts tasks at Poisson arrival times, rate per second, until ctx
@@ -15,20 +17,9 @@ func RunOpenLoop(ctx context.Context, rate float64, random *rand.Rand, newTask f
 	defer tasks.Wait()
 	for scheduledAt := time.Now(); ; {
 		scheduledAt = scheduledAt.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
-		if Sleep(ctx, time.Until(scheduledAt)) != nil {
+		if timing.SleepFor(ctx, time.Until(scheduledAt)) != nil {
 			return
 		}
 		tasks.Go(newTask(scheduledAt))
 	}
-}
-
-// Sleep waits for duration. It returns early, with the context's error, if ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err()
 }
