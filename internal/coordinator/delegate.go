@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sharevault/internal/register"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -14,15 +15,6 @@ const (
 	maxQueuedCommandCount = 512
 	// maxActivePathCount bounds the paths with a ballot in progress.
 	maxActivePathCount = 4096
-	maxBallotCount     = 6
-	// A ballot ends after minBallotTimeout plus ballotDelayFactor queueing delays.
-	// A fixed timeout would fail every ballot of an overloaded cluster.
-	minBallotTimeout  = 3 * time.Second
-	ballotDelayFactor = 20
-	// minPreemptionBackoff bounds the random wait after a repeated preemption, and
-	// doubles with each. Queueing delays add to the bound, so that the other
-	// delegate can finish on a slow cluster too.
-	minPreemptionBackoff = 20 * time.Millisecond
 )
 
 // Delegate orders the commands that contend for a path. One ballot applies all
@@ -36,18 +28,12 @@ type Delegate struct {
 
 	mutex sync.Mutex
 	// queues has an entry for each path that has a goroutine.
-	queues map[string][]queuedCommand
-}
-
-type queuedCommand struct {
-	command       register.Command
-	reply         func(*register.SubmitReply)
-	failedBallots register.FailedBallots
+	queues map[string][]register.QueuedCommand
 }
 
 // NewDelegate returns a delegate that proposes through c.
 func (c *Coordinator) NewDelegate(getFloor func(path string) register.Timestamp, onChosen func(string, *register.Proposal)) *Delegate {
-	return &Delegate{coordinator: c, getFloor: getFloor, onChosen: onChosen, queues: map[string][]queuedCommand{}}
+	return &Delegate{coordinator: c, getFloor: getFloor, onChosen: onChosen, queues: map[string][]register.QueuedCommand{}}
 }
 
 // Submit queues command without blocking, and calls reply once with its outcome.
@@ -57,74 +43,59 @@ func (d *Delegate) Submit(ctx context.Context, path string, command register.Com
 	queue, isActive := d.queues[path]
 	isFull := len(queue) >= maxQueuedCommandCount || !isActive && len(d.queues) >= maxActivePathCount
 	if !isFull {
-		d.queues[path] = append(queue, queuedCommand{command: command, reply: reply})
+		d.queues[path] = append(queue, register.QueuedCommand{Command: command, Reply: reply})
 	}
 	d.mutex.Unlock()
 	if isFull {
 		reply(new(register.SubmitReply))
 	} else if !isActive {
 		go func() {
-			for d.keepActive(path) {
-				d.decideBatch(ctx, path)
+			environment := &pathDelegate{Delegate: d, ctx: ctx, path: path}
+			for !d.removeEmptyQueue(path) {
+				register.DecideBatch(environment, d.getFloor(path))
 			}
 		}()
 	}
 }
 
-// keepActive reports whether path has queued commands, and removes its entry if not.
-func (d *Delegate) keepActive(path string) bool {
+// removeEmptyQueue removes the entry of path if it has no command, and reports whether it did.
+func (d *Delegate) removeEmptyQueue(path string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.queues[path]) == 0 {
+	isEmpty := len(d.queues[path]) == 0
+	if isEmpty {
 		delete(d.queues, path)
-		return false
 	}
-	return true
+	return isEmpty
 }
 
-func (d *Delegate) takeCommands(path string) []queuedCommand {
+// pathDelegate implements [register.DelegateEnvironment].
+type pathDelegate struct {
+	*Delegate
+	ctx  context.Context
+	path string
+}
+
+func (d *pathDelegate) TakeCommands() []register.QueuedCommand {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	queue := d.queues[path]
-	d.queues[path] = nil
+	queue := d.queues[d.path]
+	d.queues[d.path] = nil
 	return queue
 }
 
-// decideBatch runs ballots until one is chosen or the batch is given up.
-func (d *Delegate) decideBatch(ctx context.Context, path string) {
-	var batch []queuedCommand
-	getCommands := func() []register.Command {
-		batch = append(batch, d.takeCommands(path)...)
-		commands := make([]register.Command, len(batch))
-		for index := range batch {
-			commands[index] = batch[index].command
-		}
-		return commands
-	}
-	floor := d.getFloor(path)
-	for attempt := range maxBallotCount {
-		queueingDelay := d.coordinator.writeDelay.GetEstimate()
-		ballotContext, cancel := context.WithTimeout(ctx, minBallotTimeout+ballotDelayFactor*queueingDelay)
-		result := d.coordinator.Propose(ballotContext, path, floor, getCommands)
-		cancel()
-		if result.IsChosen {
-			d.onChosen(path, &result.Proposal)
-			for index := range batch {
-				batch[index].reply(batch[index].failedBallots.ResolveReply(result.GetReply(index)))
-			}
-			return
-		}
-		for index := range batch {
-			batch[index].failedBallots.AddResult(result, index)
-		}
-		if !result.IsPreempted || ctx.Err() != nil {
-			break
-		}
-		if floor = result.HighestFloor.Time; attempt > 0 {
-			time.Sleep(rand.N(minPreemptionBackoff<<attempt + time.Duration(2*attempt)*queueingDelay))
-		}
-	}
-	for _, queued := range append(batch, d.takeCommands(path)...) {
-		queued.reply(queued.failedBallots.ResolveReply(nil))
-	}
+func (d *pathDelegate) GetQueueingDelay() time.Duration {
+	return d.coordinator.writeDelay.GetEstimate()
+}
+
+func (d *pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration, getCommands func() []register.Command) *register.ProposerResult {
+	ctx, cancel := context.WithTimeout(d.ctx, timeout)
+	defer cancel()
+	return d.coordinator.Propose(ctx, d.path, floor, getCommands)
+}
+
+func (d *pathDelegate) LearnProposal(proposal *register.Proposal) { d.onChosen(d.path, proposal) }
+
+func (d *pathDelegate) WaitForRetry(maxDelay time.Duration) bool {
+	return timing.SleepFor(d.ctx, rand.N(maxDelay+1)) == nil
 }

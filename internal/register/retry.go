@@ -1,15 +1,15 @@
 package register
 
-// FailedBallots records what the ballots that were not seen to be chosen did with
+// failedBallots records what the ballots that were not seen to be chosen did with
 // one command. Another proposer may still complete any of them.
-type FailedBallots struct {
+type failedBallots struct {
 	mayHaveApplied bool
 	// lowestVersion is the lowest version at which one of them applied the command.
 	lowestVersion uint64
 }
 
-// AddResult records the ballot of result, in which the command had index.
-func (f *FailedBallots) AddResult(result *ProposerResult, index int) {
+// addResult records the ballot of result, in which the command had index.
+func (f *failedBallots) addResult(result *ProposerResult, index int) {
 	if result.IsChosen || index >= len(result.Outcomes) || result.Outcomes[index].Status != StatusApplied {
 		return
 	}
@@ -18,13 +18,13 @@ func (f *FailedBallots) AddResult(result *ProposerResult, index int) {
 	}
 }
 
-// ResolveReply returns reply, which a chosen ballot gave the command, or a
+// resolveReply returns reply, which a chosen ballot gave the command, or a
 // refusal if reply is nil. It changes a status that denies any effect to
 // StatusIndeterminate if a failed ballot may have had one.
 //
 // A fence is such a status, because the command's decision may have been evicted.
 // That is impossible if the chosen version is still below lowestVersion.
-func (f *FailedBallots) ResolveReply(reply *SubmitReply) *SubmitReply {
+func (f *failedBallots) resolveReply(reply *SubmitReply) *SubmitReply {
 	if reply == nil {
 		reply = new(SubmitReply)
 	}

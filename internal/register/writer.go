@@ -20,7 +20,7 @@ type Writer struct {
 	dispersal  *dispersal
 	submission *submission
 	// failedBallots holds the writer's own ballot, once that has failed.
-	failedBallots FailedBallots
+	failedBallots failedBallots
 	// laterVersionCount counts the stores that a node with a later range version answered.
 	laterVersionCount int
 	// isContended skips the writer's own ballot.
@@ -147,7 +147,7 @@ func (w *Writer) Abort() {
 	if !w.proposer.isDone {
 		w.proposer.Abort()
 	}
-	w.failedBallots.AddResult(&w.proposer.result, 0)
+	w.failedBallots.addResult(&w.proposer.result, 0)
 	w.isDone, w.result.Status = true, StatusUnavailable
 	if w.mayHaveApplied() {
 		w.result.Status = StatusIndeterminate
@@ -176,7 +176,7 @@ func (w *Writer) advance() {
 	case w.proposer.result.IsChosen:
 		w.finish(w.proposer.result.GetReply(0))
 	case w.submission == nil:
-		w.failedBallots.AddResult(&w.proposer.result, 0)
+		w.failedBallots.addResult(&w.proposer.result, 0)
 		w.result.IsContended = w.proposer.result.IsPreempted
 		w.submission = &submission{environment: w.environment, layout: w.layout, request: SubmitRequest{Path: w.path, Command: w.command}}
 		w.submission.sendToNextDelegate()
@@ -191,7 +191,7 @@ func (w *Writer) advance() {
 }
 
 func (w *Writer) finish(decision *SubmitReply) {
-	w.isDone, w.result.Outcome, w.result.Fence = true, w.failedBallots.ResolveReply(decision).Outcome, decision.Fence
+	w.isDone, w.result.Outcome, w.result.Fence = true, w.failedBallots.resolveReply(decision).Outcome, decision.Fence
 	if decision.Status == StatusFenced && w.submission != nil && w.submission.mayHaveApplied() {
 		w.result.Status = StatusIndeterminate
 	}

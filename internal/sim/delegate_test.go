@@ -6,80 +6,54 @@ import (
 	"sharevault/internal/register"
 )
 
-// The constants and the logic of this file follow coordinator.Delegate.
-const (
-	maxBallotCount       = 6
-	ballotDelayFactor    = 20
-	minBallotTimeout     = 3 * time.Second
-	minPreemptionBackoff = 20 * time.Millisecond
-)
-
-type queuedCommand struct {
-	failedBallots register.FailedBallots
-	command       register.Command
-	reply         func(*register.SubmitReply)
-}
-
+// submitCommand is coordinator.Delegate.Submit with a task in place of a goroutine, and without its limits.
 func (n *node) submitCommand(path string, command register.Command, reply func(*register.SubmitReply)) {
 	queue, isActive := n.commands[path]
-	n.commands[path] = append(queue, queuedCommand{command: command, reply: reply})
+	n.commands[path] = append(queue, register.QueuedCommand{Command: command, Reply: reply})
 	if isActive {
 		return
 	}
 	n.scheduleEvent(0, func() {
 		n.startTask(func() {
 			for len(n.commands[path]) > 0 {
-				n.decideBatch(path)
+				record, err := n.replica.GetRecord(n.world.clusterMap.HashPath(path))
+				requireNoError(err)
+				register.DecideBatch(pathDelegate{node: n, path: path}, record.GetFloor().Time)
 			}
 			delete(n.commands, path)
 		})
 	})
 }
 
-func (n *node) takeCommands(path string) []queuedCommand {
-	queue := n.commands[path]
-	n.commands[path] = nil
+// pathDelegate implements [register.DelegateEnvironment].
+type pathDelegate struct {
+	*node
+	path string
+}
+
+func (d pathDelegate) TakeCommands() []register.QueuedCommand {
+	queue := d.commands[d.path]
+	d.commands[d.path] = nil
 	return queue
 }
 
-func (n *node) decideBatch(path string) {
-	var batch []queuedCommand
-	getCommands := func() (commands []register.Command) {
-		batch = append(batch, n.takeCommands(path)...)
-		for _, queued := range batch {
-			commands = append(commands, queued.command)
-		}
-		return commands
+func (d pathDelegate) GetQueueingDelay() time.Duration { return d.world.queueingDelay }
+
+func (d pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration, getCommands func() []register.Command) *register.ProposerResult {
+	execution := d.newExecution()
+	proposer := register.NewProposer(execution, d.liveMap.Get(), d.path, floor, getCommands)
+	d.awaitCallback(func(callback func()) { execution.runOperation(proposer, timeout, callback) })
+	return proposer.GetResult()
+}
+
+func (d pathDelegate) LearnProposal(proposal *register.Proposal) {
+	d.world.counters[counterDelegatedBallots]++
+	_ = d.replica.HandleCommit(&register.CommitNotice{Path: d.path, Ballot: proposal.Ballot, State: &proposal.State})
+}
+
+func (d pathDelegate) WaitForRetry(maxDelay time.Duration) bool {
+	if maxDelay > 0 {
+		d.sleepFor(d.world.drawDuration(maxDelay))
 	}
-	record, err := n.replica.GetRecord(n.world.clusterMap.HashPath(path))
-	requireNoError(err)
-	floor := record.GetFloor().Time
-	for attempt := range maxBallotCount {
-		execution := n.newExecution()
-		proposer := register.NewProposer(execution, n.liveMap.Get(), path, floor, getCommands)
-		n.awaitCallback(func(callback func()) {
-			execution.runOperation(proposer, minBallotTimeout+ballotDelayFactor*execution.GetQueueingDelay(), callback)
-		})
-		result := proposer.GetResult()
-		if result.IsChosen {
-			n.world.counters[counterDelegatedBallots]++
-			_ = n.replica.HandleCommit(&register.CommitNotice{Path: path, Ballot: result.Proposal.Ballot, State: &result.Proposal.State})
-			for index, queued := range batch {
-				queued.reply(queued.failedBallots.ResolveReply(result.GetReply(index)))
-			}
-			return
-		}
-		for index := range batch {
-			batch[index].failedBallots.AddResult(result, index)
-		}
-		if !result.IsPreempted {
-			break
-		}
-		if floor = result.HighestFloor.Time; attempt > 0 {
-			n.sleepFor(n.world.drawDuration(minPreemptionBackoff<<attempt + time.Duration(2*attempt)*execution.GetQueueingDelay()))
-		}
-	}
-	for _, queued := range append(batch, n.takeCommands(path)...) {
-		queued.reply(queued.failedBallots.ResolveReply(nil))
-	}
+	return true
 }

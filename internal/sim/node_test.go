@@ -57,7 +57,7 @@ type node struct {
 
 	// exchanges includes every call that this life has yet to answer.
 	exchanges        []*exchange
-	commands         map[string][]queuedCommand
+	commands         map[string][]register.QueuedCommand
 	parked           []func()
 	isParkingExpired bool
 	maintenanceState
@@ -78,7 +78,7 @@ func (m *machine) startNode(isNewCluster bool) {
 		return
 	}
 	w := m.world
-	n := &node{endpoint: w.newEndpoint(m.host), machine: m, lifeID: w.random.Uint64(), commands: map[string][]queuedCommand{}}
+	n := &node{endpoint: w.newEndpoint(m.host), machine: m, lifeID: w.random.Uint64(), commands: map[string][]register.QueuedCommand{}}
 	m.life, n.identity, n.incarnation = n, m.id, m.incarnation
 	w.logEvent("start %v", m.id)
 	w.epochs.handleStart(n)

@@ -1,0 +1,74 @@
+package register
+
+import "time"
+
+const (
+	maxBallotCount = 6
+	// A ballot ends after minBallotTimeout plus ballotDelayFactor queueing delays.
+	// A fixed timeout would fail every ballot of an overloaded cluster.
+	minBallotTimeout  = 3 * time.Second
+	ballotDelayFactor = 20
+	// minPreemptionBackoff bounds the random wait after a repeated preemption, and
+	// doubles with each. Queueing delays add to the bound, so that the other
+	// delegate can finish on a slow cluster too.
+	minPreemptionBackoff = 20 * time.Millisecond
+)
+
+// QueuedCommand is a command that waits at a delegate. Reply receives its outcome once.
+type QueuedCommand struct {
+	Command       Command
+	Reply         func(*SubmitReply)
+	failedBallots failedBallots
+}
+
+// DelegateEnvironment performs the effects of [DecideBatch] for one path.
+type DelegateEnvironment interface {
+	// TakeCommands empties the queue of the path, and returns its commands.
+	TakeCommands() []QueuedCommand
+	// GetQueueingDelay returns the estimated delay of a write's messages under the current load.
+	GetQueueingDelay() time.Duration
+	// RunBallot runs a [Proposer] until it ends or timeout has passed.
+	RunBallot(floor Timestamp, timeout time.Duration, getCommands func() []Command) *ProposerResult
+	// LearnProposal receives a chosen proposal before its commands are answered.
+	LearnProposal(proposal *Proposal)
+	// WaitForRetry sleeps for a random time up to maxDelay, and reports whether the delegate still runs.
+	WaitForRetry(maxDelay time.Duration) bool
+}
+
+// DecideBatch runs ballots above floor until one is chosen or maxBallotCount have failed, and
+// answers the queued commands. A ballot applies all that arrived before its prepare phase ended.
+func DecideBatch(environment DelegateEnvironment, floor Timestamp) {
+	var batch []QueuedCommand
+	getCommands := func() []Command {
+		batch = append(batch, environment.TakeCommands()...)
+		commands := make([]Command, len(batch))
+		for index := range batch {
+			commands[index] = batch[index].Command
+		}
+		return commands
+	}
+	for attempt := range maxBallotCount {
+		queueingDelay := environment.GetQueueingDelay()
+		result := environment.RunBallot(floor, minBallotTimeout+ballotDelayFactor*queueingDelay, getCommands)
+		if result.IsChosen {
+			environment.LearnProposal(&result.Proposal)
+			for index := range batch {
+				batch[index].Reply(batch[index].failedBallots.resolveReply(result.GetReply(index)))
+			}
+			return
+		}
+		for index := range batch {
+			batch[index].failedBallots.addResult(result, index)
+		}
+		var maxDelay time.Duration
+		if floor = result.HighestFloor.Time; attempt > 0 {
+			maxDelay = minPreemptionBackoff<<attempt + time.Duration(2*attempt)*queueingDelay
+		}
+		if !result.IsPreempted || !environment.WaitForRetry(maxDelay) {
+			break
+		}
+	}
+	for _, queued := range append(batch, environment.TakeCommands()...) {
+		queued.Reply(queued.failedBallots.resolveReply(nil))
+	}
+}
