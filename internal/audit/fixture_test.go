@@ -266,9 +266,10 @@ func (f *fixture) createRepair(id sharing.WriteID, target party) (contributions 
 	for _, helper := range spec.Helpers {
 		p := f.createItem(id, group, int(helper.Slot), target)
 		p.sender, p.Purpose, p.Repair = f.getNode(group, int(helper.Member)), msglog.PurposeRepair, spec
-		data, form, err := sharing.ComputeContribution(&spec, helper.Member, testItem, func(member placement.MemberIndex) [32]byte {
+		data := make([]byte, len(testItem))
+		form, err := sharing.NewContributor(helper.Member, func(member placement.MemberIndex) [32]byte {
 			return getPairwiseKey(p.sender.Node, placement.NodeID{Group: target.Node.Group, Member: member})
-		})
+		}).WriteContribution(&spec, testItem, data)
 		require.NoError(f.t, err)
 		p.Form = form
 		p.SetPayload(data)

@@ -114,9 +114,6 @@ func (c *Cluster) SetExecutable(file string) { c.settings.Executable = file }
 // GetSiteCount returns the number of sites.
 func (c *Cluster) GetSiteCount() int { return c.settings.SiteCount }
 
-// GetGroupsPerSite returns the number of repair groups in each site.
-func (c *Cluster) GetGroupsPerSite() int { return c.settings.GroupsPerSite }
-
 // GetToken returns the gateway token that [Up] generated, which has all rights.
 func (c *Cluster) GetToken() string { return c.token }
 

@@ -83,7 +83,7 @@ func runEchoNode(configFile string) error {
 			}
 			request.Reply(fmt.Append(nil, err == nil))
 		}()
-	})
+	}, transport.ServerOptions{})
 	if err != nil {
 		return err
 	}

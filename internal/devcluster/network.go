@@ -112,15 +112,6 @@ func (c *Cluster) Partition(targets ...Target) error {
 	})
 }
 
-// PartitionNodes isolates an arbitrary set of nodes, like [Cluster.Partition].
-func (c *Cluster) PartitionNodes(nodes []Node) error {
-	targets := make([]Target, len(nodes))
-	for index, node := range nodes {
-		targets[index] = NewNodeTarget(node)
-	}
-	return c.Partition(targets...)
-}
-
 // Heal ends all partitions.
 func (c *Cluster) Heal() error {
 	return c.runWhileUp(func() error { return c.applyPartitions(nil) })

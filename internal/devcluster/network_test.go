@@ -29,7 +29,7 @@ func TestPartitions(t *testing.T) {
 			require.NoError(t, c.checkGateways(t.Context()))
 
 			// A second partition adds to the first, and survives a restart.
-			require.NoError(t, c.PartitionNodes([]Node{{1, 0, 1}, {1, 0, 2}}))
+			require.NoError(t, c.Partition(NewNodeTarget(Node{1, 0, 1}), NewNodeTarget(Node{1, 0, 2})))
 			require.NoError(t, c.Restart(NewRackTarget(1, 1)))
 			c.checkRelay(shell, Node{1, 0, 0}, Node{1, 0, 1}, false)
 			c.checkRelay(shell, Node{1, 0, 0}, Node{1, 0, 3}, true)

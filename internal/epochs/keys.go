@@ -145,12 +145,8 @@ func (v *View) AppendSealedRepair(output, associatedData, plaintext []byte) []by
 	return v.keys.repair.appendSealed(output, associatedData, plaintext)
 }
 
-// OpenRepair decrypts a repair message of this epoch, or returns [ErrDecryption].
-func (v *View) OpenRepair(associatedData, ciphertext []byte) ([]byte, error) {
-	return v.keys.repair.openMessage(associatedData, ciphertext)
-}
-
-// OpenRepairInPlace is [View.OpenRepair], but overwrites ciphertext with the result.
+// OpenRepairInPlace decrypts a repair message of this epoch into the memory of ciphertext,
+// or returns [ErrDecryption].
 func (v *View) OpenRepairInPlace(associatedData, ciphertext []byte) ([]byte, error) {
 	return v.keys.repair.openInPlace(associatedData, ciphertext)
 }

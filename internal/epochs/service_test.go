@@ -28,9 +28,9 @@ func TestRepairMessageOpensOnlyInItsEpoch(t *testing.T) {
 		if views[0].GetPairwiseKey(1) != g.services[1].GetView().GetPairwiseKey(0) || views[0].GetPairwiseKey(1) == views[0].GetPairwiseKey(2) {
 			t.Error("pairwise keys are not symmetric and distinct")
 		}
-		plaintext, err := g.services[9].GetView().OpenRepair(testAssociatedData, views[0].AppendSealedRepair(nil, testAssociatedData, testPlaintext))
+		plaintext, err := g.services[9].GetView().OpenRepairInPlace(testAssociatedData, views[0].AppendSealedRepair(nil, testAssociatedData, testPlaintext))
 		if err != nil || !bytes.Equal(plaintext, testPlaintext) {
-			t.Errorf("OpenRepair at another member = %q, %v", plaintext, err)
+			t.Errorf("OpenRepairInPlace at another member = %q, %v", plaintext, err)
 		}
 		g.isolateMembers(minority)
 		views = append(views, g.waitForView(minority), g.waitForView(placement.AllMembers&^minority))
@@ -42,11 +42,11 @@ func TestRepairMessageOpensOnlyInItsEpoch(t *testing.T) {
 			}
 			ciphertext := sealer.AppendSealedRepair(nil, testAssociatedData, testPlaintext)
 			for openerIndex, opener := range views {
-				if _, err := opener.OpenRepair(testAssociatedData, ciphertext); (err == nil) != (opener == sealer) {
+				if _, err := opener.OpenRepairInPlace(testAssociatedData, bytes.Clone(ciphertext)); (err == nil) != (opener == sealer) {
 					t.Errorf("sealed in view %d, opened in view %d: error = %v", sealerIndex, openerIndex, err)
 				}
 			}
-			if _, err := sealer.OpenRepair([]byte("another write"), ciphertext); !errors.Is(err, ErrDecryption) {
+			if _, err := sealer.OpenRepairInPlace([]byte("another write"), bytes.Clone(ciphertext)); !errors.Is(err, ErrDecryption) {
 				t.Errorf("other associated data: error = %v, expected ErrDecryption", err)
 			}
 		}

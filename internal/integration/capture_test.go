@@ -92,7 +92,7 @@ func (c *capture) listMessages(t *testing.T) (messages []capturedMessage) {
 				associatedData = []byte{byte(message.messageType), byte(message.receiver.Member), byte(message.sender.Node.Member), 1}
 			}
 			var err error
-			message.body, err = c.getView(t, message.sender.Node, envelope.Epoch).OpenRepair(associatedData, envelope.Sealed)
+			message.body, err = c.getView(t, message.sender.Node, envelope.Epoch).OpenRepairInPlace(associatedData, bytes.Clone(envelope.Sealed))
 			require.NoError(t, err)
 		}
 		messages = append(messages, message)

@@ -183,7 +183,7 @@ func TestReplacedNodeIsRefusedEverywhereAfterRestarts(t *testing.T) {
 		t.Errorf("the restarted predecessor ended with %v, expected ErrReplaced", err)
 	}
 	// This server stands for a predecessor that ignores its revocation.
-	server, err := transport.Listen(c.clusterMap.GetAddress(replaced), oldPool.GetCredentials(), func(request *transport.Request) { request.Reply(nil) })
+	server, err := transport.Listen(c.clusterMap.GetAddress(replaced), oldPool.GetCredentials(), func(request *transport.Request) { request.Reply(nil) }, transport.ServerOptions{})
 	require.NoError(t, err)
 	t.Cleanup(server.Close)
 	_, restartedPool, err := coordinator.OpenPool(clientSettings)

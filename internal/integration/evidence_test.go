@@ -171,7 +171,8 @@ func (f *evidenceFixture) matchPayloads(t *testing.T) {
 // computeRepairMasks returns the sum of the masks of a repair contribution, from its helper's real keys.
 func (f *evidenceFixture) computeRepairMasks(t *testing.T, send *loggedPayload) ([]byte, sharing.Form) {
 	view := f.options.capture.getView(t, send.sender.Node, send.Repair.Epoch)
-	masks, form, err := sharing.ComputeContribution(&send.Repair, send.sender.Node.Member, make([]byte, len(send.data)), view.GetPairwiseKey)
+	masks := make([]byte, len(send.data))
+	form, err := sharing.NewContributor(send.sender.Node.Member, view.GetPairwiseKey).WriteContribution(&send.Repair, make([]byte, len(masks)), masks)
 	require.NoError(t, err)
 	return masks, form
 }

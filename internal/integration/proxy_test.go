@@ -64,7 +64,7 @@ func (c *cluster) startProxy(n *testNode) *proxy {
 	credentials, err := n.settings.TLS.LoadCredentials()
 	require.NoError(c.t, err)
 	p := &proxy{cluster: c, id: n.id, backend: n.settings.ListenAddress, pools: map[identity.Peer]*transport.Pool{}}
-	p.server, err = transport.Listen(c.clusterMap.GetAddress(n.id), credentials, p.forwardRequest)
+	p.server, err = transport.Listen(c.clusterMap.GetAddress(n.id), credentials, p.forwardRequest, transport.ServerOptions{})
 	require.NoError(c.t, err)
 	return p
 }

@@ -142,7 +142,7 @@ func newOrderFixture(t *testing.T) *orderFixture {
 	path := secrets.listPaths()[0]
 	f := &orderFixture{cluster: c, layout: c.getLayout(path), operator: c.issueCredentials(identity.Peer{Role: identity.RoleOperator})}
 	f.operatorPool = c.openPool(f.operator.GetPeer())
-	f.task = rebuild.Task{WriteName: rebuild.WriteName{Key: c.clusterMap.HashPath(path), WriteID: c.readValues(secrets)[path].WriteID}, Slots: 1}
+	f.task = rebuild.Task{WriteName: sharing.WriteName{Key: c.clusterMap.HashPath(path), WriteID: c.readValues(secrets)[path].WriteID}, Slots: 1}
 	for stripe := 1; stripe <= 2; stripe++ {
 		for slot := range placement.SharesPerStripe {
 			f.task.Sources = append(f.task.Sources, rebuild.Source{Node: f.layout.GetNode(stripe, slot), Stripe: uint8(stripe), Slot: sharing.Slot(slot)})
@@ -150,7 +150,7 @@ func newOrderFixture(t *testing.T) *orderFixture {
 	}
 	waitUntil(t, "the helper has committed the write", func() error {
 		var inventory rebuild.Inventory
-		require.NoError(t, f.callHelper(f.operatorPool, &rebuild.DescribeRequest{Writes: []rebuild.WriteName{f.task.WriteName}}, &inventory))
+		require.NoError(t, f.callHelper(f.operatorPool, &rebuild.DescribeRequest{Writes: []sharing.WriteName{f.task.WriteName}}, &inventory))
 		entry := inventory.Entries[0]
 		if !entry.Value.IsCurrent(f.task.WriteID) {
 			return errors.New("the helper has another value")

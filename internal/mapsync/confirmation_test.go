@@ -36,7 +36,7 @@ func startMapServers(t *testing.T, holders []placement.NodeID) *mapServers {
 			node := placement.NodeID{Group: placement.GroupID(index), Member: member}
 			credentials, err := authority.Issue(identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: 1})
 			require.NoError(t, err)
-			server, err := transport.ListenWithOptions("127.0.0.1:0", credentials, func(request *transport.Request) {
+			server, err := transport.Listen("127.0.0.1:0", credentials, func(request *transport.Request) {
 				reply := new(Offer)
 				if slices.Contains(holders, node) {
 					reply = &Offer{Version: 1, Document: *document.Load()}

@@ -179,7 +179,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	serverOptions := transport.ServerOptions{Observer: observer, MaxClientBodySize: maxClientBodySize, IsRevoked: n.denylist.IsCertificateRevoked}
-	if n.server, err = transport.ListenWithOptions(settings.ListenAddress, credentials, n.handleRequest, serverOptions); err != nil {
+	if n.server, err = transport.Listen(settings.ListenAddress, credentials, n.handleRequest, serverOptions); err != nil {
 		return err
 	}
 	defer n.server.Close()

@@ -46,9 +46,6 @@ func (l *LiveMap) Install(next *Map) bool {
 // HashPath calls [Map.HashPath].
 func (l *LiveMap) HashPath(path string) KeyID { return l.Get().HashPath(path) }
 
-// GetLayout calls [Map.GetLayout].
-func (l *LiveMap) GetLayout(key KeyID) Layout { return l.Get().GetLayout(key) }
-
 // GetPrimaries calls [Map.GetPrimaries].
 func (l *LiveMap) GetPrimaries(key KeyID) [StripeCount]GroupID { return l.Get().GetPrimaries(key) }
 

@@ -138,7 +138,7 @@ func TestLostHandoffIsRebuiltInThePrimaryGroup(t *testing.T) {
 			return c.replicas[w.layout.GetNode(0, 0)].records[w.Key].Committed.State.Locations[0].IsHandedOff
 		}
 		c.runPass(defaultOptions)
-		require.True(t, isDecodable(0, c.getStoredSlots(w, 0)))
+		require.True(t, sharing.IsDecodable(0, c.getStoredSlots(w, 0)))
 		require.True(t, isHandedOff(), "the handoff ended before a pass confirmed the items")
 		c.runPass(defaultOptions)
 		require.False(t, isHandedOff())

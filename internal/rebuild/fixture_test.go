@@ -147,7 +147,7 @@ func (c *memoryCluster) createCaller(sender identity.Peer) CallFunc {
 
 // write is one committed version, with the writer's items.
 type write struct {
-	WriteName
+	sharing.WriteName
 	layout placement.Layout
 	split  *sharing.Split
 }
@@ -159,7 +159,7 @@ func (w *write) getItem(stripe, slot int) *register.Item {
 
 // writeSecret commits version of path, and leaves the items of earlier versions.
 func (c *memoryCluster) writeSecret(path string, version uint64) *write {
-	w := &write{WriteName: WriteName{Key: c.clusterMap.HashPath(path)}}
+	w := &write{WriteName: sharing.WriteName{Key: c.clusterMap.HashPath(path)}}
 	_, _ = rand.Read(w.WriteID[:])
 	var err error
 	w.split, err = sharing.SplitSecret(rand.Reader, path, w.WriteID, make([]byte, secretSize))

@@ -34,7 +34,7 @@ func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
 				if position := placement.GetPositions(key, s.self.Node.Group).FindPosition(s.self.Node.Member); position < placement.SlotsPerStripe {
 					entry.Slots = entry.Slots.Add(sharing.Slot(position))
 				} else {
-					_, entry.Slots, _ = s.summarizeItem(WriteName{Key: key, WriteID: entry.Value.WriteID})
+					_, entry.Slots, _ = s.summarizeItem(sharing.WriteName{Key: key, WriteID: entry.Value.WriteID})
 				}
 			}
 			inventory.Entries = append(inventory.Entries, entry)
@@ -47,7 +47,7 @@ func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
 }
 
 // summarizeItem returns a nil summary if the item is absent or differs from its digest.
-func (s *Service) summarizeItem(name WriteName) (stripe uint8, slots sharing.SlotSet, summary *ItemSummary) {
+func (s *Service) summarizeItem(name sharing.WriteName) (stripe uint8, slots sharing.SlotSet, summary *ItemSummary) {
 	item, isPresent := s.Replica.GetItem(name.Key, name.WriteID)
 	if !isPresent {
 		return 0, 0, nil

@@ -21,26 +21,14 @@ func (m *ListRequest) Code(c *codec.Codec) {
 	codec.Index(c, &m.BucketCount, replica.BucketCount-m.FirstBucket+1)
 }
 
-// WriteName names one write of one key.
-type WriteName struct {
-	Key     placement.KeyID
-	WriteID sharing.WriteID
-}
-
-// Code implements [codec.Message].
-func (n *WriteName) Code(c *codec.Codec) {
-	n.Key.Code(c)
-	c.Array(n.WriteID[:])
-}
-
 // DescribeRequest asks a node for an [Entry] with details of each of Writes.
-type DescribeRequest struct{ Writes []WriteName }
+type DescribeRequest struct{ Writes []sharing.WriteName }
 
 // GetType implements [protocol.Request].
 func (*DescribeRequest) GetType() protocol.Type { return protocol.TypeRebuildDescribe }
 
 // Code implements [codec.Message].
-func (m *DescribeRequest) Code(c *codec.Codec) { codec.List(c, &m.Writes, (*WriteName).Code) }
+func (m *DescribeRequest) Code(c *codec.Codec) { codec.List(c, &m.Writes, (*sharing.WriteName).Code) }
 
 // Entry is one node's committed value of a key, and the slot that it stores: of
 // that value in a list, and of the named write in a description.
@@ -101,7 +89,7 @@ func (m *Inventory) Code(c *codec.Codec) {
 // EndHandoffRequest tells a member of a primary group that its group can serve Stripe of
 // a write, which the handoff group has lost. The member runs the ballot that records this.
 type EndHandoffRequest struct {
-	WriteName
+	sharing.WriteName
 	Stripe uint8
 }
 

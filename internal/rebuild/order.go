@@ -81,7 +81,7 @@ func (s *Source) Code(c *codec.Codec) {
 
 // Task rebuilds Slots of one stripe, each on its home in the order's target group.
 type Task struct {
-	WriteName
+	sharing.WriteName
 	Birth   register.Timestamp
 	Stripe  uint8
 	Slots   sharing.SlotSet

@@ -59,8 +59,8 @@ func groupEntries(inventories map[placement.NodeID]*Inventory) map[placement.Key
 	return views
 }
 
-func (v *keyView) getWriteName() WriteName {
-	return WriteName{Key: v.key, WriteID: v.latest.Value.WriteID}
+func (v *keyView) getWriteName() sharing.WriteName {
+	return sharing.WriteName{Key: v.key, WriteID: v.latest.Value.WriteID}
 }
 
 func (v *keyView) getHolderGroup(stripe uint8) placement.GroupID {
@@ -181,7 +181,7 @@ func (p planner) planStripe(stripe uint8) stripePlan {
 		return stripePlan{}
 	case holder.answerCount < placement.MinActiveMemberCount:
 		return stripePlan{reason: ReasonGroupDown}
-	case locations[stripe].IsHandedOff && isDecodable(stripe, holder.stored):
+	case locations[stripe].IsHandedOff && sharing.IsDecodable(int(stripe), holder.stored):
 		return stripePlan{reason: ReasonLocalRepair}
 	}
 	task, reason := p.planTask(stripe, primary)
@@ -213,7 +213,7 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 		return nil, ReasonMissingRecord
 	case !hasEqualDigests:
 		return nil, ReasonDigestsDisagree
-	case isDecodable(stripe, view.stored):
+	case sharing.IsDecodable(int(stripe), view.stored):
 		return nil, ReasonLocalRepair
 	case !mayRebuild(p.clusterMap, p.key, &p.latest.Value.Locations, stripe):
 		return nil, ReasonMisplaced
@@ -229,21 +229,11 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 	return p.addSources(task)
 }
 
-// isDecodable reports whether local repair restores all slots from stored.
-func isDecodable(stripe uint8, stored sharing.SlotSet) bool {
-	for slot := range (sharing.AllSlots &^ stored).All() {
-		if _, isFound := sharing.ChooseHelpers(int(stripe), slot, stored, 0); !isFound {
-			return false
-		}
-	}
-	return true
-}
-
 // chooseSlots returns a smallest subset of candidates that makes stored decodable.
 func chooseSlots(stripe uint8, stored, candidates sharing.SlotSet) (chosen sharing.SlotSet) {
 	for slots := range sharing.AllSlots + 1 {
 		isCandidate := slots&(stored|^candidates) == 0 && (stored|slots).Count() >= placement.SharesPerStripe
-		if isCandidate && (chosen == 0 || slots.Count() < chosen.Count()) && isDecodable(stripe, stored|slots) {
+		if isCandidate && (chosen == 0 || slots.Count() < chosen.Count()) && sharing.IsDecodable(int(stripe), stored|slots) {
 			chosen = slots
 		}
 	}

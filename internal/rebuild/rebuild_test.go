@@ -41,11 +41,11 @@ func TestEveryLossPatternBecomesDecodableWithFewestItems(t *testing.T) {
 	for lost, w := range writes {
 		stripe := uint8(lost) % placement.StripeCount
 		stored := c.getStoredSlots(w, int(stripe))
-		if !isDecodable(stripe, stored) {
+		if !sharing.IsDecodable(int(stripe), stored) {
 			t.Errorf("loss %07b: slots %07b are not decodable", lost, stored)
 		}
 		for slot := range (stored & lost).All() {
-			if lost != sharing.AllSlots && isDecodable(stripe, stored.Remove(slot)) {
+			if lost != sharing.AllSlots && sharing.IsDecodable(int(stripe), stored.Remove(slot)) {
 				t.Errorf("loss %07b: slot %d was rebuilt although local repair can restore it", lost, slot)
 			}
 		}
@@ -206,7 +206,7 @@ func TestPassResumesAfterPartialStore(t *testing.T) {
 	}
 	checkReasons(t, c.runPass(defaultOptions), map[Reason]int{ReasonInterrupted: 1})
 	c.intercept = nil
-	if report := c.runPass(defaultOptions); report.RebuiltItemCount != 3 || !isDecodable(0, c.getStoredSlots(w, 0)) {
+	if report := c.runPass(defaultOptions); report.RebuiltItemCount != 3 || !sharing.IsDecodable(0, c.getStoredSlots(w, 0)) {
 		t.Fatalf("report = %+v, expected 3 more items", report)
 	}
 }

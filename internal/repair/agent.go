@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
 	"sharevault/internal/store"
 )
 
@@ -115,7 +116,7 @@ func (s session) runEach(count int, task func(index int)) {
 
 // readAhead loads the records that table has for the writes of getName into the page cache.
 // One blocking read after another would leave both the disk and the processor idle.
-func (s session) readAhead(ctx context.Context, table store.Table, count int, getName func(index int) WriteName) {
+func (s session) readAhead(ctx context.Context, table store.Table, count int, getName func(index int) sharing.WriteName) {
 	if s.isUrgent || count == 0 {
 		return
 	}
@@ -126,7 +127,7 @@ func (s session) readAhead(ctx context.Context, table store.Table, count int, ge
 	s.Replica.Storage.ReadAhead(ctx, table, ids)
 }
 
-func getStoreID(table store.Table, name WriteName) store.ID {
+func getStoreID(table store.Table, name sharing.WriteName) store.ID {
 	if table == replica.TableRecords {
 		return store.ID(name.Key)
 	}
@@ -134,7 +135,7 @@ func getStoreID(table store.Table, name WriteName) store.ID {
 }
 
 // runEachWrite is runEach for tasks that look up the write of getName in tables.
-func (s session) runEachWrite(count int, getName func(index int) WriteName, tables []store.Table, task func(index int)) {
+func (s session) runEachWrite(count int, getName func(index int) sharing.WriteName, tables []store.Table, task func(index int)) {
 	ids := make([]store.ID, min(count, store.PrefetchCount))
 	s.runEach(count, func(index int) {
 		if index%len(ids) == 0 {
@@ -324,7 +325,7 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeSurvey:
 		return serveBatch(s, requester, envelope, s.serveSurvey)
 	case protocol.TypeInventory:
-		return serveBatch(s, requester, envelope, func(names []WriteName) ([]Holding, error) { return s.serveInventory(ctx, names) })
+		return serveBatch(s, requester, envelope, func(names []sharing.WriteName) ([]Holding, error) { return s.serveInventory(ctx, names) })
 	case protocol.TypeBind:
 		return serveBatch(s, requester, envelope, func(requests []bindRequest) ([]result, error) { return s.serveBind(ctx, requests) })
 	case protocol.TypeRebuild:

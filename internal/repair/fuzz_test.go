@@ -21,7 +21,7 @@ func FuzzMessages(f *testing.F) {
 			}
 		}
 	}
-	codectest.FuzzMessages(f, useMessage, &Envelope{Sealed: []byte{1}}, newSampleBatch(WriteName{}), newSampleBatch(Holding{HasItem: true}),
+	codectest.FuzzMessages(f, useMessage, &Envelope{Sealed: []byte{1}}, newSampleBatch(sharing.WriteName{}), newSampleBatch(Holding{HasItem: true}),
 		newSampleBatch(surveyRequest{}), newSampleBatch(surveyReply{sections: []surveyedSection{{index: 1}}}),
 		newSampleBatch(bindRequest{}), newSampleBatch(result{isSuccess: true}), newSampleBatch(contribution{data: []byte{1}}),
 		newSampleBatch(Order{Helpers: []Holder{{Member: 1, Slot: 1}, {Member: 2, Slot: 2}, {Member: 4, Slot: 4}}}))

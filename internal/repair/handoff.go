@@ -12,7 +12,7 @@ import (
 
 // returnRequest asks a holder to copy its item to the slot's home in primaryGroup.
 type returnRequest struct {
-	WriteName
+	sharing.WriteName
 	primaryGroup placement.GroupID
 }
 

@@ -52,7 +52,7 @@ func TestHolderCopiesOnlyToTheGroupOfTheSignedMap(t *testing.T) {
 			return nil
 		},
 	})}
-	requests := []returnRequest{{WriteName{Key: layout.Key, WriteID: writeID}, target}}
+	requests := []returnRequest{{sharing.WriteName{Key: layout.Key, WriteID: writeID}, target}}
 
 	if holder.serveReturn(t.Context(), requests); len(receivers) > 0 {
 		t.Fatalf("the item went to %v, which only the record names", receivers)

@@ -21,8 +21,8 @@ func (s session) getPosition(key placement.KeyID) int {
 	return placement.GetPositions(key, s.Self.Group).FindPosition(s.Self.Member)
 }
 
-func (s session) serveInventory(ctx context.Context, names []WriteName) ([]Holding, error) {
-	holdings, getName := make([]Holding, len(names)), func(index int) WriteName { return names[index] }
+func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) ([]Holding, error) {
+	holdings, getName := make([]Holding, len(names)), func(index int) sharing.WriteName { return names[index] }
 	s.readAhead(ctx, replica.TableBindings, len(names), getName)
 	// A home stores no slot but its own, so only a spare reads its item.
 	var spareIndexes []int
@@ -38,7 +38,7 @@ func (s session) serveInventory(ctx context.Context, names []WriteName) ([]Holdi
 			spareIndexes = append(spareIndexes, index)
 		}
 	})
-	getSpareName, itemBuffer := func(index int) WriteName { return names[spareIndexes[index]] }, make([]byte, itemBufferSize)
+	getSpareName, itemBuffer := func(index int) sharing.WriteName { return names[spareIndexes[index]] }, make([]byte, itemBufferSize)
 	s.readAhead(ctx, replica.TableItems, len(spareIndexes), getSpareName)
 	s.runEach(len(spareIndexes), func(index int) {
 		name, holding := getSpareName(index), &holdings[spareIndexes[index]]
@@ -54,7 +54,7 @@ func (s session) serveInventory(ctx context.Context, names []WriteName) ([]Holdi
 // knew. Its reply also proves that the member's items are durable.
 func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]result, error) {
 	results := make([]result, len(requests))
-	s.runEachWrite(len(requests), func(index int) WriteName { return requests[index].WriteName }, holdingTables, func(index int) {
+	s.runEachWrite(len(requests), func(index int) sharing.WriteName { return requests[index].WriteName }, holdingTables, func(index int) {
 		request := &requests[index]
 		merged, err := s.Replica.MergeBindings(request.Key, request.WriteID, request.proof, request.bindings)
 		results[index].isSuccess = err == nil && merged == request.bindings
@@ -62,7 +62,7 @@ func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]resul
 	return results, s.Sync(ctx)
 }
 
-func (s session) serveRelease(names []WriteName) ([]result, error) {
+func (s session) serveRelease(names []sharing.WriteName) ([]result, error) {
 	results := make([]result, len(names))
 	s.runEach(len(names), func(index int) {
 		name := &names[index]
@@ -96,8 +96,10 @@ func (s session) runEachOrder(orders []Order, tables []store.Table, task func(in
 	s.runEachWrite(len(orders), getOrderNames(orders), tables, task)
 }
 
-func getOrderNames(orders []Order) func(index int) WriteName {
-	return func(index int) WriteName { return WriteName{Key: orders[index].Key, WriteID: orders[index].WriteID} }
+func getOrderNames(orders []Order) func(index int) sharing.WriteName {
+	return func(index int) sharing.WriteName {
+		return sharing.WriteName{Key: orders[index].Key, WriteID: orders[index].WriteID}
+	}
 }
 
 // setSpec overwrites spec with that of order, reuses its memory and returns it.

@@ -51,18 +51,6 @@ func (b *batch[T, P]) Code(c *codec.Codec) {
 	codec.List(c, &b.elements, func(value *T, c *codec.Codec) { P(value).Code(c) })
 }
 
-// WriteName names one write of one key.
-type WriteName struct {
-	Key     placement.KeyID
-	WriteID sharing.WriteID
-}
-
-// Code implements [codec.Message].
-func (n *WriteName) Code(c *codec.Codec) {
-	n.Key.Code(c)
-	c.Array(n.WriteID[:])
-}
-
 // Holding is one member's answer to an inventory of one write.
 type Holding struct {
 	HasItem  bool
@@ -79,7 +67,7 @@ func (h *Holding) Code(c *codec.Codec) {
 
 // bindRequest asks a member to merge the bindings of one write.
 type bindRequest struct {
-	WriteName
+	sharing.WriteName
 	bindings replica.Bindings
 	// proof is the argument of [replica.Replica.MergeBindings].
 	proof replica.Digest

@@ -65,8 +65,8 @@ type taskStatus struct {
 	Asked placement.MemberSet
 }
 
-func (t *stripeTask) getWriteName() WriteName {
-	return WriteName{Key: t.status.Key, WriteID: t.status.Stripe.WriteID}
+func (t *stripeTask) getWriteName() sharing.WriteName {
+	return sharing.WriteName{Key: t.status.Key, WriteID: t.status.Stripe.WriteID}
 }
 
 // ListOwnedKeys returns the keys in bucket that this member reconciles in view.
@@ -76,11 +76,11 @@ func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.Key
 
 // IsGroupReady reports whether every member of view has caught up.
 func (a *Agent) IsGroupReady(ctx context.Context, view *View) bool {
-	_, answered := session{Agent: a, view: view}.takeInventory(ctx, new(memberBatches[WriteName]))
+	_, answered := session{Agent: a, view: view}.takeInventory(ctx, new(memberBatches[sharing.WriteName]))
 	return answered == view.Members
 }
 
-func (s session) takeInventory(ctx context.Context, names *memberBatches[WriteName]) ([placement.GroupSize][]Holding, placement.MemberSet) {
+func (s session) takeInventory(ctx context.Context, names *memberBatches[sharing.WriteName]) ([placement.GroupSize][]Holding, placement.MemberSet) {
 	// Every member answered the survey, so one without names needs no empty request.
 	var omitted placement.MemberSet
 	if s.survey != nil {
@@ -109,9 +109,9 @@ func (a *Agent) InspectStripes(ctx context.Context, view *View, survey *Survey, 
 // planStripes returns a finding for each key, and a task for each that has work.
 func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findings []Finding, tasks []*stripeTask) {
 	findings = make([]Finding, len(keys))
-	var names memberBatches[WriteName]
+	var names memberBatches[sharing.WriteName]
 	held := make([]stripeTask, 0, len(keys))
-	getName := func(index int) WriteName { return WriteName{Key: keys[index]} }
+	getName := func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} }
 	s.readAhead(ctx, replica.TableRecords, len(keys), getName)
 	s.runEachWrite(len(keys), getName, recordTables, func(index int) {
 		key := keys[index]
@@ -192,7 +192,7 @@ func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayR
 func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayReturn bool) (byteCount int) {
 	tasks = s.bindSpares(ctx, tasks)
 
-	var releases memberBatches[WriteName]
+	var releases memberBatches[sharing.WriteName]
 	var releaseTasks memberBatches[*stripeTask]
 	var returns, undecodable []*stripeTask
 	for _, task := range tasks {

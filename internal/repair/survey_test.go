@@ -35,7 +35,7 @@ func (plaintextKeys) OpenPiece(_, ciphertext []byte) ([]byte, error)         { r
 type surveyGroup struct {
 	view   *View
 	agents [placement.GroupSize]*Agent
-	names  []WriteName
+	names  []sharing.WriteName
 }
 
 func newSurveyGroup(t *testing.T) *surveyGroup {
@@ -86,7 +86,7 @@ func newSurveyGroup(t *testing.T) *surveyGroup {
 				require.NoError(t, records.AddRebuiltItem(&register.Item{ItemHeader: header, Digests: split.Digests[stripe], Data: split.Items[stripe][position]}))
 			}
 		}
-		g.names = append(g.names, WriteName{layout.Key, writeID})
+		g.names = append(g.names, sharing.WriteName{Key: layout.Key, WriteID: writeID})
 	}
 	return g
 }

@@ -56,7 +56,7 @@ func BenchmarkCombineShares(b *testing.B) {
 func BenchmarkComputeContribution(b *testing.B) {
 	spec := newTestRepairSpec()
 	benchmarkSecretSizes(b, func(_ []byte, split *Split) error {
-		_, _, err := ComputeContribution(spec, 1, split.Items[1][1], getConstantKey)
+		_, _, err := computeContribution(spec, 1, split.Items[1][1], getConstantKey)
 		return err
 	})
 }

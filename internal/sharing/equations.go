@@ -85,3 +85,13 @@ func findRepairEquation(target position, helpers SlotSet) *repairEquation {
 	}
 	return nil
 }
+
+// IsDecodable reports whether the available slots of stripe determine all the others.
+func IsDecodable(stripe int, available SlotSet) bool {
+	for slot := range (AllSlots &^ available).All() {
+		if _, isFound := ChooseHelpers(stripe, slot, available, 0); !isFound {
+			return false
+		}
+	}
+	return true
+}

@@ -95,7 +95,7 @@ func computeRepairContributions(tb testing.TB, spec *RepairSpec, split *Split) (
 		indexes[helper.Member] = index
 	}
 	for index, helper := range spec.Helpers {
-		contribution, _, err := ComputeContribution(spec, helper.Member, split.Items[spec.Stripe][helper.Slot],
+		contribution, _, err := computeContribution(spec, helper.Member, split.Items[spec.Stripe][helper.Slot],
 			func(member placement.MemberIndex) [32]byte { return derivePairwiseKey(index, indexes[member]) })
 		if err != nil {
 			tb.Fatal(err)
@@ -158,4 +158,13 @@ func useKernel(tb testing.TB, k kernel) {
 	tb.Cleanup(func() { activeKernel, getEncoder = originalKernel, originalGetEncoder })
 	e := newEncoder(k)
 	activeKernel, getEncoder = k, func() *encoder { return e }
+}
+
+func computeContribution(spec *RepairSpec, self placement.MemberIndex, item []byte, getPairwiseKey func(placement.MemberIndex) [32]byte) ([]byte, Form, error) {
+	contribution := make([]byte, len(item))
+	form, err := NewContributor(self, getPairwiseKey).WriteContribution(spec, item, contribution)
+	if err != nil {
+		return nil, Form{}, err
+	}
+	return contribution, form, nil
 }

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 )
 
@@ -128,3 +129,15 @@ func (p position) isValid() bool {
 func (p position) isShare() bool { return p.isValid() && p.slot.IsShare() }
 
 func (p position) String() string { return fmt.Sprintf("stripe %d slot %d", p.stripe, p.slot) }
+
+// WriteName names one write of one key.
+type WriteName struct {
+	Key     placement.KeyID
+	WriteID WriteID
+}
+
+// Code implements [codec.Message].
+func (n *WriteName) Code(c *codec.Codec) {
+	n.Key.Code(c)
+	c.Array(n.WriteID[:])
+}

@@ -70,7 +70,7 @@ func TestRepairMasksBindEveryField(t *testing.T) {
 	}
 	requireMasksNotToCancel(t, "item size", original, computeRepairContributions(t, newTestRepairSpec(), newZeroSplit(4224)))
 
-	otherKeyContribution, _, err := ComputeContribution(newTestRepairSpec(), 1, split.Items[1][1],
+	otherKeyContribution, _, err := computeContribution(newTestRepairSpec(), 1, split.Items[1][1],
 		func(member placement.MemberIndex) [32]byte { return derivePairwiseKey(100, int(member)) })
 	if err != nil {
 		t.Fatal(err)

@@ -88,20 +88,6 @@ func (s *RepairSpec) findEquation() (*repairEquation, error) {
 	return equation, nil
 }
 
-// ComputeContribution validates spec and returns what the helper self sends to
-// the target: its item times its coefficient, plus masks bound to all of spec.
-// getPairwiseKey returns the key that only self and the given member know in
-// spec.Epoch. The caller must check that item is at self's slot in spec, and that
-// placement assigns spec.TargetSlot to spec.Target.
-func ComputeContribution(spec *RepairSpec, self placement.MemberIndex, item []byte, getPairwiseKey func(placement.MemberIndex) [32]byte) ([]byte, Form, error) {
-	contribution := make([]byte, len(item))
-	form, err := NewContributor(self, getPairwiseKey).WriteContribution(spec, item, contribution)
-	if err != nil {
-		return nil, Form{}, err
-	}
-	return contribution, form, nil
-}
-
 // Contributor computes a batch of one helper's contributions in one epoch. It is not
 // safe for concurrent use.
 type Contributor struct {
@@ -112,13 +98,16 @@ type Contributor struct {
 	coefficients   [slotsPerStripe]element
 }
 
-// NewContributor takes the arguments of [ComputeContribution] that a batch shares.
+// NewContributor returns the contributor of the helper self. getPairwiseKey returns the
+// key that only self and the given member know in the epoch.
 func NewContributor(self placement.MemberIndex, getPairwiseKey func(placement.MemberIndex) [32]byte) *Contributor {
 	return &Contributor{self: self, getPairwiseKey: getPairwiseKey}
 }
 
-// WriteContribution overwrites output, which has the length of item, with the result of
-// [ComputeContribution], or with zeros if it returns an error.
+// WriteContribution validates spec, and overwrites output, which has the length of item, with
+// what the helper sends to the target: item times its coefficient, plus masks bound to all of
+// spec. On error, output is zero. The caller must check that item is at the helper's slot in
+// spec, and that placement assigns spec.TargetSlot to spec.Target.
 func (c *Contributor) WriteContribution(spec *RepairSpec, item, output []byte) (Form, error) {
 	clear(output)
 	equation, err := spec.findEquation()

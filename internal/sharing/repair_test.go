@@ -55,7 +55,7 @@ func TestInvalidRepairSpecYieldsNoContribution(t *testing.T) {
 	for name, mutateSpec := range mutations {
 		spec := newTestRepairSpec()
 		mutateSpec(spec)
-		contribution, _, err := ComputeContribution(spec, 1, make([]byte, itemAlignment), getConstantKey)
+		contribution, _, err := computeContribution(spec, 1, make([]byte, itemAlignment), getConstantKey)
 		if spec.Validate() == nil || err == nil || contribution != nil {
 			t.Errorf("%s: spec was accepted", name)
 		}
@@ -76,7 +76,7 @@ func TestInvalidHelperInputYieldsNoContribution(t *testing.T) {
 		"zero pairwise key":    {1, 128, [32]byte{}},
 	}
 	for name, testCase := range testCases {
-		contribution, _, err := ComputeContribution(newTestRepairSpec(), testCase.self, make([]byte, testCase.itemSize),
+		contribution, _, err := computeContribution(newTestRepairSpec(), testCase.self, make([]byte, testCase.itemSize),
 			func(placement.MemberIndex) [32]byte { return testCase.key })
 		if err == nil || contribution != nil {
 			t.Errorf("%s: input was accepted", name)

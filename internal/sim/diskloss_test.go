@@ -62,7 +62,7 @@ func (w *world) loseDisks(machines []*machine, downtime time.Duration) {
 	}
 	for write, slots := range destroyed {
 		write.groups[group].destroyed = slots
-		write.groups[group].isBeyondRepair = write.groups[group].isBeyondRepair || !isDecodable(write.groups[group].stripe, slots)
+		write.groups[group].isBeyondRepair = write.groups[group].isBeyondRepair || !sharing.IsDecodable(int(write.groups[group].stripe), sharing.AllSlots&^slots)
 	}
 	for index, m := range machines {
 		w.logEvent("disk of %v keeps %d of %d writes", m.id, keptCounts[index], len(m.disk.log))
@@ -103,7 +103,7 @@ func (w *world) admitLoss(machines []*machine, destroyed map[*writeRecord]sharin
 	}
 	group, isBeyondRepair := machines[0].id.Group, false
 	for write, slots := range destroyed {
-		isBeyondRepair = isBeyondRepair || !isDecodable(write.groups[group].stripe, slots)
+		isBeyondRepair = isBeyondRepair || !sharing.IsDecodable(int(write.groups[group].stripe), sharing.AllSlots&^slots)
 	}
 	if !isBeyondRepair || slices.Contains(w.destroyedGroups, group) {
 		return true
@@ -112,15 +112,5 @@ func (w *world) admitLoss(machines []*machine, destroyed map[*writeRecord]sharin
 		return false
 	}
 	w.destroyedGroups = append(w.destroyedGroups, group)
-	return true
-}
-
-// isDecodable reports whether the other slots of stripe determine the missing ones.
-func isDecodable(stripe uint8, missing sharing.SlotSet) bool {
-	for slot := range sharing.Slot(placement.SlotsPerStripe) {
-		if _, isFound := sharing.ChooseHelpers(int(stripe), slot, sharing.AllSlots&^missing, 0); missing.Contains(slot) && !isFound {
-			return false
-		}
-	}
 	return true
 }

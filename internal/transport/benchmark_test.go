@@ -68,7 +68,7 @@ func runServerProcess(directory string) error {
 	if err != nil {
 		return err
 	}
-	server, err := Listen("127.0.0.1:0", credentials, handleBenchmarkRequest)
+	server, err := Listen("127.0.0.1:0", credentials, handleBenchmarkRequest, ServerOptions{})
 	if err != nil {
 		return err
 	}

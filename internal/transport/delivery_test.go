@@ -123,7 +123,7 @@ func TestDelayedNotificationLeavesWithoutOtherTraffic(t *testing.T) {
 	flusher := newFlusher()
 	defer flusher.stopWorkers()
 	var s stream
-	s.initializeStream(flusher, new(trafficCounters))
+	s.initializeStream(flusher, nil, nil)
 	s.mutex.Lock()
 	err := s.enqueueLocked(frame{kind: kindNotification, priority: PriorityClient}, 10*time.Millisecond)
 	isImmediate := s.needsFlush
@@ -247,7 +247,7 @@ func TestOutstandingCallCountIsBounded(t *testing.T) {
 
 func TestTrafficIsCountedByPeerAndType(t *testing.T) {
 	f := newFixture(t)
-	server := f.startServer(func(request *Request) { request.Reply(make([]byte, 7)) })
+	f.startServer(func(request *Request) { request.Reply(make([]byte, 7)) })
 	pool := f.startPool(PoolOptions{})
 	pool.Notify(testNode, 1, PriorityBackground, make([]byte, 5))
 	require.NoError(t, receiveValue(t, startCall(pool, 255, PriorityBackground, make([]byte, 100))))
@@ -255,9 +255,5 @@ func TestTrafficIsCountedByPeerAndType(t *testing.T) {
 	expected := []Traffic{{nodePeer, 1, headerSize + 5, 0}, {nodePeer, 255, headerSize + 100, headerSize + 7}}
 	if actual := pool.ListTraffic(); !slices.Equal(actual, expected) {
 		t.Errorf("pool traffic is %v, expected %v", actual, expected)
-	}
-	expected = []Traffic{{clientPeer, 1, 0, headerSize + 5}, {clientPeer, 255, headerSize + 7, headerSize + 100}}
-	if actual := server.ListTraffic(); !slices.Equal(actual, expected) {
-		t.Errorf("server traffic is %v, expected %v", actual, expected)
 	}
 }

@@ -66,7 +66,7 @@ func (f *fixture) issueNodeCredentials(node placement.NodeID, incarnation placem
 }
 
 func (f *fixture) startServerAs(credentials *identity.Credentials, handler func(*Request)) *Server {
-	server, err := Listen("127.0.0.1:0", credentials, handler)
+	server, err := Listen("127.0.0.1:0", credentials, handler, ServerOptions{})
 	require.NoError(f, err)
 	f.Cleanup(server.Close)
 	f.address.Store(new(server.GetAddress()))

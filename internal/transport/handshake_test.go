@@ -137,7 +137,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 
 func TestServerLimitsConnectionCount(t *testing.T) {
 	f := newFixture(t)
-	server, err := ListenWithOptions("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: 1})
+	server, err := Listen("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: 1})
 	require.NoError(t, err)
 	defer server.Close()
 	f.address.Store(new(server.GetAddress()))

@@ -65,9 +65,9 @@ type inboundSession struct {
 	reportedByteCount uint64
 }
 
-func newInboundSession(conn *secureConn, flusher *flusher, traffic *trafficCounters) *inboundSession {
+func newInboundSession(conn *secureConn, flusher *flusher, observe func(MessageEvent)) *inboundSession {
 	s := &inboundSession{}
-	s.initializeStream(flusher, traffic)
+	s.initializeStream(flusher, nil, observe)
 	s.conn, conn.socket.beforeRead = conn, s.flushBeforeRead
 	return s
 }
@@ -82,7 +82,7 @@ func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodyS
 		if err != nil {
 			return
 		}
-		s.traffic.countReceived(f)
+		s.recordFrame(f, false)
 		s.corkQueues()
 		switch f.kind {
 		case kindRequest, kindNotification:

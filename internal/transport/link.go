@@ -24,6 +24,7 @@ type peer struct {
 	foreground, background link
 	highestIncarnation     atomic.Uint32
 	traffic                trafficCounters
+	observe                func(MessageEvent)
 }
 
 // checkIncarnation records actual, unless a higher incarnation has been seen.

@@ -18,16 +18,24 @@ type MessageEvent struct {
 // call the transport.
 type Observer func(peer identity.Peer) func(MessageEvent)
 
-// setObserver must precede the first frame of peer.
-func (t *trafficCounters) setObserver(observer Observer, peer identity.Peer) {
-	if observer != nil {
-		t.observe = observer(peer)
+// bindPeer returns nil if o is nil.
+func (o Observer) bindPeer(peer identity.Peer) func(MessageEvent) {
+	if o == nil {
+		return nil
 	}
+	return o(peer)
 }
 
-func (t *trafficCounters) reportFrame(f frame, isSent bool) {
-	if t.observe != nil {
+// recordFrame counts f and reports it to the observer, if it carries a message.
+func (s *stream) recordFrame(f frame, isSent bool) {
+	if !f.kind.hasMessage() {
+		return
+	}
+	if s.traffic != nil {
+		s.traffic.countFrame(f, isSent)
+	}
+	if s.observe != nil {
 		isFailure := f.kind == kindFailure
-		t.observe(MessageEvent{IsSent: isSent, IsReply: isFailure || f.kind == kindReply, IsFailure: isFailure, Type: f.messageType, Body: f.body})
+		s.observe(MessageEvent{IsSent: isSent, IsReply: isFailure || f.kind == kindReply, IsFailure: isFailure, Type: f.messageType, Body: f.body})
 	}
 }

@@ -34,7 +34,7 @@ func newOutboundSession(link *link) *outboundSession {
 	now := readClock()
 	s := &outboundSession{link: link, calls: map[uint32]outstandingCall{}}
 	s.liveness.silentSince, s.liveness.lastUsedAt = now, now
-	s.initializeStream(link.pool.flusher, &link.peer.traffic)
+	s.initializeStream(link.pool.flusher, &link.peer.traffic, link.peer.observe)
 	return s
 }
 
@@ -94,7 +94,7 @@ func (s *outboundSession) readReplies() error {
 		if f.kind < kindReply {
 			return fmt.Errorf("server sent a frame of kind %d, expected a reply", f.kind)
 		}
-		s.traffic.countReceived(f)
+		s.recordFrame(f, false)
 		switch onReply := s.acceptFrame(f); {
 		case onReply == nil:
 		case f.kind == kindFailure:

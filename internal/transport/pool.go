@@ -246,7 +246,7 @@ func (p *Pool) ensurePeer(node placement.NodeID) *peer {
 	for member := range placement.AllMembers.All() {
 		peer := &group[member]
 		peer.node = placement.NodeID{Group: node.Group, Member: member}
-		peer.traffic.setObserver(p.options.Observer, identity.Peer{Role: identity.RoleNode, Node: peer.node})
+		peer.observe = p.options.Observer.bindPeer(identity.Peer{Role: identity.RoleNode, Node: peer.node})
 		peer.foreground = link{pool: p, peer: peer}
 		peer.background = link{pool: p, peer: peer, isBackground: true}
 	}

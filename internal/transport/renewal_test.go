@@ -132,7 +132,7 @@ func TestServerRejectsInvalidRenewals(t *testing.T) {
 
 func TestOneIdentityOrAddressCannotOccupyAllConnections(t *testing.T) {
 	f := newFixture(t)
-	server, err := ListenWithOptions("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: peerShareDivisor})
+	server, err := Listen("127.0.0.1:0", f.issueNodeCredentials(testNode, 1), handleTestRequest, ServerOptions{maxConnectionCount: peerShareDivisor})
 	require.NoError(t, err)
 	defer server.Close()
 	f.address.Store(new(server.GetAddress()))

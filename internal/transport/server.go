@@ -46,7 +46,6 @@ type Server struct {
 	mutex sync.Mutex
 	// conns has a nil value during a connection's handshake.
 	conns    map[*net.TCPConn]*inboundSession
-	traffic  map[identity.Peer]*trafficCounters
 	isClosed bool
 	// handshakes counts by source address, and sessions by identity.
 	handshakes quota[netip.Addr]
@@ -56,12 +55,7 @@ type Server struct {
 // Listen serves address until [Server.Close]. handler runs on the reader
 // goroutine of each connection, in order of arrival. It must not block long,
 // because it delays that connection's replies and pings.
-func Listen(address string, credentials *identity.Credentials, handler func(*Request)) (*Server, error) {
-	return ListenWithOptions(address, credentials, handler, ServerOptions{})
-}
-
-// ListenWithOptions is [Listen] with optional settings.
-func ListenWithOptions(address string, credentials *identity.Credentials, handler func(*Request), options ServerOptions) (*Server, error) {
+func Listen(address string, credentials *identity.Credentials, handler func(*Request), options ServerOptions) (*Server, error) {
 	options.MaxClientBodySize = cmp.Or(options.MaxClientBodySize, MaxBodySize)
 	options.maxConnectionCount = cmp.Or(options.maxConnectionCount, defaultMaxConnectionCount)
 	config := net.ListenConfig{KeepAliveConfig: keepAliveConfig}
@@ -74,7 +68,7 @@ func ListenWithOptions(address string, credentials *identity.Credentials, handle
 		credentials: credentials, handler: handler, flusher: newFlusher(), options: options,
 		handshakes: newQuota[netip.Addr](options.maxConnectionCount / handshakeShareDivisor),
 		sessions:   newQuota[identity.Peer](options.maxConnectionCount / peerShareDivisor),
-		conns:      map[*net.TCPConn]*inboundSession{}, traffic: map[identity.Peer]*trafficCounters{},
+		conns:      map[*net.TCPConn]*inboundSession{},
 	}
 	s.listener, _ = listener.(*net.TCPListener)
 	s.goroutines.Go(s.acceptConnections)
@@ -86,17 +80,6 @@ func ListenWithOptions(address string, credentials *identity.Credentials, handle
 
 // GetAddress returns the host:port on which s listens.
 func (s *Server) GetAddress() string { return s.listener.Addr().String() }
-
-// ListTraffic returns the nonzero byte counters in no particular order.
-func (s *Server) ListTraffic() []Traffic {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var list []Traffic
-	for peer, counters := range s.traffic {
-		list = counters.appendTraffic(list, peer)
-	}
-	return list
-}
 
 // Close closes all connections, discards queued replies, and waits for running
 // handlers to return. A handler must not call it.
@@ -169,11 +152,7 @@ func (s *Server) startSession(conn *net.TCPConn) {
 	if peer.Role == identity.RoleClient {
 		maxBodySize = s.options.MaxClientBodySize
 	}
-	if s.traffic[secure.peer] == nil {
-		s.traffic[secure.peer] = new(trafficCounters)
-		s.traffic[secure.peer].setObserver(s.options.Observer, secure.peer)
-	}
-	session := newInboundSession(secure, s.flusher, s.traffic[secure.peer])
+	session := newInboundSession(secure, s.flusher, s.options.Observer.bindPeer(peer))
 	s.conns[conn] = session
 	// The reader is a new goroutine, because the handshake has grown this one's stack.
 	s.goroutines.Go(func() {

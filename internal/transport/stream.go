@@ -23,7 +23,9 @@ const (
 // that sets isFlushing writes one batch or delegates that.
 type stream struct {
 	flusher *flusher
+	// traffic is nil at a server, and observe without an [Observer].
 	traffic *trafficCounters
+	observe func(MessageEvent)
 
 	mutex sync.Mutex
 	// queueShrunk is signaled when a flush takes the queues or the stream closes.
@@ -44,8 +46,8 @@ type stream struct {
 	closeErr error
 }
 
-func (s *stream) initializeStream(flusher *flusher, traffic *trafficCounters) {
-	s.flusher, s.traffic, s.queueShrunk.L = flusher, traffic, &s.mutex
+func (s *stream) initializeStream(flusher *flusher, traffic *trafficCounters, observe func(MessageEvent)) {
+	s.flusher, s.traffic, s.observe, s.queueShrunk.L = flusher, traffic, observe, &s.mutex
 }
 
 func (s *stream) getQueuedSizeLocked() int {
@@ -76,7 +78,7 @@ func (s *stream) enqueueLocked(f frame, maxDelay time.Duration) error {
 		clear(previous)
 	}
 	queue.data = appendFrame(queue.data, f)
-	s.traffic.countSent(f)
+	s.recordFrame(f, true)
 	if maxDelay < tickDuration || len(queue.data) >= maxDelayedSize {
 		s.requestFlushLocked()
 	} else if deadline := getDeadlineTick(maxDelay); !s.needsFlush && (s.flushTick == 0 || deadline < s.flushTick) {

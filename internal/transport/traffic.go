@@ -7,11 +7,11 @@ import (
 )
 
 // Traffic counts the bytes exchanged with one peer for one message type since
-// the Pool or Server was created. A reply has the type of its request. The
+// the Pool was created. A reply has the type of its request. The
 // counts include frame headers and exclude pings, TLS and TCP. Bytes count as
 // sent when they are queued.
 type Traffic struct {
-	// Peer has only Role and Node in the results of a Pool.
+	// Peer has only Role and Node.
 	Peer                     identity.Peer
 	Type                     uint8
 	SentBytes, ReceivedBytes uint64
@@ -25,8 +25,6 @@ type counterPair struct{ sent, received atomic.Uint64 }
 // of peers and each uses few message types.
 type trafficCounters struct {
 	pages [256 / countersPerPage]atomic.Pointer[[countersPerPage]counterPair]
-	// observe may be nil.
-	observe func(MessageEvent)
 }
 
 func (t *trafficCounters) getPair(messageType uint8) *counterPair {
@@ -37,17 +35,11 @@ func (t *trafficCounters) getPair(messageType uint8) *counterPair {
 	return &page.Load()[messageType%countersPerPage]
 }
 
-func (t *trafficCounters) countSent(f frame) {
-	if f.kind.hasMessage() {
-		t.getPair(f.messageType).sent.Add(uint64(headerSize + len(f.body)))
-		t.reportFrame(f, true)
-	}
-}
-
-func (t *trafficCounters) countReceived(f frame) {
-	if f.kind.hasMessage() {
-		t.getPair(f.messageType).received.Add(uint64(headerSize + len(f.body)))
-		t.reportFrame(f, false)
+func (t *trafficCounters) countFrame(f frame, isSent bool) {
+	if pair, size := t.getPair(f.messageType), uint64(headerSize+len(f.body)); isSent {
+		pair.sent.Add(size)
+	} else {
+		pair.received.Add(size)
 	}
 }
 
