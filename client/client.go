@@ -129,13 +129,13 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 // 12 repair pieces are durable on 28 nodes and a write quorum has recorded the
 // version. It fails with [ErrUnavailable] or [ErrIndeterminate].
 func (c *Client) Put(ctx context.Context, path string, value []byte) (Metadata, error) {
-	return c.write(ctx, path, register.Command{Kind: register.CommandPut}, value)
+	return c.runWrite(ctx, path, register.Command{Kind: register.CommandPut}, value)
 }
 
 // CheckAndSet is [Client.Put] if the current version is expectedVersion, which is
 // 0 for a path that was never written. Otherwise it returns a [*ConflictError].
 func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
-	return c.write(ctx, path, register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion}, value)
+	return c.runWrite(ctx, path, register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion}, value)
 }
 
 // Replace is [Client.CheckAndSet] that also conflicts if expectedVersion is deleted.
@@ -143,17 +143,17 @@ func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, exp
 // against a concurrent delete.
 func (c *Client) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
 	command := register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion, RequiresSecret: true}
-	return c.write(ctx, path, command, value)
+	return c.runWrite(ctx, path, command, value)
 }
 
 // Delete removes the secret of path and keeps its version number. Deleting a path
 // without a secret succeeds.
 func (c *Client) Delete(ctx context.Context, path string) error {
-	_, err := c.write(ctx, path, register.Command{Kind: register.CommandDelete}, nil)
+	_, err := c.runWrite(ctx, path, register.Command{Kind: register.CommandDelete}, nil)
 	return err
 }
 
-func (c *Client) write(ctx context.Context, path string, command register.Command, value []byte) (Metadata, error) {
+func (c *Client) runWrite(ctx context.Context, path string, command register.Command, value []byte) (Metadata, error) {
 	required := access.Write
 	if command.Kind == register.CommandDelete {
 		required = access.Delete
@@ -198,7 +198,7 @@ func (c *Client) write(ctx context.Context, path string, command register.Comman
 			}
 			if result.HasAvoidedNode && retryCount < maxRefusalRetryCount {
 				retryCount++
-				coordinator.AwaitRefusalExpiry(ctx)
+				coordinator.WaitForRefusalExpiry(ctx)
 				continue
 			}
 			return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)

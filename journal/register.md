@@ -36,7 +36,7 @@ These were decided by reasoning, before any measurement.
 - **Withdrawal lowers the floor.** A withdrawn ballot never reaches phase 2, so its promise
   protects nothing. Keeping a separate floor would make replicas differ for ever after a
   refused write, and catch-up would have to transfer those differences.
-- **Deferential prepares.** A writer's own prepare is rejected while another is unresolved or
+- **Low-priority prepares.** A writer's own prepare is rejected while another is unresolved or
   a delegate is at work. Without this, 300 prepares a second preempt the delegate for ever.
 - **The read rule uses any subset of the replies.** A value may be returned if the replies at
   or below its ballot contain a quorum. One node with a stale promise then blocks nothing.

@@ -206,7 +206,7 @@ byte received[2], stored[2], copied[2];
 #else
 #define IS_TARGET(s, site) (states[latest].primary[s] == site)
 #endif
-/* State.GetItemFate */
+/* State.ClassifyItem */
 #ifdef ERASE_UNNAMED_ITEM
 #define IS_OBSOLETE(k, s, site) !NAMES(k, s, site)
 #else

@@ -249,10 +249,10 @@ func (a *auditor) concludeGaps() {
 	a.lowerDependents(ClaimUniqueMasks, spanClaims)
 }
 
-func (a *auditor) lowerDependents(premise ClaimName, dependents []ClaimName) {
+func (a *auditor) lowerDependents(prerequisite ClaimName, dependents []ClaimName) {
 	for _, name := range dependents {
-		if a.report.GetClaim(premise).Status == StatusViolated && a.report.GetClaim(name).Status != StatusGap {
-			a.lowerStatus(name, StatusGap, "depends on %s", premise)
+		if a.report.GetClaim(prerequisite).Status == StatusViolated && a.report.GetClaim(name).Status != StatusGap {
+			a.lowerStatus(name, StatusGap, "depends on %s", prerequisite)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
-	"sharevault/internal/placement"
 	"sharevault/internal/timing"
 )
 
@@ -136,50 +134,4 @@ func waitForCheckpoints(ctx context.Context, directories []string) error {
 		return err
 	}
 	return timing.SleepFor(ctx, checkpointDelay)
-}
-
-func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
-	var declaration audit.Declaration
-	var nodeName, clientName, configFile string
-	command := &cobra.Command{
-		Use:     "declare {--node GROUP/MEMBER | --client NAME} {--stopped | --lost}",
-		Short:   "Sign, as the operator, that a log has ended or was lost with its disk",
-		Example: "  sharevault audit declare --node 0/3 --lost\n  sharevault audit declare --client billing --stopped",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			declaration.Subject = identity.Peer{Role: identity.RoleClient, Name: clientName}
-			if command.Flags().Changed("node") {
-				var node placement.NodeID
-				if _, err := fmt.Sscanf(nodeName, "%d/%d", &node.Group, &node.Member); err != nil || node.String() != nodeName || node.Member >= placement.GroupSize {
-					return fmt.Errorf("--node is %q, expected GROUP/MEMBER with a member below %d", nodeName, placement.GroupSize)
-				}
-				declaration.Subject = identity.Peer{Role: identity.RoleNode, Node: node}
-			}
-			settings, err := config.LoadClient(cmp.Or(configFile, filepath.Join(flags.directory, "operator.toml")))
-			if err != nil {
-				return err
-			}
-			if declaration.Operator, err = settings.TLS.LoadCredentials(); err != nil {
-				return err
-			}
-			declaration.LogDirectories = flags.listDirectories()
-			declaration.OutputDirectory = filepath.Join(declaration.LogDirectories[0], "statements")
-			file, err := audit.Declare(declaration)
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), file)
-			}
-			return err
-		},
-	}
-	set := command.Flags()
-	set.StringVar(&nodeName, "node", "", "node whose log the statement describes, as the audit names it")
-	set.StringVar(&clientName, "client", "", "name in the certificate of the client whose log the statement describes")
-	set.Bool("stopped", false, "the process has ended, and the log directories hold its last record")
-	set.BoolVar(&declaration.IsLoss, "lost", false, "all of the log that the log directories lack was lost with a disk")
-	set.StringVar(&configFile, "config", "", "operator configuration file; overrides --dir")
-	for _, pair := range [][]string{{"node", "client"}, {"stopped", "lost"}} {
-		command.MarkFlagsOneRequired(pair...)
-		command.MarkFlagsMutuallyExclusive(pair...)
-	}
-	return command
 }

@@ -1,13 +1,8 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
-	"io"
 	"os"
-	"regexp"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -114,67 +109,4 @@ func newDevKillCommand(flags *devFlags) *cobra.Command {
 		func(cluster *devcluster.Cluster, target devcluster.Target) error { return cluster.Kill(target, wipe) })
 	command.Flags().BoolVar(&wipe, "wipe", false, "also delete the data directories")
 	return command
-}
-
-func newDevEnvironmentCommand(flags *devFlags) *cobra.Command {
-	var isJSON bool
-	command := flags.newClusterCommand("env", "Print shell commands that export the gateway addresses and the token",
-		func(command *cobra.Command, cluster *devcluster.Cluster) error {
-			return printEnvironment(command.OutOrStdout(), isJSON, cluster)
-		})
-	command.Example = "  eval \"$(sharevault dev env)\"\n  sharevault dev env --json"
-	addJSONFlag(command, &isJSON)
-	return command
-}
-
-func printEnvironment(output io.Writer, isJSON bool, cluster *devcluster.Cluster) error {
-	urls := cluster.GetGatewayURLs()
-	return printReport(output, isJSON, map[string]any{"gateways": urls, "token": cluster.GetToken(), "authority_file": cluster.GetAuthorityFile()},
-		fmt.Sprintf("export VAULT_ADDR=%s\nexport VAULT_TOKEN=%s\nexport VAULT_CACERT=%s\nexport SHAREVAULT_GATEWAYS=%s\n",
-			quoteShellWord(urls[0]), quoteShellWord(cluster.GetToken()),
-			quoteShellWord(cluster.GetAuthorityFile()), quoteShellWord(strings.Join(urls, ","))))
-}
-
-var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
-
-// quoteShellWord quotes word for a POSIX shell if that is necessary.
-func quoteShellWord(word string) string {
-	if plainShellWord.MatchString(word) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-}
-
-func newDevTrafficCommand(flags *devFlags) *cobra.Command {
-	var isJSON bool
-	command := flags.newClusterCommand("traffic", "Print the bytes sent between each pair of sites (--netns only)",
-		func(command *cobra.Command, cluster *devcluster.Cluster) error {
-			traffic, err := cluster.ReadTraffic()
-			if err != nil {
-				return err
-			}
-			if isJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(traffic)
-			}
-			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', tabwriter.AlignRight)
-			printByteMatrix(table, "Bytes between nodes", traffic.NodeBytes)
-			printByteMatrix(table, "\nBytes from or to clients and gateways", traffic.ClientBytes)
-			return table.Flush()
-		})
-	addJSONFlag(command, &isJSON)
-	return command
-}
-
-func printByteMatrix(table io.Writer, title string, matrix [][]uint64) {
-	fmt.Fprintf(table, "%s\nfrom\\to\t", title)
-	for to := range matrix {
-		fmt.Fprintf(table, "%d\t", to)
-	}
-	for from, row := range matrix {
-		fmt.Fprintf(table, "\n%d\t", from)
-		for _, byteCount := range row {
-			fmt.Fprintf(table, "%d\t", byteCount)
-		}
-	}
-	fmt.Fprintln(table)
 }

@@ -83,7 +83,7 @@ func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *
 		execution := c.newExecution(true)
 		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
 		// A read ends unanswered before ctx only if its key range has moved.
-		if execution.run(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
+		if execution.runOperation(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
 			return reader.GetResult()
 		}
 	}
@@ -93,16 +93,16 @@ func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *
 func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
 	execution := c.newExecution(false)
 	writer := newWriter(execution, execution.useMap(path))
-	execution.run(ctx, writer)
+	execution.runOperation(ctx, writer)
 	result := writer.GetResult()
 	result.HasMapChanged = result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx)
 	result.HasAvoidedNode = execution.hasAvoidedNode
 	return result
 }
 
-// AwaitRefusalExpiry waits until the refusals that a write has met no longer count,
+// WaitForRefusalExpiry waits until the refusals that a write has met no longer count,
 // and the probes that it sent have returned. It returns early when ctx ends.
-func AwaitRefusalExpiry(ctx context.Context) {
+func WaitForRefusalExpiry(ctx context.Context) {
 	_ = timing.SleepFor(ctx, refusalBackoff+probeInterval)
 }
 
@@ -110,7 +110,7 @@ func AwaitRefusalExpiry(ctx context.Context) {
 func (c *Coordinator) Propose(ctx context.Context, path string, floor register.Timestamp, getCommands func() []register.Command) *register.ProposerResult {
 	execution := c.newExecution(false)
 	proposer := register.NewProposer(execution, execution.useMap(path), path, floor, getCommands)
-	execution.run(ctx, proposer)
+	execution.runOperation(ctx, proposer)
 	return proposer.GetResult()
 }
 

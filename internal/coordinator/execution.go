@@ -62,7 +62,7 @@ func (c *Coordinator) newExecution(isRead bool) *execution {
 	return &execution{coordinator: c, isRead: isRead, startedAt: time.Now(), batchDelay: c.getBatchDelay(), done: make(chan struct{})}
 }
 
-func (e *execution) run(ctx context.Context, operation register.Operation) {
+func (e *execution) runOperation(ctx context.Context, operation register.Operation) {
 	if e.operation = operation; e.isRead {
 		e.readBodies = make([][]byte, 0, placement.ShareThreshold)
 	}

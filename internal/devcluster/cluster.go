@@ -84,7 +84,7 @@ func Open(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	if err = json.Unmarshal(content, &c.settings); err == nil {
-		err = errors.Join(c.settings.validate(), c.settings.Block.Validate())
+		err = errors.Join(c.settings.validateSettings(), c.settings.Block.Validate())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.getPath(settingsFile), err)

@@ -59,7 +59,7 @@ func (o Options) getInitialSettings() (settings, *topology.Topology, error) {
 		UseNamespaces:         o.UseNamespaces,
 		LinkMegabitsPerSecond: o.LinkMegabitsPerSecond,
 	}
-	if err := initial.validate(); err != nil {
+	if err := initial.validateSettings(); err != nil {
 		return settings{}, nil, err
 	}
 	if initial.UseNamespaces {
@@ -78,7 +78,7 @@ func (o Options) getInitialSettings() (settings, *topology.Topology, error) {
 	return initial, sites, nil
 }
 
-func (s settings) validate() error {
+func (s settings) validateSettings() error {
 	linkCap := s.LinkMegabitsPerSecond
 	switch {
 	case s.FormatVersion != settingsFormatVersion:

@@ -75,7 +75,7 @@ func Load(file string) (*Inventory, error) {
 	return inventory, nil
 }
 
-// Parse decodes and validates an inventory. Its error names every mistake.
+// Parse decodes and validates an inventory. Its error names every violation.
 func Parse(content []byte) (*Inventory, error) {
 	inventory := &Inventory{StateDirectory: DefaultStateDirectory}
 	if err := config.DecodeDocument(content, inventory); err != nil {

@@ -28,7 +28,7 @@ func TestParseAcceptsEditorVariants(t *testing.T) {
 	}
 }
 
-func TestParseNamesEachMistake(t *testing.T) {
+func TestParseNamesEachViolation(t *testing.T) {
 	example := readExample(t)
 	const address = "n3.west-2.example.com:8201"
 	const eastHeader = "[[site]]\nname = \"east-1\""

@@ -14,8 +14,8 @@ import (
 
 const (
 	maxHostNameSize = 253
-	// maxMistakeCount bounds the length of an error.
-	maxMistakeCount = 50
+	// maxViolationCount bounds the length of an error.
+	maxViolationCount = 50
 )
 
 var (
@@ -33,26 +33,26 @@ type location struct {
 
 type validator struct {
 	allowsSharedHosts bool
-	mistakes          []error
+	violations        []error
 	entriesByAddress  map[Address]string
 	locationsByHost   map[string]location
 }
 
-func (v *validator) addMistake(entry, format string, arguments ...any) {
-	v.mistakes = append(v.mistakes, fmt.Errorf("%s: %s", entry, fmt.Sprintf(format, arguments...)))
+func (v *validator) addViolation(entry, format string, arguments ...any) {
+	v.violations = append(v.violations, fmt.Errorf("%s: %s", entry, fmt.Sprintf(format, arguments...)))
 }
 
-// Validate returns an error with one line for each mistake, which names its entry.
+// Validate returns an error with one line for each violation, which names its entry.
 func (i *Inventory) Validate() error {
 	v := &validator{allowsSharedHosts: i.AllowsSharedHosts, entriesByAddress: map[Address]string{}, locationsByHost: map[string]location{}}
 	if i.StateDirectory == "" {
-		v.addMistake("state_directory", "is empty")
+		v.addViolation("state_directory", "is empty")
 	}
 	if delay, err := time.ParseDuration(i.RepairDelay); i.RepairDelay != "" && (err != nil || delay < 0) {
-		v.addMistake("repair_delay", "is %q, expected a non-negative duration such as \"30s\"", i.RepairDelay)
+		v.addViolation("repair_delay", "is %q, expected a non-negative duration such as \"30s\"", i.RepairDelay)
 	}
 	if i.RepairBytesPerSecond < 0 {
-		v.addMistake("repair_bytes_per_second", "is %d, expected at least 0", i.RepairBytesPerSecond)
+		v.addViolation("repair_bytes_per_second", "is %d, expected at least 0", i.RepairBytesPerSecond)
 	}
 	siteNames, storingSiteCount := map[string]bool{}, 0
 	for index, site := range i.Sites {
@@ -60,22 +60,22 @@ func (i *Inventory) Validate() error {
 		if site.Name == "" {
 			entry = fmt.Sprintf("site %d", index)
 		} else if siteNames[site.Name] {
-			v.addMistake(entry, "two sites have this name")
+			v.addViolation(entry, "two sites have this name")
 		}
 		siteNames[site.Name] = true
 		storingSiteCount += min(len(site.Groups), 1)
 		v.checkSite(entry, site)
 	}
 	if storingSiteCount < placement.StripeCount {
-		v.addMistake("site", "%d sites have a group, expected at least %d", storingSiteCount, placement.StripeCount)
+		v.addViolation("site", "%d sites have a group, expected at least %d", storingSiteCount, placement.StripeCount)
 	}
 	if count := len(i.ListMapServers()); count != 3 && count != 5 {
-		v.addMistake("map_server", "%d sites have a map server, expected 3 or 5", count)
+		v.addViolation("map_server", "%d sites have a map server, expected 3 or 5", count)
 	}
-	if excessCount := len(v.mistakes) - maxMistakeCount; excessCount > 0 {
-		v.mistakes = append(v.mistakes[:maxMistakeCount], fmt.Errorf("and %d more mistakes", excessCount))
+	if excessCount := len(v.violations) - maxViolationCount; excessCount > 0 {
+		v.violations = append(v.violations[:maxViolationCount], fmt.Errorf("and %d more violations", excessCount))
 	}
-	return errors.Join(v.mistakes...)
+	return errors.Join(v.violations...)
 }
 
 // ListMapServers returns the address of each map server.
@@ -99,7 +99,7 @@ func (v *validator) checkSite(entry string, site Site) {
 	}
 	for _, name := range site.GatewayNames {
 		if err := validateHost(name); err != nil {
-			v.addMistake(entry, "gateway_names: %v", err)
+			v.addViolation(entry, "gateway_names: %v", err)
 		}
 	}
 	if site.MapServer != "" {
@@ -112,20 +112,20 @@ func (v *validator) checkSite(entry string, site Site) {
 
 func (v *validator) checkName(entry, key, name string) {
 	if !namePattern.MatchString(name) {
-		v.addMistake(entry, "%s is %q, expected 1 to 63 letters, digits, dots, hyphens and underscores", key, name)
+		v.addViolation(entry, "%s is %q, expected 1 to 63 letters, digits, dots, hyphens and underscores", key, name)
 	}
 }
 
 func (v *validator) checkGroup(groupEntry, siteName string, group Group) {
 	if len(group.Members) != placement.GroupSize {
-		v.addMistake(groupEntry, "has %d members, expected %d", len(group.Members), placement.GroupSize)
+		v.addViolation(groupEntry, "has %d members, expected %d", len(group.Members), placement.GroupSize)
 	}
 	membersByRack := map[string]int{}
 	for index, member := range group.Members {
 		entry := fmt.Sprintf("%s, member %d", groupEntry, index)
 		v.checkName(entry, "rack", member.Rack)
 		if other, isUsed := membersByRack[member.Rack]; isUsed && member.Rack != "" {
-			v.addMistake(entry, "rack %q also holds member %d of this group, expected one member in each rack", member.Rack, other)
+			v.addViolation(entry, "rack %q also holds member %d of this group, expected one member in each rack", member.Rack, other)
 		}
 		membersByRack[member.Rack] = index
 		v.checkProcess(member.Address, location{site: siteName, rack: member.Rack, entry: entry})
@@ -135,11 +135,11 @@ func (v *validator) checkGroup(groupEntry, siteName string, group Group) {
 // checkProcess checks the address of a process at actual, whose rack may be unknown.
 func (v *validator) checkProcess(address Address, actual location) {
 	if err := address.Validate(); err != nil {
-		v.addMistake(actual.entry, "%v", err)
+		v.addViolation(actual.entry, "%v", err)
 		return
 	}
 	if other, isUsed := v.entriesByAddress[address]; isUsed {
-		v.addMistake(actual.entry, "address %q is also that of %s", address, other)
+		v.addViolation(actual.entry, "address %q is also that of %s", address, other)
 		return
 	}
 	v.entriesByAddress[address] = actual.entry
@@ -149,11 +149,11 @@ func (v *validator) checkProcess(address Address, actual location) {
 		v.locationsByHost[host] = actual
 	case v.allowsSharedHosts:
 	case known.site != actual.site:
-		v.addMistake(actual.entry, "host %q is in another site at %s", host, known.entry)
+		v.addViolation(actual.entry, "host %q is in another site at %s", host, known.entry)
 	case actual.isGateway && known.rack != "":
-		v.addMistake(actual.entry, "host %q also runs %s, but a gateway sees whole secrets and needs a host without a node", host, known.entry)
+		v.addViolation(actual.entry, "host %q also runs %s, but a gateway sees whole secrets and needs a host without a node", host, known.entry)
 	case actual.rack != "" && known.rack != actual.rack:
-		v.addMistake(actual.entry, "host %q is in rack %q here, and in rack %q at %s", host, actual.rack, known.rack, known.entry)
+		v.addViolation(actual.entry, "host %q is in rack %q here, and in rack %q at %s", host, actual.rack, known.rack, known.entry)
 	}
 }
 

@@ -264,18 +264,18 @@ func FuzzStep(f *testing.F) {
 		return machine
 	}
 	sender := newMachine(f, 0)
-	greeting := codec.Append([]byte{formatHeartbeat}, &heartbeat{status: status{accepted: 3, component: 3}, life: sender.life})
+	firstHeartbeat := codec.Append([]byte{formatHeartbeat}, &heartbeat{status: status{accepted: 3, component: 3}, life: sender.life})
 	proposal := Proposal{Epoch: placement.Epoch{Number: 1}, Members: 3, Incarnations: Incarnations{1, 1}}
 	proposal.Lives[0], proposal.Lives[1] = sender.life, newMachine(f, 1).life
 	if err := sender.promiseEpoch(&proposal); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(greeting)
+	f.Add(firstHeartbeat)
 	f.Add(codec.Encode(&roundMessage{proposal: proposal, contribution: sender.round.agreement.GetContribution()}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		signed := slices.Concat([]byte{formatRoundMessage}, ed25519.Sign(key, getSignedBytes(placement.NodeID{}, data)), data)
 		machine := newMachine(t, 1)
-		for _, payload := range [][]byte{greeting, signed, data, nil} {
+		for _, payload := range [][]byte{firstHeartbeat, signed, data, nil} {
 			output, err := machine.Step(Input{Packets: []Packet{{0, 1, publicKey, payload}}, SavedSequence: machine.state.Sequence})
 			if err != nil || output.View != nil {
 				t.Fatalf("Step returned a view or error %v, expected neither", err)

@@ -52,7 +52,7 @@ func (n *node) drainRequests() {
 	n.logger.Info("draining")
 	n.drain.isDraining.Store(true)
 	deadline := time.Now().Add(maxDrainTime)
-	for delay := minDrainTime; n.waitFor(delay, nil); delay = drainPollInterval {
+	for delay := minDrainTime; n.waitForWakeup(delay, nil); delay = drainPollInterval {
 		if n.drain.submittedCount.Load() == 0 || time.Now().After(deadline) {
 			return
 		}

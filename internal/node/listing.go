@@ -54,7 +54,7 @@ func (n *node) getListedRanges() (ranges listing.RangeSet) {
 // runPathIndex maintains the index until the life ends. While the index is not
 // loaded, the node refuses scans, and other members answer them.
 func (n *node) runPathIndex() {
-	for delay := time.Duration(0); n.waitFor(delay, nil); delay = indexRetryDelay {
+	for delay := time.Duration(0); n.waitForWakeup(delay, nil); delay = indexRetryDelay {
 		if err := n.listing.Index.Run(n.ctx, n.replica.LoadPresences); n.ctx.Err() == nil {
 			n.logger.Warn("the path index failed; loading it again", "error", err, "delay", indexRetryDelay)
 		}

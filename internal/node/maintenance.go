@@ -61,14 +61,14 @@ func (n *node) startLoops(loops *sync.WaitGroup) {
 		loops.Go(func() { n.runSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner) })
 		loops.Go(n.runPathIndex)
 		n.scanItems()
-		for delay := firstScrubDelay; n.waitFor(delay, nil); delay = scrubInterval {
+		for delay := firstScrubDelay; n.waitForWakeup(delay, nil); delay = scrubInterval {
 			n.scrubStore()
 		}
 	})
 }
 
-// waitFor waits for duration or wakeup, and reports whether the life goes on.
-func (n *node) waitFor(duration time.Duration, wakeup <-chan struct{}) bool {
+// waitForWakeup waits for duration or wakeup, and reports whether the node still runs.
+func (n *node) waitForWakeup(duration time.Duration, wakeup <-chan struct{}) bool {
 	select {
 	case <-n.ctx.Done():
 		return false
@@ -86,7 +86,7 @@ func (n *node) repeatAttempts(action string, wakeup <-chan struct{}, attempt fun
 			n.logger.Warn("action failed; retrying", "action", action, "error", err)
 			loggedAt = time.Now()
 		}
-		if isDone || !n.waitFor(catchUpInterval, wakeup) {
+		if isDone || !n.waitForWakeup(catchUpInterval, wakeup) {
 			return
 		}
 	}
@@ -94,14 +94,14 @@ func (n *node) repeatAttempts(action string, wakeup <-chan struct{}, attempt fun
 
 func (n *node) runSynchronization(meanInterval time.Duration, synchronize func(context.Context, *rand.Rand) error) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	for n.waitFor(meanInterval/2+rand.N(meanInterval), nil) {
+	for n.waitForWakeup(meanInterval/2+rand.N(meanInterval), nil) {
 		n.logFailure("synchronize records", synchronize(n.ctx, random))
 	}
 }
 
 func (n *node) runSweeps() {
 	var resolvingCount atomic.Int64
-	for n.waitFor(sweepInterval, nil) {
+	for n.waitForWakeup(sweepInterval, nil) {
 		resolutions, overdueCount := n.replica.Sweep(maxResolutionCount - int(resolvingCount.Load()))
 		n.progress.overdueKeyCount.Store(uint64(overdueCount))
 		for _, resolution := range resolutions {

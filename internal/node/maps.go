@@ -77,9 +77,9 @@ func (n *node) exchangeMap(ctx context.Context, peer placement.NodeID) {
 // runMapExchanges alternates between connected nodes and a member of any group, so that a
 // map also reaches a group that shares no key range.
 func (n *node) runMapExchanges() {
-	for n.waitFor(mapsync.Interval/2, nil) {
+	for n.waitForWakeup(mapsync.Interval/2, nil) {
 		n.logFailure("exchange cluster maps", n.maps.ExchangeWithRandomNode(n.ctx))
-		if n.waitFor(mapsync.Interval/2, nil) {
+		if n.waitForWakeup(mapsync.Interval/2, nil) {
 			n.exchangeMap(n.ctx, chooseCounterpart(n.clusterMap.Get(), n.self.Node))
 		}
 	}
@@ -103,7 +103,7 @@ func chooseCounterpart(clusterMap *placement.Map, self placement.NodeID) placeme
 
 // runInheritance makes the node a voter of each key range that its group joins.
 func (n *node) runInheritance() {
-	for n.waitFor(mapsync.Interval, n.mapChanged) {
+	for n.waitForWakeup(mapsync.Interval, n.mapChanged) {
 		if !n.catchUp.NeedsInheritance() {
 			continue
 		}

@@ -71,19 +71,19 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 			planned.Published = &placement.Extent{SiteCount: len(current.Sites), GroupCount: len(current.Groups)}
 		}
 	}
-	var mistakes error
+	var violations error
 	for _, site := range hosts.Sites {
 		siteIndex := findSite(&planned, site.Name)
 		if siteIndex < 0 {
 			siteIndex = len(planned.Sites)
 			planned.Sites = append(planned.Sites, placement.Site{Name: site.Name, Region: site.Region})
 		} else if region := planned.Sites[siteIndex].Region; region != site.Region {
-			mistakes = errors.Join(mistakes, fmt.Errorf("site %q: region is %q, but the cluster map has %q", site.Name, site.Region, region))
+			violations = errors.Join(violations, fmt.Errorf("site %q: region is %q, but the cluster map has %q", site.Name, site.Region, region))
 		}
-		mistakes = errors.Join(mistakes, planGroups(&planned, siteIndex, site))
+		violations = errors.Join(violations, planGroups(&planned, siteIndex, site))
 	}
-	if mistakes = errors.Join(mistakes, checkDistinctAddresses(&planned)); mistakes != nil {
-		return nil, mistakes
+	if violations = errors.Join(violations, checkDistinctAddresses(&planned)); violations != nil {
+		return nil, violations
 	}
 	if current != nil {
 		return &planned, planned.Validate()
@@ -93,7 +93,7 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 	return placement.NewMap(salt, planned.Sites, planned.Groups)
 }
 
-func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (mistakes error) {
+func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (violations error) {
 	knownGroups := listPresentGroups(planned, siteIndex)
 	for groupIndex, group := range site.Groups {
 		added := placement.Group{Site: siteIndex}
@@ -112,13 +112,13 @@ func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (mis
 		}
 		for memberIndex, known := range planned.Groups[knownGroups[groupIndex]].Addresses {
 			if actual := added.Addresses[memberIndex]; actual != known {
-				mistakes = errors.Join(mistakes, fmt.Errorf(
+				violations = errors.Join(violations, fmt.Errorf(
 					"site %q, group %d, member %d: address is %q, but the cluster map has %q; append new groups, and move a node with `sharevault node replace --inventory`",
 					site.Name, groupIndex, memberIndex, actual, known))
 			}
 		}
 	}
-	return mistakes
+	return violations
 }
 
 // checkDistinctAddresses detects a renamed site, whose groups would be added again.

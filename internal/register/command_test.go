@@ -64,11 +64,11 @@ func TestEndHandoffMovesOnlyItsWrite(t *testing.T) {
 	state.Apply(&put)
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: makeWriteID(2), Stripe: 2})
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: put.WriteID, Stripe: 2, Target: StripeLocation{PrimaryGroup: primary + 1}})
-	if state.GetItemFate(item, handoff, int(handoff)) != FateCurrent || state.GetItemFate(item, handoff+1, int(handoff)+1) != FateUndecided {
+	if state.ClassifyItem(item, handoff, int(handoff)) != ItemCurrent || state.ClassifyItem(item, handoff+1, int(handoff)+1) != ItemUndecided {
 		t.Errorf("location is %+v, expected only group %d to hold the stripe, and a later move to any other to be possible", state.Locations[2], handoff)
 	}
 	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: put.WriteID, Stripe: 2})
-	if state.GetItemFate(item, handoff, int(handoff)) != FateObsolete || state.GetItemFate(item, primary, 0) != FateCurrent ||
+	if state.ClassifyItem(item, handoff, int(handoff)) != ItemObsolete || state.ClassifyItem(item, primary, 0) != ItemCurrent ||
 		state.Locations[2].PrimarySpares != put.Locations[2].PrimarySpares {
 		t.Errorf("location is %+v, expected the primary group with its spares", state.Locations[2])
 	}
@@ -91,11 +91,11 @@ func TestCommandsApplyAtMostOnce(t *testing.T) {
 			}
 			for other, birth := range births {
 				item := &ItemHeader{WriteID: makeWriteID(uint64(other) + 1), Birth: Timestamp(birth) * decisionRetention}
-				fate := state.GetItemFate(item, 0, 0)
-				if (isApplied[other] || isObsolete[other]) && fate == FateUndecided {
+				itemStatus := state.ClassifyItem(item, 0, 0)
+				if (isApplied[other] || isObsolete[other]) && itemStatus == ItemUndecided {
 					t.Fatalf("the items of command %d became undecided again", other)
 				}
-				isObsolete[other] = fate == FateObsolete
+				isObsolete[other] = itemStatus == ItemObsolete
 			}
 		}
 	})

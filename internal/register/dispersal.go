@@ -40,7 +40,7 @@ type stripeAttempt struct {
 	isExhausted bool
 }
 
-func (d *dispersal) start() {
+func (d *dispersal) startStores() {
 	for stripe, group := range d.layout.Primaries {
 		d.attempts = append(d.attempts, &stripeAttempt{stripe: stripe, group: group, positions: d.layout.Positions[stripe]})
 	}

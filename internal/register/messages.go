@@ -81,9 +81,9 @@ func (v *Vote) Code(c *codec.Codec) {
 type PrepareRequest struct {
 	Path   string
 	Ballot Ballot
-	// IsDeferential makes the acceptor reject the request while another proposer
+	// IsLowPriority makes the acceptor reject the request while another proposer
 	// is at work, so that contending writers do not preempt each other.
-	IsDeferential bool
+	IsLowPriority bool
 }
 
 // GetType implements [protocol.Request].
@@ -96,7 +96,7 @@ func (*PrepareRequest) NewReply() codec.Message { return new(Vote) }
 func (m *PrepareRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Ballot.Code(c)
-	c.Bool(&m.IsDeferential)
+	c.Bool(&m.IsLowPriority)
 }
 
 // StoreRequest stores an item. Unless its ballot is zero, it is also a prepare.

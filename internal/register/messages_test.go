@@ -16,7 +16,7 @@ func listSampleMessages() []codec.Message {
 	value := Value{Version: 5, WriteID: writeID, CreatedAt: 6, DeletedAt: 7, Locations: locations}
 	proposal := Proposal{Ballot: ballot, State: State{Value: value, Fence: 8, Decisions: []Decision{{Tag: 9, Birth: 10, Version: 11, IsConflict: true}}}}
 	voter := Voter{Epoch: placement.Epoch{Number: 12, Nonce: 13}, Generations: Generations{14, 15, 16, 17}}
-	prepare := PrepareRequest{Path: "a/b", Ballot: ballot, IsDeferential: true}
+	prepare := PrepareRequest{Path: "a/b", Ballot: ballot, IsLowPriority: true}
 	item := Item{ItemHeader: ItemHeader{Key: key, WriteID: writeID, Birth: 18, Stripe: 3, Slot: 6}, Digests: sharing.StripeDigests{{19}, 6: {20}}, Data: []byte{21}}
 	command := Command{Kind: CommandEndHandoff, WriteID: writeID, Birth: 22, IssuedAt: 23, HasCondition: true, ExpectedVersion: 24, Locations: locations, Stripe: 3, Target: locations[3]}
 	return []codec.Message{

@@ -65,7 +65,7 @@ func (p *Proposer) IsDone() bool { return p.isDone }
 // nothing, because an unresolved promise would block reads.
 func (p *Proposer) Start() {
 	p.environment.SetTimer(tickInterval)
-	p.advance(true)
+	p.advanceBallot(true)
 }
 
 // HandleReply implements [Operation].
@@ -87,7 +87,7 @@ func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Mes
 		}
 		p.promises.handleVote(node, vote)
 	}
-	p.advance(vote == nil || !vote.IsGranted)
+	p.advanceBallot(vote == nil || !vote.IsGranted)
 }
 
 // HandleTimer implements [Operation].
@@ -96,7 +96,7 @@ func (p *Proposer) HandleTimer() {
 	if current := p.getRound(); !p.isHeld {
 		current.handleTick()
 	}
-	p.advance(true)
+	p.advanceBallot(true)
 }
 
 // Abort implements [Operation].
@@ -115,9 +115,9 @@ func (p *Proposer) getRound() *round {
 	return p.promises
 }
 
-// advance takes the next step. mayHaveFailed is false if the last event cannot
+// advanceBallot takes the next step. mayHaveFailed is false if the last event cannot
 // have made a quorum impossible.
-func (p *Proposer) advance(mayHaveFailed bool) {
+func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	current := p.getRound()
 	switch hasQuorum := current.hasQuorum(); {
 	case hasQuorum && current == p.accepts:

@@ -67,7 +67,7 @@ func NewReader(environment Environment, clusterMap *placement.Map, path string, 
 	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
 	r.evidence.layout, r.sources.path = &r.layout, path
-	r.sources.initialize(environment, clusterMap, &r.layout)
+	r.sources.initializeSources(environment, clusterMap, &r.layout)
 	r.shares, r.senders = make([]Share, 0, placement.ShareThreshold), make([]placement.NodeID, 0, placement.ShareThreshold)
 	return r
 }
@@ -172,7 +172,7 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			resolved.isChosen, resolved.isFresh = true, true
 		}
 	}
-	r.advance(hasFailed)
+	r.advanceRead(hasFailed)
 }
 
 // addShares keeps one share of a write from each node. A node that could supply 8
@@ -191,8 +191,8 @@ func (r *Reader) addShares(node placement.NodeID, shares []Share) {
 	}
 }
 
-// advance finishes the read if it can, and otherwise asks for what is missing.
-func (r *Reader) advance(hasFailed bool) {
+// advanceRead finishes the read if it can, and otherwise asks for what is missing.
+func (r *Reader) advanceRead(hasFailed bool) {
 	target := r.finishOrFindTarget()
 	switch {
 	case r.isDone:

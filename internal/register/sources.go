@@ -49,7 +49,7 @@ type sourceGroup struct {
 	missingSlots sharing.SlotSet
 }
 
-func (s *shareSources) initialize(environment Environment, clusterMap *placement.Map, layout *placement.Layout) {
+func (s *shareSources) initializeSources(environment Environment, clusterMap *placement.Map, layout *placement.Layout) {
 	s.environment, s.clusterMap, s.layout, s.neededCount = environment, clusterMap, layout, placement.ShareThreshold
 	for stripe, group := range layout.Primaries {
 		s.primaries[stripe] = sourceGroup{stripe: stripe, group: group, positions: layout.Positions[stripe]}

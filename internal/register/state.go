@@ -145,37 +145,37 @@ func (s *State) findDecision(writeID sharing.WriteID) (Decision, bool) {
 	return Decision{}, false
 }
 
-// ItemFate is what a chosen state proves about a stored item.
-type ItemFate uint8
+// ItemStatus is what a chosen state proves about a stored item.
+type ItemStatus uint8
 
 const (
-	// FateUndecided means that the item's write may still commit.
-	FateUndecided ItemFate = iota
-	// FateCurrent means that the item belongs to the current version.
-	FateCurrent
-	// FateObsolete means that no later state needs the item.
-	FateObsolete
+	// ItemUndecided means that the item's write may still commit.
+	ItemUndecided ItemStatus = iota
+	// ItemCurrent means that the item belongs to the current version.
+	ItemCurrent
+	// ItemObsolete means that no later state needs the item.
+	ItemObsolete
 )
 
-// GetItemFate classifies an item that group, of site, holds. s must be chosen.
+// ClassifyItem classifies an item that group, of site, holds. s must be chosen.
 //
 // An item of the current write is obsolete only in a site that its stripe has left, because
 // no move leads back there. In any other, a later state may name the group.
-func (s *State) GetItemFate(item *ItemHeader, group placement.GroupID, site int) ItemFate {
+func (s *State) ClassifyItem(item *ItemHeader, group placement.GroupID, site int) ItemStatus {
 	if s.IsCurrent(item.WriteID) {
 		switch location := &s.Locations[item.Stripe]; {
 		case location.NamesGroup(group):
-			return FateCurrent
+			return ItemCurrent
 		case location.OtherSites.Contains(site):
-			return FateObsolete
+			return ItemObsolete
 		default:
-			return FateUndecided
+			return ItemUndecided
 		}
 	}
 	if _, isDecided := s.findDecision(item.WriteID); isDecided || item.Birth <= s.Fence {
-		return FateObsolete
+		return ItemObsolete
 	}
-	return FateUndecided
+	return ItemUndecided
 }
 
 // Proposal is a state under a ballot. The zero value is the chosen initial state.

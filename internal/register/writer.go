@@ -51,7 +51,7 @@ type WriterResult struct {
 func NewWriter(environment Environment, clusterMap *placement.Map, path string, command Command, split *sharing.Split, isContended bool) *Writer {
 	w := &Writer{environment: environment, path: path, command: command, split: split, isContended: isContended}
 	w.proposer = NewProposer(environment, clusterMap, path, 0, func() []Command { return []Command{w.command} })
-	w.proposer.prepare.IsDeferential = true
+	w.proposer.prepare.IsLowPriority = true
 	w.layout = w.proposer.layout
 	if split != nil {
 		w.dispersal = &dispersal{environment: environment, clusterMap: clusterMap, layout: w.layout, sendItem: w.sendItem}
@@ -81,11 +81,11 @@ func (w *Writer) Start() {
 		w.proposer.Abort()
 	}
 	if w.dispersal != nil {
-		w.dispersal.start()
+		w.dispersal.startStores()
 	} else if !w.proposer.isDone {
 		w.proposer.Start()
 	}
-	w.advance()
+	w.advanceWrite()
 }
 
 func (w *Writer) sendItem(node placement.NodeID, stripe int, slot sharing.Slot) {
@@ -105,7 +105,7 @@ func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	if _, isSubmit := call.(*SubmitRequest); isSubmit {
 		decision, _ := reply.(*SubmitReply)
 		w.submission.handleReply(decision)
-		w.advance()
+		w.advanceWrite()
 		return
 	}
 	store, isStore := call.(*StoreRequest)
@@ -124,7 +124,7 @@ func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 		}
 		w.dispersal.handleStoreReply(node, store.Item.Slot, vote != nil && vote.IsReady)
 	}
-	w.advance()
+	w.advanceWrite()
 }
 
 // HandleTimer implements [Operation].
@@ -139,7 +139,7 @@ func (w *Writer) HandleTimer() {
 	if w.submission != nil && w.submission.decision == nil {
 		w.submission.handleTick()
 	}
-	w.advance()
+	w.advanceWrite()
 }
 
 // Abort implements [Operation].
@@ -158,7 +158,7 @@ func (w *Writer) mayHaveApplied() bool {
 	return w.failedBallots.mayHaveApplied || w.submission != nil && w.submission.mayHaveApplied()
 }
 
-func (w *Writer) advance() {
+func (w *Writer) advanceWrite() {
 	if w.dispersal != nil {
 		if !w.dispersal.isComplete() {
 			if w.dispersal.hasFailed() {
@@ -168,13 +168,13 @@ func (w *Writer) advance() {
 		}
 		w.command.Locations, w.dispersal, w.proposer.isHeld = w.dispersal.getLocations(), nil, false
 		if !w.proposer.isDone {
-			w.proposer.advance(true)
+			w.proposer.advanceBallot(true)
 		}
 	}
 	switch {
 	case !w.proposer.isDone:
 	case w.proposer.result.IsChosen:
-		w.finish(w.proposer.result.GetReply(0))
+		w.finishWrite(w.proposer.result.GetReply(0))
 	case w.submission == nil:
 		w.failedBallots.addResult(&w.proposer.result, 0)
 		w.result.IsContended = w.proposer.result.IsPreempted
@@ -183,14 +183,14 @@ func (w *Writer) advance() {
 	case w.submission.decision != nil:
 		// A pending delegate can still turn a fence into a definite result.
 		if w.submission.decision.Status != StatusFenced || w.submission.pendingCount == 0 {
-			w.finish(w.submission.decision)
+			w.finishWrite(w.submission.decision)
 		}
 	case w.submission.isRefused() && !w.mayHaveApplied():
 		w.Abort()
 	}
 }
 
-func (w *Writer) finish(decision *SubmitReply) {
+func (w *Writer) finishWrite(decision *SubmitReply) {
 	w.isDone, w.result.Outcome, w.result.Fence = true, w.failedBallots.resolveReply(decision).Outcome, decision.Fence
 	if decision.Status == StatusFenced && w.submission != nil && w.submission.mayHaveApplied() {
 		w.result.Status = StatusIndeterminate

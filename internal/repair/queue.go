@@ -15,7 +15,7 @@ const (
 	maxRetryShift = 4
 )
 
-// queue holds the keys with incomplete stripes, most endangered first. It is safe
+// queue holds the keys with incomplete stripes, those with the most missing items first. It is safe
 // for concurrent use.
 type queue struct {
 	mutex   sync.Mutex

@@ -16,9 +16,9 @@ const (
 	initialInspectionSize = 64
 	maxInspectionSize     = 2 * maxBatchSize
 	maxPlanAge            = 3 * time.Second
-	// itemsPerEndangeredStripe is the ratio above which stripes that lack several items are
+	// itemsPerMultiLossStripe is the ratio above which stripes that lack several items are
 	// not worth a second inventory of all others. The loss of two members gives a ratio of 3.
-	itemsPerEndangeredStripe = 20
+	itemsPerMultiLossStripe = 20
 	// maxSampleItemCount is the number of missing items at which a scan waits for resumeAt.
 	maxSampleItemCount = 400
 	// maxSampleWait bounds that wait, during which the backlog is only an estimate.
@@ -35,11 +35,11 @@ type scan struct {
 	resumeAt       time.Time
 	inspectionSize atomic.Int64
 	// awaitingCount counts the items that the scan has found awaiting repair, and
-	// endangeredCount the decodable stripes that lacked several.
-	awaitingCount, endangeredCount atomic.Int64
-	// hasEndangeredStripes is true once endangeredCount is significant. The scan then only
+	// multiLossCount the decodable stripes that lacked several.
+	awaitingCount, multiLossCount atomic.Int64
+	// hasMultiLossStripes is true once multiLossCount is significant. The scan then only
 	// queues keys, so that all such stripes are repaired before the others.
-	hasEndangeredStripes atomic.Bool
+	hasMultiLossStripes atomic.Bool
 }
 
 // scanKeys repairs or queues every owned key whose stripe is not known to be
@@ -97,7 +97,7 @@ func (s *scan) estimateRemainingItems() int { return s.cursor.extrapolate(int(s.
 func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
 	// A queued key needs a second inventory, so before resumeAt the scan takes only a sample.
 	if delay := time.Until(s.resumeAt); delay > 0 && delay < maxSampleWait &&
-		s.awaitingCount.Load() >= maxSampleItemCount && !s.hasEndangeredStripes.Load() {
+		s.awaitingCount.Load() >= maxSampleItemCount && !s.hasMultiLossStripes.Load() {
 		_ = timing.SleepFor(ctx, min(delay, idleInterval))
 		return true
 	}
@@ -119,12 +119,12 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 	for _, task := range tasks {
 		if finding := task.finding; !finding.IsUndecodable {
 			if s.awaitingCount.Add(int64(finding.AwaitingCount)); finding.MissingCount > 1 {
-				s.endangeredCount.Add(1)
+				s.multiLossCount.Add(1)
 			}
 		}
 	}
-	if s.endangeredCount.Load()*itemsPerEndangeredStripe > s.awaitingCount.Load() {
-		s.hasEndangeredStripes.Store(true)
+	if s.multiLossCount.Load()*itemsPerMultiLossStripe > s.awaitingCount.Load() {
+		s.hasMultiLossStripes.Store(true)
 	}
 	s.budget.addDebt(ctx, int(step.wireBytes.Swap(0)))
 	deadline, nextSize := time.Now().Add(maxPlanAge), 2*len(keys)
@@ -165,5 +165,5 @@ func (s *scan) executeTasks(ctx context.Context, step session, tasks []*stripeTa
 
 func (s *scan) mayRepair(deadline time.Time) bool {
 	now := time.Now()
-	return now.After(s.resumeAt) && now.Before(deadline) && !s.hasEndangeredStripes.Load()
+	return now.After(s.resumeAt) && now.Before(deadline) && !s.hasMultiLossStripes.Load()
 }

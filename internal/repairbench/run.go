@@ -78,7 +78,7 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
-func (o *Options) validate() error {
+func (o *Options) validateOptions() error {
 	for _, address := range o.Addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("--addresses: %w", err)
@@ -107,7 +107,7 @@ func (o *Options) validate() error {
 // Run seeds and starts the local members. With member 0 it then returns a result
 // for each scenario. Without, it serves until ctx ends.
 func Run(ctx context.Context, options Options) (results []Result, err error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
 	g := &group{Options: options}

@@ -180,12 +180,12 @@ func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.Group
 
 // classifyItem retires item if it is obsolete, and tracks it if it is undecided.
 func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
-	switch state.record.Committed.State.GetItemFate(&item.header, r.Self.Group, r.Map.GetSite(r.Self.Group)) {
-	case register.FateUndecided:
+	switch state.record.Committed.State.ClassifyItem(&item.header, r.Self.Group, r.Map.GetSite(r.Self.Group)) {
+	case register.ItemUndecided:
 		state.undecided = append(state.undecided, item)
-	case register.FateObsolete:
+	case register.ItemObsolete:
 		r.retireWrite(state.key, item.header.WriteID)
-	case register.FateCurrent:
+	case register.ItemCurrent:
 	}
 }
 

@@ -118,7 +118,7 @@ type keyState struct {
 	// unsyncedCount counts the accepts that are not durable yet.
 	unsyncedCount atomic.Int32
 	changedAt     time.Duration
-	// reservedUntil ends the period in which deferential prepares are rejected.
+	// reservedUntil ends the period in which low-priority prepares are rejected.
 	reservedUntil time.Duration
 	// resolveAt is the earliest time of the next attempt to resolve the key.
 	resolveAt time.Duration

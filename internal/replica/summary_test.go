@@ -141,9 +141,9 @@ func TestBindingsNeedACurrentWriteOrAnEqualDigest(t *testing.T) {
 func TestOnlyACurrentItemWithoutWriterSparesIsOrdinary(t *testing.T) {
 	f := newSummaryFixture(t)
 	key := f.Map.HashPath("a")
-	verifyItem := func(situation string, version uint64, expected bool) {
+	verifyItem := func(description string, version uint64, expected bool) {
 		t.Helper()
-		require.Equal(t, expected, f.HasOrdinaryItem(key, getTestWriteID("a", version)), situation)
+		require.Equal(t, expected, f.HasOrdinaryItem(key, getTestWriteID("a", version)), description)
 	}
 	sweepAfter := func(duration time.Duration) {
 		f.now += duration

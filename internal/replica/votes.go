@@ -8,7 +8,7 @@ import (
 	"sharevault/internal/register"
 )
 
-// reservationTime is how long a delegate's prepare keeps deferential prepares out.
+// reservationTime is how long a delegate's prepare keeps low-priority prepares out.
 const reservationTime = 400 * time.Millisecond
 
 var errNotReady = errors.New("node is catching up or has no usable epoch")
@@ -59,7 +59,7 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 		return false, nil
 	}
 	now, isRepeated := r.GetTime(), record.GetFloor() == request.Ballot
-	if !request.IsDeferential {
+	if !request.IsLowPriority {
 		state.reservedUntil = now + reservationTime
 	} else if !isRepeated && (record.HasUnresolvedPromise() || now < state.reservedUntil) {
 		return false, nil

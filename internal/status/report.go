@@ -69,7 +69,7 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	}
 	// A handed-off stripe is whole. It can return only if all its homes are up.
 	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
-	report.boundShares(nil)
+	report.computeShareBound(nil)
 	return report
 }
 

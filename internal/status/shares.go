@@ -35,7 +35,7 @@ type ScanHistory struct {
 func (h *ScanHistory) RefineReport(report *Report) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	report.boundShares(h.results)
+	report.computeShareBound(h.results)
 	if h.results == nil {
 		h.results = map[placement.GroupID]scanResult{}
 	}
@@ -53,16 +53,16 @@ func (h *ScanHistory) RefineReport(report *Report) {
 	}
 }
 
-// boundShares sets each MinShareCount. The stripes of a write are in 4 different
+// computeShareBound sets each MinShareCount. The stripes of a write are in 4 different
 // sites, so the sum of the 4 lowest site bounds holds for every secret, wherever
 // a handoff or a range move has put its stripes.
-func (r *Report) boundShares(previousScans map[placement.GroupID]scanResult) {
+func (r *Report) computeShareBound(previousScans map[placement.GroupID]scanResult) {
 	siteBounds := map[int]int{}
 	r.UnverifiedGroupCount = 0
 	for index := range r.Groups {
 		group := &r.Groups[index]
 		var isUnverified bool
-		if group.MinShareCount, isUnverified = group.boundShares(previousScans[group.ID]); isUnverified {
+		if group.MinShareCount, isUnverified = group.computeShareBound(previousScans[group.ID]); isUnverified {
 			r.UnverifiedGroupCount++
 		}
 		if bound, isPresent := siteBounds[group.SiteIndex]; !isPresent || group.MinShareCount < bound {
@@ -75,11 +75,11 @@ func (r *Report) boundShares(previousScans map[placement.GroupID]scanResult) {
 	}
 }
 
-// boundShares returns a lower bound on the shares of each stripe of g. After a
+// computeShareBound returns a lower bound on the shares of each stripe of g. After a
 // complete scan, every incomplete stripe is in a repair queue. Otherwise previous
 // applies: a member holds at most one slot of a stripe, so each that has restarted
 // since then, or is unreachable, costs at most one share.
-func (g *Group) boundShares(previous scanResult) (bound int, isUnverified bool) {
+func (g *Group) computeShareBound(previous scanResult) (bound int, isUnverified bool) {
 	queueBound, historyBound, reachableCount := placement.SharesPerStripe, previous.minShareCount, 0
 	for member, node := range g.Nodes {
 		if node != nil {

@@ -89,7 +89,7 @@ func (b Block) IsUsed() (bool, error) {
 		}
 		var octets [4]byte
 		binary.NativeEndian.PutUint32(octets[:], uint32(value))
-		if b.contains(octets) {
+		if b.containsOctets(octets) {
 			return true, nil
 		}
 	}
@@ -131,7 +131,7 @@ func (b Block) getSubnet(subnet int) *net.IPNet {
 	return &net.IPNet{IP: b.getAddress(subnet, 0).AsSlice(), Mask: net.CIDRMask(24, 32)}
 }
 
-func (b Block) contains(octets [4]byte) bool {
+func (b Block) containsOctets(octets [4]byte) bool {
 	return octets[0] == 127 && Block(binary.BigEndian.Uint16(octets[1:])/subnetsPerBlock) == b
 }
 

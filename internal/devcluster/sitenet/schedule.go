@@ -42,7 +42,7 @@ func (s *scheduler) parseEndpoint(octets [4]byte) (result endpoint, ok bool) {
 	subnet, offset := int(octets[2])%subnetsPerBlock, int(octets[3])
 	siteCount := len(s.topology.Sites)
 	switch {
-	case !s.block.contains(octets):
+	case !s.block.containsOctets(octets):
 		return endpoint{}, false
 	case subnet != hostSubnet:
 		return endpoint{subnet: subnet, site: subnet, isNode: offset >= firstNodeOffset}, subnet < siteCount

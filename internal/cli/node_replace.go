@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/inventory"
+	"sharevault/internal/maintenance"
+	"sharevault/internal/placement"
+	"sharevault/internal/provision"
+	"sharevault/internal/status"
+)
+
+func newNodeReplaceCommand() *cobra.Command {
+	var flags clientFlags
+	var replacement maintenance.Replacement
+	var inventoryFile string
+	var timeout time.Duration
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "replace NODE --id ID",
+		Short: "Revoke a node's machine, and write the keys and bundle of its replacement",
+		Long: "Revoke the old machine, issue the node's next incarnation with new keys, and update the\n" +
+			"bundle of its host. A running old machine exits. One that does not answer needs --powered-off.\n" +
+			"Repeating the command with the same --id completes the same replacement.\n\n" + nodeSelectorHelp,
+		Example: "  sharevault node replace node-2-0-7 --id ticket-4711 --powered-off --dir cluster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, selectors []string) (err error) {
+			replacement.Files.Directory = flags.directory
+			if inventoryFile != "" {
+				if replacement.Files.Inventory, err = inventory.Load(inventoryFile); err != nil {
+					return err
+				}
+			}
+			return runWithNodes(&flags, selectors, func(selection nodeSelection) error {
+				results, err := selection.replaceNodes(command.Context(), replacement)
+				if err != nil {
+					return err
+				}
+				text := ""
+				for _, result := range results {
+					text += fmt.Sprintf("%s (%s) has incarnation %d at %s; install %s on an empty disk\n", result.Name, result.Node, result.Incarnation, result.Address, result.Bundle)
+				}
+				if err := printReport(command.OutOrStdout(), isJSON, results, text); err != nil || timeout == 0 {
+					return err
+				}
+				return selection.waitForReplacements(command.Context(), timeout, results)
+			})
+		},
+	}
+	flags.addFlags(command)
+	addAuthorityKeyFlag(command, &replacement.Files.AuthorityKeyFile)
+	set := command.Flags()
+	set.StringVar(&replacement.ChangeID, "id", "", "name of this replacement, such as a ticket number")
+	set.StringVar(&inventoryFile, "inventory", "", "take the node's address from this inventory, and publish it if it is new")
+	set.BoolVar(&replacement.IsPoweredOff, "powered-off", false, "state that the old machine is off or disconnected; if it is not, reads can be stale")
+	set.DurationVar(&timeout, "wait-healthy", 0, "then wait up to this long until the replacement serves and its group is whole")
+	addJSONFlag(command, &isJSON)
+	cobra.CheckErr(command.MarkFlagRequired("id"))
+	return command
+}
+
+func (s nodeSelection) replaceNodes(ctx context.Context, replacement maintenance.Replacement) (results []*maintenance.Result, err error) {
+	replacement.Operator = s.operator
+	err = provision.RunLocked(replacement.Files.Directory, func() error {
+		for _, replacement.Node = range s.nodes {
+			result, err := maintenance.ReplaceNode(ctx, s.collector, replacement)
+			if err != nil {
+				return err
+			}
+			results = append(results, result)
+		}
+		return nil
+	})
+	return results, err
+}
+
+// waitForReplacements takes one result for each of s.nodes.
+func (s nodeSelection) waitForReplacements(ctx context.Context, timeout time.Duration, results []*maintenance.Result) error {
+	obstacles, err := s.waitUntilPassing(ctx, timeout, func(report *status.Report, nodes []placement.NodeID) (err error) {
+		for index, result := range results {
+			err = errors.Join(err, maintenance.CheckServing(report, nodes[index:index+1], maintenance.Expectation{Incarnation: result.Incarnation}))
+		}
+		return err
+	})
+	return errors.Join(err, obstacles)
+}
