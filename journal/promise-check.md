@@ -74,6 +74,7 @@ second, with 18 cores and the cluster in memory, unless stated.
 |8c7af23; 12 cores, disk|2|323|61,023|55|28,393 of 28,393|41 to 83%|Pass|
 |599ba28; 600 a second|3|539|256,737|165|126,966 of 126,966|67 to 90%|Pass|
 |fe50fdc|4|271|55,194|54|26,852 of 26,852|14 to 69%|Pass|
+|ba17a04|1|292|58,180|59|26,809 of 26,809|47 to 84%|Pass|
 
 The aborted run met an intended change: since dc44aca, `recover` needs `--writer-keys`, which the program now
 passes. Its other changes between runs: the burst of puts, the corrupt disk and the certificate probes were added
