@@ -90,3 +90,17 @@ The second run therefore leaves `GOMAXPROCS` at the machine's vCPU count.
 
 - After three groups restarted at once, status reported 420,798 missing items for 15 s, with every node up.
 - After a partition of 15 s in mid-repair, a group reported 552 stripes as beyond local repair. The count fell to 6 within 5 minutes, without a rebuild.
+
+### Second pilot
+
+The same layout and load at `137fed4`, after the changes to repair and to the store that the first pilot prompted. They were measured only together. It cost 26 core-hours.
+
+|Figure|First pilot|Second pilot|
+|-|-|-|
+|Preload, secrets a second|10,200|12,400|
+|Repair with 4 vCPUs, items a second|15,000 to 32,000|42,000, near the byte budget|
+|Repair with 5 nodes on 5 vCPUs|7,000 to 9,000|26,000|
+|Resident memory after the preload|About 400 MiB|291 MiB|
+|Disk writes of a quiet node|7 MB/s|3 MB/s|
+
+Both pilots showed a read p99 of 80 to 110 ms in the first 25 s of their load, and about 55 ms afterwards. The delays between the sites had been switched on after the gateways had measured their round trips, so the probable cause is that they selected groups by stale values. The run restarts the gateways after that step.
