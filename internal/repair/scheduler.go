@@ -16,7 +16,7 @@ import (
 const (
 	// DefaultBytesPerSecondPerGroup is the default repair budget of a site,
 	// divided by its number of groups. It rebuilds a full node in under a minute.
-	DefaultBytesPerSecondPerGroup = 300_000_000
+	DefaultBytesPerSecondPerGroup = 360_000_000
 	// DefaultDelay is the least result of [GetDefaultDelay].
 	DefaultDelay = 2 * time.Second
 	// restartTimePerRecord exceeds the 3.3 µs per record that a restart under load takes.
