@@ -6,6 +6,8 @@ A full node holds 4.6M records (3.8 GB of values) and must reopen in seconds wit
 
 All figures below come from a shared AMD EPYC virtual machine whose load average varied from 3 to 46. Compare only alternating runs.
 
+[A full node on one vCPU](full-node.md) has the later changes to compaction, the index and the start.
+
 ## Preallocation
 
 The writer extends the file with up to 512 KiB of zeros inside an ordinary commit, so most commits overwrite allocated blocks. Three alternating runs, 1,700 B records:
