@@ -56,3 +56,18 @@ stopped, after about 35 s.
 Wrong guess: that yielding helps with several processors too. With 4, it lowered the repair rate
 from 199 to 172 MB/s, and read p99 only from 51 to 47 ms. The gate now leaves one processor free
 instead.
+
+## One sync less (`25b4f44`)
+
+The target's log must be durable before it *stores* the sum, but a read need not wait for that. The helpers'
+durable records already show what the target received, and its record of the share that it sends follows those of the
+contributions in its own log. The read is now answered after the reconfirmation. A spare also chooses its helpers among
+the first 7 members that confirmed the binding, which avoids a member that is slow at that moment.
+
+`bench-repair --secrets 40000 --processors 1 --budget 25000000 --read-rate 400 --write-rate 100` on one disk, with
+both changes, alternating, on shared cores at load averages around 100. The evidence is weak:
+
+| Reads of lost shares, ms | Before | After |
+|-|-|-|
+| p50 | 53, 58, 27 | 45, 25, 20 |
+| p99 | 213, 181, 168 | 178, 241, 168 |

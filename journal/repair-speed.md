@@ -143,7 +143,7 @@ Running 3 steps of 70 keys instead of 6 of 35 gave 586 → 482 µs per item onto
 Ten virtual machines before these changes: 60 s onto spares and 94 s onto a replacement, and 75 and
 89 s at the default budget. After them, all nodes on one 32-vCPU machine with tmpfs: 46 and 69 s, and
 55 and 71 s. The hardware differs, so this is no comparison. An item costs 450 to 480 µs there with
-the probes, twice the figure at 200,000 secrets with 2 processors per node; that gap is not profiled.
+the probes, twice the figure at 200,000 secrets with 2 processors per node; [a later profile](repair-cold-disk.md) shows that the size is not the cause.
 
 ## What remains
 
@@ -151,7 +151,7 @@ Onto spares, after I, of 26 CPU-s: allocation and garbage collection 5.7 (the co
 196,608 index buckets in each cycle), reading and masking the items 3.6, bindings 2.6, transport 2.1,
 the log 2.0, storing 2.0, sealing 1.7.
 
-- Pooled buffers for the item read, the sealed reply and the frame: 17 KB per item.
+- A pooled buffer for the received frame: 5.5 KB per item. The helper's are pooled ([cold disks](repair-cold-disk.md)).
 - Bindings per absent member instead of per write (`repair-on-demand.md`).
 - A replacement's store has one mutex and one writer, and it loads its path index meanwhile.
 - Each owner's keys and share of the budget are fixed, so the slowest machine sets the end.
