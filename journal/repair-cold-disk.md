@@ -12,7 +12,7 @@ more than its neighbours, so it was waiting and not computing.
 | Resource | Need | Time |
 |-|-|-|
 | CPU | 70 µs per item ([repair-speed](repair-speed.md)) on 9 nodes | 15 s on one core each |
-| Disk, one read at a time | 620,000 items and 210,000 records per node, at about 0.5 ms | **415 s** |
+| Disk, one read at a time | 620,000 items and 210,000 records per node, at an assumed 0.5 ms | **415 s** |
 | Disk, 32 reads at a time | The same | 13 s, if the disk allows it |
 | Disk, sequential | 3.3 GB per node at 500 MB/s | 7 s |
 | Budget | 11 GB at 95% of 360 MB/s | 32 s |
@@ -62,7 +62,7 @@ just after the kill. The later rows also contain changes to the store.
   limited an owner to 3 steps, and a network with a round trip of 2 ms left half of the CPU idle. A step now pays an
   estimate before its helpers send, and 6 run at once. Steps shrink if they take over 1.5 s, because 54 of
   them can queue at one replacement. The scan omits inventories without names, which was one round trip of 5.
-- **D. Buffers (`55e3f61`).** Helpers read, mask, encode and seal in reused memory, which removes about half of the 38 KB
+- **D. Buffers (`55e3f61`).** Helpers read, mask, encode and seal in reused memory, which by the allocation profile removes about half of the 38 KB
   that an item allocated. The gate yields with one raw write to an eventfd instead of two calls on a pipe. C and D were not timed apart.
 
 With a warm cache, an item costs 25% less CPU. **That is not the large factor that was the aim**; it is still twice the roofline.
