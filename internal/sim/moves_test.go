@@ -52,15 +52,34 @@ func (w *world) startOperator() {
 			o.runBatch(o.drawMoves())
 		}
 		w.mapExchangeRate = 1
-		for o.sleepFor(2 * time.Second); o.moveSecrets() > 0; {
+		o.sleepFor(2 * time.Second)
+		hasLateRefresh := o.hasOtherActiveDealer()
+		for o.moveSecrets() > 0 {
 			o.sleepFor(time.Second)
 		}
 		finished := w.clusterMap.CreateSuccessor()
 		finished.Moves = nil
 		o.publishMap(finished)
 		o.exchangeMap(context.Background(), w.listSurvivingMachines()[0].id)
+		if hasLateRefresh {
+			o.moveLateSecrets()
+		}
 	})
 	w.operator = o
+}
+
+func (o *operator) hasOtherActiveDealer() bool {
+	return slices.ContainsFunc(o.world.dealers, func(e *endpoint) bool { return e != o.endpoint && !e.isDead && len(e.tasks) > 0 })
+}
+
+// moveLateSecrets is a later run of rebalance. A refresh that was dealt under an earlier map
+// can commit after the last pass, and its stripe is then in the former group.
+func (o *operator) moveLateSecrets() {
+	w := o.world
+	lacksMap := func(m *machine) bool { return m.life == nil || m.life.liveMap.Get() != w.clusterMap }
+	for o.hasOtherActiveDealer() || slices.ContainsFunc(w.listSurvivingMachines(), lacksMap) || o.moveSecrets() > 0 {
+		o.sleepFor(time.Second)
+	}
 }
 
 // runBatch publishes next, and returns once the targets of its moves vote.
