@@ -93,6 +93,24 @@ Four are injected through the simulation's dependencies, and the rest through `g
 **Not caught in 1,500 seeds** by the quorum checker: counting votes across epochs, counting votes of an
 old generation, and catching up without promises. The long run is weak evidence for those three rules.
 
+## A lost group
+
+Seeds from 2,000,000 remove one of 5 groups from the map, in half of them after a batch of ordinary moves. In half, the group is destroyed first; in the others it keeps serving clients that have the old map. The fault model reserves the one large disk loss for that group. There is no rebuild, so a put replaces each write that needs one.
+
+**A livelock, in 2 of the first 3,000 seeds.** A group restarted just before the map forgot its move, and so lost the inherited votes. Each of its 10 members then started a group recovery. Each recovery raises the generation, which aborts the others ("a donor knows a later recovery generation", about 1,800 times for a group in 3 virtual minutes). Ordinary catch-up had always left the recovery to the lowest member; this path had not. With that rule, both seeds pass on the same commit. `TestOneMemberRecoversTheVotesOfAFinishedMove` counts the recoveries: 10 before, 1 after.
+
+|Seeded bug|Result|
+|-|-|
+|The new group counts the lost one as a donor|Caught by seed 2000666: a quorum misses a chosen state|
+|A group recovery counts the lost group as complete|Not caught in 1,500 seeds|
+|A group recovery waits for the lost group|Not caught in 1,500 seeds. It first seemed caught, by a seed that had the livelock|
+
+The last two presumably need a second group without disks, which the fault model excludes here.
+
+**A late refresh (seed 1100228).** A dealer with the old map committed 64 ms after the operator had forgotten the move, which put a stripe back in its former group. The secret stayed readable, but the convergence check requires the primary group. `rebalance` has the same window, and its next run moves the stripe. The simulated operator now makes that run if a dealer was still active at its last pass; the check is unchanged. Closing the window would need `rebalance` to wait out the fence, about 35 s, and was not built.
+
+The delegate's ballot loop used to be a copy in the simulation. Both now call `register.DecideBatch`.
+
 ## What did not work
 
 - Independent random faults with a linearizability check missed the catch-up and recovery mutations.
