@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"bytes"
 	"testing"
 
 	"sharevault/internal/placement"
@@ -20,7 +21,7 @@ func BenchmarkRekey(b *testing.B) {
 func BenchmarkSealAndOpenPiece(b *testing.B) {
 	ring, piece := generateDataKeys().newKeyRing(), make([]byte, 1536)
 	for b.Loop() {
-		if _, err := ring.openMessage(testAssociatedData, ring.appendSealed(nil, testAssociatedData, piece)); err != nil {
+		if _, err := ring.openInPlace(testAssociatedData, bytes.Clone(ring.appendSealed(nil, testAssociatedData, piece))); err != nil {
 			b.Fatal(err)
 		}
 	}

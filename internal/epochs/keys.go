@@ -1,7 +1,6 @@
 package epochs
 
 import (
-	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -59,10 +58,6 @@ func (r *keyRing) appendSealed(output, associatedData, plaintext []byte) []byte 
 	index := mathrand.N(keyRingSize) //nolint:gosec // the index is public
 	output = append(slices.Grow(output, keyRingHeaderSize+len(plaintext)+r[index].Overhead()), keyRingFormat, byte(index))
 	return r[index].Seal(output, nil, plaintext, associatedData)
-}
-
-func (r *keyRing) openMessage(associatedData, ciphertext []byte) ([]byte, error) {
-	return r.openInPlace(associatedData, bytes.Clone(ciphertext))
 }
 
 func (r *keyRing) openInPlace(associatedData, ciphertext []byte) ([]byte, error) {

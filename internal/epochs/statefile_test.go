@@ -77,7 +77,7 @@ func FuzzDecryption(f *testing.F) {
 		if state, _, err := file.decodeSlot(data); err == nil && state != expected {
 			t.Error("a modified slot was accepted")
 		}
-		if plaintext, err := ring.openMessage(nil, data); err == nil && !bytes.Equal(plaintext, testPlaintext) {
+		if plaintext, err := ring.openInPlace(nil, bytes.Clone(data)); err == nil && !bytes.Equal(plaintext, testPlaintext) {
 			t.Error("a modified ciphertext was accepted")
 		}
 	})
