@@ -58,12 +58,15 @@ func (n *node) createServices(settings *config.Node) {
 		SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
 		IsReachable: func(peer placement.NodeID) bool { return peer == n.self.Node || n.pool.GetPeerState(peer).IsReachable },
 	})
-	groupBytesPerSecond := float64(repair.DefaultBytesPerSecondPerGroup)
+	getBudget := func() repair.Budget {
+		return repair.GetDefaultBudget(n.store.Count(replica.TableRecords), n.store.GetStatistics().LiveBytes)
+	}
 	if settings.RepairBytesPerSecond > 0 {
 		groupCount := max(n.clusterMap.Get().CountActiveGroups(n.clusterMap.GetSite(n.self.Node.Group)), 1)
-		groupBytesPerSecond = float64(settings.RepairBytesPerSecond) / float64(groupCount)
+		bytesPerSecond := float64(settings.RepairBytesPerSecond) / float64(groupCount)
+		getBudget = func() repair.Budget { return repair.Budget{Pace: bytesPerSecond, Limit: bytesPerSecond} }
 	}
-	n.scheduler = repair.NewScheduler(n.agent, groupBytesPerSecond, func(members placement.MemberSet) time.Duration {
+	n.scheduler = repair.NewScheduler(n.agent, getBudget, func(members placement.MemberSet) time.Duration {
 		return cmp.Or(settings.RepairDelay, repair.GetDefaultDelay(members, n.store.Count(replica.TableRecords)))
 	})
 }

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sharevault/internal/timing"
-
 	"golang.org/x/time/rate"
+
+	"sharevault/internal/timing"
 )
 
 const (
@@ -20,6 +20,32 @@ const (
 	// maxIntakeDelay keeps a rebuild well within stepTimeout when the budget is small.
 	maxIntakeDelay = time.Second
 )
+
+// The default budget rebuilds a node of any size up to a full one in about 35 s. The risk
+// of a loss depends on that time, and the delay of requests on the rate. See journal/repair-pace.md.
+const (
+	minDefaultPace = 20_000_000
+	maxDefaultPace = 360_000_000
+	// pacePerRecord is for secrets of the reference sizes, and pacePerStoredByte for larger ones.
+	// A replacement has its records before its items.
+	pacePerRecord     = 140
+	pacePerStoredByte = 0.09
+)
+
+// Budget is the repair traffic of one group, in bytes per second.
+type Budget struct {
+	// Pace is the rate at which the members work together.
+	Pace float64
+	// Limit bounds what one member receives. It is at least Pace, and never changes.
+	Limit float64
+}
+
+// GetDefaultBudget returns the budget of a group whose members each store recordCount
+// records, and storedBytes in all.
+func GetDefaultBudget(recordCount int, storedBytes int64) Budget {
+	pace := max(float64(recordCount)*pacePerRecord, float64(storedBytes)*pacePerStoredByte, minDefaultPace)
+	return Budget{Pace: min(pace, maxDefaultPace), Limit: maxDefaultPace}
+}
 
 // waitForBytes takes byteCount tokens from limiter, and waits until it has covered them.
 func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int, maxDelay time.Duration) {

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecondPerGroup is the default repair budget of a site,
-	// divided by its number of groups. It rebuilds a full node in under a minute.
-	DefaultBytesPerSecondPerGroup = 360_000_000
 	// DefaultDelay is the least result of [GetDefaultDelay].
 	DefaultDelay = 2 * time.Second
 	// restartTimePerRecord exceeds the 3.3 µs per record that a restart under load takes.
@@ -60,12 +57,11 @@ func GetDefaultDelay(members placement.MemberSet, recordCount int) time.Duration
 // new epoch, throttled workers for the queue that scans and commits feed, and
 // unthrottled steps for reads.
 type Scheduler struct {
-	agent *Agent
-	// groupBytesPerSecond is the budget that the members of an epoch share.
-	groupBytesPerSecond float64
-	getDelay            func(members placement.MemberSet) time.Duration
-	budget              ownerBudget
-	sizer               *stepSizer
+	agent     *Agent
+	getBudget func() Budget
+	getDelay  func(members placement.MemberSet) time.Duration
+	budget    ownerBudget
+	sizer     *stepSizer
 	// returns holds the whole stripes that await the move to their primary group.
 	queue, returns queue
 	urgent         urgentQueue
@@ -78,12 +74,12 @@ type Scheduler struct {
 	announcedGenerations atomic.Pointer[[]uint64]
 }
 
-// NewScheduler returns a scheduler that moves at most groupBytesPerSecond for the
+// NewScheduler returns a scheduler that moves at most the current budget for the
 // whole group, and waits for getDelay of the remaining members after one leaves the epoch.
-func NewScheduler(agent *Agent, groupBytesPerSecond float64, getDelay func(members placement.MemberSet) time.Duration) *Scheduler {
-	s := &Scheduler{agent: agent, groupBytesPerSecond: groupBytesPerSecond, getDelay: getDelay, sizer: newStepSizer()}
-	s.budget.limiter = rate.NewLimiter(rate.Limit(groupBytesPerSecond/placement.GroupSize), budgetBurstBytes)
-	agent.intake = newIntakePacer(groupBytesPerSecond)
+func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members placement.MemberSet) time.Duration) *Scheduler {
+	s := &Scheduler{agent: agent, getBudget: getBudget, getDelay: getDelay, sizer: newStepSizer()}
+	s.budget.limiter = rate.NewLimiter(rate.Limit(getBudget().Pace/placement.GroupSize), budgetBurstBytes)
+	agent.intake = newIntakePacer(getBudget().Limit)
 	agent.onUrgentItem = s.urgent.passItem
 	s.urgent.wakeup = make(chan struct{}, 1)
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
@@ -173,7 +169,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 		if last := s.agent.lastView.Swap(view); last != nil && last.Epoch != view.Epoch {
 			s.queue.expireUndecodableStripes()
 		}
-		s.budget.limiter.SetLimit(rate.Limit(budgetFraction * s.groupBytesPerSecond / float64(min(members.Count(), maxOwnerCount))))
+		s.budget.limiter.SetLimit(rate.Limit(budgetFraction * s.getBudget().Pace / float64(min(members.Count(), maxOwnerCount))))
 		isExhaustive := time.Now().After(exhaustiveAt)
 		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || isExhaustive {
 			if s.scanKeys(ctx, view, resumeAt, isExhaustive) && isExhaustive {

@@ -37,7 +37,7 @@ func TestStripeWithoutAnInventoryCountsAsNeitherWholeNorMissing(t *testing.T) {
 		Map: liveMap, Replica: records, Random: rand.Reader, GetView: func() *View { return view },
 		IsReachable: func(placement.NodeID) bool { return false }, RunAll: func(int, func(int)) {},
 	})
-	scheduler := NewScheduler(agent, 1, nil)
+	scheduler := NewScheduler(agent, func() Budget { return Budget{Pace: 1, Limit: 1} }, nil)
 	scheduler.scannedEpoch.Store(&view.Epoch)
 	if !scheduler.GetStatistics().IsScanComplete {
 		t.Fatal("the scan is incomplete with an empty queue")
