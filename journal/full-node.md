@@ -69,7 +69,9 @@ Whole nodes were measured only at a third of the full size: 179–187 MiB throug
 
 A cached read of a record and a share on a full node fell from 14.2, 14.4, 16.5 to 13.1, 12.8, 13.8 CPU-µs, through the index and reused buffers. That is less than hoped. The two `preadv2` calls are 44%, the index 13% and decryption 11%, nearly all of it cache misses. `mmap` would count the page cache as resident memory and block on a fault. A cache of records would help only small stores and skewed keys, by an estimated 5% of a node's time.
 
-A page cache miss was worse than its own delay. It ran on the connection's goroutine, and in an ordinary system call, from which a busy Go runtime takes the processor only after up to 20 ms. A miss now calls the runtime's `entersyscallblock` first, and a client's read moves to its own goroutine. io_uring would avoid the thread switch, but container runtimes often refuse it. The effect on latency was not measured.
+A page cache miss was worse than its own delay. It ran on the connection's goroutine, and in an ordinary system call, from which a busy Go runtime takes the processor only after up to 20 ms. A client's read now moves to its own goroutine. io_uring would avoid the thread switch, but container runtimes often refuse it. The effect on latency was not measured.
+
+`0980ba4` also released the processor before each miss, through `go:linkname` to the runtime's `entersyscallblock`. It was removed. The call is correct in Go 1.26.8, but the runtime promises only its signature: a stack growth or an instrumented call before `exitsyscall` aborts the process, and no compiler check covers that. It also forces a thread switch for each miss, however short, and no gain had been measured. It may be worth timing on a node with one processor and a slow disk.
 
 `FADV_RANDOM` cut the bytes per miss from 7.9–10.1 to 4.6–6.1 KB with no clear change in CPU time. It would disable the read-ahead of scans, and was not kept.
 

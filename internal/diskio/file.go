@@ -54,17 +54,10 @@ func (f *File) Close() error {
 	return f.File.Close()
 }
 
-// ReadAt implements [io.ReaderAt]. If the bytes are not in the page cache, it blocks
-// its thread, and other goroutines run meanwhile.
+// ReadAt implements [io.ReaderAt]. It blocks its thread only if the bytes are not
+// in the page cache.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, isMiss := f.readCached(buffer, offset)
-	if isMiss {
-		f.mutex.RLock()
-		if missedCount, errno := readBlocking(f.descriptor, buffer[count:], offset+int64(count)); errno == 0 {
-			count += missedCount
-		}
-		f.mutex.RUnlock()
-	}
+	count, _ := f.readCached(buffer, offset)
 	return f.readRemainder(buffer, offset, count)
 }
 
