@@ -75,7 +75,7 @@ func TestGetFollowsARecordThatCompactionMoves(t *testing.T) {
 	})
 }
 
-func TestCompactionKeepsAPutThatOvertakesItsCopy(t *testing.T) {
+func TestCompactionKeepsAConcurrentPut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, fs := openInterleavingStore(t)
 		fs.beforeNextRead.Store(new(func() {
@@ -88,7 +88,7 @@ func TestCompactionKeepsAPutThatOvertakesItsCopy(t *testing.T) {
 	})
 }
 
-func TestReplayAppliesACopyBeforeTheChangeThatOvertookIt(t *testing.T) {
+func TestReplayAppliesACopyBeforeAConcurrentDelete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, fs := openInterleavingStore(t)
 		fs.beforeNextRead.Store(new(func() {
@@ -102,7 +102,7 @@ func TestReplayAppliesACopyBeforeTheChangeThatOvertookIt(t *testing.T) {
 	})
 }
 
-func TestCopyThatAChangeOvertookIsErased(t *testing.T) {
+func TestCopyOfAConcurrentlyDeletedRecordIsErased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, fs := openInterleavingStore(t)
 		// The live value keeps the output of compaction from becoming empty.

@@ -44,15 +44,15 @@ func (s *Store) LocateRecords(table Table, ids []ID, positions []Position) {
 	}
 }
 
-// visitLocations calls visit, with the store locked, for each of at most PrefetchCount ids
-// that has a record.
+// visitLocations calls visit, with the store locked, for each of ids that has a record.
+// It prefetches only the first PrefetchCount.
 func (s *Store) visitLocations(table Table, ids []ID, visit func(index int, source *segment, at location)) {
 	if table >= TableCount {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	prefetchEntries(&s.tables, len(ids), func(index int) (Table, *ID) { return table, &ids[index] })
+	prefetchEntries(&s.tables, min(len(ids), PrefetchCount), func(index int) (Table, *ID) { return table, &ids[index] })
 	for index, id := range ids {
 		if at, exists := s.tables[table].findLocation(id); exists {
 			visit(index, s.handles[at.segment], at)

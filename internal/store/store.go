@@ -189,15 +189,8 @@ func (s *Store) Prefetch(table Table, ids []ID) {
 // HasEach sets results[index] to [Store.Has] of ids[index]. It locks the store once, so
 // ids should have at most [PrefetchCount] elements.
 func (s *Store) HasEach(table Table, ids []ID, results []bool) {
-	if clear(results); table >= TableCount {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	prefetchEntries(&s.tables, min(len(ids), PrefetchCount), func(index int) (Table, *ID) { return table, &ids[index] })
-	for index, id := range ids {
-		_, results[index] = s.tables[table].findLocation(id)
-	}
+	clear(results)
+	s.visitLocations(table, ids, func(index int, _ *segment, _ location) { results[index] = true })
 }
 
 // Count returns the number of records in table.

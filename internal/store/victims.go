@@ -22,7 +22,7 @@ const (
 
 	// A segment that holds both classes of values makes a visit of one class read the
 	// other. maxMixedSegments bounds the size of those with a garbage ratio above
-	// minMixedGarbageRatio, in units of the least segment size.
+	// minMixedGarbageRatio, in units of minSegmentSize.
 	maxMixedSegments     = 128
 	minMixedGarbageRatio = 0.125
 )
@@ -121,19 +121,19 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 	if first.segment == nil {
 		return nil, time.Time{}
 	}
-	return s.addCompanions(first, candidates, smallCount > maxSmallSegmentCount), time.Time{}
+	return s.addMergeableSegments(first, candidates, smallCount > maxSmallSegmentCount), time.Time{}
 }
 
-// addCompanions returns first and the short segments that share its outputs, which
+// addMergeableSegments returns first and the short segments that share its outputs, which
 // would otherwise shrink with each compaction.
-func (s *Store) addCompanions(first victim, candidates []victim, mergesSmallSegments bool) []victim {
+func (s *Store) addMergeableSegments(first victim, candidates []victim, mergesSmallSegments bool) []victim {
 	targetSize := s.getTargetSegmentSize()
 	candidates = slices.DeleteFunc(candidates, func(candidate victim) bool {
-		isWorthwhile := candidate.isSealed && candidate.size < targetSize/2 && candidate.garbageRatio > first.garbageRatio*3/4
-		return candidate.segment == first.segment || !isWorthwhile && (!mergesSmallSegments || !s.isSmall(candidate.segment))
+		isShortAndSparse := candidate.isSealed && candidate.size < targetSize/2 && candidate.garbageRatio > first.garbageRatio*3/4
+		return candidate.segment == first.segment || !isShortAndSparse && (!mergesSmallSegments || !s.isSmall(candidate.segment))
 	})
 	slices.SortFunc(candidates, func(a, b victim) int { return cmp.Compare(a.size, b.size) })
-	// The least limit admits more small segments than there are outputs.
+	// The minimum limit admits more small segments than there are outputs.
 	victims, remainingBytes := []victim{first}, min(max(targetSize, 4*s.options.minSegmentSize), maxSegmentSize)-first.copiedBytes
 	for _, candidate := range candidates {
 		if remainingBytes -= candidate.copiedBytes; remainingBytes < 0 {
