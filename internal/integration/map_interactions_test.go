@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/keyadmin"
 	"sharevault/internal/mapsync"
@@ -84,6 +85,27 @@ func TestLeavingGroupTakesNoHandoff(t *testing.T) {
 	c.verifyFailure(pool, receiver, c.createStoreRequest(path, 0, 0), "draining")
 	// The group still is a primary group of most of these.
 	c.verifySecrets(c.client, c.createSecrets("primary", 10, smallSecretSize))
+}
+
+// A holder whose map precedes a drain may return a stripe to the group after its last item
+// was counted, and would then erase its own copy.
+func TestLeavingGroupTakesNoReturn(t *testing.T) {
+	const path = "app/a"
+	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	layout, operator, store := c.getLayout(path), c.newMapOperator(), c.createStoreRequest(path, 0, 0)
+	// The state is that of a late commit: its primary group is not in the map's range.
+	group, holderGroup := c.clusterMap.ListHandoffGroups(layout.Key)[0], layout.Primaries[0]
+	state := register.State{Value: register.Value{Version: 1, WriteID: store.Item.WriteID, Locations: register.GetHomeLocations(layout.Primaries)}}
+	state.Locations[0] = register.StripeLocation{PrimaryGroup: group, IsHandedOff: true, HandoffGroup: holderGroup}
+	receiver := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[0]}
+	holderPool, notice := c.openPeerPool(getNodePeer(layout.GetNode(0, 0))), &register.CommitNotice{Path: path, Ballot: newBallot(), State: &state}
+	waitUntil(t, "the active group takes the returned item", func() error {
+		holderPool.Notify(receiver, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+		return rpc.CallNode(t.Context(), holderPool, receiver, transport.PriorityClient, store, new(register.Vote))
+	})
+
+	operator.publishChange(func(next *placement.Map) { next.Groups[group].State = placement.GroupDraining })
+	c.verifyFailure(holderPool, receiver, store, "draining")
 }
 
 func TestRefreshPassCompletesAfterADrain(t *testing.T) {

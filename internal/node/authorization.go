@@ -151,19 +151,24 @@ func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreReques
 		if peer.GetPermissions(request.Path)&access.Write == 0 {
 			return newDenial(peer, "write this path")
 		}
-		// A drained group is removed once it is empty, whatever map a writer still has.
-		clusterMap := n.clusterMap.Get()
-		if group := n.self.Node.Group; clusterMap.HasGroup(group) && clusterMap.Groups[group].State != placement.GroupActive {
-			if _, isPrimary := clusterMap.FindStripe(item.Key, group); !isPrimary {
-				return fmt.Errorf("group %d is %s, and takes no handoff", group, clusterMap.Groups[group].State)
-			}
-		}
-		return nil
+		return n.checkGroupState(item.Key)
 	}
 	position := placement.GetPositions(item.Key, peer.Node.Group).FindPosition(peer.Node.Member)
 	if request.Ballot != (register.Ballot{}) ||
 		position < placement.SlotsPerStripe && position != int(item.Slot) || !n.replica.AwaitsItem(&item.ItemHeader, peer.Node.Group) {
 		return newDenial(peer, "store an item, except to return its own slot of a handed-off stripe")
+	}
+	return n.checkGroupState(item.Key)
+}
+
+// checkGroupState returns an error if this group is leaving the cluster and is no primary
+// group of key. A drained group is removed once it is empty, whatever map a sender still has.
+func (n *node) checkGroupState(key placement.KeyID) error {
+	clusterMap := n.clusterMap.Get()
+	if group := n.self.Node.Group; clusterMap.HasGroup(group) && clusterMap.Groups[group].State != placement.GroupActive {
+		if _, isPrimary := clusterMap.FindStripe(key, group); !isPrimary {
+			return fmt.Errorf("group %d is %s, and takes no item outside its key ranges", group, clusterMap.Groups[group].State)
+		}
 	}
 	return nil
 }
