@@ -109,6 +109,8 @@ The last two presumably need a second group without disks, which the fault model
 
 **A late refresh (seed 1100228).** A dealer with the old map committed 64 ms after the operator had forgotten the move, which put a stripe back in its former group. The secret stayed readable, but the convergence check requires the primary group. `rebalance` has the same window, and its next run moves the stripe. The simulated operator now makes that run if a dealer was still active at its last pass; the check is unchanged. Closing the window would need `rebalance` to wait out the fence, about 35 s, and was not built.
 
+An independent review of that change found two things. The later run could hide a write that the earlier passes had missed, so it now moves only writes chosen after them. And a drain had a related hole: a draining group refused the items of a stale writer, but not those that a handoff group with a stale map returned. Such a return after the last item count would have left the only copy of a stripe in a removed group. The group now refuses both (`TestLeavingGroupTakesNoReturn`).
+
 The delegate's ballot loop used to be a copy in the simulation. Both now call `register.DecideBatch`.
 
 ## What did not work

@@ -91,6 +91,15 @@ func TestUnverifiableSignerNeedsEightNodesInTwoSites(t *testing.T) {
 	}
 }
 
+func TestAnotherMapOfTheSameVersionConfirmsNothing(t *testing.T) {
+	servers := startMapServers(t, listNodes(10, 10, 10))
+	client, other := servers.openExchanger(identity.RoleClient), servers.initial.CreateSuccessor()
+	SignMap(issueCredentials(t, servers.authority, identity.RoleOperator), other)
+	_, err := client.HandleOffer(&Offer{Version: other.Version, Document: EncodeMap(other)})
+	require.ErrorIs(t, err, errUnconfirmed)
+	require.Zero(t, client.Map.Get().Version)
+}
+
 func TestAddedGroupsConfirmAMap(t *testing.T) {
 	servers := startMapServers(t, listNodes(1, 0, 7))
 	earlier := *servers.initial

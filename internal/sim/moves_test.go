@@ -12,6 +12,7 @@ import (
 	"sharevault/internal/rebalance"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 )
 
 const (
@@ -38,6 +39,8 @@ func TestMapChanges(t *testing.T) {
 type operator struct {
 	*endpoint
 	dealer *refresh.Dealer
+	// ignoredWrites holds the writes that moveSecrets leaves where they are.
+	ignoredWrites []sharing.WriteID
 }
 
 func (w *world) startOperator() {
@@ -56,6 +59,10 @@ func (w *world) startOperator() {
 		hasLateRefresh := o.hasOtherActiveDealer()
 		for o.moveSecrets() > 0 {
 			o.sleepFor(time.Second)
+		}
+		// A later run must not hide a write that these passes missed.
+		for _, path := range w.paths {
+			o.ignoredWrites = append(o.ignoredWrites, path.chosen.State.WriteID)
 		}
 		finished := w.clusterMap.CreateSuccessor()
 		finished.Moves = nil
@@ -155,7 +162,7 @@ func (o *operator) moveSecrets() int {
 		}
 		reply, err := rebalance.HandleScan(n.replica, 0, request)
 		for entryIndex := 0; err == nil && entryIndex < len(reply.Entries); entryIndex++ {
-			if entry := reply.Entries[entryIndex]; !slices.Contains(paths, entry.Path) {
+			if entry := reply.Entries[entryIndex]; !slices.Contains(paths, entry.Path) && !slices.Contains(o.ignoredWrites, entry.Value.WriteID) {
 				paths = append(paths, entry.Path)
 				o.moveKey(n.identity, w.findPath(entry.Path), &entry.Value)
 			}
