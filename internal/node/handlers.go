@@ -203,7 +203,7 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 		}
 		codec.UseEncoding(reply, request.Reply)
 		if envelope, isRepair := reply.(*repair.Envelope); isRepair {
-			envelope.Release()
+			envelope.ReleaseBuffer()
 		}
 	}()
 }

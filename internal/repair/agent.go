@@ -202,7 +202,7 @@ func (s session) sealMessage(messageType protocol.Type, associatedData []byte, m
 	}
 	s.processBytes(len(s.contributions.data), func() {
 		plaintext := acquireBatchBuffer()
-		defer plaintext.release()
+		defer plaintext.releaseBuffer()
 		plaintext.data, envelope.buffer = codec.Append(plaintext.data, message), acquireBatchBuffer()
 		envelope.buffer.data = s.view.Keys.AppendSealedRepair(envelope.buffer.data, associatedData, plaintext.data)
 		envelope.Sealed = envelope.buffer.data
@@ -333,7 +333,7 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeContribute:
 		if !s.isUrgent {
 			s.contributions = acquireBatchBuffer()
-			defer s.contributions.release()
+			defer s.contributions.releaseBuffer()
 		}
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(ctx, requester, orders) })
 	case protocol.TypeConfirm:

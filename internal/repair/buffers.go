@@ -13,8 +13,8 @@ func acquireBatchBuffer() *batchBuffer {
 	return buffer
 }
 
-// release zeroes b, which may be nil, and reuses it.
-func (b *batchBuffer) release() {
+// releaseBuffer zeroes b, which may be nil, and reuses it.
+func (b *batchBuffer) releaseBuffer() {
 	if b != nil {
 		clear(b.data)
 		b.data = b.data[:0]
@@ -22,7 +22,7 @@ func (b *batchBuffer) release() {
 	}
 }
 
-// allocateBytes returns size bytes that stay valid until release. b may be nil.
+// allocateBytes returns size bytes that stay valid until releaseBuffer. b may be nil.
 func (b *batchBuffer) allocateBytes(size int) []byte {
 	if b == nil {
 		return make([]byte, size)

@@ -24,9 +24,9 @@ const (
 // each helper's disk, and the owners need the same pages at about the same time.
 // It is safe for concurrent use.
 type keyCursor struct {
-	gate     *background.Gate
-	listKeys func(replica.Bucket) []placement.KeyID
-	locate   func(table store.Table, ids []store.ID, positions []store.Position)
+	gate          *background.Gate
+	listKeys      func(replica.Bucket) []placement.KeyID
+	locateRecords func(table store.Table, ids []store.ID, positions []store.Position)
 	// startFraction, of 1<<16, is the part of each window that comes last. It differs between
 	// epochs, because short absences of 3 members would otherwise bind all spares of the first keys.
 	startFraction uint16
@@ -74,7 +74,7 @@ func (c *keyCursor) listWindow() {
 			for _, key := range keys {
 				ids = append(ids, store.ID(key))
 			}
-			c.locate(replica.TableRecords, ids, positions)
+			c.locateRecords(replica.TableRecords, ids, positions)
 			for index, key := range keys {
 				region := positions[index] >> regionShift
 				regions[region] = append(regions[region], key)
@@ -91,8 +91,8 @@ func (c *keyCursor) listWindow() {
 	c.listedBucketCount, c.listedCount = c.nextBucket, c.listedCount+keyCount
 }
 
-// extrapolate scales count, which covers the returned keys, to the keys that remain.
-func (c *keyCursor) extrapolate(count int) int {
+// extrapolateCount scales count, which covers the returned keys, to the keys that remain.
+func (c *keyCursor) extrapolateCount(count int) int {
 	c.progressMutex.Lock()
 	defer c.progressMutex.Unlock()
 	if c.takenCount == 0 {

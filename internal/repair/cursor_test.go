@@ -23,7 +23,7 @@ func newTestCursor(keysPerBucket int, startFraction uint16) *keyCursor {
 			}
 			return keys
 		},
-		locate: func(_ store.Table, ids []store.ID, positions []store.Position) {
+		locateRecords: func(_ store.Table, ids []store.ID, positions []store.Position) {
 			for index, id := range ids {
 				positions[index] = store.Position(id[2]) << 32
 			}
@@ -41,7 +41,7 @@ func TestCursorReturnsEachKeyOnceAcrossWindows(t *testing.T) {
 			}
 			isReturned[key] = true
 		}
-		require.Equal(t, keysPerBucket*replica.BucketCount-len(isReturned), cursor.extrapolate(len(isReturned)))
+		require.Equal(t, keysPerBucket*replica.BucketCount-len(isReturned), cursor.extrapolateCount(len(isReturned)))
 	}
 	require.Len(t, isReturned, keysPerBucket*replica.BucketCount)
 }

@@ -21,9 +21,9 @@ type Envelope struct {
 	buffer *batchBuffer
 }
 
-// Release reuses the memory of a reply that has been sent. The call is optional.
-func (m *Envelope) Release() {
-	m.buffer.release()
+// ReleaseBuffer reuses the memory of a reply that has been sent. The call is optional.
+func (m *Envelope) ReleaseBuffer() {
+	m.buffer.releaseBuffer()
 	m.buffer, m.Sealed = nil, nil
 }
 

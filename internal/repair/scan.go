@@ -47,7 +47,7 @@ type scan struct {
 // whether it finished before the epoch ended.
 func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time, isExhaustive bool) (isFinished bool) {
 	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
-	pass.cursor = keyCursor{gate: s.agent.Gate, locate: s.agent.Replica.Storage.LocateRecords, startFraction: uint16(view.Epoch.Nonce)}
+	pass.cursor = keyCursor{gate: s.agent.Gate, locateRecords: s.agent.Replica.Storage.LocateRecords, startFraction: uint16(view.Epoch.Nonce)}
 	pass.cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID {
 		return s.agent.ListKeysToInspect(view, pass.survey, bucket)
 	}
@@ -91,7 +91,9 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 }
 
 // estimateRemainingItems extrapolates to the keys that the scan has not reached.
-func (s *scan) estimateRemainingItems() int { return s.cursor.extrapolate(int(s.awaitingCount.Load())) }
+func (s *scan) estimateRemainingItems() int {
+	return s.cursor.extrapolateCount(int(s.awaitingCount.Load()))
+}
 
 // scanBatch takes the next keys, and reports whether more may remain.
 func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
