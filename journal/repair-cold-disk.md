@@ -71,6 +71,23 @@ On separate virtual machines with full nodes under the reference load, one run e
 items a second before and 42,000 after with 4 vCPUs per node. With 5 nodes on 5 vCPUs it was 8,000 and 26,000.
 At 300 MB/s the first layout took 60 s including 13 s of detection and delay, so the default budget is now 360 MB/s.
 
+## Full size
+
+`bench-repair --scenarios kill --budget 100000000000` on an idle machine with 32 vCPUs and tmpfs, alternating. The later tree has
+every change between the two commits, also those of the store and [of reads](repair-on-demand.md). The earlier figure for memory
+includes 120 MiB that were not resident.
+
+| Figure | `e9de97f` | `6e07ead` |
+|-|-|-|
+| Seconds, of which 10.7 are the delay | 35.7, 35.3, 34.3 | 31.0, 29.6, 31.0 |
+| CPU-µs per item, with 667 read probes a second | 333, 318, 312 | 252, 240, 252 |
+| Read p99, ms | 38.0, 25.9, 25.3 | 12.7, 12.0, 12.9 |
+| Reads of lost shares, p50, ms | 6.4, 5.0, 5.0 | 3.3, 3.1, 3.3 |
+| Reads that needed a third site | 1, 0, 0 | 0, 1, 1 |
+| Peak memory, MiB | 515, 509, 505 | 381, 379, 382 |
+
+The earlier tree took 35 s here and 46 s in its first measurement, so part of the 450 to 480 µs was that machine's.
+
 ## The contention pause is removed (`55e3f61`)
 
 It paused background work for four times the time that the process had waited for a CPU. With 5 single-processor nodes on
