@@ -81,7 +81,7 @@ Reads that missed the page cache ran on the connection's goroutine, and delayed 
 |The same, onto a replacement after a partition, from the queue instead of the scan|2,400|70%, beside a read of all secrets|
 
 - With 4 vCPUs, fewer than 3 batches were in flight on a node, and each waited for several round trips of 1.5 to 3 ms.
-- On shared machines, a rebuilt item cost about 5 TCP segments, and the kernel took more time than the nodes.
+- On shared machines, the kernel took more time than the nodes. A rebuilt item seemed to cost 5 TCP segments, but that count was [the tunnel's](#bottleneck-6-repair-bytes-through-the-tunnel).
 - With one processor, repair held its only slot during cold reads and paused under contention, so it left the machine idle. That rate matches the first run's 2,200 a second for each group.
 
 The second run therefore leaves `GOMAXPROCS` at the machine's vCPU count.
@@ -104,3 +104,48 @@ The same layout and load at `137fed4`, after the changes to repair and to the st
 |Disk writes of a quiet node|7 MB/s|3 MB/s|
 
 Both pilots showed a read p99 of 80 to 110 ms in the first 25 s of their load, and about 55 ms afterwards. The delays between the sites had been switched on after the gateways had measured their round trips, so the probable cause is that they selected groups by stale values. The run restarts the gateways after that step.
+
+## Second run
+
+At `6e07ead`, on 222 machines with 936 vCPUs, for 50 minutes and 783 core-hours. One site had 4 vCPUs for each node, so that one run shows repair on both kinds of hardware, and the power cut reached the disks of all its nodes. Software and hardware both changed, so the comparison attributes nothing to a single change.
+
+|Figure|First run|Second run|
+|-|-|-|
+|Preload, secrets a second|43,000|77,000|
+|Quiet read p99, uniform keys|222 ms|111 to 133 ms|
+|Idle probe's quiet read p99|80 ms|51 to 58 ms|
+|Rack repair with one vCPU|619 s|311 and 316 s|
+|Read p99 in that repair|540 ms|230 ms|
+|Refused in that repair|30,748|0|
+|Peak resident memory|565 MiB|536 MiB|
+|Restart|21 s|9.6 to 12.2 s|
+|Read of all secrets|585 s|150 and 156 s|
+|Audit|Not run; 6 minutes estimated|117 s|
+
+### Bottleneck 5: the slowest machine
+
+The pilots' gateways had a read p99 near 55 ms, and 60 gateways at the same rate had 133 ms. Each had 600 connections instead of 60, which raised its machine from 52 to 68% busy. The rest follows steal time: the p99 of a gateway was 54 to 69 ms with at most 1%, and over 100 ms for 11 of the 60, with 5 to 42%. One machine in 60 is more than 1% of the requests, so it sets the merged p99. The quiet p99 under Zipf keys was 162 ms in one window and 272 ms in a later one, in which two gateways had 35 and 54% of steal time, while the probe stayed at 53 to 58 ms. A ratio of repair to quiet over all gateways therefore says little: rack A's 0.86 is noise, and the probe's 1.06 and 1.12 for racks A and D are the better figures.
+
+Repair has the same property. Every step needs its helpers, so a group runs at the pace of its slowest member. Rack A's groups rebuilt 17,000 to 33,000 items a second, against 42,000 in the second pilot, and the slowest had two members with over 40% of steal time. Selecting helpers by their recent latency was not tried. The 60 s target needs 39,000 a second after the 13 s of detection and delay.
+
+### Bottleneck 6: repair bytes through the tunnel
+
+The second pilot predicted 87 s for one vCPU, and the run took 311 s. The pilot was not equivalent: 5 members of the group shared a machine, so 4 of 9 transfers stayed on loopback, and a member could use its neighbours' idle vCPUs. In the run, the five groups together rebuilt 31,000 items a second on 45 vCPUs. The five nodes of a machine got 2 vCPUs together. The tunnel process took 0.67, and the kernel's threads for the virtual devices much of the rest.
+
+A machine sent 60,000 TCP segments a second, which looked like small repair messages. The sockets' counters refuted that: the product's own connections had sent 12% of the segments. The rest were the tunnel's, which carries each packet over two more TCP connections, one with an MTU of 1,400. The segment counts in the first run's bottleneck 3 probably include these too.
+
+### Bottleneck 7: clients at saturation
+
+Scale-out was 71% of linear at 300 nodes and 57% at 600, and the full cluster served 103,500 operations a second against the target of 120,000. In each case the client machines were saturated first, with half of their time in the kernel and 12 to 18% stolen. This is bottleneck 1 again, and it needs fewer messages per operation. Empty nodes without delay reached the target, with 123,200 reads and 24,700 writes; that is not the design's condition, and the docs do not count it.
+
+### Open findings
+
+- **Spares run out after earlier faults.** Racks A, B and C left no item waiting. Rack D, in the site that had lost rack A, a group's network and its power, left 739. `status` now names the reason, and the replacement repaired them.
+- **A handoff waits for a dead home.** 1,905 stripes did not return while racks B and C were down, although their groups had spares. They returned when the racks were replaced. They were readable meanwhile.
+- **Memory.** 13 of the 14 nodes above 512 MiB were in the site of racks A and D, and held a spare's items beside their own. The peak was 491 MiB before rack D and the closed loops; which of them raised it is unknown.
+- **The hottest path.** With Zipf keys at 99,000 operations a second, 1.3% of the writes ended as indeterminate. The same path at the reference load, with about 200 writes a second, had at most one.
+- **A restart outlasts the repair delay** of 10.7 s in two of three cases with one vCPU, and then starts a repair.
+- During the further faults, one group briefly reported up to 22 stripes as beyond local repair. The count returned to zero without a rebuild.
+- The preload caused 482,000 rebuilds for its 1.12 billion items, probably where a busy node answered late and a spare took the item.
+
+A cluster with 4 vCPUs for every node was not measured.

@@ -31,16 +31,20 @@ func ExampleCluster_ComputeGrowth() {
 
 func ExampleCluster_BoundYearlyRisk() {
 	visitClusters(func(cluster *Cluster) {
-		for _, repairTime := range []time.Duration{time.Minute, 10 * time.Minute, time.Hour} {
+		for _, repairTime := range []time.Duration{time.Minute, 125 * time.Second, 316 * time.Second, 10 * time.Minute, time.Hour} {
 			rebuildCount, lossProbability := cluster.BoundYearlyRisk(Failures{DeathsPerNodeDay: 30.0 / 600, RepairTime: repairTime, RebuildTime: day})
 			fmt.Printf("repair in %v: %.2g rebuilds, loss %.1e\n", repairTime, rebuildCount, lossProbability)
 		}
 	})
 	// Output:
 	// repair in 1m0s: 0.00048 rebuilds, loss 4.3e-17
+	// repair in 2m5s: 0.0021 rebuilds, loss 3.5e-15
+	// repair in 5m16s: 0.013 rebuilds, loss 9.1e-13
 	// repair in 10m0s: 0.048 rebuilds, loss 4.3e-11
 	// repair in 1h0m0s: 1.7 rebuilds, loss 2.0e-06
 	// repair in 1m0s: 0.0048 rebuilds, loss 4.6e-17
+	// repair in 2m5s: 0.021 rebuilds, loss 3.7e-15
+	// repair in 5m16s: 0.13 rebuilds, loss 9.8e-13
 	// repair in 10m0s: 0.48 rebuilds, loss 4.6e-11
 	// repair in 1h0m0s: 17 rebuilds, loss 2.1e-06
 }
