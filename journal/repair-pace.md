@@ -1,0 +1,17 @@
+# The default pace of repair
+
+At 360 MB/s, the repair of a small node saturated a 120-node machine. On a contended host, read p99 in repair was 3,787 and 413 ms at that budget, 289 at 45 MB/s and 120 at 22 MB/s. The default now follows the node's size, which lengthens a repair at 500,000 secrets from 13 to 33 s.
+
+Figures of `a4bc1dc` at 5,000 operations/s, in ms. Hosts were contended, and no answer was wrong.
+
+|Figure|Six runs|`e9de97f`, alternating with the first three|
+|-|-|-|
+|Uniform read p99, quiet|58, 89, 85, 76, 64, 58|77, 97, 71|
+|Uniform read p99, repair|68, 119, 114, 101, 77, 67|206, 365, 104|
+|Zipf read p99, quiet|218, 125, 233, 163, 102, 114|118, 227, 146|
+|Zipf read p99, repair|2,348, 176, 192, 157, 120, 100|131, 264, 154|
+|Worst second, paused node|114, 342, 109, 547, 76, 116||
+|Worst second, stalled disk|141, 460, 247, 5,353 (1,601 failed), 66, 63||
+|Capacity, thousands a second|9.7, 7.9, 9.8, 8.0, 9.9, 10.2|12.0, 10.8, 10.9|
+
+The lower capacity is unexplained; at 20,000 secrets the ranges overlap. Medians against Vault: mixed 13,613 to 8,034, reads 32,927 to 35,460, writes 4,344 to 1,703, Zipf 11,439 to 6,682. Twice the capacity served 103, 83 and 98% of it. At 2,000 operations/s, uniform read p99 was 56, 59, 55 against 132, 102, 151 for `baseline`. An audit of 10 times the repairs read 866,000 records/s.
