@@ -107,7 +107,7 @@ Seeds from 2,000,000 remove one of 5 groups from the map, in half of them after 
 
 The last two presumably need a second group without disks, which the fault model excludes here.
 
-**A late refresh (seed 1100228).** A dealer with the old map committed 64 ms after the operator had forgotten the move, which put a stripe back in its former group. The secret stayed readable, but the convergence check requires the primary group. `rebalance` has the same window, and its next run moves the stripe. The simulated operator now makes that run if a dealer was still active at its last pass; the check is unchanged. Closing the window would need `rebalance` to wait out the fence, about 35 s, and was not built.
+**A late refresh (seed 1100228).** A dealer with the old map committed 64 ms after the operator had forgotten the move, which put a stripe back in its former group. The secret stayed readable, but the convergence check requires the primary group. `rebalance` has the same window, and its next run moves the stripe. The simulated operator now makes that run if a dealer was still active at its last pass; the check is unchanged. After a loss, the same window left a put with 12 shares, which `status` did not show. `rebalance` now waits for every write that has stored an item (`TestLateWriteIsRebuiltAfterASiteLoss`). It asks the nodes for the age of their oldest undecided item; a fixed wait for the fence would have cost every run 35 s.
 
 An independent review of that change found two things. The later run could hide a write that the earlier passes had missed, so it now moves only writes chosen after them. And a drain had a related hole: a draining group refused the items of a stale writer, but not those that a handoff group with a stale map returned. Such a return after the last item count would have left the only copy of a stripe in a removed group. The group now refuses both (`TestLeavingGroupTakesNoReturn`).
 

@@ -22,23 +22,29 @@ import (
 // certificate of one spare in a handoff group: it returns 28 items of a write that
 // no client made, and announces a state that names this write.
 func (c *cluster) replaceValue(path string, writeID sharing.WriteID, content []byte) {
-	layout, ballot := c.getLayout(path), newBallot()
+	layout := c.getLayout(path)
 	group := c.clusterMap.ListHandoffGroups(layout.Key)[0]
 	spare := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[placement.SlotsPerStripe]}
 	pool := c.openPeerPool(getNodePeer(spare))
+	c.announceHandoff(pool, path, writeID, group)
+	c.storeItems(pool, path, writeID, newBallot().Time, content)
+	c.announceValue(pool, path, register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)})
+}
+
+// storeItems splits content and stores its 28 items at their homes, without a ballot.
+func (c *cluster) storeItems(pool *transport.Pool, path string, writeID sharing.WriteID, birth register.Timestamp, content []byte) {
+	layout := c.getLayout(path)
 	split, err := sharing.SplitSecret(rand.Reader, path, writeID, content)
 	require.NoError(c.t, err)
-	c.announceHandoff(pool, path, writeID, group)
 	for stripe, items := range split.Items {
 		for slot, data := range items {
-			header := register.ItemHeader{Key: layout.Key, WriteID: writeID, Birth: ballot.Time, Stripe: uint8(stripe), Slot: sharing.Slot(slot)}
+			header := register.ItemHeader{Key: layout.Key, WriteID: writeID, Birth: birth, Stripe: uint8(stripe), Slot: sharing.Slot(slot)}
 			c.callForReply(pool, layout.GetNode(stripe, slot), &register.StoreRequest{
 				PrepareRequest: register.PrepareRequest{Path: path},
 				Item:           register.Item{ItemHeader: header, Digests: split.Digests[stripe], Data: data},
 			}, new(register.Vote))
 		}
 	}
-	c.announceValue(pool, path, register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)})
 }
 
 // announceHandoff has the voters of path expect each stripe of writeID from group.

@@ -88,3 +88,29 @@ func (r *runner) waitForGroups(ctx context.Context, phase Phase, groups []placem
 		return remainingCount, nil
 	})
 }
+
+// waitForEarlierWrites waits until each write that has stored an item so far has committed
+// or is fenced. Its items are on 21 or more nodes, so a node that does not answer is ignored.
+func (r *runner) waitForEarlierWrites(ctx context.Context) error {
+	r.setPhase(PhaseDeciding)
+	var groups []placement.GroupID
+	for group := range placement.GroupID(len(r.current.Groups)) {
+		if !r.current.IsRemoved(group) {
+			groups = append(groups, group)
+		}
+	}
+	startTime := time.Now()
+	return r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
+		elapsedMilliseconds := uint64(time.Since(startTime).Milliseconds())
+		replies, _ := r.describeGroups(ctx, groups)
+		for _, reply := range replies {
+			if reply.UndecidedMilliseconds > elapsedMilliseconds {
+				remainingCount++
+			}
+		}
+		if remainingCount > 0 {
+			r.recordFailure(ctx, fmt.Errorf("waiting until %d nodes learn whether an earlier write commits", remainingCount))
+		}
+		return remainingCount, nil
+	})
+}

@@ -14,6 +14,7 @@ const (
 	PhaseWaiting    Phase = "waiting_for_groups"
 	PhaseInheriting Phase = "inheriting_votes"
 	PhaseMoving     Phase = "moving_secrets"
+	PhaseDeciding   Phase = "deciding_earlier_writes"
 	PhaseRebuilding Phase = "rebuilding"
 	PhaseErasing    Phase = "emptying_drained_groups"
 	PhaseDone       Phase = "done"

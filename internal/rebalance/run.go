@@ -160,8 +160,7 @@ func (r *runner) moveRanges(ctx context.Context) error {
 			needsRebuild = false
 		}
 		if len(plan) == 0 && finishedCount == 0 {
-			// A write or refresh that began under an earlier map may have committed since.
-			return r.moveSecrets(ctx, listAllRanges())
+			return r.moveAllSecrets(ctx)
 		}
 		if err := r.startMoves(ctx, nil, selectBatch(plan, r.BatchRangeCount)); err != nil {
 			return err
@@ -227,7 +226,7 @@ func (r *runner) finishMoves(ctx context.Context) error {
 
 func (r *runner) rebuildLostStripes(ctx context.Context) error {
 	// Any key range can have a stripe that was handed off to a lost group.
-	if err := r.moveSecrets(ctx, listAllRanges()); err != nil {
+	if err := r.moveAllSecrets(ctx); err != nil {
 		return err
 	}
 	r.setPhase(PhaseRebuilding)

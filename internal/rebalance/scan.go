@@ -60,7 +60,9 @@ type ScanReply struct {
 	MapVersion, InheritedVersion uint64
 	// ItemCount counts all items of the node.
 	ItemCount uint64
-	Entries   []Entry
+	// UndecidedMilliseconds is the age of the node's oldest item whose write may still commit.
+	UndecidedMilliseconds uint64
+	Entries               []Entry
 	// TransitCount counts the keys with a stripe that its holder has yet to copy.
 	TransitCount uint32
 	// NextBucket is the FirstBucket of the next page, or 0 after the last.
@@ -72,6 +74,7 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.InheritedVersion)
 	codec.Uint(c, &m.ItemCount)
+	codec.Uint(c, &m.UndecidedMilliseconds)
 	codec.List(c, &m.Entries, (*Entry).Code)
 	codec.Uint(c, &m.TransitCount)
 	codec.Index(c, &m.NextBucket, replica.BucketCount)
@@ -86,7 +89,10 @@ func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (
 		return nil, errNotReady
 	}
 	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
-	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}
+	s.reply = ScanReply{
+		MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(),
+		ItemCount: uint64(itemCount), UndecidedMilliseconds: uint64(records.GetUndecidedAge().Milliseconds()),
+	}
 	visitCount := 0
 	for _, index := range request.Ranges {
 		first := uint32(index) * replica.BucketsPerRange

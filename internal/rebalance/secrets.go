@@ -42,6 +42,14 @@ type pass struct {
 	itemSize atomic.Uint32
 }
 
+// moveAllSecrets also moves the writes and refreshes that began under an earlier map.
+func (r *runner) moveAllSecrets(ctx context.Context) error {
+	if err := r.waitForEarlierWrites(ctx); err != nil {
+		return err
+	}
+	return r.moveSecrets(ctx, listAllRanges())
+}
+
 // moveSecrets returns once an exhaustive scan of ranges finds nothing misplaced or in transit.
 func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex) error {
 	r.setPhase(PhaseMoving)

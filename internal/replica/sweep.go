@@ -66,6 +66,22 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 	return resolutions, overdueCount
 }
 
+// GetUndecidedAge returns the age of the oldest item whose write may still commit, or 0.
+func (r *Replica) GetUndecidedAge() (age time.Duration) {
+	now := r.GetTime()
+	for index := range r.ranges {
+		keys := &r.ranges[index]
+		keys.mutex.Lock()
+		for _, state := range keys.active {
+			for _, item := range state.undecided {
+				age = max(age, now-item.storedAt)
+			}
+		}
+		keys.mutex.Unlock()
+	}
+	return age
+}
+
 // minShrunkKeyCount is the peak size above which an active map is worth replacing.
 const minShrunkKeyCount = 32
 
