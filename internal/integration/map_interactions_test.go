@@ -3,7 +3,6 @@ package integration
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 	"sharevault/internal/register"
 	"sharevault/internal/revocation"
 	"sharevault/internal/rpc"
-	"sharevault/internal/sharing"
 	"sharevault/internal/transport"
 )
 
@@ -72,44 +70,6 @@ func TestNodesRegainTheMapOfARevokedOperator(t *testing.T) {
 	later := c.clusterMap.CreateSuccessor()
 	mapsync.SignMap(signer, later)
 	c.verifyFailure(c.openPeerPool(getNodePeer(replaced)), listSiteNodes(0)[0], &mapsync.Offer{Version: later.Version, Document: mapsync.EncodeMap(later)}, "revoked")
-}
-
-// The write stores its items before a site is lost, and commits as late as the rebalancing allows.
-func TestLateWriteIsRebuiltAfterASiteLoss(t *testing.T) {
-	const path = "app/late"
-	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
-	layout, operator, pool := c.getLayout(path), c.newMapOperator(), c.openPeerPool(getTestPeer(identity.RoleClient))
-	value, birth := generateValue(smallSecretSize), newBallot().Time
-	command := register.Command{
-		Kind: register.CommandPut, WriteID: sharing.WriteID(generateValue(len(sharing.WriteID{}))),
-		Birth: birth, IssuedAt: birth, Locations: c.getHomeLocations(path),
-	}
-	c.storeItems(pool, path, command.WriteID, birth, c.loadWriterKeys().SealValue(path, command.WriteID, value))
-	c.killNodes(listSiteNodes(int(layout.Primaries[0]))...)
-
-	var reply register.SubmitReply
-	commitWrite := sync.OnceFunc(func() {
-		c.callForReply(pool, layout.GetNode(1, 0), &register.SubmitRequest{Path: path, Command: command}, &reply)
-	})
-	require.NoError(t, operator.runSession(func(session *rebalance.Session) error {
-		_, err := session.Run(t.Context(), rebalance.Options{
-			Change:         rebalance.Change{Lost: rebalance.Selection{Groups: layout.Primaries[:1]}},
-			BytesPerSecond: rebalance.DefaultBytesPerSecond, BatchRangeCount: placement.RangeCount, StallTimeout: waitTimeout,
-			OnProgress: func(report *rebalance.Report) {
-				if report.Phase == rebalance.PhaseDeciding && report.LastError != "" {
-					commitWrite()
-				}
-			},
-		})
-		return err
-	}))
-	commitWrite()
-	// On a slow machine, the nodes fence the write before the rebalancing waits for it.
-	if require.Contains(t, []register.Status{register.StatusApplied, register.StatusFenced}, reply.Status); reply.Status == register.StatusFenced {
-		value = nil
-	}
-	c.waitUntilSettled(secretSet{path: value})
-	c.verifySecrets(c.openClient(""), secretSet{path: value})
 }
 
 // A client whose map precedes a drain may hand a stripe off to the group after its last item was counted.

@@ -65,6 +65,22 @@ func (r *runner) describeGroups(ctx context.Context, groups []placement.GroupID)
 	return replies, nil
 }
 
+// checkRangeQuorums returns an error unless each of ranges has 3 primary groups of which 7 members answered.
+func checkRangeQuorums(clusterMap *placement.Map, ranges []placement.RangeIndex, getAnswerCount func(placement.GroupID) int) error {
+	for _, index := range ranges {
+		groupCount := 0
+		for _, group := range clusterMap.Ranges[index] {
+			if getAnswerCount(group) >= placement.MinActiveMemberCount {
+				groupCount++
+			}
+		}
+		if groupCount < placement.WriteGroupCount {
+			return fmt.Errorf("only %d of the primary groups %v of key range %d answer", groupCount, clusterMap.Ranges[index], index)
+		}
+	}
+	return nil
+}
+
 // waitForGroups waits until at least 7 members of each of groups answer, and isDone is true for 7.
 func (r *runner) waitForGroups(ctx context.Context, phase Phase, groups []placement.GroupID, condition string, isDone func(placement.GroupID, *ScanReply) bool) error {
 	r.setPhase(phase)
@@ -89,8 +105,7 @@ func (r *runner) waitForGroups(ctx context.Context, phase Phase, groups []placem
 	})
 }
 
-// waitForEarlierWrites waits until each write that has stored an item so far has committed
-// or is fenced. Its items are on 21 or more nodes, so a node that does not answer is ignored.
+// waitForEarlierWrites waits until each write that has stored its items so far has committed or is fenced.
 func (r *runner) waitForEarlierWrites(ctx context.Context) error {
 	r.setPhase(PhaseDeciding)
 	var groups []placement.GroupID
@@ -101,16 +116,33 @@ func (r *runner) waitForEarlierWrites(ctx context.Context) error {
 	}
 	startTime := time.Now()
 	return r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
-		elapsedMilliseconds := uint64(time.Since(startTime).Milliseconds())
-		replies, _ := r.describeGroups(ctx, groups)
-		for _, reply := range replies {
-			if reply.UndecidedMilliseconds > elapsedMilliseconds {
-				remainingCount++
-			}
-		}
-		if remainingCount > 0 {
-			r.recordFailure(ctx, fmt.Errorf("waiting until %d nodes learn whether an earlier write commits", remainingCount))
+		elapsedTime := time.Since(startTime)
+		replies, _ := r.describeGroups(ctx, groups) // A write quorum of each key range suffices.
+		remainingCount, problem := countUndecidedNodes(r.current, replies, elapsedTime)
+		if problem != nil {
+			r.recordFailure(ctx, problem)
 		}
 		return remainingCount, nil
 	})
+}
+
+// countUndecidedNodes returns the number of nodes with an undecided item older than minAge, or all
+// nodes if too few answered. It omits up to 3 members of each group, which may be unable to run a
+// ballot: a write that can commit has items on 4 or more of any 7 members of its groups.
+func countUndecidedNodes(clusterMap *placement.Map, replies map[placement.NodeID]*ScanReply, minAge time.Duration) (nodeCount int, problem error) {
+	answerCounts, undecidedCounts := make([]int, len(clusterMap.Groups)), make([]int, len(clusterMap.Groups))
+	for node, reply := range replies {
+		if answerCounts[node.Group]++; reply.UndecidedMilliseconds > uint64(minAge.Milliseconds()) {
+			undecidedCounts[node.Group]++
+		}
+	}
+	if err := checkRangeQuorums(clusterMap, listAllRanges(), func(group placement.GroupID) int { return answerCounts[group] }); err != nil {
+		return len(clusterMap.Groups) * placement.GroupSize, err
+	}
+	for group, count := range undecidedCounts {
+		if count > placement.SpareCount {
+			nodeCount, problem = nodeCount+count, fmt.Errorf("waiting until group %d learns whether an earlier write commits", group)
+		}
+	}
+	return nodeCount, problem
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,17 +103,9 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
 		}
 	}
 	remainingCount := int(p.entryCount.Load() + transitCount)
-	for _, index := range request.Ranges {
-		groupCount := 0
-		for _, group := range r.current.Ranges[index] {
-			if answerCounts[group].Load() >= placement.MinActiveMemberCount {
-				groupCount++
-			}
-		}
-		if groupCount < placement.WriteGroupCount {
-			r.recordFailure(ctx, fmt.Errorf("only %d of the primary groups %v of key range %d answer", groupCount, r.current.Ranges[index], index))
-			return max(remainingCount, 1)
-		}
+	if err := checkRangeQuorums(r.current, request.Ranges, func(group placement.GroupID) int { return int(answerCounts[group].Load()) }); err != nil {
+		r.recordFailure(ctx, err)
+		return max(remainingCount, 1)
 	}
 	return remainingCount
 }

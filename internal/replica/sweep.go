@@ -67,6 +67,7 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 }
 
 // GetUndecidedAge returns the age of the oldest item whose write may still commit, or 0.
+// It omits the items of a current write, which no fence decides.
 func (r *Replica) GetUndecidedAge() (age time.Duration) {
 	now := r.GetTime()
 	for index := range r.ranges {
@@ -74,7 +75,9 @@ func (r *Replica) GetUndecidedAge() (age time.Duration) {
 		keys.mutex.Lock()
 		for _, state := range keys.active {
 			for _, item := range state.undecided {
-				age = max(age, now-item.storedAt)
+				if !state.record.Committed.State.IsCurrent(item.header.WriteID) {
+					age = max(age, now-item.storedAt)
+				}
 			}
 		}
 		keys.mutex.Unlock()

@@ -1,0 +1,117 @@
+package integration
+
+import (
+	"crypto/rand"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/rebalance"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+// startLateWrites stores the items of secrets, and returns a function that submits their puts
+// to site 1 at its first call. That function sets the value of a fenced write to nil.
+func (c *cluster) startLateWrites(secrets secretSet) (commitWrites func()) {
+	pool, commands := c.openPeerPool(getTestPeer(identity.RoleClient)), map[string]register.Command{}
+	for path, value := range secrets {
+		writeID, birth := sharing.WriteID(generateValue(len(sharing.WriteID{}))), newBallot().Time
+		commands[path] = register.Command{Kind: register.CommandPut, WriteID: writeID, Birth: birth, IssuedAt: birth, Locations: c.getHomeLocations(path)}
+		c.storeItems(pool, path, writeID, birth, c.loadWriterKeys().SealValue(path, writeID, value))
+	}
+	return sync.OnceFunc(func() {
+		for path, command := range commands {
+			var reply register.SubmitReply
+			c.callForReply(pool, listSiteNodes(1)[0], &register.SubmitRequest{Path: path, Command: command}, &reply)
+			// On a slow machine, the nodes fence the write before the rebalancing waits for it.
+			if require.Contains(c.t, []register.Status{register.StatusApplied, register.StatusFenced}, reply.Status); reply.Status == register.StatusFenced {
+				secrets[path] = nil
+			}
+		}
+	})
+}
+
+// runBeforeLateWrites calls commitWrites as late as the rebalancing allows: once it has
+// reported 3 times that it waits for them, or else after its end.
+func (o *mapOperator) runBeforeLateWrites(change rebalance.Change, commitWrites func(), onProgress func(*rebalance.Report)) {
+	waitCount := 0
+	options := rebalance.Options{
+		Change: change, BytesPerSecond: rebalance.DefaultBytesPerSecond, BatchRangeCount: placement.RangeCount, StallTimeout: waitTimeout,
+		OnProgress: func(report *rebalance.Report) {
+			if onProgress(report); report.Phase == rebalance.PhaseDeciding && strings.Contains(report.LastError, "earlier write") {
+				if waitCount++; waitCount == 3 {
+					commitWrites()
+				}
+			}
+		},
+	}
+	require.NoError(o.t, o.runSession(func(session *rebalance.Session) error {
+		_, err := session.Run(o.t.Context(), options)
+		return err
+	}))
+	commitWrites()
+}
+
+func TestLateWriteIsRebuiltAfterASiteLoss(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	secrets, operator := generateSecrets("late", 10, smallSecretSize), c.newMapOperator()
+	commitWrites := c.startLateWrites(secrets)
+	c.killNodes(listSiteNodes(0)...)
+	operator.runBeforeLateWrites(rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{0}}}, commitWrites, func(*rebalance.Report) {})
+	c.waitUntilSettled(secrets)
+	c.verifySecrets(c.openClient(""), secrets)
+}
+
+// No node answers the operator when the wait begins.
+func TestLateWriteIsMovedAfterAPartitionOfTheOperator(t *testing.T) {
+	c := startCluster(t, clusterOptions{changesGroups: true})
+	secrets, operator, address := generateSecrets("late", 20, smallSecretSize), c.newMapOperator(), c.block.GetSiteClientAddress(0)
+	operator.settings.SourceAddress, operator.settings.PartitionFile = address.String(), c.getFile(partitionFileName)
+	operator.addGroup(0)
+	isolateOperator, healPartition := sync.OnceFunc(func() { c.setPartitions([]netip.Addr{address}) }), sync.OnceFunc(func() { c.setPartitions() })
+	hasBegunWait := false
+	operator.runBeforeLateWrites(rebalance.Change{}, c.startLateWrites(secrets), func(report *rebalance.Report) {
+		if hasBegunWait = hasBegunWait || report.Phase == rebalance.PhaseDeciding; !hasBegunWait {
+			return
+		}
+		if isolateOperator(); report.LastError != "" {
+			healPartition()
+		}
+	})
+	c.waitUntilSettled(secrets)
+	c.verifySecrets(c.openClient(""), secrets)
+}
+
+// No fence retires an item of the current write in a site that its locations do not name.
+func TestRebalanceIgnoresItemsThatNoFenceDecides(t *testing.T) {
+	const path = "app/a"
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	secrets := secretSet{path: generateValue(smallSecretSize)}
+	c.writeSecrets(c.client, secrets)
+	key, writeID, pool := c.clusterMap.HashPath(path), c.readValues(secrets)[path].WriteID, c.openPeerPool(getTestPeer(identity.RoleClient))
+	group := c.clusterMap.ListHandoffGroups(key)[0]
+	split, err := sharing.SplitSecret(rand.Reader, path, writeID, secrets[path])
+	require.NoError(t, err)
+	for slot, data := range split.Items[0] {
+		var vote register.Vote
+		c.callForReply(pool, placement.NodeID{Group: group, Member: placement.GetPositions(key, group)[slot]}, &register.StoreRequest{
+			PrepareRequest: register.PrepareRequest{Path: path},
+			Item: register.Item{
+				ItemHeader: register.ItemHeader{Key: key, WriteID: writeID, Birth: newBallot().Time, Slot: sharing.Slot(slot)},
+				Digests:    split.Digests[0], Data: data,
+			},
+		}, &vote)
+		require.True(t, vote.IsReady)
+	}
+	// The holders learn the current write, as they would from their first fence.
+	for _, node := range listSiteNodes(int(group)) {
+		c.callForReply(pool, node, &register.SubmitRequest{Path: path}, new(register.SubmitReply))
+	}
+	require.Equal(t, rebalance.PhaseDone, c.newMapOperator().runUntil(rebalance.Change{}, nil).Phase)
+}
