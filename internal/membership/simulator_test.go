@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"sharevault/internal/eventqueue"
 	"sharevault/internal/placement"
-	"sharevault/internal/sim/eventqueue"
 )
 
 // simulatedNode is one member index: a disk, and a process while machine is set.

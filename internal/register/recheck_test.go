@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"sharevault/internal/eventqueue"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/sim/eventqueue"
 )
 
 // delayedCluster delivers the calls of one operation in virtual time.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"sharevault/internal/sim/eventqueue"
+	"sharevault/internal/eventqueue"
 )
 
 type event struct {

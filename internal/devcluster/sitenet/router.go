@@ -109,7 +109,7 @@ func (w *routerWorker) forwardPackets(inputs ...int) error {
 	for {
 		w.waitForTick()
 		var timeout *unix.Timespec
-		if deliveryTime, ok := w.queue.getNextDeliveryTime(); ok {
+		if deliveryTime, ok := w.queue.packets.GetNextTime(); ok {
 			remainingTime = unix.NsecToTimespec(int64(max(deliveryTime-w.getTime(), 0)))
 			timeout = &remainingTime
 		}

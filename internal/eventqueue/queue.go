@@ -1,4 +1,4 @@
-// Package eventqueue orders the events of a simulation by virtual time.
+// Package eventqueue orders events by time, for the simulations and the router of a local cluster.
 package eventqueue
 
 import (
@@ -18,6 +18,14 @@ func (q *Queue[Event]) AddEvent(at time.Duration, event Event) {
 	q.addedCount++
 	q.entries = append(q.entries, entry[Event]{at: at, sequence: q.addedCount, event: event})
 	heap.Fix(&q.entries, len(q.entries)-1)
+}
+
+// GetNextTime returns the time of the earliest event, if there is one.
+func (q *Queue[Event]) GetNextTime() (at time.Duration, isFound bool) {
+	if len(q.entries) == 0 {
+		return 0, false
+	}
+	return q.entries[0].at, true
 }
 
 // TakeEvent removes the earliest event and returns it with its time. If there is none
