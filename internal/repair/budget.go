@@ -61,13 +61,13 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int, max
 	}
 }
 
-// ownerBudget is one owner's part of the group's budget. A step pays its estimate before its
+// ownerBudget is one owner's part of the group's budget. A step reserves its estimate before its
 // helpers send, so the number of concurrent steps does not affect the peak rate. It is safe for
 // concurrent use.
 type ownerBudget struct {
 	limiter *rate.Limiter
-	// debt is the bytes that finished steps moved beyond their estimates. It may be negative.
-	debt atomic.Int64
+	// deficit is the bytes that finished steps moved beyond their estimates. It may be negative.
+	deficit atomic.Int64
 }
 
 // getStepBytes returns the bytes that one step aims to move.
@@ -75,18 +75,18 @@ func (b *ownerBudget) getStepBytes() int {
 	return int(min(float64(b.limiter.Limit())*stepBudgetTime.Seconds(), math.MaxInt32))
 }
 
-// payEstimate waits until the budget covers the debt and estimate.
-func (b *ownerBudget) payEstimate(ctx context.Context, estimate int) {
+// reserveEstimate waits until the budget covers the deficit and estimate.
+func (b *ownerBudget) reserveEstimate(ctx context.Context, estimate int) {
 	// The bound keeps failed steps from accumulating credit for a burst.
-	debt := max(int(b.debt.Swap(0)), -estimate/4)
-	waitForBytes(ctx, b.limiter, debt+estimate, rate.InfDuration)
+	deficit := max(int(b.deficit.Swap(0)), -estimate/4)
+	waitForBytes(ctx, b.limiter, deficit+estimate, rate.InfDuration)
 }
 
-// addDebt records byteCount bytes that have moved without payment. A small debt is paid with
+// addDeficit records byteCount bytes that have moved without a reservation. A small deficit is reserved with
 // the next estimate, and a large one at once.
-func (b *ownerBudget) addDebt(ctx context.Context, byteCount int) {
-	if b.debt.Add(int64(byteCount)) > int64(b.getStepBytes()) {
-		b.payEstimate(ctx, 0)
+func (b *ownerBudget) addDeficit(ctx context.Context, byteCount int) {
+	if b.deficit.Add(int64(byteCount)) > int64(b.getStepBytes()) {
+		b.reserveEstimate(ctx, 0)
 	}
 }
 

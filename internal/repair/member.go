@@ -14,9 +14,6 @@ import (
 // maxContributionBytes bounds one reply. The target repeats the refused orders.
 const maxContributionBytes = 4 << 20
 
-// itemBufferSize holds the record of an item of a 4 KiB secret. A larger one gets its own buffer.
-const itemBufferSize = 5 << 10
-
 func (s session) getPosition(key placement.KeyID) int {
 	return placement.GetPositions(key, s.Self.Group).FindPosition(s.Self.Member)
 }
@@ -38,7 +35,7 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 			spareIndexes = append(spareIndexes, index)
 		}
 	})
-	getSpareName, itemBuffer := func(index int) sharing.WriteName { return names[spareIndexes[index]] }, make([]byte, itemBufferSize)
+	getSpareName, itemBuffer := func(index int) sharing.WriteName { return names[spareIndexes[index]] }, make([]byte, replica.ItemBufferSize)
 	s.readAhead(ctx, replica.TableItems, len(spareIndexes), getSpareName)
 	s.runEach(len(spareIndexes), func(index int) {
 		name, holding := getSpareName(index), &holdings[spareIndexes[index]]
@@ -121,7 +118,7 @@ func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.Repair
 func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
-	itemBuffer := make([]byte, itemBufferSize)
+	itemBuffer := make([]byte, replica.ItemBufferSize)
 	var err error
 	s.readAhead(ctx, replica.TableItems, len(orders), getOrderNames(orders))
 	s.runEachOrder(orders, itemTables, func(index int) {

@@ -39,7 +39,7 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 			s.returns.finishStep(finding, time.Now())
 		}
 		_ = timing.SleepFor(ctx, returnIdleFactor*time.Since(startedAt))
-		s.budget.addDebt(ctx, byteCount)
+		s.budget.addDeficit(ctx, byteCount)
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 		var byteCount int
 		pass.survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
 		cancel()
-		s.budget.addDebt(ctx, byteCount)
+		s.budget.addDeficit(ctx, byteCount)
 	}
 	pass.inspectionSize.Store(initialInspectionSize)
 	s.activeScan.Store(pass)
@@ -128,7 +128,7 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 	if s.multiLossCount.Load()*itemsPerMultiLossStripe > s.awaitingCount.Load() {
 		s.hasMultiLossStripes.Store(true)
 	}
-	s.budget.addDebt(ctx, int(step.wireBytes.Swap(0)))
+	s.budget.addDeficit(ctx, int(step.wireBytes.Swap(0)))
 	deadline, nextSize := time.Now().Add(maxPlanAge), 2*len(keys)
 	if len(tasks) > 0 && s.mayRepair(deadline) {
 		nextSize = min(nextSize, s.getBatchSize()*len(keys)/len(tasks))

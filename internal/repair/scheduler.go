@@ -220,13 +220,13 @@ func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func
 	estimate, startedAt := 0, time.Now()
 	step.waitForBudget = func(keyCount int) {
 		cost.orderedCount, estimate = keyCount, min(s.sizer.estimateBytes(keyCount), s.budget.getStepBytes())
-		s.budget.payEstimate(stepContext, estimate)
+		s.budget.reserveEstimate(stepContext, estimate)
 		startedAt = time.Now()
 	}
 	cost.byteCount, cost.progressCount = execute(stepContext, step)
 	cost.duration = time.Since(startedAt)
 	s.sizer.recordStep(cost)
-	s.budget.addDebt(ctx, cost.byteCount-estimate)
+	s.budget.addDeficit(ctx, cost.byteCount-estimate)
 }
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.

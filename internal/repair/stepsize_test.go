@@ -34,12 +34,12 @@ func TestConcurrentStepsStayWithinTheBudgetInEachSecond(t *testing.T) {
 		var sentBytes [maxWorkerCount][secondCount + 2]int
 		rpc.RunAll(maxWorkerCount, func(worker int) {
 			for stepBytes := budget.getStepBytes(); time.Since(startedAt) < secondCount*time.Second; {
-				budget.payEstimate(t.Context(), stepBytes*9/10)
+				budget.reserveEstimate(t.Context(), stepBytes*9/10)
 				second := int(time.Since(startedAt) / time.Second)
 				if sentBytes[worker][second] += stepBytes; second == 3 {
 					time.Sleep(time.Until(startedAt.Add(5 * time.Second)))
 				}
-				budget.addDebt(t.Context(), stepBytes/10)
+				budget.addDeficit(t.Context(), stepBytes/10)
 			}
 		})
 		for second := range secondCount {

@@ -82,7 +82,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
-	itemBuffer := make([]byte, itemBufferSize)
+	itemBuffer := make([]byte, replica.ItemBufferSize)
 	s.runEachOrder(orders, storeTables, func(index int) {
 		if item := computeItem(index, itemBuffer); item != nil {
 			if results[index].isSuccess = s.Replica.AddRebuiltItem(item) == nil; results[index].isSuccess {

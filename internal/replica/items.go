@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -16,62 +13,11 @@ import (
 	"sharevault/internal/store"
 )
 
-// retirementDelay keeps an obsolete item for reads that chose its version just
-// before it was superseded.
-const retirementDelay = 2 * time.Second
-
 var (
 	errMisplacedItem = errors.New("item does not belong to this node's position")
 	errSecondSlot    = errors.New("node holds another slot of the write")
 	errWrongDigest   = errors.New("item differs from the writer's digest")
 )
-
-// Stripe describes the stripe of a key's current value that this group holds.
-type Stripe struct {
-	Index   uint8
-	WriteID sharing.WriteID
-	// WriterSpares holds the slots that the writer sent to this group's spares.
-	WriterSpares register.SpareSlots
-	// IsHandoff is true if this group holds the stripe for PrimaryGroup.
-	IsHandoff    bool
-	PrimaryGroup placement.GroupID
-	// PrimarySpares holds the slots that the spares of PrimaryGroup may be sent.
-	PrimarySpares register.SpareSlots
-}
-
-func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
-	for index := range value.Locations {
-		location := &value.Locations[index]
-		if location.GetHolder() != r.Self.Group {
-			continue
-		}
-		stripe := Stripe{Index: uint8(index), WriteID: value.WriteID, WriterSpares: location.PrimarySpares, PrimaryGroup: location.PrimaryGroup, PrimarySpares: location.PrimarySpares}
-		if location.IsHandedOff {
-			stripe.WriterSpares, stripe.IsHandoff = location.HandoffSpares, true
-		}
-		return stripe, value.HasSecret()
-	}
-	return Stripe{}, false
-}
-
-// GetStripe returns the stripe of key's committed value that this group holds.
-func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
-	stripe, _, isHeld = r.GetStripeWithProof(key)
-	return stripe, isHeld
-}
-
-// GetStripeWithProof is [Replica.GetStripe], and also returns the digest of the key's
-// section at that moment. A replica with an equal digest has the same committed value.
-func (r *Replica) GetStripeWithProof(key placement.KeyID) (stripe Stripe, proof Digest, isHeld bool) {
-	keys := r.lockRange(key)
-	defer keys.mutex.Unlock()
-	state, err := r.loadKey(keys, key)
-	if err != nil {
-		return Stripe{}, 0, false
-	}
-	stripe, isHeld = r.findStripe(&state.record.Committed.State.Value)
-	return stripe, keys.getSectionDigest(key), isHeld
-}
 
 // HasItem reports whether the node stores an item of writeID.
 func (r *Replica) HasItem(writeID sharing.WriteID) bool {
@@ -269,86 +215,4 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 	})
 	r.hasScannedItems.Store(err == nil)
 	return int(removedCount.Load()), err
-}
-
-// retireItems applies the newly committed state of a key to its items.
-func (r *Replica) retireItems(state *keyState, previous *register.Value) {
-	current := &state.record.Committed.State.Value
-	hasLeft := previous.Locations.NamesGroup(r.Self.Group) && !current.Locations.NamesGroup(r.Self.Group)
-	if previous.HasSecret() && (!current.IsCurrent(previous.WriteID) || hasLeft) {
-		r.retireWrite(state.key, previous.WriteID)
-	}
-	undecided := state.undecided
-	state.undecided = undecided[:0]
-	for _, item := range undecided {
-		r.classifyItem(state, item)
-	}
-}
-
-// retireWrite must be called with the range of key locked.
-func (r *Replica) retireWrite(key placement.KeyID, writeID sharing.WriteID) {
-	r.ranges[key.GetRange()].addExceptions(key, 1)
-	r.retired.addWrite(key, writeID, r.GetTime())
-}
-
-// retirementQueue holds obsolete writes in order of retirement.
-type retirementQueue struct {
-	mutex  sync.Mutex
-	writes []retiredWrite
-}
-
-type retiredWrite struct {
-	key       placement.KeyID
-	writeID   sharing.WriteID
-	retiredAt time.Duration
-}
-
-func (q *retirementQueue) addWrite(key placement.KeyID, writeID sharing.WriteID, now time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.writes = append(q.writes, retiredWrite{key: key, writeID: writeID, retiredAt: now})
-}
-
-func (q *retirementQueue) takeWritesBefore(limit time.Duration) []retiredWrite {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	count := 0
-	for count < len(q.writes) && q.writes[count].retiredAt < limit {
-		count++
-	}
-	taken := q.writes[:count:count]
-	q.writes = q.writes[count:]
-	return taken
-}
-
-func (r *Replica) eraseRetiredItems(now time.Duration) {
-	var ids []store.ID
-	for writes := range slices.Chunk(r.retired.takeWritesBefore(now-retirementDelay), store.PrefetchCount) {
-		ids = ids[:0]
-		for _, write := range writes {
-			ids = append(ids, store.ID(write.writeID))
-		}
-		r.Storage.Prefetch(TableItems, ids)
-		for _, write := range writes {
-			if r.eraseWrite(write.key, write.writeID) != nil {
-				r.retired.addWrite(write.key, write.writeID, now)
-			}
-		}
-	}
-}
-
-func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err error) {
-	mayErase := !r.isItemOfOtherKey(key, writeID)
-	if mayErase && r.HasItem(writeID) {
-		err = r.Storage.Delete(TableItems, store.ID(writeID))
-	}
-	keys := r.lockRange(key)
-	defer keys.mutex.Unlock()
-	if mayErase && err == nil {
-		err = r.deleteBindings(keys, key, writeID)
-	}
-	if err == nil {
-		keys.addExceptions(key, -1)
-	}
-	return err
 }

@@ -6,14 +6,14 @@ import (
 	"sharevault/internal/register"
 )
 
-// scratchBufferSize holds the item of a secret of 4 KiB. A larger value gets its own buffer.
-const scratchBufferSize = 5 << 10
+// ItemBufferSize holds the stored item of a secret of 4 KiB. A larger value gets its own buffer.
+const ItemBufferSize = 5 << 10
 
 // scratchSpace is the working memory of one read. A reused one is in the CPU cache,
 // whereas a new allocation is not.
 type scratchSpace struct {
 	record register.Record
-	buffer [scratchBufferSize]byte
+	buffer [ItemBufferSize]byte
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratchSpace) }}
