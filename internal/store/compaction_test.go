@@ -103,15 +103,21 @@ func TestRestartsDoNotPostponeErasure(t *testing.T) {
 	})
 }
 
+// openStoreWithTombstone writes a segment with the deleted record 0 and the live record 1,
+// and then one with the tombstone and record 2.
+func openStoreWithTombstone(t *testing.T, fs *storetest.FS) (s *store.Store, segmentPaths []string) {
+	s = openStore(t, makeOptions(fs))
+	putDurably(t, s, 0, []byte("deleted"))
+	putDurably(t, s, 1, makeValue(1, 10*testSegmentSize))
+	require.NoError(t, s.Delete(0, makeID(0)))
+	putDurably(t, s, 2, makeValue(2, 10*testSegmentSize))
+	return s, listPaths(fs, ".log")
+}
+
 func TestTombstoneOutlivesOlderValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := storetest.NewFS()
-		s := openStore(t, makeOptions(fs))
-		putDurably(t, s, 0, []byte("deleted"))
-		putDurably(t, s, 1, makeValue(1, 10*testSegmentSize))
-		require.NoError(t, s.Delete(0, makeID(0)))
-		putDurably(t, s, 2, makeValue(2, 10*testSegmentSize))
-		paths := listPaths(fs, ".log")
+		s, paths := openStoreWithTombstone(t, fs)
 		putDurably(t, s, 2, nil)
 		time.Sleep(time.Minute)
 		if remaining := listPaths(fs, ".log"); !slices.Contains(remaining, paths[0]) || slices.Contains(remaining, paths[1]) {
@@ -184,12 +190,7 @@ func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func TestRestartAfterACopyOfATombstoneDoesNotPostponeErasure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := storetest.NewFS()
-		s := openStore(t, makeOptions(fs))
-		putDurably(t, s, 0, []byte("deleted"))
-		putDurably(t, s, 1, makeValue(1, 10*testSegmentSize))
-		require.NoError(t, s.Delete(0, makeID(0)))
-		putDurably(t, s, 2, makeValue(2, 10*testSegmentSize))
-		paths := listPaths(fs, ".log")
+		s, paths := openStoreWithTombstone(t, fs)
 		time.Sleep(store.DefaultErasureDelay / 2)
 		putDurably(t, s, 2, nil)
 		time.Sleep(time.Minute)
