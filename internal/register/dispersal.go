@@ -50,13 +50,13 @@ func (d *dispersal) startStores() {
 }
 
 func (d *dispersal) startAttempt(attempt *stripeAttempt) {
-	prompt := getPromptMembers(d.environment, attempt.group)
-	if prompt.Count() < placement.SlotsPerStripe {
+	responsive := getResponsiveMembers(d.environment, attempt.group)
+	if responsive.Count() < placement.SlotsPerStripe {
 		d.handOff(attempt)
 		return
 	}
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
-		if home := attempt.positions[slot]; prompt.Contains(home) {
+		if home := attempt.positions[slot]; responsive.Contains(home) {
 			d.sendSlot(attempt, slot, home)
 		} else {
 			d.sendToSpare(attempt, slot)
@@ -71,9 +71,9 @@ func (d *dispersal) sendSlot(attempt *stripeAttempt, slot sharing.Slot, member p
 }
 
 func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot) {
-	prompt := getPromptMembers(d.environment, attempt.group)
+	responsive := getResponsiveMembers(d.environment, attempt.group)
 	for spare, member := range attempt.positions[placement.SlotsPerStripe:] {
-		if attempt.spares[spare] == 0 && prompt.Contains(member) {
+		if attempt.spares[spare] == 0 && responsive.Contains(member) {
 			attempt.spares[spare] = attempt.spares[spare].Add(slot)
 			d.sendSlot(attempt, slot, member)
 			return
@@ -130,7 +130,7 @@ func (d *dispersal) handleTick() {
 			continue
 		}
 		available := getAvailableMembers(d.environment, attempt.group)
-		lateSlots := attempt.getLateSlots(getPromptMembers(d.environment, attempt.group), now-timeout)
+		lateSlots := attempt.getLateSlots(getResponsiveMembers(d.environment, attempt.group), now-timeout)
 		if lateSlots.Count() <= placement.SpareCount {
 			for slot := range lateSlots.All() {
 				d.sendToSpare(attempt, slot)

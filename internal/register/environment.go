@@ -65,21 +65,21 @@ func getAvailableMembers(environment Environment, group placement.GroupID) place
 // which a write avoids the late ones. More suggest a common cause, such as overload.
 const maxAvoidedCount = placement.SpareCount - 1
 
-// getPromptMembers returns the members of group that a write should prefer. It omits
+// getResponsiveMembers returns the members of group that a write should prefer. It omits
 // one whose disk has stalled, which still answers pings.
-func getPromptMembers(environment Environment, group placement.GroupID) placement.MemberSet {
-	var available, prompt placement.MemberSet
+func getResponsiveMembers(environment Environment, group placement.GroupID) placement.MemberSet {
+	var available, responsive placement.MemberSet
 	for member := range placement.AllMembers.All() {
 		if state := environment.GetPeerState(placement.NodeID{Group: group, Member: member}); state.IsAvailable {
 			if available = available.Add(member); !state.IsLate {
-				prompt = prompt.Add(member)
+				responsive = responsive.Add(member)
 			}
 		}
 	}
-	if placement.GroupSize-prompt.Count() > maxAvoidedCount {
+	if placement.GroupSize-responsive.Count() > maxAvoidedCount {
 		return available
 	}
-	return prompt
+	return responsive
 }
 
 // getAvailableVoters returns the voters of layout that seem available.

@@ -169,10 +169,10 @@ func (s *shareSources) askUnmeasuredGroups() {
 }
 
 // askStripe asks for up to limit slots outside receivedSlots, and returns how
-// many are pending at a prompt home. A slot whose home cannot supply it is asked of
+// many are pending at a responsive home. A slot whose home cannot supply it is asked of
 // the spares. They may have to rebuild it first, so the caller also asks a farther
 // group, and the faster answer ends the read.
-func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, receivedSlots sharing.SlotSet, limit int) (promptCount int) {
+func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, receivedSlots sharing.SlotSet, limit int) (responsiveCount int) {
 	usable := source.getUsableMembers()
 	unsearched := usable &^ source.getSearchedMembers(request.WriteID)
 	spares := placement.MemberSet(0)
@@ -188,10 +188,10 @@ func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, rece
 			continue
 		case unsearched.Contains(home):
 			if homes = homes.Add(home); !source.late.Contains(home) {
-				promptCount++
+				responsiveCount++
 			}
 		case usable.Contains(home) && request.WriteID == sharing.WriteID{}:
-			promptCount++ // The home answered, and the path may have no secret.
+			responsiveCount++ // The home answered, and the path may have no secret.
 		case usable.Count() >= placement.MinActiveMemberCount && !source.missingSlots.Contains(slot):
 			missingSlots = missingSlots.Add(slot)
 		case source.pending&spares == 0 || !source.missingSlots.Contains(slot):
@@ -204,7 +204,7 @@ func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, rece
 		source.missingSlots |= missingSlots
 		s.askMembers(source, spares&usable, &ReadRequest{Key: request.Key, Path: s.path, WriteID: request.WriteID, MissingSlots: missingSlots})
 	}
-	return promptCount
+	return responsiveCount
 }
 
 func (g *sourceGroup) getSearchedMembers(writeID sharing.WriteID) placement.MemberSet {
