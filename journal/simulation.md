@@ -109,7 +109,7 @@ The last two presumably need a second group without disks, which the fault model
 
 **A late refresh (seed 1100228).** A dealer with the old map committed 64 ms after the operator had forgotten the move, which put a stripe back in its former group. The secret stayed readable, but the convergence check requires the primary group. `rebalance` has the same window, and its next run moves the stripe. The simulated operator now makes that run if a dealer was still active at its last pass; the check is unchanged. After a loss, the same window left a put with 12 shares, which `status` did not show. `rebalance` now waits for every write that has stored its items (`TestLateWriteIsRebuiltAfterASiteLoss`). It asks the nodes for the age of their oldest undecided item; a fixed wait for the fence would have cost every run 35 s.
 
-The first version of that wait had three flaws. It ended at once if no node answered, so a short partition of the operator left a late write in its former group (`TestLateWriteIsMovedAfterAPartitionOfTheOperator`). It waited for items of the current write in a site that the locations do not name, which no fence retires, so one faulty writer could stall every later `rebalance` (`TestRebalanceIgnoresItemsThatNoFenceDecides`). And one node that could not run a ballot was enough to hold up the rebuild of a lost site. The wait now needs a write quorum of answers, omits the current write, and disregards 3 members of each group.
+The first version of that wait had three flaws. It ended at once if no node answered, so a short partition of the operator left a late write in its former group (`TestLateWriteIsMovedAfterAPartitionOfTheOperator`). It waited for items of the current write in a site that the locations do not name, which no fence retires, so one faulty writer could stall every later `rebalance` (`TestRebalanceIgnoresItemsThatNoFenceDecides`). And one node that could not run a ballot was enough to hold up the rebuild of a lost site. The wait now needs a write quorum of answers, omits the current write, and disregards 3 members of each group. Under load, some write is usually abandoned at a map change, and the wait lasts until its fence: the two waits of `TestAddSiteAndDrainAnotherUnderLoad` took 24, 22 and 19 s together in three runs on shared cores.
 
 An independent review of that change found two things. The later run could hide a write that the earlier passes had missed, so it now moves only writes chosen after them. And a drain had a related hole: a draining group refused the items of a stale writer, but not those that a handoff group with a stale map returned. Such a return after the last item count would have left the only copy of a stripe in a removed group. The group now refuses both (`TestLeavingGroupTakesNoReturn`).
 
