@@ -65,7 +65,8 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Prove from the message logs that no node, group or site could derive a secret",
 		Long: "Verify the message logs, and compute what each node, group and site could derive of each write.\n" +
-			"The exit code is 0 only if every claim is proved. The command needs no key and contacts no node.",
+			"The exit code is 0 only if every claim is proved, or reconstructed after a declared loss of logs.\n" +
+			"The command needs no key and contacts no node.",
 		Example: "  sharevault audit\n  sharevault audit --logs /srv/message-logs --map cluster.json --authority ca.pem --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

@@ -91,7 +91,7 @@ func newAuditConcludeCommand(flags *logFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "conclude --extracts DIRECTORY --results DIRECTORY",
 		Short:   "Step 3 of an audit on several machines: report on all parts",
-		Long:    "Print the report of the whole audit. The exit code is 0 only if every claim is proved.",
+		Long:    "Print the report of the whole audit. The exit code is 0 only if every claim is proved or reconstructed.",
 		Example: "  sharevault audit conclude --extracts extracts --results results",
 	}
 	command.Flags().StringVar(&extractRoot, "extracts", "", "directory with one subdirectory for each extract, which holds its summary")

@@ -127,7 +127,8 @@ func newCertificateRenewCommand() *cobra.Command {
 		Use:   "renew FILE...",
 		Short: "Extend certificates of nodes, clients, operators and HTTPS gateways",
 		Long: "Replace each certificate FILE with one of the same identity, rights and key.\n" +
-			"It needs no private key of the holder. Running processes adopt it within 2 s.",
+			"It needs no private key of the holder. Running processes adopt it within 2 s.\n" +
+			"The new lifetime is --ttl, whatever the previous one was. An expired certificate is renewed too.",
 		Example: "  sharevault certificate renew .sharevault/keys/*.pem",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, files []string) error {
