@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -118,13 +120,17 @@ func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body [
 	case <-time.After(maxConnectionWait):
 		return fmt.Errorf("%w: all %d connections were busy for %s", client.ErrUnavailable, maxConnectionCount, maxConnectionWait)
 	}
+	var hasConnection atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }})
 	request, err := http.NewRequestWithContext(ctx, method, s.dataURL.JoinPath(path).String(), bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header.Set("X-Vault-Token", s.token)
 	response, err := s.transport.RoundTrip(request)
-	if err != nil {
+	if err != nil && !hasConnection.Load() {
+		return fmt.Errorf("%w: request was not sent: %w", client.ErrUnavailable, err)
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()

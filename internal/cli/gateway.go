@@ -96,7 +96,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	}
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount)
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener.(*net.TCPListener), vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.

@@ -4,27 +4,56 @@ import (
 	"net"
 	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// congestedAcceptInterval leaves TLS handshakes about a tenth of each processor.
-const congestedAcceptInterval = 5 * time.Millisecond
+const (
+	// congestedAcceptInterval leaves TLS handshakes about a tenth of each processor.
+	congestedAcceptInterval = 5 * time.Millisecond
+	// maxAcceptDelay bounds the wait in the kernel's accept queue under overload. In a
+	// longer queue, every request would reach its timeout during or just after its handshake.
+	maxAcceptDelay = 250 * time.Millisecond
+)
 
 // pacedListener accepts connections slowly under overload. Callers open a
 // connection for each late response, and those handshakes would otherwise displace
 // the requests on established connections. See journal/overload.md.
 type pacedListener struct {
-	net.Listener
+	*net.TCPListener
 	isOverloaded func() bool
 }
 
-// PaceListener returns listener, slowed down while isOverloaded returns true.
-func PaceListener(listener net.Listener, isOverloaded func() bool) net.Listener {
-	return pacedListener{Listener: listener, isOverloaded: isOverloaded}
+// PaceListener returns listener. While isOverloaded returns true, it is slowed down, and
+// closes the connections that have waited too long.
+func PaceListener(listener *net.TCPListener, isOverloaded func() bool) net.Listener {
+	return pacedListener{TCPListener: listener, isOverloaded: isOverloaded}
 }
 
 func (l pacedListener) Accept() (net.Conn, error) {
 	if l.isOverloaded() {
 		time.Sleep(congestedAcceptInterval / time.Duration(runtime.GOMAXPROCS(0)))
 	}
-	return l.Listener.Accept()
+	for {
+		conn, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if !l.isOverloaded() || getReceiveAge(conn) <= maxAcceptDelay {
+			return conn, nil
+		}
+		_ = conn.Close() // Nothing was read or written.
+	}
+}
+
+// getReceiveAge returns the time since conn was established or last received data, or 0 if unknown.
+func getReceiveAge(conn *net.TCPConn) (age time.Duration) {
+	if rawConn, err := conn.SyscallConn(); err == nil {
+		_ = rawConn.Control(func(descriptor uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				age = time.Duration(info.Last_data_recv) * time.Millisecond
+			}
+		})
+	}
+	return age
 }
