@@ -29,7 +29,6 @@ func (f *certificateFlags) addFlags(command *cobra.Command) {
 	f.clientFlags.addFlags(command)
 	addJSONFlag(command, &f.isJSON)
 	command.Flags().StringVar(&f.authorityKeyFile, "authority-key", "", "private key of the first certificate in authority_file; default: the one in --dir")
-	command.Flags().DurationVar(&f.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
 }
 
 // loadAuthority reads no credentials of the configuration, which may have expired.
@@ -95,6 +94,7 @@ func newCertificateIssueCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
+	command.Flags().DurationVar(&flags.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
 	command.Flags().StringArrayVar(&grants, "allow", nil, "a client's rights, such as read+write+delete:app/db or read:*; repeatable")
 	command.Flags().BoolVar(&isOperator, "operator", false, "issue an operator certificate")
 	command.Flags().BoolVar(&isMonitor, "monitor", false, "issue a certificate that can only request the status of nodes")
@@ -128,7 +128,7 @@ func newCertificateRenewCommand() *cobra.Command {
 		Short: "Extend certificates of nodes, clients, operators and HTTPS gateways",
 		Long: "Replace each certificate FILE with one of the same identity, rights and key.\n" +
 			"It needs no private key of the holder. Running processes adopt it within 2 s.\n" +
-			"The new lifetime is --ttl, whatever the previous one was. An expired certificate is renewed too.",
+			"An expired certificate is renewed too.",
 		Example: "  sharevault certificate renew .sharevault/keys/*.pem",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, files []string) error {
@@ -150,5 +150,6 @@ func newCertificateRenewCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
+	command.Flags().DurationVar(&flags.lifetime, "ttl", 0, "time until the certificates expire; default: the previous lifetime of each")
 	return command
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -92,12 +93,9 @@ func (a *Authority) IssueWithLifetime(peer Peer, lifetime time.Duration) (*Crede
 }
 
 // RenewCertificate replaces certificateFile, of a peer or an HTTPS server, with a
-// certificate of the same names and key that expires after lifetime. The previous
-// one may have expired, but an authority in authorityFile must have signed it.
+// certificate of the same names and key that expires after lifetime, or after its previous
+// lifetime if that is 0. It may have expired, but an authority in authorityFile must have signed it.
 func (a *Authority) RenewCertificate(authorityFile, certificateFile string, lifetime time.Duration) (*x509.Certificate, error) {
-	if err := a.validateLifetime(lifetime); err != nil {
-		return nil, err
-	}
 	authorities, err := LoadAuthorities(authorityFile)
 	if err != nil {
 		return nil, err
@@ -111,6 +109,10 @@ func (a *Authority) RenewCertificate(authorityFile, certificateFile string, life
 	}
 	if previous.IsCA {
 		return nil, fmt.Errorf("certificate %s is an authority, which cannot be renewed", certificateFile)
+	}
+	lifetime = cmp.Or(lifetime, previous.NotAfter.Sub(previous.NotBefore)-maxClockSkew)
+	if err := a.validateLifetime(lifetime); err != nil {
+		return nil, err
 	}
 	template := newTemplate(previous.Subject.CommonName, lifetime)
 	template.URIs, template.DNSNames, template.IPAddresses, template.ExtKeyUsage = previous.URIs, previous.DNSNames, previous.IPAddresses, previous.ExtKeyUsage

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/placement"
 )
@@ -91,5 +93,15 @@ func TestHTTPSServerAdoptsARenewedCertificate(t *testing.T) {
 	time.Sleep(httpsReloadInterval)
 	if served, err := getCertificate(nil); err != nil || !served.Leaf.Equal(renewed) {
 		t.Errorf("the server kept its previous certificate, with error %v", err)
+	}
+}
+
+func TestRenewalKeepsTheLifetimeByDefault(t *testing.T) {
+	f := newRenewalFixture(t)
+	f.savePeer(Peer{Role: RoleOperator})
+	for _, lifetime := range []time.Duration{90 * time.Minute, 0} {
+		renewed, err := f.authority.RenewCertificate(f.authorityFile, f.certificateFile, lifetime)
+		require.NoError(t, err)
+		require.Equal(t, 90*time.Minute+maxClockSkew, renewed.NotAfter.Sub(renewed.NotBefore))
 	}
 }
