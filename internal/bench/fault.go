@@ -100,7 +100,10 @@ func (r *Report) addFaultWindows(samples *recorder, damagedGroups []placement.Gr
 		isKnown := groups[0] != groups[1]
 		return isKnown && slices.ContainsFunc(groups, func(group placement.GroupID) bool { return slices.Contains(damagedGroups, group) })
 	}
-	r.Windows = append(r.Windows,
-		NamedWindow{"damaged groups before the fault", samples.summarizeSelection(0, start, usesDamagedGroup)},
-		NamedWindow{"damaged groups during repair", samples.summarizeSelection(start, end, usesDamagedGroup)})
+	// Without emulated delay, the groups of a request are unknown.
+	if repair := samples.summarizeSelection(start, end, usesDamagedGroup); repair.Reads.RequestCount+repair.Writes.RequestCount > 0 {
+		r.Windows = append(r.Windows,
+			NamedWindow{"damaged groups before the fault", samples.summarizeSelection(0, start, usesDamagedGroup)},
+			NamedWindow{"damaged groups during repair", repair})
+	}
 }
