@@ -21,6 +21,15 @@ const (
 	maxQueueLength      = 1 << 14
 )
 
+// A refusal shows that the load does not slow down with the cluster. For sheddingTime
+// after each, the limit can fall to minSheddingLimit, and the queue is no longer than
+// the limit. A slow cluster would otherwise spend all its time on operations that reach
+// their timeouts. See journal/overload.md.
+const (
+	sheddingTime     = 2 * time.Second
+	minSheddingLimit = 32
+)
+
 const (
 	minLimit = 256
 	maxLimit = 4096
@@ -45,6 +54,7 @@ type Limiter struct {
 	mutex               sync.Mutex
 	limit, runningCount int
 	adjustedAt          time.Time
+	refusedAt           time.Time
 	waiters             list.List
 }
 
@@ -84,7 +94,8 @@ func (l *Limiter) AcquireSlot(ctx context.Context) error {
 		return nil
 	}
 	now := time.Now()
-	if oldest != nil && l.isQueueFull(now.Sub(oldest.Value.(*waiter).queuedAt)) {
+	if oldest != nil && l.isQueueFull(now, oldest.Value.(*waiter)) {
+		l.refusedAt = now
 		l.mutex.Unlock()
 		return ErrOverloaded
 	}
@@ -99,9 +110,12 @@ func (l *Limiter) AcquireSlot(ctx context.Context) error {
 	}
 }
 
-func (l *Limiter) isQueueFull(longestWait time.Duration) bool {
-	length := l.waiters.Len()
-	return longestWait >= maxQueueingTime || length >= longQueueLength && longestWait >= maxLongQueueingTime || length >= maxQueueLength
+func (l *Limiter) isShedding(now time.Time) bool { return now.Sub(l.refusedAt) < sheddingTime }
+
+func (l *Limiter) isQueueFull(now time.Time, oldest *waiter) bool {
+	length, longestWait := l.waiters.Len(), now.Sub(oldest.queuedAt)
+	return longestWait >= maxQueueingTime || length >= longQueueLength && longestWait >= maxLongQueueingTime ||
+		length >= maxQueueLength || l.isShedding(now) && length >= l.limit
 }
 
 // cancelWait returns nil if the waiter was admitted in the meantime.
@@ -126,9 +140,12 @@ func (l *Limiter) ReleaseSlot() {
 		l.adjustedAt = now
 		if l.getCongestion() > targetCongestion {
 			used := min(l.limit, l.runningCount)
-			l.limit = max(used-used/decreaseDivisor, minLimit)
+			l.limit = max(used-used/decreaseDivisor, minSheddingLimit)
 		} else {
 			l.limit = min(l.limit+l.limit/increaseDivisor, maxLimit)
+		}
+		if !l.isShedding(now) {
+			l.limit = max(l.limit, minLimit)
 		}
 	}
 	for l.runningCount--; l.runningCount < l.limit && l.waiters.Len() > 0; l.runningCount++ {

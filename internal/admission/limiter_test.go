@@ -12,8 +12,9 @@ import (
 
 // cluster serves one operation per serviceTime, after a round trip.
 type cluster struct {
-	mutex  sync.Mutex
-	idleAt time.Time
+	serviceTime time.Duration
+	mutex       sync.Mutex
+	idleAt      time.Time
 }
 
 const (
@@ -29,20 +30,20 @@ func (c *cluster) getCongestion() time.Duration {
 
 func (c *cluster) runOperation() {
 	c.mutex.Lock()
-	delay := max(time.Until(c.idleAt), 0) + serviceTime
+	delay := max(time.Until(c.idleAt), 0) + c.serviceTime
 	c.idleAt = time.Now().Add(delay)
 	c.mutex.Unlock()
 	time.Sleep(delay + roundTrip)
 }
 
-// offerLoad returns the outcomes of the last 10 of 20 seconds.
-func offerLoad(t *testing.T, interval time.Duration) (servedCount, refusedCount int64, maxLatency time.Duration) {
+// offerLoad returns the outcomes of the 10 seconds after warmup.
+func offerLoad(t *testing.T, serviceTime, interval, warmup time.Duration) (servedCount, refusedCount int64, maxLatency time.Duration) {
 	t.Helper()
-	server := new(cluster)
+	server := &cluster{serviceTime: serviceTime}
 	limiter := NewLimiter(server.getCongestion)
 	var mutex sync.Mutex
 	var operations sync.WaitGroup
-	for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += interval {
+	for elapsed := time.Duration(0); elapsed < warmup+10*time.Second; elapsed += interval {
 		time.Sleep(interval)
 		operations.Go(func() {
 			startedAt := time.Now()
@@ -56,7 +57,7 @@ func offerLoad(t *testing.T, interval time.Duration) (servedCount, refusedCount 
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
-			case elapsed < 10*time.Second:
+			case elapsed < warmup:
 			case err == nil:
 				servedCount, maxLatency = servedCount+1, max(maxLatency, time.Since(startedAt))
 			default:
@@ -70,7 +71,7 @@ func offerLoad(t *testing.T, interval time.Duration) (servedCount, refusedCount 
 
 func TestLoadBelowCapacityNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, refusedCount, maxLatency := offerLoad(t, serviceTime*5/4); refusedCount != 0 || maxLatency != roundTrip+serviceTime {
+		if _, refusedCount, maxLatency := offerLoad(t, serviceTime, serviceTime*5/4, 10*time.Second); refusedCount != 0 || maxLatency != roundTrip+serviceTime {
 			t.Errorf("%d refusals and a latency of %s, expected none and %s", refusedCount, maxLatency, roundTrip+serviceTime)
 		}
 	})
@@ -80,7 +81,7 @@ func TestTwiceTheCapacityIsServedAtCapacity(t *testing.T) {
 	// The bound is independent of the limiter's constants, so that a longer queue fails the test.
 	const latencyBound = time.Second
 	synctest.Test(t, func(t *testing.T) {
-		servedCount, refusedCount, maxLatency := offerLoad(t, serviceTime/2)
+		servedCount, refusedCount, maxLatency := offerLoad(t, serviceTime, serviceTime/2, 10*time.Second)
 		if servedCount < 9000 || refusedCount < 8000 || maxLatency > latencyBound {
 			t.Errorf("served %d and refused %d with a latency of up to %s, expected about 10000 of each within %s",
 				servedCount, refusedCount, maxLatency, latencyBound)
@@ -88,9 +89,21 @@ func TestTwiceTheCapacityIsServedAtCapacity(t *testing.T) {
 	})
 }
 
+func TestSlowClusterAnswersWithinASecondUnderOverload(t *testing.T) {
+	const slowServiceTime = 10 * time.Millisecond
+	for _, overloadFactor := range []time.Duration{2, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			servedCount, _, maxLatency := offerLoad(t, slowServiceTime, slowServiceTime/overloadFactor, 40*time.Second)
+			if servedCount < 900 || maxLatency > time.Second {
+				t.Errorf("at %d times the capacity, served %d with a latency of up to %s, expected about 1000 within 1s", overloadFactor, servedCount, maxLatency)
+			}
+		})
+	}
+}
+
 func TestClosedLoopIsSlowedButNeverRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := new(cluster)
+		server := &cluster{serviceTime: serviceTime}
 		limiter := NewLimiter(server.getCongestion)
 		var workers sync.WaitGroup
 		for range 700 {

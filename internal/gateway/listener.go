@@ -13,7 +13,7 @@ const (
 	congestedAcceptInterval = 5 * time.Millisecond
 	// maxAcceptDelay bounds the wait in the kernel's accept queue under overload. In a
 	// longer queue, every request would reach its timeout during or just after its handshake.
-	maxAcceptDelay = 250 * time.Millisecond
+	maxAcceptDelay = time.Second
 )
 
 // pacedListener accepts connections slowly under overload. Callers open a
