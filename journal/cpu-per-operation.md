@@ -110,3 +110,12 @@ operation, or 5 times per message: each message wakes a router worker twice and 
 and a connection is too idle to batch. Writes cause two thirds of the messages and all fsyncs. A
 further large gain needs fewer messages, such as one relay per site for accepts and commit notices,
 which was not tried. Capacity after these changes was not measured.
+
+## Profile-guided optimization
+
+Commit `83a31d3` builds with a profile of nodes and gateways. In four alternating runs on 16 vCPUs, the
+mixed workload ran at 14,466, 13,691, 13,492 and 15,161 operations/s with it, and at 13,356, 14,176,
+14,500 and 15,952 without. The other three workloads gained nothing either, so it was removed.
+
+Compaction takes 15% of the nodes' time in that benchmark. More garbage in small stores would save most
+of it, but nothing at the design size, so it was not tried.

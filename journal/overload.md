@@ -61,3 +61,28 @@ operations/s, on shared cores:
 | Writes in progress leave it too | 255 ms | 313, 368, 334 ms | 658 ms |
 
 Reads were unaffected in every run.
+
+## A slow cluster fell to no throughput
+
+On 16 vCPUs, twice the capacity was served well. On 3 to 6, latency rose for 5 s and throughput then
+fell to almost zero, with 1,300 connections in each gateway's accept queue. Two queues were too long
+for that speed: 256 running and 512 waiting operations, and the paced accepts. Each timeout closed a
+connection, and its successor waited in the kernel until it timed out too.
+
+The first guess was the accept queue alone. Closing connections after 250 ms (`ab345b7`) served 30, 12
+and 89% on 3 vCPUs, against 75, 80 and 32% without, and failed 54 to 148 requests of a closed loop.
+
+Cells are the part of the capacity served in the last 12 of 24 s at twice that load. Three clusters of
+6 vCPUs each ran at the same time, so that they had the same host.
+
+| Variant | Runs 1, 2 | Runs 3, 4, 5 |
+|-|-|-|
+| Before | 25, 73% | 31, 4, 35% |
+| After a refusal: a limit down to 32, and waiters expire at 400 ms | 61, 42% | |
+| That, and connections are closed after 1 s | 107, 98% | 104, 53, 94% |
+| **The same, with a queue no longer than the limit instead of expiry** (`4805c28`) | | 105, 64, 105% |
+
+The last keeps refusals immediate. The expiring variants were not committed. The limiter changes nothing
+before its first refusal, so a closed loop that was never refused still is not. That refusal comes 3 to
+4 s late, and the timeouts of those seconds remain. At 8 times the capacity on 3 vCPUs, the first three
+variants all collapsed; the last was not run there, nor on 16 vCPUs.

@@ -14,4 +14,4 @@ Figures of `a4bc1dc` at 5,000 operations/s, in ms. Hosts were contended, and no 
 |Worst second, stalled disk|141, 460, 247, 5,353 (1,601 failed), 66, 63||
 |Capacity, thousands a second|9.7, 7.9, 9.8, 8.0, 9.9, 10.2|12.0, 10.8, 10.9|
 
-The lower capacity is unexplained; at 20,000 secrets the ranges overlap. Medians against Vault: mixed 13,613 to 8,034, reads 32,927 to 35,460, writes 4,344 to 1,703, Zipf 11,439 to 6,682. Twice the capacity served 103, 83 and 98% of it. At 2,000 operations/s, uniform read p99 was 56, 59, 55 against 132, 102, 151 for `baseline`. An audit of 10 times the repairs read 866,000 records/s.
+The lower capacity was probably the host's. At 20,000 secrets the ranges overlap: 8,200 to 9,400 before, 8,200 to 9,000 after, and 7,700 to 9,600 without the avoidance of late nodes. Restoring the slack of reads gave 8,600 against 7,800 in one run. Without steal, the preloads of both commits ran at 4,800 to 5,000 writes/s, and the capacity just after them was 10,335 before and 10,882 after. Three later runs gave 11,700 to 14,400, so the benchmark now prints steal. Medians against Vault: mixed 13,613 to 8,034, reads 32,927 to 35,460, writes 4,344 to 1,703, Zipf 11,439 to 6,682. Twice the capacity served 103, 83 and 98% of it. At 2,000 operations/s, uniform read p99 was 56, 59, 55 against 132, 102, 151 for `baseline`. An audit of 10 times the repairs read 866,000 records/s.
