@@ -142,3 +142,15 @@ write needed settling. No promise's limit changed.
   0.5 s and the median put to other paths under 0.3 s. The cause is not known.
 - **The audit took a replacement with an earlier clock for a wiped log.** The stored cluster's test found it, with
   the clock 3 years back. Chains were ordered by start time alone; now the incarnation comes first.
+
+### Repeats
+
+|Commit|Result|Answered operations|
+|-|-|-|
+|a4bc1dc|23 of 23|47,733|
+|4805c28|23 of 23|58,622|
+
+The campaign at `4805c28` (seed 81) passed, but showed a cost of the wait for earlier writes: its operator is
+interrupted about every 16 s, its dealer abandons refreshes all the time, and so one growth ended only after the load.
+The run therefore covered 4 map tasks. Counting the wait from the map's publication, instead of from the start of
+each run, would let it resume.
