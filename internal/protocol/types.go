@@ -48,10 +48,10 @@ const (
 	TypeRebuildContribute Type = 62
 	TypeRebuildClose      Type = 63
 
-	TypeBootstrap Type = 96
-	// Type 81 is retired.
+	TypeBootstrap   Type = 96
 	TypeExchangeMap Type = 80
-	TypeScanMoves   Type = 82
+	// Type 81 is retired.
+	TypeScanMoves Type = 82
 
 	TypeScanPaths  Type = 64
 	TypeProbePaths Type = 65

@@ -61,6 +61,7 @@ type ScanReply struct {
 	// ItemCount counts all items of the node.
 	ItemCount uint64
 	// UndecidedMilliseconds is the age of the node's oldest item whose write may still commit.
+	// It is 0 if the request has Ranges.
 	UndecidedMilliseconds uint64
 	Entries               []Entry
 	// TransitCount counts the keys with a stripe that its holder has yet to copy.
@@ -89,9 +90,9 @@ func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (
 		return nil, errNotReady
 	}
 	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
-	s.reply = ScanReply{
-		MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(),
-		ItemCount: uint64(itemCount), UndecidedMilliseconds: uint64(records.GetUndecidedAge().Milliseconds()),
+	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}
+	if len(request.Ranges) == 0 {
+		s.reply.UndecidedMilliseconds = uint64(records.GetUndecidedAge().Milliseconds())
 	}
 	visitCount := 0
 	for _, index := range request.Ranges {
