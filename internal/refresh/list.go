@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -17,13 +18,8 @@ import (
 // DiskTable is the store's table of one record: the time of the first start on the disk.
 const DiskTable store.Table = 5
 
-// A page ends with the bucket that reaches one of these.
-const (
-	maxPageSize        = 256 << 10
-	maxPageRecordCount = 8192
-	// candidateOverhead bounds the encoding of a candidate, apart from its path.
-	candidateOverhead = 32
-)
+// candidateOverhead bounds the encoding of a candidate, apart from its path.
+const candidateOverhead = 32
 
 var errNotReady = errors.New("node is catching up")
 
@@ -69,8 +65,8 @@ func (m *Candidate) Code(c *codec.Codec) {
 
 // ListRequest asks a node for a page of the candidates that it reports for its group.
 type ListRequest struct {
-	// FirstBucket is [replica.BucketCount] to ask only for the disk's creation time.
-	FirstBucket uint32
+	// Span is empty to ask only for the disk's creation time.
+	Span keyscan.Span
 	// DealtBefore selects the writes that have [ReasonAge].
 	DealtBefore register.Timestamp
 	// DiskTimes holds the DiskCreatedAt of each member that the dealer asks, and zero for the others.
@@ -82,7 +78,7 @@ func (*ListRequest) GetType() protocol.Type { return protocol.TypeRefreshList }
 
 // Code implements [codec.Message].
 func (m *ListRequest) Code(c *codec.Codec) {
-	codec.Index(c, &m.FirstBucket, replica.BucketCount+1)
+	m.Span.Code(c)
 	codec.Uint(c, &m.DealtBefore)
 	for member := range m.DiskTimes {
 		codec.Uint(c, &m.DiskTimes[member])
@@ -92,8 +88,8 @@ func (m *ListRequest) Code(c *codec.Codec) {
 // ListReply is one page.
 type ListReply struct {
 	DiskCreatedAt register.Timestamp
-	// NextBucket is [replica.BucketCount] on the last page.
-	NextBucket uint32
+	// Next is the position at which the page ended.
+	Next       keyscan.Position
 	Candidates []Candidate
 	// MapVersion is that of the node at the end of the page.
 	MapVersion uint64
@@ -104,7 +100,7 @@ type ListReply struct {
 // Code implements [codec.Message].
 func (m *ListReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.DiskCreatedAt)
-	codec.Index(c, &m.NextBucket, replica.BucketCount+1)
+	m.Next.Code(c)
 	codec.List(c, &m.Candidates, (*Candidate).Code)
 	codec.Uint(c, &m.MapVersion)
 	c.Bool(&m.IsJoining)
@@ -133,23 +129,27 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 		return nil, errNotReady
 	}
 	mapVersion := h.Replica.Map.Get().Version
-	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, NextBucket: request.FirstBucket, IsJoining: h.Replica.IsJoining()}
-	for size, recordCount := 0, 0; reply.NextBucket < replica.BucketCount && size < maxPageSize && recordCount < maxPageRecordCount; reply.NextBucket++ {
-		for _, key := range h.Replica.ListKeys(replica.Bucket(reply.NextBucket)) {
-			positions := placement.GetPositions(key, h.Replica.Self.Group)
-			isReporter := request.getReporter(&positions) == h.Replica.Self.Member
-			if !isReporter && positions.FindPosition(h.Replica.Self.Member) < placement.SlotsPerStripe {
-				continue
-			}
-			recordCount++
-			record, err := h.Replica.GetRecord(key)
-			if err != nil {
-				return nil, fmt.Errorf("list the writes to refresh: %w", err)
-			}
-			if candidate := h.examineRecord(request, key, &record, isReporter); candidate.Reasons != 0 && isVisible(candidate.Path) {
-				reply.Candidates, size = append(reply.Candidates, candidate), size+len(candidate.Path)+candidateOverhead
-			}
+	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, IsJoining: h.Replica.IsJoining()}
+	var err error
+	reply.Next, err = keyscan.VisitPage(h.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
+		positions := placement.GetPositions(key, h.Replica.Self.Group)
+		isReporter := request.getReporter(&positions) == h.Replica.Self.Member
+		if !isReporter && positions.FindPosition(h.Replica.Self.Member) < placement.SlotsPerStripe {
+			return keyscan.Cost{}, nil
 		}
+		record, err := h.Replica.GetRecord(key)
+		if err != nil {
+			return keyscan.Cost{}, err
+		}
+		candidate := h.examineRecord(request, key, &record, isReporter)
+		if candidate.Reasons == 0 || !isVisible(candidate.Path) {
+			return keyscan.Cost{ReadCount: 1}, nil
+		}
+		reply.Candidates = append(reply.Candidates, candidate)
+		return keyscan.Cost{ReadCount: 1, ByteCount: len(candidate.Path) + candidateOverhead}, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list the writes to refresh: %w", err)
 	}
 	reply.MapVersion = h.Replica.Map.Get().Version
 	reply.IsJoining = reply.IsJoining || reply.MapVersion != mapVersion

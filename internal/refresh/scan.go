@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"sync"
 
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
-	"sharevault/internal/replica"
 )
 
 // scan collects the candidates of all groups once.
@@ -49,7 +49,7 @@ func (s *scan) scanGroup(ctx context.Context, group placement.GroupID) error {
 	}
 	s.dealer.RunAll(placement.GroupSize, func(member int) {
 		var reply ListReply
-		if errs[member] = s.dealer.Call(ctx, getNode(member), &ListRequest{FirstBucket: replica.BucketCount}, &reply); errs[member] == nil {
+		if errs[member] = s.dealer.Call(ctx, getNode(member), new(ListRequest), &reply); errs[member] == nil {
 			diskTimes[member] = reply.DiskCreatedAt
 		}
 	})
@@ -67,18 +67,21 @@ func (s *scan) scanGroup(ctx context.Context, group placement.GroupID) error {
 // scanNode adds all that node reports, also if it returns that a map change may have hidden
 // some keys: only one group reports the age of a key, and a move changes that group.
 func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *ListRequest) (mapErr error) {
-	for request.DealtBefore = s.addCandidates(nil); request.FirstBucket < replica.BucketCount; {
+	request.DealtBefore = s.addCandidates(nil)
+	err := keyscan.ScanPages(keyscan.SelectAll(), func(remainder keyscan.Span) (keyscan.Position, error) {
 		var reply ListReply
+		request.Span = remainder
 		if err := s.dealer.Call(ctx, node, request, &reply); err != nil {
-			return fmt.Errorf("node %v: %w", node, err)
+			return 0, err
 		}
-		if reply.NextBucket <= request.FirstBucket {
-			return fmt.Errorf("node %v continued at bucket %d, expected more than %d", node, reply.NextBucket, request.FirstBucket)
-		}
-		request.FirstBucket, request.DealtBefore = reply.NextBucket, s.addCandidates(reply.Candidates)
+		request.DealtBefore = s.addCandidates(reply.Candidates)
 		if reply.IsJoining || reply.MapVersion != s.dealer.Map.Version {
 			mapErr = fmt.Errorf("node %v does not vote on all its key ranges of cluster map version %d; the map is changing", node, s.dealer.Map.Version)
 		}
+		return reply.Next, nil
+	})
+	if err != nil {
+		return fmt.Errorf("node %v: %w", node, err)
 	}
 	return mapErr
 }

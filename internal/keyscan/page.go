@@ -1,0 +1,79 @@
+package keyscan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+)
+
+// A page ends with the key that reaches one of these limits.
+const (
+	// MaxPageSize bounds the sum of [Cost.ByteCount].
+	MaxPageSize = 512 << 10
+	// MaxPageReadCount bounds the sum of [Cost.ReadCount].
+	MaxPageReadCount = 4096
+	// maxPageDuration keeps a node with a slow disk, or many keys to skip, within the timeout of a call.
+	maxPageDuration = time.Second
+)
+
+// KeyLister is the part of [replica.Replica] that a scan uses.
+type KeyLister interface {
+	ListKeys(bucket replica.Bucket) []placement.KeyID
+}
+
+// Cost is what one key adds to a page.
+type Cost struct {
+	// ReadCount counts the records and items read from the store.
+	ReadCount int
+	// ByteCount is the size of the key's entry in the reply.
+	ByteCount int
+}
+
+// VisitPage calls visitKey for the first keys of span, in ascending order. It has visited
+// exactly the keys below next, which is span.End on the last page.
+func VisitPage(
+	lister KeyLister, span Span, visitKey func(placement.KeyID) (Cost, error),
+) (next Position, err error) {
+	var isSelected [placement.RangeCount]bool
+	for _, index := range span.Ranges {
+		isSelected[index] = true
+	}
+	var total Cost
+	startTime := time.Now()
+	// An empty page would end at span.Start, so the first position is exempt from the limits.
+	isFull := func(position Position) bool {
+		return position > span.Start && (total.ByteCount >= MaxPageSize || total.ReadCount >= MaxPageReadCount ||
+			time.Since(startTime) >= maxPageDuration)
+	}
+	for start := span.Start; start < span.End; start += positionsPerBucket - start%positionsPerBucket {
+		if len(span.Ranges) > 0 && !isSelected[start/positionsPerRange] {
+			continue
+		}
+		keys := listSortedKeys(lister, start, span.End)
+		for index, key := range keys {
+			position := GetPosition(key)
+			if (index == 0 || position != GetPosition(keys[index-1])) && isFull(position) {
+				return position, nil
+			}
+			cost, err := visitKey(key)
+			if err != nil {
+				return 0, err
+			}
+			total.ReadCount += cost.ReadCount
+			total.ByteCount += cost.ByteCount
+		}
+	}
+	return span.End, nil
+}
+
+// listSortedKeys returns the keys from start to the end of its bucket that are below end.
+func listSortedKeys(lister KeyLister, start, end Position) []placement.KeyID {
+	keys := slices.DeleteFunc(lister.ListKeys(replica.Bucket(start/positionsPerBucket)), func(key placement.KeyID) bool {
+		return GetPosition(key) < start || GetPosition(key) >= end
+	})
+	slices.SortFunc(keys, func(a, b placement.KeyID) int { return cmp.Compare(GetPosition(a), GetPosition(b)) })
+	return keys
+}
