@@ -42,6 +42,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  sharevault gateway --config /etc/sharevault/config/gateway-0.toml --log-format json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			logger := logging.prepareServer(command)
 			if maxInFlightCount < 1 {
 				return fmt.Errorf("--max-in-flight is %d, expected 1 or more", maxInFlightCount)
 			}
@@ -54,7 +55,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			drainer, ctx := gateway.NewDrainer(command.Context(), drainTime, metrics.ReadinessPath)
-			return runGateway(ctx, drainer, settings, maxInFlightCount, logging.newLogger(command))
+			return runGateway(ctx, drainer, settings, maxInFlightCount, logger)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "gateway configuration file")

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
+
+	"sharevault/internal/daemon"
 )
 
 const (
@@ -38,22 +41,40 @@ func (f *loggingFlags) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isVerbose, "verbose", false, "also log failures that are retried")
 }
 
-func (f *loggingFlags) newLogger(command *cobra.Command) *slog.Logger {
+// prepareServer is the first step of every server command, and returns its logger. From then on,
+// SIGHUP and a closed or blocked standard output or error neither end nor delay the process.
+func (f *loggingFlags) prepareServer(command *cobra.Command) (logger *slog.Logger) {
+	daemon.IgnoreTerminalSignals()
+	reportLoss := func(lostCount int) { logger.Warn("output was blocked or failed", "lost_lines", lostCount) }
+	command.SetOut(daemon.NewOutput(command.OutOrStdout(), reportLoss))
+	command.SetErr(daemon.NewOutput(command.ErrOrStderr(), reportLoss))
+	logger = f.newLogger(command.ErrOrStderr())
+	slog.SetDefault(logger) // The client library and the log package write there.
+	return logger
+}
+
+// flushServerOutput gives the output that prepareServer has queued a bounded time to leave.
+func flushServerOutput(command *cobra.Command) {
+	for _, writer := range []io.Writer{command.OutOrStdout(), command.ErrOrStderr()} {
+		if output, isQueued := writer.(*daemon.Output); isQueued {
+			output.Flush()
+		}
+	}
+}
+
+func (f *loggingFlags) newLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{}
 	if f.isVerbose {
 		options.Level = slog.LevelDebug
 	}
 	if f.format == logFormatJSON {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 // hasJSONLogFormat reports whether command has --log-format json.
 func hasJSONLogFormat(command *cobra.Command) bool {
-	if command == nil {
-		return false
-	}
 	flag := command.Flags().Lookup("log-format")
 	return flag != nil && flag.Value.String() == logFormatJSON
 }

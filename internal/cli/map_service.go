@@ -29,11 +29,12 @@ func newMapServiceCommand() *cobra.Command {
 		Example: "  sharevault map-service --config /etc/sharevault/config/map-0.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			logger := logging.prepareServer(command)
 			settings, err := config.LoadMapServer(configFile)
 			if err != nil {
 				return err
 			}
-			return runMapServer(command.Context(), settings, logging.newLogger(command))
+			return runMapServer(command.Context(), settings, logger)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "map server configuration file")

@@ -34,6 +34,7 @@ func newMonitorCommand() *cobra.Command {
 		Example: "  sharevault monitor\n  sharevault monitor --config /etc/sharevault/monitor.toml --log-format json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			logger := logging.prepareServer(command)
 			if interval < minMonitorInterval || interval > monitor.MaxInterval {
 				return fmt.Errorf("--interval is %v, expected %v to %v", interval, minMonitorInterval, monitor.MaxInterval)
 			}
@@ -42,7 +43,7 @@ func newMonitorCommand() *cobra.Command {
 				return err
 			}
 			settings.ListenAddress = cmp.Or(listenAddress, settings.ListenAddress)
-			return runMonitor(command, settings, interval, logging.newLogger(command))
+			return runMonitor(command, settings, interval, logger)
 		},
 	}
 	addDirectoryFlag(command, &directory)

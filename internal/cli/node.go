@@ -19,12 +19,13 @@ func newNodeCommand() *cobra.Command {
 		Example: "  sharevault node --config /etc/sharevault/config/node-0-0-3.toml --log-format json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			logger := logging.prepareServer(command)
 			settings, err := config.LoadNode(configFile)
 			if err != nil {
 				return err
 			}
 			heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
-			return node.Run(command.Context(), settings, node.Options{ShouldDrain: true}, logging.newLogger(command))
+			return node.Run(command.Context(), settings, node.Options{ShouldDrain: true}, logger)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "node configuration file")

@@ -41,13 +41,14 @@ func Run(arguments []string) int {
 	if err == nil {
 		command, err = root.ExecuteContextC(ctx)
 	}
+	defer flushServerOutput(command)
 	if err == nil {
 		return 0
 	}
 	if hasJSONLogFormat(command) {
-		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("command failed", "error", err)
+		slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).Error("command failed", "error", err)
 	} else {
-		fmt.Fprintln(os.Stderr, "sharevault:", err)
+		fmt.Fprintln(command.ErrOrStderr(), "sharevault:", err)
 	}
 	return getExitCode(err)
 }
@@ -59,6 +60,8 @@ func newRootCommand() *cobra.Command {
 		Example:       "  sharevault dev up\n  printf secret | sharevault put accounts/42\n  sharevault get accounts/42\n  sharevault monitor",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: checkProcessor,
 	}
 	root.AddCommand(
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand(),

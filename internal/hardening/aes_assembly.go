@@ -1,0 +1,5 @@
+//go:build !purego
+
+package hardening
+
+const hasCryptoAssembly = true
