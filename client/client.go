@@ -115,7 +115,7 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 		return Secret{}, fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)", ErrUnavailable, path, context.Cause(ctx))
 	case result.Value.Version == 0:
 		return Secret{}, ErrNotFound
-	case !result.Value.HasSecret():
+	case !result.Value.IsReadable():
 		return Secret{}, &DeletedError{Metadata: metadata, DeletedAt: convertTimestamp(result.Value.DeletedAt)}
 	}
 	envelope, err := c.authenticateValue(path, result.Value.GetPayloadWriteID(), result.Secret)

@@ -127,5 +127,5 @@ func (c *Client) readPresence(ctx context.Context, path string) (bool, error) {
 	if !result.IsAnswered {
 		return false, fmt.Errorf("the unfinished write of %q cannot be resolved: %w", path, context.Cause(ctx))
 	}
-	return result.Value.HasSecret(), nil
+	return result.Value.IsReadable(), nil
 }

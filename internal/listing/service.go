@@ -92,5 +92,5 @@ func (s *Service) HandleProbe(request *ProbeRequest) (*ProbeReply, error) {
 }
 
 func observeProposal(proposal *register.Proposal) Observation {
-	return Observation{Ballot: proposal.Ballot, HasSecret: proposal.State.HasSecret()}
+	return Observation{Ballot: proposal.Ballot, HasSecret: proposal.State.IsReadable()}
 }

@@ -211,7 +211,7 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 	if granted == 0 {
 		return newDenial(peer, "change this path")
 	}
-	if state == nil || granted == changePermissions || state.HasSecret() == (granted == access.Write) {
+	if state == nil || granted == changePermissions || state.IsReadable() == (granted == access.Write) {
 		return nil
 	}
 	// A failed check-and-set proposes the value that it found. If this node lacks
@@ -236,9 +236,9 @@ func authorizeCommand(peer *identity.Peer, path string, command *register.Comman
 	switch {
 	case command.Kind == register.CommandRefresh && mayRefresh(peer, path):
 		return nil
-	case command.Kind == register.CommandPut:
+	case command.Kind == register.CommandPut || command.Kind == register.CommandUndelete:
 		sufficient = access.Write
-	case command.Kind == register.CommandDelete:
+	case command.Kind == register.CommandDelete || command.Kind == register.CommandExpire:
 		sufficient = access.Delete
 	case *command == register.Command{Kind: register.CommandFence}:
 		sufficient = access.AllPermissions

@@ -24,7 +24,8 @@ func (n *node) openReplica() error {
 	var err error
 	n.replica, err = replica.Open(replica.Options{
 		Map: n.clusterMap, Self: n.self.Node, Storage: n.store,
-		GetTime: func() time.Duration { return time.Since(startedAt) },
+		GetTime:     func() time.Duration { return time.Since(startedAt) },
+		GetWallTime: func() register.Timestamp { return register.Timestamp(time.Now().UnixMicro()) },
 		GetEpoch: func() (placement.Epoch, bool) {
 			if view := n.epochs.GetView(); view != nil {
 				return view.Epoch, view.IsActive

@@ -25,7 +25,7 @@ const (
 	CommandFence CommandKind = iota
 	// CommandPut makes WriteID the next version. Its 28 items must be durable.
 	CommandPut
-	// CommandDelete turns the current version into a tombstone.
+	// CommandDelete gives the current version the kind Deletion.
 	CommandDelete
 	// CommandEndHandoff records that Stripe of WriteID is durable in its primary group,
 	// unless that is no longer Target.PrimaryGroup.
@@ -36,6 +36,11 @@ const (
 	// CommandMove replaces the location of Stripe of WriteID by Target, if the locations
 	// still equal Locations. [PlanMove] creates it.
 	CommandMove
+	// CommandUndelete makes a soft-deleted version readable. It conflicts if the version has no items.
+	CommandUndelete
+	// CommandExpire erases the version ExpectedVersion if it is soft-deleted until RetainedUntil,
+	// and neither IssuedAt nor the voters' clocks are before that. [Value.NewExpiry] creates it.
+	CommandExpire
 	commandKindCount
 )
 
@@ -55,6 +60,8 @@ type Command struct {
 	Stripe          uint8
 	PreviousWriteID sharing.WriteID
 	Target          StripeLocation
+	Deletion        Deletion
+	RetainedUntil   Timestamp
 }
 
 // Code implements [codec.Message].
@@ -73,6 +80,10 @@ func (m *Command) Code(c *codec.Codec) {
 	}
 	if m.Kind == CommandEndHandoff || m.Kind == CommandMove {
 		m.Target.Code(c)
+	}
+	if m.Kind == CommandDelete || m.Kind == CommandExpire {
+		codec.Index(c, &m.Deletion, deletionCount)
+		codec.Uint(c, &m.RetainedUntil)
 	}
 }
 
@@ -113,6 +124,8 @@ func (s *State) Apply(command *Command) Outcome {
 		if s.WriteID == command.WriteID && s.Locations == command.Locations {
 			s.Locations[command.Stripe] = command.Target
 		}
+	case CommandExpire:
+		s.applyExpiry(command)
 	default:
 		return s.applyOnce(command)
 	}
@@ -125,7 +138,8 @@ func (s *State) applyOnce(command *Command) Outcome {
 		if command.Birth <= s.Fence {
 			return Outcome{Status: StatusFenced}
 		}
-		isConflict := command.HasCondition && command.ExpectedVersion != s.Version || command.RequiresSecret && !s.HasSecret() ||
+		isConflict := command.HasCondition && command.ExpectedVersion != s.Version ||
+			command.RequiresSecret && !s.IsReadable() || command.Kind == CommandUndelete && !s.HasSecret() ||
 			command.Kind == CommandRefresh && !s.IsCurrent(command.PreviousWriteID)
 		switch {
 		case isConflict:
@@ -134,8 +148,10 @@ func (s *State) applyOnce(command *Command) Outcome {
 			s.WriteID, s.RefreshedAt, s.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
 		case command.Kind == CommandPut:
 			s.Value = Value{Version: s.Version + 1, WriteID: command.WriteID, CreatedAt: command.IssuedAt, Locations: command.Locations}
-		case s.HasSecret():
-			s.DeletedAt = max(command.IssuedAt, 1)
+		case command.Kind == CommandUndelete:
+			s.DeletedAt, s.Deletion, s.RetainedUntil = 0, DeletionErased, 0
+		default:
+			s.applyDelete(command)
 		}
 		decision = Decision{Tag: getTag(command.WriteID), Birth: command.Birth, Version: s.Version, IsConflict: isConflict}
 		s.recordDecision(decision)

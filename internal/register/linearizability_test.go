@@ -26,6 +26,8 @@ type scriptedCluster struct {
 	messages []scriptedMessage
 	now      time.Duration
 	clock    Timestamp
+	// wallTimes holds the wall clock of each group.
+	wallTimes [placement.StripeCount]Timestamp
 }
 
 type scriptedMessage struct {
@@ -88,7 +90,10 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 		c.items[node] = append(c.items[node], request.Item)
 		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest())}
 	case *PrepareRequest:
-		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest())}
+		return &Vote{
+			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()),
+			WallTime: c.wallTimes[node.Group],
+		}
 	case *AcceptRequest:
 		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Accept(&request.Proposal)}
 	case *CommitNotice:

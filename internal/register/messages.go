@@ -1,6 +1,8 @@
 package register
 
 import (
+	"slices"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -65,6 +67,8 @@ type Vote struct {
 	Floor     Ballot
 	// Latest is set in a granted promise.
 	Latest *Proposal
+	// WallTime is the voter's wall clock in a granted promise for a soft-deleted value.
+	WallTime Timestamp
 }
 
 // Code implements [codec.Message].
@@ -75,6 +79,7 @@ func (v *Vote) Code(c *codec.Codec) {
 	c.Bool(&v.IsGranted)
 	v.Floor.Code(c)
 	codec.Optional(c, &v.Latest, (*Proposal).Code)
+	codec.Uint(c, &v.WallTime)
 }
 
 // PrepareRequest asks for a promise.
@@ -287,10 +292,10 @@ func (m *ReadReply) ListWriteIDs(request *ReadRequest) []sharing.WriteID {
 	if request.WriteID != (sharing.WriteID{}) {
 		return append(writeIDs, request.WriteID)
 	}
-	if m.Committed.HasSecret() {
+	if m.Committed.IsReadable() {
 		writeIDs = append(writeIDs, m.Committed.WriteID)
 	}
-	if m.Accepted != nil && m.Accepted.State.HasSecret() && !m.Committed.IsCurrent(m.Accepted.State.WriteID) {
+	if m.Accepted != nil && m.Accepted.State.IsReadable() && !slices.Contains(writeIDs, m.Accepted.State.WriteID) {
 		writeIDs = append(writeIDs, m.Accepted.State.WriteID)
 	}
 	return writeIDs

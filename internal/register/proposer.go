@@ -19,6 +19,7 @@ type Proposer struct {
 
 	promises, accepts *round
 	previous          Proposal
+	voterClocks       voterClocks
 	result            ProposerResult
 	isDone            bool
 }
@@ -85,6 +86,7 @@ func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Mes
 				p.previous = *vote.Latest
 			}
 		}
+		p.voterClocks.addVote(node, vote)
 		p.promises.handleVote(node, vote)
 	}
 	p.advanceBallot(vote == nil || !vote.IsGranted)
@@ -141,6 +143,7 @@ func (p *Proposer) sendAccept() {
 	proposal := Proposal{Ballot: p.prepare.Ballot, State: p.previous.State}
 	commands := p.getCommands()
 	for index := range commands {
+		p.voterClocks.limitExpiry(&commands[index])
 		p.result.Outcomes = append(p.result.Outcomes, proposal.State.Apply(&commands[index]))
 	}
 	p.result.Proposal = proposal

@@ -55,7 +55,7 @@ type ReaderResult struct {
 	// IsAnswered is false if the read was refused.
 	IsAnswered bool
 	Value      Value
-	// Secret is set if Value has one.
+	// Secret is set if Value is readable.
 	Secret []byte
 	// IsContended is true if a write was in progress on the key.
 	IsContended bool
@@ -225,7 +225,7 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		if !r.evidence.isReturnable(c) {
 			continue
 		}
-		if !c.value.HasSecret() || r.combineShares(&c.value) {
+		if !c.value.IsReadable() || r.combineShares(&c.value) {
 			r.result.IsAnswered, r.result.Value = true, c.value
 			r.Abort()
 			return nil

@@ -49,9 +49,12 @@ type Value struct {
 	Version   uint64
 	WriteID   sharing.WriteID
 	CreatedAt Timestamp
-	// DeletedAt is nonzero in a tombstone.
+	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
 	DeletedAt Timestamp
-	Locations Locations
+	Deletion  Deletion
+	// RetainedUntil is the time from which a [CommandExpire] ends a soft deletion.
+	RetainedUntil Timestamp
+	Locations     Locations
 	// RefreshedAt is nonzero if WriteID names a refresh of the write OriginalWriteID.
 	RefreshedAt     Timestamp
 	OriginalWriteID sharing.WriteID
@@ -65,9 +68,6 @@ func (v *Value) GetPayloadWriteID() sharing.WriteID {
 	return v.WriteID
 }
 
-// HasSecret reports whether v names a write that is not deleted.
-func (v *Value) HasSecret() bool { return v.Version != 0 && v.DeletedAt == 0 }
-
 // IsCurrent reports whether writeID holds the secret of v.
 func (v *Value) IsCurrent(writeID sharing.WriteID) bool { return v.HasSecret() && v.WriteID == writeID }
 
@@ -76,9 +76,17 @@ func (v *Value) Code(c *codec.Codec) {
 	codec.Uint(c, &v.Version)
 	c.Array(v.WriteID[:])
 	codec.Uint(c, &v.CreatedAt)
-	isDeleted, isRefreshed := v.DeletedAt != 0, v.RefreshedAt != 0
-	if c.Flags(&isDeleted, &isRefreshed); isDeleted {
+	// Format 1 has no third flag, so its tombstones decode as [DeletionErased].
+	isDeleted, isRefreshed, hasKind := v.DeletedAt != 0, v.RefreshedAt != 0, v.Deletion != DeletionErased
+	if c.Flags(&isDeleted, &isRefreshed, &hasKind); isDeleted {
 		codec.Uint(c, &v.DeletedAt)
+	}
+	if hasKind {
+		codec.Index(c, &v.Deletion, deletionCount)
+		c.Require(v.DeletedAt != 0 && v.Deletion != DeletionErased)
+	}
+	if v.Deletion == DeletionSoft {
+		codec.Uint(c, &v.RetainedUntil)
 	}
 	if isRefreshed {
 		codec.Uint(c, &v.RefreshedAt)

@@ -10,8 +10,8 @@ import (
 )
 
 func getPresence(record *register.Record) pathindex.Presence {
-	switch isCommitted := record.Committed.State.HasSecret(); {
-	case isCommitted != record.GetLatest().State.HasSecret():
+	switch isCommitted := record.Committed.State.IsReadable(); {
+	case isCommitted != record.GetLatest().State.IsReadable():
 		return pathindex.Uncertain
 	case isCommitted:
 		return pathindex.Present

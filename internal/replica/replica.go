@@ -62,6 +62,8 @@ type Options struct {
 	GetEpoch func() (epoch placement.Epoch, isActive bool)
 	// GetTime returns a monotonic time.
 	GetTime func() time.Duration
+	// GetWallTime, if set, lets [Replica.Sweep] report expired soft deletions.
+	GetWallTime func() register.Timestamp
 	// OnCommit reports a newly learned value whose stripe this group holds.
 	// isNotice is false if the value came from a peer's records, or if its item
 	// arrived after it.
@@ -103,6 +105,7 @@ type keyRange struct {
 	summary *RangeSummary
 	// exceptions is nil until the first exception.
 	exceptions *exceptionCounts
+	expiries   expirySchedule
 	active     map[placement.KeyID]*keyState
 	// peakActiveCount is the largest size that a sweep found in the current active map.
 	peakActiveCount int
@@ -174,6 +177,7 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	keys.toggleDigest(key, record.Committed.Ballot)
+	r.scheduleExpiry(keys, key, &record.Committed.State.Value)
 	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
 	// The disk may be a snapshot from before a life that lacked this proposal and
 	// promised a higher ballot. The proposal is a vote only once it is accepted again.
@@ -276,6 +280,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		keys.toggleDigest(state.key, record.Committed.Ballot)
 		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)
 		keys.addExceptions(state.key, r.countExceptions(&record.Committed.State.Value)-r.countExceptions(&previous.State.Value))
+		r.scheduleExpiry(keys, state.key, &record.Committed.State.Value)
 		r.retireItems(state, &previous.State.Value)
 	}
 	// Catch-up merges millions of settled records, which must not stay in memory.

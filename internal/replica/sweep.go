@@ -26,7 +26,8 @@ const (
 	resolveInterval = 10 * time.Second
 )
 
-// Resolution asks for a ballot that settles a key whose writer seems dead.
+// Resolution asks for a ballot that settles a key whose writer seems dead, or that ends an
+// expired soft deletion.
 type Resolution struct {
 	Path    string
 	Command register.Command
@@ -63,7 +64,7 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 		}
 		keys.mutex.Unlock()
 	}
-	return resolutions, overdueCount
+	return r.appendExpiries(resolutions, limit), overdueCount
 }
 
 // GetUndecidedAge returns the age of the oldest item whose write may still commit, or 0.
@@ -96,10 +97,15 @@ func (k *keyRange) shrinkActiveMap() {
 	}
 }
 
+// getResolverDelay returns the time by which this node follows the first voter that resolves key.
+func (r *Replica) getResolverDelay(key placement.KeyID) time.Duration {
+	stripe, _ := r.Map.FindStripe(key, r.Self.Group)
+	rank := (int(r.Self.Member)*placement.StripeCount + stripe + 1 + int(key[5])) % (placement.GroupSize * placement.StripeCount)
+	return time.Duration(rank) * resolverStagger
+}
+
 func (r *Replica) getResolution(state *keyState, now time.Duration) (resolution Resolution, isOverdue bool) {
-	stripe, _ := r.Map.FindStripe(state.key, r.Self.Group)
-	rank := (int(r.Self.Member)*placement.StripeCount + stripe + 1 + int(state.key[5])) % (placement.GroupSize * placement.StripeCount)
-	now -= time.Duration(rank) * resolverStagger
+	now -= r.getResolverDelay(state.key)
 	isOverdue = !state.record.IsSettled() && now-state.changedAt > ballotTimeout
 	resolution = Resolution{Path: state.record.Path, Command: register.Command{Kind: register.CommandFence}}
 	for _, item := range state.undecided {

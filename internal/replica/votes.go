@@ -66,6 +66,9 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 	}
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
 		vote.Latest = record.GetLatest()
+		if vote.Latest.State.IsSoftDeleted() && r.GetWallTime != nil {
+			vote.WallTime = r.GetWallTime()
+		}
 	}
 	return vote.IsGranted && !isRepeated, nil
 }

@@ -98,7 +98,7 @@ func (c *client) readPath(path *pathRecord, operation *history.Operation, timeou
 		switch result := reader.GetResult(); {
 		case !result.IsAnswered:
 			finish(history.Refused, 0)
-		case result.Value.HasSecret():
+		case result.Value.IsReadable():
 			operation.Value = w.checker.checkSecret(path, result)
 			finish(history.Succeeded, result.Value.Version)
 		case result.Value.Version == 0:

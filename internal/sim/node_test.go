@@ -114,7 +114,8 @@ func (n *node) createServices() {
 	n.liveMap = placement.NewLiveMap(n.machine.loadMap())
 	n.replica, err = replica.Open(replica.Options{
 		Map: n.liveMap, Self: n.identity, Storage: w.bug.wrapStorage(&n.machine.disk), Pieces: plaintextCipher{},
-		GetTime: func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) },
+		GetTime:     func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) },
+		GetWallTime: func() register.Timestamp { return register.Timestamp(n.getWallClock().Microseconds()) },
 		GetEpoch: func() (placement.Epoch, bool) {
 			if n.view == nil {
 				return placement.Epoch{}, false
