@@ -21,7 +21,30 @@ func Create(file string, data []byte) error { return CreateFromStream(file, newD
 // CreateFromStream is [Create] for the content that write produces. If write
 // fails, it leaves no file.
 func CreateFromStream(file string, write func(io.Writer) error) error {
-	return publishFile(file, write, os.Link)
+	return publishFile(file, write, func(temporary, file string) error {
+		return assignNewName(temporary, file, os.Link)
+	})
+}
+
+// assignNewName gives temporary the name file, unless that exists. FAT, exFAT and
+// many SMB and FUSE mounts refuse link, each with its own errno. There, a lock on
+// the directory serializes the check and the rename among this package's callers.
+func assignNewName(temporary, file string, link func(oldName, newName string) error) error {
+	if err := link(temporary, file); err == nil || errors.Is(err, os.ErrExist) {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	_ = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX) // Some of these file systems have no locks either.
+	if _, err := os.Lstat(file); err == nil {
+		return &os.PathError{Op: "create", Path: file, Err: syscall.EEXIST}
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return os.Rename(temporary, file)
 }
 
 func newDataWriter(data []byte) func(io.Writer) error {
@@ -48,7 +71,11 @@ func publishFile(file string, write func(io.Writer) error, assignName func(oldNa
 	if err != nil {
 		return err
 	}
-	return SyncDirectory(directory)
+	err = SyncDirectory(directory)
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil // Some SMB and FUSE mounts do not implement fsync for a directory.
+	}
+	return err
 }
 
 // SyncDirectory makes the creation, renaming and removal of the entries of directory durable.
