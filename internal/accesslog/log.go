@@ -1,5 +1,5 @@
-// Package accesslog writes a gateway's record of who accessed which path, as one
-// JSON object per line, into private files.
+// Package accesslog writes the record of who accessed which path through a gateway
+// or a bulk command, as one JSON object per line, into private files.
 package accesslog
 
 import (
@@ -33,7 +33,11 @@ type Record struct {
 	Time time.Time `json:"time"`
 	// Request is equal in the two records of a write or delete.
 	Request       string `json:"request"`
-	RemoteAddress string `json:"remote_address"`
+	RemoteAddress string `json:"remote_address,omitempty"`
+	// Command, User and Certificate identify the source of a record of a [Client].
+	Command     string `json:"command,omitempty"`
+	User        string `json:"user,omitempty"`
+	Certificate string `json:"certificate,omitempty"`
 	// Accessor and TokenName are empty if the token is unknown.
 	Accessor  string `json:"accessor,omitempty"`
 	TokenName string `json:"token_name,omitempty"`
@@ -47,7 +51,7 @@ type Record struct {
 	OmittedCount int64 `json:"omitted_count,omitempty"`
 }
 
-// Log is safe for concurrent use. One process writes to a directory at a time.
+// Log is safe for concurrent use. Logs without a size limit can share a directory.
 type Log struct {
 	directory   string
 	maxFileSize int64
@@ -57,10 +61,13 @@ type Log struct {
 
 	mutex sync.Mutex
 	// file is nil after a failed rotation.
-	file      *os.File
-	fileSize  int64
-	isFailing bool
-	isClosed  bool
+	file     *os.File
+	fileInfo os.FileInfo
+	// fileNumber never decreases, so a new file does not take the name of an archived one.
+	fileNumber int64
+	fileSize   int64
+	isFailing  bool
+	isClosed   bool
 }
 
 // Open starts a new file in directory, which it creates if needed. Unless maxSize
@@ -94,16 +101,27 @@ func (l *Log) Append(record *Record) error {
 }
 
 func (l *Log) writeLine(line []byte) error {
-	if l.file == nil || l.fileSize > 0 && l.fileSize+int64(len(line)) > l.maxFileSize {
+	isDetached := l.file != nil && !l.isFileInPlace()
+	if isDetached {
+		l.logger.Warn("the active access log file was removed, renamed or changed; starting a new one", "file", l.file.Name())
+	}
+	if isDetached || l.file == nil || l.fileSize > 0 && l.fileSize+int64(len(line)) > l.maxFileSize {
 		if err := l.startFile(); err != nil {
 			return err
 		}
 	}
-	if _, err := l.file.WriteAt(line, l.fileSize); err != nil {
+	if _, err := l.file.Write(line); err != nil {
 		return errors.Join(err, l.file.Truncate(l.fileSize))
 	}
 	l.fileSize += int64(len(line))
 	return nil
+}
+
+// isFileInPlace reports whether the name of the active file still leads to it, and
+// whether it has the size that the log wrote.
+func (l *Log) isFileInPlace() bool {
+	info, err := os.Stat(l.file.Name())
+	return err == nil && os.SameFile(info, l.fileInfo) && info.Size() == l.fileSize
 }
 
 // startFile never continues a file, whose last line may be torn. Syncing and
@@ -120,14 +138,29 @@ func (l *Log) startFile() error {
 	if err != nil {
 		return err
 	}
-	number := slices.Max(append([]int64{0}, numbers...)) + 1
-	if l.file, err = os.OpenFile(l.getFilePath(number), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+	if err := l.createFile(slices.Max(append([]int64{l.fileNumber}, numbers...)) + 1); err != nil {
 		return err
 	}
-	l.fileSize = 0
 	if l.isLimited {
 		l.rotations.Go(func() { l.removeOldestFiles(numbers) })
 	}
+	return nil
+}
+
+// createFile makes the first unused number from number on the active file. With
+// O_APPEND, a write that follows a truncation leaves no hole.
+func (l *Log) createFile(number int64) error {
+	file, err := os.OpenFile(l.getFilePath(number), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return l.createFile(number + 1)
+	} else if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.file, l.fileInfo, l.fileNumber, l.fileSize = file, info, number, 0
 	return nil
 }
 

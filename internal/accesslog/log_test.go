@@ -3,6 +3,7 @@ package accesslog
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -85,6 +86,32 @@ func TestAppendRecoversFromAFailedRotation(t *testing.T) {
 	}
 	require.NoError(t, os.Remove(directory))
 	require.NoError(t, log.Append(&Record{}))
+}
+
+func TestRecordsSurviveChangesToTheActiveFile(t *testing.T) {
+	for name, change := range map[string]func(file, archive string) error{
+		"deleted file":      func(file, _ string) error { return os.Remove(file) },
+		"deleted directory": func(file, _ string) error { return os.RemoveAll(filepath.Dir(file)) },
+		"renamed file":      os.Rename,
+		"renamed directory": func(file, archive string) error { return os.Rename(filepath.Dir(file), archive) },
+		"truncated file":    func(file, _ string) error { return os.Truncate(file, 0) },
+		"replaced file": func(file, archive string) error {
+			content, err := os.ReadFile(file)
+			return errors.Join(err, os.Rename(file, archive), os.WriteFile(file, content, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := filepath.Join(t.TempDir(), "access")
+			log := openLog(t, directory, 0)
+			defer log.Close()
+			require.NoError(t, log.Append(&Record{Version: 1}))
+			require.NoError(t, change(log.getFilePath(1), filepath.Join(t.TempDir(), "archive")))
+			require.NoError(t, log.Append(&Record{Version: 2}))
+			records, _ := readRecords(t, directory)
+			require.Contains(t, records, Record{Version: 2})
+			require.FileExists(t, log.getFilePath(2), "the name of the first file must not be reused")
+		})
+	}
 }
 
 func BenchmarkAppend(b *testing.B) {
