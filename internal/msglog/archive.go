@@ -44,10 +44,24 @@ func ArchiveSegments(source, destination string) (movedCount int, byteCount int6
 }
 
 func isWithin(path, directory string) (bool, error) {
-	path, pathErr := filepath.Abs(path)
-	directory, directoryErr := filepath.Abs(directory)
+	path, pathErr := resolvePath(path)
+	directory, directoryErr := resolvePath(directory)
 	relative, err := filepath.Rel(directory, path)
 	return filepath.IsLocal(relative), errors.Join(pathErr, directoryErr, err)
+}
+
+// resolvePath returns the absolute path without symbolic links. The end of path may be absent.
+func resolvePath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if !errors.Is(err, os.ErrNotExist) {
+		return resolved, err
+	}
+	resolved, err = resolvePath(filepath.Dir(path))
+	return filepath.Join(resolved, filepath.Base(path)), err
 }
 
 // moveSegment returns size 0 if segment is not finished.
@@ -67,7 +81,7 @@ func moveSegment(segment Segment, destination string, hasSuccessor bool) (size i
 	if reader.GetSummary().Seal == SealNone && !hasSuccessor {
 		return 0, nil
 	}
-	if err := createDirectory(destination); err != nil {
+	if err := CreateDirectory(destination); err != nil {
 		return 0, err
 	}
 	file := filepath.Join(destination, filepath.Base(segment.File))

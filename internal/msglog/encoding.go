@@ -18,13 +18,17 @@ const (
 	messageFailure  = 0x04
 	messageNewEpoch = 0x08 // The epoch follows.
 	messageOldEpoch = 0x10 // The epoch is that of the block's last messageNewEpoch.
-	messageFlags    = 0x1f
+	messageCounted  = 0x20 // A count follows the size, which is then a total. Since format 2.
+	messageFlags    = 0x3f
 
 	materialTag       = 0x40
 	materialPurpose   = 0x07
 	materialSent      = 0x08
 	materialRecovered = 0x10
 	materialSameWrite = 0x20 // Key and write ID are those of the block's last material.
+
+	// shareTag starts an abbreviated share, and its low bits are stripe and slot. Since format 2.
+	shareTag = 0x20
 
 	slotBitCount = 3
 	maxPeerCount = 1 << 20
@@ -111,11 +115,16 @@ func getFlag(isSet bool, flag byte) byte {
 
 // appendMessage ignores message.Peer.
 func (e *blockEncoder) appendMessage(peer PeerReference, message *Message) {
+	isCounted := message.Count > 1
 	hasEpoch := !message.Epoch.IsZero()
 	isNewEpoch := hasEpoch && message.Epoch != e.epoch
 	tag := messageTag | getFlag(message.IsSent, messageSent) | getFlag(message.IsReply, messageReply) | getFlag(message.IsFailure, messageFailure) |
-		getFlag(isNewEpoch, messageNewEpoch) | getFlag(hasEpoch && !isNewEpoch, messageOldEpoch)
-	data := binary.AppendUvarint(binary.AppendUvarint(append(e.data, tag, byte(message.Type)), uint64(peer)), uint64(message.Size))
+		getFlag(isNewEpoch, messageNewEpoch) | getFlag(hasEpoch && !isNewEpoch, messageOldEpoch) |
+		getFlag(isCounted, messageCounted)
+	data := binary.AppendUvarint(binary.AppendUvarint(append(e.data, tag, byte(message.Type)), uint64(peer)), message.Size)
+	if isCounted {
+		data = binary.AppendUvarint(data, message.Count)
+	}
 	if isNewEpoch {
 		e.epoch = message.Epoch
 		data = binary.AppendUvarint(binary.AppendUvarint(data, e.epoch.Number), e.epoch.Nonce)
@@ -125,6 +134,11 @@ func (e *blockEncoder) appendMessage(peer PeerReference, message *Message) {
 
 // appendMaterial ignores material.Peer.
 func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
+	if material.IsAbbreviated {
+		data := binary.AppendUvarint(append(e.data, shareTag|material.Stripe<<slotBitCount|byte(material.Slot)), uint64(peer))
+		e.data = append(append(data, material.Key[:abbreviationSize]...), material.WriteID[:abbreviationSize]...)
+		return
+	}
 	isSameWrite := material.Key == e.key && material.WriteID == e.writeID
 	tag := materialTag | byte(material.Purpose) | getFlag(material.IsSent, materialSent) |
 		getFlag(material.IsRecovered, materialRecovered) | getFlag(isSameWrite, materialSameWrite)
@@ -218,6 +232,9 @@ func (d *blockDecoder) readRecord(record *Record) {
 	case tag&materialTag != 0:
 		record.Kind = KindMaterial
 		d.readMaterial(tag, &record.Material)
+	case tag&shareTag != 0:
+		record.Kind = KindMaterial
+		d.readShare(tag&^shareTag, &record.Material)
 	default:
 		record.Kind = Kind(tag)
 		d.readOtherRecord(record)
@@ -229,7 +246,10 @@ func (d *blockDecoder) readMessage(tag byte, message *Message) {
 	message.IsSent, message.IsReply, message.IsFailure = tag&messageSent != 0, tag&messageReply != 0, tag&messageFailure != 0
 	message.Type = protocol.Type(d.readByte())
 	d.readPeer(&message.Peer)
-	message.Size, message.Epoch = uint32(d.readUint(1<<32-1)), placement.Epoch{}
+	message.Size, message.Count, message.Epoch = d.readUint(1<<64-1), 1, placement.Epoch{}
+	if tag&messageCounted != 0 {
+		message.Count = d.readUint(1<<64 - 1)
+	}
 	if tag&messageNewEpoch != 0 {
 		d.epoch = placement.Epoch{Number: d.readUint(1<<64 - 1), Nonce: d.readUint(1<<64 - 1)}
 	}
@@ -238,14 +258,26 @@ func (d *blockDecoder) readMessage(tag byte, message *Message) {
 	}
 }
 
-func (d *blockDecoder) readMaterial(tag byte, material *Material) {
-	position := d.readByte()
+func (d *blockDecoder) readShare(position byte, material *Material) {
+	d.startMaterial(byte(PurposeRead)|materialSent, position, material)
+	material.IsAbbreviated = true
+	d.requireValid(material.Peer.Role == identity.RoleClient)
+	copy(material.Key[:], d.readBytes(abbreviationSize))
+	copy(material.WriteID[:], d.readBytes(abbreviationSize))
+}
+
+// startMaterial resets material to the flags of tag, position and the next peer.
+func (d *blockDecoder) startMaterial(tag, position byte, material *Material) {
 	*material = Material{
 		Purpose: Purpose(tag & materialPurpose), IsSent: tag&materialSent != 0, IsRecovered: tag&materialRecovered != 0,
 		Stripe: position >> slotBitCount, Slot: sharing.Slot(position & (1<<slotBitCount - 1)), Form: sharing.Form{Coefficient: 1},
 	}
 	d.requireValid(material.Purpose < purposeCount && material.Stripe < placement.StripeCount && material.Slot < placement.SlotsPerStripe)
 	d.readPeer(&material.Peer)
+}
+
+func (d *blockDecoder) readMaterial(tag byte, material *Material) {
+	d.startMaterial(tag, d.readByte(), material)
 	material.Size = uint32(d.readUint(1<<32 - 1))
 	copy(material.Digest[:], d.readBytes(len(material.Digest)))
 	if tag&materialSameWrite == 0 {

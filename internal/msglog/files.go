@@ -22,8 +22,7 @@ import (
 // Each rotation logs a warning while the available space is below both limits.
 const (
 	lowSpacePercent = 10
-	// lowSpaceBytes is 64 segments of the default size.
-	lowSpaceBytes = 4 << 30
+	lowSpaceBytes   = 4 << 30
 )
 
 // segmentFile is the part of [diskio.File] that an open segment uses.
@@ -85,7 +84,7 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	_, _ = rand.Read(f.position.Chain[8:]) // It never fails.
 	f.signer = options.Credentials.GetSnapshot()
 	f.header.certificateDER = f.signer.Certificate.Raw
-	if err := createDirectory(options.Directory); err != nil && !isDiskFull(err) {
+	if err := CreateDirectory(options.Directory); err != nil && !isDiskFull(err) {
 		return nil, fmt.Errorf("open message log: %w", err)
 	}
 	if options.LinksPredecessor {
@@ -106,7 +105,7 @@ func openChainFiles(options Options) (*chainFiles, error) {
 
 // findPredecessor returns the end of the valid blocks of the latest chain in directory.
 func findPredecessor(directory string) (*Position, error) {
-	segments, err := ListSegments(directory)
+	segments, err := ListDirectorySegments(directory)
 	if err != nil || len(segments) == 0 {
 		return nil, err
 	}
@@ -240,39 +239,65 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 	return nil
 }
 
-// warnAboutLowSpace precedes the refusals of a full disk. The writer frees no space
-// by itself, because a deleted segment would be a gap in every later audit.
+// IsSpaceLow reports whether the available space of fileSystem is below 4 GiB and below 10%.
+func IsSpaceLow(fileSystem *syscall.Statfs_t) bool {
+	return fileSystem.Bavail*uint64(fileSystem.Bsize) < lowSpaceBytes &&
+		fileSystem.Bavail*100 < fileSystem.Blocks*lowSpacePercent
+}
+
+// warnAboutLowSpace precedes the refusals of a full disk. A segment that no collector
+// has is never deleted, because it would be a gap in the audit.
 func (f *chainFiles) warnAboutLowSpace() {
 	var fileSystem syscall.Statfs_t
-	if f.options.getFileSystem(f.options.Directory, &fileSystem) != nil {
-		return
-	}
-	availableBytes := fileSystem.Bavail * uint64(fileSystem.Bsize)
-	if availableBytes < lowSpaceBytes && fileSystem.Bavail*100 < fileSystem.Blocks*lowSpacePercent {
-		f.options.Logger.Warn("the message log's disk is nearly full, and writes stop when it is full; run sharevault log archive",
+	if f.options.getFileSystem(f.options.Directory, &fileSystem) == nil && IsSpaceLow(&fileSystem) {
+		availableBytes := fileSystem.Bavail * uint64(fileSystem.Bsize)
+		f.options.Logger.Warn("the message log's disk is nearly full, and writes stop when it is full; check its collectors",
 			"directory", f.options.Directory, "available_bytes", availableBytes, "available_percent", fileSystem.Bavail*100/fileSystem.Blocks)
 	}
 }
 
-// createSegmentFile returns a file that has its name only if header is durable.
+// createSegmentFile returns a file that has its name only if header is durable. The file
+// is locked from before it has its name until it is closed; see [IsFinished].
 func createSegmentFile(directory, name string, header []byte) (segmentFile, error) {
-	if err := createDirectory(directory); err != nil {
+	if err := CreateDirectory(directory); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(directory, name)
-	if err := atomicfile.Write(path, header); err != nil {
+	temporary := filepath.Join(directory, "."+name)
+	file, err := diskio.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
 		return nil, err
 	}
-	return diskio.OpenFile(path, os.O_WRONLY)
+	_, err = file.Write(header)
+	if err = errors.Join(err, lockFile(file, syscall.LOCK_EX), file.Sync()); err == nil {
+		err = os.Rename(temporary, filepath.Join(directory, name))
+	}
+	if err = cmp.Or(err, atomicfile.SyncDirectory(directory)); err != nil {
+		_ = os.Remove(temporary) // It is absent after the rename.
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
-// createDirectory durably creates directory and its missing parents.
-func createDirectory(directory string) error {
+func lockFile(file *diskio.File, mode int) error {
+	return file.RunSystemCall("flock", func(descriptor int) error { return syscall.Flock(descriptor, mode) })
+}
+
+// IsFinished reports whether no writer has the segment file open. It then never changes again.
+func IsFinished(file *diskio.File) (bool, error) {
+	err := lockFile(file, syscall.LOCK_SH|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// CreateDirectory durably creates directory and its missing parents.
+func CreateDirectory(directory string) error {
 	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parentDirectory := filepath.Dir(directory)
-	if err := createDirectory(parentDirectory); err != nil {
+	if err := CreateDirectory(parentDirectory); err != nil {
 		return err
 	}
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

@@ -58,10 +58,10 @@ func listSampleRecords() []Record {
 	dialed := identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{Group: 65535, Member: 9}}
 	event := EpochEvent{Epoch: testEpoch, Members: placement.AllMembers, Incarnations: [10]placement.Incarnation{1, 2}, Member: 4, KeyFingerprint: [8]byte{5}}
 	return []Record{
-		{Kind: KindMessage, Message: Message{Peer: testClient, Type: protocol.TypeRead, Size: 35}},
-		{Kind: KindMessage, Message: Message{IsSent: true, IsReply: true, Peer: testClient, Type: protocol.TypeRead, Size: 1200, Epoch: testEpoch}},
-		{Kind: KindMessage, Message: Message{IsReply: true, IsFailure: true, Peer: dialed, Type: protocol.TypeBind}},
-		{Kind: KindMessage, Message: Message{IsSent: true, Peer: dialed, Type: protocol.TypeContribute, Size: 8 << 20, Epoch: testEpoch}},
+		{Kind: KindMessage, Message: Message{Peer: testClient, Type: protocol.TypeRead, Size: 35, Count: 1}},
+		{Kind: KindMessage, Message: Message{IsSent: true, IsReply: true, Peer: testClient, Type: protocol.TypeRead, Size: 1200, Count: 1, Epoch: testEpoch}},
+		{Kind: KindMessage, Message: Message{IsReply: true, IsFailure: true, Peer: dialed, Type: protocol.TypeBind, Count: 1}},
+		{Kind: KindMessage, Message: Message{IsSent: true, Peer: dialed, Type: protocol.TypeContribute, Size: 8 << 20, Count: 1, Epoch: testEpoch}},
 		{Kind: KindMaterial, Material: *newItem(1)},
 		{Kind: KindMaterial, Material: *newItem(1)},
 		{Kind: KindMaterial, Material: Material{Purpose: PurposeRepair, IsSent: true, Peer: testNode, Form: form, Repair: repair, Digest: Digest{3}}},

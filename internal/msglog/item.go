@@ -33,5 +33,7 @@ func newItemMaterial(purpose Purpose, peer identity.Peer, item *register.Item) M
 func (w *Writer) AppendSentShare(peer identity.Peer, key placement.KeyID, share *register.Share) {
 	material := Material{Purpose: PurposeRead, IsSent: true, Peer: peer, Key: key, WriteID: share.WriteID, Stripe: share.Stripe, Slot: share.Slot}
 	material.Size, material.Digest = uint32(len(share.Data)), Digest(share.Digest[:])
+	// An operator may read only the token table, so the audit needs its whole key.
+	material.IsAbbreviated = peer.Role == identity.RoleClient
 	_ = w.AppendMaterial(&material) // It never fails for PurposeRead.
 }

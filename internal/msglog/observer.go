@@ -29,8 +29,14 @@ func (w *Writer) ObserveSends() transport.Observer {
 }
 
 func (w *Writer) appendEvent(peer PeerReference, event *transport.MessageEvent, epoch placement.Epoch) {
-	w.AppendMessage(peer, &Message{
+	message := Message{
 		IsSent: event.IsSent, IsReply: event.IsReply, IsFailure: event.IsFailure,
-		Type: protocol.Type(event.Type), Size: uint32(len(event.Body)), Epoch: epoch,
-	})
+		Type: protocol.Type(event.Type), Size: uint64(len(event.Body)), Epoch: epoch,
+	}
+	// The audit checks the destination of these, so they are as durable as the material after them.
+	if message.Type.IsRepair() || message.Type.IsOperatorRebuild() {
+		w.AppendMessage(peer, &message)
+	} else {
+		w.countMessage(peer, &message)
+	}
 }

@@ -85,10 +85,18 @@ func OpenReader(segment Segment) (*Reader, error) {
 // NewReader reads and verifies the header of the segment in source. A segment
 // gets its name only when its header is durable, so a torn header is corrupt.
 func NewReader(source io.Reader) (*Reader, error) {
-	r := &Reader{source: bufio.NewReaderSize(source, readBufferSize), frameOffset: int64(len(segmentMagic))}
-	magic := make([]byte, len(segmentMagic))
-	if _, err := io.ReadFull(r.source, magic); err != nil || string(magic) != segmentMagic {
-		return nil, errors.Join(fmt.Errorf("%w: file does not start with the magic of format 1", ErrCorrupt), ignoreEOF(err))
+	r := &Reader{source: bufio.NewReaderSize(source, readBufferSize)}
+	if _, err := r.readHeader(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// readHeader returns the bytes before the header's frame.
+func (r *Reader) readHeader() (magic []byte, err error) {
+	magic, r.frameOffset = make([]byte, len(segmentMagic)), int64(len(segmentMagic))
+	if _, err = io.ReadFull(r.source, magic); err != nil || string(magic) != segmentMagic && string(magic) != format1Magic {
+		return nil, errors.Join(fmt.Errorf("%w: file does not start with the magic of format 1 or 2", ErrCorrupt), ignoreEOF(err))
 	}
 	payload, err := r.readFrame(maxHeaderSize)
 	if ignoreEOF(err) != nil {
@@ -98,7 +106,7 @@ func NewReader(source io.Reader) (*Reader, error) {
 		return nil, fmt.Errorf("%w: segment header: %w", ErrCorrupt, err)
 	}
 	r.summary.End, r.summary.SignedBlockCount = r.header.Start, r.header.Start.BlockCount
-	return r, nil
+	return magic, nil
 }
 
 func ignoreEOF(err error) error {

@@ -1,6 +1,7 @@
 package msglog
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	"sharevault/internal/codec"
@@ -45,7 +46,7 @@ type Record struct {
 	OmittedCount    uint64
 }
 
-// Message describes one transport frame other than a ping.
+// Message describes Count transport frames, other than pings, that differ only in size.
 type Message struct {
 	IsSent bool
 	// IsReply is true for a reply or a failure, which has the type of its request.
@@ -53,8 +54,10 @@ type Message struct {
 	// Peer has incarnation 0 on a connection that the writer dialed.
 	Peer identity.Peer
 	Type protocol.Type
-	// Size is the length of the body in bytes.
-	Size uint32
+	// Size is the total length of the bodies in bytes.
+	Size uint64
+	// Count is at least 1 in a record that was read.
+	Count uint64
 	// Epoch is zero if the message has none.
 	Epoch placement.Epoch
 }
@@ -98,6 +101,9 @@ type Material struct {
 	// IsRecovered marks the receipt of an item by an earlier life of this node. The
 	// record was durable in the store, and may also be in that life's chain.
 	IsRecovered bool
+	// IsAbbreviated marks a share sent to a client, which no claim constrains. Key and
+	// WriteID are zero after abbreviationSize bytes, and Size and Digest are zero.
+	IsAbbreviated bool
 	// Peer is the other end. The sender of an item does not know the receiver's
 	// incarnation and logs 0. All other peers are authenticated or from the spec.
 	Peer    identity.Peer
@@ -117,6 +123,20 @@ type Material struct {
 	// Size is the length of the payload in bytes.
 	Size   uint32
 	Digest Digest
+}
+
+// abbreviationSize is the length of each identifier in an abbreviated record.
+const abbreviationSize = 4
+
+// MatchesKey reports whether m, which may be abbreviated, can belong to key.
+func (m *Material) MatchesKey(key placement.KeyID) bool {
+	return m.Key == key || m.IsAbbreviated && bytes.HasPrefix(key[:], m.Key[:abbreviationSize])
+}
+
+// MatchesWrite reports whether m, which may be abbreviated, can belong to the write id of key.
+func (m *Material) MatchesWrite(key placement.KeyID, id sharing.WriteID) bool {
+	return m.MatchesKey(key) &&
+		(m.WriteID == id || m.IsAbbreviated && bytes.HasPrefix(id[:], m.WriteID[:abbreviationSize]))
 }
 
 // HashPayload returns the digest that m must have if it describes payload. For an

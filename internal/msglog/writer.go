@@ -14,8 +14,8 @@ import (
 
 // Defaults of [Options].
 const (
-	DefaultSegmentSize        = 64 << 20
-	DefaultSegmentAge         = time.Hour
+	DefaultSegmentSize        = 16 << 20
+	DefaultSegmentAge         = 2 * time.Minute
 	DefaultCheckpointInterval = 5 * time.Second
 )
 
@@ -48,7 +48,9 @@ type Options struct {
 	SegmentAge, CheckpointInterval time.Duration
 	// OnCheckpoint, if set, receives each durable checkpoint. It must not block.
 	OnCheckpoint func(*Checkpoint)
-	Logger       *slog.Logger
+	// OnFlush, if set, runs each flushInterval, after the records so far were written. It must not block.
+	OnFlush func()
+	Logger  *slog.Logger
 
 	// createFile replaces createSegmentFile.
 	createFile func(directory, name string, header []byte) (segmentFile, error)
@@ -64,6 +66,8 @@ type Writer struct {
 
 	mutex sync.Mutex
 	block blockEncoder
+	// counts holds the messages since the last checkpoint that have no record of their own.
+	counts messageCounts
 	// peers is the peer table, and peerIndexes is its inverse.
 	peers        []identity.Peer
 	peerIndexes  map[identity.Peer]uint32
@@ -289,14 +293,20 @@ func (w *Writer) runFlushes(files *chainFiles) {
 	var payload []byte
 	var lazyWaiters []func()
 	for isClosed := false; !isClosed; {
+		isPeriodic := false
 		select {
 		case <-w.wakeups:
 		case <-ticker.C:
+			isPeriodic = true
 		}
 		var waiters []func(error)
+		isCheckpointDue := files.isCheckpointDue()
 		w.mutex.Lock()
 		// While a write is failing, records stay in the open block, which is bounded.
 		if isClosed, payload = w.isClosed, payload[:0]; w.failure == nil || isClosed {
+			if isCheckpointDue || isClosed {
+				w.counts.moveCounts(&w.block)
+			}
 			if w.omittedCount > 0 {
 				w.block.appendRecord(KindOmission, &w.omittedCount)
 			}
@@ -307,7 +317,7 @@ func (w *Writer) runFlushes(files *chainFiles) {
 		peers := w.peers
 		w.mutex.Unlock()
 
-		needsSync := len(waiters) > 0 || isClosed || files.isCheckpointDue()
+		needsSync := len(waiters) > 0 || isClosed || isCheckpointDue
 		err := files.writeBlock(payload, peers, needsSync, isClosed)
 		w.mutex.Lock()
 		if w.failure = err; err != nil {
@@ -322,6 +332,9 @@ func (w *Writer) runFlushes(files *chainFiles) {
 				onDurable()
 			}
 			lazyWaiters = nil
+		}
+		if isPeriodic && files.options.OnFlush != nil {
+			files.options.OnFlush()
 		}
 	}
 }
