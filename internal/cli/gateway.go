@@ -35,6 +35,7 @@ func newGatewayCommand() *cobra.Command {
 	var logging loggingFlags
 	var maxInFlightCount int
 	var drainTime time.Duration
+	var tasks gatewayTasks
 	command := &cobra.Command{
 		Use:     "gateway --config FILE",
 		Short:   "Serve the Vault KV v2 API over HTTPS",
@@ -46,6 +47,9 @@ func newGatewayCommand() *cobra.Command {
 			if maxInFlightCount < 1 {
 				return fmt.Errorf("--max-in-flight is %d, expected 1 or more", maxInFlightCount)
 			}
+			if err := tasks.validateFlags(); err != nil {
+				return err
+			}
 			settings, err := config.LoadGateway(configFile)
 			if err != nil {
 				return err
@@ -55,18 +59,19 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			drainer, ctx := gateway.NewDrainer(command.Context(), drainTime, metrics.ReadinessPath)
-			return runGateway(ctx, drainer, settings, maxInFlightCount, logger)
+			return runGateway(ctx, drainer, settings, maxInFlightCount, &tasks, logger)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "gateway configuration file")
 	command.Flags().IntVar(&maxInFlightCount, "max-in-flight", gateway.DefaultMaxInFlightCount, "concurrent operations above which requests get HTTP 429")
 	command.Flags().DurationVar(&drainTime, "drain-time", 0, "after SIGTERM, keep serving this long with failing health and readiness checks")
+	tasks.addFlags(command)
 	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
 
-func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.Gateway, maxInFlightCount int, logger *slog.Logger) error {
+func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.Gateway, maxInFlightCount int, tasks *gatewayTasks, logger *slog.Logger) error {
 	accessLog, err := accesslog.Open(settings.AccessLogDirectory, settings.AccessLogMaxBytes, logger)
 	if err != nil {
 		return err
@@ -95,6 +100,8 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	if err != nil {
 		return err
 	}
+	stopTasks := tasks.startTasks(ctx, vault, logger)
+	defer stopTasks()
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount)
 	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener.(*net.TCPListener), vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)

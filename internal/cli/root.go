@@ -66,7 +66,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand(),
 		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(),
-		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRecoverCommand(), newInitCommand(), newBootstrapCommand(), newRebalanceCommand(), newMapCommand(),
+		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRenewSparesCommand(),
+		newRecoverCommand(), newInitCommand(), newBootstrapCommand(), newRebalanceCommand(), newMapCommand(),
 		newCertificateCommand(), newKeysCommand(), newTokenCommand(), newAuditCommand(), newLogCommand(),
 		newBenchCommand(), newRepairBenchCommand(), newVersionCommand(), newDevCommand(), newDemoCommand(),
 	)

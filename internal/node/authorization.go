@@ -56,7 +56,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return !isNode
 	case protocol.TypeStore, protocol.TypePrepare, protocol.TypeAccept, protocol.TypeCommit, protocol.TypeWithdraw:
 		return true
-	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList:
+	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList, protocol.TypeRefreshMargins,
+		protocol.TypeRefreshFetch, protocol.TypeWorkerHeartbeat:
 		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords:
 		return isNode

@@ -6,7 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/rpc"
+	"sharevault/internal/transport"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	// maxDrainTime bounds the wait for the commands of this node's delegate.
 	maxDrainTime      = 3 * time.Second
 	drainPollInterval = 10 * time.Millisecond
+	// drainNoticeTimeout bounds the wait for members that do not answer.
+	drainNoticeTimeout = time.Second
 	// replacedExitDelay lets a replaced node confirm the evidence to the operator.
 	replacedExitDelay = time.Second
 )
@@ -52,11 +57,24 @@ func (n *node) drainRequests() {
 	n.logger.Info("draining")
 	n.drain.isDraining.Store(true)
 	deadline := time.Now().Add(maxDrainTime)
+	n.sendDrainNotices()
 	for delay := minDrainTime; n.waitForWakeup(delay, nil); delay = drainPollInterval {
 		if n.drain.submittedCount.Load() == 0 || time.Now().After(deadline) {
 			return
 		}
 	}
+}
+
+// sendDrainNotices has the other members hold off repair, so that a restart uses no spare.
+func (n *node) sendDrainNotices() {
+	ctx, cancel := context.WithTimeout(n.ctx, drainNoticeTimeout)
+	defer cancel()
+	rpc.RunAll(placement.GroupSize, func(member int) {
+		if peer := (placement.NodeID{Group: n.self.Node.Group, Member: placement.MemberIndex(member)}); peer != n.self.Node {
+			_, err := n.pool.Call(ctx, peer, uint8(protocol.TypeDrainNotice), transport.PriorityControl, nil)
+			n.logFailure("send a drain notice", err)
+		}
+	})
 }
 
 // isRefusedAtStop reports whether messageType begins an operation at a draining node,

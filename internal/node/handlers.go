@@ -77,8 +77,13 @@ func (n *node) handleRequest(request *transport.Request) {
 		})
 	case protocol.TypeScanPaths, protocol.TypeProbePaths:
 		n.serveListing(request)
-	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList:
+	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList, protocol.TypeRefreshMargins, protocol.TypeRefreshFetch:
 		n.serveRefresh(request)
+	case protocol.TypeWorkerHeartbeat:
+		n.serveHeartbeat(request)
+	case protocol.TypeDrainNotice:
+		n.scheduler.HandleDrainNotice(request.Peer.Node.Member)
+		request.Reply(nil)
 	case protocol.TypeMembership:
 		n.epochs.Deliver(request.Peer, request.SigningKey, request.Body)
 	case protocol.TypeReplicateCheckpoint:

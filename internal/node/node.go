@@ -65,6 +65,7 @@ type node struct {
 
 	parked    parkedRequests
 	drain     drainState
+	workers   workerRegistries
 	progress  maintenanceProgress
 	resources resourceReader
 	// gate runs repair and catch-up below the priority of requests.

@@ -14,8 +14,20 @@ import (
 
 // mayRefresh reports whether peer may deal for path. A dealer can destroy a secret but
 // not read it, like a writer. A node may not deal, because it would know all 28 deltas.
+// Gateways renew the spares of the token table too, whose signature binds its version.
 func mayRefresh(peer *identity.Peer, path string) bool {
-	return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient && peer.GetPermissions(path)&access.Write != 0
+	return peer.Role == identity.RoleOperator ||
+		peer.Role == identity.RoleClient && (peer.GetPermissions(path)&access.Write != 0 || peer.Rights.AllowsEverywhere(access.Read|access.Write))
+}
+
+// admitRestoration fails request and returns false unless its sender may read path. Only such a
+// dealer may see items, or choose one.
+func admitRestoration(request *transport.Request, path string) bool {
+	mayRead := request.Peer.GetPermissions(path)&access.Read != 0
+	if !mayRead {
+		request.Fail(newDenial(&request.Peer, "restore an item without the right to read its path").Error())
+	}
+	return mayRead
 }
 
 // admitRefresh fails request and returns false unless its sender may refresh path.
@@ -42,15 +54,43 @@ func (n *node) serveRefresh(request *transport.Request) {
 			n.serveDeal(request, message)
 			clear(message.Delta)
 		}
+	case protocol.TypeRefreshFetch:
+		if message := new(refresh.FetchRequest); decodeBody(request, message) && admitRefresh(request, message.Path, 0) && admitRestoration(request, message.Path) {
+			n.serveFetch(request, message)
+		}
+	default:
+		n.serveRefreshList(request)
+	}
+}
+
+// serveRefreshList answers the requests that reveal paths.
+func (n *node) serveRefreshList(request *transport.Request) {
+	isVisible := func(path string) bool { return mayRefresh(&request.Peer, path) }
+	switch {
+	case !isVisible(""): // The empty path is covered only by a grant for all paths.
+		request.Fail(newDenial(&request.Peer, "list the paths to refresh").Error())
+	case protocol.Type(request.Type) == protocol.TypeRefreshMargins:
+		serveTask(n, request, func(_ context.Context, message *refresh.MarginRequest) (codec.Message, error) {
+			return n.holder.HandleMargins(message, n.scheduler, isVisible)
+		})
 	default:
 		serveTask(n, request, func(_ context.Context, message *refresh.ListRequest) (codec.Message, error) {
-			// The empty path is covered only by a grant for all paths.
-			if !mayRefresh(&request.Peer, "") {
-				return nil, newDenial(&request.Peer, "list the paths to refresh")
-			}
-			return n.holder.HandleList(message, func(path string) bool { return mayRefresh(&request.Peer, path) })
+			return n.holder.HandleList(message, isVisible)
 		})
 	}
+}
+
+func (n *node) serveFetch(request *transport.Request, message *refresh.FetchRequest) {
+	item, err := n.holder.HandleFetch(message)
+	if err != nil {
+		request.Fail(err.Error())
+		return
+	}
+	defer clear(item.Data)
+	n.messageLog.AppendSentShare(request.Peer, item.Key, &register.Share{
+		WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Digest: &item.Digests[item.Slot], Data: item.Data,
+	})
+	codec.UseEncoding(item, request.Reply)
 }
 
 func (n *node) serveDeal(request *transport.Request, message *refresh.DealRequest) {
@@ -58,7 +98,7 @@ func (n *node) serveDeal(request *transport.Request, message *refresh.DealReques
 	material := message.DescribeDelta(request.Peer)
 	if err := n.receipts.AddReceipt(&material); err != nil {
 		request.Fail(err.Error())
-	} else if admitRefresh(request, message.Path, message.Header.Birth) {
+	} else if admitRefresh(request, message.Path, message.Header.Birth) && (!message.IsRestored() || admitRestoration(request, message.Path)) {
 		n.holder.HandleDeal(message, func(reply *refresh.DealReply) { codec.UseEncoding(reply, request.Reply) })
 	}
 }

@@ -35,8 +35,9 @@ func (n *node) openReplica() error {
 		OnCommit: func(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
 			n.scheduler.HandleCommit(key, stripe, isNotice)
 		},
-		OnItemLoss:   func(key placement.KeyID) { n.scheduler.AddKey(key) },
-		OnRecordLoss: func(cause error) { n.stop(fmt.Errorf("%w: %w", errRecordLoss, cause)) },
+		OnStripeChange: func(key placement.KeyID) { n.scheduler.HandleStripeChange(key) },
+		OnItemLoss:     func(key placement.KeyID) { n.scheduler.AddKey(key) },
+		OnRecordLoss:   func(cause error) { n.stop(fmt.Errorf("%w: %w", errRecordLoss, cause)) },
 	})
 	if err == nil && n.store.GetStatistics().DamagedRecordCount > 0 {
 		err = n.replica.SetComplete(false)

@@ -59,6 +59,11 @@ const (
 	TypeRefreshLocate Type = 72
 	TypeRefreshDeal   Type = 73
 	TypeRefreshList   Type = 74
+
+	TypeWorkerHeartbeat Type = 105
+	TypeDrainNotice     Type = 106
+	TypeRefreshMargins  Type = 107
+	TypeRefreshFetch    Type = 108
 )
 
 // IsRepair reports whether messages of type t belong to local repair.

@@ -51,6 +51,9 @@ type Target struct {
 	// IsBeforeMove makes each holder the primary group of its stripe, so that the new write
 	// has no history in other sites. A stripe in a removed group gets no new items.
 	IsBeforeMove bool
+	// MayRestoreItems lets the dealer compute missing items from up to 7 others, and send their
+	// successors to vacant members. It needs the right to read Path.
+	MayRestoreItems bool
 }
 
 // Dealer refreshes single paths. It is safe for concurrent use if its fields are.
@@ -71,7 +74,7 @@ type Dealer struct {
 }
 
 // RefreshPath gives the secret of target new items on the nodes that hold the present
-// ones. It needs all 28, and otherwise fails with [ErrUnavailable].
+// ones. It needs all 28, apart from those that it may restore, and otherwise fails with [ErrUnavailable].
 func (d *Dealer) RefreshPath(ctx context.Context, target Target) (outcome Outcome, err error) {
 	for range maxAttemptCount {
 		if outcome, err = d.attemptRefresh(ctx, target); !errors.Is(err, errRetry) || ctx.Err() != nil {
@@ -103,7 +106,8 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 		group := s.getGroup(stripe)
 		s.isSkipped[stripe] = target.IsBeforeMove && d.Map.HasGroup(group) && d.Map.IsRemoved(group)
 	}
-	if err := d.locateItems(ctx, target.Path, s); err != nil {
+	defer s.clearRestoredItems()
+	if err := d.locateItems(ctx, &target, s); err != nil {
 		return "", err
 	}
 	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations(d.Map, target.IsBeforeMove)}
@@ -143,6 +147,10 @@ func (d *Dealer) storeItems(ctx context.Context, path string, s *survey, command
 		requests[index] = DealRequest{
 			Path: path, PreviousWriteID: command.PreviousWriteID, Delta: deltas.Items[stripe][slot], DeltaDigest: deltas.Digests[stripe][slot],
 			Header: register.ItemHeader{Key: s.layout.Key, WriteID: command.WriteID, Birth: command.Birth, Stripe: uint8(stripe), Slot: slot},
+		}
+		if request, restored := &requests[index], s.restored[stripe][slot]; restored != nil {
+			sharing.AddDelta(restored, request.Delta)
+			request.PreviousWriteID, request.Delta, request.DeltaDigest = sharing.WriteID{}, restored, sharing.HashItem(command.WriteID, stripe, slot, restored)
 		}
 	}
 	digests, err := d.sendDeltas(ctx, s, &requests)

@@ -1,6 +1,8 @@
 package refresh
 
 import (
+	"slices"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
@@ -74,6 +76,9 @@ func (h *Holder) addDelta(request *DealRequest) (sum register.Item, isAdded bool
 	if !h.Replica.IsReady() || header.Key != h.Replica.Map.HashPath(request.Path) || header.WriteID == request.PreviousWriteID ||
 		sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, request.Delta) != request.DeltaDigest {
 		return register.Item{}, false
+	}
+	if request.IsRestored() {
+		return register.Item{ItemHeader: *header, Data: slices.Clone(request.Delta)}, true
 	}
 	previous, isPresent := h.loadItem(header.Key, request.PreviousWriteID)
 	if !isPresent {

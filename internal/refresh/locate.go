@@ -23,6 +23,10 @@ type survey struct {
 	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
 	found    [placement.StripeCount]sharing.SlotSet
 	itemSize int
+	// vacant holds the members that answered without an item, in the groups of incomplete stripes.
+	vacant [placement.StripeCount]placement.MemberSet
+	// restored holds the items that the dealer has computed for the other slots.
+	restored [placement.StripeCount][placement.SlotsPerStripe][]byte
 	// isSkipped is true for a lost stripe, which a rebuild restores after the refresh.
 	isSkipped [placement.StripeCount]bool
 }
@@ -68,26 +72,54 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 }
 
 // locateItems completes s.holders from all members of each group that holds an incomplete stripe.
-func (d *Dealer) locateItems(ctx context.Context, path string, s *survey) error {
+func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) error {
 	var nodes []placement.NodeID
+	var stripes []int
 	for stripe, found := range s.found {
 		if group := s.getGroup(stripe); found != sharing.AllSlots && !s.isSkipped[stripe] && d.Map.HasGroup(group) {
 			// Homes precede spares, which give their copies back.
 			for _, member := range placement.GetPositions(s.layout.Key, group) {
-				nodes = append(nodes, placement.NodeID{Group: group, Member: member})
+				nodes, stripes = append(nodes, placement.NodeID{Group: group, Member: member}), append(stripes, stripe)
 			}
 		}
 	}
-	replies, _ := d.callLocate(ctx, nodes, &LocateRequest{Path: path, WriteID: s.latest.Value.WriteID}) // A failure leaves a slot without a holder.
+	replies, _ := d.callLocate(ctx, nodes, &LocateRequest{Path: target.Path, WriteID: s.latest.Value.WriteID}) // A failure leaves a slot without a holder.
 	for index, reply := range replies {
 		s.addHolder(nodes[index], &reply)
+		if reply.IsReady && reply.ItemSize == 0 && !s.isHolder(stripes[index], nodes[index]) {
+			s.vacant[stripes[index]] = s.vacant[stripes[index]].Add(nodes[index].Member)
+		}
 	}
-	for stripe, found := range s.found {
-		if found != sharing.AllSlots && !s.isSkipped[stripe] {
-			return fmt.Errorf("%w: group %d has %d of the %d items of stripe %d", ErrUnavailable, s.getGroup(stripe), found.Count(), placement.SlotsPerStripe, stripe)
+	for stripe := range s.found {
+		switch {
+		case s.getMissingSlots(stripe) == 0:
+		case target.MayRestoreItems:
+			return d.restoreItems(ctx, target.Path, s)
+		default:
+			return s.newMissingItemError(stripe)
 		}
 	}
 	return nil
+}
+
+func (s *survey) getMissingSlots(stripe int) sharing.SlotSet {
+	if s.isSkipped[stripe] {
+		return 0
+	}
+	return sharing.AllSlots &^ s.found[stripe]
+}
+
+func (s *survey) newMissingItemError(stripe int) error {
+	return fmt.Errorf("%w: group %d has %d of the %d items of stripe %d", ErrUnavailable, s.getGroup(stripe), s.found[stripe].Count(), placement.SlotsPerStripe, stripe)
+}
+
+func (s *survey) isHolder(stripe int, node placement.NodeID) bool {
+	for slot := range s.found[stripe].All() {
+		if s.holders[stripe][slot] == node {
+			return true
+		}
+	}
+	return false
 }
 
 // callLocate returns the reply of each of nodes, which is zero if the call failed, and the first failure.
@@ -112,13 +144,8 @@ func (s *survey) addHolder(node placement.NodeID, reply *LocateReply) {
 	stripe, size := int(reply.Stripe), int(reply.ItemSize)
 	position := placement.GetPositions(s.layout.Key, node.Group).FindPosition(node.Member)
 	if size == 0 || s.itemSize != 0 && size != s.itemSize || node.Group != s.getGroup(stripe) || s.found[stripe].Contains(reply.Slot) ||
-		position < placement.SlotsPerStripe && position != int(reply.Slot) {
+		position < placement.SlotsPerStripe && position != int(reply.Slot) || s.isHolder(stripe, node) {
 		return
-	}
-	for slot := range s.found[stripe].All() {
-		if s.holders[stripe][slot] == node {
-			return
-		}
 	}
 	s.holders[stripe][reply.Slot], s.found[stripe], s.itemSize = node, s.found[stripe].Add(reply.Slot), size
 }

@@ -56,7 +56,8 @@ func (m *LocateReply) Code(c *codec.Codec) {
 
 // DealRequest asks a node to add Delta to its item of PreviousWriteID.
 type DealRequest struct {
-	Path            string
+	Path string
+	// PreviousWriteID is zero if Delta is the whole new item, because the dealer has restored the old one.
 	PreviousWriteID sharing.WriteID
 	// Header names the sum.
 	Header      register.ItemHeader
@@ -83,9 +84,16 @@ func (m *DealRequest) Code(c *codec.Codec) {
 	})
 }
 
+// IsRestored reports whether Delta is the whole new item.
+func (m *DealRequest) IsRestored() bool { return m.PreviousWriteID == sharing.WriteID{} }
+
 // DescribeDelta returns the message log's record of the receipt of m from peer.
 func (m *DealRequest) DescribeDelta(peer identity.Peer) msglog.Material {
-	material := msglog.DescribeItem(msglog.PurposeRefresh, peer, &register.Item{ItemHeader: m.Header, Data: m.Delta})
+	purpose := msglog.PurposeRefresh
+	if m.IsRestored() {
+		purpose = msglog.PurposeStore // The receiver learns nothing about the previous write.
+	}
+	material := msglog.DescribeItem(purpose, peer, &register.Item{ItemHeader: m.Header, Data: m.Delta})
 	material.PreviousWriteID = m.PreviousWriteID
 	return material
 }

@@ -60,6 +60,8 @@ type Backlog struct {
 	// CountsByMissingShares partitions StripeCount by [Finding.MissingShareCount].
 	// The status page derives the fewest shares of any secret from it.
 	CountsByMissingShares [placement.SharesPerStripe + 1]int
+	// countsByMissingItems partitions StripeCount by [Finding.MissingCount].
+	countsByMissingItems [placement.SlotsPerStripe + 1]int
 }
 
 func (b *Backlog) addEntry(entry queueEntry, sign int) {
@@ -79,6 +81,7 @@ func (b *Backlog) addEntry(entry queueEntry, sign int) {
 	}
 	b.StripeCount += sign
 	b.CountsByMissingShares[entry.missingShareCount] += sign
+	b.countsByMissingItems[entry.missingCount] += sign
 }
 
 // updateEntry stores finding in entry.

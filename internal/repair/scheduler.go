@@ -72,6 +72,10 @@ type Scheduler struct {
 	activeScan atomic.Pointer[scan]
 	// announcedGenerations holds the recovery generations that runAnnouncements has handled.
 	announcedGenerations atomic.Pointer[[]uint64]
+	absences             plannedAbsences
+	// isDelayed is true while no spare may take the slot of an absent member yet.
+	isDelayed atomic.Bool
+	margins   marginTracker
 }
 
 // NewScheduler returns a scheduler that moves at most the current budget for the
@@ -147,6 +151,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	}
 	workers.Go(func() { s.runAnnouncements(ctx) })
 	workers.Go(func() { s.runReturns(ctx) })
+	workers.Go(func() { s.runMarginUpdates(ctx) })
 	var members placement.MemberSet
 	var resumeAt time.Time
 	exhaustiveAt := time.Now().Add(rescanInterval)
@@ -166,18 +171,19 @@ func (s *Scheduler) Run(ctx context.Context) {
 			resumeAt = time.Now().Add(s.getDelay(view.Members))
 		}
 		members = view.Members
+		bindAt := s.applyHoldOff(view, resumeAt)
 		if last := s.agent.lastView.Swap(view); last != nil && last.Epoch != view.Epoch {
 			s.queue.expireUndecodableStripes()
 		}
 		s.budget.limiter.SetLimit(rate.Limit(budgetFraction * s.getBudget().Pace / float64(min(members.Count(), maxOwnerCount))))
 		isExhaustive := time.Now().After(exhaustiveAt)
-		if scanned := s.scannedEpoch.Load(); scanned == nil || *scanned != view.Epoch || s.isScanRequested.Load() || isExhaustive {
-			if s.scanKeys(ctx, view, resumeAt, isExhaustive) && isExhaustive {
+		if !s.hasScanned(view) || s.isScanRequested.Load() || isExhaustive {
+			if s.scanKeys(ctx, view, bindAt, isExhaustive) && isExhaustive {
 				exhaustiveAt = time.Now().Add(rescanInterval)
 			}
 			continue
 		}
-		if !time.Now().Before(resumeAt) && s.runStep(ctx, view) {
+		if !time.Now().Before(bindAt) && s.runStep(ctx, view) {
 			s.runFullSteps(ctx, view)
 		}
 		_ = timing.SleepFor(ctx, idleInterval)

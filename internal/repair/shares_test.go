@@ -76,7 +76,9 @@ func TestUndecodableStripeIsUnverifiedInTheNextEpoch(t *testing.T) {
 	var pending queue
 	finding := &Finding{IsOwned: true, IsUndecodable: true, MissingCount: 7, AwaitingCount: 7, MissingShareCount: 4}
 	pending.addKey(finding)
-	require.Equal(t, Backlog{StripeCount: 1, ItemCount: 7, UndecodableCount: 1, CountsByMissingShares: [...]int{4: 1}}, pending.getBacklog())
+	expected := Backlog{StripeCount: 1, ItemCount: 7, UndecodableCount: 1, CountsByMissingShares: [...]int{4: 1}}
+	expected.countsByMissingItems[placement.SlotsPerStripe] = 1
+	require.Equal(t, expected, pending.getBacklog())
 
 	pending.expireUndecodableStripes()
 	require.Equal(t, Backlog{UnverifiedCount: 1}, pending.getBacklog())

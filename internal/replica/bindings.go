@@ -103,6 +103,7 @@ func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, pr
 		return merged, err
 	}
 	keys.toggleBindings(key, hashBindings(writeID, stored)^hashBindings(writeID, merged))
+	r.reportStripeChange(key)
 	return merged, nil
 }
 

@@ -68,6 +68,8 @@ type Options struct {
 	// isNotice is false if the value came from a peer's records, or if its item
 	// arrived after it.
 	OnCommit func(key placement.KeyID, stripe Stripe, isNotice bool)
+	// OnStripeChange, if set, reports a change of a key's committed value or bindings.
+	OnStripeChange func(key placement.KeyID)
 	// OnItemLoss reports that a stored item of key was unreadable and is removed.
 	OnItemLoss func(key placement.KeyID)
 	// OnRecordLoss reports an unreadable record. The replica has stopped serving,
@@ -258,6 +260,12 @@ func (r *Replica) decodeRecord(key placement.KeyID, options store.ReadOptions, r
 	return err
 }
 
+func (r *Replica) reportStripeChange(key placement.KeyID) {
+	if r.OnStripeChange != nil {
+		r.OnStripeChange(key)
+	}
+}
+
 func (r *Replica) activateKey(keys *keyRange, state *keyState) {
 	if keys.active == nil {
 		keys.active = map[placement.KeyID]*keyState{}
@@ -282,6 +290,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		keys.addExceptions(state.key, r.countExceptions(&record.Committed.State.Value)-r.countExceptions(&previous.State.Value))
 		r.scheduleExpiry(keys, state.key, &record.Committed.State.Value)
 		r.retireItems(state, &previous.State.Value)
+		r.reportStripeChange(state.key)
 	}
 	// Catch-up merges millions of settled records, which must not stay in memory.
 	if !record.IsSettled() || keys.active[state.key] != nil {

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/assignment"
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/refresh"
+)
+
+func addMinSparesFlag(command *cobra.Command, options *refresh.RenewalOptions) {
+	command.Flags().IntVar(&options.MinSpareCount, "min-spares", refresh.DefaultMinSpareCount, "eligible spares to keep for each stripe, 1 to 3")
+}
+
+func newRenewSparesCommand() *cobra.Command {
+	var flags clientFlags
+	var logging loggingFlags
+	var options refresh.RenewalOptions
+	command := &cobra.Command{
+		Use:   "renew-spares",
+		Short: "Keep spares eligible in a cluster that has no gateway",
+		Long: "Refresh the secrets whose stripes lack an eligible spare, until SIGTERM. Gateways do this by themselves.\n" +
+			"Several processes divide the work. Use a client certificate that may read and write every path; with fewer\n" +
+			"rights, an item that no spare can take waits for its replacement node.",
+		Example: "  sharevault renew-spares --config /etc/sharevault/config/client.toml --log-format json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			logger := logging.prepareServer(command)
+			settings, err := config.LoadClient(flags.getClientConfigFile())
+			if err != nil {
+				return err
+			}
+			opened, err := coordinator.Open(settings)
+			if err != nil {
+				return err
+			}
+			ctx := command.Context()
+			err = refresh.NewSession(opened).RenewSpares(ctx, assignment.Start(ctx, opened), options, logger)
+			return errors.Join(err, opened.Close())
+		},
+	}
+	flags.addFlags(command)
+	logging.addFlags(command)
+	addMinSparesFlag(command, &options)
+	command.Flags().Float64Var(&options.MaxSecretsPerSecond, "rate", refresh.DefaultMaxRenewalPerSecond, "most secrets to refresh in a second")
+	return command
+}

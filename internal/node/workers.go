@@ -1,0 +1,33 @@
+package node
+
+import (
+	"time"
+
+	"sharevault/internal/access"
+	"sharevault/internal/assignment"
+	"sharevault/internal/codec"
+	"sharevault/internal/transport"
+)
+
+// workerRegistries keep the workers that may read apart from the others, so that no work falls
+// only to a worker that lacks the rights for some of it.
+type workerRegistries struct{ readers, others assignment.Registry }
+
+func (n *node) serveHeartbeat(request *transport.Request) {
+	decodeRequest(n, request, func(heartbeat *assignment.Heartbeat) {
+		if !mayRefresh(&request.Peer, "") {
+			request.Fail(newDenial(&request.Peer, "run background tasks without the right to write every path").Error())
+			return
+		}
+		registry := &n.workers.others
+		if request.Peer.Rights.AllowsEverywhere(access.Read) {
+			registry = &n.workers.readers
+		}
+		reply, err := registry.HandleHeartbeat(heartbeat, time.Now())
+		if err != nil {
+			request.Fail(err.Error())
+			return
+		}
+		codec.UseEncoding(reply, request.Reply)
+	})
+}

@@ -1,0 +1,198 @@
+package refresh
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/rpc"
+	"sharevault/internal/timing"
+)
+
+// Defaults of [RenewalOptions]. journal/spares.md compares the values of MinSpareCount.
+const (
+	DefaultMinSpareCount       = 1
+	DefaultMaxRenewalPerSecond = 500
+)
+
+const (
+	// The rate would clear the backlog in backlogTime, but is at least baseRateFraction of the maximum.
+	backlogTime      = 2 * time.Minute
+	baseRateFraction = 0.2
+	// overloadRateFraction keeps renewal going under a lasting overload.
+	overloadRateFraction = 0.04
+	// An idle worker polls up to maxIdlePollsPerSecond nodes, each at most once in minPollInterval.
+	maxIdlePollsPerSecond = 50
+	minPollInterval       = 500 * time.Millisecond
+	pollTimeout           = 2 * time.Second
+	// renewalLogInterval is the least time between two log lines.
+	renewalLogInterval = time.Minute
+)
+
+// RenewalOptions control [Session.RenewSpares].
+type RenewalOptions struct {
+	// MinSpareCount is the spare margin below which a stripe's secret is refreshed.
+	MinSpareCount int
+	// MaxSecretsPerSecond bounds the refreshes of this process.
+	MaxSecretsPerSecond float64
+	// IsOverloaded, if not nil, reports that requests are waiting, which lowers the rate.
+	IsOverloaded func() bool
+}
+
+// Validate returns an error if a field is out of range.
+func (o *RenewalOptions) Validate() error {
+	switch {
+	case o.MinSpareCount < 1 || o.MinSpareCount > placement.SpareCount:
+		return fmt.Errorf("minimum spare count is %d, expected 1 to %d", o.MinSpareCount, placement.SpareCount)
+	case !(o.MaxSecretsPerSecond >= 1) || math.IsInf(o.MaxSecretsPerSecond, 0):
+		return fmt.Errorf("refresh rate is %v secrets per second, expected 1 or more", o.MaxSecretsPerSecond)
+	}
+	return nil
+}
+
+// computeRate returns the refreshes per second for the counts of the polled nodes.
+func (o *RenewalOptions) computeRate(needs []nodeNeed) float64 {
+	if o.IsOverloaded != nil && o.IsOverloaded() {
+		return max(overloadRateFraction*o.MaxSecretsPerSecond, 1)
+	}
+	var dueCount float64
+	for _, need := range needs {
+		if need.reply.Counts[0] > 0 {
+			return o.MaxSecretsPerSecond // An item is missing until its secret is refreshed.
+		}
+		for _, count := range need.reply.Counts[:1+o.MinSpareCount] {
+			dueCount += float64(count)
+		}
+	}
+	return min(max(dueCount/backlogTime.Seconds(), baseRateFraction*o.MaxSecretsPerSecond, 1), o.MaxSecretsPerSecond)
+}
+
+// NodeAssignment is the part of an assignment.Assignment that selects the nodes to poll.
+type NodeAssignment interface {
+	OwnsNode(node placement.NodeID) bool
+	CheckRegistration() error
+}
+
+// nodeNeed is a node with its last reply, which is zero after a failure.
+type nodeNeed struct {
+	node  placement.NodeID
+	reply MarginReply
+}
+
+// renewal is the state of one [Session.RenewSpares].
+type renewal struct {
+	RenewalOptions
+	assigned NodeAssignment
+	logger   *slog.Logger
+
+	mutex sync.Mutex
+	// report counts the results since loggedAt.
+	report   Report
+	loggedAt time.Time
+}
+
+// RenewSpares refreshes the secrets whose stripes lack eligible spares, those with the fewest
+// first, until ctx ends. It serves the nodes that assigned gives it, and returns an error only for
+// invalid options.
+func (s *Session) RenewSpares(ctx context.Context, assigned NodeAssignment, options RenewalOptions, logger *slog.Logger) error {
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	r := &renewal{RenewalOptions: options, assigned: assigned, logger: logger}
+	limiter := rate.NewLimiter(1, 1+int(min(options.MaxSecretsPerSecond*burstSeconds, maxConcurrentCount)))
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentCount)
+	for ctx.Err() == nil {
+		dealer := s.GetDealer()
+		needs := r.pollNodes(ctx, dealer)
+		secretsPerSecond := r.computeRate(needs)
+		limiter.SetLimit(rate.Limit(secretsPerSecond))
+		// A batch lasts a second, after which the order and the rate are decided again.
+		targets := r.takeTargets(ctx, dealer, needs, int(secretsPerSecond))
+		for _, target := range targets {
+			if timing.SleepFor(ctx, limiter.Reserve().Delay()) != nil {
+				break
+			}
+			tasks.Go(func() error {
+				outcome, err := dealer.RefreshPath(ctx, target)
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				r.report.addResult(&Candidate{Path: target.Path}, outcome, err)
+				return nil
+			})
+		}
+		if r.logResults(ctx); len(targets) == 0 {
+			_ = timing.SleepFor(ctx, max(minPollInterval, time.Duration(len(needs))*time.Second/maxIdlePollsPerSecond))
+		}
+	}
+	return tasks.Wait()
+}
+
+func (r *renewal) pollNodes(ctx context.Context, dealer *Dealer) (needs []nodeNeed) {
+	for node := range dealer.Map.AllNodes() {
+		if r.assigned.OwnsNode(node) {
+			needs = append(needs, nodeNeed{node: node})
+		}
+	}
+	callMargins(ctx, dealer, needs, &MarginRequest{})
+	return needs
+}
+
+// takeTargets returns about limit targets, from the lowest levels and equally from their nodes.
+func (r *renewal) takeTargets(ctx context.Context, dealer *Dealer, needs []nodeNeed, limit int) (targets []Target) {
+	rand.Shuffle(len(needs), func(i, j int) { needs[i], needs[j] = needs[j], needs[i] })
+	for level := 0; level <= r.MinSpareCount && len(targets) < limit; level++ {
+		due := slices.DeleteFunc(slices.Clone(needs), func(need nodeNeed) bool { return need.reply.Counts[level] == 0 })
+		if due = due[:min(len(due), limit-len(targets))]; len(due) == 0 {
+			continue
+		}
+		callMargins(ctx, dealer, due, &MarginRequest{Level: uint8(level), Limit: uint16(min((limit-len(targets))/len(due), maxMarginPageCount))})
+		for _, need := range due {
+			for _, write := range need.reply.Writes {
+				targets = append(targets, Target{Path: write.Path, WriteID: write.WriteID, MayRestoreItems: level == 0})
+			}
+		}
+	}
+	return targets
+}
+
+// callMargins sets the reply of each of needs. The next poll retries a node that fails.
+func callMargins(ctx context.Context, dealer *Dealer, needs []nodeNeed, request *MarginRequest) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	rpc.RunAll(len(needs), func(index int) {
+		need := &needs[index]
+		need.reply = MarginReply{}
+		if err := dealer.Call(ctx, need.node, request, &need.reply); err != nil || len(need.reply.Writes) > int(request.Limit) {
+			need.reply = MarginReply{}
+		}
+	})
+}
+
+func (r *renewal) logResults(ctx context.Context) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.loggedAt) < renewalLogInterval || ctx.Err() != nil {
+		return
+	}
+	switch err := r.assigned.CheckRegistration(); {
+	case err != nil:
+		r.logger.Warn("this process renews no spares", "error", err)
+	case r.report.FailedCount > 0:
+		r.logger.Warn("some refreshes failed and will be retried", "refreshed", r.report.RefreshedCount, "failed", r.report.FailedCount, "last_error", r.report.LastError)
+	case r.report.RefreshedCount > 0:
+		r.logger.Info("renewed spares", "refreshed", r.report.RefreshedCount)
+	default:
+		return
+	}
+	r.report, r.loggedAt = Report{}, time.Now()
+}

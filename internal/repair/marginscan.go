@@ -1,0 +1,132 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+	"sharevault/internal/timing"
+)
+
+// maxChangedKeyCount bounds the keys that await their evaluation to 4 MiB. Beyond it, a scan replaces them.
+const maxChangedKeyCount = 1 << 18
+
+// marginTracker keeps the spare margins of the keys that this member owns. It reads all of them
+// once in each epoch, and afterwards only those that change.
+type marginTracker struct {
+	index marginIndex
+	// indexed is nil unless index is complete.
+	indexed atomic.Pointer[marginBasis]
+
+	mutex sync.Mutex
+	// isRecording is false while a later scan will evaluate every key anyway.
+	isRecording bool
+	changedKeys []placement.KeyID
+}
+
+// marginBasis is what all margins depend on.
+type marginBasis struct {
+	epoch       placement.Epoch
+	generations []uint64
+}
+
+// HandleStripeChange has the spare margin of key evaluated again. It does not block.
+func (s *Scheduler) HandleStripeChange(key placement.KeyID) {
+	t := &s.margins
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isRecording = t.isRecording && len(t.changedKeys) < maxChangedKeyCount; t.isRecording {
+		t.changedKeys = append(t.changedKeys, key)
+	}
+}
+
+// takeChangedKeys returns the keys since the last call, and whether these are all that changed.
+// It then records further keys only if shouldRecord is true.
+func (t *marginTracker) takeChangedKeys(shouldRecord bool) (keys []placement.KeyID, isComplete bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	keys, isComplete, t.changedKeys, t.isRecording = t.changedKeys, t.isRecording, nil, shouldRecord
+	return keys, isComplete
+}
+
+func (s *Scheduler) hasMargins(view *View) bool {
+	basis := s.margins.indexed.Load()
+	return view != nil && basis != nil && basis.epoch == view.Epoch && slices.Equal(basis.generations, s.agent.Replica.GetGenerations())
+}
+
+// runMarginUpdates starts each scan after that of repair, which is more urgent, and which gives
+// this member the bindings that it lacked.
+func (s *Scheduler) runMarginUpdates(ctx context.Context) {
+	for timing.SleepFor(ctx, idleInterval/2) == nil {
+		view := s.agent.GetView()
+		if s.hasMargins(view) && s.evaluateChangedKeys(ctx, view) {
+			continue
+		}
+		s.margins.indexed.Store(nil)
+		mayScan := view != nil && s.hasScanned(view)
+		if s.margins.takeChangedKeys(mayScan); mayScan {
+			s.scanMargins(ctx, view)
+		}
+	}
+}
+
+func (s *Scheduler) scanMargins(ctx context.Context, view *View) {
+	basis := &marginBasis{epoch: view.Epoch, generations: s.agent.Replica.GetGenerations()}
+	cursor := keyCursor{gate: s.agent.Gate, locateRecords: s.agent.Replica.Storage.LocateRecords}
+	cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListOwnedKeys(view, bucket) }
+	s.margins.index.removeAllKeys()
+	for ctx.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && s.evaluateChangedKeys(ctx, view) {
+		keys := cursor.takeKeys(maxInspectionSize)
+		if len(keys) == 0 {
+			s.margins.indexed.Store(basis)
+			return
+		}
+		s.evaluateMargins(ctx, view, keys)
+	}
+}
+
+// evaluateChangedKeys returns false if it has missed a change.
+func (s *Scheduler) evaluateChangedKeys(ctx context.Context, view *View) bool {
+	keys, isComplete := s.margins.takeChangedKeys(true)
+	s.evaluateMargins(ctx, view, slices.DeleteFunc(keys, func(key placement.KeyID) bool {
+		return GetOwner(new(placement.GetPositions(key, s.agent.Self.Group)), view.Members) != s.agent.Self.Member
+	}))
+	return isComplete
+}
+
+func (s *Scheduler) evaluateMargins(ctx context.Context, view *View, keys []placement.KeyID) {
+	step, maxMargin := session{Agent: s.agent, view: view}, GetMaxSpareMargin(view.Members)
+	step.readAhead(ctx, replica.TableRecords, len(keys), func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} })
+	step.runEach(len(keys), func(index int) {
+		margin := maxMargin
+		if stripe, isHeld := step.Replica.GetStripe(keys[index]); isHeld {
+			margin = step.getSpareHistory(keys[index], &stripe).computeMargin(view.Members)
+		}
+		s.margins.index.setMargin(keys[index], margin, maxMargin)
+	})
+}
+
+// GetMarginCounts returns the counts of the keys that this member owns. isKnown is false until it
+// has evaluated them all in the active epoch.
+func (s *Scheduler) GetMarginCounts() (counts MarginCounts, isKnown bool) {
+	basis := s.margins.indexed.Load()
+	counts = s.margins.index.getCounts()
+	if !s.hasMargins(s.agent.GetView()) || basis != s.margins.indexed.Load() {
+		return MarginCounts{}, false
+	}
+	return counts, true
+}
+
+// TakeLowMarginKeys returns up to limit keys that [MarginCounts] counts at index level, and omits them
+// from the next calls. It returns none while repair awaits an absent member, whose return may
+// restore the margin.
+func (s *Scheduler) TakeLowMarginKeys(level, limit int) []placement.KeyID {
+	if s.isDelayed.Load() || !s.hasMargins(s.agent.GetView()) {
+		return nil
+	}
+	return s.margins.index.takeKeys(level, limit, s.agent.Replica.GetTime())
+}
