@@ -305,6 +305,8 @@ func (d *blockDecoder) readOtherRecord(record *Record) {
 		d.readBody(replicatedCheckpoint{&record.CheckpointOwner, &record.Checkpoint})
 	case KindOmission:
 		d.readBody((*omission)(&record.OmittedCount))
+	case KindErasure:
+		copy(record.ErasedWriteID[:], d.readBytes(len(record.ErasedWriteID)))
 	case kindPeer:
 		var definition peerDefinition
 		if d.readBody(&definition); int(definition.index) == len(d.peers) {

@@ -32,6 +32,8 @@ const (
 	KindOmission // Record.OmittedCount
 	// kindPeer defines a peer reference. The Reader does not return it.
 	kindPeer
+	// KindErasure states that the node deleted its item of a write. Since format 2.
+	KindErasure // Record.ErasedWriteID
 )
 
 // Record is one decoded record. Only the fields that Kind names are valid.
@@ -44,6 +46,7 @@ type Record struct {
 	Checkpoint      Checkpoint
 	CheckpointOwner identity.Peer
 	OmittedCount    uint64
+	ErasedWriteID   sharing.WriteID
 }
 
 // Message describes Count transport frames, other than pings, that differ only in size.

@@ -23,7 +23,7 @@ func (n *node) openReplica() error {
 	startedAt := time.Now()
 	var err error
 	n.replica, err = replica.Open(replica.Options{
-		Map: n.clusterMap, Self: n.self.Node, Storage: n.store,
+		Map: n.clusterMap, Self: n.self.Node, Storage: erasureLoggingStore{n.store, n.messageLog},
 		GetTime:     func() time.Duration { return time.Since(startedAt) },
 		GetWallTime: func() register.Timestamp { return register.Timestamp(time.Now().UnixMicro()) },
 		GetEpoch: func() (placement.Epoch, bool) {
