@@ -25,11 +25,8 @@ const (
 )
 
 const (
-	// The rate would clear the backlog in backlogTime, but is at least baseRateFraction of the maximum.
-	backlogTime      = 2 * time.Minute
-	baseRateFraction = 0.2
 	// overloadRateFraction keeps renewal going under a lasting overload.
-	overloadRateFraction = 0.04
+	overloadRateFraction = 0.1
 	// An idle worker polls up to maxIdlePollsPerSecond nodes, each at most once in minPollInterval.
 	maxIdlePollsPerSecond = 50
 	minPollInterval       = 500 * time.Millisecond
@@ -59,21 +56,20 @@ func (o *RenewalOptions) Validate() error {
 	return nil
 }
 
-// computeRate returns the refreshes per second for the counts of the polled nodes.
+// computeRate returns the refreshes per second for the counts of the polled nodes. Each node with
+// work adds a tenth of the maximum, which bounds the rate for one group at any number of workers.
 func (o *RenewalOptions) computeRate(needs []nodeNeed) float64 {
-	if o.IsOverloaded != nil && o.IsOverloaded() {
-		return max(overloadRateFraction*o.MaxSecretsPerSecond, 1)
-	}
-	var dueCount float64
+	dueNodeCount := 0
 	for _, need := range needs {
-		if need.reply.Counts[0] > 0 {
-			return o.MaxSecretsPerSecond // An item is missing until its secret is refreshed.
-		}
-		for _, count := range need.reply.Counts[:1+o.MinSpareCount] {
-			dueCount += float64(count)
+		if slices.Max(need.reply.Counts[:1+o.MinSpareCount]) > 0 {
+			dueNodeCount++
 		}
 	}
-	return min(max(dueCount/backlogTime.Seconds(), baseRateFraction*o.MaxSecretsPerSecond, 1), o.MaxSecretsPerSecond)
+	secretsPerSecond := o.MaxSecretsPerSecond * min(float64(dueNodeCount)/placement.GroupSize, 1)
+	if o.IsOverloaded != nil && o.IsOverloaded() {
+		secretsPerSecond *= overloadRateFraction
+	}
+	return max(secretsPerSecond, 1)
 }
 
 // NodeAssignment is the part of an assignment.Assignment that selects the nodes to poll.

@@ -86,15 +86,21 @@ type Failures struct {
 	DeathsPerNodeDay float64
 	// RepairTime runs from a death until its items are on spares or on the replacement.
 	RepairTime time.Duration
+	// RenewalTime runs from a death until every stripe of its group has an eligible spare again.
+	RenewalTime time.Duration
 	// RebuildTime runs from damage beyond local repair until an operator has rebuilt it.
 	RebuildTime time.Duration
 }
 
 // computeDamageRate bounds the deaths per day in one group that find 2 other members unrepaired.
+// A death during the renewal after another is repaired only by the end of its own renewal.
 func (f Failures) computeDamageRate() float64 {
 	const pairCount = (placement.GroupSize - 1) * (placement.GroupSize - 2) / 2
-	unrepairedFraction := f.DeathsPerNodeDay * f.RepairTime.Hours() / day.Hours()
-	return placement.GroupSize * f.DeathsPerNodeDay * pairCount * math.Pow(unrepairedFraction, fatalDeathCount-1)
+	getDeathProbability := func(period time.Duration) float64 { return f.DeathsPerNodeDay * period.Hours() / day.Hours() }
+	getRate := func(repairTime time.Duration) float64 {
+		return placement.GroupSize * f.DeathsPerNodeDay * pairCount * math.Pow(getDeathProbability(repairTime), fatalDeathCount-1)
+	}
+	return getRate(f.RepairTime) + (placement.GroupSize-1)*getDeathProbability(f.RenewalTime)*getRate(f.RenewalTime)
 }
 
 // BoundYearlyRisk returns upper bounds on the expected number of rebuilds in a year, and

@@ -32,21 +32,23 @@ func ExampleCluster_ComputeGrowth() {
 func ExampleCluster_BoundYearlyRisk() {
 	visitClusters(func(cluster *Cluster) {
 		for _, repairTime := range []time.Duration{time.Minute, 125 * time.Second, 316 * time.Second, 10 * time.Minute, time.Hour} {
-			rebuildCount, lossProbability := cluster.BoundYearlyRisk(Failures{DeathsPerNodeDay: 30.0 / 600, RepairTime: repairTime, RebuildTime: day})
+			rebuildCount, lossProbability := cluster.BoundYearlyRisk(Failures{
+				DeathsPerNodeDay: 30.0 / 600, RepairTime: repairTime, RenewalTime: repairTime + renewalTime, RebuildTime: day,
+			})
 			fmt.Printf("repair in %v: %.2g rebuilds, loss %.1e\n", repairTime, rebuildCount, lossProbability)
 		}
 	})
 	// Output:
-	// repair in 1m0s: 0.00048 rebuilds, loss 4.3e-17
-	// repair in 2m5s: 0.0021 rebuilds, loss 3.5e-15
-	// repair in 5m16s: 0.013 rebuilds, loss 9.1e-13
-	// repair in 10m0s: 0.048 rebuilds, loss 4.3e-11
-	// repair in 1h0m0s: 1.7 rebuilds, loss 2.0e-06
-	// repair in 1m0s: 0.0048 rebuilds, loss 4.6e-17
-	// repair in 2m5s: 0.021 rebuilds, loss 3.7e-15
-	// repair in 5m16s: 0.13 rebuilds, loss 9.8e-13
-	// repair in 10m0s: 0.48 rebuilds, loss 4.6e-11
-	// repair in 1h0m0s: 17 rebuilds, loss 2.1e-06
+	// repair in 1m0s: 0.0019 rebuilds, loss 2.5e-15
+	// repair in 2m5s: 0.0037 rebuilds, loss 2.0e-14
+	// repair in 5m16s: 0.016 rebuilds, loss 1.5e-12
+	// repair in 10m0s: 0.052 rebuilds, loss 5.5e-11
+	// repair in 1h0m0s: 1.8 rebuilds, loss 2.3e-06
+	// repair in 1m0s: 0.019 rebuilds, loss 2.7e-15
+	// repair in 2m5s: 0.037 rebuilds, loss 2.1e-14
+	// repair in 5m16s: 0.16 rebuilds, loss 1.6e-12
+	// repair in 10m0s: 0.52 rebuilds, loss 5.8e-11
+	// repair in 1h0m0s: 18 rebuilds, loss 2.4e-06
 }
 
 func TestDamageRateBoundsASimulation(t *testing.T) {
