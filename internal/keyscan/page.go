@@ -37,10 +37,6 @@ type Cost struct {
 func VisitPage(
 	lister KeyLister, span Span, visitKey func(placement.KeyID) (Cost, error),
 ) (next Position, err error) {
-	var isSelected [placement.RangeCount]bool
-	for _, index := range span.Ranges {
-		isSelected[index] = true
-	}
 	var total Cost
 	startTime := time.Now()
 	// An empty page would end at span.Start, so the first position is exempt from the limits.
@@ -49,7 +45,7 @@ func VisitPage(
 			time.Since(startTime) >= maxPageDuration)
 	}
 	for start := span.Start; start < span.End; start += positionsPerBucket - start%positionsPerBucket {
-		if len(span.Ranges) > 0 && !isSelected[start/positionsPerRange] {
+		if !span.containsRange(placement.RangeIndex(start / positionsPerRange)) {
 			continue
 		}
 		keys := listSortedKeys(lister, start, span.End)

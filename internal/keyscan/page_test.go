@@ -96,7 +96,7 @@ func TestSpanSelectsPositionsAndRanges(t *testing.T) {
 		keys.addKeys(random, index*positionsPerRange, index*positionsPerRange+half, 10)
 		keys.addKeys(random, index*positionsPerRange+half, (index+1)*positionsPerRange, 100)
 	}
-	span := Span{Start: half, End: 3*positionsPerRange + half, Ranges: []placement.RangeIndex{4, 3, 0, 2}}
+	span := Span{Start: half, End: 3*positionsPerRange + half, Ranges: []placement.RangeIndex{0, 2, 3, 4}}
 	checkPages(t, scanKeys(t, keys, span, func() Cost { return Cost{ByteCount: MaxPageSize} }), 100+110+10, 1)
 }
 

@@ -8,6 +8,7 @@ package keyscan
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -34,12 +35,35 @@ func (p *Position) Code(c *codec.Codec) { codec.Index(c, p, End+1) }
 // Span selects the keys whose positions are at least Start and below End. The zero value is empty.
 type Span struct {
 	Start, End Position
-	// Ranges, unless it is empty, restricts the span to these key ranges.
+	// Ranges, unless it is empty, restricts the span to these key ranges. It is ascending.
 	Ranges []placement.RangeIndex
 }
 
 // SelectAll returns the span of all keys.
 func SelectAll() Span { return Span{End: End} }
+
+// SelectRanges returns the span of ranges, which must be ascending and not empty.
+func SelectRanges(ranges []placement.RangeIndex) Span {
+	first, last := Position(ranges[0]), Position(ranges[len(ranges)-1])
+	return Span{Start: first * positionsPerRange, End: (last + 1) * positionsPerRange, Ranges: ranges}
+}
+
+// GetRangeFraction returns the part of the key range index that lies from Start to End.
+func (s *Span) GetRangeFraction(index placement.RangeIndex) float64 {
+	start, end := max(s.Start, Position(index)*positionsPerRange), min(s.End, Position(index+1)*positionsPerRange)
+	return float64(max(start, end)-start) / float64(positionsPerRange)
+}
+
+// Contains reports whether s selects key.
+func (s *Span) Contains(key placement.KeyID) bool {
+	position := GetPosition(key)
+	return s.Start <= position && position < s.End && s.containsRange(key.GetRange())
+}
+
+func (s *Span) containsRange(index placement.RangeIndex) bool {
+	_, isFound := slices.BinarySearch(s.Ranges, index)
+	return isFound || len(s.Ranges) == 0
+}
 
 // IsEmpty reports whether no position remains.
 func (s *Span) IsEmpty() bool { return s.Start >= s.End }
@@ -48,10 +72,16 @@ func (s *Span) IsEmpty() bool { return s.Start >= s.End }
 func (s *Span) Code(c *codec.Codec) {
 	s.Start.Code(c)
 	s.End.Code(c)
-	codec.List(c, &s.Ranges, func(index *placement.RangeIndex, c *codec.Codec) {
+	CodeRanges(c, &s.Ranges)
+	c.Require(s.Start <= s.End)
+}
+
+// CodeRanges codes an ascending list of key ranges.
+func CodeRanges(c *codec.Codec, ranges *[]placement.RangeIndex) {
+	codec.List(c, ranges, func(index *placement.RangeIndex, c *codec.Codec) {
 		codec.Index(c, index, placement.RangeCount)
 	})
-	c.Require(s.Start <= s.End && len(s.Ranges) <= placement.RangeCount)
+	c.Require(len(*ranges) <= placement.RangeCount && slices.IsSorted(*ranges))
 }
 
 // checkNext rejects a page that would make a scan loop or leave the span.

@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"sharevault/internal/codec/codectest"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 )
 
 func FuzzMessages(f *testing.F) {
-	codectest.FuzzMessages(f, nil, &ScanRequest{Ranges: []placement.RangeIndex{1, 1023}, FirstBucket: 70, IsExhaustive: true},
-		&ScanReply{MapVersion: 3, Entries: []Entry{{Path: "a/b", ItemSize: 384}}, NextBucket: 9})
+	codectest.FuzzMessages(f, nil, &ScanRequest{Span: keyscan.SelectRanges([]placement.RangeIndex{1, 1023}), IsExhaustive: true},
+		&ScanReply{MapVersion: 3, Entries: []Entry{{Path: "a/b", ItemSize: 384}}, TransitRanges: []placement.RangeIndex{7}, Next: 9})
 }

@@ -273,11 +273,12 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 	return err
 }
 
-// repeatUntilDone calls attempt until nothing remains. Only a new lowest count is progress.
+// repeatUntilDone calls attempt until nothing remains. Progress is a new lowest count, or a
+// moved stripe: a scan of many keys can find more of them than the one before, and move them all.
 func (r *runner) repeatUntilDone(ctx context.Context, attempt func() (remainingCount int, err error)) error {
 	progressTime, lowestCount := time.Now(), -1
 	for {
-		startTime := time.Now()
+		startTime, movedCount := time.Now(), r.report.MovedStripeCount
 		remainingCount, err := attempt()
 		switch {
 		case ctx.Err() != nil:
@@ -286,7 +287,7 @@ func (r *runner) repeatUntilDone(ctx context.Context, attempt func() (remainingC
 			return ErrConcurrentChange
 		case err != nil || remainingCount == 0:
 			return err
-		case lowestCount < 0 || remainingCount < lowestCount:
+		case lowestCount < 0 || remainingCount < lowestCount || r.report.MovedStripeCount > movedCount:
 			progressTime, lowestCount = time.Now(), remainingCount
 		case time.Since(progressTime) > r.StallTimeout:
 			return fmt.Errorf("%w for %v in the phase %s", ErrStalled, r.StallTimeout, r.report.Phase)

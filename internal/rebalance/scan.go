@@ -5,23 +5,17 @@ import (
 	"slices"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
 )
 
-// A reply ends with the bucket in which it reaches either limit.
-const (
-	maxEntryCount = 256
-	maxVisitCount = 20_000
-)
-
 // ScanRequest asks a node for the keys that are not in their primary groups.
 type ScanRequest struct {
-	// Ranges is in ascending order. If it is empty, the reply only describes the node.
-	Ranges      []placement.RangeIndex
-	FirstBucket uint32
+	// Span is empty to ask only for a description of the node.
+	Span keyscan.Span
 	// IsExhaustive makes the node report every such key. Otherwise one node reports each.
 	IsExhaustive bool
 	// ListsTransits adds the keys in transit to the entries.
@@ -33,9 +27,7 @@ func (*ScanRequest) GetType() protocol.Type { return protocol.TypeScanMoves }
 
 // Code implements [codec.Message].
 func (m *ScanRequest) Code(c *codec.Codec) {
-	codec.List(c, &m.Ranges, func(index *placement.RangeIndex, c *codec.Codec) { codec.Index(c, index, placement.RangeCount) })
-	c.Require(len(m.Ranges) <= placement.RangeCount)
-	codec.Index(c, &m.FirstBucket, replica.BucketCount)
+	m.Span.Code(c)
 	c.Bool(&m.IsExhaustive)
 	c.Bool(&m.ListsTransits)
 }
@@ -61,13 +53,15 @@ type ScanReply struct {
 	// ItemCount counts all items of the node.
 	ItemCount uint64
 	// UndecidedMilliseconds is the age of the node's oldest item whose write may still commit.
-	// It is 0 if the request has Ranges.
+	// It is 0 unless the request's Span is empty.
 	UndecidedMilliseconds uint64
 	Entries               []Entry
 	// TransitCount counts the keys with a stripe that its holder has yet to copy.
 	TransitCount uint32
-	// NextBucket is the FirstBucket of the next page, or 0 after the last.
-	NextBucket uint32
+	// TransitRanges holds the key ranges of those keys.
+	TransitRanges []placement.RangeIndex
+	// Next is the position at which the page ended.
+	Next keyscan.Position
 }
 
 // Code implements [codec.Message].
@@ -78,7 +72,8 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.UndecidedMilliseconds)
 	codec.List(c, &m.Entries, (*Entry).Code)
 	codec.Uint(c, &m.TransitCount)
-	codec.Index(c, &m.NextBucket, replica.BucketCount)
+	keyscan.CodeRanges(c, &m.TransitRanges)
+	m.Next.Code(c)
 }
 
 var errNotReady = errors.New("node is catching up")
@@ -91,28 +86,12 @@ func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (
 	}
 	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
 	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}
-	if len(request.Ranges) == 0 {
+	if request.Span.IsEmpty() {
 		s.reply.UndecidedMilliseconds = uint64(records.GetUndecidedAge().Milliseconds())
 	}
-	visitCount := 0
-	for _, index := range request.Ranges {
-		first := uint32(index) * replica.BucketsPerRange
-		for bucket := max(first, request.FirstBucket); bucket < first+replica.BucketsPerRange; bucket++ {
-			if len(s.reply.Entries) >= maxEntryCount || visitCount >= maxVisitCount {
-				s.reply.NextBucket = bucket
-				return &s.reply, nil
-			}
-			for _, key := range records.ListKeys(replica.Bucket(bucket)) {
-				if !request.IsExhaustive && placement.GetPositions(key, records.Self.Group)[0] != records.Self.Member {
-					continue
-				}
-				if visitCount++; !s.scanKey(key) {
-					return nil, errNotReady
-				}
-			}
-		}
-	}
-	return &s.reply, nil
+	var err error
+	s.reply.Next, err = keyscan.VisitPage(records, request.Span, s.scanKey)
+	return &s.reply, err
 }
 
 type scanner struct {
@@ -122,8 +101,10 @@ type scanner struct {
 	reply      ScanReply
 }
 
-// scanKey returns false if the record is unreadable, which stops the node.
-func (s *scanner) scanKey(key placement.KeyID) bool {
+func (s *scanner) scanKey(key placement.KeyID) (keyscan.Cost, error) {
+	if !s.request.IsExhaustive && placement.GetPositions(key, s.records.Self.Group)[0] != s.records.Self.Member {
+		return keyscan.Cost{}, nil
+	}
 	record, err := s.records.GetRecord(key)
 	for _, value := range []*register.Value{&record.GetLatest().State.Value, &record.Committed.State.Value} {
 		// A group that has left the range keeps records that nobody updates.
@@ -143,13 +124,14 @@ func (s *scanner) scanKey(key placement.KeyID) bool {
 		}
 		if isInTransit {
 			s.reply.TransitCount++
+			s.reply.TransitRanges = slices.Compact(append(s.reply.TransitRanges, key.GetRange()))
 		}
 		if !isInTransit || s.request.ListsTransits {
-			s.addEntry(key, record.Path, value)
+			return keyscan.Cost{ReadCount: 2, ByteCount: s.addEntry(key, record.Path, value)}, err
 		}
 		break
 	}
-	return err == nil
+	return keyscan.Cost{ReadCount: 1}, err
 }
 
 // findTransit returns a stripe that a source of a move or a draining group has yet to copy, or -1.
@@ -172,11 +154,12 @@ func (s *scanner) getReporter(key placement.KeyID, value *register.Value, stripe
 	return s.clusterMap.GetPrimaries(key)[(stripe+1)%placement.StripeCount]
 }
 
-func (s *scanner) addEntry(key placement.KeyID, path string, value *register.Value) {
+func (s *scanner) addEntry(key placement.KeyID, path string, value *register.Value) (byteCount int) {
 	entry := Entry{Path: path, Value: *value}
 	if item, isPresent := s.records.GetItem(key, value.WriteID); isPresent {
 		entry.ItemSize = uint32(len(item.Data))
 		clear(item.Data)
 	}
 	s.reply.Entries = append(s.reply.Entries, entry)
+	return len(codec.Encode(&entry))
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
@@ -34,8 +36,11 @@ type pass struct {
 	*runner
 	request ScanRequest
 	keys    errgroup.Group
-	// started holds the paths of an exhaustive pass, in which many nodes report each.
-	started    sync.Map
+	// started holds the keys of an exhaustive pass, in which many nodes report each.
+	started      map[placement.KeyID]bool
+	startedMutex sync.Mutex
+	// isPending is true for each key range with a key that is misplaced or in transit.
+	isPending  [placement.RangeCount]atomic.Bool
 	entryCount atomic.Int64
 	// itemSize is the last one that a node reported, and stands in for an unknown one.
 	itemSize atomic.Uint32
@@ -52,12 +57,19 @@ func (r *runner) moveAllSecrets(ctx context.Context) error {
 // moveSecrets returns once an exhaustive scan of ranges finds nothing misplaced or in transit.
 func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex) error {
 	r.setPhase(PhaseMoving)
-	request, previousCount, changedAt := ScanRequest{Ranges: ranges}, 0, time.Now()
+	request := ScanRequest{Span: keyscan.SelectRanges(slices.Sorted(slices.Values(ranges)))}
+	if err := r.repeatPasses(ctx, request); err != nil {
+		return err
+	}
+	request.IsExhaustive = true
+	return r.repeatPasses(ctx, request)
+}
+
+// repeatPasses scans each key range of request until it has no key that is misplaced or in transit.
+func (r *runner) repeatPasses(ctx context.Context, request ScanRequest) error {
+	previousCount, changedAt := 0, time.Now()
 	return r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
-		if remainingCount = r.runPass(ctx, request); remainingCount == 0 && !request.IsExhaustive {
-			request.IsExhaustive = true
-			remainingCount = r.runPass(ctx, request)
-		}
+		remainingCount, request.Span.Ranges = r.runPass(ctx, request)
 		if remainingCount != previousCount || request.ListsTransits {
 			previousCount, changedAt = remainingCount, time.Now()
 		}
@@ -69,13 +81,14 @@ func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex)
 	})
 }
 
-// runPass returns the number of keys that were not in place, or at least 1 if too few nodes answered.
-func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
-	p := &pass{runner: r, request: request}
+// runPass returns the number of keys that were not in place, or at least 1 if too few nodes
+// answered, and the key ranges to which either applies.
+func (r *runner) runPass(ctx context.Context, request ScanRequest) (remainingCount int, pending []placement.RangeIndex) {
+	p := &pass{runner: r, request: request, started: map[placement.KeyID]bool{}}
 	p.keys.SetLimit(maxConcurrentKeyCount)
 	var groups []placement.GroupID
 	for group := range placement.GroupID(len(r.current.Groups)) {
-		for _, index := range request.Ranges {
+		for _, index := range request.Span.Ranges {
 			isDraining := r.current.Groups[group].State == placement.GroupDraining
 			if !r.current.IsRemoved(group) && (isDraining || r.current.KeepsRange(group, index)) {
 				groups = append(groups, group)
@@ -102,38 +115,50 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) int {
 			transitCount += count
 		}
 	}
-	remainingCount := int(p.entryCount.Load() + transitCount)
-	if err := checkRangeQuorums(r.current, request.Ranges, func(group placement.GroupID) int { return int(answerCounts[group].Load()) }); err != nil {
-		r.recordFailure(ctx, err)
-		return max(remainingCount, 1)
+	var quorumError error
+	getAnswerCount := func(group placement.GroupID) int { return int(answerCounts[group].Load()) }
+	for _, index := range request.Span.Ranges {
+		err := checkRangeQuorums(r.current, []placement.RangeIndex{index}, getAnswerCount)
+		if err != nil || p.isPending[index].Load() {
+			pending, quorumError = append(pending, index), cmp.Or(quorumError, err)
+		}
 	}
-	return remainingCount
+	if quorumError != nil {
+		r.recordFailure(ctx, quorumError)
+	}
+	if len(pending) == 0 {
+		return 0, nil
+	}
+	return max(int(p.entryCount.Load()+transitCount), 1), pending
 }
 
 func (p *pass) scanNode(ctx context.Context, node placement.NodeID) (transitCount int64, err error) {
-	for request := p.request; ; {
+	err = keyscan.ScanPages(p.request.Span, func(remainder keyscan.Span) (keyscan.Position, error) {
+		request := p.request
+		request.Span = remainder
 		reply, err := p.callScan(ctx, node, &request)
 		if err != nil {
 			return 0, err
 		}
 		transitCount += int64(reply.TransitCount)
+		for _, index := range reply.TransitRanges {
+			p.isPending[index].Store(true)
+		}
 		for _, entry := range reply.Entries {
 			p.startKey(ctx, node, entry)
 		}
-		if reply.NextBucket <= request.FirstBucket {
-			return transitCount, nil
-		}
-		request.FirstBucket = reply.NextBucket
-	}
+		return reply.Next, nil
+	})
+	return transitCount, err
 }
 
 func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry Entry) {
 	itemSize := min(cmp.Or(entry.ItemSize, p.itemSize.Load()), sharing.MaxItemSize)
 	p.itemSize.Store(itemSize)
-	if p.request.IsExhaustive {
-		if _, isStarted := p.started.LoadOrStore(entry.Path, nil); isStarted {
-			return
-		}
+	key := p.current.HashPath(entry.Path)
+	p.isPending[key.GetRange()].Store(true)
+	if p.request.IsExhaustive && !p.markStarted(key) {
+		return
 	}
 	p.entryCount.Add(1)
 	p.keys.Go(func() error {
@@ -142,6 +167,13 @@ func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry En
 		}
 		return nil
 	})
+}
+
+func (p *pass) markStarted(key placement.KeyID) (isFirst bool) {
+	p.startedMutex.Lock()
+	defer p.startedMutex.Unlock()
+	isFirst, p.started[key] = !p.started[key], true
+	return isFirst
 }
 
 // moveKey starts the moves that path needs. value may be stale, and a ballot then shows the

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
@@ -98,12 +99,10 @@ func TestFalseHolderIsNoHelper(t *testing.T) {
 			return nil
 		}
 		r := c.newRunner(Options{BytesPerSecond: DefaultBytesPerSecond, AllowsUnverified: true})
-		r.report.IncompleteStripeCounts = map[Reason]int{}
-		nodes := map[placement.NodeID]*Inventory{}
-		for node := range c.services {
-			nodes[node] = nil
-		}
-		for _, task := range r.planPage(t.Context(), r.collectInventories(t.Context(), nodes, &ListRequest{BucketCount: 1 << 16})) {
+		p := r.startPass()
+		lists := p.listWindow(t.Context(), keyscan.NewWindows(keyscan.SelectRanges([]placement.RangeIndex{w.Key.GetRange()})))
+		require.Len(t, groupEntries(lists), 1)
+		for _, task := range r.planPage(t.Context(), lists) {
 			require.NotContains(t, task.Sources, Source{Node: liar, Stripe: 1, Slot: 2}, name)
 		}
 	}

@@ -4,17 +4,13 @@ import (
 	"fmt"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
-	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
-const (
-	// maxListEntryCount keeps a list below the transport's body limit.
-	maxListEntryCount = 50_000
-	// maxDescribeCount bounds the writes of a description.
-	maxDescribeCount = 1024
-)
+// maxDescribeCount bounds the writes of a description.
+const maxDescribeCount = 1024
 
 func (s *Service) getEntry(key placement.KeyID) (Entry, error) {
 	record, err := s.Replica.GetRecord(key)
@@ -23,27 +19,25 @@ func (s *Service) getEntry(key placement.KeyID) (Entry, error) {
 
 func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
 	inventory := &Inventory{Incarnation: s.self.Incarnation}
-	for offset := range request.BucketCount {
-		for _, key := range s.Replica.ListKeys(replica.Bucket(request.FirstBucket + offset)) {
-			entry, err := s.getEntry(key)
-			if err != nil {
-				return nil, err
+	var err error
+	inventory.Next, err = keyscan.VisitPage(s.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
+		entry, err := s.getEntry(key)
+		cost := keyscan.Cost{ReadCount: 1}
+		// A home stores no slot but its own, so only a spare reads its item.
+		if s.Replica.HasItem(entry.Value.WriteID) {
+			position := placement.GetPositions(key, s.self.Node.Group).FindPosition(s.self.Node.Member)
+			if position < placement.SlotsPerStripe {
+				entry.Slots = entry.Slots.Add(sharing.Slot(position))
+			} else {
+				_, entry.Slots, _ = s.summarizeItem(sharing.WriteName{Key: key, WriteID: entry.Value.WriteID})
+				cost.ReadCount++
 			}
-			// A home stores no slot but its own, so only a spare reads its item.
-			if s.Replica.HasItem(entry.Value.WriteID) {
-				if position := placement.GetPositions(key, s.self.Node.Group).FindPosition(s.self.Node.Member); position < placement.SlotsPerStripe {
-					entry.Slots = entry.Slots.Add(sharing.Slot(position))
-				} else {
-					_, entry.Slots, _ = s.summarizeItem(sharing.WriteName{Key: key, WriteID: entry.Value.WriteID})
-				}
-			}
-			inventory.Entries = append(inventory.Entries, entry)
 		}
-		if len(inventory.Entries) > maxListEntryCount {
-			return nil, fmt.Errorf("%d buckets have more than %d keys", request.BucketCount, maxListEntryCount)
-		}
-	}
-	return inventory, nil
+		codec.UseEncoding(&entry, func(encoding []byte) { cost.ByteCount = len(encoding) })
+		inventory.Entries = append(inventory.Entries, entry)
+		return cost, err
+	})
+	return inventory, err
 }
 
 // summarizeItem returns a nil summary if the item is absent or differs from its digest.

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"sharevault/internal/codec"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -9,17 +10,11 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// ListRequest asks a node for an [Entry] of each key in a range of buckets.
-type ListRequest struct{ FirstBucket, BucketCount uint32 }
+// ListRequest asks a node for a page with an [Entry] of each key of a span.
+type ListRequest struct{ keyscan.Span }
 
 // GetType implements [protocol.Request].
 func (*ListRequest) GetType() protocol.Type { return protocol.TypeRebuildList }
-
-// Code implements [codec.Message].
-func (m *ListRequest) Code(c *codec.Codec) {
-	codec.Index(c, &m.FirstBucket, replica.BucketCount)
-	codec.Index(c, &m.BucketCount, replica.BucketCount-m.FirstBucket+1)
-}
 
 // DescribeRequest asks a node for an [Entry] with details of each of Writes.
 type DescribeRequest struct{ Writes []sharing.WriteName }
@@ -78,12 +73,15 @@ func codeDigests(digests *sharing.StripeDigests, c *codec.Codec) {
 type Inventory struct {
 	Incarnation placement.Incarnation
 	Entries     []Entry
+	// Next is the position at which the page of a list ended.
+	Next keyscan.Position
 }
 
 // Code implements [codec.Message].
 func (m *Inventory) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Incarnation)
 	codec.List(c, &m.Entries, (*Entry).Code)
+	m.Next.Code(c)
 }
 
 // EndHandoffRequest tells a member of a primary group that its group can serve Stripe of

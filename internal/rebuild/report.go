@@ -4,7 +4,7 @@ import "sharevault/internal/placement"
 
 // Report is the state of a run.
 type Report struct {
-	// IsWhole is true if the last pass found all 7 items of every stripe.
+	// IsWhole is true if the last scan of each key range found all 7 items of every stripe.
 	IsWhole bool `json:"is_whole"`
 	Pass
 	PassCount int `json:"passes"`
@@ -20,14 +20,14 @@ type Report struct {
 	ElapsedSeconds    float64 `json:"elapsed_seconds"`
 }
 
-// Pass describes the latest scan of all keys.
+// Pass describes the latest scan of each key range.
 type Pass struct {
 	// ScannedFraction is the part of the key space that the pass has covered.
 	ScannedFraction float64 `json:"scanned_fraction"`
 	StripeCount     int     `json:"stripes"`
 	// IncompleteStripeCounts counts the stripes that were not whole when scanned.
 	IncompleteStripeCounts map[Reason]int `json:"incomplete_stripes"`
-	// UnavailableGroups holds the groups in which fewer than 7 members answered.
+	// UnavailableGroups holds the groups in which fewer than 7 members answered for some keys.
 	UnavailableGroups []placement.GroupID `json:"unavailable_groups"`
 	// LastError is the last failed call of the pass.
 	LastError string `json:"last_error,omitempty"`

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"sharevault/internal/codec"
@@ -19,7 +18,6 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/replica"
 	"sharevault/internal/rpc"
 	"sharevault/internal/timing"
 	"sharevault/internal/transport"
@@ -35,10 +33,8 @@ const (
 	// one target at most an eighth of them, which fits in a reply.
 	maxBatchBytes           = 16 << 20
 	maxConcurrentBatchCount = 8
-	// pageEntryCount is the size of a list at which pages stop growing.
-	pageEntryCount = 512
-	callTimeout    = 25 * time.Second
-	passInterval   = 500 * time.Millisecond
+	callTimeout             = 25 * time.Second
+	passInterval            = 500 * time.Millisecond
 )
 
 // Options control a run.
@@ -64,6 +60,8 @@ type runner struct {
 
 	mutex  sync.Mutex
 	report Report
+	// ranges holds the result of the latest scan of each key range.
+	ranges [placement.RangeCount]rangeResult
 }
 
 // Run rebuilds stripes until all are whole or the run stalls; [Report.IsWhole]
@@ -140,50 +138,6 @@ func (r *runner) runPasses(ctx context.Context) (*Report, error) {
 	}
 }
 
-// runPass scans all keys page by page, and rebuilds what it can.
-func (r *runner) runPass(ctx context.Context) {
-	r.updateReport(func(report *Report) {
-		report.PassCount++
-		report.Pass = Pass{IncompleteStripeCounts: map[Reason]int{}, UnavailableGroups: []placement.GroupID{}}
-	})
-	var batches errgroup.Group
-	batches.SetLimit(maxConcurrentBatchCount)
-	pending := map[placement.GroupID]*batch{}
-	startBatch := func(group placement.GroupID) {
-		full := pending[group]
-		if delete(pending, group); r.waitForBudget(ctx, full.byteCount) == nil {
-			batches.Go(func() error {
-				r.runBatch(ctx, full)
-				return nil
-			})
-		}
-	}
-	// A node that fails once is left out of the pass, so it costs one timeout.
-	nodes := map[placement.NodeID]*Inventory{}
-	for node := range r.Map.AllNodes() {
-		nodes[node] = nil
-	}
-	for page := (ListRequest{BucketCount: replica.BucketsPerRange}); page.BucketCount > 0 && ctx.Err() == nil; {
-		nodes = r.collectInventories(ctx, nodes, &page)
-		for _, task := range r.planPage(ctx, nodes) {
-			if b := pending[task.group]; b != nil && (len(b.order.Tasks) == maxTaskCount || b.byteCount+task.byteCount > r.limiter.Burst()) {
-				startBatch(task.group)
-			}
-			if pending[task.group] == nil {
-				pending[task.group] = &batch{order: Order{TargetGroup: task.group, AllowsUnverified: r.AllowsUnverified}}
-			}
-			b := pending[task.group]
-			b.order.Tasks, b.byteCount = append(b.order.Tasks, task.Task), b.byteCount+task.byteCount
-		}
-		page = getNextPage(page, nodes)
-		r.updateReport(func(report *Report) { report.ScannedFraction = float64(page.FirstBucket) / replica.BucketCount })
-	}
-	for group := range pending {
-		startBatch(group)
-	}
-	_ = batches.Wait() // No batch returns an error.
-}
-
 func (r *runner) waitForBudget(ctx context.Context, byteCount int) error {
 	for ; byteCount > 0; byteCount -= r.limiter.Burst() {
 		if err := r.limiter.WaitN(ctx, min(byteCount, r.limiter.Burst())); err != nil {
@@ -193,49 +147,23 @@ func (r *runner) waitForBudget(ctx context.Context, byteCount int) error {
 	return nil
 }
 
-// getNextPage doubles the pages while their lists are short.
-func getNextPage(page ListRequest, inventories map[placement.NodeID]*Inventory) ListRequest {
-	next, longestCount := ListRequest{FirstBucket: page.FirstBucket + page.BucketCount, BucketCount: page.BucketCount}, 0
-	for _, inventory := range inventories {
-		longestCount = max(longestCount, len(inventory.Entries))
-	}
-	if longestCount < pageEntryCount {
-		next.BucketCount *= 2
-	}
-	next.BucketCount = min(next.BucketCount, replica.BucketCount-next.FirstBucket)
-	return next
-}
-
-// collectInventories asks each of nodes, and records the groups with too few answers,
-// whose keys the lists may omit.
-func (r *runner) collectInventories(ctx context.Context, nodes map[placement.NodeID]*Inventory, page *ListRequest) map[placement.NodeID]*Inventory {
-	inventories, failures := callNodes[Inventory](ctx, r.callNode, createRequests(nodes, page))
-	r.recordFailures(failures)
-	answerCounts, unavailable := make([]int, len(r.Map.Groups)), []placement.GroupID{}
-	for node := range inventories {
-		answerCounts[node.Group]++
-	}
-	for group, count := range answerCounts {
-		if count < placement.MinActiveMemberCount && !r.Map.IsRemoved(placement.GroupID(group)) {
-			unavailable = append(unavailable, placement.GroupID(group))
-		}
-	}
-	r.updateReport(func(report *Report) { report.UnavailableGroups = unavailable })
-	return inventories
-}
-
 // planPage returns the tasks for the keys of lists.
 func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inventory) (tasks []*plannedTask) {
 	var suspects []*keyView
-	stripeCount := 0
-	for _, view := range groupEntries(lists) {
+	var keys []placement.KeyID
+	for key, view := range groupEntries(lists) {
 		if view.latest.Value.HasSecret() {
-			if stripeCount += placement.StripeCount; !view.isListedWhole() {
+			if keys = append(keys, key); !view.isListedWhole() {
 				suspects = append(suspects, view)
 			}
 		}
 	}
-	r.updateReport(func(report *Report) { report.StripeCount += stripeCount })
+	r.updateReport(func(report *Report) {
+		report.StripeCount += len(keys) * placement.StripeCount
+		for _, key := range keys {
+			r.ranges[key.GetRange()].stripeCount += placement.StripeCount
+		}
+	})
 	for chunk := range slices.Chunk(suspects, maxDescribeCount) {
 		tasks = append(tasks, r.planKeys(ctx, lists, chunk)...)
 	}
@@ -272,10 +200,12 @@ func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inven
 	descriptions := r.describeKeys(ctx, lists, suspects)
 	views, reasonCounts := groupEntries(descriptions), map[Reason]int{}
 	var endings []func()
+	var incompleteKeys []placement.KeyID
 	for _, listed := range suspects {
 		view := views[listed.key]
 		if view == nil {
 			reasonCounts[ReasonGroupDown] += placement.StripeCount
+			incompleteKeys = append(incompleteKeys, listed.key)
 			continue
 		}
 		if listed.latest.Ballot.IsAbove(view.latest.Ballot) {
@@ -290,6 +220,9 @@ func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inven
 			if reasonCounts[plan.reason]++; plan.task != nil {
 				tasks = append(tasks, plan.task)
 			}
+			if plan.reason != "" {
+				incompleteKeys = append(incompleteKeys, listed.key)
+			}
 			if plan.endsHandoff {
 				endings = append(endings, func() { r.endHandoff(ctx, view, stripe) })
 			}
@@ -300,6 +233,9 @@ func (r *runner) planKeys(ctx context.Context, lists map[placement.NodeID]*Inven
 	r.updateReport(func(report *Report) {
 		for reason, count := range reasonCounts {
 			report.IncompleteStripeCounts[reason] += count
+		}
+		for _, key := range incompleteKeys {
+			r.ranges[key.GetRange()].isWhole = false
 		}
 	})
 	return tasks

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sharevault/internal/history"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/rebalance"
 	"sharevault/internal/refresh"
@@ -150,9 +151,9 @@ func (o *operator) waitForInheritance() {
 // moveSecrets performs one step for each path that a node reports, and returns their number.
 func (o *operator) moveSecrets() int {
 	w := o.world
-	request := &rebalance.ScanRequest{IsExhaustive: true, ListsTransits: true}
+	var ranges []placement.RangeIndex
 	for index := range placement.RangeIndex(rangeCount) {
-		request.Ranges = append(request.Ranges, index)
+		ranges = append(ranges, index)
 	}
 	var paths []string
 	for _, index := range w.random.Perm(len(w.machines)) {
@@ -160,9 +161,18 @@ func (o *operator) moveSecrets() int {
 		if n == nil || n.liveMap.Get() != w.clusterMap || w.clusterMap.IsRemoved(n.identity.Group) {
 			continue
 		}
-		reply, err := rebalance.HandleScan(n.replica, 0, request)
-		for entryIndex := 0; err == nil && entryIndex < len(reply.Entries); entryIndex++ {
-			if entry := reply.Entries[entryIndex]; !slices.Contains(paths, entry.Path) && !slices.Contains(o.ignoredWrites, entry.Value.WriteID) {
+		var entries []rebalance.Entry
+		// A node that is catching up reports nothing.
+		_ = keyscan.ScanPages(keyscan.SelectRanges(ranges), func(span keyscan.Span) (keyscan.Position, error) {
+			reply, err := rebalance.HandleScan(n.replica, 0, &rebalance.ScanRequest{Span: span, IsExhaustive: true, ListsTransits: true})
+			if err != nil {
+				return 0, err
+			}
+			entries = append(entries, reply.Entries...)
+			return reply.Next, nil
+		})
+		for _, entry := range entries {
+			if !slices.Contains(paths, entry.Path) && !slices.Contains(o.ignoredWrites, entry.Value.WriteID) {
 				paths = append(paths, entry.Path)
 				o.moveKey(n.identity, w.findPath(entry.Path), &entry.Value)
 			}
