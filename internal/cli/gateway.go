@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"sharevault/internal/heap"
 	"sharevault/internal/identity"
 	"sharevault/internal/metrics"
+	"sharevault/internal/tcp"
 	"sharevault/internal/token"
 )
 
@@ -96,7 +96,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	maxTokenAge := cmp.Or(time.Duration(settings.TokenMaxAgeSeconds)*time.Second, token.DefaultMaxAge)
 	tokens := token.NewVerifier(token.Registry{Store: vault, Credentials: credentials}, maxTokenAge)
 	go tokens.Run(ctx, logger)
-	listener, err := net.Listen("tcp", settings.ListenAddress)
+	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	defer stopTasks()
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount)
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener.(*net.TCPListener), vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"strings"
 	"syscall"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/keyadmin"
 	"sharevault/internal/mapservice"
+	"sharevault/internal/tcp"
 )
 
 func newMapServiceCommand() *cobra.Command {
@@ -51,7 +51,7 @@ func runMapServer(ctx context.Context, settings *config.MapServer, logger *slog.
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", settings.ListenAddress)
+	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return err
 	}

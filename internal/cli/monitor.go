@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/monitor"
 	"sharevault/internal/provision"
+	"sharevault/internal/tcp"
 )
 
 const minMonitorInterval = 100 * time.Millisecond
@@ -64,7 +64,7 @@ func runMonitor(command *cobra.Command, settings *config.Monitor, interval time.
 		return err
 	}
 	defer server.Close()
-	listener, err := net.Listen("tcp", settings.ListenAddress)
+	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("%w; select another address with --listen", err)
 	}

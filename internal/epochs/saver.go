@@ -6,11 +6,12 @@ import (
 	"syscall"
 	"time"
 
+	"sharevault/internal/diskio"
 	"sharevault/internal/membership"
 	"sharevault/internal/placement"
 )
 
-const diskFullRetryInterval = 250 * time.Millisecond
+const saveRetryInterval = 250 * time.Millisecond
 
 // stateStore is the durable storage of the saver.
 type stateStore interface {
@@ -39,7 +40,7 @@ func (s *Service) runSaver(store stateStore, keys *dataKeys) {
 		if keys == nil && !state.Installed.IsZero() {
 			keys = generateDataKeys()
 		}
-		if !s.retryWhileDiskFull(func() error { return store.saveState(state, keys) }) {
+		if !s.retryWhileExhausted(func() error { return store.saveState(state, keys) }) {
 			return
 		}
 		if keys != nil && s.pieceKeys.Load() == nil {
@@ -48,7 +49,7 @@ func (s *Service) runSaver(store stateStore, keys *dataKeys) {
 		s.savedSequence.Store(state.Sequence)
 		s.wakeMachine()
 		if state.Installed != erasedEpoch {
-			if !s.retryWhileDiskFull(store.erasePrevious) {
+			if !s.retryWhileExhausted(store.erasePrevious) {
 				return
 			}
 			erasedEpoch = state.Installed
@@ -57,25 +58,26 @@ func (s *Service) runSaver(store stateStore, keys *dataKeys) {
 	}
 }
 
-// retryWhileDiskFull reports whether write succeeded. Each attempt rewrites a
-// whole slot, so a retry cannot mistake dropped pages for durable ones.
-func (s *Service) retryWhileDiskFull(write func() error) bool {
+// retryWhileExhausted repeats write while disk space or file descriptors are exhausted, and
+// reports whether it succeeded. Each attempt rewrites a whole slot,
+// so a retry cannot mistake dropped pages for durable ones.
+func (s *Service) retryWhileExhausted(write func() error) bool {
 	for attempt := 0; ; attempt++ {
 		err := write()
 		if err == nil {
 			return true
 		}
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !diskio.IsDescriptorError(err) {
 			s.stopWithError(fmt.Errorf("save epoch state: %w", err))
 			return false
 		}
 		if attempt == 0 {
-			s.options.Logger.Warn("disk is full; retrying to save the epoch state", "error", err)
+			s.options.Logger.Warn("no disk space or file descriptor; retrying to save the epoch state", "error", err)
 		}
 		select {
 		case <-s.done:
 			return false
-		case <-time.After(diskFullRetryInterval):
+		case <-time.After(saveRetryInterval):
 		}
 	}
 }

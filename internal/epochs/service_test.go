@@ -206,18 +206,20 @@ func (g *testGroup) restartWithFailingStore(member placement.MemberIndex, errno 
 	return store
 }
 
-func TestFullDiskIsRetried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newStartedGroup(t)
-		store := g.restartWithFailingStore(0, syscall.ENOSPC)
-		g.waitForView(placement.AllMembers.Remove(0))
-		time.Sleep(5 * time.Second)
-		if g.services[0].GetView() != nil {
-			t.Error("a member installed an epoch without saving it")
-		}
-		store.errno.Store(0)
-		g.waitForView(placement.AllMembers)
-	})
+func TestExhaustedSpaceOrDescriptorsAreRetried(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EMFILE, syscall.ENFILE} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newStartedGroup(t)
+			store := g.restartWithFailingStore(0, errno)
+			g.waitForView(placement.AllMembers.Remove(0))
+			time.Sleep(5 * time.Second)
+			if g.services[0].GetView() != nil {
+				t.Error("a member installed an epoch without saving it")
+			}
+			store.errno.Store(0)
+			g.waitForView(placement.AllMembers)
+		})
+	}
 }
 
 func TestFailedSyncIsFatal(t *testing.T) {

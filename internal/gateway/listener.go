@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"sharevault/internal/tcp"
 )
 
 const (
@@ -20,14 +22,14 @@ const (
 // connection for each late response, and those handshakes would otherwise displace
 // the requests on established connections. See journal/overload.md.
 type pacedListener struct {
-	*net.TCPListener
+	*tcp.Listener
 	isOverloaded func() bool
 }
 
 // PaceListener returns listener. While isOverloaded returns true, it is slowed down, and
 // closes the connections that have waited too long.
-func PaceListener(listener *net.TCPListener, isOverloaded func() bool) net.Listener {
-	return pacedListener{TCPListener: listener, isOverloaded: isOverloaded}
+func PaceListener(listener *tcp.Listener, isOverloaded func() bool) net.Listener {
+	return pacedListener{Listener: listener, isOverloaded: isOverloaded}
 }
 
 func (l pacedListener) Accept() (net.Conn, error) {

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/tcp"
 )
 
 // createStaleConnection returns a listener, and a connection that has waited for longer than maxAcceptDelay.
 func createStaleConnection(t *testing.T, isOverloaded bool) (net.Listener, net.Conn) {
 	t.Helper()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := tcp.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	conn := dialListener(t, listener)

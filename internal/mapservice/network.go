@@ -8,12 +8,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/tcp"
 )
 
 // One port serves both protocols, selected by their ALPN names.
@@ -21,6 +21,9 @@ const (
 	apiProtocol  = "http/1.1"
 	raftProtocol = "sharevault-raft/1"
 )
+
+// connectTimeout leaves time for a second IP address within attemptTimeout.
+const connectTimeout = attemptTimeout / 2
 
 // A Member is one data directory of a server. Its ID is random, so a server that
 // lost its disk, and with it its votes, never counts as the same voter.
@@ -65,7 +68,7 @@ func dialServer(ctx context.Context, credentials *identity.Credentials, member M
 		}
 		return err
 	}
-	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", member.Address)
+	return tcp.Dialer{ConnectTimeout: connectTimeout}.DialTLS(ctx, member.Address, config)
 }
 
 // streamLayer implements [raft.StreamLayer] with connections that the HTTP server accepts.
@@ -91,23 +94,12 @@ func (l *streamLayer) serveConnection(_ *http.Server, conn *tls.Conn, _ http.Han
 	if err != nil || peer.Role != identity.RoleMapServer || state.ServerName != l.self.ID {
 		return
 	}
-	ctx, cancel := context.WithDeadline(l.ctx, state.PeerCertificates[0].NotAfter)
-	defer cancel()
+	verified := newVerifiedConn(l.ctx, l.credentials, conn, x509.ExtKeyUsageClientAuth)
 	select {
-	case l.accepted <- &notifyingConn{Conn: conn, onClose: sync.OnceFunc(cancel)}:
-		<-ctx.Done()
-	case <-ctx.Done():
+	case l.accepted <- verified:
+		<-verified.ctx.Done()
+	case <-verified.ctx.Done():
 	}
-}
-
-type notifyingConn struct {
-	net.Conn
-	onClose func()
-}
-
-func (c *notifyingConn) Close() error {
-	defer c.onClose()
-	return c.Conn.Close()
 }
 
 func (l *streamLayer) Accept() (net.Conn, error) {
@@ -130,7 +122,12 @@ func (l *streamLayer) Dial(address raft.ServerAddress, timeout time.Duration) (n
 	ctx, cancel := context.WithTimeout(l.ctx, timeout)
 	defer cancel()
 	_ = l.credentials.ReloadFiles() // The previous certificate stays after an error.
-	return dialServer(ctx, l.credentials, parseRaftAddress(address), raftProtocol)
+	conn, err := dialServer(ctx, l.credentials, parseRaftAddress(address), raftProtocol)
+	if err != nil {
+		return nil, err
+	}
+	tlsConn, _ := conn.(*tls.Conn)
+	return newVerifiedConn(l.ctx, l.credentials, tlsConn, x509.ExtKeyUsageServerAuth), nil
 }
 
 type memberAddress string

@@ -98,7 +98,9 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 		return nil, err
 	}
 	s.httpServer = &http.Server{
-		Handler: s.newHandler(), ReadHeaderTimeout: raftTimeout, IdleTimeout: time.Minute,
+		Handler: refuseInvalidCertificates(options.Credentials, s.newHandler()),
+
+		ReadHeaderTimeout: raftTimeout, IdleTimeout: time.Minute,
 		ErrorLog:     slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){raftProtocol: layer.serveConnection},
 	}

@@ -18,6 +18,7 @@ import (
 
 	"sharevault/internal/identity"
 	"sharevault/internal/metrics"
+	"sharevault/internal/tcp"
 )
 
 const (
@@ -64,14 +65,19 @@ func newGatewayScraper(urls []string, authorityFile string, tokens metrics.Token
 }
 
 func newTLSDialer(authorityFile string) func(context.Context, string, string) (net.Conn, error) {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
 		authorities, err := identity.LoadAuthorities(authorityFile)
 		if err != nil {
 			return nil, err
 		}
-		// The transport does not cancel a dial with its request.
-		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: scrapeTimeout}, Config: &tls.Config{RootCAs: authorities}}
-		return dialer.DialContext(ctx, network, address)
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, scrapeTimeout) // The transport does not cancel a dial with its request.
+		defer cancel()
+		dialer := tcp.Dialer{ConnectTimeout: scrapeTimeout / 2}
+		return dialer.DialTLS(ctx, address, &tls.Config{RootCAs: authorities, ServerName: host})
 	}
 }
 

@@ -109,7 +109,7 @@ func (s *Store) moveRecords(victims []victim) error {
 
 // copyRecords appends the needed records of source to outputs.
 func (s *Store) copyRecords(source *victim, outputs []*output) error {
-	records, err := s.listRecords(source.segment)
+	records, err := s.listRecords(s.lifetime, source.segment)
 	if err != nil {
 		return err
 	}

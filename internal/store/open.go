@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"sharevault/internal/diskio"
 )
 
 // Open locks the directory, creating it if needed, and rebuilds the index. It
@@ -50,6 +52,7 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", options.Directory, err), s.Close())
 	}
 	if !isReadOnly {
+		s.options.FS = retryingFS{FS: options.FS, store: s}
 		s.workers.Go(s.runWriter)
 		s.workers.Go(s.runCompactor)
 	}
@@ -149,6 +152,9 @@ func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, er
 		return err
 	}
 	records, err := loadSummary()
+	if diskio.IsDescriptorError(err) {
+		return err
+	}
 	hasSummary := err == nil
 	if !hasSummary {
 		if records, err = s.recoverRecords(current); err != nil {

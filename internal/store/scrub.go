@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"sharevault/internal/diskio"
 )
 
 // Scrub authenticates every current record that was durable before the call, and
@@ -53,7 +55,7 @@ func (s *Store) createReader(source *segment) segmentReader {
 
 func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {
 	reader := s.createReader(source)
-	records, err := s.listRecords(source)
+	records, err := s.listRecords(ctx, source)
 	if err != nil {
 		return err
 	}
@@ -103,16 +105,19 @@ func (s *Store) deleteCorruptRecord(owner *segment, corrupt *record, onCorrupt f
 
 // listRecords returns, by ascending offset, at least the tombstones and current
 // values of source. If the summary is corrupt, it makes compaction of source due.
-func (s *Store) listRecords(source *segment) ([]record, error) {
+func (s *Store) listRecords(ctx context.Context, source *segment) ([]record, error) {
 	s.mutex.Lock()
 	records, hasSummary := source.records, source.summarySize > 0
 	s.mutex.Unlock()
 	if !hasSummary {
 		return records, nil
 	}
-	records, summaryError := s.loadSummary(source)
-	if summaryError == nil {
-		return records, nil
+	summaryError := s.retryWhileOutOfDescriptors(ctx, func() (err error) {
+		records, err = s.loadSummary(source)
+		return err
+	})
+	if summaryError == nil || diskio.IsDescriptorError(summaryError) {
+		return records, summaryError
 	}
 	result, err := scanSegment(source.file, source.cipher, source.size)
 	if err != nil {

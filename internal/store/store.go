@@ -14,6 +14,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sharevault/internal/background"
@@ -98,6 +99,8 @@ type Statistics struct {
 	CompactedBytes int64
 	// IsDiskFull is true while Put fails for lack of disk space.
 	IsDiskFull bool
+	// IsOutOfDescriptors is true while an operation waits for a free file descriptor.
+	IsOutOfDescriptors bool
 }
 
 // Store is an open log.
@@ -114,6 +117,8 @@ type Store struct {
 	workers        sync.WaitGroup
 	closeOnce      func() error
 	readAheadMutex sync.Mutex
+
+	descriptorWaiterCount atomic.Int32
 
 	// mutex guards the fields below and the mutable fields of segments and
 	// batches. It is never held during I/O. Lookups are too short to gain from a
@@ -219,6 +224,7 @@ func (s *Store) GetStatistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	statistics := s.statistics
+	statistics.IsOutOfDescriptors = s.descriptorWaiterCount.Load() > 0
 	for _, current := range s.segments {
 		statistics.DiskBytes += current.fileSize + current.summarySize
 	}

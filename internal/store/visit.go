@@ -67,7 +67,7 @@ func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table T
 		return ctx.Err()
 	}
 	reader := s.createReader(source.segment)
-	records, err := s.listRecords(source.segment)
+	records, err := s.listRecords(ctx, source.segment)
 	if err != nil && s.hasLiveRecords(source.segment, table) {
 		return err // Otherwise compaction may have removed the files.
 	}

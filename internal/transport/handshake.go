@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
-	"syscall"
 	"time"
 
 	"sharevault/internal/identity"
@@ -18,15 +16,11 @@ const (
 	// ProtocolName is the ALPN name of the wire format. It includes the version.
 	ProtocolName = "sharevault/1"
 	// dialTimeout is short, so that the kernel's SYN backoff does not delay
-	// the reconnection after a partition.
+	// the reconnection after a partition. It excludes name resolution.
 	dialTimeout = time.Second
 	// handshakeTimeout is long, so that an overloaded node does not repeat handshakes.
 	handshakeTimeout = 10 * time.Second
-	// keepAliveIdleTime bounds the lifetime of a half-open idle connection.
-	keepAliveIdleTime = 5 * time.Minute
 )
-
-var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}
 
 // A secureConn is a connection after its handshake.
 type secureConn struct {
@@ -73,22 +67,6 @@ func newClientTLSConfig(credentials *identity.Snapshot) *tls.Config {
 		return err
 	}
 	return config
-}
-
-// dialTCP connects from sourceAddress, unless that is empty.
-func dialTCP(ctx context.Context, sourceAddress, address string) (*net.TCPConn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAliveConfig}
-	if sourceAddress != "" {
-		ip, err := netip.ParseAddr(sourceAddress)
-		if err != nil {
-			return nil, fmt.Errorf("invalid source address: %w", err)
-		}
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(ip, 0))
-		dialer.Control = func(_, _ string, conn syscall.RawConn) error { return conn.Control(deferPortSelection) }
-	}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	tcpConn, _ := conn.(*net.TCPConn)
-	return tcpConn, err
 }
 
 // performHandshake secures conn as its server or its dialer. It closes conn on error.

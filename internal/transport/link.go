@@ -11,6 +11,7 @@ import (
 
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
+	"sharevault/internal/tcp"
 )
 
 const (
@@ -187,7 +188,8 @@ func (l *link) openConnection() (*secureConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcpConn, err := dialTCP(l.pool.ctx, l.pool.options.SourceAddress, address)
+	dialer := tcp.Dialer{ConnectTimeout: dialTimeout, SourceAddress: l.pool.options.SourceAddress}
+	tcpConn, err := dialer.DialTCP(l.pool.ctx, address)
 	if err != nil {
 		return nil, err
 	}

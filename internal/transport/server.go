@@ -4,20 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
-	"time"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/tcp"
 )
 
-const (
-	// defaultMaxConnectionCount includes connections in their handshake.
-	defaultMaxConnectionCount = 16384
-	acceptRetryDelay          = 50 * time.Millisecond
-)
+// defaultMaxConnectionCount includes connections in their handshake.
+const defaultMaxConnectionCount = 16384
 
 // ServerOptions holds the optional settings of a [Server].
 type ServerOptions struct {
@@ -35,7 +31,7 @@ type ServerOptions struct {
 
 // Server accepts connections from peers with a certificate of the cluster's authority.
 type Server struct {
-	listener    *net.TCPListener
+	listener    *tcp.Listener
 	credentials *identity.Credentials
 	handler     func(*Request)
 	flusher     *flusher
@@ -58,19 +54,16 @@ type Server struct {
 func Listen(address string, credentials *identity.Credentials, handler func(*Request), options ServerOptions) (*Server, error) {
 	options.MaxClientBodySize = cmp.Or(options.MaxClientBodySize, MaxBodySize)
 	options.maxConnectionCount = cmp.Or(options.maxConnectionCount, defaultMaxConnectionCount)
-	config := net.ListenConfig{KeepAliveConfig: keepAliveConfig}
-	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address)
+	listener, err := tcp.Listen(address)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
-		credentials: credentials, handler: handler, flusher: newFlusher(), options: options,
+		listener: listener, credentials: credentials, handler: handler, flusher: newFlusher(), options: options,
 		handshakes: newQuota[netip.Addr](options.maxConnectionCount / handshakeShareDivisor),
 		sessions:   newQuota[identity.Peer](options.maxConnectionCount / peerShareDivisor),
 		conns:      map[*net.TCPConn]*inboundSession{},
 	}
-	s.listener, _ = listener.(*net.TCPListener)
 	s.goroutines.Go(s.acceptConnections)
 	var ctx context.Context
 	ctx, s.stopChecks = context.WithCancel(context.Background())
@@ -103,10 +96,8 @@ func (s *Server) acceptConnections() {
 	for {
 		conn, err := s.listener.AcceptTCP()
 		switch {
-		case errors.Is(err, net.ErrClosed):
+		case err != nil:
 			return
-		case err != nil: // For example, the process has no free descriptor.
-			time.Sleep(acceptRetryDelay)
 		case s.admitConnection(conn):
 			s.goroutines.Go(func() { s.startSession(conn) })
 		default:

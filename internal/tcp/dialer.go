@@ -1,0 +1,66 @@
+package tcp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+// Dialer opens connections. Name resolution does not count against ConnectTimeout.
+type Dialer struct {
+	// ConnectTimeout bounds the attempt on each IP address of a host.
+	ConnectTimeout time.Duration
+	// SourceAddress is the local IP address, or empty.
+	SourceAddress string
+	// resolver replaces systemResolver.
+	resolver *resolver
+}
+
+// DialTCP connects to address, a host:port. It tries the IP addresses of the host in order.
+func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+	dialer := net.Dialer{Timeout: d.ConnectTimeout, KeepAliveConfig: keepAliveConfig}
+	if d.SourceAddress != "" {
+		ip, err := netip.ParseAddr(d.SourceAddress)
+		if err != nil {
+			return nil, fmt.Errorf("invalid source address: %w", err)
+		}
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(ip, 0))
+		dialer.Control = func(_, _ string, conn syscall.RawConn) error { return conn.Control(deferPortSelection) }
+	}
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	if d.resolver == nil {
+		d.resolver = systemResolver
+	}
+	ipAddresses, err := d.resolver.resolveHost(ctx, host)
+	for _, ipAddress := range ipAddresses {
+		conn, dialError := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
+		if tcpConn, isConnected := conn.(*net.TCPConn); isConnected {
+			return tcpConn, nil
+		}
+		err = errors.Join(err, dialError)
+	}
+	return nil, err
+}
+
+// DialTLS is [Dialer.DialTCP] followed by a handshake. It returns a [*tls.Conn], and does
+// not set config.ServerName.
+func (d Dialer) DialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	conn, err := d.DialTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	tlsConn := tls.Client(conn, config)
+	if err := tlsConn.HandshakeContext(ctx); err != nil {
+		_ = conn.Close() // The handshake's error is the relevant one.
+		return nil, err
+	}
+	return tlsConn, nil
+}

@@ -1,0 +1,85 @@
+// Package tcp opens the TCP connections and listeners of all processes.
+package tcp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// keepAliveIdleTime is well below the idle timeouts of NAT gateways and load
+	// balancers, which are commonly 4 minutes and sometimes 1.
+	keepAliveIdleTime = 45 * time.Second
+	acceptRetryDelay  = 50 * time.Millisecond
+	// The highest descriptors are reserved for files and outbound connections:
+	// RLIMIT_NOFILE / reserveDivisor of them, and at most maxReserveCount.
+	reserveDivisor  = 8
+	maxReserveCount = 512
+)
+
+var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}
+
+// Listener is a [net.Listener] whose connections cannot exhaust the descriptors of the process.
+type Listener struct{ listener *net.TCPListener }
+
+// Listen listens on address, a host:port.
+func Listen(address string) (*Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: keepAliveConfig}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	tcpListener, _ := listener.(*net.TCPListener)
+	return &Listener{tcpListener}, nil
+}
+
+// AcceptTCP returns the next connection. It closes those that would occupy a reserved
+// descriptor, and fails only after Close.
+func (l *Listener) AcceptTCP() (*net.TCPConn, error) {
+	for {
+		conn, err := l.listener.AcceptTCP()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil, err
+		case err != nil: // For example, the process has no free descriptor.
+			time.Sleep(acceptRetryDelay)
+		case hasReservedDescriptor(conn):
+			_ = conn.Close() // Nothing was read or written.
+		default:
+			return conn, nil
+		}
+	}
+}
+
+// Accept implements [net.Listener] with [Listener.AcceptTCP].
+func (l *Listener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Addr implements [net.Listener].
+func (l *Listener) Addr() net.Addr { return l.listener.Addr() }
+
+// Close implements [net.Listener].
+func (l *Listener) Close() error { return l.listener.Close() }
+
+// hasReservedDescriptor needs no count of open files, because the kernel assigns the lowest
+// free descriptor. It reads the limit each time, because prlimit can change it.
+func hasReservedDescriptor(conn *net.TCPConn) (isReserved bool) {
+	var limit unix.Rlimit
+	rawConn, err := conn.SyscallConn()
+	if err == nil && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
+		_ = rawConn.Control(func(descriptor uintptr) { // Fails only on a closed connection.
+			isReserved = uint64(descriptor) >= limit.Cur-min(limit.Cur/reserveDivisor, maxReserveCount)
+		})
+	}
+	return isReserved
+}
