@@ -103,8 +103,9 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	stopTasks := tasks.startTasks(ctx, vault, logger)
 	defer stopTasks()
 	logger.Info("gateway is serving", "address", listener.Addr().String())
-	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, accessLog, maxInFlightCount)
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, tokens, credentials, getCertificate)), logger)
+	readiness := gatewayReadiness{accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens}
+	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, readiness.accessLog, maxInFlightCount)
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, readiness, credentials, getCertificate)), logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.
@@ -117,10 +118,10 @@ func validateMonitoringTokens(settings *config.Gateway) error {
 }
 
 func instrumentGateway(
-	api http.Handler, settings *config.Gateway, tokens *token.Verifier, credentials *identity.Credentials, getCertificate gateway.CertificateSource,
+	api http.Handler, settings *config.Gateway, readiness gatewayReadiness, credentials *identity.Credentials, getCertificate gateway.CertificateSource,
 ) http.Handler {
 	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
-		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), IsReady: tokens.IsCurrent,
+		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), GetReadinessProblem: readiness.getProblem,
 		GetCertificateExpiry: func() time.Time {
 			_ = credentials.ReloadFiles() // After an error, the previous certificate is still in use.
 			expiresAt := credentials.GetSnapshot().Certificate.NotAfter

@@ -20,7 +20,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show members, epochs and items awaiting repair",
-		Long:    "Show the state of every repair group. The exit code is 0 only if every stripe is whole.",
+		Long:    "Show the state of every repair group. The exit code is 0 only if every stripe is whole\nand every reachable node can store items.",
 		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -70,6 +70,13 @@ func formatStatus(report *status.Report) string {
 		report.ReachableNodeCount, report.NodeCount, report.AwaitingRepairCount, report.HandedOffStripeCount)
 	if report.AwaitingReplacementCount > 0 {
 		fmt.Fprintf(&text, "%d of the items await a replacement node, because no spare is eligible\n", report.AwaitingReplacementCount)
+	}
+	for _, group := range report.Groups {
+		for member, node := range group.Nodes {
+			if node != nil && node.StorageProblem != "" {
+				fmt.Fprintf(&text, "node %d/%d cannot store items: %s\n", group.ID, member, node.StorageProblem)
+			}
+		}
 	}
 	text.WriteString(report.DescribeShares() + "\n")
 	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 
 	"sharevault/internal/config"
+	"sharevault/internal/hardening"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -34,6 +35,9 @@ func OpenPool(settings *config.Client) (*placement.LiveMap, *transport.Pool, err
 
 // Open returns the coordinator of a client, which logs all that it sends.
 func Open(settings *config.Client) (*Coordinator, error) {
+	if err := hardening.CheckConstantTimeAES(); err != nil {
+		return nil, err
+	}
 	clusterMap, credentials, err := loadFiles(settings)
 	if err != nil {
 		return nil, err

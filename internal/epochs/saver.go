@@ -1,9 +1,7 @@
 package epochs
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"sharevault/internal/diskio"
@@ -67,7 +65,7 @@ func (s *Service) retryWhileExhausted(write func() error) bool {
 		if err == nil {
 			return true
 		}
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !diskio.IsDescriptorError(err) {
+		if !diskio.IsSpaceError(err) && !diskio.IsDescriptorError(err) {
 			s.stopWithError(fmt.Errorf("save epoch state: %w", err))
 			return false
 		}

@@ -24,7 +24,7 @@ func CheckDrain(report *status.Report, nodes []placement.NodeID) error {
 			switch {
 			case slices.Contains(nodes, placement.NodeID{Group: group.ID, Member: member}):
 				stopping = stopping.Add(member)
-			case group.Nodes[member] != nil && !group.Nodes[member].IsDiskFull:
+			case group.Nodes[member] != nil && group.Nodes[member].StorageProblem == "":
 				remaining = remaining.Add(member)
 			}
 		}

@@ -18,7 +18,7 @@ func TestChecksNameEachObstacle(t *testing.T) {
 	}{
 		{"whole group", func([]status.Group) {}, "<nil>", "<nil>"},
 		{"one other member down", func(g []status.Group) { g[1].Nodes[1] = nil }, "<nil>", "<nil>"},
-		{"one down and one full", func(g []status.Group) { g[1].Nodes[1], g[1].Nodes[2].IsDiskFull = nil, true }, "would keep 7", "<nil>"},
+		{"one down and one full", func(g []status.Group) { g[1].Nodes[1], g[1].Nodes[2].StorageProblem = nil, "disk full" }, "would keep 7", "<nil>"},
 		{"repair in the group", func(g []status.Group) { g[1].Problem = "repair" }, "group 1: repair", "group 1: repair"},
 		{"repair in another group", func(g []status.Group) { g[0].Problem = "repair" }, "<nil>", "<nil>"},
 		{"node down", func(g []status.Group) { g[1].Nodes[0] = nil }, "<nil>", "1/0 is unreachable"},

@@ -67,15 +67,15 @@ type operationMetrics struct {
 // GatewayOptions are the sources of a gateway's metrics other than its requests.
 type GatewayOptions struct {
 	Tokens TokenFile
-	// IsReady reports whether the gateway has read from the cluster recently enough to verify tokens.
-	IsReady func() bool
+	// GetReadinessProblem returns why the gateway cannot serve, or "".
+	GetReadinessProblem func() string
 	// GetCertificateExpiry returns the earliest expiry of the gateway's certificates.
 	GetCertificateExpiry func() time.Time
 }
 
 type gatewayHandler struct {
 	api, scrape                    http.Handler
-	isReady                        func() bool
+	getReadinessProblem            func() string
 	reads, writes, deletes, others operationMetrics
 }
 
@@ -95,13 +95,13 @@ func InstrumentGateway(api http.Handler, options GatewayOptions) http.Handler {
 		}
 		return series
 	}
-	readiness := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sharevault_gateway_ready", Help: "1 if the gateway has a current token table."},
-		func() float64 { return ConvertBool(options.IsReady()) })
+	readiness := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sharevault_gateway_ready", Help: "1 if /readyz succeeds."},
+		func() float64 { return ConvertBool(options.GetReadinessProblem() == "") })
 	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sharevault_gateway_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the gateway's HTTPS and client certificates.",
 	}, func() float64 { return float64(options.GetCertificateExpiry().Unix()) })
 	return &gatewayHandler{
-		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry)), isReady: options.IsReady,
+		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry)), getReadinessProblem: options.GetReadinessProblem,
 		reads: resolveSeries(OperationRead), writes: resolveSeries(OperationWrite), deletes: resolveSeries(operationDelete), others: resolveSeries(operationOther),
 	}
 }
@@ -113,11 +113,7 @@ func (h *gatewayHandler) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	case LivenessPath:
 		WriteProbeResult(writer, "")
 	case ReadinessPath:
-		problem := ""
-		if !h.isReady() {
-			problem = "the gateway has no current token table: it cannot read from the cluster"
-		}
-		WriteProbeResult(writer, problem)
+		WriteProbeResult(writer, h.getReadinessProblem())
 	default:
 		h.measureRequest(writer, request)
 	}

@@ -23,13 +23,13 @@ func createTokenFile(t testing.TB, content string) TokenFile {
 }
 
 // newTestGateway answers with the error class in the URL's query.
-func newTestGateway(tokens TokenFile, isReady bool) http.Handler {
+func newTestGateway(tokens TokenFile, readinessProblem string) http.Handler {
 	api := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if class := request.URL.RawQuery; class != "" {
 			writer.Header().Set(gateway.ErrorClassHeader, class)
 		}
 	})
-	return InstrumentGateway(api, GatewayOptions{Tokens: tokens, IsReady: func() bool { return isReady }, GetCertificateExpiry: time.Now})
+	return InstrumentGateway(api, GatewayOptions{Tokens: tokens, GetReadinessProblem: func() string { return readinessProblem }, GetCertificateExpiry: time.Now})
 }
 
 func sendRequest(handler http.Handler, method, url, token string) *httptest.ResponseRecorder {
@@ -52,21 +52,21 @@ func TestScrapeNeedsATokenOfAValidFile(t *testing.T) {
 		"empty file":    {createTokenFile(t, ""), "", 401},
 		"no token file": {"", firstToken, 401},
 	} {
-		if code := sendRequest(newTestGateway(testCase.tokens, true), http.MethodGet, MetricsPath, testCase.presented).Code; code != testCase.expectedCode {
+		if code := sendRequest(newTestGateway(testCase.tokens, ""), http.MethodGet, MetricsPath, testCase.presented).Code; code != testCase.expectedCode {
 			t.Errorf("%s: status is %d, expected %d", name, code, testCase.expectedCode)
 		}
 	}
 }
 
 func TestGatewayThatIsNotReadyIsStillLive(t *testing.T) {
-	handler := newTestGateway("", false)
+	handler := newTestGateway("", "no token table")
 	if liveness, readiness := sendRequest(handler, http.MethodGet, LivenessPath, "").Code, sendRequest(handler, http.MethodGet, ReadinessPath, "").Code; liveness != 200 || readiness != 503 {
 		t.Errorf("statuses are %d and %d, expected 200 and 503", liveness, readiness)
 	}
 }
 
 func TestRequestsAreCountedWithoutTheirText(t *testing.T) {
-	handler := newTestGateway(createTokenFile(t, firstToken), true)
+	handler := newTestGateway(createTokenFile(t, firstToken), "")
 	for _, line := range []string{"GET ", "GET ?not-found", "GET ?denied", "PATCH ?unavailable", "CONFIDENTIAL ?confidential"} {
 		method, query, _ := strings.Cut(line, " ")
 		sendRequest(handler, method, "/v1/secret/data/confidential"+query, "confidential")
@@ -87,7 +87,7 @@ func TestRequestsAreCountedWithoutTheirText(t *testing.T) {
 }
 
 func BenchmarkMeasureRequest(b *testing.B) {
-	handler := newTestGateway("", true)
+	handler := newTestGateway("", "")
 	b.ReportAllocs()
 	b.RunParallel(func(iterations *testing.PB) {
 		request, response := httptest.NewRequest(http.MethodGet, "/v1/secret/data/a", http.NoBody), httptest.NewRecorder()

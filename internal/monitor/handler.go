@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"embed"
 	"encoding/json"
+	"fmt"
 	"html/template"
 	"net/http"
 
@@ -80,7 +81,9 @@ func serveReport(writer http.ResponseWriter, _ *http.Request, report *status.Rep
 
 func serveClusterHealth(writer http.ResponseWriter, _ *http.Request, report *status.Report) {
 	problem := ""
-	if !report.IsHealthy {
+	if report.UnwritableNodeCount > 0 {
+		problem = fmt.Sprintf("%d nodes cannot store items; %s", report.UnwritableNodeCount, report.DescribeShares())
+	} else if !report.IsHealthy {
 		problem = "not every stripe is known to be whole; " + report.DescribeShares()
 	}
 	metrics.WriteProbeResult(writer, problem)

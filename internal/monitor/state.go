@@ -50,10 +50,8 @@ func (n reportedNode) getProblem() string {
 		return "outside an active epoch"
 	case !n.IsCaughtUp:
 		return "catching up"
-	case n.IsDiskFull:
-		return "disk full"
 	default:
-		return ""
+		return n.StorageProblem
 	}
 }
 
@@ -83,6 +81,8 @@ func getGroupState(group *status.Group) state {
 		return state{levelCritical, "no quorum"}
 	case group.UndecodableStripeCount > 0:
 		return state{levelCritical, "rebuild"}
+	case reachableCount-group.UnwritableNodeCount < placement.SlotsPerStripe:
+		return state{levelCritical, "read-only"}
 	case !group.IsServing:
 		return state{levelWarning, "joining"}
 	case !group.IsScanComplete:
@@ -107,7 +107,7 @@ func getClusterState(report *status.Report) state {
 	switch {
 	case hasLevel[levelCritical]:
 		return state{levelCritical, "Action required"}
-	case hasLevel[levelBusy] || !report.IsHealthy && report.IsServing:
+	case hasLevel[levelBusy] || !report.IsHealthy && report.IsServing && report.UnwritableNodeCount == 0:
 		return state{levelBusy, "Repairing"}
 	case hasLevel[levelWarning]:
 		return state{levelWarning, "Degraded"}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sharevault/internal/buildinfo"
+	"sharevault/internal/diskio"
 	"sharevault/internal/identity"
 	"sharevault/internal/protocol"
 	"sharevault/internal/replica"
@@ -14,7 +15,7 @@ func (n *node) getStatus() *status.Node {
 	report := &status.Node{
 		Version: buildinfo.GetVersion(), Incarnation: n.self.Incarnation, IsCaughtUp: n.replica.IsReady(), IsScanComplete: repairs.IsScanComplete && hasScannedItems,
 		RecordCount: uint64(n.store.Count(replica.TableRecords)), ItemCount: uint64(n.store.Count(replica.TableItems)),
-		LiveBytes: uint64(disk.LiveBytes), DiskBytes: uint64(disk.DiskBytes), SyncCount: uint64(disk.SyncCount), IsDiskFull: disk.IsDiskFull,
+		LiveBytes: uint64(disk.LiveBytes), DiskBytes: uint64(disk.DiskBytes), SyncCount: uint64(disk.SyncCount),
 		Counters: status.Counters{
 			OverdueKeyCount: n.progress.overdueKeyCount.Load(), IncompleteStripeCount: uint64(repairs.StripeCount),
 			AwaitingRepairCount: uint64(repairs.ItemCount), UndecodableStripeCount: uint64(repairs.UndecodableCount),
@@ -24,6 +25,8 @@ func (n *node) getStatus() *status.Node {
 			AwaitingReplacementCount: uint64(repairs.UnplacedCount), UnverifiedStripeCount: uint64(repairs.UnverifiedCount + repairs.UnconfirmedCount),
 		},
 	}
+	logError := n.messageLog.CheckAvailability()
+	report.IsDiskFull, report.StorageProblem = disk.IsDiskFull || diskio.IsSpaceError(logError), describeStorageProblem(disk, logError)
 	report.Resources = n.resources.readResources(n.pool.GetCredentials())
 	for missingCount, stripeCount := range repairs.CountsByMissingShares {
 		if stripeCount > 0 {

@@ -103,6 +103,8 @@ type Node struct {
 	DiskBytes      uint64 `json:"disk_bytes"`
 	SyncCount      uint64 `json:"syncs"`
 	IsDiskFull     bool   `json:"is_disk_full"`
+	// StorageProblem is why the node cannot store items, or empty.
+	StorageProblem string `json:"storage_problem,omitempty"`
 	// MaxMissingShareCount is the most shares that a stripe in the node's repair queue lacks.
 	MaxMissingShareCount uint8 `json:"max_missing_shares"`
 	Resources

@@ -15,10 +15,12 @@ type Report struct {
 	// IsServing is true if every group has an active epoch of exactly its
 	// reachable nodes, and all of them have caught up.
 	IsServing bool `json:"is_serving"`
-	// IsHealthy is true if, in addition, every stripe is whole.
+	// IsHealthy is true if, in addition, every stripe is whole and UnwritableNodeCount is 0.
 	IsHealthy          bool `json:"is_healthy"`
 	NodeCount          int  `json:"nodes"`
 	ReachableNodeCount int  `json:"reachable_nodes"`
+	// UnwritableNodeCount counts the reachable nodes that cannot store items.
+	UnwritableNodeCount int `json:"unwritable_nodes"`
 	// MinShareCount is a lower bound on the shares of any secret that reachable nodes hold.
 	MinShareCount int `json:"fewest_shares_lower_bound"`
 	// UnverifiedGroupCount counts the groups whose bound is 0 only because their first scan
@@ -43,7 +45,9 @@ type Group struct {
 	IsScanComplete bool `json:"is_scan_complete"`
 	// MinShareCount is a lower bound on the shares of any stripe in the group.
 	MinShareCount int `json:"fewest_shares_lower_bound"`
-	// Problem is empty if every stripe of the group is whole.
+	// UnwritableNodeCount counts the reachable nodes that cannot store items.
+	UnwritableNodeCount int `json:"unwritable_nodes"`
+	// Problem is empty if every stripe of the group is whole, and the group can store another.
 	Problem string `json:"problem,omitempty"`
 	Counters
 	// Nodes is nil at each unreachable member.
@@ -63,10 +67,12 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 		group.SiteIndex = clusterMap.GetSite(id)
 		group.Region = clusterMap.Sites[group.SiteIndex].Region
 		report.ReachableNodeCount += group.evaluateNodes()
+		report.UnwritableNodeCount += group.UnwritableNodeCount
 		report.addCounters(&group.Counters)
 		report.IsServing, report.IsHealthy = report.IsServing && group.IsServing, report.IsHealthy && group.Problem == ""
 		report.Groups = append(report.Groups, group)
 	}
+	report.IsHealthy = report.IsHealthy && report.UnwritableNodeCount == 0
 	// A handed-off stripe is whole. It can return only if all its homes are up.
 	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
 	report.computeShareBound(nil)
@@ -93,6 +99,9 @@ func (g *Group) evaluateNodes() int {
 		}
 		reachable = reachable.Add(placement.MemberIndex(member))
 		g.addCounters(&node.Counters)
+		if node.StorageProblem != "" {
+			g.UnwritableNodeCount++
+		}
 		if node.Members.Count() > largest.Members.Count() {
 			largest = node
 		}
@@ -125,6 +134,9 @@ func (g *Group) evaluateNodes() int {
 	default:
 		g.IsScanComplete = scanned == reachable
 		g.IsServing, g.Problem = true, g.describeRepair((reachable &^ scanned).Count())
+		if writableCount := reachable.Count() - g.UnwritableNodeCount; writableCount < placement.SlotsPerStripe && g.UndecodableStripeCount == 0 {
+			g.Problem = fmt.Sprintf("%d nodes can store items; a put needs %d", writableCount, placement.SlotsPerStripe)
+		}
 	}
 	return reachable.Count()
 }

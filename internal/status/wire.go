@@ -7,11 +7,12 @@ import "sharevault/internal/codec"
 // ignores the body.
 const replyVersion = 2
 
-// version2Reply appends the counters of version 2 to version 1.
+// version2Reply appends the fields of version 2 to version 1.
 type version2Reply struct{ node *Node }
 
 func (r version2Reply) Code(c *codec.Codec) {
 	r.node.Code(c)
+	c.String(&r.node.StorageProblem)
 	for _, field := range r.node.listVersion2Fields() {
 		codec.Uint(c, field)
 	}

@@ -51,10 +51,6 @@ type File interface {
 	GetSize() (int64, error)
 }
 
-func isSpaceError(err error) bool {
-	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
-}
-
 type osFS struct{}
 
 func (o osFS) CreateDirectory(directory string) error {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"sharevault/internal/diskio"
 )
 
 // Compaction writes the values of [Options.BulkTables] and all other records to
@@ -140,7 +142,7 @@ func (s *Store) finishOutput(target *output) error {
 
 // convertSpaceError returns [ErrFull] for a lack of space, and otherwise err.
 func convertSpaceError(err error) error {
-	if isSpaceError(err) {
+	if diskio.IsSpaceError(err) {
 		return ErrFull
 	}
 	return err

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"sharevault/internal/diskio"
 )
 
 const (
@@ -184,7 +186,7 @@ func (s *Store) writeBytes(target *segment, data []byte, offset int64) error {
 }
 
 func (s *Store) classifyWriteError(err error) error {
-	if !isSpaceError(err) {
+	if !diskio.IsSpaceError(err) {
 		return err
 	}
 	s.setDiskFull(true)

@@ -10,3 +10,8 @@ import (
 func IsDescriptorError(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
+
+// IsSpaceError reports whether the file system or the quota was full.
+func IsSpaceError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"time"
+
+	"sharevault/internal/coordinator"
+	"sharevault/internal/gateway"
+	"sharevault/internal/token"
+)
+
+// gatewayReadiness holds the parts of a gateway without which it refuses all reads or all puts.
+type gatewayReadiness struct {
+	accessLog   *gateway.MonitoredLog
+	coordinator *coordinator.Coordinator
+	tokens      *token.Verifier
+}
+
+// getProblem returns why the gateway is not ready, or "". The text is public, so it names no file.
+func (r gatewayReadiness) getProblem() string {
+	switch {
+	case !r.accessLog.IsWritable():
+		return "the gateway cannot write its access log"
+	case r.coordinator.CheckMessageLog() != nil:
+		return "the gateway cannot write its message log"
+	case time.Now().After(r.coordinator.GetPool().GetCredentials().GetSnapshot().Certificate.NotAfter):
+		return "the gateway's client certificate has expired"
+	case !r.tokens.IsCurrent():
+		return "the gateway has no current token table: it cannot read from the cluster"
+	case !r.coordinator.CanReachEnoughNodes():
+		return "the gateway reaches too few nodes to read any secret"
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/accesslog"
+)
+
+// boundedLog has room for freeSize bytes.
+type boundedLog struct {
+	freeSize int
+	outcomes []string
+}
+
+func (l *boundedLog) Append(record *accesslog.Record) error {
+	line, err := json.Marshal(record)
+	if err != nil || len(line) > l.freeSize {
+		return syscall.ENOSPC
+	}
+	l.freeSize, l.outcomes = l.freeSize-len(line), append(l.outcomes, record.Outcome)
+	return nil
+}
+
+func TestMonitoredLogRecoversWithoutARequest(t *testing.T) {
+	record := &accesslog.Record{Time: time.Now().UTC(), Path: "accounts/42", Outcome: outcomeSuccess, Status: http.StatusOK}
+	line, err := json.Marshal(record)
+	require.NoError(t, err)
+	disk := &boundedLog{freeSize: len(line) - 1}
+	log := NewMonitoredLog(disk)
+	require.ErrorIs(t, log.Append(record), syscall.ENOSPC)
+	require.False(t, log.IsWritable())
+
+	disk.freeSize = 10 * len(line)
+	require.True(t, log.IsWritable())
+	require.True(t, log.IsWritable())
+	require.Equal(t, []string{outcomeLogFailed}, disk.outcomes)
+}

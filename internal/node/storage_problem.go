@@ -1,0 +1,23 @@
+package node
+
+import (
+	"sharevault/internal/diskio"
+	"sharevault/internal/store"
+)
+
+// describeStorageProblem returns why a node cannot store items, or "". logError is the
+// availability of its message log.
+func describeStorageProblem(disk store.Statistics, logError error) string {
+	switch {
+	case disk.IsDiskFull:
+		return "disk full"
+	case diskio.IsSpaceError(logError):
+		return "message log disk full"
+	case disk.IsOutOfDescriptors, diskio.IsDescriptorError(logError):
+		return "no free file descriptor"
+	case logError != nil:
+		return "message log not writable"
+	default:
+		return ""
+	}
+}
