@@ -8,6 +8,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -35,6 +36,7 @@ type Client struct {
 	limiter                         *admission.Limiter
 	writerKeys                      *writerkey.RingFile
 	readContention, writeContention *contentionTable
+	deleteRetention                 time.Duration
 }
 
 // Open returns a client for the cluster that the TOML file configFile describes.
@@ -64,6 +66,7 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
 		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
 		readContention: newContentionTable(), writeContention: newContentionTable(),
+		deleteRetention: cmp.Or(time.Duration(settings.DeleteRetentionSeconds)*time.Second, DefaultDeleteRetention),
 	}, nil
 }
 
@@ -116,7 +119,7 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	case result.Value.Version == 0:
 		return Secret{}, ErrNotFound
 	case !result.Value.IsReadable():
-		return Secret{}, &DeletedError{Metadata: metadata, DeletedAt: convertTimestamp(result.Value.DeletedAt)}
+		return Secret{}, newDeletedError(metadata, &result.Value)
 	}
 	envelope, err := c.authenticateValue(path, result.Value.GetPayloadWriteID(), result.Secret)
 	if err != nil {
@@ -144,13 +147,6 @@ func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, exp
 func (c *Client) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
 	command := register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion, RequiresSecret: true}
 	return c.runWrite(ctx, path, command, value)
-}
-
-// Delete removes the secret of path and keeps its version number. Deleting a path
-// without a secret succeeds.
-func (c *Client) Delete(ctx context.Context, path string) error {
-	_, err := c.runWrite(ctx, path, register.Command{Kind: register.CommandDelete}, nil)
-	return err
 }
 
 func (c *Client) runWrite(ctx context.Context, path string, command register.Command, value []byte) (Metadata, error) {
@@ -184,7 +180,7 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 		case register.StatusApplied:
 			return Metadata{Version: result.Version, CreatedAt: convertTimestamp(command.IssuedAt)}, nil
 		case register.StatusConflict:
-			return Metadata{}, &ConflictError{ExpectedVersion: command.ExpectedVersion, CurrentVersion: result.Version}
+			return Metadata{}, newConflictError(&command, result.Version)
 		case register.StatusIndeterminate:
 			return Metadata{}, &indeterminateError{path: path, command: result.Command}
 		case register.StatusFenced:

@@ -51,10 +51,17 @@ func (e *ConflictError) Unwrap() error { return ErrConflict }
 type DeletedError struct {
 	Metadata
 	DeletedAt time.Time
+	Kind      DeletionKind
+	// RetainedUntil is zero unless Kind is [DeletionSoft].
+	RetainedUntil time.Time
 }
 
 func (e *DeletedError) Error() string {
-	return fmt.Sprintf("%v: version %d is deleted", ErrNotFound, e.Version)
+	remainder := "its shares are erased"
+	if e.Kind == DeletionSoft {
+		remainder = "undelete restores it until " + e.RetainedUntil.Format(time.RFC3339)
+	}
+	return fmt.Sprintf("%v: version %d is deleted; %s", ErrNotFound, e.Version, remainder)
 }
 
 func (e *DeletedError) Unwrap() error { return ErrNotFound }

@@ -26,7 +26,7 @@ func (e *indeterminateError) Error() string {
 
 func (e *indeterminateError) Unwrap() error { return ErrIndeterminate }
 
-// SettleWrite finishes the put, check-and-set or delete that failed with writeErr,
+// SettleWrite finishes the put, check-and-set or action that failed with writeErr,
 // an [ErrIndeterminate], and returns what that call would have returned. The write
 // takes effect at most once, however often it is settled.
 //
@@ -48,7 +48,7 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 		case register.StatusApplied:
 			return Metadata{Version: result.Version, CreatedAt: convertTimestamp(write.command.IssuedAt)}, nil
 		case register.StatusConflict:
-			return Metadata{}, &ConflictError{ExpectedVersion: write.command.ExpectedVersion, CurrentVersion: result.Version}
+			return Metadata{}, newConflictError(&write.command, result.Version)
 		case register.StatusFenced:
 			return Metadata{}, writeErr
 		default:

@@ -64,7 +64,8 @@ func newRootCommand() *cobra.Command {
 		PersistentPreRunE: checkProcessor,
 	}
 	root.AddCommand(
-		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand(),
+		newPutCommand(), newGetCommand(), newDeleteCommand(), newUndeleteCommand(), newDestroyCommand(),
+		newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand(),
 		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(),
 		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRenewSparesCommand(),
 		newRecoverCommand(), newInitCommand(), newBootstrapCommand(), newRebalanceCommand(), newMapCommand(),

@@ -163,21 +163,3 @@ func newGetCommand() *cobra.Command {
 	command.Flags().BoolVar(&isJSON, "json", false, "print the metadata and the base64 value as JSON")
 	return command
 }
-
-func newDeleteCommand() *cobra.Command {
-	var flags operationFlags
-	command := &cobra.Command{
-		Use:     "delete PATH",
-		Short:   "Delete a secret",
-		Long:    "Delete the secret of PATH irreversibly. The path keeps its version number.\nDeleting an absent secret succeeds." + exitCodeHelp,
-		Example: "  sharevault delete accounts/42",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
-				return vault.Delete(ctx, arguments[0])
-			})
-		},
-	}
-	flags.addFlags(command)
-	return command
-}

@@ -14,6 +14,7 @@ import (
 type record struct {
 	secret    client.Secret
 	deletedAt time.Time
+	kind      client.DeletionKind
 }
 
 // MemoryStore has the operations and errors of client.Client, and is
@@ -35,7 +36,7 @@ func (s *MemoryStore) Get(_ context.Context, path string) (client.Secret, error)
 	case !exists:
 		return client.Secret{}, client.ErrNotFound
 	case !current.deletedAt.IsZero():
-		return client.Secret{}, &client.DeletedError{Metadata: current.secret.Metadata, DeletedAt: current.deletedAt}
+		return client.Secret{}, &client.DeletedError{Metadata: current.secret.Metadata, DeletedAt: current.deletedAt, Kind: current.kind}
 	default:
 		return client.Secret{Metadata: current.secret.Metadata, Value: bytes.Clone(current.secret.Value)}, nil
 	}
@@ -54,20 +55,6 @@ func (s *MemoryStore) CheckAndSet(_ context.Context, path string, value []byte, 
 // Replace is CheckAndSet that also conflicts if the version is deleted.
 func (s *MemoryStore) Replace(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
 	return s.storeValue(path, value, &expectedVersion, true)
-}
-
-// Delete marks the latest version of path as deleted, if there is one.
-func (s *MemoryStore) Delete(_ context.Context, path string) error {
-	if err := client.ValidatePath(path); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if current, exists := s.records[path]; exists {
-		current.deletedAt = time.Now()
-		s.records[path] = current
-	}
-	return nil
 }
 
 func (s *MemoryStore) storeValue(path string, value []byte, expectedVersion *uint64, requiresSecret bool) (client.Metadata, error) {

@@ -89,7 +89,10 @@ type Client struct {
 	PartitionFile string `toml:"partition_file,omitempty"`
 	// MapServiceAddresses holds the host:port of each map server.
 	MapServiceAddresses []string `toml:"map_service_addresses,omitempty"`
-	TLS                 TLS      `toml:"tls"`
+	// DeleteRetentionSeconds is the time for which a secret that this client deletes
+	// can be restored. 0 selects the default.
+	DeleteRetentionSeconds int64 `toml:"delete_retention_seconds,omitempty"`
+	TLS                    TLS   `toml:"tls"`
 }
 
 // DefaultMessageLogDirectory is the name of a client's default log directory.
@@ -119,6 +122,7 @@ func (c *Client) resolveFields(directory, keyPrefix string) error {
 		resolveOptionalPath(directory, keyPrefix+"partition_file", &c.PartitionFile),
 		resolveOptionalPath(directory, keyPrefix+"revocation_file", &c.RevocationFile),
 		validateAddresses(keyPrefix+"map_service_addresses", c.MapServiceAddresses),
+		validateOptionalRange(keyPrefix+"delete_retention_seconds", c.DeleteRetentionSeconds, 1, 3650*24*60*60),
 		c.TLS.resolveFields(directory, keyPrefix+"tls."),
 	)
 }

@@ -80,13 +80,13 @@ func repeatWhileUnavailable(ctx context.Context, write func() error) error {
 	}
 }
 
-// writeSecrets puts or deletes each path of secrets.
+// writeSecrets puts or destroys each path of secrets.
 func (c *cluster) writeSecrets(vault *client.Client, secrets secretSet) {
 	c.t.Helper()
 	c.runForSecrets(secrets, func(ctx context.Context, path string, value []byte) error {
 		return repeatWhileUnavailable(ctx, func() (err error) {
 			if value == nil {
-				return vault.Delete(ctx, path)
+				return vault.Destroy(ctx, path)
 			}
 			_, err = vault.Put(ctx, path, value)
 			return err

@@ -119,6 +119,7 @@ func verifyStoredSecrets(b *binary, secrets []storedSecret) {
 			var deleted *client.DeletedError
 			require.ErrorAs(b.t, err, &deleted, expected.Path)
 			require.Equal(b.t, expected.Version, deleted.Version, expected.Path)
+			require.ErrorIs(b.t, vault.Undelete(ctx, expected.Path), client.ErrNotFound, "a stored tombstone has no items")
 			continue
 		}
 		require.NoError(b.t, err, expected.Path)
@@ -171,7 +172,7 @@ func writeStoredCluster(b *binary, archiveFile string) {
 			secret = storedSecret{write.path, metadata.Version, metadata.CreatedAt.UTC(), value}
 		}
 		if write.isDeleted {
-			require.NoError(t, vault.Delete(t.Context(), write.path))
+			require.NoError(t, vault.Destroy(t.Context(), write.path))
 			secret.Value = nil
 		}
 		secrets = append(secrets, secret)

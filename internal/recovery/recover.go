@@ -142,7 +142,8 @@ func (s *DiskSet) recoverRecord(record *mergedRecord, undecided []register.ItemH
 	latest := &record.GetLatest().State
 	result := &Result{Path: record.Path, Version: latest.Version, WriteID: latest.WriteID}
 	committed := &record.Committed.State.Value
-	result.IsCommitted = committed.WriteID == latest.WriteID && committed.HasSecret() == latest.HasSecret()
+	result.IsCommitted = committed.WriteID == latest.WriteID && committed.HasSecret() == latest.HasSecret() &&
+		committed.IsReadable() == latest.IsReadable()
 	for _, directory := range record.unreadable {
 		result.addWarning("the record in %s is unreadable and may name a later version", directory)
 	}
@@ -160,6 +161,9 @@ func (s *DiskSet) recoverRecord(record *mergedRecord, undecided []register.ItemH
 		result.Err = ErrUndecided
 	case latest.Version == 0:
 		result.Err = ErrNoRecord
+	case latest.IsSoftDeleted():
+		result.Err = fmt.Errorf("version %d: %w, but its items are retained; --write-id %x recovers it",
+			latest.Version, ErrDeleted, latest.WriteID)
 	case !latest.HasSecret():
 		result.Err = fmt.Errorf("version %d: %w", latest.Version, ErrDeleted)
 	default:

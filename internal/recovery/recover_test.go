@@ -79,6 +79,11 @@ func TestVersionSelection(t *testing.T) {
 		{"one disk shows a committed delete", func(s scenario) {
 			s.Commit(testPath, s.first, s.NewCommand(register.CommandDelete), s.holders[15:])
 		}, nil, ErrDeleted, ""},
+		{"one disk shows a soft delete", func(s scenario) {
+			command := s.NewCommand(register.CommandDelete)
+			command.Deletion = register.DeletionSoft
+			s.Commit(testPath, s.first, command, s.holders[15:])
+		}, nil, ErrDeleted, ""},
 		{"one disk shows an accepted delete", func(s scenario) {
 			s.Accept(testPath, s.first, s.NewCommand(register.CommandDelete), s.holders[:1])
 		}, nil, ErrDeleted, "committed version 1 is write"},
