@@ -62,7 +62,10 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeAccept:
 		n.serveAccept(request)
 	case protocol.TypeCommit:
-		decodeRequest(n, request, func(notice *register.CommitNotice) { n.logFailure("commit", n.replica.HandleCommit(notice)) })
+		decodeRequest(n, request, func(notice *register.CommitNotice) {
+			// It needs no epoch, but must not overtake a parked accept.
+			n.parked.serveOrPark(func() bool { return true }, func() { n.logFailure("commit", n.replica.HandleCommit(notice)) })
+		})
 	case protocol.TypeWithdraw:
 		decodeRequest(n, request, func(notice *register.WithdrawNotice) {
 			n.parked.serveOrPark(n.canAnswerVote, func() { n.logFailure("withdraw", n.replica.HandleWithdraw(notice)) })

@@ -23,10 +23,14 @@ type parkedRequests struct {
 }
 
 // serveOrPark calls serve now if canServe is true and nothing is parked, and
-// otherwise when the next epoch is installed or maxParkingTime has passed.
+// otherwise when the next epoch is installed or maxParkingTime has passed. A full queue
+// expires at once, because a request must not overtake it.
 func (p *parkedRequests) serveOrPark(canServe func() bool, serve func()) {
 	p.mutex.Lock()
-	if len(p.requests) == 0 && canServe() || p.isExpired || len(p.requests) >= maxParkedCount {
+	if len(p.requests) >= maxParkedCount {
+		p.flushRequests(true)
+	}
+	if len(p.requests) == 0 && canServe() || p.isExpired {
 		p.mutex.Unlock()
 		serve()
 		return
@@ -43,6 +47,11 @@ func (p *parkedRequests) releaseRequests() { p.serveRequests(false) }
 func (p *parkedRequests) serveRequests(isExpired bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.flushRequests(isExpired)
+}
+
+// flushRequests needs the mutex locked.
+func (p *parkedRequests) flushRequests(isExpired bool) {
 	if p.timer != nil {
 		p.timer.Stop()
 	}
