@@ -63,7 +63,7 @@ type mapUse struct {
 	clusterMap   *placement.Map
 	path         string
 	rangeVersion uint64
-	// otherVersionNode is a node that answered with another range version, or nil.
+	// otherVersionNode is a node that answered with another range version or a later map, or nil.
 	otherVersionNode atomic.Pointer[placement.NodeID]
 }
 
@@ -92,10 +92,14 @@ func getRole(reply codec.Message) (role register.Role, hasRole bool) {
 // reply alone ends nothing, because the node may be lying.
 func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
 	role, hasRole := getRole(reply)
-	if !hasRole || role.RangeVersion == e.rangeVersion || e.coordinator.exchanger == nil {
+	if !hasRole || e.coordinator.exchanger == nil ||
+		role.RangeVersion == e.rangeVersion && role.MapVersion <= e.clusterMap.Version {
 		return
 	}
 	e.otherVersionNode.Store(new(node))
+	if role.RangeVersion == e.rangeVersion {
+		return
+	}
 	go func() {
 		if !e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
 			_ = e.coordinator.exchanger.ExchangeMap(context.Background(), node) // The next reply retries it.

@@ -105,7 +105,9 @@ func (r *runner) waitForGroups(ctx context.Context, phase Phase, groups []placem
 	})
 }
 
-// waitForEarlierWrites waits until each write that has stored its items so far has committed or is fenced.
+// waitForEarlierWrites waits until each write that stored its items under an earlier map has
+// committed or is fenced. It depends on no state of the run, so a resumed run does not wait again.
+// [register.MapCheck] ends the writes with an earlier map that store their items later.
 func (r *runner) waitForEarlierWrites(ctx context.Context) error {
 	r.setPhase(PhaseDeciding)
 	var groups []placement.GroupID
@@ -114,11 +116,9 @@ func (r *runner) waitForEarlierWrites(ctx context.Context) error {
 			groups = append(groups, group)
 		}
 	}
-	startTime := time.Now()
 	return r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
-		elapsedTime := time.Since(startTime)
 		replies, _ := r.describeGroups(ctx, groups) // A write quorum of each key range suffices.
-		remainingCount, problem := countUndecidedNodes(r.current, replies, elapsedTime)
+		remainingCount, problem := countUndecidedNodes(r.current, replies)
 		if problem != nil {
 			r.recordFailure(ctx, problem)
 		}
@@ -126,13 +126,13 @@ func (r *runner) waitForEarlierWrites(ctx context.Context) error {
 	})
 }
 
-// countUndecidedNodes returns the number of nodes with an undecided item older than minAge, or all
+// countUndecidedNodes returns the number of nodes with an undecided item of an earlier map, or all
 // nodes if too few answered. It omits up to 3 members of each group, which may be unable to run a
 // ballot: a write that can commit has items on 4 or more of any 7 members of its groups.
-func countUndecidedNodes(clusterMap *placement.Map, replies map[placement.NodeID]*ScanReply, minAge time.Duration) (nodeCount int, problem error) {
+func countUndecidedNodes(clusterMap *placement.Map, replies map[placement.NodeID]*ScanReply) (nodeCount int, problem error) {
 	answerCounts, undecidedCounts := make([]int, len(clusterMap.Groups)), make([]int, len(clusterMap.Groups))
 	for node, reply := range replies {
-		if answerCounts[node.Group]++; reply.UndecidedMilliseconds > uint64(minAge.Milliseconds()) {
+		if answerCounts[node.Group]++; reply.EarlierItemCount > 0 {
 			undecidedCounts[node.Group]++
 		}
 	}

@@ -2,7 +2,6 @@ package rebalance
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,15 +26,15 @@ func TestCountUndecidedNodes(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			replies := map[placement.NodeID]*ScanReply{}
 			for node := range clusterMap.AllNodes() {
-				reply := &ScanReply{UndecidedMilliseconds: 1000}
+				reply := new(ScanReply)
 				if int(node.Member) < testCase.undecidedCounts[node.Group] {
-					reply.UndecidedMilliseconds++
+					reply.EarlierItemCount++
 				}
 				if int(node.Member) < testCase.answerCounts[node.Group] {
 					replies[node] = reply
 				}
 			}
-			nodeCount, problem := countUndecidedNodes(clusterMap, replies, time.Second)
+			nodeCount, problem := countUndecidedNodes(clusterMap, replies)
 			require.Equal(t, testCase.expectedCount, nodeCount)
 			require.Equal(t, testCase.expectedCount > 0, problem != nil)
 		})

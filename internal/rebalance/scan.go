@@ -52,10 +52,10 @@ type ScanReply struct {
 	MapVersion, InheritedVersion uint64
 	// ItemCount counts all items of the node.
 	ItemCount uint64
-	// UndecidedMilliseconds is the age of the node's oldest item whose write may still commit.
-	// It is 0 unless the request's Span is empty.
-	UndecidedMilliseconds uint64
-	Entries               []Entry
+	// EarlierItemCount counts the items that the node stored under an earlier map, and whose
+	// writes may still commit. It is 0 unless the request's Span is empty.
+	EarlierItemCount uint64
+	Entries          []Entry
 	// TransitCount counts the keys with a stripe that its holder has yet to copy.
 	TransitCount uint32
 	// TransitRanges holds the key ranges of those keys.
@@ -69,7 +69,7 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.InheritedVersion)
 	codec.Uint(c, &m.ItemCount)
-	codec.Uint(c, &m.UndecidedMilliseconds)
+	codec.Uint(c, &m.EarlierItemCount)
 	codec.List(c, &m.Entries, (*Entry).Code)
 	codec.Uint(c, &m.TransitCount)
 	keyscan.CodeRanges(c, &m.TransitRanges)
@@ -87,7 +87,7 @@ func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (
 	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
 	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}
 	if request.Span.IsEmpty() {
-		s.reply.UndecidedMilliseconds = uint64(records.GetUndecidedAge().Milliseconds())
+		s.reply.EarlierItemCount = uint64(records.CountEarlierItems(s.clusterMap.Version))
 	}
 	var err error
 	s.reply.Next, err = keyscan.VisitPage(records, request.Span, s.scanKey)

@@ -153,19 +153,24 @@ func (d *Dealer) storeItems(ctx context.Context, path string, s *survey, command
 			request.PreviousWriteID, request.Delta, request.DeltaDigest = sharing.WriteID{}, restored, sharing.HashItem(command.WriteID, stripe, slot, restored)
 		}
 	}
-	digests, err := d.sendDeltas(ctx, s, &requests)
+	mapCheck := &register.MapCheck{MapVersion: d.Map.Version, Layout: &s.layout}
+	digests, err := d.sendDeltas(ctx, s, &requests, mapCheck)
 	if err != nil {
 		return err
 	}
 	for index := range requests {
 		requests[index].Digests = &digests[requests[index].Header.Stripe]
 	}
-	_, err = d.sendDeltas(ctx, s, &requests)
+	_, err = d.sendDeltas(ctx, s, &requests, mapCheck)
+	if err == nil && mapCheck.IsOutdated(&command.Locations) {
+		return fmt.Errorf("%w: the holders have a later cluster map than version %d", ErrUnavailable, d.Map.Version)
+	}
 	return err
 }
 
 // sendDeltas returns the digests that the holders report, if all of them succeed.
-func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount]DealRequest) (*[placement.StripeCount]sharing.StripeDigests, error) {
+func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount]DealRequest, mapCheck *register.MapCheck,
+) (*[placement.StripeCount]sharing.StripeDigests, error) {
 	getHolder := func(request *DealRequest) placement.NodeID {
 		return s.holders[request.Header.Stripe][request.Header.Slot]
 	}
@@ -184,6 +189,7 @@ func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount
 	}
 	var digests [placement.StripeCount]sharing.StripeDigests
 	var failures [itemCount]error
+	var roles [itemCount]register.Role
 	d.RunAll(itemCount, func(index int) {
 		var reply DealReply
 		request := &requests[index]
@@ -195,7 +201,10 @@ func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount
 		} else if !reply.IsAdded {
 			failures[index] = fmt.Errorf("%w: node %v no longer has its item, or cannot store one", errRetry, getHolder(request))
 		}
-		digests[request.Header.Stripe][request.Header.Slot] = reply.Digest
+		digests[request.Header.Stripe][request.Header.Slot], roles[index] = reply.Digest, reply.Role
 	})
+	for _, role := range roles {
+		mapCheck.AddRole(role)
+	}
 	return &digests, cmp.Or(failures[:]...)
 }

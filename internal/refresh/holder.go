@@ -66,7 +66,7 @@ func (h *Holder) HandleDeal(request *DealRequest, reply func(*DealReply)) {
 	// The replica refuses a sum that differs from the digest of the first exchange.
 	sum.Digests = *request.Digests
 	h.Replica.HandleStore(&register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: request.Path}, Item: sum}, func(vote *register.Vote) {
-		added.IsAdded = vote.IsReady
+		added.IsAdded, added.Role = vote.IsReady, vote.Role
 		reply(added)
 	})
 }

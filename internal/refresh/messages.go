@@ -104,10 +104,13 @@ type DealReply struct {
 	IsAdded bool
 	// Digest is that of the sum.
 	Digest sharing.Digest
+	// Role is set if the request had digests.
+	Role register.Role
 }
 
 // Code implements [codec.Message].
 func (m *DealReply) Code(c *codec.Codec) {
+	m.Role.Code(c)
 	c.Bool(&m.IsAdded)
 	c.Array(m.Digest[:])
 }

@@ -39,7 +39,7 @@ func (v *Voter) Code(c *codec.Codec) {
 // Role is a node's part in the quorums of one key range, by its own cluster map.
 // Every vote and read reply carries it, refusals included.
 type Role struct {
-	RangeVersion uint64
+	MapVersion, RangeVersion uint64
 	// IsJoining is true in a new primary group until the node has inherited the votes
 	// of the previous ones.
 	IsJoining bool
@@ -52,6 +52,7 @@ func (r Role) IsVoterOf(layout *placement.Layout) bool {
 
 // Code implements [codec.Message].
 func (r *Role) Code(c *codec.Codec) {
+	codec.Uint(c, &r.MapVersion)
 	codec.Uint(c, &r.RangeVersion)
 	c.Bool(&r.IsJoining)
 }

@@ -21,8 +21,7 @@ type Writer struct {
 	submission *submission
 	// failedBallots holds the writer's own ballot, once that has failed.
 	failedBallots failedBallots
-	// laterVersionCount counts the stores that a node with a later range version answered.
-	laterVersionCount int
+	mapCheck      MapCheck
 	// isContended skips the writer's own ballot.
 	isContended bool
 	result      WriterResult
@@ -53,6 +52,7 @@ func NewWriter(environment Environment, clusterMap *placement.Map, path string, 
 	w.proposer = NewProposer(environment, clusterMap, path, 0, func() []Command { return []Command{w.command} })
 	w.proposer.prepare.IsLowPriority = true
 	w.layout = w.proposer.layout
+	w.mapCheck = MapCheck{MapVersion: clusterMap.Version, Layout: w.layout}
 	if split != nil {
 		w.dispersal = &dispersal{environment: environment, clusterMap: clusterMap, layout: w.layout, sendItem: w.sendItem}
 		w.proposer.isHeld = true
@@ -114,11 +114,10 @@ func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	}
 	if isStore && w.dispersal != nil {
 		vote, _ := reply.(*Vote)
-		if vote != nil && vote.Role.RangeVersion > w.layout.RangeVersion {
-			w.laterVersionCount++
+		if vote != nil {
+			w.mapCheck.AddRole(vote.Role)
 		}
-		if w.laterVersionCount == placement.ShareThreshold {
-			// The items would stay in former primary groups. Fewer nodes may be lying.
+		if w.mapCheck.HasRangeMoved() {
 			w.Abort()
 			return
 		}
@@ -166,7 +165,12 @@ func (w *Writer) advanceWrite() {
 			}
 			return
 		}
-		w.command.Locations, w.dispersal, w.proposer.isHeld = w.dispersal.getLocations(), nil, false
+		w.command.Locations = w.dispersal.getLocations()
+		if w.mapCheck.IsOutdated(&w.command.Locations) {
+			w.Abort()
+			return
+		}
+		w.dispersal, w.proposer.isHeld = nil, false
 		if !w.proposer.isDone {
 			w.proposer.advanceBallot(true)
 		}

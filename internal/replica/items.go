@@ -96,7 +96,7 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 		if isNew {
 			r.summarizeItemChange(state, item.WriteID)
 		}
-		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
+		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime(), mapVersion: r.Map.Get().Version})
 	}
 	return err
 }

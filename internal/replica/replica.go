@@ -108,6 +108,7 @@ type keyRange struct {
 	// exceptions is nil until the first exception.
 	exceptions *exceptionCounts
 	expiries   expirySchedule
+	holders    []holderCount
 	active     map[placement.KeyID]*keyState
 	// peakActiveCount is the largest size that a sweep found in the current active map.
 	peakActiveCount int
@@ -132,6 +133,8 @@ type keyState struct {
 type undecidedItem struct {
 	header   register.ItemHeader
 	storedAt time.Duration
+	// mapVersion is that of the node when it stored the item, or 0 if that was in an earlier life.
+	mapVersion uint64
 }
 
 // Several workers overlap the disk reads of Open. Each needs a few MiB.
@@ -179,6 +182,7 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	keys.toggleDigest(key, record.Committed.Ballot)
+	keys.countHolders(&record.Committed.State.Value, 1)
 	r.scheduleExpiry(keys, key, &record.Committed.State.Value)
 	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
 	// The disk may be a snapshot from before a life that lacked this proposal and
@@ -286,6 +290,8 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	if previous.Ballot != record.Committed.Ballot {
 		keys.toggleDigest(state.key, previous.Ballot)
 		keys.toggleDigest(state.key, record.Committed.Ballot)
+		keys.countHolders(&previous.State.Value, -1)
+		keys.countHolders(&record.Committed.State.Value, 1)
 		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)
 		keys.addExceptions(state.key, r.countExceptions(&record.Committed.State.Value)-r.countExceptions(&previous.State.Value))
 		r.scheduleExpiry(keys, state.key, &record.Committed.State.Value)

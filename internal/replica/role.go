@@ -11,7 +11,7 @@ import (
 // before it locks a range, so a vote under the old one is part of what it donates.
 func (r *Replica) getRole(clusterMap *placement.Map, index placement.RangeIndex) (role register.Role, isVoter bool) {
 	stripe := slices.Index(clusterMap.Ranges[index][:], r.Self.Group)
-	role.RangeVersion = clusterMap.GetRangeVersion(index)
+	role.MapVersion, role.RangeVersion = clusterMap.Version, clusterMap.GetRangeVersion(index)
 	role.IsJoining = stripe >= 0 && clusterMap.GetJoinVersion(index, stripe) > r.inheritedVersion.Load()
 	return role, stripe >= 0 && !role.IsJoining
 }

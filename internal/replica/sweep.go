@@ -67,23 +67,26 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 	return r.appendExpiries(resolutions, limit), overdueCount
 }
 
-// GetUndecidedAge returns the age of the oldest item whose write may still commit, or 0.
-// It omits the items of a current write, which no fence decides.
-func (r *Replica) GetUndecidedAge() (age time.Duration) {
-	now := r.GetTime()
+// CountEarlierItems returns the number of items that the node stored before it had mapVersion, and
+// whose writes may still commit. It omits the items of a current write, which no fence decides.
+// Until [Replica.ScanItems] has classified the items of earlier lives, it counts those too.
+func (r *Replica) CountEarlierItems(mapVersion uint64) (itemCount int) {
+	if !r.hasScannedItems.Load() {
+		itemCount = r.Storage.Count(TableItems)
+	}
 	for index := range r.ranges {
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		for _, state := range keys.active {
 			for _, item := range state.undecided {
-				if !state.record.Committed.State.IsCurrent(item.header.WriteID) {
-					age = max(age, now-item.storedAt)
+				if item.mapVersion < mapVersion && !state.record.Committed.State.IsCurrent(item.header.WriteID) {
+					itemCount++
 				}
 			}
 		}
 		keys.mutex.Unlock()
 	}
-	return age
+	return itemCount
 }
 
 // minShrunkKeyCount is the peak size above which an active map is worth replacing.

@@ -1,0 +1,155 @@
+package integration
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/rebalance"
+	"sharevault/internal/refresh"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+const lostGroup placement.GroupID = 0
+
+// findPathByLostGroup returns a path of which lostGroup is a primary group, or is not.
+func (c *cluster) findPathByLostGroup(isPrimary bool) string {
+	for number := 0; ; number++ {
+		path := fmt.Sprintf("paused/%d", number)
+		if primaries := c.getLayout(path).Primaries; slices.Contains(primaries[:], lostGroup) == isPrimary {
+			return path
+		}
+	}
+}
+
+func (c *cluster) rebalanceAfterGroupLoss() {
+	c.killNodes(listSiteNodes(int(lostGroup))...)
+	c.newMapOperator().runUntil(rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{lostGroup}}}, nil)
+}
+
+// pausedEnvironment delays each call outside lostGroup until isResumed, and its clock stands still.
+type pausedEnvironment struct {
+	register.Environment
+	unavailableGroup placement.GroupID
+	isResumed        atomic.Bool
+	delayedCalls     []func()
+}
+
+func (*pausedEnvironment) GetElapsedTime() time.Duration { return 0 }
+
+func (e *pausedEnvironment) GetPeerState(node placement.NodeID) register.PeerState {
+	return register.PeerState{IsAvailable: node.Group != e.unavailableGroup}
+}
+
+func (e *pausedEnvironment) Send(node placement.NodeID, call register.Call) {
+	if node.Group == lostGroup || e.isResumed.Load() {
+		e.Environment.Send(node, call)
+	} else {
+		e.delayedCalls = append(e.delayedCalls, func() { e.Environment.Send(node, call) })
+	}
+}
+
+func (e *pausedEnvironment) SetTimer(delay time.Duration) {
+	e.Environment.SetTimer(delay)
+	if e.isResumed.Load() {
+		for _, send := range e.delayedCalls {
+			send()
+		}
+		e.delayedCalls = nil
+	}
+}
+
+// The loss changes no primary group of the path, so the writer meets no later range version.
+func TestPausedWriterCommitsNoHandoffToALostGroup(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	path := c.findPathByLostGroup(false)
+	paused := &pausedEnvironment{unavailableGroup: c.getLayout(path).Primaries[0]}
+	results := make(chan register.WriterResult, 1)
+	c.getCoordinator()
+	go func() {
+		results <- c.runWriter(t.Context(), path, generateValue(smallSecretSize), time.Now(),
+			func(environment register.Environment) register.Environment {
+				paused.Environment = environment
+				return paused
+			})
+	}()
+	waitUntil(t, "the handoff group has the stripe", func() error {
+		var itemCount uint64
+		for _, node := range c.getReport().Groups[lostGroup].Nodes {
+			if node != nil {
+				itemCount += node.ItemCount
+			}
+		}
+		if itemCount < placement.SlotsPerStripe {
+			return fmt.Errorf("it has %d items", itemCount)
+		}
+		return nil
+	})
+	c.rebalanceAfterGroupLoss()
+	paused.isResumed.Store(true)
+	result := <-results
+	require.Equal(t, register.StatusUnavailable, result.Status, "locations are %+v", result.Command.Locations)
+	require.Zero(t, c.readValues(secretSet{path: nil})[path].Version)
+}
+
+func TestPausedDealerCommitsNoStripeInALostGroup(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	path := c.findPathByLostGroup(true)
+	secrets := secretSet{path: generateValue(smallSecretSize)}
+	c.writeSecrets(c.client, secrets)
+	c.waitUntilSettled(secrets)
+	dealer := c.openOperatorSession().GetDealer()
+	var lostStores sync.WaitGroup
+	lostStores.Add(placement.SlotsPerStripe)
+	callNode, resumed, errs := dealer.Call, make(chan struct{}), make(chan error, 1)
+	dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		if deal, isDeal := request.(*refresh.DealRequest); isDeal && deal.Digests != nil {
+			if node.Group == lostGroup {
+				defer lostStores.Done()
+			} else {
+				<-resumed
+			}
+		}
+		return callNode(ctx, node, request, reply)
+	}
+	go func() {
+		_, err := dealer.RefreshPath(t.Context(), refresh.Target{Path: path})
+		errs <- err
+	}()
+	lostStores.Wait()
+	c.rebalanceAfterGroupLoss()
+	close(resumed)
+	err := <-errs
+	value := c.readValues(secrets)[path]
+	require.False(t, value.Locations.NamesGroup(lostGroup), "the refresh returned %v", err)
+	require.ErrorIs(t, err, refresh.ErrUnavailable)
+	c.verifySecrets(c.openClient(""), secrets)
+}
+
+// The items stand for those that clients abandon while an interrupted run is not running.
+func TestResumedRebalanceWaitsForNoWriteOfItsOwnMap(t *testing.T) {
+	c := startCluster(t, clusterOptions{changesGroups: true})
+	operator := c.newMapOperator()
+	operator.publishChange(func(*placement.Map) {})
+	writeID := sharing.WriteID(generateValue(len(sharing.WriteID{})))
+	c.storeItems(c.openPeerPool(getTestPeer(identity.RoleClient)), "abandoned", writeID, newBallot().Time, []byte("value"))
+	options := rebalance.Options{
+		BytesPerSecond: rebalance.DefaultBytesPerSecond, BatchRangeCount: placement.RangeCount, StallTimeout: waitTimeout,
+		OnProgress: func(report *rebalance.Report) { require.NotContains(t, report.LastError, "earlier write") },
+	}
+	require.NoError(t, operator.runSession(func(session *rebalance.Session) error {
+		_, err := session.Run(t.Context(), options)
+		return err
+	}))
+}
