@@ -33,23 +33,23 @@ func (r *runner) retryOnEndpoints(ctx context.Context, firstEndpoint int, attemp
 	return false
 }
 
-// accessManifest runs access with retries and the request timeout.
-func (r *runner) accessManifest(ctx context.Context, access func(context.Context, Store, string) error) error {
+// accessPath runs access with retries and the request timeout.
+func (r *runner) accessPath(ctx context.Context, path string, access func(context.Context, Store, string) error) error {
 	var err error
 	if r.retryOnEndpoints(ctx, 0, func(endpoint Endpoint) bool {
 		requestContext, cancel := context.WithTimeout(ctx, r.options.Timeout)
 		defer cancel()
-		err = access(requestContext, endpoint.Store, r.options.getManifestPath())
+		err = access(requestContext, endpoint.Store, path)
 		return err == nil
 	}) {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", r.options.getManifestPath(), errors.Join(err, ctx.Err()))
+	return fmt.Errorf("%s: %w", path, errors.Join(err, ctx.Err()))
 }
 
 func (r *runner) readPreloadedCount(ctx context.Context) (int, error) {
 	var count uint64
-	err := r.accessManifest(ctx, func(ctx context.Context, store Store, path string) error {
+	err := r.accessPath(ctx, r.options.getManifestPath(), func(ctx context.Context, store Store, path string) error {
 		secret, err := store.Get(ctx, path)
 		if errors.Is(err, client.ErrNotFound) {
 			return nil
@@ -66,16 +66,20 @@ func (r *runner) readPreloadedCount(ctx context.Context) (int, error) {
 }
 
 // preloadSecrets writes the secrets from preloadedCount on, and the manifest at each
-// checkpoint. It never rewrites an earlier secret, which would hide the loss of that secret.
+// checkpoint. It never rewrites an earlier secret, which would hide the loss of that secret,
+// and it replaces no value.
 func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
 	return r.visitSecrets(ctx, "preload", preloadedCount, r.writePreloadedCount, func(ctx context.Context, index int) error {
 		size := r.options.Sizes.DrawSize(rand.New(rand.NewPCG(r.options.Seed, uint64(index))))
 		// Workers beyond the client's admission limit are refused for as long as the preload runs.
 		for result := (sample{isOverloaded: true}); result.isOverloaded && ctx.Err() == nil; {
 			if r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
-				result = r.executeRequest(ctx, request{endpoint, index, size}, time.Now())
-				return result.outcome == outcomeSucceeded
+				result = r.executeRequest(ctx, request{endpoint: endpoint, index: index, valueSize: size, isCreation: true}, time.Now())
+				return result.outcome == outcomeSucceeded || result.outcome == outcomeExisting
 			}) {
+				if result.outcome == outcomeExisting {
+					return r.checkOwnership(ctx, index)
+				}
 				return nil
 			}
 		}
@@ -84,7 +88,7 @@ func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
 }
 
 func (r *runner) writePreloadedCount(ctx context.Context, count int) error {
-	return r.accessManifest(ctx, func(ctx context.Context, store Store, path string) error {
+	return r.accessPath(ctx, r.options.getManifestPath(), func(ctx context.Context, store Store, path string) error {
 		_, err := store.Put(ctx, path, []byte(strconv.Itoa(count)))
 		return err
 	})

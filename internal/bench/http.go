@@ -22,6 +22,8 @@ import (
 
 const (
 	maxResponseSize = 1 << 20
+	// conflictMessage is what distinguishes a failed check-and-set in a response of Vault.
+	conflictMessage = "check-and-set parameter did not match"
 	// maxConnectionCount exceeds the requests that an overloaded gateway holds. Without
 	// a limit, each late response starts a TLS handshake, which starves the generator.
 	maxConnectionCount = 1536
@@ -37,6 +39,8 @@ type HTTPOptions struct {
 	Token   string
 	// AuthorityFile holds the trusted certificates; empty means the system's.
 	AuthorityFile string
+	// AllowsPlaintext permits an http address on another host.
+	AllowsPlaintext bool
 }
 
 // HTTPStore is a [Store] on a gateway or any other KV version 2 server. It never
@@ -51,9 +55,9 @@ type HTTPStore struct {
 
 // NewHTTPStore returns a store that uses one HTTP/1.1 connection per request in flight.
 func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
-	address, err := url.Parse(options.Address)
-	if err != nil || (address.Scheme != "https" && address.Scheme != "http") || address.Host == "" {
-		return nil, fmt.Errorf("address %q is not an http or https URL", options.Address)
+	address, err := identity.ParseServerURL(options.Address, options.AllowsPlaintext)
+	if err != nil {
+		return nil, fmt.Errorf("address: %w", err)
 	}
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if options.AuthorityFile != "" {
@@ -145,6 +149,8 @@ func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body [
 		return parseData(gjson.GetBytes(content.Bytes(), "data"))
 	case response.StatusCode == http.StatusNotFound:
 		return client.ErrNotFound
+	case response.StatusCode == http.StatusBadRequest && bytes.Contains(content.Bytes(), []byte(conflictMessage)):
+		return fmt.Errorf("%w: HTTP %d: %.200s", client.ErrConflict, response.StatusCode, content)
 	case gateway.IsRefusal(response):
 		return fmt.Errorf("%w: HTTP %d: %.200s", client.ErrUnavailable, response.StatusCode, content)
 	default:

@@ -28,7 +28,6 @@ var (
 // interfaceStore has the operations that every interface offers.
 type interfaceStore interface {
 	Store
-	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	Delete(ctx context.Context, path string) error
 }
 

@@ -123,7 +123,9 @@ type cachingStore struct {
 func (s *cachingStore) Get(ctx context.Context, path string) (client.Secret, error) {
 	secret, err := s.Store.Get(ctx, path)
 	first, _ := s.answers.LoadOrStore(path, secret)
-	return first.(client.Secret), err
+	secret = first.(client.Secret)
+	secret.Value = slices.Clone(secret.Value)
+	return secret, err
 }
 
 func (s *cachingStore) Put(context.Context, string, []byte) (client.Metadata, error) {

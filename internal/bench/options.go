@@ -19,6 +19,7 @@ import (
 type Store interface {
 	Get(ctx context.Context, path string) (client.Secret, error)
 	Put(ctx context.Context, path string, value []byte) (client.Metadata, error)
+	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 }
 
 // Endpoint is a client in one site.

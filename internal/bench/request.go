@@ -19,6 +19,8 @@ const (
 	outcomeRefused
 	outcomeIndeterminate
 	outcomeWrong
+	// outcomeExisting is the conflict of a creation, which is never measured.
+	outcomeExisting
 )
 
 type request struct {
@@ -26,9 +28,18 @@ type request struct {
 	index    int
 	// valueSize is 0 for a read.
 	valueSize int
+	// isCreation makes a write conflict unless the path was never written.
+	isCreation bool
 }
 
 func (r request) isWrite() bool { return r.valueSize > 0 }
+
+func (r request) writeValue(ctx context.Context, path string, value []byte) (client.Metadata, error) {
+	if r.isCreation {
+		return r.endpoint.Store.CheckAndSet(ctx, path, value, 0)
+	}
+	return r.endpoint.Store.Put(ctx, path, value)
+}
 
 func (r *runner) getPath(index int) string { return r.options.Prefix + "/" + strconv.Itoa(index) }
 
@@ -87,8 +98,11 @@ func (r *runner) executeRead(ctx context.Context, request request, path string, 
 func (r *runner) executeWrite(ctx context.Context, request request, path string, answer *sample) (time.Time, outcome, error) {
 	id := workload.ValueID{Run: r.runID, Sequence: r.writeCount.Add(1)}
 	knownVersion := r.verifier.getKnownVersion(request.index)
-	metadata, err := request.endpoint.Store.Put(ctx, path, workload.EncodeValue(path, id, request.valueSize))
+	metadata, err := request.writeValue(ctx, path, workload.EncodeValue(path, id, request.valueSize))
 	completedAt := time.Now()
+	if request.isCreation && errors.Is(err, client.ErrConflict) {
+		return completedAt, outcomeExisting, nil
+	}
 	answer.value, answer.version = id, metadata.Version
 	var violation error
 	result := outcomeIndeterminate

@@ -55,6 +55,11 @@ func Run(ctx context.Context, endpoints []Endpoint, options Options) (*Report, e
 }
 
 func (r *runner) runPhases(ctx context.Context, preloadedCount int, report *Report) (err error) {
+	if !r.options.ReadAll && r.options.Duration > 0 && r.options.WriteWeight > 0 {
+		if err := r.checkDataSet(ctx, min(preloadedCount, r.options.SecretCount)); err != nil {
+			return err
+		}
+	}
 	if preloadedCount < r.options.SecretCount {
 		if r.options.ReadAll {
 			return fmt.Errorf("prefix %q has %d preloaded secrets, expected %d", r.options.Prefix, preloadedCount, r.options.SecretCount)

@@ -37,6 +37,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure latency and throughput, verifying every answer",
 		Long: "Preload the secrets that are missing, then apply load. The defaults are the reference workload:\n" +
 			"5 reads to 1 write, Zipf 0.99, 256 B to 4 KB, clients in all sites.\n" +
+			"It stops if a path that it would write holds another secret.\n" +
 			"The exit code is 1 after a wrong answer, an unreadable secret or an unfinished repair.",
 		Example: "  sharevault bench --secrets 10000 --rate 2000 --duration 30s\n" +
 			"  sharevault bench --rate 2000 --kill rack:0/3 --wipe --kill-after 5s\n" +

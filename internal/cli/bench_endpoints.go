@@ -20,10 +20,11 @@ import (
 // endpointFlags selects the clients of a benchmark.
 type endpointFlags struct {
 	clientFlags
-	useHTTP   bool
-	sites     []int
-	addresses []string
-	mount     string
+	useHTTP         bool
+	sites           []int
+	addresses       []string
+	mount           string
+	allowsPlaintext bool
 	// These give the floor of clients outside a local cluster.
 	topologyFile, mapFile, siteName string
 }
@@ -35,6 +36,7 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 	set.IntSliceVar(&f.sites, "sites", nil, "sites of the local cluster that have clients (default: all)")
 	set.StringSliceVar(&f.addresses, "address", nil, "URLs of KV v2 servers to use instead (environment: VAULT_TOKEN, VAULT_CACERT)")
 	set.StringVar(&f.mount, "mount", "secret", "KV v2 mount, for --address")
+	set.BoolVar(&f.allowsPlaintext, "allow-plaintext", false, "permit an http:// --address on another host")
 	set.StringVar(&f.topologyFile, "topology", "", "round trips between the sites, for the floors of a deployed cluster or --address")
 	set.StringVar(&f.mapFile, "map", "", "cluster map, for --topology and --range-order")
 	set.StringVar(&f.siteName, "site", "", "name of the site of the client or the gateways, for --topology")
@@ -66,7 +68,9 @@ func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.En
 		return nil, errors.New("--address needs the environment variable VAULT_TOKEN")
 	}
 	for _, address := range f.addresses {
-		store, err := bench.NewHTTPStore(bench.HTTPOptions{Address: address, Mount: f.mount, Token: token, AuthorityFile: os.Getenv("VAULT_CACERT")})
+		store, err := bench.NewHTTPStore(bench.HTTPOptions{
+			Address: address, Mount: f.mount, Token: token, AuthorityFile: os.Getenv("VAULT_CACERT"), AllowsPlaintext: f.allowsPlaintext,
+		})
 		if err != nil {
 			return endpoints, err
 		}
