@@ -71,20 +71,32 @@ func (r *runner) readPreloadedCount(ctx context.Context) (int, error) {
 func (r *runner) preloadSecrets(ctx context.Context, preloadedCount int) error {
 	return r.visitSecrets(ctx, "preload", preloadedCount, r.writePreloadedCount, func(ctx context.Context, index int) error {
 		size := r.options.Sizes.DrawSize(rand.New(rand.NewPCG(r.options.Seed, uint64(index))))
-		// Workers beyond the client's admission limit are refused for as long as the preload runs.
-		for result := (sample{isOverloaded: true}); result.isOverloaded && ctx.Err() == nil; {
-			if r.retryOnEndpoints(ctx, index, func(endpoint Endpoint) bool {
-				result = r.executeRequest(ctx, request{endpoint: endpoint, index: index, valueSize: size, isCreation: true}, time.Now())
-				return result.outcome == outcomeSucceeded || result.outcome == outcomeExisting
-			}) {
-				if result.outcome == outcomeExisting {
-					return r.checkOwnership(ctx, index)
-				}
-				return nil
-			}
+		creation := request{index: index, valueSize: size, isCreation: true}
+		err := r.createSecret(ctx, creation)
+		if erased, isErased := errors.AsType[*erasedError](err); isErased {
+			creation.erasedVersion = erased.version
+			return r.createSecret(ctx, creation)
 		}
-		return fmt.Errorf("preload of %s failed %d times; first error: %s", r.getPath(index), maxAttemptCount, r.failures.getFirstError())
+		return err
 	})
+}
+
+// createSecret also succeeds if the path already holds a value of a benchmark.
+func (r *runner) createSecret(ctx context.Context, creation request) error {
+	// Workers beyond the client's admission limit are refused for as long as the preload runs.
+	for result := (sample{isOverloaded: true}); result.isOverloaded && ctx.Err() == nil; {
+		isStored := r.retryOnEndpoints(ctx, creation.index, func(endpoint Endpoint) bool {
+			creation.endpoint = endpoint
+			result = r.executeRequest(ctx, creation, time.Now())
+			return result.outcome == outcomeSucceeded || result.outcome == outcomeExisting
+		})
+		if result.outcome == outcomeExisting {
+			return r.checkOwnership(ctx, creation.index)
+		} else if isStored {
+			return nil
+		}
+	}
+	return fmt.Errorf("preload of %s failed %d times; first error: %s", r.getPath(creation.index), maxAttemptCount, r.failures.getFirstError())
 }
 
 func (r *runner) writePreloadedCount(ctx context.Context, count int) error {

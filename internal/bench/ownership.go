@@ -13,24 +13,33 @@ import (
 // ones, that are read before a load that writes.
 const ownershipSampleSize = 1000
 
+// erasedError reports a path whose secret is deleted for good, so that a preload may use it.
+type erasedError struct{ version uint64 }
+
+func (e *erasedError) Error() string { return fmt.Sprintf("version %d is erased", e.version) }
+
 // checkOwnership returns an error unless the path of index holds a value of a benchmark.
-// A deleted path counts as foreign, because a write would end the retention of its secret.
+// A soft-deleted path counts as foreign, because a write would end the retention of its secret.
 func (r *runner) checkOwnership(ctx context.Context, index int) error {
-	var problem string
+	var problem error
 	err := r.accessPath(ctx, r.getPath(index), func(ctx context.Context, store Store, path string) error {
 		secret, err := store.Get(ctx, path)
 		defer clear(secret.Value)
-		if errors.Is(err, client.ErrNotFound) {
-			problem = "is deleted, lost or not preloaded"
-		} else if err != nil {
+		deleted, isDeleted := errors.AsType[*client.DeletedError](err)
+		switch {
+		case isDeleted && deleted.Kind != client.DeletionSoft:
+			problem = &erasedError{deleted.Version}
+		case errors.Is(err, client.ErrNotFound):
+			problem = errors.New("the secret is deleted, lost or not preloaded")
+		case err != nil:
 			return err
-		} else if _, err := workload.VerifyValue(path, secret.Value); err != nil {
-			problem = "holds a secret that bench did not write"
+		default:
+			_, problem = workload.VerifyValue(path, secret.Value)
 		}
 		return nil
 	})
-	if problem != "" {
-		return fmt.Errorf("%s %s, and is left unchanged; select an unused --prefix", r.getPath(index), problem)
+	if problem != nil {
+		return fmt.Errorf("%s is left unchanged: %w; select an unused --prefix", r.getPath(index), problem)
 	}
 	return err
 }

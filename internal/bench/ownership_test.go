@@ -52,3 +52,14 @@ func TestRunReplacesNoForeignSecret(t *testing.T) {
 		})
 	}
 }
+
+func TestPreloadReusesADestroyedPath(t *testing.T) {
+	store, options := new(clienttest.MemoryStore), newTestOptions()
+	_, err := store.Put(t.Context(), "bench/3", []byte("earlier"))
+	require.NoError(t, err)
+	require.NoError(t, store.Destroy(t.Context(), "bench/3"))
+	options.Duration = 0
+	runBenchmark(t, store, options)
+	options.ReadAll = true
+	expectFailure(t, runBenchmark(t, store, options), "")
+}

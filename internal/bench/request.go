@@ -28,15 +28,16 @@ type request struct {
 	index    int
 	// valueSize is 0 for a read.
 	valueSize int
-	// isCreation makes a write conflict unless the path was never written.
-	isCreation bool
+	// isCreation makes a write conflict unless the path has erasedVersion, or 0 if it was never written.
+	isCreation    bool
+	erasedVersion uint64
 }
 
 func (r request) isWrite() bool { return r.valueSize > 0 }
 
 func (r request) writeValue(ctx context.Context, path string, value []byte) (client.Metadata, error) {
 	if r.isCreation {
-		return r.endpoint.Store.CheckAndSet(ctx, path, value, 0)
+		return r.endpoint.Store.CheckAndSet(ctx, path, value, r.erasedVersion)
 	}
 	return r.endpoint.Store.Put(ctx, path, value)
 }
