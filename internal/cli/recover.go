@@ -18,7 +18,12 @@ import (
 	"sharevault/internal/writerkey"
 )
 
+// errStaleResult follows a recovery that succeeded otherwise. Nothing on a disk
+// tells the last state of a node from an old copy.
+var errStaleResult = errors.New("the result is written, but may be outdated; --allow-stale accepts that")
+
 type recoverFlags struct {
+	allowsStale                    bool
 	keyPaths                       []string
 	mapFile, path, writeID, output string
 	writerKeyFile                  string
@@ -31,16 +36,22 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover --key FILE_OR_DIRECTORY --writer-keys FILE (--path PATH | --all --output DIRECTORY) DATA_DIRECTORY...",
 		Short: "Recover secrets offline from the disks of stopped nodes",
 		Long: "Combine any 8 shares from the data directories, without a running cluster and without changing them.\n" +
-			"The result is the latest version that these disks show. Its freshness is unverified.",
+			"The result is the latest version that these disks show. Its freshness is unverified, so the\n" +
+			"exit code is 8 after the result is written, or 0 with --allow-stale.",
 		Example: "  sharevault recover --key .sharevault/keys --writer-keys .sharevault/keys/writer.keys --path db/password .sharevault/data/*",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
-			return flags.runRecovery(command.Context(), directories, command.OutOrStdout(), command.ErrOrStderr())
+			err := flags.runRecovery(command.Context(), directories, command.OutOrStdout(), command.ErrOrStderr())
+			if err == nil && !flags.allowsStale {
+				return errStaleResult
+			}
+			return err
 		},
 	}
 	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "node key file, or directory of them; repeatable")
 	command.Flags().StringVar(&flags.writerKeyFile, "writer-keys", "", "writer key ring, which authenticates each value")
 	command.Flags().BoolVar(&flags.allowsUnverified, "allow-unverified", false, "recover without --writer-keys; a value that a node forged is then not detected")
+	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false, "exit with 0 although the result may be outdated")
 	command.Flags().StringVar(&flags.mapFile, "map", "", "cluster map file; lets errors name the nodes that hold missing shares")
 	command.Flags().StringVar(&flags.path, "path", "", "path of the secret to recover")
 	command.Flags().StringVar(&flags.writeID, "write-id", "", "with --path: recover this write, even if it is superseded, deleted or uncommitted")
@@ -97,7 +108,7 @@ func (f *recoverFlags) runRecovery(ctx context.Context, directories []string, st
 	if disks.CountUsable() == 0 {
 		return fmt.Errorf("none of the %d data directories is usable", len(directories))
 	}
-	fmt.Fprintln(stderr, "freshness is unverified: disks that were not read may hold a later version or a delete")
+	fmt.Fprintln(stderr, "freshness is unverified: other or later disks may hold a later version or a delete")
 	if !f.recoversAll {
 		return f.recoverPath(ctx, disks, writeID, stdout, stderr)
 	}

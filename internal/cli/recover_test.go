@@ -31,11 +31,12 @@ func TestRecoverCommand(t *testing.T) {
 		expectedExitCode               int
 		expectedStdout, expectedStderr string
 	}{
-		{[]string{"--path", "live"}, 0, secret, "freshness is unverified"},
-		{[]string{"--path", "live", "--output", outputFile}, 0, "", `recovered version 1 of "live" (committed)`},
+		{[]string{"--path", "live"}, exitStale, secret, "may be outdated"},
+		{[]string{"--path", "live", "--allow-stale"}, 0, secret, "freshness is unverified"},
+		{[]string{"--path", "live", "--output", outputFile}, exitStale, "", `recovered version 1 of "live" (committed)`},
 		{[]string{"--path", "live", "--output", outputFile}, exitFailure, "", "file exists"},
 		{[]string{"--path", "live", "--writer-keys", ""}, exitFailure, "", "recover needs --writer-keys"},
-		{[]string{"--path", "live", "--writer-keys", "", "--allow-unverified"}, 0, secret, "the writer is unverified"},
+		{[]string{"--path", "live", "--writer-keys", "", "--allow-unverified"}, exitStale, secret, "the writer is unverified"},
 		{[]string{"--path", "live", "--writer-keys", otherRingFile}, exitFailure, "", "writer key is not in the key ring"},
 		{[]string{"--path", "deleted"}, exitNotFound, "", "is deleted"},
 		{[]string{"--path", "absent"}, exitNotFound, "", "no version"},

@@ -27,6 +27,7 @@ const (
 	exitIndeterminate    = 5
 	exitPermissionDenied = 6
 	exitReplaced         = 7
+	exitStale            = 8
 )
 
 // Run executes the command in arguments and returns its exit code.
@@ -90,6 +91,8 @@ func getExitCode(err error) int {
 		return exitPermissionDenied
 	case errors.Is(err, node.ErrReplaced):
 		return exitReplaced
+	case errors.Is(err, errStaleResult):
+		return exitStale
 	default:
 		return exitFailure
 	}

@@ -221,7 +221,7 @@ func (f *keyFixture) restoreLostKeys() {
 	f.runStep("keys", "restore", backup, "--identity", identityFile, "--output", f.getFile("restored"))
 	require.NoError(f.t, os.Rename(f.getFile("restored", "keys"), f.getFile("keys")))
 
-	recovered := f.expectExitCode(exitSuccess, append([]string{"recover", "--path", "app/0000", "--key", f.getFile("keys"),
+	recovered := f.expectExitCode(exitSuccess, append([]string{"recover", "--allow-stale", "--path", "app/0000", "--key", f.getFile("keys"),
 		"--writer-keys", f.getFile("keys", "writer.keys")}, f.listFiles("data", "node-*")...)...)
 	if !bytes.Equal(recovered, f.secrets["app/0000"]) {
 		f.t.Error("recover returned another value with the restored keys")

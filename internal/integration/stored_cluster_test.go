@@ -133,7 +133,7 @@ func verifyStoredSecrets(b *binary, secrets []storedSecret) {
 func verifyOfflineRecovery(b *binary, stored string, secrets []storedSecret) {
 	keys := filepath.Join(stored, "keys")
 	for _, secret := range secrets {
-		arguments := []string{"recover", "--key", keys, "--writer-keys", filepath.Join(keys, "writer.keys"), "--path", secret.Path}
+		arguments := []string{"recover", "--allow-stale", "--key", keys, "--writer-keys", filepath.Join(keys, "writer.keys"), "--path", secret.Path}
 		expectedExitCode := exitSuccess
 		if secret.Value == nil {
 			expectedExitCode = exitNotFound
