@@ -62,9 +62,11 @@ func (s *scenario) probeBackup() {
 	content, err := os.ReadFile(backup)
 	s.requireNoError(err)
 	s.requireNoError(os.WriteFile(truncated, content[:max(len(content)-1, 0)], 0o600))
-	s.runCommand(nil, "import", truncated, "--identity", key)
+	s.runCommand(nil, "import", truncated, "--identity", key, "--restore-deleted")
 	s.addProbe(topicBackup, "secrets restored from a truncated backup", 0, countRestored())
-	s.requireCommand("import", backup, "--identity", key)
+	s.runCommand(nil, "import", backup, "--identity", key)
+	s.addProbe(topicBackup, "deleted secrets restored without --restore-deleted", 0, countRestored())
+	s.requireCommand("import", backup, "--identity", key, "--restore-deleted")
 	s.addProbe(topicBackup, "secrets restored from the whole backup", len(paths), countRestored())
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/atomicfile"
+	"sharevault/internal/config"
 	"sharevault/internal/migrate"
 )
 
@@ -43,19 +45,22 @@ func newExportCommand() *cobra.Command {
 	return command
 }
 
-func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.Recipient, file string, shouldSkipUnreadable bool) error {
+func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.Recipient, file string, shouldSkipUnreadable bool) (err error) {
 	if access.IsReserved(flags.prefix) {
 		return fmt.Errorf("--prefix names the reserved prefix %s/, which import does not restore", access.ReservedPrefix)
 	}
 	if _, err := os.Lstat(file); file != "-" && err == nil {
 		return fmt.Errorf("%s exists, and export replaces no file", file)
 	}
-	vault, err := client.Open(flags.getClientConfigFile())
+	settings, err := config.LoadClient(flags.getClientConfigFile())
 	if err != nil {
 		return err
 	}
-	defer vault.Close()
-	vault.Connect(command.Context())
+	vault, err := flags.openBulkClient(command, settings)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, vault.Close()) }()
 	progress := newProgressLog(command.ErrOrStderr())
 	exporter := migrate.Exporter{Limits: flags.Limits, Store: vault, Prefix: flags.prefix, Recipients: recipients}
 	exporter.OnProgress = func(count int) { progress.printSecretCount(count, 0, 0) }

@@ -12,15 +12,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/client"
+	"sharevault/internal/access"
 	"sharevault/internal/config"
 	"sharevault/internal/migrate"
 )
 
 type importFlags struct {
 	migrationFlags
-	csv                                    migrate.CSVOptions
-	vaultLocation, identityFile, stateFile string
-	shouldOverwrite, isDryRun              bool
+	csv                                             migrate.CSVOptions
+	vaultLocation, identityFile, stateFile          string
+	targetDirectory                                 string
+	selection                                       migrate.Selection
+	droppedMetadata                                 []string
+	shouldOverwrite, shouldRestore, allowsPlaintext bool
+	isDryRun, isCheck                               bool
 }
 
 func newImportCommand() *cobra.Command {
@@ -29,15 +34,15 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE | --from-vault MOUNT[/DIRECTORY]",
 		Short: "Import secrets from JSON Lines, CSV, a backup or a Vault server",
 		Long: "Store each record of a source, and read it back. A path that holds the same bytes is left\n" +
-			"unchanged, so repeating an import is safe. One that holds another secret is reported and\n" +
-			"kept, unless --overwrite is given.\n\n" +
+			"unchanged, so repeating an import is safe. One that holds another secret, or was deleted,\n" +
+			"is reported and kept, unless --overwrite or --restore-deleted is given.\n\n" +
 			"A JSON line or a CSV row has \"path\" and one of \"value\" (text), \"value_base64\" (bytes) and\n" +
 			"\"data\" (a KV object). A file is checked completely before the first write; \"-\" or a pipe\n" +
 			"is checked as it is imported. --from-vault reads VAULT_ADDR, VAULT_TOKEN, VAULT_CACERT and\n" +
 			"VAULT_NAMESPACE." + exitCodeHelp,
 		Example: "  sharevault import secrets.jsonl --state import.state\n" +
-			"  sharevault import accounts.csv --path-column id --value-column phrase --prefix accounts\n" +
-			"  sharevault import backup.age --identity backup.key\n" +
+			"  sharevault import accounts.csv --path-column id --value-column phrase --into accounts\n" +
+			"  sharevault import backup.age --identity backup.key --select accounts --restore-deleted --dry-run\n" +
 			"  sharevault import --from-vault secret",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -51,25 +56,51 @@ func newImportCommand() *cobra.Command {
 			return flags.runImport(command, source)
 		},
 	}
-	flags.addFlags(command, "directory to put before each path")
+	flags.addFlags(command, "like --into, but refused where it could mean --select")
 	set := command.Flags()
+	set.StringVar(&flags.targetDirectory, "into", "", "directory to put before each path")
+	set.StringArrayVar((*[]string)(&flags.selection), "select", nil, "import only this source path and the paths below it; repeatable")
+	set.BoolVar(&flags.shouldRestore, "restore-deleted", false, "bring back secrets that were deleted in the cluster")
+	set.StringSliceVar(&flags.droppedMetadata, "drop-metadata", nil, "Vault settings to import without: expiry, cas_required")
+	set.BoolVar(&flags.allowsPlaintext, "allow-plaintext", false, "permit an http:// VAULT_ADDR on another host")
+	set.BoolVar(&flags.isCheck, "check", false, "read and check the source, without using the cluster")
 	set.StringVar(&flags.vaultLocation, "from-vault", "", "KV version 2 mount to read, optionally with a directory")
 	set.StringVar(&flags.identityFile, "identity", "", "file with the age private key of a backup or another encrypted file")
 	set.StringVar(&flags.stateFile, "state", "", "file that records the progress, from which the same command resumes; removed on success")
 	set.BoolVar(&flags.shouldOverwrite, "overwrite", false, "replace existing secrets that differ, irreversibly")
-	set.BoolVar(&flags.isDryRun, "dry-run", false, "read and check the source, without using the cluster")
+	set.BoolVar(&flags.isDryRun, "dry-run", false, "list what the import would do to each path, and write nothing")
 	set.StringVar(&flags.csv.PathColumn, "path-column", "path", "CSV column of the path")
 	set.StringVar(&flags.csv.ValueColumn, "value-column", "", "CSV column of the secret; other columns are then ignored")
 	set.StringVar(&flags.csv.ValueEncoding, "value-encoding", "", "text, base64 or json; the default follows the column's name, or is text")
 	set.StringVar(&flags.csv.QuotedCRLF, "quoted-crlf", "", "what CR LF in a quoted CSV secret means: keep (both bytes) or lf")
+	command.MarkFlagsMutuallyExclusive("prefix", "into")
+	command.MarkFlagsMutuallyExclusive("dry-run", "check")
 	return command
 }
 
+// parsePaths normalizes --prefix, --into and --select.
+func (f *importFlags) parsePaths() (err error) {
+	if f.prefix, err = client.ParsePrefix(f.prefix); err != nil {
+		return fmt.Errorf("--prefix: %w", err)
+	}
+	if f.targetDirectory, err = client.ParsePrefix(cmp.Or(f.targetDirectory, f.prefix)); err != nil {
+		return fmt.Errorf("--into: %w", err)
+	}
+	if f.selection, err = migrate.ParseSelection(f.selection); err != nil {
+		return fmt.Errorf("--select: %w", err)
+	}
+	return nil
+}
+
 func (f *importFlags) openSource(command *cobra.Command, arguments []string) (*importSource, error) {
-	prefix, err := client.ParsePrefix(f.prefix)
-	switch f.prefix = prefix; {
-	case cmp.Or(err, f.validateLimits()) != nil:
-		return nil, cmp.Or(err, f.validateLimits())
+	err := cmp.Or(f.parsePaths(), f.validateLimits())
+	switch {
+	case err != nil:
+		return nil, err
+	case slices.ContainsFunc(f.droppedMetadata, func(name string) bool {
+		return name != migrate.MetadataExpiry && name != migrate.MetadataCASRequired
+	}):
+		return nil, fmt.Errorf("--drop-metadata is %q, expected expiry, cas_required or both", f.droppedMetadata)
 	case !slices.Contains([]string{"", migrate.EncodingText, migrate.EncodingBase64, migrate.EncodingObject}, f.csv.ValueEncoding):
 		return nil, fmt.Errorf("--value-encoding is %q, expected text, base64 or json", f.csv.ValueEncoding)
 	case !slices.Contains([]string{"", migrate.KeepCRLF, migrate.ConvertCRLF}, f.csv.QuotedCRLF):
@@ -87,12 +118,25 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 	if f.stateFile != "" && source.description == "" {
 		return errors.New("--state needs a regular file or --from-vault; without it, a repeated import skips the secrets that exist")
 	}
+	if source.vault != nil {
+		defer func() {
+			for _, warning := range source.vault.ListWarnings() {
+				fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+			}
+		}()
+	}
 	importer := &migrate.Importer{
-		Limits: f.Limits, Prefix: f.prefix, ShouldOverwrite: f.shouldOverwrite,
+		Limits: f.Limits, Prefix: f.targetDirectory, MayPrefixSelect: f.prefix != "",
+		ShouldOverwrite: f.shouldOverwrite, ShouldRestore: f.shouldRestore,
 		OnFailure: func(failure *migrate.RecordError) { fmt.Fprintln(command.ErrOrStderr(), failure) },
 	}
+	_, err := os.Stat(f.getClientConfigFile())
+	if f.isDryRun && errors.Is(err, os.ErrNotExist) && f.configFile == "" && !command.Flags().Changed("dir") {
+		fmt.Fprintf(command.ErrOrStderr(), "%s does not exist, so only the source is checked\n", f.getClientConfigFile())
+		f.isCheck = true
+	}
 	totalCount := 0
-	if f.isDryRun || source.vault == nil && source.description != "" {
+	if f.isCheck || source.vault == nil && source.description != "" {
 		recordCount, invalidCount, err := importer.ValidateSource(command.Context(), source.readRecords)
 		if err == nil && invalidCount > 0 {
 			err = fmt.Errorf("%d of %d records are invalid", invalidCount, recordCount)
@@ -102,25 +146,29 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 		}
 		totalCount = recordCount
 	}
-	if f.isDryRun {
+	if f.isCheck {
 		return printReport(command.OutOrStdout(), f.isJSON, map[string]int{"valid": totalCount}, fmt.Sprintf("%d records are valid\n", totalCount))
 	}
 	return f.writeSecrets(command, importer, source, totalCount)
 }
 
-// openStateFile returns nil without --state.
+// openStateFile returns nil without --state, and in a dry run.
 func (f *importFlags) openStateFile(settings *config.Client, source *importSource) (*migrate.StateFile, error) {
-	if f.stateFile == "" {
+	if f.stateFile == "" || f.isDryRun {
 		return nil, nil
 	}
 	clusterMap, err := config.LoadMap(settings.MapFile)
 	if err != nil {
 		return nil, err
 	}
-	return migrate.OpenStateFile(f.stateFile, fmt.Sprintf("%s, to prefix %q of cluster %.8x", source.description, f.prefix, sha256.Sum256(clusterMap.Salt)))
+	description := fmt.Sprintf("%s, to prefix %q of cluster %.8x", source.description, f.targetDirectory, sha256.Sum256(clusterMap.Salt))
+	if len(f.selection) > 0 {
+		description += fmt.Sprintf(", selection %q", f.selection)
+	}
+	return migrate.OpenStateFile(f.stateFile, description)
 }
 
-func (f *importFlags) writeSecrets(command *cobra.Command, importer *migrate.Importer, source *importSource, totalCount int) error {
+func (f *importFlags) writeSecrets(command *cobra.Command, importer *migrate.Importer, source *importSource, totalCount int) (err error) {
 	settings, err := config.LoadClient(f.getClientConfigFile())
 	if err != nil {
 		return err
@@ -129,12 +177,20 @@ func (f *importFlags) writeSecrets(command *cobra.Command, importer *migrate.Imp
 	if err != nil {
 		return err
 	}
-	vault, err := client.OpenConfig(settings)
+	vault, err := f.openBulkClient(command, settings)
 	if err != nil {
 		return err
 	}
-	defer vault.Close()
-	vault.Connect(command.Context())
+	defer func() { err = errors.Join(err, vault.Close()) }()
+	report := &importReport{output: command.OutOrStdout(), isJSON: f.isJSON, isDryRun: f.isDryRun}
+	if importer.OnResult = report.printResult; f.isDryRun {
+		importer.CheckDryRunWrite = func(path string) error {
+			if vault.peer.GetPermissions(path)&access.Write == 0 {
+				return fmt.Errorf("%w: the certificate of %v lacks the right to write", client.ErrPermissionDenied, vault.peer)
+			}
+			return nil
+		}
+	}
 	var start migrate.Position
 	if state != nil {
 		start = state.GetPosition()
@@ -147,53 +203,33 @@ func (f *importFlags) writeSecrets(command *cobra.Command, importer *migrate.Imp
 		return state.SetPosition(finished)
 	}
 	counts, err := importer.ImportSource(command.Context(), source.readRecords, start)
-	if err != nil {
+	if client.IsTransient(err) {
 		err = fmt.Errorf("the import is incomplete; repeat the command to continue: %w", err)
+	} else if err != nil {
+		err = fmt.Errorf("the import is incomplete: %w", err)
 	}
-	switch err = cmp.Or(err, summarizeFailures(counts)); {
+	switch err = cmp.Or(err, summarizeFailures(counts, f.isDryRun)); {
 	case state == nil:
 	case err == nil:
 		err = os.Remove(f.stateFile)
 	default:
 		err = errors.Join(err, state.SaveState())
 	}
-	if source.vault != nil && source.vault.GetCustomMetadataCount() > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "warning: %d secrets have custom metadata, which is not imported\n", source.vault.GetCustomMetadataCount())
-	}
-	return errors.Join(err, f.printSummary(command, counts, time.Since(progress.startedAt)))
+	return errors.Join(err, report.printSummary(counts, time.Since(progress.startedAt)))
 }
 
-// summarizeFailures returns an error whose class selects the exit code.
-func summarizeFailures(counts migrate.ImportCounts) error {
+// summarizeFailures returns an error whose class selects the exit code. A conflict
+// is a finding of a dry run, and no failure of it.
+func summarizeFailures(counts migrate.ImportCounts, isDryRun bool) error {
 	summary := fmt.Errorf("%d records were not imported", counts.GetFailedCount())
 	switch {
 	case counts.Invalid > 0:
 		return summary
 	case counts.Denied > 0:
 		return fmt.Errorf("%w: %w", client.ErrPermissionDenied, summary)
-	case counts.Conflicting > 0:
+	case counts.Conflicting > 0 && !isDryRun:
 		return fmt.Errorf("%w: %w", client.ErrConflict, summary)
 	default:
 		return nil
 	}
-}
-
-func (f *importFlags) printSummary(command *cobra.Command, counts migrate.ImportCounts, elapsedTime time.Duration) error {
-	report := struct {
-		migrate.ImportCounts
-		Seconds float64 `json:"seconds"`
-	}{counts, elapsedTime.Seconds()}
-	summary := fmt.Sprintf("%d created", counts.Created)
-	for _, part := range []struct {
-		count int
-		name  string
-	}{
-		{counts.Overwritten, "overwritten"}, {counts.Unchanged, "unchanged"}, {counts.Resumed, "finished earlier"},
-		{counts.Deleted, "deleted in the source"}, {counts.Conflicting, "conflicting"}, {counts.Denied, "denied"}, {counts.Invalid, "invalid"},
-	} {
-		if part.count > 0 {
-			summary += fmt.Sprintf(", %d %s", part.count, part.name)
-		}
-	}
-	return printReport(command.OutOrStdout(), f.isJSON, report, fmt.Sprintf("%s in %v\n", summary, elapsedTime.Round(time.Millisecond)))
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,7 @@ type importSource struct {
 }
 
 func (f *importFlags) openFileSource(command *cobra.Command, name string) (*importSource, error) {
-	options := migrate.FileOptions{CSVOptions: f.csv}
+	options := migrate.FileOptions{CSVOptions: f.csv, Selection: f.selection}
 	if f.identityFile != "" {
 		var err error
 		if options.Identities, err = loadIdentities(f.identityFile); err != nil {
@@ -65,6 +66,10 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 	options := migrate.VaultOptions{
 		Limits: f.Limits, Location: f.vaultLocation, TLS: &tls.Config{MinVersion: tls.VersionTLS12},
 		Address: os.Getenv("VAULT_ADDR"), Token: os.Getenv("VAULT_TOKEN"), Namespace: os.Getenv("VAULT_NAMESPACE"),
+		AllowsPlaintext: f.allowsPlaintext, Selection: f.selection, DroppedMetadata: f.droppedMetadata,
+		OnThrottle: func(rate float64) {
+			fmt.Fprintf(command.ErrOrStderr(), "the rate limit of the Vault server blocked the import; continuing at %.1f requests/s\n", rate)
+		},
 	}
 	if options.Address == "" || options.Token == "" {
 		return nil, errors.New("--from-vault needs the environment variables VAULT_ADDR and VAULT_TOKEN")
@@ -78,6 +83,15 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 	vault, err := migrate.OpenVaultSource(command.Context(), options)
 	if err != nil {
 		return nil, err
+	}
+	// A file is checked before the first write, but a server's records are not.
+	if f.prefix != "" {
+		isAmbiguous, err := vault.HasSecretWithin(command.Context(), strings.TrimSuffix(f.prefix, "/"))
+		if err != nil {
+			return nil, err
+		} else if isAmbiguous {
+			return nil, migrate.ErrAmbiguousPrefix
+		}
 	}
 	description := fmt.Sprintf("%q of %s, namespace %q", options.Location, options.Address, options.Namespace)
 	return &importSource{readRecords: vault.ReadRecords, description: description, vault: vault}, nil

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"sharevault/client"
 	"sharevault/internal/config"
 	"sharevault/internal/keyadmin"
 	"sharevault/internal/writerkey"
@@ -18,13 +16,14 @@ const defaultScanConcurrency = 16
 
 // writerKeyFlags are the flags of the commands on the writer_key_file of a client.
 type writerKeyFlags struct {
-	clientFlags
+	bulkFlags
 	concurrency int
 	isJSON      bool
 }
 
 func (f *writerKeyFlags) addScanFlags(command *cobra.Command) {
 	f.addFlags(command)
+	f.addAccessLogFlag(command)
 	command.Flags().IntVar(&f.concurrency, "concurrency", defaultScanConcurrency, "number of paths in progress")
 }
 
@@ -49,16 +48,16 @@ func (f *writerKeyFlags) updateRing(change func(*writerkey.Ring) (*writerkey.Rin
 }
 
 // scanValues returns a nil usage if the scan did not start.
-func (f *writerKeyFlags) scanValues(ctx context.Context, settings *config.Client, rewriteTo string) (*keyadmin.WriterKeyUsage, error) {
+func (f *writerKeyFlags) scanValues(command *cobra.Command, settings *config.Client, rewriteTo string) (*keyadmin.WriterKeyUsage, error) {
 	if f.concurrency < 1 {
 		return nil, fmt.Errorf("--concurrency is %d, expected at least 1", f.concurrency)
 	}
-	vault, err := client.OpenConfig(settings)
+	vault, err := f.openBulkClient(command, settings)
 	if err != nil {
 		return nil, err
 	}
-	defer vault.Close()
-	return keyadmin.ScanValues(ctx, vault, keyadmin.ScanOptions{RewriteTo: rewriteTo, Concurrency: f.concurrency})
+	usage, err := keyadmin.ScanValues(command.Context(), vault, keyadmin.ScanOptions{RewriteTo: rewriteTo, Concurrency: f.concurrency})
+	return usage, errors.Join(err, vault.Close())
 }
 
 func newWriterKeyCommand() *cobra.Command {
@@ -159,7 +158,7 @@ func newWriterKeyRewriteCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			usage, err := flags.scanValues(command.Context(), settings, ring.GetActiveID().String())
+			usage, err := flags.scanValues(command, settings, ring.GetActiveID().String())
 			if usage == nil {
 				return err
 			}
@@ -195,7 +194,7 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 			}
 			if err == nil && !isForced {
 				var usage *keyadmin.WriterKeyUsage
-				if usage, err = flags.scanValues(command.Context(), settings, ""); err == nil && usage.ValueCounts[id.String()] > 0 {
+				if usage, err = flags.scanValues(command, settings, ""); err == nil && usage.ValueCounts[id.String()] > 0 {
 					err = fmt.Errorf("%d values are under key %v; run `keys writer rewrite` and `keys sign`", usage.ValueCounts[id.String()], id)
 				}
 			}

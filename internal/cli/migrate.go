@@ -13,7 +13,7 @@ const maxMigrationConcurrency = 4096
 
 // migrationFlags are the flags that import and export share.
 type migrationFlags struct {
-	clientFlags
+	bulkFlags
 	migrate.Limits
 	prefix string
 	isJSON bool
@@ -21,6 +21,7 @@ type migrationFlags struct {
 
 func (f *migrationFlags) addFlags(command *cobra.Command, prefixUsage string) {
 	f.clientFlags.addFlags(command)
+	f.addAccessLogFlag(command)
 	command.Flags().IntVar(&f.Concurrency, "concurrency", 128, "secrets in progress; a lower number leaves more capacity to other clients")
 	command.Flags().DurationVar(&f.RetryTimeout, "retry-timeout", time.Minute, "how long one secret is retried while a server is unavailable")
 	command.Flags().StringVar(&f.prefix, "prefix", "", prefixUsage)

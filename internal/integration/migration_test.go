@@ -116,9 +116,25 @@ func TestBinaryImportsFromVault(t *testing.T) {
 			t.Errorf("import from %s returned %v and %q, expected a failure with %q", location, err, output, expected)
 		}
 	}
-	if output, err := runImport(reference, "secret/team"); err != nil || !strings.Contains(output, "3 created, 1 deleted in the source") {
+	if output, err := runImport(reference, "secret/team"); err != nil || !strings.Contains(output, "deleted-in-source \"team/deleted\"\n3 created, 1 deleted in the source") {
 		t.Fatalf("import returned %v and %q", err, output)
 	}
+	reference.runProgram(t, "vault", "secrets", "enable", "generic")
+	reference.runProgram(t, "vault", "kv", "put", "generic/upgraded", "a=b")
+	reference.runProgram(t, "vault", "kv", "enable-versioning", "generic")
+	waitUntil(t, "the mount is upgraded", func() error {
+		return reference.newCommand(t, "vault", "kv", "metadata", "put", "-delete-version-after=1h", "generic/expiring").Run()
+	})
+	reference.runProgram(t, "vault", "kv", "put", "generic/expiring", "a=b")
+	output, err := runImport(reference, "generic")
+	require.Error(t, err)
+	require.Regexp(t, `"expiring": the source has an expiry.*\n1 created, 1 invalid`, output)
+	output, err = runImport(reference, "generic", "--drop-metadata", "expiry")
+	require.NoError(t, err, output)
+	require.Contains(t, output, `create "expiring" without an expiry`)
+	output, err = runImport(reference, "secret", "--prefix", "team")
+	require.Error(t, err)
+	require.Contains(t, output, "--prefix is ambiguous")
 	// A gateway is a source too.
 	if output, err := runImport(gateway, "secret/team", "--prefix", "copy"); err != nil || !strings.Contains(output, "3 created") {
 		t.Fatalf("import from the gateway returned %v and %q", err, output)

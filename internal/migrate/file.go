@@ -3,17 +3,19 @@ package migrate
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
-	"golang.org/x/text/encoding/unicode"
+	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"sharevault/client"
@@ -23,8 +25,9 @@ const (
 	// maxRecordSize admits the largest secret with every byte in a 6-byte escape.
 	maxRecordSize = 8 * client.MaxSecretSize
 	// sniffSize is the length of the start of a file that determines its format.
-	sniffSize = 4096
-	ageMagic  = "age-encryption.org/"
+	sniffSize     = 4096
+	ageMagic      = "age-encryption.org/"
+	byteOrderMark = "\ufeff"
 )
 
 // FileOptions describes how to read a file. The format is found from the content.
@@ -32,6 +35,7 @@ type FileOptions struct {
 	CSVOptions
 	// Identities decrypt a file that is encrypted with age, such as a backup.
 	Identities []age.Identity
+	Selection  Selection
 }
 
 // NewFileSource returns the records of the JSON Lines, CSV or backup file that
@@ -42,15 +46,30 @@ func NewFileSource(open func() (io.Reader, error), options FileOptions) Source {
 		if err != nil {
 			return err
 		}
-		recordCount := 0
-		return readFile(input, options, func(record Record) error {
-			if recordCount++; recordCount > start.RecordCount {
-				return emit(record)
+		recordCount, matcher := 0, options.Selection.newMatcher()
+		err = readFile(input, options, func(record Record) error {
+			isPathMangled := !record.isExported && hasInvisibleCharacter(record.Path)
+			if isPathMangled {
+				record.Err = errors.New("the path contains a byte order mark or another invisible character; remove it")
+			}
+			// A path that is unusable may be a damaged form of a selected one.
+			if matcher.matchPath(record.Path) || isPathMangled || client.ValidatePath(record.Path) != nil {
+				if recordCount++; recordCount > start.RecordCount {
+					return emit(record)
+				}
 			}
 			clear(record.Value)
 			return nil
 		})
+		return cmp.Or(err, matcher.checkMatches())
 	}
+}
+
+// hasInvisibleCharacter reports whether path has a byte order mark or a zero-width
+// space, or a format character at either end. Elsewhere, some scripts need those.
+func hasInvisibleCharacter(path string) bool {
+	isFormatCharacter := func(character rune) bool { return unicode.Is(unicode.Cf, character) }
+	return strings.ContainsAny(path, byteOrderMark+"\u200b\u2060") || strings.TrimFunc(path, isFormatCharacter) != path
 }
 
 // textInput is a file as UTF-8, without a byte order mark.
@@ -113,7 +132,7 @@ func readFile(input io.Reader, options FileOptions, emit func(Record) error) err
 		reader, start = peekStart(plaintext, "the encrypted file is truncated or damaged")
 	}
 	text := textInput{isUTF16: strings.HasPrefix(start, "\xff\xfe") || strings.HasPrefix(start, "\xfe\xff")}
-	text.Reader, start = peekStart(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), "")
+	text.Reader, start = peekStart(transform.NewReader(reader, unicodeencoding.BOMOverride(transform.Nop)), "")
 	switch start = strings.TrimLeft(start, " \t\r\n"); {
 	case strings.HasPrefix(start, "PK\x03\x04") || strings.HasPrefix(start, "\x1f\x8b"):
 		return errors.New("the file is a spreadsheet or is compressed; save it as CSV, or decompress it")

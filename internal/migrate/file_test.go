@@ -106,6 +106,13 @@ func TestBadInputNamesLineAndCauseButNoSecret(t *testing.T) {
 		{text: "path,value\na,\"1\r\n2\r\"\n", options: CSVOptions{QuotedCRLF: ConvertCRLF}, expected: "a=1\n2\r|"},
 		{text: encodeUTF16("path,value\na,SECRET", unicode.LittleEndian, unicode.UseBOM) + "\x00\xd8", expected: "line 2: the text is not valid UTF-16"},
 		{text: encodeUTF16("path,value\na,SECRET", unicode.LittleEndian, unicode.IgnoreBOM), expected: "without a byte order mark"},
+		{text: "path,value\na,1\n\ufeffb,SECRET\n", expected: "line 3: the path contains a byte order mark"},
+		{text: "path,value\na\u200e,SECRET\n", expected: "line 2: the path contains a byte order mark or another invisible"},
+		{text: "value,path\n1,a\n\ufeffSECRET,b\n", expected: "line 3: the row starts with a byte order mark"},
+		{text: encodeUTF16("path,value\n\ufeffb,SECRET", unicode.LittleEndian, unicode.UseBOM), expected: "line 2: the path contains a byte"},
+		{text: `{"path":"a/\ufeffb","value":"SECRET"}`, expected: "line 1: the path contains a byte order mark"},
+		{text: `{"path":"\ufeffb","created_time":"2027-01-01T00:00:00Z","value":"1"}`, expected: "\ufeffb=1|"},
+		{text: "path,value\na\u200cb,\ufeff1\n", expected: "a\u200cb=\ufeff1|"},
 		{text: ageMagic + "v1\n", expected: "--identity"},
 	} {
 		actual := describeFile(testCase.text, FileOptions{CSVOptions: testCase.options})

@@ -3,19 +3,21 @@ package migrate
 import (
 	"context"
 	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
+	"strings"
 
 	"sharevault/client"
 )
 
-// maxWriteAttemptCount bounds the check-and-sets of a path that others keep changing.
-const maxWriteAttemptCount = 8
-
 var (
 	// ErrDifferentSecret is the cause for a path that holds another secret.
 	ErrDifferentSecret = fmt.Errorf("%w: the path holds a different secret, which only --overwrite replaces", client.ErrConflict)
+	// ErrDeletedSecret is the cause for a path whose secret was deleted in the cluster.
+	ErrDeletedSecret = fmt.Errorf("%w: the secret was deleted, and only --restore-deleted brings it back", client.ErrConflict)
+	// ErrAmbiguousPrefix reports a prefix that could select paths as well as be prepended. It stops the import.
+	ErrAmbiguousPrefix = errors.New("--prefix is ambiguous for a backup, and for a source with paths below it: " +
+		"use --select to import only those paths, or --into to put a directory before each path")
 	// ErrVerification reports a secret that reads back with other bytes. It stops the import.
 	ErrVerification = errors.New("verification failed")
 )
@@ -24,9 +26,10 @@ var (
 type ImportCounts struct {
 	// Resumed records were finished by an earlier run.
 	Resumed int `json:"resumed"`
-	// Created and Overwritten records were written and read back.
+	// Created, Overwritten and Restored records were written and read back.
 	Created     int `json:"created"`
 	Overwritten int `json:"overwritten"`
+	Restored    int `json:"restored"`
 	// Unchanged records equal the existing secret.
 	Unchanged int `json:"unchanged"`
 	// Deleted records are listed by a Vault server that has deleted their latest version.
@@ -40,13 +43,25 @@ type ImportCounts struct {
 // GetFailedCount returns the number of records that were reported as a [RecordError].
 func (c ImportCounts) GetFailedCount() int { return c.Conflicting + c.Denied + c.Invalid }
 
+// GetValidCount returns the number of records that are not invalid.
+func (c ImportCounts) GetValidCount() int {
+	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.Conflicting + c.Denied
+}
+
 // Importer copies the records of a source to a cluster.
 type Importer struct {
 	Limits
 	Store Store
 	// Prefix is prepended to each path. It is empty or ends in "/".
-	Prefix          string
-	ShouldOverwrite bool
+	Prefix string
+	// MayPrefixSelect is true if the operator may have meant Prefix to select paths, as it does in an export.
+	MayPrefixSelect bool
+	// ShouldOverwrite permits replacing a different secret, and ShouldRestore writing to a deleted path.
+	ShouldOverwrite, ShouldRestore bool
+	// CheckDryRunWrite, if set, makes the import a dry run. It takes the place of each write.
+	CheckDryRunWrite func(path string) error
+	// OnResult, if set, receives the result of each valid record, in the source's order. An error stops the import.
+	OnResult func(Result) error
 	// OnFailure receives each record that is not imported, in the source's order.
 	OnFailure func(*RecordError)
 	// OnProgress is called after each record. No record up to finished has failed,
@@ -54,19 +69,38 @@ type Importer struct {
 	OnProgress func(recordCount int, finished Position) error
 }
 
-type outcome uint8
+// Action is what an import does with a valid record, or would do in a dry run.
+type Action string
 
+// Values of [Result.Action].
 const (
-	outcomeCreated outcome = iota
-	outcomeOverwritten
-	outcomeUnchanged
-	outcomeDeleted
-	outcomeFailed
+	ActionCreate    Action = "create"
+	ActionOverwrite Action = "overwrite"
+	// ActionRestore brings back a secret that was deleted in the cluster.
+	ActionRestore   Action = "restore"
+	ActionUnchanged Action = "unchanged"
+	// ActionKeepDifferent and ActionKeepDeleted are conflicts.
+	ActionKeepDifferent Action = "keep-different"
+	ActionKeepDeleted   Action = "keep-deleted"
+	// ActionDeletedInSource skips a record, as does ActionDeletedOnlyInSource, for
+	// which the cluster still has a secret.
+	ActionDeletedInSource     Action = "deleted-in-source"
+	ActionDeletedOnlyInSource Action = "deleted-only-in-source"
 )
 
+// Result describes the import of one record.
+type Result struct {
+	// Path is in the cluster.
+	Path   string `json:"path"`
+	Action Action `json:"action"`
+	// DroppedMetadata describes what the source has and the cluster does not store.
+	DroppedMetadata []string `json:"dropped_metadata,omitempty"`
+}
+
 type importResult struct {
+	// Result has no action after a failure other than a kept secret.
+	Result
 	sourcePath string
-	outcome    outcome
 	failure    *RecordError
 }
 
@@ -76,6 +110,10 @@ func (i *Importer) checkRecords(source Source) Source {
 	return func(ctx context.Context, start Position, emit func(Record) error) error {
 		firstLines := map[[12]byte]uint32{}
 		return source(ctx, start, func(record Record) error {
+			if i.MayPrefixSelect && (record.isExported || isWithin(record.Path, strings.TrimSuffix(i.Prefix, "/"))) {
+				clear(record.Value)
+				return ErrAmbiguousPrefix
+			}
 			if record.Err == nil {
 				record.Err = validatePath(i.Prefix + record.Path)
 			}
@@ -127,6 +165,11 @@ func (i *Importer) ImportSource(ctx context.Context, source Source, start Positi
 		return i.checkRecords(source)(ctx, start, emit)
 	}, i.importRecord, func(result importResult) error {
 		counts.addResult(result)
+		if i.OnResult != nil && result.Action != "" {
+			if err := i.OnResult(result.Result); err != nil {
+				return err
+			}
+		}
 		if recordCount++; result.failure != nil {
 			i.OnFailure(result.failure)
 		} else if counts.GetFailedCount() == 0 {
@@ -139,13 +182,15 @@ func (i *Importer) ImportSource(ctx context.Context, source Source, start Positi
 
 func (c *ImportCounts) addResult(result importResult) {
 	switch {
-	case result.outcome == outcomeCreated:
+	case result.Action == ActionCreate:
 		c.Created++
-	case result.outcome == outcomeOverwritten:
+	case result.Action == ActionOverwrite:
 		c.Overwritten++
-	case result.outcome == outcomeUnchanged:
+	case result.Action == ActionRestore:
+		c.Restored++
+	case result.Action == ActionUnchanged:
 		c.Unchanged++
-	case result.outcome == outcomeDeleted:
+	case result.Action == ActionDeletedInSource, result.Action == ActionDeletedOnlyInSource:
 		c.Deleted++
 	case errors.Is(result.failure, client.ErrConflict):
 		c.Conflicting++
@@ -161,12 +206,10 @@ func (i *Importer) fetchRecord(ctx context.Context, record Record) (Record, erro
 	if record.Err != nil || record.fetchValue == nil {
 		return record, nil
 	}
-	record.Value, record.Err = retryOperation(ctx, i.RetryTimeout, func() ([]byte, error) { return record.fetchValue(ctx) })
+	fetched, err := retryOperation(ctx, i.RetryTimeout, func() (fetchedValue, error) { return record.fetchValue(ctx) })
+	record.Value, record.losses, record.Err = fetched.value, fetched.losses, err
 	if errors.Is(record.Err, client.ErrUnavailable) {
 		return record, newInvalidRecordError(&record)
-	}
-	if record.Value != nil {
-		record.Err = client.ValidateValue(record.Value)
 	}
 	return record, nil
 }
@@ -178,65 +221,21 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 	case err != nil:
 		return importResult{}, err
 	case record.Err != nil:
-		return importResult{outcome: outcomeFailed, failure: newInvalidRecordError(&record)}, nil
-	case record.Value == nil:
-		return importResult{sourcePath: record.Path, outcome: outcomeDeleted}, nil
+		return importResult{failure: newInvalidRecordError(&record)}, nil
 	}
-	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, outcome: outcomeUnchanged}
-	result, err := retryOperation(ctx, i.RetryTimeout, func() (outcome, error) { return write.storeValue(ctx) })
+	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged}
+	operation := write.storeValue
+	if record.Value == nil {
+		operation = write.compareDeletion
+	}
+	action, err := retryOperation(ctx, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
+	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses}, sourcePath: record.Path}
 	if err == nil {
-		return importResult{sourcePath: record.Path, outcome: result}, nil
+		return result, nil
 	}
-	failure := &RecordError{Line: record.Line, Path: write.path, Cause: err}
+	result.failure = &RecordError{Line: record.Line, Path: write.path, Cause: err}
 	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPermissionDenied) {
-		return importResult{outcome: outcomeFailed, failure: failure}, nil
+		return result, nil
 	}
-	return importResult{}, failure
-}
-
-// secretWrite is the import of one secret. It keeps its state across retries.
-type secretWrite struct {
-	*Importer
-	path  string
-	value []byte
-	// outcome is the result once a read returns value.
-	outcome outcome
-	// acknowledgedVersion is 0 until a write succeeds.
-	acknowledgedVersion uint64
-}
-
-// storeValue reads the path until it holds the value, and writes it in between.
-// Each write is a check-and-set on what was read, so repeating an indeterminate
-// one applies once, and no concurrent write is replaced unseen.
-func (w *secretWrite) storeValue(ctx context.Context) (outcome, error) {
-	for range maxWriteAttemptCount {
-		current, err := w.Store.Get(ctx, w.path)
-		hasSecret, isEqual := err == nil, subtle.ConstantTimeCompare(current.Value, w.value) == 1
-		clear(current.Value)
-		deleted, isDeleted := errors.AsType[*client.DeletedError](err)
-		if isDeleted {
-			current.Version = deleted.Version
-		}
-		switch {
-		case isEqual:
-			return w.outcome, nil
-		case err != nil && !errors.Is(err, client.ErrNotFound):
-			return 0, err
-		case w.acknowledgedVersion > 0 && (current.Version > w.acknowledgedVersion || isDeleted && current.Version == w.acknowledgedVersion):
-			return 0, fmt.Errorf("%w: another client changed the secret before it was read back", client.ErrConflict)
-		case w.acknowledgedVersion > 0:
-			return 0, fmt.Errorf("%w: version %d does not read back as written", ErrVerification, w.acknowledgedVersion)
-		case hasSecret && !w.ShouldOverwrite:
-			return 0, ErrDifferentSecret
-		case hasSecret:
-			w.outcome = outcomeOverwritten
-		default:
-			w.outcome = outcomeCreated
-		}
-		written, err := w.Store.CheckAndSet(ctx, w.path, w.value, current.Version)
-		if w.acknowledgedVersion = written.Version; err != nil && !errors.Is(err, client.ErrConflict) {
-			return 0, err
-		}
-	}
-	return 0, fmt.Errorf("%w: other clients changed the secret %d times during its import", client.ErrConflict, maxWriteAttemptCount)
+	return importResult{}, result.failure
 }

@@ -17,14 +17,15 @@ import (
 
 // Names of the members of a JSON record, and of the columns of a CSV file.
 const (
-	pathName   = "path"
-	textName   = "value"
-	base64Name = "value_base64"
-	objectName = "data"
+	pathName        = "path"
+	textName        = "value"
+	base64Name      = "value_base64"
+	objectName      = "data"
+	createdTimeName = "created_time"
 )
 
 // memberNames includes what `get --json` and a backup add for information.
-var memberNames = []string{pathName, textName, base64Name, objectName, "version", "created_time"}
+var memberNames = []string{pathName, textName, base64Name, objectName, "version", createdTimeName}
 
 // escapePattern matches each escape of a JSON string. A match of 6 bytes is an unpaired surrogate.
 var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
@@ -38,7 +39,7 @@ func readJSONLines(input textInput, emit func(Record) error) error {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 		// Concatenated files have a byte order mark at the start of each.
-		switch trimmed := bytes.Trim(bytes.TrimPrefix(text, []byte("\ufeff")), " \t\r\n"); {
+		switch trimmed := bytes.Trim(bytes.TrimPrefix(text, []byte(byteOrderMark)), " \t\r\n"); {
 		case len(trimmed) == 0 || string(trimmed) == backupHeader:
 		case bytes.HasPrefix(trimmed, []byte(backupHeaderPrefix)):
 			return fmt.Errorf("line %d: the backup has another format version than %d", line, backupFormatVersion)
@@ -47,7 +48,7 @@ func readJSONLines(input textInput, emit func(Record) error) error {
 		default:
 			record := Record{Line: line, Err: input.validateText(trimmed)}
 			if record.Err == nil {
-				record.Path, record.Value, record.Err = parseJSONRecord(trimmed)
+				record.Err = record.parseJSON(trimmed)
 			}
 			if err := emit(record); err != nil {
 				return err
@@ -107,28 +108,32 @@ func splitMembers(text []byte) (map[string]json.RawMessage, error) {
 	return members, nil
 }
 
-func parseJSONRecord(text []byte) (path string, value []byte, err error) {
+func (r *Record) parseJSON(text []byte) error {
 	members, err := splitMembers(text)
 	if err != nil {
-		return "", nil, err
+		return err
 	}
-	if path, err = decodeString(members, pathName); err != nil {
-		return "", nil, err
+	if r.Path, err = decodeString(members, pathName); err != nil {
+		return err
 	}
+	r.isExported = members[createdTimeName] != nil
+	r.Value, err = decodeValue(members)
+	return err
+}
+
+func decodeValue(members map[string]json.RawMessage) ([]byte, error) {
 	names := slices.DeleteFunc([]string{textName, base64Name, objectName}, func(name string) bool { return members[name] == nil })
 	if len(names) != 1 {
-		return "", nil, fmt.Errorf("the record has %d of the members %s, %s and %s, expected 1", len(names), textName, base64Name, objectName)
+		return nil, fmt.Errorf("the record has %d of the members %s, %s and %s, expected 1", len(names), textName, base64Name, objectName)
 	}
 	if names[0] == objectName {
-		value, err = gateway.ConvertObject(members[objectName])
-		return path, value, err
+		return gateway.ConvertObject(members[objectName])
 	}
 	decoded, err := decodeString(members, names[0])
 	if err != nil || names[0] == textName {
-		return path, []byte(decoded), err
+		return []byte(decoded), err
 	}
-	value, err = decodeBase64(decoded)
-	return path, value, err
+	return decodeBase64(decoded)
 }
 
 func decodeString(members map[string]json.RawMessage, name string) (decoded string, err error) {

@@ -14,6 +14,7 @@ import (
 type Store interface {
 	Get(ctx context.Context, path string) (client.Secret, error)
 	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
+	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 }
 
@@ -24,8 +25,19 @@ type Record struct {
 	Path  string
 	Value []byte
 	Err   error
-	// fetchValue, if set, supplies Value. A nil value means that the source has deleted the secret.
-	fetchValue func(context.Context) ([]byte, error)
+	// isExported is true for a line of a backup or of `get --json`, whose path is that of a cluster.
+	isExported bool
+	// fetchValue, if set, supplies Value and losses.
+	fetchValue func(context.Context) (fetchedValue, error)
+	losses     []string
+}
+
+// fetchedValue is a secret of a server.
+type fetchedValue struct {
+	// value is nil if the source has deleted the secret.
+	value []byte
+	// losses describes the metadata that is not imported.
+	losses []string
 }
 
 // Position is the end of a prefix of a source's records.

@@ -6,21 +6,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"sharevault/client"
 	"sharevault/internal/gateway"
 )
 
 const (
-	vaultRequestTimeout = 5 * time.Minute
 	// vaultPageSize is the limit of a LIST. Vault ignores it; OpenBao and the gateway apply it.
 	vaultPageSize = 10_000
 	// maxListSize and maxReadSize bound a response in bytes. Vault returns a whole directory.
@@ -33,189 +29,195 @@ type VaultOptions struct {
 	Limits
 	Address, Token, Namespace string
 	TLS                       *tls.Config
+	// AllowsPlaintext permits an http address on another host.
+	AllowsPlaintext bool
 	// Location is the mount, optionally followed by a directory in it.
-	Location string
+	Location  string
+	Selection Selection
+	// DroppedMetadata names the settings whose loss the operator accepts.
+	DroppedMetadata []string
+	// OnThrottle, if set, receives the requests per second after the server has blocked the import.
+	OnThrottle func(rate float64)
 }
 
 // VaultSource reads the latest version of each secret of a mount. The paths of
 // its records are relative to the mount.
 type VaultSource struct {
 	options    VaultOptions
-	address    *url.URL
-	httpClient *http.Client
+	connection *vaultConnection
 	// mount ends in "/". directory does too, unless it is empty.
-	mount, directory    string
-	customMetadataCount atomic.Int64
+	mount, directory string
+	mountLosses      []string
+	// uncheckedCount counts the refused reads of settings, and historyCount the secrets above version 1.
+	uncheckedCount, historyCount atomic.Int64
+	// hasPageLimit is true once a policy has refused vaultPageSize.
+	hasPageLimit atomic.Bool
 }
 
-// OpenVaultSource checks that options.Location is in a KV version 2 mount.
+// OpenVaultSource checks that options.Location is in a KV version 2 mount, and that
+// the mount has no setting that would be lost unconfirmed.
 func OpenVaultSource(ctx context.Context, options VaultOptions) (*VaultSource, error) {
-	address, err := url.Parse(options.Address)
-	if err != nil || address.Host == "" || address.User != nil || address.Scheme != "https" && address.Scheme != "http" {
-		return nil, errors.New("VAULT_ADDR is not a URL of the form https://HOST:PORT")
-	}
-	location, err := client.ParsePrefix(strings.TrimPrefix(options.Location, "/"))
+	connection, err := newVaultConnection(&options)
 	if err != nil {
-		return nil, fmt.Errorf("mount: %w", err)
+		return nil, err
 	}
-	source := &VaultSource{options: options, address: address, httpClient: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: options.Concurrency + 1},
-		Timeout:   vaultRequestTimeout,
-		// Following a redirect would send the token to a host that the operator did not name.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	source := &VaultSource{options: options, connection: connection}
+	return source, source.inspectMount(ctx)
+}
+
+func (s *VaultSource) inspectMount(ctx context.Context) error {
+	location, err := client.ParsePrefix(strings.TrimPrefix(s.options.Location, "/"))
+	if err != nil {
+		return fmt.Errorf("mount: %w", err)
+	}
 	var mount struct {
 		Path, Type string
 		Options    struct{ Version string }
 	}
-	if _, err := source.getData(ctx, "sys/internal/ui/mounts/"+strings.TrimSuffix(location, "/"), nil, maxReadSize, &mount); err != nil {
-		return nil, fmt.Errorf("look up the mount of %q, which must exist and be readable with VAULT_TOKEN: %w", options.Location, err)
+	_, err = s.connection.getData(ctx, "sys/internal/ui/mounts/"+strings.TrimSuffix(location, "/"), nil, maxReadSize, &mount)
+	if err != nil {
+		return fmt.Errorf("look up the mount of %q, which must exist and be readable with VAULT_TOKEN: %w", s.options.Location, err)
 	}
-	if mount.Type != "kv" || mount.Options.Version != "2" || !strings.HasPrefix(location, mount.Path) {
-		return nil, fmt.Errorf("%q is not in a KV version 2 mount (type %q, version %q)", options.Location, mount.Type, mount.Options.Version)
+	// Like the vault command, this ignores the type, which may be "kv", "generic" or the name of a plugin.
+	if mount.Options.Version != "2" || !strings.HasPrefix(location, mount.Path) {
+		return fmt.Errorf("%q is not in a KV version 2 mount (type %q, version %q)", s.options.Location, mount.Type, mount.Options.Version)
 	}
-	source.mount, source.directory = mount.Path, location[len(mount.Path):]
-	return source, nil
+	s.mount, s.directory = mount.Path, location[len(mount.Path):]
+	s.mountLosses, err = retryOperation(ctx, s.options.RetryTimeout, func() ([]string, error) {
+		return s.checkSettings(ctx, s.mount+"config", versionMetadata{})
+	})
+	if err != nil {
+		return fmt.Errorf("mount %q: %w", s.mount, err)
+	}
+	return nil
 }
 
-// GetCustomMetadataCount returns the number of secrets read that have custom
-// metadata, which is not imported.
-func (s *VaultSource) GetCustomMetadataCount() int { return int(s.customMetadataCount.Load()) }
+// vaultWalk is one pass over the selected paths above lastPath.
+type vaultWalk struct {
+	*VaultSource
+	matcher  *pathMatcher
+	lastPath string
+	emit     func(Record) error
+}
 
 // ReadRecords is a [Source]. Its records are in byte order of their paths.
 func (s *VaultSource) ReadRecords(ctx context.Context, start Position, emit func(Record) error) error {
-	keyCount, err := s.readDirectory(ctx, s.directory, start.LastPath, emit)
-	if err == nil && keyCount == 0 {
-		return fmt.Errorf("%q holds no secret", s.options.Location)
-	}
-	return err
-}
-
-func (s *VaultSource) readDirectory(ctx context.Context, directory, lastPath string, emit func(Record) error) (keyCount int, err error) {
-	for after := ""; ; {
-		keys, err := retryOperation(ctx, s.options.RetryTimeout, func() ([]string, error) { return s.listKeys(ctx, directory, after) })
-		if err != nil {
-			return 0, fmt.Errorf("list %q: %w", s.mount+directory, err)
-		}
-		for _, key := range keys {
-			if err := s.readEntry(ctx, directory+key, lastPath, emit); err != nil {
-				return 0, err
-			}
-		}
-		if keyCount += len(keys); len(keys) != vaultPageSize {
-			return keyCount, nil
-		}
-		after = keys[len(keys)-1]
-	}
-}
-
-// readEntry emits the secrets above lastPath that path, a secret or a directory, stands for.
-func (s *VaultSource) readEntry(ctx context.Context, path, lastPath string, emit func(Record) error) error {
-	name, isDirectory := strings.CutSuffix(path, "/")
-	switch {
-	case path <= lastPath && (!isDirectory || !strings.HasPrefix(lastPath, path)):
-		return nil
-	case client.ValidatePath(name) != nil:
-		return emit(Record{Path: path, Err: client.ValidatePath(name)})
-	case isDirectory:
-		_, err := s.readDirectory(ctx, path, lastPath, emit)
-		return err
-	default:
-		return emit(Record{Path: path, fetchValue: func(ctx context.Context) ([]byte, error) { return s.readSecret(ctx, path) }})
-	}
-}
-
-func (s *VaultSource) listKeys(ctx context.Context, directory, after string) ([]string, error) {
-	var listing struct{ Keys []string }
-	query := url.Values{"list": {"true"}, "limit": {strconv.Itoa(vaultPageSize)}, "after": {after}}
-	if _, err := s.getData(ctx, s.mount+"metadata/"+directory, query, maxListSize, &listing); err != nil {
-		return nil, err
-	}
-	slices.Sort(listing.Keys)
-	return slices.DeleteFunc(listing.Keys, func(key string) bool { return key <= after }), nil
-}
-
-// readSecret returns nil if the latest version is deleted or destroyed.
-func (s *VaultSource) readSecret(ctx context.Context, path string) ([]byte, error) {
-	var secret struct {
-		Data     json.RawMessage
-		Metadata struct {
-			CustomMetadata map[string]string `json:"custom_metadata"`
-		}
-	}
-	isFound, err := s.getData(ctx, s.mount+"data/"+path, nil, maxReadSize, &secret)
-	defer clear(secret.Data)
-	if err != nil || !isFound {
-		return nil, err
-	}
-	if len(secret.Metadata.CustomMetadata) > 0 {
-		s.customMetadataCount.Add(1)
-	}
-	value, err := gateway.ConvertObject(secret.Data)
-	if err == nil {
-		err = client.ValidateValue(value)
-	}
-	return value, err
-}
-
-// getData decodes the member "data" of the response into data. An error that a
-// retry can cure is a [client.ErrUnavailable].
-func (s *VaultSource) getData(ctx context.Context, path string, query url.Values, maxSize int64, data any) (isFound bool, err error) {
-	address := *s.address
-	address.Path, address.RawPath, address.RawQuery = strings.TrimSuffix(address.Path, "/")+"/v1/"+path, "", query.Encode()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
-	if err != nil {
-		return false, err
-	}
-	request.Header.Set("X-Vault-Token", s.options.Token)
-	if s.options.Namespace != "" {
-		request.Header.Set("X-Vault-Namespace", s.options.Namespace)
-	}
-	response, err := s.httpClient.Do(request)
-	if err != nil {
-		return false, &sourceUnavailableError{err}
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxSize+1))
-	defer clear(body)
+	walk := vaultWalk{s, s.options.Selection.newMatcher(), start.LastPath, emit}
+	keyCount, err := walk.readDirectory(ctx, s.directory)
 	switch {
 	case err != nil:
-		return false, &sourceUnavailableError{err}
-	case int64(len(body)) > maxSize:
-		return false, fmt.Errorf("%w: the response exceeds %d bytes", client.ErrInvalidSize, maxSize)
+		return err
+	case keyCount == 0:
+		return fmt.Errorf("%q holds no secret", s.options.Location)
+	case start.LastPath == "":
+		return walk.matcher.checkMatches()
+	default:
+		return nil
 	}
-	return parseVaultResponse(response.StatusCode, body, data)
 }
 
-// sourceUnavailableError is retried like an unavailable cluster.
-type sourceUnavailableError struct{ cause error }
-
-func (e *sourceUnavailableError) Error() string {
-	return "the Vault server is unavailable: " + e.cause.Error()
-}
-
-func (e *sourceUnavailableError) Unwrap() error { return client.ErrUnavailable }
-
-func parseVaultResponse(status int, body []byte, data any) (isFound bool, err error) {
-	content := struct {
-		Data   any
-		Errors []string
-	}{Data: data}
-	isJSON := json.Unmarshal(body, &content) == nil
-	switch {
-	case status == http.StatusOK && isJSON && content.Data != nil:
+// HasSecretWithin reports whether a path of the location is root or is below it.
+func (s *VaultSource) HasSecretWithin(ctx context.Context, root string) (bool, error) {
+	errFound := errors.New("found")
+	walk := vaultWalk{VaultSource: s, matcher: Selection{root}.newMatcher(), emit: func(Record) error { return errFound }}
+	_, err := walk.readDirectory(ctx, s.directory)
+	if errors.Is(err, errFound) {
 		return true, nil
-	// A 404 with a message, or one of a proxy, does not say that the secret is absent.
-	case status == http.StatusNotFound && isJSON && len(content.Errors) == 0:
-		return false, nil
-	case status == http.StatusForbidden:
-		return false, fmt.Errorf("%w by the Vault server; VAULT_TOKEN needs list on metadata/ and read on data/", client.ErrPermissionDenied)
-	case status/100 == 3:
-		return false, fmt.Errorf("the Vault server redirects with status %d; set VAULT_ADDR to its active node", status)
-	}
-	err = fmt.Errorf("unexpected response with status %d and errors %.200q", status, content.Errors)
-	if status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusPreconditionFailed {
-		return false, &sourceUnavailableError{err}
 	}
 	return false, err
+}
+
+// readDirectory ends only at an empty response to a request without a limit. OpenBao
+// filters a page by policy after it applies the limit, so a short or empty page
+// proves nothing, and a policy's pagination_limit shortens an unlimited one.
+func (w *vaultWalk) readDirectory(ctx context.Context, directory string) (keyCount int, err error) {
+	for after, limit := "", vaultPageSize; ; {
+		if w.hasPageLimit.Load() {
+			limit = 0
+		}
+		page, err := retryOperation(ctx, w.options.RetryTimeout, func() (vaultPage, error) {
+			return w.listKeys(ctx, directory, after, limit)
+		})
+		if err != nil {
+			return 0, fmt.Errorf("list %q: %w", w.mount+directory, err)
+		}
+		for _, key := range page.Keys {
+			if err := w.readEntry(ctx, directory+key); err != nil {
+				return 0, err
+			}
+			after = key
+		}
+		if keyCount += len(page.Keys); page.isLast {
+			return keyCount, nil
+		}
+		if len(page.Keys) != vaultPageSize {
+			limit = 0
+		}
+	}
+}
+
+// readEntry emits the secrets that path, a secret or a directory, stands for.
+func (w *vaultWalk) readEntry(ctx context.Context, path string) error {
+	name, isDirectory := strings.CutSuffix(path, "/")
+	switch {
+	case path <= w.lastPath && (!isDirectory || !strings.HasPrefix(w.lastPath, path)):
+		return nil
+	case isDirectory && !w.matcher.mayMatchBelow(path), !isDirectory && !w.matcher.matchPath(path):
+		return nil
+	case client.ValidatePath(name) != nil:
+		return w.emit(Record{Path: path, Err: client.ValidatePath(name)})
+	case isDirectory:
+		_, err := w.readDirectory(ctx, path)
+		return err
+	default:
+		return w.emit(Record{Path: path, fetchValue: func(ctx context.Context) (fetchedValue, error) {
+			return w.readSecret(ctx, path)
+		}})
+	}
+}
+
+type vaultPage struct {
+	Keys   []string
+	isLast bool
+}
+
+// listKeys returns the keys above after. A limit of 0 selects the most that the server permits.
+func (s *VaultSource) listKeys(ctx context.Context, directory, after string, limit int) (page vaultPage, err error) {
+	query := url.Values{"list": {"true"}, "limit": {strconv.Itoa(limit)}, "after": {after}}
+	response, err := s.connection.getData(ctx, s.mount+"metadata/"+directory, query, maxListSize, &page)
+	switch {
+	case limit > 0 && errors.Is(err, client.ErrPermissionDenied):
+		if page, err = s.listKeys(ctx, directory, after, 0); err == nil {
+			s.hasPageLimit.Store(true)
+		}
+		return page, err
+	case err != nil:
+		return page, err
+	}
+	slices.Sort(page.Keys)
+	page.Keys = slices.DeleteFunc(page.Keys, func(key string) bool { return key <= after })
+	page.isLast = response.ignoresPaging || limit == 0 && len(page.Keys) == 0
+	return page, nil
+}
+
+func (s *VaultSource) readSecret(ctx context.Context, path string) (fetched fetchedValue, err error) {
+	var secret struct {
+		Data     json.RawMessage
+		Metadata versionMetadata
+	}
+	response, err := s.connection.getData(ctx, s.mount+"data/"+path, nil, maxReadSize, &secret)
+	defer clear(secret.Data)
+	if err != nil || !response.isFound {
+		return fetched, err
+	}
+	if fetched.losses, err = s.checkSettings(ctx, s.mount+"metadata/"+path, secret.Metadata); err != nil {
+		return fetched, err
+	}
+	if secret.Metadata.Version > 1 {
+		s.historyCount.Add(1)
+	}
+	if fetched.value, err = gateway.ConvertObject(secret.Data); err != nil {
+		return fetched, err
+	}
+	return fetched, client.ValidateValue(fetched.value)
 }

@@ -1,0 +1,87 @@
+package migrate
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+
+	"sharevault/client"
+)
+
+// maxWriteAttemptCount bounds the check-and-sets of a path that others keep changing.
+const maxWriteAttemptCount = 8
+
+// secretWrite is the import of one secret. It keeps its state across retries.
+type secretWrite struct {
+	*Importer
+	path  string
+	value []byte
+	// action is the result once a read returns value.
+	action Action
+	// acknowledgedVersion is 0 until a write succeeds.
+	acknowledgedVersion uint64
+}
+
+// compareDeletion classifies a path that the source has deleted. It changes nothing.
+func (w *secretWrite) compareDeletion(ctx context.Context) (Action, error) {
+	current, err := w.Store.Get(ctx, w.path)
+	clear(current.Value)
+	switch {
+	case err == nil:
+		return ActionDeletedOnlyInSource, nil
+	case errors.Is(err, client.ErrNotFound):
+		return ActionDeletedInSource, nil
+	default:
+		return "", err
+	}
+}
+
+// storeValue reads the path until it holds the value, and writes it in between.
+// Each write is a check-and-set on what was read, so repeating an indeterminate
+// one applies once, and no concurrent write or delete is replaced unseen.
+func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
+	for range maxWriteAttemptCount {
+		current, err := w.Store.Get(ctx, w.path)
+		hasSecret, isEqual := err == nil, subtle.ConstantTimeCompare(current.Value, w.value) == 1
+		clear(current.Value)
+		deleted, isDeleted := errors.AsType[*client.DeletedError](err)
+		if isDeleted {
+			current.Version = deleted.Version
+		}
+		write := w.Store.CheckAndSet
+		switch {
+		case isEqual:
+			return w.action, nil
+		case err != nil && !errors.Is(err, client.ErrNotFound):
+			return "", err
+		case w.acknowledgedVersion > 0 &&
+			(current.Version > w.acknowledgedVersion || isDeleted && current.Version == w.acknowledgedVersion):
+			return "", fmt.Errorf("%w: another client changed the secret before it was read back", client.ErrConflict)
+		case w.acknowledgedVersion > 0:
+			return "", fmt.Errorf("%w: version %d does not read back as written", ErrVerification, w.acknowledgedVersion)
+		case hasSecret && !w.ShouldOverwrite:
+			return ActionKeepDifferent, ErrDifferentSecret
+		case isDeleted && !w.ShouldRestore:
+			return ActionKeepDeleted, ErrDeletedSecret
+		case hasSecret:
+			// A delete keeps the version, so CheckAndSet would undo a concurrent one.
+			w.action, write = ActionOverwrite, w.Store.Replace
+		case isDeleted:
+			w.action = ActionRestore
+		default:
+			w.action = ActionCreate
+		}
+		if w.CheckDryRunWrite != nil {
+			if err := w.CheckDryRunWrite(w.path); err != nil {
+				return "", err
+			}
+			return w.action, nil
+		}
+		written, err := write(ctx, w.path, w.value, current.Version)
+		if w.acknowledgedVersion = written.Version; err != nil && !errors.Is(err, client.ErrConflict) {
+			return "", err
+		}
+	}
+	return "", fmt.Errorf("%w: other clients changed the secret %d times during its import", client.ErrConflict, maxWriteAttemptCount)
+}
