@@ -29,6 +29,13 @@ for directory in ["hvac", "hvac/b/", "hvac/absent"]:
 print_result("list root", lambda: "hvac/" in kv.list_secrets("")["data"]["keys"])
 print_result("delete", lambda: kv.delete_latest_version_of_secret("hvac/a").status_code)
 print_result("get deleted", lambda: kv.read_secret_version("hvac/a"))
+print_result("undelete", lambda: kv.undelete_secret_versions("hvac/a", [2]).status_code)
+print_result("get restored", lambda: kv.read_secret_version("hvac/a")["data"]["data"])
+print_result("delete versions", lambda: kv.delete_secret_versions("hvac/a", [1, 2]).status_code)
+print_result("destroy", lambda: kv.destroy_secret_versions("hvac/a", [2]).status_code)
+print_result("destroyed", lambda: kv.read_secret_metadata("hvac/a")["data"]["versions"]["2"]["destroyed"])
+print_result("delete metadata", lambda: kv.delete_metadata_and_all_versions("hvac/a").status_code)
+print_result("deleted metadata", lambda: kv.read_secret_metadata("hvac/a"))
 client.token = "unknown"
 print_result("authenticated with an unknown token", client.is_authenticated)
 print_result("get with an unknown token", lambda: kv.read_secret_version("hvac/b/c d"))

@@ -32,4 +32,19 @@ run_vault '.+' kv list secret/cli/absent
 run_vault '.+' kv delete secret/cli/a
 run_vault '^(version .*|deletion_time +2|password)' kv get secret/cli/a
 run_vault '^version .*' kv put -cas=4 secret/cli/a user=new
+state='^(version .*|destroyed .*|deletion_time +(2|n/a)|user .*|No value found.*)'
+run_vault '.+' kv delete -versions=4 secret/cli/a
+run_vault "$state" kv get secret/cli/a
+run_vault '.+' kv delete -versions=5,9 secret/cli/a
+run_vault "$state" kv get secret/cli/a
+run_vault '.+' kv undelete -versions=5 secret/cli/a
+run_vault "$state" kv get secret/cli/a
+run_vault '.+' kv destroy -versions=5 secret/cli/a
+run_vault '.+' kv undelete -versions=5 secret/cli/a
+run_vault "$state" kv get secret/cli/a
+run_vault '.+' kv metadata delete secret/cli/a
+run_vault "$state" kv get secret/cli/a
+run_vault 'No value found.*' kv metadata get secret/cli/a
+run_vault '^destroyed .*' kv put -cas=0 secret/cli/a user=again
+VAULT_NAMESPACE=root run_vault '.+' kv get -field=user secret/cli/a
 VAULT_TOKEN=unknown run_vault 'Code: [0-9]+' kv get secret/cli/a

@@ -21,7 +21,8 @@ func printResult(name string, secret *api.KVSecret, err error) {
 		log.Fatalf("%s: %v", name, err)
 	} else {
 		metadata := secret.VersionMetadata
-		fmt.Printf("%s: version %d, deleted %t, data %v\n", name, metadata.Version, !metadata.DeletionTime.IsZero(), secret.Data)
+		fmt.Printf("%s: version %d, deleted %t, destroyed %t, data %v\n",
+			name, metadata.Version, !metadata.DeletionTime.IsZero(), metadata.Destroyed, secret.Data)
 	}
 }
 
@@ -69,6 +70,25 @@ func main() {
 	fmt.Printf("delete: error %v\n", kv.Delete(ctx, "go/a"))
 	secret, err = kv.Get(ctx, "go/a")
 	printResult("get deleted", secret, err)
+	versions := []int{3}
+	for _, step := range []struct {
+		name string
+		run  func() error
+	}{
+		{"undelete", func() error { return kv.Undelete(ctx, "go/a", versions) }},
+		{"delete versions", func() error { return kv.DeleteVersions(ctx, "go/a", versions) }},
+		{"destroy", func() error { return kv.Destroy(ctx, "go/a", versions) }},
+		{"delete metadata", func() error { return kv.DeleteMetadata(ctx, "go/a") }},
+		{"write as Terraform does", func() error {
+			body := map[string]any{"data": map[string]any{"x": 1}, "cas": 0, "options": map[string]any{}}
+			_, err := client.Logical().WriteWithContext(ctx, "secret/data/go/b/c d", body)
+			return err
+		}},
+	} {
+		fmt.Printf("%s: error %v\n", step.name, step.run())
+		secret, err = kv.Get(ctx, "go/a")
+		printResult("get", secret, err)
+	}
 	client.SetToken("unknown")
 	secret, err = kv.Get(ctx, "go/b/c d")
 	printResult("get with an unknown token", secret, err)

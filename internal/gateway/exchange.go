@@ -26,6 +26,7 @@ type exchange struct {
 	*Handler
 	writer  http.ResponseWriter
 	request *http.Request
+	query   query
 	// path is empty unless the request names a valid path.
 	path   string
 	token  token.Record
@@ -61,6 +62,14 @@ func (e *exchange) authorizeRequest(required access.Permission) error {
 		return newDeniedError(fmt.Sprintf("token lacks the right %v on %q", missing, e.path))
 	}
 	return nil
+}
+
+// checkInput refuses the query parameters outside parameterNames, and a body unless hasBody is true.
+func (e *exchange) checkInput(hasBody bool, parameterNames ...string) error {
+	if err := e.query.checkNames(parameterNames...); err != nil || hasBody {
+		return err
+	}
+	return e.refuseBody()
 }
 
 // logStart records the intent to change the path, so that no change is missing

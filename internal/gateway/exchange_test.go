@@ -31,15 +31,18 @@ func newRestrictedHandler(t *testing.T, grants string) (*Handler, *gatewaytest.L
 }
 
 func TestEachOperationNeedsItsRight(t *testing.T) {
-	requests := []string{"GET data", "GET metadata", "PUT data", "POST data", "PATCH data", "DELETE data"}
+	requests := []string{
+		"GET data", "GET metadata", "PUT data", "POST data", "PUT undelete", "PATCH data",
+		"DELETE data", "DELETE metadata", "POST delete", "PUT destroy",
+	}
 	testCases := []struct {
 		grants, path    string
 		expectedAllowed []string
 	}{
 		{"read:app", "app/a", requests[:2]},
-		{"write:app", "app/a", requests[2:4]},
-		{"read:app,write:app/a", "app/a", requests[:5]},
-		{"delete:app", "app", requests[5:]},
+		{"write:app", "app/a", requests[2:5]},
+		{"read:app,write:app/a", "app/a", requests[:6]},
+		{"delete:app", "app", requests[6:]},
 		{"read+write+delete:app", "app%2Fa", requests},
 		{"read+write+delete:app", "apple", nil},
 		{"read+write+delete:*", token.TablePath, nil},
@@ -92,8 +95,8 @@ func TestNothingIsServedWithoutTheAccessLog(t *testing.T) {
 	handler, log := newRestrictedHandler(t, "read+write+delete:*")
 	sendRequest(handler, "PUT", "secret/data/a", testBody)
 	log.Err = errors.New("disk is full")
-	for _, method := range []string{"GET", "PUT", "PATCH", "DELETE"} {
-		if response := sendRequest(handler, method, "secret/data/a", testBody); response.Code != 503 || strings.Contains(response.Body.String(), "confidential") {
+	for method, body := range map[string]string{"GET": "", "PUT": testBody, "PATCH": testBody, "DELETE": ""} {
+		if response := sendRequest(handler, method, "secret/data/a", body); response.Code != 503 || strings.Contains(response.Body.String(), "confidential") {
 			t.Errorf("%s = %d %s, expected 503", method, response.Code, response.Body)
 		}
 	}

@@ -26,7 +26,7 @@ type Store interface {
 	Put(ctx context.Context, path string, value []byte) (client.Metadata, error)
 	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
-	Delete(ctx context.Context, path string) error
+	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 }
 
@@ -50,6 +50,7 @@ type Handler struct {
 	listingCount     atomic.Int64
 	anonymousLimiter *rate.Limiter
 	omittedCount     atomic.Int64
+	patches          patchQueues
 }
 
 // NewHandler returns a handler that authorizes each request with tokens and
@@ -59,13 +60,14 @@ func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCou
 	return &Handler{
 		store: store, tokens: tokens, log: log, maxInFlightCount: int64(maxInFlightCount),
 		anonymousLimiter: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
+		patches:          patchQueues{queues: map[string]*patchQueue{}},
 	}
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodGet || request.Method == http.MethodHead {
 		if status := getPublicStatus(request.URL.Path); status != nil {
-			writeBody(writer, http.StatusOK, appendJSON(nil, status))
+			writePublicStatus(writer, request, status)
 			return
 		}
 	}
@@ -80,10 +82,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (e *exchange) routeRequest() error {
 	mountPath, isSecret := strings.CutPrefix(e.request.URL.Path, "/v1/secret/")
 	endpoint, path, _ := strings.Cut(mountPath, "/")
-	selected, isSupported := operations[route{endpoint, e.request.Method}]
+	selected, isSupported := findOperation(endpoint, e.request.Method)
 	pathErr := client.ValidatePath(path)
+	var queryErr error
+	e.query, queryErr = parseQuery(e.request)
+	isListing := e.query.isListing
 	// Other URLs are not logged: those of Vault's token API can hold a token.
-	isListing, isRecursive := getListMode(e.request)
 	if isSecret && isListing && endpoint == "metadata" {
 		e.describeListing(path)
 	} else if isSecret && isSupported {
@@ -91,22 +95,24 @@ func (e *exchange) routeRequest() error {
 			e.path = path
 		}
 	}
+	if err := refuseLogin(e.request); err != nil {
+		return err
+	}
 	if err := e.authenticateRequest(); err != nil {
 		return err
 	}
-	// Ignoring either header would return plaintext, or another tenant's path.
-	for _, name := range [...]string{"X-Vault-Wrap-Ttl", "X-Vault-Namespace"} {
-		if e.request.Header.Get(name) != "" {
-			return &responseError{http.StatusBadRequest, classUnsupported, "unsupported header " + name}
-		}
+	if err := checkHeaders(e.request); err != nil {
+		return err
 	}
 	switch {
+	case queryErr != nil:
+		return queryErr
+	case isSecret && isListing && endpoint == "metadata":
+		return e.serveList(path)
+	case isListing, isSecret && !isSupported:
+		return newUnsupportedError(e.request)
 	case !isSecret:
 		return e.serveSystem()
-	case isListing && endpoint == "metadata":
-		return e.serveList(path, isRecursive)
-	case isListing || !isSupported:
-		return newUnsupportedError(e.request)
 	case pathErr != nil:
 		return pathErr
 	}
@@ -120,6 +126,9 @@ func (e *exchange) runOperation(selected operation) error {
 	defer e.inFlightCount.Add(-1)
 	if e.inFlightCount.Add(1) > e.maxInFlightCount {
 		return errOverloaded
+	}
+	if err := e.checkInput(selected.hasBody, selected.parameterNames...); err != nil {
+		return err
 	}
 	if selected.required != access.Read {
 		if err := e.logStart(); err != nil {
@@ -136,14 +145,29 @@ type operation struct {
 	name     string
 	required access.Permission
 	serve    func(*exchange) error
+	// hasBody is true if serve reads the body, and parameterNames holds the query parameters that it reads.
+	hasBody        bool
+	parameterNames []string
 }
 
+// operations omits PUT, which is POST.
 var operations = map[route]operation{
-	{"metadata", http.MethodGet}: {"metadata", access.Read, (*exchange).serveMetadata},
-	{"data", http.MethodGet}:     {"read", access.Read, (*exchange).serveGet},
-	{"data", http.MethodPost}:    {"write", access.Write, (*exchange).servePut},
-	{"data", http.MethodPut}:     {"write", access.Write, (*exchange).servePut},
+	{"metadata", http.MethodGet}: {"metadata", access.Read, (*exchange).serveMetadata, false, nil},
+	{"data", http.MethodGet}:     {"read", access.Read, (*exchange).serveGet, false, []string{"version"}},
+	{"data", http.MethodPost}:    {"write", access.Write, (*exchange).servePut, true, nil},
 	// The result of a patch depends on the current value.
-	{"data", http.MethodPatch}:  {"patch", access.Read | access.Write, (*exchange).servePatch},
-	{"data", http.MethodDelete}: {"delete", access.Delete, (*exchange).serveDelete},
+	{"data", http.MethodPatch}:      {"patch", access.Read | access.Write, (*exchange).servePatch, true, nil},
+	{"data", http.MethodDelete}:     {"delete", access.Delete, newLatestHandler(client.ActionDelete), false, nil},
+	{"metadata", http.MethodDelete}: {"purge", access.Delete, newLatestHandler(client.ActionPurge), false, nil},
+	{"delete", http.MethodPost}:     {"delete", access.Delete, newVersionsHandler(client.ActionDelete), true, nil},
+	{"undelete", http.MethodPost}:   {"undelete", access.Write, newVersionsHandler(client.ActionUndelete), true, nil},
+	{"destroy", http.MethodPost}:    {"destroy", access.Delete, newVersionsHandler(client.ActionDestroy), true, nil},
+}
+
+func findOperation(endpoint, method string) (selected operation, isSupported bool) {
+	if method == http.MethodPut {
+		method = http.MethodPost
+	}
+	selected, isSupported = operations[route{endpoint, method}]
+	return selected, isSupported
 }

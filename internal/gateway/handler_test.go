@@ -38,11 +38,7 @@ func formatEnvelope(value []byte) string {
 func TestRequestSequence(t *testing.T) {
 	const data = "secret/data/a/b"
 	largestValue := bytes.Repeat([]byte{0xff}, client.MaxSecretSize)
-	steps := []struct {
-		method, path, body string
-		expectedStatus     int
-		expectedText       string
-	}{
+	runSteps(t, newTestHandler(), []step{
 		{"GET", data, "", 404, `{"errors":[]}`},
 		{"DELETE", data, "", 204, ""},
 		{"PATCH", data, `{"data":{"k":1}}`, 404, `{"errors":[]}`},
@@ -78,14 +74,30 @@ func TestRequestSequence(t *testing.T) {
 		{"GET", "secret/data/", "", 400, "invalid path"},
 		{"LIST", "secret/metadata/a", "", 200, `"keys":["b"]`},
 		{"GET", "secret/data/a/b?list=true", "", 405, "unsupported operation"},
-		{"PUT", "secret/undelete/a/b", `{"versions":[1]}`, 405, "unsupported operation"},
+		{"PUT", "secret/metadata/a/b", `{"max_versions":5}`, 405, "unsupported operation"},
 		{"GET", "sys/policies", "", 405, "unsupported operation"},
 		{"GET", "sys/internal/ui/mounts/secret/a/b", "", 200, `"options":{"version":"2"}`},
 		{"GET", "sys/internal/ui/mounts/kv/a", "", 400, "does not exist"},
 		{"GET", "auth/token/lookup-self", "", 200, `"id":"test-token"`},
 		{"GET", "sys/health", "", 200, `"sealed":false`},
-	}
-	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1)
+		{"GET", "sys/health?standbyok=true&activecode=299", "", 299, `"sealed":false`},
+		{"GET", "sys/health?activecode=x", "", 400, "activecode"},
+	})
+}
+
+func newTestHandler() *Handler {
+	return NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1)
+}
+
+// step is a request, and the status and a part of the body of its response.
+type step struct {
+	method, path, body string
+	expectedStatus     int
+	expectedText       string
+}
+
+func runSteps(t *testing.T, handler *Handler, steps []step) {
+	t.Helper()
 	for index, step := range steps {
 		response := sendRequest(handler, step.method, step.path, step.body)
 		if response.Code != step.expectedStatus || !strings.Contains(response.Body.String(), step.expectedText) {
@@ -149,7 +161,8 @@ func TestStoreErrorsAreDistinct(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		handler := NewHandler(&failingStore{getError: func() error { return testCase.err }}, testTokens, &gatewaytest.Log{}, 1)
-		response := sendRequest(handler, testCase.method, "secret/data/a", `{"data":{}}`)
+		bodies := map[string]string{"PUT": testBody, "PATCH": testBody}
+		response := sendRequest(handler, testCase.method, "secret/data/a", bodies[testCase.method])
 		if class := errorClass(response.Header().Get(errorClassHeader)); response.Code != testCase.expectedStatus || class != testCase.expectedClass {
 			t.Errorf("%s with %v = %d %s, expected %d %s", testCase.method, testCase.err, response.Code, class, testCase.expectedStatus, testCase.expectedClass)
 		}
@@ -188,15 +201,16 @@ func TestPatchDoesNotUndoAConcurrentDelete(t *testing.T) {
 }
 
 func TestConcurrentPatchesLoseNoMember(t *testing.T) {
-	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 100)
+	const patchCount = 100
+	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, patchCount)
 	sendRequest(handler, "PUT", "secret/data/a", `{"data":{}}`)
 	var patches sync.WaitGroup
-	for index := range maxPatchAttemptCount {
+	for index := range patchCount {
 		patches.Go(func() { sendRequest(handler, "PATCH", "secret/data/a", fmt.Sprintf(`{"data":{"%d":"set"}}`, index)) })
 	}
 	patches.Wait()
-	if body := sendRequest(handler, "GET", "secret/data/a", "").Body.String(); strings.Count(body, `"set"`) != maxPatchAttemptCount {
-		t.Errorf("body = %s, expected %d members", body, maxPatchAttemptCount)
+	if body := sendRequest(handler, "GET", "secret/data/a", "").Body.String(); strings.Count(body, `"set"`) != patchCount {
+		t.Errorf("body = %s, expected %d members", body, patchCount)
 	}
 }
 

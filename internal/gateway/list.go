@@ -2,9 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"net/http"
-	"net/url"
-	"strconv"
 	"strings"
 
 	"sharevault/client"
@@ -20,18 +17,6 @@ const (
 
 var errTooManyKeys = newInvalidError("a response has at most %d keys: list in pages with the parameters limit and after, or use `sharevault list`", maxKeyCount)
 
-// getListMode recognizes Vault's LIST and OpenBao's recursive SCAN, as methods or
-// as parameters of a GET.
-func getListMode(request *http.Request) (isListing, isRecursive bool) {
-	isList, isScan := request.Method == "LIST", request.Method == "SCAN"
-	if request.Method == http.MethodGet && request.URL.RawQuery != "" {
-		query := request.URL.Query()
-		isList, _ = strconv.ParseBool(query.Get("list"))
-		isScan, _ = strconv.ParseBool(query.Get("scan"))
-	}
-	return isList || isScan, isScan
-}
-
 // describeListing names the operation and its directory for the access log.
 func (e *exchange) describeListing(prefix string) {
 	e.record.Operation = "list"
@@ -40,25 +25,7 @@ func (e *exchange) describeListing(prefix string) {
 	}
 }
 
-// parsePageParameters returns OpenBao's "after" and "limit". As there, a limit
-// below 1 means none; it is returned as 0.
-func parsePageParameters(rawQuery string) (after string, limit int, err error) {
-	query, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return "", 0, newInvalidError("query string is malformed: %v", err)
-	}
-	if text := query.Get("limit"); text != "" {
-		if limit, err = strconv.Atoi(text); err != nil {
-			return "", 0, newInvalidError("limit %.40q is not an integer", text)
-		}
-	}
-	if limit > maxKeyCount {
-		return "", 0, errTooManyKeys
-	}
-	return query.Get("after"), max(limit, 0), nil
-}
-
-func (e *exchange) serveList(prefix string, isRecursive bool) error {
+func (e *exchange) serveList(prefix string) error {
 	prefix, err := client.ParsePrefix(prefix)
 	if err != nil {
 		return err
@@ -66,15 +33,24 @@ func (e *exchange) serveList(prefix string, isRecursive bool) error {
 	if !e.token.Rights.Allows(access.Read, strings.TrimSuffix(prefix, "/")) {
 		return newDeniedError(fmt.Sprintf("token lacks the right read on all paths below %q", "/"+prefix))
 	}
-	after, limit, err := parsePageParameters(e.request.URL.RawQuery)
+	if err := e.checkInput(false, "after", "limit"); err != nil {
+		return err
+	}
+	after, limit, err := e.query.parsePage()
 	if err != nil {
 		return err
+	}
+	if len(prefix) >= client.MaxPathSize {
+		return client.ErrNotFound // No path is long enough to be below prefix.
+	}
+	if after != "" {
+		after = prefix + after
 	}
 	defer e.listingCount.Add(-1)
 	if e.listingCount.Add(1) > maxListingCount {
 		return errOverloaded
 	}
-	keys, err := e.listKeys(client.ListOptions{Prefix: prefix, After: prefix + after, IsRecursive: isRecursive}, limit)
+	keys, err := e.listKeys(client.ListOptions{Prefix: prefix, After: after, IsRecursive: e.query.isRecursive}, limit)
 	switch {
 	case err != nil:
 		return classifyError(err, false)

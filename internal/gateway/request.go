@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"os"
+	"slices"
 	"strconv"
-	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"sharevault/client"
 )
@@ -15,80 +20,180 @@ import (
 // maxBodySize admits the largest secret with every character in a 6-byte escape.
 const maxBodySize = 8 * client.MaxSecretSize
 
-var errBodyTooLarge = &responseError{http.StatusRequestEntityTooLarge, classInvalid,
-	fmt.Sprintf("request body exceeds %d bytes; a secret has at most %d bytes", maxBodySize, client.MaxSecretSize)}
+var (
+	errBodyTooLarge = &responseError{http.StatusRequestEntityTooLarge, classInvalid,
+		fmt.Sprintf("request body exceeds %d bytes; a secret has at most %d bytes", maxBodySize, client.MaxSecretSize)}
+	// errBodyTimeout is not 408, which Vault's clients do not retry.
+	errBodyTimeout = &responseError{http.StatusServiceUnavailable, classUnavailable,
+		"timeout while reading the request body; the request has no effect"}
+)
 
-// writeRequest is the body of a put or patch.
-type writeRequest struct {
-	// requiresSecret makes the write conflict unless expectedVersion is current and not deleted.
-	requiresSecret     bool
-	data               json.RawMessage
-	hasExpectedVersion bool
-	expectedVersion    uint64
+// members holds the undecoded members of a JSON object.
+type members map[string]jsontext.Value
+
+// checkNames refuses every member outside accepted, because ignoring a misspelled "cas"
+// would turn a conditional write into an unconditional one. kind names a member in the error.
+func (m members) checkNames(kind string, accepted ...string) error {
+	for name := range m {
+		if !slices.Contains(accepted, name) {
+			return newInvalidError("unsupported %s: this request accepts only the names %q", kind, accepted)
+		}
+	}
+	return nil
 }
 
-func readWriteRequest(writer http.ResponseWriter, request *http.Request) (writeRequest, error) {
+// readBody returns the members of the request body, which may be absent.
+func (e *exchange) readBody() (members, error) {
+	request := e.request
+	if request.ContentLength == 0 {
+		return members{}, nil
+	}
 	if request.ContentLength > maxBodySize {
-		return writeRequest{}, errBodyTooLarge
+		return nil, errBodyTooLarge
 	}
 	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
 	defer func() { clear(body.Bytes()) }()
-	if _, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, maxBodySize)); err != nil {
-		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			return writeRequest{}, errBodyTooLarge
-		}
-		return writeRequest{}, newInvalidError("read request body: %v", err)
+	_, err := body.ReadFrom(http.MaxBytesReader(e.writer, request.Body, maxBodySize))
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		return nil, errBodyTooLarge
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, errBodyTimeout
+	case err != nil:
+		return nil, newInvalidError("read request body: %v", err)
+	case body.Len() == 0:
+		return members{}, nil
 	}
-	return parseWriteRequest(body.Bytes())
+	if err := checkContentType(request, body.Bytes()); err != nil {
+		return nil, err
+	}
+	return parseBody(body.Bytes())
 }
 
-// parseWriteRequest rejects unknown fields and options, because ignoring a
-// misspelled "cas" would turn a conditional write into an unconditional one.
-func parseWriteRequest(body []byte) (writeRequest, error) {
-	var fields, options map[string]json.RawMessage
-	if len(body) > 0 && json.Unmarshal(body, &fields) != nil {
-		return writeRequest{}, newInvalidError("failed to parse JSON input: request body is not a JSON object")
+// parseBody returns errors that never quote body.
+func parseBody(body []byte) (members, error) {
+	var fields members
+	err := json.Unmarshal(body, &fields)
+	switch {
+	case err == nil:
+		return fields, nil
+	case errors.Is(err, jsontext.ErrDuplicateName):
+		return nil, newInvalidError("failed to parse JSON input: an object has a duplicate member name")
+	case !utf8.Valid(body):
+		return nil, newInvalidError("failed to parse JSON input: request body is not valid UTF-8")
 	}
-	request := writeRequest{data: fields["data"]}
-	if request.data == nil || isJSONNull(request.data) {
-		return writeRequest{}, newInvalidError("no data provided")
+	if err := checkDepth(measureJSONDepth(body) - 1); err != nil {
+		return nil, newInvalidError("%v", err)
 	}
-	delete(fields, "data")
-	if text, hasOptions := fields["options"]; hasOptions && json.Unmarshal(text, &options) != nil {
-		return writeRequest{}, newInvalidError("options is not a JSON object")
+	return nil, newInvalidError("failed to parse JSON input: request body is not one JSON object, or has an unpaired surrogate")
+}
+
+// refuseBody accepts only a body without members, which some clients send with every request.
+func (e *exchange) refuseBody() error {
+	fields, err := e.readBody()
+	for value := range maps.Values(fields) {
+		clear(value)
 	}
-	delete(fields, "options")
 	if len(fields) > 0 {
-		return writeRequest{}, newInvalidError(`unsupported field: the request body accepts only "data" and "options"`)
+		return newInvalidError("this %s request takes no body; to select versions, POST them to secret/delete/PATH, "+
+			"secret/undelete/PATH or secret/destroy/PATH", e.request.Method)
 	}
-	for name, text := range options {
-		if name != "cas" {
-			return writeRequest{}, newInvalidError(`unsupported option %.40q: options accepts only "cas"`, name)
-		}
-		if isJSONNull(text) {
-			continue
-		}
-		version, err := strconv.ParseUint(strings.Trim(string(text), `"`), 10, 64)
-		if err != nil {
-			return writeRequest{}, newInvalidError("options.cas is not a non-negative integer")
-		}
-		request.hasExpectedVersion, request.expectedVersion = true, version
-	}
-	return request, nil
+	return err
 }
 
-// parseVersionParameter returns the "version" query parameter, or 0 for the latest.
-func parseVersionParameter(request *http.Request) (uint64, error) {
-	if request.URL.RawQuery == "" {
-		return 0, nil
-	}
-	text := request.URL.Query().Get("version")
-	if text == "" {
-		return 0, nil
-	}
-	version, err := strconv.ParseUint(text, 10, 64)
+// writeRequest is the body of a put or patch.
+type writeRequest struct {
+	data               jsontext.Value
+	hasExpectedVersion bool
+	expectedVersion    uint64
+	// allowsCreation lets a put also succeed if the path has no version.
+	allowsCreation bool
+}
+
+func (e *exchange) readWriteRequest() (writeRequest, error) {
+	fields, err := e.readBody()
 	if err != nil {
-		return 0, newInvalidError("version %.40q is not a non-negative integer", text)
+		return writeRequest{}, err
+	}
+	request, err := parseWriteRequest(fields)
+	if err != nil {
+		clear(fields["data"])
+	}
+	return request, err
+}
+
+func parseWriteRequest(fields members) (request writeRequest, err error) {
+	accepted := []string{"data", "options"}
+	if fields["options"].Kind() == '{' {
+		// Terraform's vault_kv_secret_v2 always sends both "options" and "cas".
+		accepted = append(accepted, "cas")
+	}
+	if err := fields.checkNames("field", accepted...); err != nil {
+		return request, err
+	}
+	if request.data = fields["data"]; request.data == nil || isJSONNull(request.data) {
+		return request, newInvalidError("no data provided")
+	}
+	var options members
+	if text, hasOptions := fields["options"]; hasOptions && json.Unmarshal(text, &options) != nil {
+		return request, newInvalidError("options is not a JSON object")
+	}
+	if err := options.checkNames("option", "cas"); err != nil {
+		return request, err
+	}
+	if text, hasOption := options["cas"]; hasOption {
+		request.hasExpectedVersion = true
+		request.expectedVersion, err = parseVersion("options.cas", text)
+	}
+	if text, hasField := fields["cas"]; hasField && err == nil {
+		err = request.addTerraformCondition(text)
+	}
+	request.allowsCreation = request.allowsCreation || request.hasExpectedVersion && request.expectedVersion == 0
+	return request, err
+}
+
+// addTerraformCondition applies the field "cas", in which 0 means unset. Vault ignores the
+// field, so configurations set it on creation too; there it can protect no data.
+func (r *writeRequest) addTerraformCondition(text jsontext.Value) error {
+	version, err := parseVersion("cas", text)
+	switch {
+	case err != nil || version == 0:
+		return err
+	case !r.hasExpectedVersion:
+		r.hasExpectedVersion, r.expectedVersion, r.allowsCreation = true, version, true
+	case version != r.expectedVersion:
+		return newInvalidError("cas is %d, but options.cas is %d", version, r.expectedVersion)
+	}
+	return nil
+}
+
+// parseVersion accepts a JSON number or string, as Vault's clients send both.
+func parseVersion(name string, text jsontext.Value) (uint64, error) {
+	version, err := strconv.ParseUint(string(bytes.Trim(text, `"`)), 10, 64)
+	if err != nil {
+		return 0, newInvalidError("%s is not a non-negative integer", name)
 	}
 	return version, nil
+}
+
+// readVersions returns the versions in the body of a delete, undelete or destroy.
+func (e *exchange) readVersions() ([]uint64, error) {
+	fields, err := e.readBody()
+	if err != nil {
+		return nil, err
+	}
+	if err := fields.checkNames("field", "versions"); err != nil {
+		return nil, err
+	}
+	var elements []jsontext.Value
+	if json.Unmarshal(fields["versions"], &elements) != nil || len(elements) == 0 {
+		return nil, newInvalidError("no version number provided: versions must be a non-empty array")
+	}
+	versions := make([]uint64, len(elements))
+	for index, text := range elements {
+		if versions[index], err = parseVersion("an element of versions", text); err != nil {
+			return nil, err
+		}
+	}
+	return versions, nil
 }

@@ -86,12 +86,13 @@ func appendRequestID(output []byte) []byte {
 // versionState is the latest version of a path.
 type versionState struct {
 	client.Metadata
-	isDeleted bool
-	deletedAt time.Time
+	// isDeleted is true if the version is unreadable, and isDestroyed if that is irreversible.
+	isDeleted, isDestroyed bool
+	deletedAt              time.Time
 }
 
 func (s versionState) formatDeletionTime() string {
-	if !s.isDeleted {
+	if s.deletedAt.IsZero() {
 		return ""
 	}
 	return s.deletedAt.UTC().Format(time.RFC3339Nano)
@@ -102,7 +103,9 @@ func (s versionState) appendMetadata(output []byte) []byte {
 	output = s.CreatedAt.UTC().AppendFormat(output, time.RFC3339Nano)
 	output = append(output, `","custom_metadata":null,"deletion_time":"`...)
 	output = append(output, s.formatDeletionTime()...)
-	output = append(output, `","destroyed":false,"version":`...)
+	output = append(output, `","destroyed":`...)
+	output = strconv.AppendBool(output, s.isDestroyed)
+	output = append(output, `,"version":`...)
 	output = strconv.AppendUint(output, s.Version, 10)
 	return append(output, '}')
 }

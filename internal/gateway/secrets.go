@@ -11,20 +11,21 @@ import (
 	"sharevault/client"
 )
 
-// maxPatchAttemptCount bounds the read-modify-write rounds of a contended patch.
-const maxPatchAttemptCount = 8
-
-// readLatest returns the latest version of path. A deleted version is not an error.
+// readLatest returns the latest version of path. A deleted version is not an error, unless it is purged.
 func (h *Handler) readLatest(ctx context.Context, path string) (versionState, []byte, error) {
 	secret, err := h.store.Get(ctx, path)
-	if deleted, isDeleted := errors.AsType[*client.DeletedError](err); isDeleted && deleted.Version > 0 {
-		return versionState{Metadata: deleted.Metadata, isDeleted: true, deletedAt: deleted.DeletedAt}, nil, nil
+	if deleted, isDeleted := errors.AsType[*client.DeletedError](err); isDeleted && deleted.Kind != client.DeletionPurged {
+		state := versionState{Metadata: deleted.Metadata, isDeleted: true, isDestroyed: deleted.Kind != client.DeletionSoft}
+		if deleted.Kind != client.DeletionDestroyed {
+			state.deletedAt = deleted.DeletedAt
+		}
+		return state, nil, nil
 	}
 	return versionState{Metadata: secret.Metadata}, secret.Value, err
 }
 
 func (e *exchange) serveGet() error {
-	version, err := parseVersionParameter(e.request)
+	version, err := e.query.parseVersion()
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (e *exchange) serveMetadata() error {
 		"cas_required": false, "delete_version_after": "0s", "custom_metadata": nil,
 		"created_time": createdTime, "updated_time": createdTime,
 		"versions": object{strconv.FormatUint(state.Version, 10): object{
-			"created_time": createdTime, "deletion_time": state.formatDeletionTime(), "destroyed": false,
+			"created_time": createdTime, "deletion_time": state.formatDeletionTime(), "destroyed": state.isDestroyed,
 		}},
 	})
 	return nil
@@ -81,11 +82,16 @@ func getWriteContext(request *http.Request) context.Context {
 }
 
 func (e *exchange) servePut() error {
-	body, err := readWriteRequest(e.writer, e.request)
+	body, err := e.readWriteRequest()
 	if err != nil {
 		return err
 	}
-	metadata, err := e.storeData(getWriteContext(e.request), e.path, body)
+	value, err := convertData(body.data)
+	if err != nil {
+		return err
+	}
+	defer clear(value)
+	metadata, err := e.storeValue(getWriteContext(e.request), value, body)
 	if err != nil {
 		return err
 	}
@@ -93,68 +99,35 @@ func (e *exchange) servePut() error {
 	return nil
 }
 
-func (h *Handler) storeData(ctx context.Context, path string, body writeRequest) (client.Metadata, error) {
-	value, err := ConvertObject(body.data)
-	clear(body.data)
+// convertData is [ConvertObject] with an HTTP error. It zeroes data.
+func convertData(data []byte) ([]byte, error) {
+	defer clear(data)
+	value, err := ConvertObject(data)
 	if err != nil {
-		return client.Metadata{}, newInvalidError("%v", err)
+		return nil, newInvalidError("%v", err)
 	}
-	defer clear(value)
-	if body.requiresSecret {
-		return h.store.Replace(ctx, path, value, body.expectedVersion)
-	}
-	if body.hasExpectedVersion {
-		return h.store.CheckAndSet(ctx, path, value, body.expectedVersion)
-	}
-	return h.store.Put(ctx, path, value)
+	return value, nil
 }
 
-func (e *exchange) servePatch() error {
-	patch, err := readWriteRequest(e.writer, e.request)
-	if err != nil {
-		return err
+func (e *exchange) storeValue(ctx context.Context, value []byte, body writeRequest) (client.Metadata, error) {
+	if !body.hasExpectedVersion {
+		return e.store.Put(ctx, e.path, value)
 	}
-	defer clear(patch.data)
-	if patch.data, err = compactObject(patch.data); err != nil {
-		return newInvalidError("%v", err)
+	metadata, err := e.store.CheckAndSet(ctx, e.path, value, body.expectedVersion)
+	conflict, isConflict := errors.AsType[*client.ConflictError](err)
+	if !isConflict || !body.allowsCreation {
+		return metadata, err
 	}
-	defer clear(patch.data)
-	for range maxPatchAttemptCount {
-		metadata, err := e.applyPatch(getWriteContext(e.request), e.path, patch)
-		if errors.Is(err, client.ErrConflict) && !patch.hasExpectedVersion {
-			continue
+	// A purged path counts as never written. Only a put ends that, and it changes the version.
+	if conflict.CurrentVersion != 0 {
+		secret, readErr := e.store.Get(ctx, e.path)
+		clear(secret.Value)
+		if client.IsTransient(readErr) {
+			return metadata, readErr
 		}
-		if err == nil {
-			e.writeVersion(metadata)
+		if deleted, isDeleted := errors.AsType[*client.DeletedError](readErr); !isDeleted || deleted.Kind != client.DeletionPurged {
+			return metadata, err
 		}
-		return err
 	}
-	return fmt.Errorf("%w: patch conflicted with concurrent writes %d times", client.ErrUnavailable, maxPatchAttemptCount)
-}
-
-// applyPatch makes one read-modify-write attempt.
-func (h *Handler) applyPatch(ctx context.Context, path string, patch writeRequest) (client.Metadata, error) {
-	secret, err := h.store.Get(ctx, path)
-	if err != nil {
-		return client.Metadata{}, classifyError(err, false)
-	}
-	defer clear(secret.Value)
-	if patch.hasExpectedVersion && patch.expectedVersion != secret.Version {
-		return client.Metadata{}, &client.ConflictError{ExpectedVersion: patch.expectedVersion, CurrentVersion: secret.Version}
-	}
-	target := appendData(nil, secret.Value)
-	defer clear(target)
-	data, err := applyMergePatch(target, patch.data)
-	if err != nil {
-		return client.Metadata{}, newInvalidError("%v", err)
-	}
-	return h.storeData(ctx, path, writeRequest{data: data, requiresSecret: true, expectedVersion: secret.Version})
-}
-
-func (e *exchange) serveDelete() error {
-	if err := e.store.Delete(getWriteContext(e.request), e.path); err != nil && !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
-	e.writeResponse(http.StatusNoContent, "", nil)
-	return nil
+	return e.store.CheckAndSet(ctx, e.path, value, conflict.CurrentVersion)
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -30,21 +32,49 @@ func getPublicStatus(urlPath string) object {
 	}
 }
 
+// writePublicStatus applies "activecode". The other parameters of Vault's health check
+// concern states that a gateway never has.
+func writePublicStatus(writer http.ResponseWriter, request *http.Request, content object) {
+	status := http.StatusOK
+	if text := request.URL.Query().Get("activecode"); text != "" && request.URL.Path == healthPath {
+		status, _ = strconv.Atoi(text) // After an error, status is outside the range.
+	}
+	if status < 200 || status > 599 {
+		status, content = http.StatusBadRequest, object{"errors": []string{"activecode is not an integer from 200 to 599"}}
+	}
+	writeBody(writer, status, appendJSON(nil, content))
+}
+
+// refuseLogin precedes authentication, because a login request has no token.
+func refuseLogin(request *http.Request) error {
+	route, isAuth := strings.CutPrefix(request.URL.Path, "/v1/auth/")
+	if mount, _, _ := strings.Cut(route, "/"); isAuth && mount != "token" {
+		return &responseError{http.StatusMethodNotAllowed, classUnsupported, fmt.Sprintf(
+			"unsupported login method %.40q: sharevault accepts only tokens from `sharevault token create`", mount)}
+	}
+	return nil
+}
+
 // serveSystem answers the authenticated calls that clients make before KV calls.
 func (e *exchange) serveSystem() error {
 	request := e.request
-	if request.Method != http.MethodGet {
+	if request.URL.Path == "/v1/auth/token/create" {
+		return &responseError{http.StatusMethodNotAllowed, classUnsupported,
+			"unsupported operation: a token cannot create tokens; in Terraform, set skip_child_token = true"}
+	}
+	mountPath, isPreflight := strings.CutPrefix(request.URL.Path, "/v1/sys/internal/ui/mounts/")
+	if request.Method != http.MethodGet || !isPreflight && request.URL.Path != "/v1/auth/token/lookup-self" {
 		return newUnsupportedError(request)
 	}
-	if mountPath, isPreflight := strings.CutPrefix(request.URL.Path, "/v1/sys/internal/ui/mounts/"); isPreflight {
+	if err := e.checkInput(false); err != nil {
+		return err
+	}
+	if isPreflight {
 		if mount, _, _ := strings.Cut(mountPath, "/"); mount != "secret" {
 			return newInvalidError(`mount %.40q does not exist: the only mount is "secret"`, mount)
 		}
 		e.writeWrappedObject(object{"path": "secret/", "type": "kv", "options": object{"version": "2"}})
 		return nil
-	}
-	if request.URL.Path != "/v1/auth/token/lookup-self" {
-		return newUnsupportedError(request)
 	}
 	description := object{
 		"id": getRequestToken(request), "accessor": e.token.Accessor, "policies": []string{"default"}, "ttl": 0, "expire_time": nil,

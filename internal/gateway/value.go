@@ -7,6 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"sharevault/client"
 )
 
 // A secret is a byte string, and KV data is a JSON object. ConvertObject and
@@ -28,6 +32,8 @@ const (
 
 var strictBase64 = base64.StdEncoding.Strict()
 
+var errAmbiguousObject = errors.New("data has a duplicate member name or an unpaired surrogate")
+
 // ConvertObject returns the secret that a put of the KV object data stores. Its
 // errors never quote data.
 func ConvertObject(data []byte) ([]byte, error) {
@@ -39,11 +45,29 @@ func ConvertObject(data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !jsontext.Value(text).IsValid() {
+		clear(text)
+		return nil, errAmbiguousObject
+	}
+	if len(text)+len(objectSuffix) > client.MaxSecretSize {
+		text = removeEscapes(text)
+	}
 	if value, isEnvelope := decodeRawEnvelope(text); isEnvelope {
 		clear(text)
 		return value, nil
 	}
 	return append(text, objectSuffix...), nil
+}
+
+// removeEscapes returns the valid JSON text with the shortest form of each string, and zeroes
+// text. Smaller objects keep their escapes, so that a stored one copies byte for byte.
+func removeEscapes(text []byte) []byte {
+	defer clear(text)
+	output := bytes.NewBuffer(make([]byte, 0, 2*len(text)))
+	if err := jsontext.NewEncoder(output).WriteValue(text); err != nil {
+		panic("gateway: valid JSON text cannot be encoded")
+	}
+	return bytes.TrimSuffix(output.Bytes(), []byte("\n"))
 }
 
 // appendData appends the JSON object that corresponds to value.
@@ -111,8 +135,8 @@ func compactObject(data []byte) ([]byte, error) {
 	if !utf8.Valid(data) {
 		return nil, errors.New("data is not valid UTF-8")
 	}
-	if depth := measureJSONDepth(data); depth > maxJSONDepth {
-		return nil, fmt.Errorf("data has nesting depth %d, the limit is %d", depth, maxJSONDepth)
+	if err := checkDepth(measureJSONDepth(data)); err != nil {
+		return nil, err
 	}
 	text := bytes.NewBuffer(make([]byte, 0, len(data)+len(objectSuffix)))
 	if json.Compact(text, data) != nil || !bytes.HasPrefix(text.Bytes(), []byte("{")) {
@@ -120,6 +144,13 @@ func compactObject(data []byte) ([]byte, error) {
 		return nil, errors.New("data is not a JSON object")
 	}
 	return text.Bytes(), nil
+}
+
+func checkDepth(depth int) error {
+	if depth > maxJSONDepth {
+		return fmt.Errorf("data has nesting depth %d, the limit is %d", depth, maxJSONDepth)
+	}
+	return nil
 }
 
 func measureJSONDepth(text []byte) int {
@@ -141,36 +172,3 @@ func measureJSONDepth(text []byte) int {
 	}
 	return maxDepth
 }
-
-// applyMergePatch returns target after the JSON merge patch (RFC 7396) patch.
-func applyMergePatch(target, patch json.RawMessage) (json.RawMessage, error) {
-	if !bytes.HasPrefix(patch, []byte("{")) {
-		return patch, nil
-	}
-	var patchMembers map[string]json.RawMessage
-	if json.Unmarshal(patch, &patchMembers) != nil {
-		return nil, errors.New("patch is not a JSON object")
-	}
-	members := map[string]json.RawMessage{}
-	if bytes.HasPrefix(target, []byte("{")) && json.Unmarshal(target, &members) != nil {
-		return nil, errors.New("patch target is not a JSON object")
-	}
-	for name, memberPatch := range patchMembers {
-		if isJSONNull(memberPatch) {
-			delete(members, name)
-			continue
-		}
-		member, err := applyMergePatch(members[name], memberPatch)
-		if err != nil {
-			return nil, err
-		}
-		members[name] = member
-	}
-	var output bytes.Buffer
-	encoder := json.NewEncoder(&output)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(members)
-	return output.Bytes(), err
-}
-
-func isJSONNull(text json.RawMessage) bool { return string(text) == "null" }

@@ -3,8 +3,11 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"reflect"
 	"testing"
+
+	"sharevault/client"
 )
 
 const storedObject = `{"a":1}` + objectSuffix
@@ -49,7 +52,10 @@ func FuzzRoundTrips(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		data := appendData(nil, input)
-		if value, err := ConvertObject(data); err != nil || !bytes.Equal(value, input) || !json.Valid(data) {
+		// Bytes in the form of an object with ambiguous names read as that object, which a put refuses.
+		value, err := ConvertObject(data)
+		isExact := err == nil && bytes.Equal(value, input) || errors.Is(err, errAmbiguousObject) || len(input) > client.MaxSecretSize
+		if !isExact || !json.Valid(data) {
 			t.Fatalf("secret %q reads as %s, which stores %q, %v", input, data, value, err)
 		}
 		if value, err := ConvertObject(input); err == nil {

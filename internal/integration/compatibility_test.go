@@ -103,8 +103,7 @@ func TestExistingClients(t *testing.T) {
 		}
 		for call, expected := range map[string]string{
 			"get -version=1": "keeps only the latest version", "rollback -version=1": "keeps only the latest version",
-			"undelete -versions=1": "does not implement", "destroy -versions=2": "does not implement", "delete -versions=2": "does not implement",
-			"metadata delete": "does not implement", "metadata put -max-versions=5": "does not implement",
+			"metadata put -max-versions=5": "does not implement",
 		} {
 			output, err := gateway.newCommand(t, strings.Fields("vault kv "+call+" secret/versions")...).CombinedOutput()
 			if err == nil || !bytes.Contains(output, []byte(expected)) || bytes.Contains(output, []byte("older")) {

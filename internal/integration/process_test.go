@@ -172,7 +172,9 @@ func TestServersSurviveExhaustedDescriptors(t *testing.T) {
 	for _, restoreLimit := range restoreFunctions {
 		restoreLimit()
 	}
-	waitForReport(func(report *status.Report) bool { return report.IsHealthy && report.ReachableNodeCount == report.NodeCount })
+	waitForReport(func(report *status.Report) bool {
+		return report.IsHealthy && report.ReachableNodeCount == report.NodeCount
+	})
 	d.waitForProbe(faultyGateway, "/readyz", "^200 ok")
 	d.expectExitCode(exitSuccess, "map-service", "status", "--wait-healthy", waitTimeout.String())
 	writer.verifySecrets(writer.client, secrets)

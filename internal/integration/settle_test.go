@@ -72,6 +72,9 @@ func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
 		t.Fatalf("the put returned version %d and the check-and-set %v, expected version 1 and a conflict", metadata.Version, err)
 	}
 	c.verifySecrets(c.client, secretSet{"gateway": []byte("value")})
-	require.NoError(t, c.loseVotes(func(ctx context.Context) error { return store.Delete(ctx, "gateway") }))
+	require.NoError(t, c.loseVotes(func(ctx context.Context) error {
+		_, err := store.ApplyAction(ctx, "gateway", client.ActionDelete, 0)
+		return err
+	}))
 	c.verifySecrets(c.client, secretSet{"gateway": nil})
 }

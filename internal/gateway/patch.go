@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"sharevault/client"
+	"sharevault/internal/timing"
+)
+
+const (
+	// patchTimeout bounds the start of a patch's last attempt. It is below the 30 s after
+	// which hvac gives up.
+	patchTimeout = 20 * time.Second
+	// After patchBurstCount patches of one path, a gateway pauses for 2 to 4 times the last
+	// attempt. Otherwise the gateway nearest to the nodes would win every check-and-set.
+	patchBurstCount = 8
+)
+
+var errPatchTimeout = fmt.Errorf("%w: other writes of the path delayed the patch for %v", client.ErrUnavailable, patchTimeout)
+
+// patchQueue admits one patch of a path at a time, in order of arrival.
+type patchQueue struct {
+	semaphore chan struct{}
+	// userCount is guarded by the mutex of [patchQueues], and the rest by semaphore.
+	userCount   int
+	patchCount  int
+	attemptTime time.Duration
+}
+
+// patchQueues holds the queue of each path with a patch in progress, so that only
+// patches through different gateways conflict.
+type patchQueues struct {
+	mutex  sync.Mutex
+	queues map[string]*patchQueue
+}
+
+// addUsers changes the user count of the queue of path, and returns that queue.
+func (p *patchQueues) addUsers(path string, count int) *patchQueue {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue := p.queues[path]
+	if queue == nil {
+		queue = &patchQueue{semaphore: make(chan struct{}, 1)}
+		p.queues[path] = queue
+	}
+	if queue.userCount += count; queue.userCount == 0 {
+		delete(p.queues, path)
+	}
+	return queue
+}
+
+// runAttempts waits for the earlier patches of path, and repeats attempt until it is done or ctx ends.
+func (p *patchQueues) runAttempts(ctx context.Context, path string, attempt func() (isDone bool)) error {
+	queue := p.addUsers(path, 1)
+	defer p.addUsers(path, -1)
+	select {
+	case queue.semaphore <- struct{}{}:
+		defer func() { <-queue.semaphore }()
+	case <-ctx.Done():
+		return errPatchTimeout
+	}
+	var delay time.Duration
+	if queue.patchCount++; queue.patchCount%patchBurstCount == 0 {
+		delay = 2*queue.attemptTime + rand.N(2*queue.attemptTime+1)
+	}
+	for ctx.Err() == nil && timing.SleepFor(ctx, delay) == nil {
+		startedAt := time.Now()
+		isDone := attempt()
+		if queue.attemptTime = time.Since(startedAt); isDone {
+			return nil
+		}
+		delay = rand.N(queue.attemptTime/4 + 1)
+	}
+	return errPatchTimeout
+}
+
+func (e *exchange) servePatch() error {
+	patch, err := e.readWriteRequest()
+	if err != nil {
+		return err
+	}
+	defer clear(patch.data)
+	if patch.data, err = compactObject(patch.data); err != nil {
+		return newInvalidError("%v", err)
+	}
+	defer clear(patch.data)
+	ctx, cancel := context.WithTimeout(e.request.Context(), patchTimeout)
+	defer cancel()
+	var state versionState
+	timeoutErr := e.patches.runAttempts(ctx, e.path, func() bool {
+		state, err = e.applyPatch(patch)
+		return !errors.Is(err, client.ErrConflict) || patch.hasExpectedVersion
+	})
+	switch {
+	case timeoutErr != nil:
+		return timeoutErr
+	case err != nil:
+		return err
+	case state.isDeleted:
+		e.writeWrapped(http.StatusNotFound, classNotFound, 0, state.appendMetadata)
+	default:
+		e.writeVersion(state.Metadata)
+	}
+	return nil
+}
+
+// applyPatch makes one read-modify-write attempt, and returns the new version or the deleted one.
+func (e *exchange) applyPatch(patch writeRequest) (versionState, error) {
+	state, value, err := e.readLatest(e.request.Context(), e.path)
+	defer clear(value)
+	switch {
+	case err != nil:
+		return state, classifyError(err, false)
+	case patch.hasExpectedVersion && patch.expectedVersion != state.Version:
+		return state, &client.ConflictError{ExpectedVersion: patch.expectedVersion, CurrentVersion: state.Version}
+	case state.isDeleted:
+		return state, nil
+	}
+	target := appendData(nil, value)
+	defer clear(target)
+	data, err := applyMergePatch(target, patch.data)
+	if err != nil {
+		return state, newInvalidError("%v", err)
+	}
+	patched, err := convertData(data)
+	if err != nil {
+		return state, err
+	}
+	defer clear(patched)
+	state.Metadata, err = e.store.Replace(getWriteContext(e.request), e.path, patched, state.Version)
+	return state, err
+}

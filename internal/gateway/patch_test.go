@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sharevault/client"
+	"sharevault/internal/clienttest"
+	"sharevault/internal/gateway/gatewaytest"
+)
+
+// distantStore delays reads by one round trip, and replacements by two.
+type distantStore struct {
+	Store
+	roundTripTime time.Duration
+}
+
+func (s distantStore) Get(ctx context.Context, path string) (client.Secret, error) {
+	time.Sleep(s.roundTripTime / 2)
+	defer time.Sleep(s.roundTripTime / 2)
+	return s.Store.Get(ctx, path)
+}
+
+func (s distantStore) Replace(ctx context.Context, path string, value []byte, version uint64) (client.Metadata, error) {
+	time.Sleep(s.roundTripTime * 3 / 2)
+	defer time.Sleep(s.roundTripTime / 2)
+	return s.Store.Replace(ctx, path, value, version)
+}
+
+// TestPatchesThroughSeveralGatewaysAllSucceed keeps the nearest gateway busy for longer than patchTimeout.
+func TestPatchesThroughSeveralGatewaysAllSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &clienttest.MemoryStore{}
+		var clients sync.WaitGroup
+		var patchCount atomic.Int64
+		var handler *Handler
+		deadline := time.Now().Add(2 * patchTimeout)
+		_, err := store.Put(t.Context(), "a", []byte("{}"+objectSuffix))
+		require.NoError(t, err)
+		for _, milliseconds := range []time.Duration{20, 25, 30} {
+			gateway := NewHandler(distantStore{store, milliseconds * time.Millisecond}, testTokens, &gatewaytest.Log{}, 100)
+			for range 3 {
+				clients.Go(func() {
+					for time.Now().Before(deadline) {
+						response := sendRequest(gateway, "PATCH", dataRoute, fmt.Sprintf(`{"data":{"%d":"set"}}`, patchCount.Add(1)))
+						assert.Equal(t, http.StatusOK, response.Code)
+					}
+				})
+			}
+			handler = gateway
+		}
+		clients.Wait()
+		require.EqualValues(t, patchCount.Load(), strings.Count(sendRequest(handler, "GET", dataRoute, "").Body.String(), `"set"`))
+		require.Empty(t, handler.patches.queues)
+	})
+}
