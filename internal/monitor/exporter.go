@@ -23,7 +23,7 @@ const (
 
 var clusterFamilies = []family[*snapshot]{
 	{"cluster_serving", "1 if every group serves.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsServing) }},
-	{"cluster_healthy", "1 if every stripe is whole.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsHealthy) }},
+	{"cluster_healthy", "1 if every stripe is whole and every node writable.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsHealthy) }},
 	{"cluster_fewest_shares", "Lower bound on the shares of any secret on reachable nodes.", gauge, func(s *snapshot) float64 { return float64(s.report.MinShareCount) }},
 }
 
