@@ -25,6 +25,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has a backlog and rebuilds nothing."}
+      - alert: SharevaultSparesExhausted
+        expr: max by (site, group) (sharevault_group_spare_margin) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has stripes without a spare; the next death may not be repaired."}
       - alert: SharevaultRepairCrossedSites
         expr: max by (site, group, rack) (sharevault_node_repair_between_sites_bytes_total) > 0
         labels: {severity: critical}

@@ -46,6 +46,18 @@ tests:
             exp_annotations: {summary: "Group 0 in a has a backlog and rebuilds nothing."}
   - interval: 1m
     input_series:
+      # The renewal after one death takes 20 minutes.
+      - {series: 'sharevault_group_spare_margin{site="a",group="0"}', values: 1+0x19 NaN 0+0x19 1+0x18 0+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultSparesExhausted, eval_time: 40m}
+      - {alertname: SharevaultSparesExhausted, eval_time: 59m}
+      - alertname: SharevaultSparesExhausted
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a has stripes without a spare; the next death may not be repaired."}
+  - interval: 1m
+    input_series:
       - {series: 'sharevault_node_repair_between_sites_bytes_total{site="a",group="0",rack="3"}', values: 0+0x59 64+0x90}
     alert_rule_test:
       - {alertname: SharevaultRepairCrossedSites, eval_time: 59m}

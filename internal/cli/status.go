@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +20,7 @@ func newStatusCommand() *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:     "status",
-		Short:   "Show members, epochs and items awaiting repair",
+		Short:   "Show members, epochs, spares and items awaiting repair",
 		Long:    "Show the state of every repair group. The exit code is 0 only if every stripe is whole\nand every reachable node can store items.",
 		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
@@ -57,14 +58,18 @@ func openCollector(configFile string) (*status.Collector, error) {
 
 func formatStatus(report *status.Report) string {
 	var text strings.Builder
-	text.WriteString("GROUP\tSITE\tMEMBERS\tEPOCH\tAWAITING REPAIR\tREBUILT\tSTATE\n")
+	text.WriteString("GROUP\tSITE\tMEMBERS\tEPOCH\tAWAITING REPAIR\tREBUILT\tSPARES\tSTATE\n")
 	for _, group := range report.Groups {
 		members := []byte(strings.Repeat("-", len(group.Nodes)))
 		for _, member := range group.Members {
 			members[member] = '0' + byte(member)
 		}
-		fmt.Fprintf(&text, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n", group.ID, group.Site, members, cmp.Or(group.Epoch, "none"),
-			group.AwaitingRepairCount, group.RebuiltItemCount, cmp.Or(group.Problem, "whole"))
+		spareMargin := "?"
+		if group.SpareMargin != nil {
+			spareMargin = strconv.Itoa(*group.SpareMargin)
+		}
+		fmt.Fprintf(&text, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", group.ID, group.Site, members, cmp.Or(group.Epoch, "none"),
+			group.AwaitingRepairCount, group.RebuiltItemCount, spareMargin, group.DescribeState())
 	}
 	fmt.Fprintf(&text, "\n%d of %d nodes reachable, %d items awaiting repair, %d stripes handed off\n",
 		report.ReachableNodeCount, report.NodeCount, report.AwaitingRepairCount, report.HandedOffStripeCount)
@@ -78,7 +83,7 @@ func formatStatus(report *status.Report) string {
 			}
 		}
 	}
-	text.WriteString(report.DescribeShares() + "\n")
+	text.WriteString(report.DescribeShares() + "\n" + report.DescribeSpares() + "\n")
 	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",
 		report.RebuiltItemCount, report.RebuiltFromThreeCount, report.RepairBytesInSite, report.RepairBytesBetweenSites)
 	if report.OperatorRebuildBytes > 0 {

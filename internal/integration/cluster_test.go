@@ -88,6 +88,8 @@ type testNode struct {
 	disk    *storetest.FS
 	log     lockedBuffer
 	proxy   *proxy
+	// shouldDrain applies from the next start, and gives cancel the effect of SIGTERM.
+	shouldDrain bool
 	// cancel is nil while the node is stopped. exitError is valid once exited is closed.
 	cancel    context.CancelFunc
 	exited    chan struct{}
@@ -268,10 +270,10 @@ func (c *cluster) startNodes(ids ...placement.NodeID) {
 		ctx, cancel := context.WithCancel(context.Background())
 		n.cancel, n.exited = cancel, make(chan struct{})
 		logger := slog.New(slog.NewTextHandler(&n.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
-		settings, disk := n.settings, n.disk
+		settings, disk, shouldDrain := n.settings, n.disk, n.shouldDrain
 		go func() {
 			defer close(n.exited)
-			n.exitError = node.Run(ctx, settings, node.Options{FS: disk, OnRepairView: c.options.capture.getViewObserver(id)}, logger)
+			n.exitError = node.Run(ctx, settings, node.Options{FS: disk, ShouldDrain: shouldDrain, OnRepairView: c.options.capture.getViewObserver(id)}, logger)
 		}()
 		if c.hasProxy(id) {
 			n.proxy = c.startProxy(n)

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,7 @@ var clusterFamilies = []family[*snapshot]{
 	{"cluster_serving", "1 if every group serves.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsServing) }},
 	{"cluster_healthy", "1 if every stripe is whole and every node writable.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsHealthy) }},
 	{"cluster_fewest_shares", "Lower bound on the shares of any secret on reachable nodes.", gauge, func(s *snapshot) float64 { return float64(s.report.MinShareCount) }},
+	{"cluster_spare_margin", "Fewest eligible spares of any stripe; NaN while unknown.", gauge, func(s *snapshot) float64 { return convertMargin(s.report.SpareMargin) }},
 }
 
 var estimateFamilies = []family[*snapshot]{
@@ -46,6 +48,8 @@ var groupFamilies = []family[*status.Group]{
 	{"group_incomplete_stripes", "Stripes that are known to be incomplete.", gauge, func(g *status.Group) float64 { return float64(g.IncompleteStripeCount) }},
 	{"group_undecodable_stripes", "Stripes that local repair cannot restore.", gauge, func(g *status.Group) float64 { return float64(g.UndecodableStripeCount) }},
 	{"group_handed_off_stripes", "Whole stripes that the group holds for another.", gauge, func(g *status.Group) float64 { return float64(g.HandedOffStripeCount) }},
+	{"group_spare_margin", "Fewest eligible spares of any stripe in the group; NaN while unknown.", gauge, func(g *status.Group) float64 { return convertMargin(g.SpareMargin) }},
+	{"group_stripes_without_spare", "Stripes that have no eligible spare until a refresh.", gauge, func(g *status.Group) float64 { return float64(g.NoSpareStripeCount) }},
 }
 
 var memberFamilies = []family[reportedNode]{
@@ -76,6 +80,13 @@ var nodeFamilies = []family[*status.Node]{
 	{"node_repair_between_sites_bytes_total", "Repair traffic between sites; always 0.", counter, func(n *status.Node) float64 { return float64(n.RepairBytesBetweenSites) }},
 	{"node_handoff_return_bytes_total", "Traffic of returning handed-off stripes.", counter, func(n *status.Node) float64 { return float64(n.HandoffReturnBytes) }},
 	{"node_operator_rebuild_bytes_total", "Traffic of the rebuild command.", counter, func(n *status.Node) float64 { return float64(n.OperatorRebuildBytes) }},
+}
+
+func convertMargin(margin *int) float64 {
+	if margin == nil {
+		return math.NaN()
+	}
+	return float64(*margin)
 }
 
 func getEpochNumber(group *status.Group) float64 {

@@ -89,6 +89,8 @@ func getGroupState(group *status.Group) state {
 		return state{levelBusy, "scanning"}
 	case group.IncompleteStripeCount > 0:
 		return state{levelBusy, "repairing"}
+	case group.LacksSpares():
+		return state{levelWarning, "no spare"}
 	case reachableCount < placement.GroupSize:
 		return state{levelWarning, "on spares"}
 	default:

@@ -130,6 +130,8 @@ func (s *siteView) listProblems() (problems []problemView) {
 	for _, group := range s.Groups {
 		if group.State.Level == levelCritical {
 			problems = append(problems, problemView{levelCritical, s.Name, fmt.Sprintf("Group %d: %s.", group.ID, group.Problem)})
+		} else if group.LacksSpares() {
+			problems = append(problems, problemView{levelWarning, s.Name, fmt.Sprintf("Group %d: %s.", group.ID, group.DescribeState())})
 		}
 	}
 	for rack := range placement.GroupSize {

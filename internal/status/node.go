@@ -36,6 +36,10 @@ type Counters struct {
 	// UnverifiedStripeCount counts the stripes that await an inspection, and are not known
 	// to lack an item.
 	UnverifiedStripeCount uint64 `json:"unverified_stripes"`
+	// These count the stripes by their eligible spares, if a refresh would give them more.
+	NoSpareStripeCount  uint64 `json:"stripes_without_spare"`
+	OneSpareStripeCount uint64 `json:"stripes_with_1_spare"`
+	TwoSpareStripeCount uint64 `json:"stripes_with_2_spares"`
 }
 
 func (c *Counters) listVersion1Fields() []*uint64 {
@@ -47,7 +51,7 @@ func (c *Counters) listVersion1Fields() []*uint64 {
 }
 
 func (c *Counters) listVersion2Fields() []*uint64 {
-	return []*uint64{&c.AwaitingReplacementCount, &c.UnverifiedStripeCount}
+	return []*uint64{&c.AwaitingReplacementCount, &c.UnverifiedStripeCount, &c.NoSpareStripeCount, &c.OneSpareStripeCount, &c.TwoSpareStripeCount}
 }
 
 func (c *Counters) listFields() []*uint64 {

@@ -26,6 +26,9 @@ type Report struct {
 	// UnverifiedGroupCount counts the groups whose bound is 0 only because their first scan
 	// is in progress. MinShareCount then says nothing about a loss.
 	UnverifiedGroupCount int `json:"unverified_groups"`
+	// SpareMargin is the fewest eligible spares of any stripe, or nil if that is unknown. At 0,
+	// the next death may not be repaired, although IsHealthy can be true.
+	SpareMargin *int `json:"spare_margin"`
 	Counters
 	Groups []Group `json:"groups"`
 }
@@ -47,6 +50,8 @@ type Group struct {
 	MinShareCount int `json:"fewest_shares_lower_bound"`
 	// UnwritableNodeCount counts the reachable nodes that cannot store items.
 	UnwritableNodeCount int `json:"unwritable_nodes"`
+	// SpareMargin is the fewest eligible spares of any stripe in the group, or nil unless IsScanComplete.
+	SpareMargin *int `json:"spare_margin"`
 	// Problem is empty if every stripe of the group is whole, and the group can store another.
 	Problem string `json:"problem,omitempty"`
 	Counters
@@ -76,6 +81,7 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	// A handed-off stripe is whole. It can return only if all its homes are up.
 	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
 	report.computeShareBound(nil)
+	report.computeSpareMargins()
 	return report
 }
 

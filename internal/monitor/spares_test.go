@@ -1,0 +1,38 @@
+package monitor
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPageMetricsAndReportShowTheSpareMargin(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeCluster func(*testCluster)
+		expected      map[string][]string
+	}{
+		"fresh": {func(*testCluster) {}, map[string][]string{
+			"/": {">Healthy<", ">3 of 3<"}, "/metrics": {"sharevault_cluster_spare_margin 3"}, "/status.json": {`"spare_margin":3`},
+		}},
+		"used up": {func(c *testCluster) { c.nodes[1][2].NoSpareStripeCount = 7 }, map[string][]string{
+			"/":        {">Degraded<", ">0 of 3<", ">no spare<", "Group 1: whole, but 7 stripes have no eligible spare"},
+			"/metrics": {"sharevault_cluster_spare_margin 0", "} 7\n"}, "/status.json": {`"spare_margin":0`, `"stripes_without_spare":7`},
+		}},
+		"absent members": {func(c *testCluster) { c.removeNode(1, 0); c.removeNode(1, 1); c.removeNode(1, 2) }, map[string][]string{
+			"/": {">0 of 3<", "whole, but 3 absent members leave no spare"},
+		}},
+		"scanning": {func(c *testCluster) { c.nodes[1][2].IsScanComplete = false }, map[string][]string{
+			"/": {">unknown<"}, "/metrics": {"sharevault_cluster_spare_margin NaN"}, "/status.json": {`"spare_margin":null`},
+		}},
+	} {
+		c := newTestCluster(4, 1)
+		test.changeCluster(c)
+		m, token := newTestMonitor(t, c)
+		for path, texts := range test.expected {
+			for _, text := range texts {
+				require.Contains(t, sendRequest(m, http.MethodGet, path, token).Body.String(), text, "%s, %s", name, path)
+			}
+		}
+	}
+}
