@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
@@ -17,9 +18,10 @@ const (
 	// and then asks for twice as many buckets as the last reply covered.
 	maxFetchBucketCount = 2048
 	minFetchBucketCount = 64
-	// maxFetchReplySize is the size after which a reply ends with the
-	// current bucket.
-	maxFetchReplySize = 256 << 10
+	// A reply ends with the bucket that reaches fetchReplySize, or inside one at maxFetchReplySize.
+	// The 18 pulls of a catch-up then fit in the store's write queue.
+	fetchReplySize    = 256 << 10
+	maxFetchReplySize = 1 << 20
 )
 
 var (
@@ -64,11 +66,20 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 	reply, size := &FetchReply{Life: s.Life}, 0
 	var record register.Record
+	start := request.Start
 	for _, known := range request.Buckets {
 		var keys []placement.KeyID
 		var err error
-		s.Gate.RunEach(1, func(int) { keys = s.Replica.ListDifferingKeys(known.Bucket, request.Scope, &known.Digests) })
+		s.Gate.RunEach(1, func(int) {
+			keys = keyscan.SortKeys(s.Replica.ListDifferingKeys(known.Bucket, request.Scope, &known.Digests), start, keyscan.End)
+		})
 		s.Gate.RunEach(len(keys), func(index int) {
+			if reply.Next == 0 && size > maxFetchReplySize && keyscan.IsBoundary(keys, index) {
+				reply.Next = keyscan.GetPosition(keys[index])
+			}
+			if reply.Next != 0 {
+				return
+			}
 			var isEmpty bool
 			var readError error
 			record, isEmpty, readError = s.Replica.GetRecordInScope(keys[index], request.Scope)
@@ -80,7 +91,11 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 		if err != nil {
 			return nil, err
 		}
-		if reply.BucketCount++; size > maxFetchReplySize {
+		if reply.Next != 0 {
+			break
+		}
+		start = 0
+		if reply.BucketCount++; size > fetchReplySize {
 			break
 		}
 	}
@@ -122,36 +137,43 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 			}
 		}
 	}
+	var start keyscan.Position
 	for limit := minFetchBucketCount; len(buckets) > 0; {
-		count, err := s.fetchBuckets(ctx, donor, reply.Life, buckets[:min(len(buckets), limit)], scope)
+		page, err := s.fetchBuckets(ctx, donor, reply.Life, buckets[:min(len(buckets), limit)], start, scope)
 		if err != nil {
 			return DonorStatus{}, err
 		}
-		buckets, limit = buckets[count:], min(2*count, maxFetchBucketCount)
+		count := int(page.BucketCount)
+		s.merged.addBuckets(mapVersion, buckets[:count])
+		buckets, start, limit = buckets[count:], page.Next, min(2*max(count, 1), maxFetchBucketCount)
 	}
 	return reply.DonorStatus, nil
 }
 
-// fetchBuckets merges a prefix of buckets and returns its length.
-func (s *Service) fetchBuckets(ctx context.Context, donor placement.NodeID, donorLife uint64, buckets []replica.Bucket, scope replica.Scope) (int, error) {
-	request := &FetchRequest{Scope: scope}
+// fetchBuckets merges a prefix of buckets, from start on.
+func (s *Service) fetchBuckets(
+	ctx context.Context, donor placement.NodeID, donorLife uint64,
+	buckets []replica.Bucket, start keyscan.Position, scope replica.Scope,
+) (*FetchReply, error) {
+	request := &FetchRequest{Scope: scope, Start: start}
 	for _, bucket := range buckets {
 		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: s.Replica.GetSectionDigests(bucket, scope)})
 	}
 	var reply FetchReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
-		return 0, err
+		return nil, err
 	}
-	if reply.Life != donorLife || reply.BucketCount == 0 || int(reply.BucketCount) > len(request.Buckets) {
-		return 0, errDonorRestarted
+	hasProgress := reply.BucketCount > 0 || reply.Next > start
+	if reply.Life != donorLife || !hasProgress || int(reply.BucketCount) > len(request.Buckets) {
+		return nil, errDonorRestarted
 	}
 	if err := s.mergeRecords(reply.Records); err != nil {
-		return 0, err
+		return nil, err
 	}
-	if len(reply.Records) > maxUnsyncedRecordCount {
-		return int(reply.BucketCount), s.Sync(ctx)
+	if len(reply.Records) > maxUnsyncedRecordCount || reply.Next != 0 {
+		return &reply, s.Sync(ctx)
 	}
-	return int(reply.BucketCount), nil
+	return &reply, nil
 }
 
 func (s *Service) mergeRecords(encodings [][]byte) (err error) {

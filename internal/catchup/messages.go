@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"sharevault/internal/codec"
+	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/replica"
@@ -115,6 +116,8 @@ func (k *KnownRecords) Code(c *codec.Codec) {
 type FetchRequest struct {
 	Scope   replica.Scope
 	Buckets []KnownRecords
+	// Start, the Next of the previous reply, excludes the keys of the first bucket before it.
+	Start keyscan.Position
 }
 
 // GetType implements [protocol.Request].
@@ -124,6 +127,7 @@ func (*FetchRequest) GetType() protocol.Type { return protocol.TypeFetchRecords 
 func (m *FetchRequest) Code(c *codec.Codec) {
 	codec.Index(c, &m.Scope, replica.ScopeCount)
 	codec.List(c, &m.Buckets, (*KnownRecords).Code)
+	m.Start.Code(c)
 	c.Require(len(m.Buckets) <= maxFetchBucketCount)
 }
 
@@ -131,6 +135,8 @@ func (m *FetchRequest) Code(c *codec.Codec) {
 type FetchReply struct {
 	Life        uint64
 	BucketCount uint32
+	// Next, unless it is 0, is the position up to which Records also covers the following bucket.
+	Next keyscan.Position
 	// Records holds encodings of [register.Record], which is several times larger decoded.
 	Records [][]byte
 }
@@ -139,6 +145,7 @@ type FetchReply struct {
 func (m *FetchReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Life)
 	codec.Uint(c, &m.BucketCount)
+	m.Next.Code(c)
 	codec.List(c, &m.Records, func(record *[]byte, c *codec.Codec) { c.Bytes(record) })
 }
 

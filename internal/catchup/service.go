@@ -81,6 +81,7 @@ type Service struct {
 	hasLostRanges atomic.Bool
 	// recoveredView is the latest epoch for which this node recovered the group.
 	recoveredView atomic.Pointer[View]
+	merged        mergedBuckets
 }
 
 // New returns the service of one life of a node.

@@ -48,11 +48,10 @@ func VisitPage(
 		if !span.containsRange(placement.RangeIndex(start / positionsPerRange)) {
 			continue
 		}
-		keys := listSortedKeys(lister, start, span.End)
+		keys := SortKeys(lister.ListKeys(replica.Bucket(start/positionsPerBucket)), start, span.End)
 		for index, key := range keys {
-			position := GetPosition(key)
-			if (index == 0 || position != GetPosition(keys[index-1])) && isFull(position) {
-				return position, nil
+			if IsBoundary(keys, index) && isFull(GetPosition(key)) {
+				return GetPosition(key), nil
 			}
 			cost, err := visitKey(key)
 			if err != nil {
@@ -65,9 +64,14 @@ func VisitPage(
 	return span.End, nil
 }
 
-// listSortedKeys returns the keys from start to the end of its bucket that are below end.
-func listSortedKeys(lister KeyLister, start, end Position) []placement.KeyID {
-	keys := slices.DeleteFunc(lister.ListKeys(replica.Bucket(start/positionsPerBucket)), func(key placement.KeyID) bool {
+// IsBoundary reports whether a page may end before the element index of a result of [SortKeys].
+func IsBoundary(keys []placement.KeyID, index int) bool {
+	return index == 0 || GetPosition(keys[index]) != GetPosition(keys[index-1])
+}
+
+// SortKeys reduces keys to those from start to end, and sorts them.
+func SortKeys(keys []placement.KeyID, start, end Position) []placement.KeyID {
+	keys = slices.DeleteFunc(keys, func(key placement.KeyID) bool {
 		return GetPosition(key) < start || GetPosition(key) >= end
 	})
 	slices.SortFunc(keys, func(a, b placement.KeyID) int { return cmp.Compare(GetPosition(a), GetPosition(b)) })
