@@ -119,7 +119,11 @@ func (n *node) handleRequest(request *transport.Request) {
 		serveTask(n, request, func(_ context.Context, offer *mapsync.Offer) (codec.Message, error) { return n.maps.HandleOffer(offer) })
 	case protocol.TypeScanMoves:
 		serveTask(n, request, func(_ context.Context, message *rebalance.ScanRequest) (codec.Message, error) {
-			return rebalance.HandleScan(n.replica, n.store.Count(replica.TableItems), message)
+			reply, err := rebalance.HandleScan(n.replica, n.store.Count(replica.TableItems), message)
+			if err == nil {
+				reply.MergedBucketCount = uint32(n.catchUp.CountMergedBuckets())
+			}
+			return reply, err
 		})
 	case protocol.TypeStatus:
 		request.Reply(status.EncodeReply(n.getStatus(), request.Body))

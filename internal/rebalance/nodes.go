@@ -18,7 +18,11 @@ const callTimeout = 25 * time.Second
 func (r *runner) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return rpc.CallNode(ctx, r.maps.Pool, node, transport.PriorityBackground, request, reply)
+	return r.call(ctx, node, request, reply)
+}
+
+func (s *Session) callPool(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	return rpc.CallNode(ctx, s.maps.Pool, node, transport.PriorityBackground, request, reply)
 }
 
 func (r *runner) isReachable(node placement.NodeID) bool {
@@ -84,13 +88,17 @@ func checkRangeQuorums(clusterMap *placement.Map, ranges []placement.RangeIndex,
 // waitForGroups waits until at least 7 members of each of groups answer, and isDone is true for 7.
 func (r *runner) waitForGroups(ctx context.Context, phase Phase, groups []placement.GroupID, condition string, isDone func(placement.GroupID, *ScanReply) bool) error {
 	r.setPhase(phase)
+	mergedCounts := map[placement.NodeID]uint32{}
 	return r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
 		replies, problem := r.describeGroups(ctx, groups)
 		doneCounts := map[placement.GroupID]int{}
 		for node, reply := range replies {
 			if isDone(node.Group, reply) {
 				doneCounts[node.Group]++
+			} else if reply.MergedBucketCount > mergedCounts[node] {
+				r.progressCount.Add(1) // The key ranges of a large cluster take longer than the stall timeout.
 			}
+			mergedCounts[node] = reply.MergedBucketCount
 		}
 		for _, group := range groups {
 			missingCount := max(placement.MinActiveMemberCount-doneCounts[group], 0)

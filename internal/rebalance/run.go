@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -47,8 +48,11 @@ type Options struct {
 type runner struct {
 	*Session
 	Options
+	call      rebuild.CallFunc
 	limiter   *rate.Limiter
 	startTime time.Time
+	// progressCount grows with work that no remaining count shows.
+	progressCount atomic.Int64
 
 	mutex  sync.Mutex
 	report Report
@@ -68,7 +72,7 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{Session: s, Options: options, startTime: time.Now()}
+	r := &runner{Session: s, Options: options, call: s.callPool, startTime: time.Now()}
 	if err := r.checkLostGroups(ctx, next); err != nil {
 		return nil, err
 	}
@@ -274,11 +278,11 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 }
 
 // repeatUntilDone calls attempt until nothing remains. Progress is a new lowest count, or a
-// moved stripe: a scan of many keys can find more of them than the one before, and move them all.
+// higher progressCount: a scan of many keys can find more of them than the one before, and move them all.
 func (r *runner) repeatUntilDone(ctx context.Context, attempt func() (remainingCount int, err error)) error {
 	progressTime, lowestCount := time.Now(), -1
 	for {
-		startTime, movedCount := time.Now(), r.report.MovedStripeCount
+		startTime, progressCount := time.Now(), r.progressCount.Load()
 		remainingCount, err := attempt()
 		switch {
 		case ctx.Err() != nil:
@@ -287,7 +291,7 @@ func (r *runner) repeatUntilDone(ctx context.Context, attempt func() (remainingC
 			return ErrConcurrentChange
 		case err != nil || remainingCount == 0:
 			return err
-		case lowestCount < 0 || remainingCount < lowestCount || r.report.MovedStripeCount > movedCount:
+		case lowestCount < 0 || remainingCount < lowestCount || r.progressCount.Load() > progressCount:
 			progressTime, lowestCount = time.Now(), remainingCount
 		case time.Since(progressTime) > r.StallTimeout:
 			return fmt.Errorf("%w for %v in the phase %s", ErrStalled, r.StallTimeout, r.report.Phase)

@@ -50,6 +50,8 @@ func (e *Entry) Code(c *codec.Codec) {
 // ScanReply is one page of a scan.
 type ScanReply struct {
 	MapVersion, InheritedVersion uint64
+	// MergedBucketCount grows while the node inherits records. The caller of [HandleScan] sets it.
+	MergedBucketCount uint32
 	// ItemCount counts all items of the node.
 	ItemCount uint64
 	// EarlierItemCount counts the items that the node stored under an earlier map, and whose
@@ -68,6 +70,7 @@ type ScanReply struct {
 func (m *ScanReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.InheritedVersion)
+	codec.Index(c, &m.MergedBucketCount, replica.BucketCount+1)
 	codec.Uint(c, &m.ItemCount)
 	codec.Uint(c, &m.EarlierItemCount)
 	codec.List(c, &m.Entries, (*Entry).Code)

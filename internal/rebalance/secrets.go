@@ -211,6 +211,7 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 		}
 		value = reply.Value
 		if isNewMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
+			r.progressCount.Add(1)
 			r.updateReport(func(report *Report) {
 				report.MovedStripeCount++
 				report.MovedBytes += int64(byteCount)
