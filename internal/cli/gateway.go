@@ -103,9 +103,12 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	stopTasks := tasks.startTasks(ctx, vault, logger)
 	defer stopTasks()
 	logger.Info("gateway is serving", "address", listener.Addr().String())
-	readiness := gatewayReadiness{accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens}
+	readiness := gatewayReadiness{
+		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens,
+	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, readiness.accessLog, maxInFlightCount)
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, drainer.WrapHandler(instrumentGateway(handler, settings, readiness, credentials, getCertificate)), logger)
+	routes := drainer.WrapHandler(instrumentGateway(handler, settings, readiness, credentials, getCertificate))
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, routes, logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.
@@ -118,7 +121,8 @@ func validateMonitoringTokens(settings *config.Gateway) error {
 }
 
 func instrumentGateway(
-	api http.Handler, settings *config.Gateway, readiness gatewayReadiness, credentials *identity.Credentials, getCertificate gateway.CertificateSource,
+	api http.Handler, settings *config.Gateway, readiness gatewayReadiness,
+	credentials *identity.Credentials, getCertificate gateway.CertificateSource,
 ) http.Handler {
 	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
 		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), GetReadinessProblem: readiness.getProblem,

@@ -19,9 +19,10 @@ func newStatusCommand() *cobra.Command {
 	var isJSON bool
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use:     "status",
-		Short:   "Show members, epochs, spares and items awaiting repair",
-		Long:    "Show the state of every repair group. The exit code is 0 only if every stripe is whole\nand every reachable node can store items.",
+		Use:   "status",
+		Short: "Show members, epochs, spares and items awaiting repair",
+		Long: "Show the state of every repair group. The exit code is 0 only if every stripe is whole\n" +
+			"and every reachable node can store items.",
 		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -28,7 +28,7 @@ func (l *boundedLog) Append(record *accesslog.Record) error {
 }
 
 func TestMonitoredLogRecoversWithoutARequest(t *testing.T) {
-	record := &accesslog.Record{Time: time.Now().UTC(), Path: "accounts/42", Outcome: outcomeSuccess, Status: http.StatusOK}
+	record := &accesslog.Record{Time: time.Now().UTC(), Path: "a/42", Outcome: outcomeSuccess, Status: http.StatusOK}
 	line, err := json.Marshal(record)
 	require.NoError(t, err)
 	disk := &boundedLog{freeSize: len(line) - 1}

@@ -71,7 +71,8 @@ func TestOpenConnectionIsRefusedAfterCertificateExpiry(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendText(t, idle, statusRequest))
 	const body = "[]"
 	uploading := s.dialMember(operator, s.servers[0].self, apiProtocol)
-	_, err := fmt.Fprintf(uploading, "POST %s HTTP/1.1\r\nHost: map\r\nContent-Length: %d\r\n\r\n", revocationsPath, len(body))
+	_, err := fmt.Fprintf(uploading, "POST %s HTTP/1.1\r\nHost: map\r\nContent-Length: %d\r\n\r\n",
+		revocationsPath, len(body))
 	require.NoError(t, err)
 
 	time.Sleep(time.Until(expiresAt.Add(time.Second)))

@@ -101,8 +101,10 @@ func InstrumentGateway(api http.Handler, options GatewayOptions) http.Handler {
 		Name: "sharevault_gateway_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the gateway's HTTPS and client certificates.",
 	}, func() float64 { return float64(options.GetCertificateExpiry().Unix()) })
 	return &gatewayHandler{
-		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry)), getReadinessProblem: options.GetReadinessProblem,
-		reads: resolveSeries(OperationRead), writes: resolveSeries(OperationWrite), deletes: resolveSeries(operationDelete), others: resolveSeries(operationOther),
+		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry)),
+
+		getReadinessProblem: options.GetReadinessProblem,
+		reads:               resolveSeries(OperationRead), writes: resolveSeries(OperationWrite), deletes: resolveSeries(operationDelete), others: resolveSeries(operationOther),
 	}
 }
 

@@ -26,7 +26,8 @@ func (n *node) getStatus() *status.Node {
 		},
 	}
 	logError := n.messageLog.CheckAvailability()
-	report.IsDiskFull, report.StorageProblem = disk.IsDiskFull || diskio.IsSpaceError(logError), describeStorageProblem(disk, logError)
+	report.IsDiskFull = disk.IsDiskFull || diskio.IsSpaceError(logError)
+	report.StorageProblem = describeStorageProblem(disk, logError)
 	margins, hasMargins := n.scheduler.GetMarginCounts()
 	report.IsScanComplete = report.IsScanComplete && hasMargins
 	report.NoSpareStripeCount, report.OneSpareStripeCount, report.TwoSpareStripeCount = uint64(margins[0]+margins[1]), uint64(margins[2]), uint64(margins[3])

@@ -140,7 +140,8 @@ func (g *Group) evaluateNodes() int {
 	default:
 		g.IsScanComplete = scanned == reachable
 		g.IsServing, g.Problem = true, g.describeRepair((reachable &^ scanned).Count())
-		if writableCount := reachable.Count() - g.UnwritableNodeCount; writableCount < placement.SlotsPerStripe && g.UndecodableStripeCount == 0 {
+		writableCount := reachable.Count() - g.UnwritableNodeCount
+		if writableCount < placement.SlotsPerStripe && g.UndecodableStripeCount == 0 {
 			g.Problem = fmt.Sprintf("%d nodes can store items; a put needs %d", writableCount, placement.SlotsPerStripe)
 		}
 	}

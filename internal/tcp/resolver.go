@@ -44,7 +44,9 @@ func (r *resolver) resolveHost(ctx context.Context, host string) ([]string, erro
 		return []string{host}, nil
 	}
 	// The lookup outlives the call, so that a slow answer reaches the next call.
-	results := r.lookups.DoChan(host, func() (any, error) { return nil, r.updateAnswer(context.WithoutCancel(ctx), host) })
+	results := r.lookups.DoChan(host, func() (any, error) {
+		return nil, r.updateAnswer(context.WithoutCancel(ctx), host)
+	})
 	var staleAnswerDue <-chan time.Time
 	if _, hasAnswer := r.answers.Load(host); hasAnswer {
 		staleAnswerDue = time.After(staleAnswerDelay)
@@ -89,7 +91,8 @@ func (r *resolver) updateAnswer(ctx context.Context, host string) error {
 	for range maxNameserverCount {
 		go func() {
 			if timing.SleepFor(ctx, hedgeDelay) == nil {
-				_ = lookUpHost(r.newSingleServerResolver(&claimedNameservers)) // Only the primary lookup decides a failure.
+				// Only the primary lookup decides a failure.
+				_ = lookUpHost(r.newSingleServerResolver(&claimedNameservers))
 			}
 		}()
 	}
