@@ -45,17 +45,21 @@ type observationCounts struct {
 }
 
 type registerState struct {
-	version, value     uint64
-	isDeleted          bool
-	pendingPutCount    int
-	pendingDeleteCount int
-	remaining          observationCounts
+	version, value         uint64
+	isDeleted, isDestroyed bool
+	// The pending counts are of indeterminate operations, which take effect when one is needed.
+	pendingPutCount, pendingDeleteCount, pendingDestroyCount, pendingUndeleteCount int
+	remaining                                                                      observationCounts
 }
 
 func buildProblem(operations []Operation) (porcupine.Model, []porcupine.Operation) {
 	var history []porcupine.Operation
 	counts := map[uint64]observationCounts{}
+	isDeleteFinal := !hasUndelete(operations)
 	for _, operation := range reduceHistory(operations) {
+		if isDeleteFinal && operation.Kind == Delete {
+			operation.Kind = Destroy // This prunes the search.
+		}
 		history = append(history, porcupine.Operation{Input: operation, Call: int64(operation.CalledAt), Return: int64(operation.ReturnedAt)})
 		if operation.isObservation() {
 			count := counts[operation.Version]
@@ -65,16 +69,41 @@ func buildProblem(operations []Operation) (porcupine.Model, []porcupine.Operatio
 			counts[operation.Version] = count
 		}
 	}
-	return porcupine.Model{
-		Init: func() any { return registerState{remaining: counts[0]} },
-		Step: func(state, input, _ any) (bool, any) {
-			next := state.(registerState)
-			isLegal := next.applyOperation(input.(Operation), counts)
-			return isLegal, next
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{registerState{remaining: counts[0]}} },
+		Step: func(state, input, _ any) (results []any) {
+			operation := input.(Operation)
+			for _, next := range state.(registerState).listStatesBefore(operation) {
+				if next.applyOperation(operation, counts) {
+					results = append(results, next)
+				}
+			}
+			return results
 		},
 		DescribeOperation: func(input, _ any) string { return input.(Operation).String() },
 		DescribeState:     func(state any) string { return fmt.Sprintf("%+v", state) },
-	}, history
+	}
+	return model.ToModel(), history
+}
+
+// listStatesBefore returns s, or if operation needs it, s after each pending operation that can explain the result.
+func (s registerState) listStatesBefore(operation Operation) (states []registerState) {
+	if operation.isValueRead() && s.isDeleted && !s.isDestroyed && s.pendingUndeleteCount > 0 {
+		s.isDeleted, s.pendingUndeleteCount = false, s.pendingUndeleteCount-1
+	}
+	if operation.Outcome != Deleted || s.isDeleted || s.version == 0 {
+		return []registerState{s}
+	}
+	deleted, destroyed := s, s
+	if s.pendingDeleteCount > 0 {
+		deleted.isDeleted, deleted.pendingDeleteCount = true, s.pendingDeleteCount-1
+		states = append(states, deleted)
+	}
+	if s.pendingDestroyCount > 0 && destroyed.applyDestroy() {
+		destroyed.pendingDestroyCount--
+		states = append(states, destroyed)
+	}
+	return states
 }
 
 // applyOperation reports whether operation, from a reduced history, is legal in s.
@@ -83,11 +112,20 @@ func (s *registerState) applyOperation(operation Operation, counts map[uint64]ob
 	case operation.isObservation():
 		s.remaining.total--
 		return operation.Version == s.version && s.applyObservation(operation)
+	case operation.Kind == Undelete:
+		s.pendingUndeleteCount++
+		return true
 	case operation.Kind == Delete && operation.Outcome == Indeterminate:
 		s.pendingDeleteCount++
 		return true
+	case operation.Kind == Destroy && operation.Outcome == Indeterminate:
+		s.pendingDestroyCount++
+		return true
 	case operation.Kind == Delete:
-		return s.version == 0 || s.applyDelete()
+		s.isDeleted = s.version != 0
+		return true
+	case operation.Kind == Destroy:
+		return s.version == 0 || s.applyDestroy()
 	case operation.Outcome == Succeeded:
 		return s.applyWrite(operation, counts)
 	case operation.Version == 0:
@@ -107,7 +145,8 @@ func (s *registerState) applyOperation(operation Operation, counts map[uint64]ob
 func (s *registerState) applyWrite(operation Operation, counts map[uint64]observationCounts) bool {
 	isLegal := operation.Version == s.version+1 && s.remaining.total == 0 &&
 		(operation.Kind == Put || operation.ExpectedVersion == s.version)
-	s.version, s.value, s.isDeleted, s.remaining = operation.Version, operation.Value, false, counts[operation.Version]
+	s.version, s.value, s.remaining = operation.Version, operation.Value, counts[operation.Version]
+	s.isDeleted, s.isDestroyed = false, false
 	return isLegal
 }
 
@@ -118,16 +157,18 @@ func (s *registerState) applyObservation(operation Operation) bool {
 	case operation.isValueRead():
 		s.remaining.valueReads--
 		return !s.isDeleted && operation.Value == s.value
-	case s.isDeleted:
-		return true
+	case operation.Kind == Get:
+		return s.isDeleted
+	case operation.Outcome == Succeeded:
+		s.isDeleted = false
+		return s.version != 0 && !s.isDestroyed
 	default:
-		// An indeterminate delete takes effect just before this get.
-		s.pendingDeleteCount--
-		return s.pendingDeleteCount >= 0 && s.version > 0 && s.applyDelete()
+		// The soft deletion has expired before this undelete.
+		return s.version == 0 || s.isDeleted && s.applyDestroy()
 	}
 }
 
-func (s *registerState) applyDelete() bool {
-	s.isDeleted = true
+func (s *registerState) applyDestroy() bool {
+	s.isDeleted, s.isDestroyed = true, true
 	return s.remaining.valueReads == 0
 }

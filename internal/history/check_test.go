@@ -34,6 +34,10 @@ func TestCheckHistory(t *testing.T) {
 	}
 	getDeleted := func(version uint64) Operation { return Operation{Kind: Get, Outcome: Deleted, Version: version} }
 	remove := func(outcome Outcome) Operation { return Operation{Kind: Delete, Outcome: outcome} }
+	undelete := func(outcome Outcome, version uint64) Operation {
+		return Operation{Kind: Undelete, Outcome: outcome, Version: version}
+	}
+	destroy := Operation{Kind: Destroy, Outcome: Succeeded}
 	first := put(Succeeded, 1, 11)
 	testCases := []struct {
 		name            string
@@ -45,6 +49,12 @@ func TestCheckHistory(t *testing.T) {
 		{"indeterminate put applies late", []Operation{put(Indeterminate, 0, 12), first, get(1, 11), get(2, 12)}, Linearizable},
 		{"indeterminate put is overwritten unread", []Operation{put(Indeterminate, 0, 12), put(Succeeded, 2, 13)}, Linearizable},
 		{"indeterminate delete applies late", []Operation{remove(Indeterminate), first, get(1, 11), getDeleted(1)}, Linearizable},
+		{"undelete restores", []Operation{first, get(1, 11), remove(Succeeded), getDeleted(1), undelete(Succeeded, 1), get(1, 11)}, Linearizable},
+		{"deletion expires", []Operation{first, remove(Succeeded), undelete(Deleted, 1)}, Linearizable},
+		{"undelete is lost", []Operation{first, remove(Succeeded), undelete(Succeeded, 1), getDeleted(1)}, NotLinearizable},
+		{"restored secret expires", []Operation{first, remove(Succeeded), undelete(Succeeded, 1), undelete(Deleted, 1)}, NotLinearizable},
+		{"destroyed secret returns", []Operation{first, destroy, undelete(Indeterminate, 0), get(1, 11)}, NotLinearizable},
+		{"expired secret returns", []Operation{first, remove(Succeeded), undelete(Deleted, 1), undelete(Succeeded, 1)}, NotLinearizable},
 		{"stale read", []Operation{first, put(Succeeded, 2, 12), get(1, 11)}, NotLinearizable},
 		{"lost write", []Operation{first, get(0, 0)}, NotLinearizable},
 		{"value of another version", []Operation{first, put(Succeeded, 2, 12), get(2, 11)}, NotLinearizable},
@@ -70,8 +80,8 @@ func TestCheckHistory(t *testing.T) {
 }
 
 type plainRegister struct {
-	version, value uint64
-	isDeleted      bool
+	version, value         uint64
+	isDeleted, isDestroyed bool
 }
 
 // executeOperation is the sequential specification: it returns the next state and
@@ -83,8 +93,13 @@ func (r plainRegister) executeOperation(operation Operation) (plainRegister, Ope
 		operation.Outcome, operation.Value = Deleted, 0
 	case operation.Kind == Get:
 		operation.Value = r.value
-	case operation.Kind == Delete:
+	case operation.isDeletion():
 		r.isDeleted, operation.Version = r.version > 0, 0
+		r.isDestroyed = r.isDestroyed || r.isDeleted && operation.Kind == Destroy
+	case operation.Kind == Undelete && (r.version == 0 || r.isDestroyed):
+		operation.Outcome = Deleted
+	case operation.Kind == Undelete:
+		r.isDeleted = false
 	case operation.Kind == CheckAndSet && operation.ExpectedVersion != r.version:
 		operation.Outcome = Conflict
 	default:
@@ -110,7 +125,11 @@ func checkUnreduced(operations []Operation) bool {
 		Init: func() any { return plainRegister{} },
 		Step: func(state, input, _ any) (bool, any) {
 			operation := input.(Operation)
-			next, expected := state.(plainRegister).executeOperation(operation)
+			current := state.(plainRegister)
+			if operation.Kind == Undelete && operation.Outcome == Deleted {
+				current.isDestroyed = current.isDeleted // The deletion may have expired.
+			}
+			next, expected := current.executeOperation(operation)
 			return operation.Outcome == Indeterminate || operation == expected, next
 		},
 	}, history)
@@ -146,9 +165,13 @@ func generateHistory(random *rand.Rand, count, concurrency int, kinds []Kind, in
 
 func TestReductionPreservesVerdict(t *testing.T) {
 	verdictCounts := map[bool]int{}
-	for seed := range uint64(20_000) {
+	for seed := range uint64(40_000) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		operations := generateHistory(random, 12, 1+random.IntN(4), []Kind{Get, Get, Get, Put, Put, CheckAndSet, CheckAndSet, Delete}, 0.4)
+		kinds := []Kind{Get, Get, Get, Put, Put, CheckAndSet, CheckAndSet, Delete}
+		if seed >= 20_000 {
+			kinds = []Kind{Get, Get, Get, Get, Put, CheckAndSet, Delete, Delete, Undelete, Undelete, Destroy}
+		}
+		operations := generateHistory(random, 12, 1+random.IntN(4), kinds, 0.4)
 		for range random.IntN(3) {
 			mutated, source := &operations[random.IntN(len(operations))], operations[random.IntN(len(operations))]
 			if random.IntN(3) == 0 {

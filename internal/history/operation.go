@@ -15,7 +15,11 @@ const (
 	Get         Kind = "get"
 	Put         Kind = "put"
 	CheckAndSet Kind = "check-and-set"
-	Delete      Kind = "delete"
+	// Delete is a soft delete, which may expire at any time.
+	Delete Kind = "delete"
+	// Undelete reports the version that it found.
+	Undelete Kind = "undelete"
+	Destroy  Kind = "destroy"
 )
 
 // Outcome is the class of an operation's result.
@@ -25,7 +29,7 @@ type Outcome string
 // version 0.
 const (
 	Succeeded Outcome = "succeeded"
-	// Deleted is a get that found its version deleted.
+	// Deleted is a get that found its version deleted, or an undelete that found no secret to restore.
 	Deleted Outcome = "deleted"
 	// Conflict is a check-and-set that found another version.
 	Conflict Outcome = "conflict"
@@ -58,9 +62,12 @@ func (o Operation) String() string {
 
 func (o Operation) hasValueToWrite() bool { return o.Kind == Put || o.Kind == CheckAndSet }
 
-// isObservation reports whether o returned the state without changing it.
+// isDeletion reports whether o can make a version unreadable.
+func (o Operation) isDeletion() bool { return o.Kind == Delete || o.Kind == Destroy }
+
+// isObservation reports whether o returned the version without changing it.
 func (o Operation) isObservation() bool {
-	return o.Outcome == Conflict || (o.Kind == Get && (o.Outcome == Succeeded || o.Outcome == Deleted))
+	return o.Outcome == Conflict || ((o.Kind == Get || o.Kind == Undelete) && (o.Outcome == Succeeded || o.Outcome == Deleted))
 }
 
 func (o Operation) isAppliedWrite() bool { return o.hasValueToWrite() && o.Outcome == Succeeded }

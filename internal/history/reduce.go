@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,13 +13,17 @@ const never = time.Duration(math.MaxInt64)
 // returns a smaller history that is linearizable exactly if operations is.
 func reduceHistory(operations []Operation) []Operation {
 	reduced := selectObservations(operations)
+	if hasUndelete(operations) {
+		// The result of a get can then hold during several intervals.
+		reduced = slices.DeleteFunc(slices.Clone(operations), func(o Operation) bool { return !o.isObservation() })
+	}
 	var indeterminateWrites []Operation
 	for _, operation := range operations {
 		switch {
 		case operation.isObservation(), operation.Kind == Get, operation.Outcome == Refused:
 		case operation.Outcome != Indeterminate:
 			reduced = append(reduced, operation)
-		case operation.Kind == Delete:
+		case !operation.hasValueToWrite():
 			// The model counts it as pending from its call on.
 			operation.ReturnedAt = operation.CalledAt
 			reduced = append(reduced, operation)
@@ -27,6 +32,10 @@ func reduceHistory(operations []Operation) []Operation {
 		}
 	}
 	return append(reduced, resolveWrites(reduced, indeterminateWrites)...)
+}
+
+func hasUndelete(operations []Operation) bool {
+	return slices.ContainsFunc(operations, func(o Operation) bool { return o.Kind == Undelete })
 }
 
 // selectObservations keeps, among observations with the same result, the first to
@@ -82,7 +91,7 @@ type versionEvidence struct {
 func collectEvidence(operations []Operation, maxVersion uint64) []versionEvidence {
 	var versions []versionEvidence
 	for _, operation := range operations {
-		if operation.Kind == Delete || operation.Version > maxVersion {
+		if operation.isDeletion() || operation.Outcome == Indeterminate || operation.Version > maxVersion {
 			continue
 		}
 		for uint64(len(versions)) <= operation.Version {
