@@ -47,6 +47,8 @@ type pathRecord struct {
 	chosen register.Proposal
 	// versions holds the announced proposals of each version.
 	versions map[uint64][]register.Proposal
+	// mayBeErased is true once a client has issued a destroy, or a delete with a short retention time.
+	mayBeErased bool
 }
 
 // recipient is one incarnation of a node.
@@ -170,6 +172,7 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 	if previous := &path.chosen.State; state.Version < previous.Version || state.Version == previous.Version && state.HasSecret() && !previous.HasSecret() {
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
+	c.checkDeletion(path, state)
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
 	c.checkQuorums(path)
 	if write != nil {

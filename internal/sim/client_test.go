@@ -51,7 +51,7 @@ func (c *client) scheduleOperation() {
 			c.deathCountdown = 1 + w.random.IntN(100)
 		}
 		path := w.paths[min(w.random.IntN(len(w.paths)), w.random.IntN(len(w.paths)))]
-		kind := drawElement(w, []history.Kind{history.Put, history.Put, history.Put, history.CheckAndSet, history.CheckAndSet, history.Delete})
+		kind := w.drawWriteKind()
 		if w.drawEvent(w.readRate) {
 			kind = history.Get
 		}
@@ -81,9 +81,11 @@ func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Du
 		c.readPath(path, operation, timeout, finish)
 		return
 	}
-	command := register.Command{Kind: register.CommandDelete}
-	if kind != history.Delete {
-		command.Kind, operation.Value = register.CommandPut, w.random.Uint64()|1
+	command := register.Command{Kind: register.CommandPut}
+	if kind == history.Put || kind == history.CheckAndSet {
+		operation.Value = w.random.Uint64() | 1
+	} else {
+		command = c.newActionCommand(path, kind)
 	}
 	if kind == history.CheckAndSet {
 		command.HasCondition, command.ExpectedVersion, operation.ExpectedVersion = true, path.knownVersion, path.knownVersion
@@ -127,6 +129,10 @@ func (c *client) attemptWrite(path *pathRecord, command register.Command, value 
 	writer := register.NewWriter(execution, c.liveMap.Get(), path.name, command, split, w.drawEvent(w.contentionHintRate))
 	execution.runOperation(writer, deadline-w.now, func() {
 		switch result := writer.GetResult(); {
+		case result.Status == register.StatusApplied && command.Kind == register.CommandUndelete:
+			finish(history.Succeeded, result.Version)
+		case result.Status == register.StatusConflict && command.Kind == register.CommandUndelete:
+			finish(history.Deleted, result.Version)
 		case result.Status == register.StatusApplied && split == nil:
 			finish(history.Succeeded, 0)
 		case result.Status == register.StatusApplied:

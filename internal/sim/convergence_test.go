@@ -44,7 +44,7 @@ func (w *world) findDivergence() error {
 		return err
 	}
 	for _, path := range w.paths {
-		if err := w.findPathDivergence(path); err != nil {
+		if err := cmp.Or(w.findPathDivergence(path), w.findOverdueExpiry(path)); err != nil {
 			return fmt.Errorf("path %s: %w", path.name, err)
 		}
 	}

@@ -33,7 +33,7 @@ func (n *node) startMaintenance(skipsCatchUp bool) {
 		})
 	}
 	n.scheduleEvent(n.world.drawDuration(sweepInterval), n.sweepReplica)
-	if n.world.seed >= firstMoveSeed {
+	if n.world.getScenario() >= firstMoveSeed {
 		n.scheduleMapExchange()
 		n.wakeInheritance()
 	}

@@ -55,6 +55,13 @@ var mutations = []struct {
 	{"lost group: count it as a donor", []replacement{
 		{"catchup/inherit.go", "voters[stripe] = donors[group]", "if voters[stripe] = donors[group]; clusterMap.IsRemoved(group) { voters[stripe] = placement.AllMembers }"},
 	}, errStaleQuorum},
+	{"soft delete: erase the items", []replacement{
+		{"replica/retirement.go", "!current.IsCurrent(previous.WriteID)", "!current.IsReadable() || !current.IsCurrent(previous.WriteID)"},
+	}, errErasedCurrent},
+	{"soft delete: never expire", []replacement{{"register/deletion.go", "if count < minClockCount {", "if count < 1<<30 {"}}, errNotConverged},
+	{"soft delete: ignore an undelete", []replacement{
+		{"register/command.go", "s.DeletedAt, s.Deletion, s.RetainedUntil = 0, DeletionErased, 0", ""},
+	}, errNotLinearizable},
 	{"store a wrong sum", []replacement{
 		{"repair/target.go", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands[1:])"},
 		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
@@ -95,7 +102,7 @@ func TestMutationsAreCaught(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			class := mutation.expected.Error()
 			scenario, _, _ := strings.Cut(mutation.name, ":")
-			firstSeed := map[string]int{"map change": firstMoveSeed, "lost group": firstLossSeed}[scenario]
+			firstSeed := map[string]int{"map change": firstMoveSeed, "lost group": firstLossSeed, "soft delete": firstDeletionSeed}[scenario]
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation.replacements), "-vet=off", "-run", "^TestSeeds$", ".",
 				"-seeds", fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
 			if failure := regexp.MustCompile(`seed \d+: ` + class + ".*").Find(output); failure != nil {

@@ -159,7 +159,7 @@ func runSeed(options runOptions) (result runResult) {
 	for index := range w.random.IntN(maxDealerCount + 1) {
 		w.startDealer(hostIndex(len(w.machines) + w.clientCount + index))
 	}
-	if options.seed >= firstMoveSeed {
+	if options.getScenario() >= firstMoveSeed {
 		w.startOperator()
 	}
 	w.scheduleFaults()
@@ -207,7 +207,7 @@ func newWorld(options runOptions) *world {
 		w.epochs = agreement{world: w}
 	}
 	fixture := drawElement(w, getFixtures())
-	if options.seed >= firstMoveSeed {
+	if options.getScenario() >= firstMoveSeed {
 		fixture = getFixtures()[1]
 	}
 	w.clusterMap, w.maps = fixture.clusterMap, []*placement.Map{fixture.clusterMap}
@@ -220,7 +220,7 @@ func newWorld(options runOptions) *world {
 		m := &machine{world: w, id: id, host: getHost(id), incarnation: 1}
 		m.disk.machine, w.sites[m.host], w.machines = m, int(id.Group), append(w.machines, m)
 	}
-	if w.drawParameters(); options.seed >= firstLossSeed {
+	if w.drawParameters(); options.getScenario() >= firstLossSeed {
 		w.reserveLostGroup()
 	}
 	return w
