@@ -140,7 +140,7 @@ func TestMonitorReportsARackLoss(t *testing.T) {
 	for _, site := range []string{"site:1", "site:2", "site:3"} {
 		c.expectExitCode(exitSuccess, "dev", "kill", site)
 	}
-	c.waitForResponse(c.formatURL(c.monitorAddress, "/status.json"), `"reachable_nodes":10,"fewest_shares_lower_bound":4,`)
+	c.waitForResponse(c.formatURL(c.monitorAddress, "/status.json"), `"reachable_nodes":10,"unwritable_nodes":0,"fewest_shares_lower_bound":4,`)
 	c.waitForResponse(c.formatURL(c.gatewayAddress, "/metrics"), "^200 ")
 	waitForMatch(t, `"level":"WARN","msg":"node is unreachable","node":"1/3"`, c.log.String)
 	for line := range strings.Lines(c.log.String()) {
