@@ -25,10 +25,12 @@ func TestClientRecordsEachOperationOrRefusesIt(t *testing.T) {
 	records, _ := readRecords(t, directory)
 	var lines []string
 	for _, record := range records {
-		lines = append(lines, fmt.Sprintf("%s %s %s %s %d", record.Command, record.Operation, record.Path, record.Outcome, record.Version))
+		lines = append(lines, fmt.Sprintf("%s %s %s %s %d", record.Command, record.Operation, record.Path,
+			record.Outcome, record.Version))
 	}
 	require.Equal(t, []string{
-		"export write a/b started 0", "export write a/b success 1", "export write a/b started 0", "export write a/b conflict 0",
+		"export write a/b started 0", "export write a/b success 1", "export write a/b started 0",
+		"export write a/b conflict 0",
 		"export list a success 0", "export read a/b success 1",
 	}, lines)
 

@@ -103,7 +103,8 @@ func (l *Log) Append(record *Record) error {
 func (l *Log) writeLine(line []byte) error {
 	isDetached := l.file != nil && !l.isFileInPlace()
 	if isDetached {
-		l.logger.Warn("the active access log file was removed, renamed or changed; starting a new one", "file", l.file.Name())
+		l.logger.Warn("the active access log file was removed, renamed or changed; starting a new one", "file",
+			l.file.Name())
 	}
 	if isDetached || l.file == nil || l.fileSize > 0 && l.fileSize+int64(len(line)) > l.maxFileSize {
 		if err := l.startFile(); err != nil {

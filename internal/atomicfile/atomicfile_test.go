@@ -22,9 +22,10 @@ func TestOneCreationWinsWithAndWithoutHardLinks(t *testing.T) {
 		var writers sync.WaitGroup
 		for index := range results {
 			writers.Go(func() {
-				results[index] = publishFile(file, newDataWriter(fmt.Append(nil, index)), func(temporary, file string) error {
-					return assignNewName(temporary, file, link)
-				})
+				results[index] = publishFile(file, newDataWriter(fmt.Append(nil, index)),
+					func(temporary, file string) error {
+						return assignNewName(temporary, file, link)
+					})
 			})
 		}
 		writers.Wait()

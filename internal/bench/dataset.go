@@ -96,7 +96,8 @@ func (r *runner) createSecret(ctx context.Context, creation request) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("preload of %s failed %d times; first error: %s", r.getPath(creation.index), maxAttemptCount, r.failures.getFirstError())
+	return fmt.Errorf("preload of %s failed %d times; first error: %s", r.getPath(creation.index), maxAttemptCount,
+		r.failures.getFirstError())
 }
 
 func (r *runner) writePreloadedCount(ctx context.Context, count int) error {

@@ -45,7 +45,8 @@ func (s *faultyStore) triggersBug(name, path string) bool {
 func (s *faultyStore) Get(ctx context.Context, path string) (client.Secret, error) {
 	secret, err := s.MemoryStore.Get(ctx, path)
 	time.Sleep(storeDelay + time.Duration(s.extraDelay.Load()))
-	first, _ := s.firstReads.LoadOrStore(path, client.Secret{Metadata: secret.Metadata, Value: []byte(string(secret.Value))})
+	first, _ := s.firstReads.LoadOrStore(path,
+		client.Secret{Metadata: secret.Metadata, Value: []byte(string(secret.Value))})
 	firstSecret := first.(client.Secret)
 	switch {
 	case s.triggersBug("stale read", path):
@@ -70,8 +71,12 @@ func (s *faultyStore) Put(ctx context.Context, path string, value []byte) (clien
 	return s.runWrite(path, func() (client.Metadata, error) { return s.MemoryStore.Put(ctx, path, value) })
 }
 
-func (s *faultyStore) CheckAndSet(ctx context.Context, path string, value []byte, version uint64) (client.Metadata, error) {
-	return s.runWrite(path, func() (client.Metadata, error) { return s.MemoryStore.CheckAndSet(ctx, path, value, version) })
+func (s *faultyStore) CheckAndSet(
+	ctx context.Context, path string, value []byte, version uint64,
+) (client.Metadata, error) {
+	return s.runWrite(path, func() (client.Metadata, error) {
+		return s.MemoryStore.CheckAndSet(ctx, path, value, version)
+	})
 }
 
 func (s *faultyStore) runWrite(path string, write func() (client.Metadata, error)) (client.Metadata, error) {

@@ -69,7 +69,8 @@ func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.En
 	}
 	for _, address := range f.addresses {
 		store, err := bench.NewHTTPStore(bench.HTTPOptions{
-			Address: address, Mount: f.mount, Token: token, AuthorityFile: os.Getenv("VAULT_CACERT"), AllowsPlaintext: f.allowsPlaintext,
+			Address: address, Mount: f.mount, Token: token, AuthorityFile: os.Getenv("VAULT_CACERT"),
+			AllowsPlaintext: f.allowsPlaintext,
 		})
 		if err != nil {
 			return endpoints, err

@@ -42,7 +42,8 @@ func (f *bulkFlags) openBulkClient(command *cobra.Command, settings *config.Clie
 	if err != nil {
 		return nil, err
 	}
-	directory := cmp.Or(f.accessLogDirectory, filepath.Join(filepath.Dir(settings.GetMessageLogDirectory()), "access-logs"))
+	directory := cmp.Or(f.accessLogDirectory,
+		filepath.Join(filepath.Dir(settings.GetMessageLogDirectory()), "access-logs"))
 	log, err := accesslog.Open(directory, 0, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 	if err != nil {
 		return nil, fmt.Errorf("%w; --access-log selects another directory", err)

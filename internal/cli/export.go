@@ -45,7 +45,9 @@ func newExportCommand() *cobra.Command {
 	return command
 }
 
-func runExport(command *cobra.Command, flags *migrationFlags, recipients []age.Recipient, file string, shouldSkipUnreadable bool) (err error) {
+func runExport(
+	command *cobra.Command, flags *migrationFlags, recipients []age.Recipient, file string, shouldSkipUnreadable bool,
+) (err error) {
 	if access.IsReserved(flags.prefix) {
 		return fmt.Errorf("--prefix names the reserved prefix %s/, which import does not restore", access.ReservedPrefix)
 	}

@@ -59,9 +59,11 @@ func newImportCommand() *cobra.Command {
 	flags.addFlags(command, "like --into, but refused where it could mean --select")
 	set := command.Flags()
 	set.StringVar(&flags.targetDirectory, "into", "", "directory to put before each path")
-	set.StringArrayVar((*[]string)(&flags.selection), "select", nil, "import only this source path and the paths below it; repeatable")
+	set.StringArrayVar((*[]string)(&flags.selection), "select", nil,
+		"import only this source path and the paths below it; repeatable")
 	set.BoolVar(&flags.shouldRestore, "restore-deleted", false, "bring back secrets that were deleted in the cluster")
-	set.StringSliceVar(&flags.droppedMetadata, "drop-metadata", nil, "Vault settings to import without: expiry, cas_required")
+	set.StringSliceVar(&flags.droppedMetadata, "drop-metadata", nil,
+		"Vault settings to import without: expiry, cas_required")
 	set.BoolVar(&flags.allowsPlaintext, "allow-plaintext", false, "permit an http:// VAULT_ADDR on another host")
 	set.BoolVar(&flags.isCheck, "check", false, "read and check the source, without using the cluster")
 	set.StringVar(&flags.vaultLocation, "from-vault", "", "KV version 2 mount to read, optionally with a directory")
@@ -132,7 +134,8 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 	}
 	_, err := os.Stat(f.getClientConfigFile())
 	if f.isDryRun && errors.Is(err, os.ErrNotExist) && f.configFile == "" && !command.Flags().Changed("dir") {
-		fmt.Fprintf(command.ErrOrStderr(), "%s does not exist, so only the source is checked\n", f.getClientConfigFile())
+		fmt.Fprintf(command.ErrOrStderr(), "%s does not exist, so only the source is checked\n",
+			f.getClientConfigFile())
 		f.isCheck = true
 	}
 	totalCount := 0
@@ -161,14 +164,17 @@ func (f *importFlags) openStateFile(settings *config.Client, source *importSourc
 	if err != nil {
 		return nil, err
 	}
-	description := fmt.Sprintf("%s, to prefix %q of cluster %.8x", source.description, f.targetDirectory, sha256.Sum256(clusterMap.Salt))
+	description := fmt.Sprintf("%s, to prefix %q of cluster %.8x", source.description, f.targetDirectory,
+		sha256.Sum256(clusterMap.Salt))
 	if len(f.selection) > 0 {
 		description += fmt.Sprintf(", selection %q", f.selection)
 	}
 	return migrate.OpenStateFile(f.stateFile, description)
 }
 
-func (f *importFlags) writeSecrets(command *cobra.Command, importer *migrate.Importer, source *importSource, totalCount int) (err error) {
+func (f *importFlags) writeSecrets(
+	command *cobra.Command, importer *migrate.Importer, source *importSource, totalCount int,
+) (err error) {
 	settings, err := config.LoadClient(f.getClientConfigFile())
 	if err != nil {
 		return err
@@ -186,7 +192,8 @@ func (f *importFlags) writeSecrets(command *cobra.Command, importer *migrate.Imp
 	if importer.OnResult = report.printResult; f.isDryRun {
 		importer.CheckDryRunWrite = func(path string) error {
 			if vault.peer.GetPermissions(path)&access.Write == 0 {
-				return fmt.Errorf("%w: the certificate of %v lacks the right to write", client.ErrPermissionDenied, vault.peer)
+				return fmt.Errorf("%w: the certificate of %v lacks the right to write", client.ErrPermissionDenied,
+					vault.peer)
 			}
 			return nil
 		}

@@ -21,7 +21,9 @@ type importReport struct {
 }
 
 // notableActions are named outside a dry run too. Conflicts go to standard error.
-var notableActions = []migrate.Action{migrate.ActionRestore, migrate.ActionDeletedInSource, migrate.ActionDeletedOnlyInSource}
+var notableActions = []migrate.Action{
+	migrate.ActionRestore, migrate.ActionDeletedInSource, migrate.ActionDeletedOnlyInSource,
+}
 
 func (r *importReport) printResult(result migrate.Result) error {
 	isPlanned := r.isDryRun && result.Action != migrate.ActionUnchanged
@@ -53,13 +55,15 @@ func (r *importReport) printSummary(counts migrate.ImportCounts, elapsedTime tim
 	}
 	summary := fmt.Sprintf("%d created", counts.Created)
 	if r.isDryRun {
-		summary = fmt.Sprintf("%d records are valid, and nothing was written; an import would count %s", counts.GetValidCount(), summary)
+		summary = fmt.Sprintf("%d records are valid, and nothing was written; an import would count %s",
+			counts.GetValidCount(), summary)
 	}
 	for _, part := range []struct {
 		count int
 		name  string
 	}{
-		{counts.Overwritten, "overwritten"}, {counts.Restored, "restored after deletion"}, {counts.Unchanged, "unchanged"},
+		{counts.Overwritten, "overwritten"}, {counts.Restored, "restored after deletion"},
+		{counts.Unchanged, "unchanged"},
 		{counts.Resumed, "finished earlier"}, {counts.Deleted, "deleted in the source"},
 		{counts.Conflicting, "conflicting"}, {counts.Denied, "denied"}, {counts.Invalid, "invalid"},
 	} {

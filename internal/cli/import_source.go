@@ -68,7 +68,8 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 		Address: os.Getenv("VAULT_ADDR"), Token: os.Getenv("VAULT_TOKEN"), Namespace: os.Getenv("VAULT_NAMESPACE"),
 		AllowsPlaintext: f.allowsPlaintext, Selection: f.selection, DroppedMetadata: f.droppedMetadata,
 		OnThrottle: func(rate float64) {
-			fmt.Fprintf(command.ErrOrStderr(), "the rate limit of the Vault server blocked the import; continuing at %.1f requests/s\n", rate)
+			fmt.Fprintf(command.ErrOrStderr(),
+				"the rate limit of the Vault server blocked the import; continuing at %.1f requests/s\n", rate)
 		},
 	}
 	if options.Address == "" || options.Token == "" {

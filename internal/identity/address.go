@@ -12,7 +12,8 @@ import (
 // address, which may contain a password.
 func ParseServerURL(address string, allowsPlaintext bool) (*url.URL, error) {
 	parsed, err := url.Parse(address)
-	if err != nil || parsed.Hostname() == "" || parsed.User != nil || parsed.Scheme != "https" && parsed.Scheme != "http" {
+	if err != nil || parsed.Hostname() == "" || parsed.User != nil ||
+		parsed.Scheme != "https" && parsed.Scheme != "http" {
 		return nil, errors.New("expected a URL of the form https://HOST:PORT")
 	}
 	if parsed.Scheme == "https" || allowsPlaintext {

@@ -173,7 +173,8 @@ func (l *csvLayout) parseRow(input textInput, row []string) (path string, value 
 	case strings.TrimPrefix(path, byteOrderMark) == l.header[l.pathIndex] && text == l.header[l.valueIndex]:
 		return "", nil, errors.New("the row repeats the header")
 	case l.valueIndex == 0 && strings.HasPrefix(text, byteOrderMark):
-		return "", nil, errors.New("the row starts with a byte order mark, as after a concatenation of files; remove it, or use value_base64")
+		return "", nil, errors.New("the row starts with a byte order mark, as after a concatenation of files; " +
+			"remove it, or use value_base64")
 	case l.ValueEncoding == EncodingBase64:
 		value, err = decodeBase64(text)
 	case l.ValueEncoding == EncodingObject:

@@ -14,7 +14,8 @@ var (
 	// ErrDifferentSecret is the cause for a path that holds another secret.
 	ErrDifferentSecret = fmt.Errorf("%w: the path holds a different secret, which only --overwrite replaces", client.ErrConflict)
 	// ErrDeletedSecret is the cause for a path whose secret was deleted in the cluster.
-	ErrDeletedSecret = fmt.Errorf("%w: the secret was deleted, and only --restore-deleted brings it back", client.ErrConflict)
+	ErrDeletedSecret = fmt.Errorf("%w: the secret was deleted, and only --restore-deleted brings it back",
+		client.ErrConflict)
 	// ErrAmbiguousPrefix reports a prefix that could select paths as well as be prepended. It stops the import.
 	ErrAmbiguousPrefix = errors.New("--prefix is ambiguous for a backup, and for a source with paths below it: " +
 		"use --select to import only those paths, or --into to put a directory before each path")
@@ -229,7 +230,8 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		operation = write.compareDeletion
 	}
 	action, err := retryOperation(ctx, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
-	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses}, sourcePath: record.Path}
+	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses},
+		sourcePath: record.Path}
 	if err == nil {
 		return result, nil
 	}

@@ -234,7 +234,8 @@ func FuzzVaultResponses(f *testing.F) {
 	f.Add(200, []byte(`{"data":null}`))
 	f.Add(404, []byte(`<html>`))
 	f.Fuzz(func(t *testing.T, status int, body []byte) {
-		if response, err := parseVaultResponse(status, body, new(struct{ Keys []string })); err == nil && status != map[bool]int{true: 200, false: 404}[response.isFound] {
+		if response, err := parseVaultResponse(status, body, new(struct{ Keys []string })); err == nil &&
+			status != map[bool]int{true: 200, false: 404}[response.isFound] {
 			t.Errorf("status %d with body %q gives isFound %t and no error", status, body, response.isFound)
 		}
 	})

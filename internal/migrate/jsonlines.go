@@ -124,7 +124,8 @@ func (r *Record) parseJSON(text []byte) error {
 func decodeValue(members map[string]json.RawMessage) ([]byte, error) {
 	names := slices.DeleteFunc([]string{textName, base64Name, objectName}, func(name string) bool { return members[name] == nil })
 	if len(names) != 1 {
-		return nil, fmt.Errorf("the record has %d of the members %s, %s and %s, expected 1", len(names), textName, base64Name, objectName)
+		return nil, fmt.Errorf("the record has %d of the members %s, %s and %s, expected 1", len(names), textName,
+			base64Name, objectName)
 	}
 	if names[0] == objectName {
 		return gateway.ConvertObject(members[objectName])

@@ -48,7 +48,8 @@ func (s deletingStore) Get(ctx context.Context, path string) (client.Secret, err
 
 func TestOverwriteKeepsAConcurrentDelete(t *testing.T) {
 	store := deletingStore{newFilledStore(t, 1)}
-	lines := listResults(t, Importer{Store: store, ShouldOverwrite: true}, newTextSource("path,value\na/00000,2\n", FileOptions{}))
+	lines := listResults(t, Importer{Store: store, ShouldOverwrite: true},
+		newTextSource("path,value\na/00000,2\n", FileOptions{}))
 	require.Equal(t, "keep-deleted a/00000", lines[0])
 }
 

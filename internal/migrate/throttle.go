@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 type throttle struct {
 	// turn is held by the request that is sent next.
 	turn chan struct{}
+	// blockTimeout is the longest block that is waited for.
+	blockTimeout time.Duration
 
 	mutex sync.Mutex
 	// rate is in requests per second.
@@ -39,10 +42,12 @@ type throttle struct {
 	blockedAt   time.Time
 	growsAt     time.Time
 	lastPenalty time.Duration
+	// err is set for good once a block has exceeded blockTimeout.
+	err error
 }
 
-func newThrottle() *throttle {
-	return &throttle{turn: make(chan struct{}, 1), rate: math.Inf(1), resumedAt: time.Now()}
+func newThrottle(blockTimeout time.Duration) *throttle {
+	return &throttle{turn: make(chan struct{}, 1), blockTimeout: blockTimeout, rate: math.Inf(1), resumedAt: time.Now()}
 }
 
 // waitForTurn returns when a request may be sent.
@@ -53,41 +58,48 @@ func (t *throttle) waitForTurn(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	for delay := t.reserveRequest(); delay > 0; delay = t.reserveRequest() {
+	for {
+		delay, err := t.reserveRequest()
+		if delay == 0 {
+			return err
+		}
 		if err := timing.SleepFor(ctx, delay); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // reserveRequest returns the time until the next request, or 0 if the caller sends it now.
-func (t *throttle) reserveRequest() time.Duration {
+func (t *throttle) reserveRequest() (time.Duration, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	if now.Before(t.nextRequestAt) {
-		return t.nextRequestAt.Sub(now)
+	if t.err != nil {
+		return 0, t.err
+	} else if now.Before(t.nextRequestAt) {
+		return t.nextRequestAt.Sub(now), nil
 	}
 	interval := time.Duration(float64(time.Second) / t.rate)
 	if !t.blockedAt.IsZero() {
 		interval = max(interval, min(max(now.Sub(t.blockedAt)/4, minRetryDelay), maxRetryDelay))
 	}
 	t.nextRequestAt = now.Add(interval)
-	return 0
+	return 0, nil
 }
 
-// recordRefusal returns for how long the server has refused every request.
-func (t *throttle) recordRefusal(sentAt time.Time) time.Duration {
+// recordRefusal ignores a request that was sent before the last block ended.
+func (t *throttle) recordRefusal(sentAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if sentAt.Before(t.resumedAt) {
-		return 0
+		return
 	}
 	if t.blockedAt.IsZero() {
 		t.blockedAt, t.nextRequestAt = time.Now(), time.Now().Add(minRetryDelay)
 	}
-	return time.Since(t.blockedAt)
+	if duration := time.Since(t.blockedAt); duration >= t.blockTimeout {
+		t.err = fmt.Errorf("%w for %v", errRateLimited, duration.Round(time.Second))
+	}
 }
 
 // recordAcceptance returns the new rate if the response ends a penalty, and otherwise 0.

@@ -74,13 +74,16 @@ func (s *VaultSource) inspectMount(ctx context.Context) error {
 		Path, Type string
 		Options    struct{ Version string }
 	}
-	_, err = s.connection.getData(ctx, "sys/internal/ui/mounts/"+strings.TrimSuffix(location, "/"), nil, maxReadSize, &mount)
+	_, err = s.connection.getData(ctx, "sys/internal/ui/mounts/"+strings.TrimSuffix(location, "/"), nil, maxReadSize,
+		&mount)
 	if err != nil {
-		return fmt.Errorf("look up the mount of %q, which must exist and be readable with VAULT_TOKEN: %w", s.options.Location, err)
+		return fmt.Errorf("look up the mount of %q, which must exist and be readable with VAULT_TOKEN: %w",
+			s.options.Location, err)
 	}
 	// Like the vault command, this ignores the type, which may be "kv", "generic" or the name of a plugin.
 	if mount.Options.Version != "2" || !strings.HasPrefix(location, mount.Path) {
-		return fmt.Errorf("%q is not in a KV version 2 mount (type %q, version %q)", s.options.Location, mount.Type, mount.Options.Version)
+		return fmt.Errorf("%q is not in a KV version 2 mount (type %q, version %q)", s.options.Location, mount.Type,
+			mount.Options.Version)
 	}
 	s.mount, s.directory = mount.Path, location[len(mount.Path):]
 	s.mountLosses, err = retryOperation(ctx, s.options.RetryTimeout, func() ([]string, error) {
@@ -119,7 +122,8 @@ func (s *VaultSource) ReadRecords(ctx context.Context, start Position, emit func
 // HasSecretWithin reports whether a path of the location is root or is below it.
 func (s *VaultSource) HasSecretWithin(ctx context.Context, root string) (bool, error) {
 	errFound := errors.New("found")
-	walk := vaultWalk{VaultSource: s, matcher: Selection{root}.newMatcher(), emit: func(Record) error { return errFound }}
+	walk := vaultWalk{VaultSource: s, matcher: Selection{root}.newMatcher(),
+		emit: func(Record) error { return errFound }}
 	_, err := walk.readDirectory(ctx, s.directory)
 	if errors.Is(err, errFound) {
 		return true, nil

@@ -40,7 +40,8 @@ func newVaultConnection(options *VaultOptions) (*vaultConnection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("VAULT_ADDR: %w", err)
 	}
-	return &vaultConnection{options: options, address: address, throttle: newThrottle(), httpClient: &http.Client{
+	throttle := newThrottle(blockTimeoutFactor * options.RetryTimeout)
+	return &vaultConnection{options: options, address: address, throttle: throttle, httpClient: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: options.Concurrency + 1},
 		Timeout:   vaultRequestTimeout,
 		// Following a redirect would send the token to a host that the operator did not name, or in plaintext.
@@ -57,7 +58,9 @@ type vaultResponse struct {
 
 // getData decodes the member "data" of the response into data. It waits for a rate
 // limit. Another error that a retry can cure is a [client.ErrUnavailable].
-func (c *vaultConnection) getData(ctx context.Context, path string, query url.Values, maxSize int64, data any) (vaultResponse, error) {
+func (c *vaultConnection) getData(
+	ctx context.Context, path string, query url.Values, maxSize int64, data any,
+) (vaultResponse, error) {
 	for {
 		if err := c.throttle.waitForTurn(ctx); err != nil {
 			return vaultResponse{}, &sourceUnavailableError{err}
@@ -65,11 +68,8 @@ func (c *vaultConnection) getData(ctx context.Context, path string, query url.Va
 		sentAt := time.Now()
 		response, err := c.sendRequest(ctx, path, query, maxSize, data)
 		if errors.Is(err, errRateLimited) {
-			duration := c.throttle.recordRefusal(sentAt)
-			if duration < blockTimeoutFactor*c.options.RetryTimeout {
-				continue
-			}
-			return response, &sourceUnavailableError{fmt.Errorf("%w for %v", err, duration.Round(time.Second))}
+			c.throttle.recordRefusal(sentAt)
+			continue
 		}
 		if !errors.Is(err, client.ErrUnavailable) {
 			rate := c.throttle.recordAcceptance(sentAt)
@@ -81,9 +81,12 @@ func (c *vaultConnection) getData(ctx context.Context, path string, query url.Va
 	}
 }
 
-func (c *vaultConnection) sendRequest(ctx context.Context, path string, query url.Values, maxSize int64, data any) (vaultResponse, error) {
+func (c *vaultConnection) sendRequest(
+	ctx context.Context, path string, query url.Values, maxSize int64, data any,
+) (vaultResponse, error) {
 	address := *c.address
-	address.Path, address.RawPath, address.RawQuery = strings.TrimSuffix(address.Path, "/")+"/v1/"+path, "", query.Encode()
+	address.Path = strings.TrimSuffix(address.Path, "/") + "/v1/" + path
+	address.RawPath, address.RawQuery = "", query.Encode()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
 	if err != nil {
 		return vaultResponse{}, err
@@ -125,20 +128,23 @@ func parseVaultResponse(status int, body []byte, data any) (vaultResponse, error
 	isJSON := json.Unmarshal(body, &content) == nil
 	switch {
 	case status == http.StatusOK && isJSON && content.Data != nil:
-		return vaultResponse{isFound: true, ignoresPaging: slices.ContainsFunc(content.Warnings, func(warning string) bool {
+		ignoresPaging := slices.ContainsFunc(content.Warnings, func(warning string) bool {
 			return strings.Contains(warning, "unrecognized parameters") && strings.Contains(warning, "limit")
-		})}, nil
+		})
+		return vaultResponse{isFound: true, ignoresPaging: ignoresPaging}, nil
 	// A 404 with a message, or one of a proxy, does not say that the secret is absent.
 	case status == http.StatusNotFound && isJSON && len(content.Errors) == 0:
 		return vaultResponse{}, nil
 	case status == http.StatusForbidden:
-		return vaultResponse{}, fmt.Errorf("%w by the Vault server; VAULT_TOKEN needs list on metadata/ and read on data/", client.ErrPermissionDenied)
+		return vaultResponse{}, fmt.Errorf(
+			"%w by the Vault server; VAULT_TOKEN needs list on metadata/ and read on data/", client.ErrPermissionDenied)
 	case status == http.StatusTooManyRequests:
 		return vaultResponse{}, errRateLimited
 	case status == http.StatusMethodNotAllowed:
 		return vaultResponse{}, errUnsupportedRequest
 	case status/100 == 3:
-		return vaultResponse{}, fmt.Errorf("the Vault server redirects with status %d; set VAULT_ADDR to its active node", status)
+		return vaultResponse{}, fmt.Errorf(
+			"the Vault server redirects with status %d; set VAULT_ADDR to its active node", status)
 	}
 	err := fmt.Errorf("unexpected response with status %d and errors %.200q", status, content.Errors)
 	if status >= http.StatusInternalServerError || status == http.StatusPreconditionFailed {

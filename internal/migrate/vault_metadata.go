@@ -35,7 +35,9 @@ type versionMetadata struct {
 
 // checkSettings reads the settings at path. It returns an error for those that the
 // operator has not dropped, and describes the others. version is zero for a mount.
-func (s *VaultSource) checkSettings(ctx context.Context, path string, version versionMetadata) (losses []string, err error) {
+func (s *VaultSource) checkSettings(
+	ctx context.Context, path string, version versionMetadata,
+) (losses []string, err error) {
 	var settings vaultSettings
 	_, err = s.connection.getData(ctx, path, nil, maxReadSize, &settings)
 	switch {
@@ -59,8 +61,8 @@ func (s *VaultSource) checkSettings(ctx context.Context, path string, version ve
 		addLoss(MetadataCASRequired, MetadataCASRequired)
 	}
 	if len(missingNames) > 0 {
-		return nil, fmt.Errorf("the source has %s, which the cluster does not enforce; accept that with --drop-metadata %s",
-			strings.Join(losses, " and "), strings.Join(missingNames, ","))
+		return nil, fmt.Errorf("the source has %s, which the cluster does not enforce; "+
+			"accept that with --drop-metadata %s", strings.Join(losses, " and "), strings.Join(missingNames, ","))
 	}
 	if len(version.CustomMetadata) > 0 {
 		losses = append(losses, "custom metadata")
@@ -75,15 +77,16 @@ func (s *VaultSource) ListWarnings() (warnings []string) {
 	}
 	if count := s.uncheckedCount.Load(); count > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d reads of %sconfig and %smetadata/* were refused, "+
-			"so cas_required and delete_version_after are unchecked there; grant read to VAULT_TOKEN", count, s.mount, s.mount))
+			"so cas_required and delete_version_after are unchecked there; grant read to VAULT_TOKEN", count,
+			s.mount, s.mount))
 	}
 	if count := s.historyCount.Load(); count > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d secrets are above version 1 in the source; "+
 			"their version numbers and earlier versions are not imported", count))
 	}
 	if s.hasPageLimit.Load() {
-		warnings = append(warnings, "the policy of VAULT_TOKEN limits the size of a page; if it also filters listings, "+
-			"a page of only hidden keys ends its directory undetectably")
+		warnings = append(warnings, "the policy of VAULT_TOKEN limits the size of a page; "+
+			"if it also filters listings, a page of only hidden keys ends its directory undetectably")
 	}
 	return warnings
 }

@@ -72,7 +72,8 @@ func (v *mockVault) listKeys(directory, after string, limit int) (status int, da
 	if keys = slices.Compact(keys); limit > 0 {
 		keys = keys[:min(limit, len(keys))]
 	}
-	if keys = slices.DeleteFunc(keys, func(key string) bool { return strings.Contains(key, "hidden") }); len(keys) == 0 {
+	keys = slices.DeleteFunc(keys, func(key string) bool { return strings.Contains(key, "hidden") })
+	if len(keys) == 0 {
 		return http.StatusNotFound, nil
 	}
 	return http.StatusOK, object{"keys": keys}
@@ -115,7 +116,8 @@ func (v *mockVault) openSource(t *testing.T, options VaultOptions) (*VaultSource
 func listResults(t *testing.T, importer Importer, source Source) (lines []string) {
 	t.Helper()
 	importer.OnResult = func(result Result) error {
-		lines = append(lines, strings.Join(append([]string{string(result.Action), result.Path}, result.DroppedMetadata...), " "))
+		lines = append(lines, strings.Join(append([]string{string(result.Action), result.Path},
+			result.DroppedMetadata...), " "))
 		return nil
 	}
 	if importer.Limits = testLimits; importer.Store == nil {
@@ -142,7 +144,8 @@ func generatePaths(prefix string, count int) (paths []string) {
 
 func TestVaultListingContinuesAfterAFilteredPage(t *testing.T) {
 	for name, vault := range map[string]*mockVault{
-		"short page":       {paths: slices.Concat([]string{"a", "b"}, generatePaths("hidden", vaultPageSize), []string{"z"})},
+		"short page": {paths: slices.Concat([]string{"a", "b"}, generatePaths("hidden", vaultPageSize),
+			[]string{"z"})},
 		"empty page":       {paths: slices.Concat(generatePaths("0hidden", vaultPageSize), []string{"a", "b", "z"})},
 		"pagination_limit": {paths: []string{"a", "a-hidden", "b", "hidden", "z"}, paginationLimit: 2},
 	} {
@@ -154,12 +157,14 @@ func TestVaultListingContinuesAfterAFilteredPage(t *testing.T) {
 func TestVaultMetadataIsNeverLostSilently(t *testing.T) {
 	vault := &mockVault{paths: []string{"cas", "custom", "expiring", "future", "plain"}, members: map[string]object{
 		"metadata/cas": {"cas_required": true}, "data/custom": {"custom_metadata": object{"owner": "a"}, "version": 2},
-		"data/expiring": {"deletion_time": "2099-01-01T00:00:00Z"}, "metadata/future": {"delete_version_after": "1h0m0s"},
-		"metadata/plain": {"delete_version_after": "0s"},
+		"data/expiring":   {"deletion_time": "2099-01-01T00:00:00Z"},
+		"metadata/future": {"delete_version_after": "1h0m0s"},
+		"metadata/plain":  {"delete_version_after": "0s"},
 	}}
 	lines, warnings := vault.importSecrets(t, VaultOptions{})
 	require.Regexp(t, `^create custom custom metadata\|create plain\|"cas": .*--drop-metadata cas_required\|`+
-		`"expiring": .*2099.*--drop-metadata expiry\|"future": .*1h0m0s.*--drop-metadata expiry$`, strings.Join(lines, "|"))
+		`"expiring": .*2099.*--drop-metadata expiry\|"future": .*1h0m0s.*--drop-metadata expiry$`,
+		strings.Join(lines, "|"))
 	require.Regexp(t, "^1 secrets are above version 1[^|]*$", strings.Join(warnings, "|"))
 
 	lines, _ = vault.importSecrets(t, VaultOptions{DroppedMetadata: []string{MetadataExpiry}})
@@ -204,11 +209,13 @@ func TestVaultImportAdaptsToARateLimit(t *testing.T) {
 	for _, quota := range []int{1, 10, 200} {
 		for _, blockInterval := range []time.Duration{0, 30 * time.Second, 5 * time.Minute} {
 			synctest.Test(t, func(t *testing.T) {
-				vault, startedAt := &mockVault{paths: generatePaths("", secretCount), quota: quota, blockInterval: blockInterval}, time.Now()
+				vault, startedAt := &mockVault{paths: generatePaths("", secretCount), quota: quota,
+					blockInterval: blockInterval}, time.Now()
 				lines, _ := vault.importSecrets(t, VaultOptions{})
 				require.Len(t, lines, secretCount)
 				require.Equal(t, "create 00999", lines[secretCount-1])
-				t.Logf("quota %d, block %v: %v, %d blocks", quota, blockInterval, time.Since(startedAt), vault.blockCount)
+				t.Logf("quota %d, block %v: %v, %d blocks", quota, blockInterval, time.Since(startedAt),
+					vault.blockCount)
 				minDuration := 2 * secretCount * time.Second / time.Duration(quota) // The clock is virtual.
 				require.Less(t, time.Since(startedAt), 3*minDuration+3*blockInterval)
 			})
@@ -218,9 +225,11 @@ func TestVaultImportAdaptsToARateLimit(t *testing.T) {
 
 func TestVaultImportStopsAtAPermanentBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, err := (&mockVault{paths: generatePaths("", 100), quota: 10, blockInterval: time.Hour}).openSource(t, VaultOptions{})
+		vault := &mockVault{paths: generatePaths("", 100), quota: 10, blockInterval: time.Hour}
+		source, err := vault.openSource(t, VaultOptions{})
 		require.NoError(t, err)
-		_, _, _, err = runImport(t, Importer{Limits: testLimits, Store: new(clienttest.MemoryStore)}, source.ReadRecords, Position{})
+		_, _, _, err = runImport(t, Importer{Limits: testLimits, Store: new(clienttest.MemoryStore)},
+			source.ReadRecords, Position{})
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		require.ErrorContains(t, err, "rate limit exceeded for 10m")
 	})
@@ -232,7 +241,8 @@ func TestVaultSourceFollowsNoRedirect(t *testing.T) {
 	defer target.Close()
 	server := httptest.NewTLSServer(http.RedirectHandler(target.URL, http.StatusTemporaryRedirect))
 	defer server.Close()
-	options := VaultOptions{Address: server.URL, Location: "kv", TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}
+	options := VaultOptions{Address: server.URL, Location: "kv",
+		TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}
 	_, err := OpenVaultSource(t.Context(), options)
 	require.ErrorContains(t, err, "redirects")
 	require.Zero(t, requestCount.Load())

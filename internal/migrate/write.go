@@ -59,7 +59,8 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			(current.Version > w.acknowledgedVersion || isDeleted && current.Version == w.acknowledgedVersion):
 			return "", fmt.Errorf("%w: another client changed the secret before it was read back", client.ErrConflict)
 		case w.acknowledgedVersion > 0:
-			return "", fmt.Errorf("%w: version %d does not read back as written", ErrVerification, w.acknowledgedVersion)
+			return "", fmt.Errorf("%w: version %d does not read back as written", ErrVerification,
+				w.acknowledgedVersion)
 		case hasSecret && !w.ShouldOverwrite:
 			return ActionKeepDifferent, ErrDifferentSecret
 		case isDeleted && !w.ShouldRestore:
@@ -83,5 +84,6 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			return "", err
 		}
 	}
-	return "", fmt.Errorf("%w: other clients changed the secret %d times during its import", client.ErrConflict, maxWriteAttemptCount)
+	return "", fmt.Errorf("%w: other clients changed the secret %d times during its import", client.ErrConflict,
+		maxWriteAttemptCount)
 }
