@@ -10,7 +10,8 @@ import (
 )
 
 const targetHelp = `TARGET is site:S, rack:S/R or node:S/G/M (site, group in the site, member),
-all counted from 0. Rack R holds member R of each group. A site includes its gateway.`
+all counted from 0. Rack R holds member R of each group. A site includes its gateway.
+TARGET may also be collector, which is in no site.`
 
 // devFlags holds the flags that all dev commands share.
 type devFlags struct {
@@ -107,6 +108,6 @@ func newDevKillCommand(flags *devFlags) *cobra.Command {
 	var wipe bool
 	command := flags.newTargetCommand("kill", "Stop TARGET with SIGKILL",
 		func(cluster *devcluster.Cluster, target devcluster.Target) error { return cluster.Kill(target, wipe) })
-	command.Flags().BoolVar(&wipe, "wipe", false, "also delete the data directories")
+	command.Flags().BoolVar(&wipe, "wipe", false, "also delete the data directories of the nodes, with their unshipped logs")
 	return command
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sharevault/internal/config"
+	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
 )
 
@@ -28,5 +30,37 @@ func newLogCommand() *cobra.Command {
 		},
 	}
 	addJSONFlag(archive, &isJSON)
-	return newCommandGroup("log", "Manage message logs", archive)
+	return newCommandGroup("log", "Manage message logs", archive, newLogShipCommand())
+}
+
+func newLogShipCommand() *cobra.Command {
+	var flags clientFlags
+	var nodeConfigFile string
+	command := &cobra.Command{
+		Use:   "ship",
+		Short: "Send the collectors the logs that ended processes have left",
+		Long: "Ship the segments that ended processes with this configuration have left in their directory,\n" +
+			"and an operator's statements. The next such process would also ship them.\n" +
+			"The exit code is 0 only if every collector has confirmed all of them.",
+		Example: "  sharevault log ship --config client.toml\n  sharevault log ship --node-config config/node-0-0-3.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if nodeConfigFile != "" {
+				settings, err := config.LoadNode(nodeConfigFile)
+				if err != nil {
+					return err
+				}
+				return logship.ShipNodeLog(command.Context(), settings)
+			}
+			settings, err := config.LoadClient(flags.getClientConfigFile())
+			if err != nil {
+				return err
+			}
+			return logship.ShipClientLogs(command.Context(), settings)
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().StringVar(&nodeConfigFile, "node-config", "", "ship the log of the stopped node with this configuration")
+	command.MarkFlagsMutuallyExclusive("config", "node-config")
+	return command
 }

@@ -67,7 +67,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newUndeleteCommand(), newDestroyCommand(),
 		newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand(),
-		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(),
+		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(), newCollectorCommand(),
 		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRenewSparesCommand(),
 		newRecoverCommand(), newInitCommand(), newBootstrapCommand(), newRebalanceCommand(), newMapCommand(),
 		newCertificateCommand(), newKeysCommand(), newTokenCommand(), newAuditCommand(), newLogCommand(),

@@ -47,10 +47,11 @@ type Node struct {
 	// RepairDelay is the time from a member's failure to the repair of its
 	// items. 0 selects the default. The file holds it as a duration string.
 	RepairDelay time.Duration `toml:"-"`
-	// SourceAddress and PartitionFile have the same meaning as in [Client].
-	SourceAddress string `toml:"source_address,omitempty"`
-	PartitionFile string `toml:"partition_file,omitempty"`
-	TLS           TLS    `toml:"tls"`
+	// CollectorAddresses, SourceAddress and PartitionFile have the same meaning as in [Client].
+	CollectorAddresses []string `toml:"collector_addresses,omitempty"`
+	SourceAddress      string   `toml:"source_address,omitempty"`
+	PartitionFile      string   `toml:"partition_file,omitempty"`
+	TLS                TLS      `toml:"tls"`
 }
 
 func (n *Node) resolveFields(directory string) error {
@@ -61,6 +62,7 @@ func (n *Node) resolveFields(directory string) error {
 		resolvePath(directory, "node_key_file", &n.NodeKeyFile),
 		validateSourceAddress("source_address", n.SourceAddress),
 		resolveOptionalPath(directory, "partition_file", &n.PartitionFile),
+		validateAddresses("collector_addresses", n.CollectorAddresses),
 		n.TLS.resolveFields(directory, "tls."),
 	)
 	if n.RepairBytesPerSecond < 0 {
@@ -87,6 +89,8 @@ type Client struct {
 	// PartitionFile lists emulated network partitions. Only a local cluster
 	// without network namespaces sets it.
 	PartitionFile string `toml:"partition_file,omitempty"`
+	// CollectorAddresses holds the host:port of each collector. Without one, the message log stays here.
+	CollectorAddresses []string `toml:"collector_addresses,omitempty"`
 	// MapServiceAddresses holds the host:port of each map server.
 	MapServiceAddresses []string `toml:"map_service_addresses,omitempty"`
 	// DeleteRetentionSeconds is the time for which a secret that this client deletes
@@ -123,6 +127,7 @@ func (c *Client) resolveFields(directory, keyPrefix string) error {
 		resolveOptionalPath(directory, keyPrefix+"revocation_file", &c.RevocationFile),
 		validateAddresses(keyPrefix+"map_service_addresses", c.MapServiceAddresses),
 		validateOptionalRange(keyPrefix+"delete_retention_seconds", c.DeleteRetentionSeconds, 1, 3650*24*60*60),
+		validateAddresses(keyPrefix+"collector_addresses", c.CollectorAddresses),
 		c.TLS.resolveFields(directory, keyPrefix+"tls."),
 	)
 }

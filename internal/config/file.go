@@ -75,9 +75,14 @@ func LoadGateway(file string) (*Gateway, error) {
 	return &document.Gateway, nil
 }
 
+// Settings are the contents of configuration files.
+type Settings interface {
+	Node | Client | Gateway | Monitor | MapServer | Collector | *Node | *Client | *Gateway
+}
+
 // Save atomically writes settings to file with mode 0600. Paths are written
 // unchanged, so a relative path is relative to the directory of file.
-func Save[T Node | Client | Gateway | Monitor | MapServer | *Node | *Client | *Gateway](file string, settings T) error {
+func Save[T Settings](file string, settings T) error {
 	data, err := toml.Marshal(newDocument(settings))
 	if err != nil {
 		return err
@@ -102,6 +107,8 @@ func newDocument(settings any) any {
 		return gatewayDocument{current, settings}
 	case MapServer:
 		return mapServerDocument{current, settings}
+	case Collector:
+		return collectorDocument{current, settings}
 	default:
 		panic(fmt.Sprintf("settings has unsupported type %T", settings))
 	}

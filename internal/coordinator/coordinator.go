@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/logship"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -38,6 +39,7 @@ type Coordinator struct {
 	pool       *transport.Pool
 	// messageLog is nil unless the coordinator is from [Open].
 	messageLog *msglog.Writer
+	shippedLog *logship.Log
 	// exchanger is nil if the map never changes.
 	exchanger *mapsync.Exchanger
 	startedAt time.Time

@@ -10,6 +10,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/hardening"
 	"sharevault/internal/identity"
+	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/revocation"
@@ -42,7 +43,9 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	if err != nil {
 		return nil, err
 	}
-	messageLog, err := msglog.Open(msglog.Options{Directory: settings.GetMessageLogDirectory(), Credentials: credentials, Logger: slog.Default()})
+	shipping := logship.NewClientOptions(settings, credentials, clusterMap)
+	shipping.Logger = slog.Default()
+	messageLog, err := logship.OpenLog(shipping, msglog.Options{})
 	if err != nil {
 		return nil, fmt.Errorf("%w; set message_log_directory to a writable directory", err)
 	}
@@ -51,7 +54,8 @@ func Open(settings *config.Client) (*Coordinator, error) {
 		return nil, errors.Join(err, messageLog.Close())
 	}
 	c := New(clusterMap, pool)
-	c.messageLog, c.exchanger = messageLog, startExchanger(settings, clusterMap, credentials, pool)
+	c.messageLog, c.shippedLog = messageLog.Writer, messageLog
+	c.exchanger = startExchanger(settings, clusterMap, credentials, pool)
 	return c, nil
 }
 
@@ -67,10 +71,13 @@ func (c *Coordinator) GetMessageLog() *msglog.Writer { return c.messageLog }
 // CheckMessageLog returns an error while the log cannot be written, so no item can be sent.
 func (c *Coordinator) CheckMessageLog() error { return c.messageLog.CheckAvailability() }
 
+// GetLogBacklogBytes returns the size of the message log that a collector lacks.
+func (c *Coordinator) GetLogBacklogBytes() int64 { return c.shippedLog.GetBacklogBytes() }
+
 // Close closes the pool and the message log.
 func (c *Coordinator) Close() error {
 	c.pool.Close()
-	return c.messageLog.Close()
+	return c.shippedLog.Close()
 }
 
 func loadFiles(settings *config.Client) (*placement.LiveMap, *identity.Credentials, error) {

@@ -39,6 +39,7 @@ const (
 	nodePort      = 18201
 	gatewayPort   = 18200
 	mapServerPort = 18210
+	collectorPort = 18220
 )
 
 // mapServerCount is the number of map servers, which are in the first sites.
@@ -150,6 +151,11 @@ func (c *Cluster) GetDataDirectory(node Node) string {
 	return c.getPath(dataDirectory, newNode(node).getName())
 }
 
+// GetCollectorDirectory returns the data directory of the collector.
+func (c *Cluster) GetCollectorDirectory() string {
+	return c.getPath(dataDirectory, collectorServer.getName())
+}
+
 // GetLogDirectory returns the directory that holds the output of all processes.
 func (c *Cluster) GetLogDirectory() string { return c.getPath(logDirectory) }
 
@@ -168,6 +174,9 @@ func (c *Cluster) getPath(elements ...string) string {
 func (c *Cluster) getListenAddress(s server) netip.AddrPort {
 	if s.isGateway {
 		return netip.AddrPortFrom(c.settings.Block.GetGatewayAddress(s.Site), gatewayPort)
+	}
+	if s.isCollector {
+		return netip.AddrPortFrom(c.settings.Block.GetCollectorAddress(), collectorPort)
 	}
 	if s.isMapServer {
 		return netip.AddrPortFrom(c.settings.Block.GetMapServerAddress(s.Site), mapServerPort)

@@ -39,7 +39,7 @@ func (c *Cluster) RollBackData(node Node, name string) error {
 		if err := c.getProcess(newNode(node)).Kill(); err != nil {
 			return err
 		}
-		if err := c.archiveMessageLog(node); err != nil {
+		if err := c.declareLogLoss(node); err != nil {
 			return err
 		}
 		return replaceDirectory(c.GetDataDirectory(node), snapshot)

@@ -2,14 +2,15 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"sharevault/internal/provision"
 )
 
 // Kill sends SIGKILL to the processes of target and waits until they have
-// exited. If wipe is set, it then archives their message logs and deletes their
-// data directories.
+// exited. If wipe is set, it then deletes the data directories of the nodes,
+// with all that their message logs had not shipped.
 func (c *Cluster) Kill(target Target, wipe bool) error {
 	servers, err := c.listServers(target)
 	if err != nil {
@@ -26,14 +27,11 @@ func (c *Cluster) killServers(servers []server, wipe bool) error {
 		if !wipe {
 			return c.declareLogEnd(s.Node)
 		}
-		if err := c.archiveMessageLog(s.Node); err != nil {
-			return err
-		}
-		return os.RemoveAll(c.GetDataDirectory(s.Node))
+		return errors.Join(os.RemoveAll(c.GetDataDirectory(s.Node)), c.declareLogLoss(s.Node))
 	})
 }
 
-// runForNodes is like runInParallel, but skips gateways and map servers.
+// runForNodes is like runInParallel, but skips all servers but nodes.
 func runForNodes(servers []server, operation func(server) error) error {
 	return runInParallel(servers, func(s server) error {
 		if !s.isNode() {

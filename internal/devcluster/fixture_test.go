@@ -48,6 +48,8 @@ func TestMain(m *testing.M) {
 		err = runHealthGateway(argument)
 	case "map-service":
 		err = runIdleMapServer(argument)
+	case "collector":
+		err = runIdleCollector(argument)
 	case "dev":
 		var c *Cluster
 		if c, err = Open(argument); err == nil {
@@ -110,6 +112,14 @@ func runIdleMapServer(configFile string) error {
 		return err
 	}
 	return http.ListenAndServe(mapServer.ListenAddress, http.NotFoundHandler())
+}
+
+func runIdleCollector(configFile string) error {
+	collector, err := config.LoadCollector(configFile)
+	if err != nil {
+		return err
+	}
+	return http.ListenAndServe(collector.ListenAddress, http.NotFoundHandler())
 }
 
 func newPool(client *config.Client) (*transport.Pool, error) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"sharevault/internal/devcluster/process"
@@ -67,6 +68,9 @@ func startCluster(ctx context.Context, options Options, product services) (*Clus
 		}
 		if err := c.checkOptions(options); err != nil {
 			return err
+		}
+		if err := c.addMissingCollector(); err != nil {
+			return fmt.Errorf("add a collector: %w", err)
 		}
 		return c.startAll(ctx, options.Executable, product)
 	})
@@ -205,6 +209,9 @@ func (c *Cluster) checkGateways(ctx context.Context) error {
 func (c *Cluster) Down() error { return provision.RunLocked(c.directory, c.stopAll) }
 
 func (c *Cluster) stopAll() error {
-	err := runInParallel(c.listServersWith(listGroupNodes(c.listGroups(), true)), func(s server) error { return c.getProcess(s).Terminate(terminationTimeout) })
-	return errors.Join(err, c.stopNetwork(), os.RemoveAll(c.getPath(partitionFile)))
+	terminate := func(s server) error { return c.getProcess(s).Terminate(terminationTimeout) }
+	servers := c.listServersWith(listGroupNodes(c.listGroups(), true))
+	// The collector stops last, so that it receives the seals.
+	err := runInParallel(slices.DeleteFunc(servers, func(s server) bool { return s.isCollector }), terminate)
+	return errors.Join(err, terminate(collectorServer), c.stopNetwork(), os.RemoveAll(c.getPath(partitionFile)))
 }

@@ -22,12 +22,12 @@ func (c *Cluster) getNetwork() sitenet.Network {
 	return sitenet.Network{Block: c.settings.Block, SiteCount: c.settings.SiteCount}
 }
 
-// runInSite calls function in the network namespace of site, if it has one.
-func (c *Cluster) runInSite(site int, function func() error) error {
-	if !c.settings.UseNamespaces {
+// runInNetwork calls function in the network namespace of s, if it has one.
+func (c *Cluster) runInNetwork(s server, function func() error) error {
+	if !c.settings.UseNamespaces || s.isCollector {
 		return function()
 	}
-	return c.getNetwork().RunInSite(site, function)
+	return c.getNetwork().RunInSite(s.Site, function)
 }
 
 // startNetwork creates the parts of the network that do not exist.

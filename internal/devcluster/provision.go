@@ -18,7 +18,7 @@ import (
 // ownedEntries are the names that a local cluster creates in its directory, beyond
 // those of every cluster.
 var ownedEntries = []string{
-	topologyFile, tokenFile, dataDirectory, logDirectory, runDirectory, snapshotRoot, archiveDirectory, config.DefaultMessageLogDirectory,
+	topologyFile, tokenFile, dataDirectory, logDirectory, runDirectory, snapshotRoot, statementDirectory, config.DefaultMessageLogDirectory,
 }
 
 // GetAuthorityKeyFile returns the authority's private key in the cluster directory.
@@ -47,11 +47,7 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 		}
 	}()
 	err = errors.Join(os.Mkdir(c.getPath(logDirectory), 0o700), os.Mkdir(c.getPath(runDirectory), 0o700))
-	for site := range c.settings.SiteCount {
-		siteClient := options.NewClientConfig("..", provision.ClientName)
-		siteClient.SourceAddress = c.settings.Block.GetSiteClientAddress(site).String()
-		err = errors.Join(err, config.Save(c.GetSiteClientConfigFile(site), siteClient))
-	}
+	err = errors.Join(err, c.saveSiteClientConfigs(options))
 	if err == nil && c.settings.UseNamespaces {
 		c.topology = sites
 		err = writeJSON(c.getPath(topologyFile), sites)
@@ -62,6 +58,15 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 	return runForNodes(c.listAllServers(), func(s server) error {
 		return errors.Join(os.MkdirAll(c.GetDataDirectory(s.Node), 0o700), initializeDataDirectory(c.GetDataDirectory(s.Node)))
 	})
+}
+
+func (c *Cluster) saveSiteClientConfigs(options provision.Options) (err error) {
+	for site := range c.settings.SiteCount {
+		siteClient := options.NewClientConfig("..", provision.ClientName)
+		siteClient.SourceAddress = c.settings.Block.GetSiteClientAddress(site).String()
+		err = errors.Join(err, provision.SaveConfig(c.GetSiteClientConfigFile(site), siteClient))
+	}
+	return err
 }
 
 // newProvisionOptions describes the servers of the cluster as an inventory.
@@ -75,6 +80,8 @@ func (c *Cluster) newProvisionOptions(sites []placement.Site, nodes []Node) prov
 		switch {
 		case s.isGateway:
 			site.Gateways = append(site.Gateways, address)
+		case s.isCollector:
+			site.Collector = address
 		case s.isMapServer:
 			site.MapServer = address
 		default:

@@ -22,6 +22,8 @@ const (
 	// minGatewayProcessorCount is the lower bound of a gateway's GOMAXPROCS, which
 	// is otherwise the machine's processor count divided by the site count.
 	minGatewayProcessorCount = 2
+	// collectorProcessorCount bounds what the audit takes from the other processes.
+	collectorProcessorCount = 4
 	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
 	// thread. See journal/cpu-per-operation.md.
 	serverTimerSlack = 500 * time.Microsecond
@@ -75,7 +77,7 @@ func (c *Cluster) startServer(s server) error {
 	command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	result := make(chan error)
 	go func() {
-		result <- c.runInSite(s.Site, func() error {
+		result <- c.runInNetwork(s, func() error {
 			scheduling.ApplyToThread()
 			return handle.Start(command)
 		})
@@ -91,6 +93,8 @@ func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, 
 	switch {
 	case s.isMapServer:
 		return "map-service", 1, scheduling
+	case s.isCollector:
+		return collectorName, min(collectorProcessorCount, runtime.GOMAXPROCS(0)), scheduling
 	case s.isNode():
 		node := c.GetNodeID(s.Node)
 		scheduling.IsPinned, scheduling.CPUIndex = c.settings.UseNamespaces, int(node.Group)*placement.GroupSize+int(node.Member)
@@ -126,7 +130,7 @@ func (c *Cluster) waitUntilListening(ctx context.Context, servers []server) erro
 		}
 		return waitUntilReady(ctx, pollInterval,
 			func() error { return checkProcess(c.getProcess(s)) },
-			func() error { return c.runInSite(s.Site, probe) })
+			func() error { return c.runInNetwork(s, probe) })
 	})
 }
 

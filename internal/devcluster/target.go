@@ -13,7 +13,7 @@ import (
 // the index of the node's rack.
 type Node struct{ Site, Group, Member int }
 
-// Target is a site, a rack or a node. A site includes its gateway and map server.
+// Target is a site, a rack, a node or the collector. A site includes its gateway and map server.
 type Target struct {
 	site int
 	// group and member are anyIndex if the target spans all of them.
@@ -21,6 +21,12 @@ type Target struct {
 }
 
 const anyIndex = -1
+
+// collectorName is the target of the collector, which belongs to no site.
+const collectorName = "collector"
+
+// CollectorTarget is the target collector.
+var CollectorTarget = Target{anyIndex, 0, 0}
 
 // NewSiteTarget returns the target site:S.
 func NewSiteTarget(site int) Target { return Target{site, anyIndex, anyIndex} }
@@ -31,9 +37,12 @@ func NewRackTarget(site, rack int) Target { return Target{site, anyIndex, rack} 
 // NewNodeTarget returns the target node:S/G/M.
 func NewNodeTarget(node Node) Target { return Target{node.Site, node.Group, node.Member} }
 
-// ParseTarget parses site:S, rack:S/R or node:S/G/M.
+// ParseTarget parses site:S, rack:S/R, node:S/G/M or collector.
 func ParseTarget(text string) (Target, error) {
-	syntaxErr := fmt.Errorf("target is %q, expected site:S, rack:S/R or node:S/G/M with indexes from 0", text)
+	if text == collectorName {
+		return CollectorTarget, nil
+	}
+	syntaxErr := fmt.Errorf("target is %q, expected site:S, rack:S/R or node:S/G/M with indexes from 0, or collector", text)
 	kind, list, _ := strings.Cut(text, ":")
 	var indexes []int
 	for field := range strings.SplitSeq(list, "/") {
@@ -57,6 +66,8 @@ func ParseTarget(text string) (Target, error) {
 
 func (t Target) String() string {
 	switch {
+	case t == CollectorTarget:
+		return collectorName
 	case t.isSite():
 		return fmt.Sprintf("site:%d", t.site)
 	case t.group == anyIndex:
@@ -68,13 +79,15 @@ func (t Target) String() string {
 
 func (t Target) isSite() bool { return t.group == anyIndex && t.member == anyIndex }
 
-// server is a node, or the gateway or map server of Site.
+// server is a node, the gateway or map server of Site, or the collector.
 type server struct {
 	Node
-	isGateway, isMapServer bool
+	isGateway, isMapServer, isCollector bool
 }
 
-func (s server) isNode() bool { return !s.isGateway && !s.isMapServer }
+var collectorServer = server{isCollector: true}
+
+func (s server) isNode() bool { return !s.isGateway && !s.isMapServer && !s.isCollector }
 
 func newMapServer(site int) server { return server{Node: Node{Site: site}, isMapServer: true} }
 
@@ -83,6 +96,9 @@ func newGateway(site int) server { return server{Node: Node{Site: site}, isGatew
 
 // getName returns the base name of the server's files.
 func (s server) getName() string {
+	if s.isCollector {
+		return collectorName + "-0"
+	}
 	if s.isGateway {
 		return fmt.Sprintf("gateway-%d", s.Site)
 	}
@@ -94,11 +110,14 @@ func (s server) getName() string {
 
 // listServers returns the servers of target, or an error if it does not exist.
 func (c *Cluster) listServers(target Target) ([]server, error) {
+	if target == CollectorTarget {
+		return []server{collectorServer}, nil
+	}
 	var servers []server
 	for _, candidate := range c.listAllServers() {
 		isSelectedNode := candidate.isNode() &&
 			(target.group == anyIndex || target.group == candidate.Group) && target.member == candidate.Member
-		if candidate.Site == target.site && (target.isSite() || isSelectedNode) {
+		if !candidate.isCollector && candidate.Site == target.site && (target.isSite() || isSelectedNode) {
 			servers = append(servers, candidate)
 		}
 	}
@@ -109,7 +128,7 @@ func (c *Cluster) listServers(target Target) ([]server, error) {
 	return servers, nil
 }
 
-// listAllServers returns the nodes that are not removed, then all gateways, then all map servers.
+// listAllServers returns the nodes that are not removed, then the gateways, the map servers and the collector.
 func (c *Cluster) listAllServers() []server { return c.listServersWith(c.ListNodes()) }
 
 func (c *Cluster) listServersWith(nodes []Node) []server {
@@ -120,7 +139,7 @@ func (c *Cluster) listServersWith(nodes []Node) []server {
 	for site := range mapServerCount {
 		servers = append(servers, newMapServer(site))
 	}
-	return servers
+	return append(servers, collectorServer)
 }
 
 // ListTargetGroups returns the groups that have a member in target.

@@ -139,7 +139,7 @@ func (a *Authority) certifyPeer(peer Peer, publicKey crypto.PublicKey, lifetime 
 	template := newTemplate("sharevault "+peer.Role.String(), lifetime)
 	template.URIs = []*url.URL{peer.formatURI()}
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if peer.Role == RoleNode || peer.Role == RoleMapServer {
+	if peer.Role == RoleNode || peer.Role == RoleMapServer || peer.Role == RoleCollector {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	return a.signCertificate(template, publicKey)

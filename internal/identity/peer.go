@@ -26,9 +26,14 @@ const (
 	RoleMonitor
 	// RoleMapServer runs the map service, and may send nothing to a node.
 	RoleMapServer
+	// RoleCollector receives message logs, and may fetch only the map and revocations from a node.
+	RoleCollector
 )
 
-var roleNames = map[Role]string{RoleNode: "node", RoleClient: "client", RoleOperator: "operator", RoleMapServer: "map-server", RoleMonitor: "monitor"}
+var roleNames = map[Role]string{
+	RoleNode: "node", RoleClient: "client", RoleOperator: "operator", RoleMapServer: "map-server", RoleMonitor: "monitor",
+	RoleCollector: "collector",
+}
 
 func (r Role) String() string {
 	if name, isKnown := roleNames[r]; isKnown {

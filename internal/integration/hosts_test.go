@@ -33,7 +33,10 @@ type deployment struct {
 	handles []process.Handle
 }
 
-var subcommands = map[provision.Kind]string{provision.KindNode: "node", provision.KindGateway: "gateway", provision.KindMapServer: "map-service"}
+var subcommands = map[provision.Kind]string{
+	provision.KindNode: "node", provision.KindGateway: "gateway", provision.KindMapServer: "map-service",
+	provision.KindCollector: "collector",
+}
 
 // deployCluster runs 4 sites of one group, so no handoff group hides a refusal.
 func deployCluster(b *binary) *deployment {
@@ -55,6 +58,7 @@ func deployCluster(b *binary) *deployment {
 		}
 		if index == 0 {
 			site.Gateways = []inventory.Address{newAddress(block.GetGatewayAddress(index))}
+			site.Collector = newAddress(block.GetCollectorAddress())
 		} else {
 			site.MapServer = newAddress(block.GetMapServerAddress(index))
 		}

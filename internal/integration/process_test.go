@@ -21,6 +21,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/hardening"
 	"sharevault/internal/msglog"
+	"sharevault/internal/logship"
 	"sharevault/internal/provision"
 	"sharevault/internal/status"
 )
@@ -87,7 +88,7 @@ func TestServersSurviveSIGHUPAndUnusableOutput(t *testing.T) {
 	// The monitor's certificate names 127.0.0.1, and its port cannot be read from its output.
 	monitorAddress := reserveLoopbackAddress(t)
 	servers := [][]string{{"monitor", "--dir", d.directory, "--listen", monitorAddress}}
-	for _, name := range []string{faultyNode, faultyGateway, "map-1"} {
+	for _, name := range []string{faultyNode, faultyGateway, "map-1", "collector-0"} {
 		require.NoError(t, d.getHandle(name).Terminate(waitTimeout))
 		configFile := provision.GetConfigFile(d.getHostDirectory(name), name)
 		servers = append(servers, []string{subcommands[d.processes[name].Kind], "--config", configFile})
@@ -97,6 +98,7 @@ func TestServersSurviveSIGHUPAndUnusableOutput(t *testing.T) {
 		d.waitForProbe(faultyGateway, "/readyz", "^200 ok")
 		d.expectExitCode(exitSuccess, "map-service", "status", "--wait-healthy", waitTimeout.String())
 		d.expectExitCode(exitSuccess, "node", "wait", "0/0", "--timeout", waitTimeout.String())
+		d.waitForCollector(func(logship.Status) bool { return true })
 	}
 	for _, isBroken := range []bool{true, false} {
 		var commands []*exec.Cmd

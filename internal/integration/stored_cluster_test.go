@@ -88,6 +88,7 @@ func installStoredCluster(b *binary, stored string) {
 	t := b.t
 	b.runDevUp("--sites", "4")
 	b.expectExitCode(exitSuccess, "dev", "down")
+	b.removeCollector()
 	for _, pattern := range storedStatePatterns {
 		for _, file := range listMatchingFiles(t, stored, pattern) {
 			destination := b.directory + strings.TrimPrefix(file, stored)

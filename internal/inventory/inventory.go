@@ -32,7 +32,8 @@ type Inventory struct {
 type Site struct {
 	Name   string `toml:"name"`
 	Region string `toml:"region"`
-	// MapServer and Monitor are optional.
+	// MapServer, Monitor and Collector are optional. See [Inventory.ListCollectors].
+	Collector Address   `toml:"collector,omitempty"`
 	MapServer Address   `toml:"map_server,omitempty"`
 	Monitor   Address   `toml:"monitor,omitempty"`
 	Gateways  []Address `toml:"gateways,omitempty"`

@@ -36,8 +36,8 @@ func TestParseNamesEachViolation(t *testing.T) {
 	testCases := []struct{ old, replacement, expectedText string }{
 		{`rack = "r3"`, `rack = "r1"`, `site "west-1", group 0, member 3: rack "r1" also holds member 1`},
 		{`rack = "r3", `, ``, `member 3: rack is ""`},
-		{`rack = "r3"`, `rak = "r3"`, `line 17: unknown key`},
-		{`rack = "r3"`, `rack = r3`, `line 17:`},
+		{`rack = "r3"`, `rak = "r3"`, `line 18: unknown key`},
+		{`rack = "r3"`, `rack = r3`, `line 18:`},
 		{`  { rack = "r3"`, `#`, `site "west-1", group 0: has 9 members, expected 10`},
 		{`name = "west-2"`, `name = "west-1"`, `two sites have this name`},
 		{`region = "west"`, ``, `site "west-1": region is ""`},

@@ -105,6 +105,9 @@ func (v *validator) checkSite(entry string, site Site) {
 	if site.MapServer != "" {
 		v.checkProcess(site.MapServer, location{site: site.Name, entry: entry + ", map_server"})
 	}
+	if site.Collector != "" {
+		v.checkProcess(site.Collector, location{site: site.Name, entry: entry + ", collector"})
+	}
 	if site.Monitor != "" {
 		v.checkProcess(site.Monitor, location{site: site.Name, entry: entry + ", monitor"})
 	}

@@ -155,7 +155,7 @@ func (r Replacement) fenceOldMachine(ctx context.Context, collector *status.Coll
 	old := report.FindNode(r.Node)
 	if old == nil || old.Incarnation < incarnation {
 		if r.IsPoweredOff {
-			return nil
+			return r.declareLogLoss(ctx)
 		}
 		return fmt.Errorf("%w: node %v does not answer at %s; power the machine off or disconnect it, and repeat with --powered-off",
 			ErrNotFenced, r.Node, collector.GetMap().GetAddress(r.Node))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -42,32 +41,11 @@ func parseRaftAddress(address raft.ServerAddress) Member {
 	return Member{ID: id, Address: hostPort}
 }
 
-func newTLSConfig(credentials *identity.Snapshot, protocols ...string) *tls.Config {
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768},
-		Certificates:           []tls.Certificate{credentials.GetTLSCertificate()},
-		NextProtos:             protocols,
-		SessionTicketsDisabled: true,
-		ClientAuth:             tls.RequireAndVerifyClientCert,
-		ClientCAs:              credentials.Authorities,
-	}
-}
-
 // dialServer connects to a holder of the map server role. It sends member.ID,
 // which may be empty, as the TLS server name.
 func dialServer(ctx context.Context, credentials *identity.Credentials, member Member, protocol string) (net.Conn, error) {
-	snapshot := credentials.GetSnapshot()
-	config := newTLSConfig(snapshot, protocol)
+	config := credentials.GetSnapshot().NewDialConfig(member.Address, identity.RoleMapServer, protocol)
 	config.ServerName = member.ID
-	config.InsecureSkipVerify = true //nolint:gosec // The certificate names no host; VerifyConnection verifies the chain.
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		peer, err := snapshot.VerifyPeer(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
-		if err == nil && peer.Role != identity.RoleMapServer {
-			return fmt.Errorf("%s is %v, expected the role %v", member.Address, peer, identity.RoleMapServer)
-		}
-		return err
-	}
 	return tcp.Dialer{ConnectTimeout: connectTimeout}.DialTLS(ctx, member.Address, config)
 }
 

@@ -106,7 +106,7 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	}
 	listener := tls.NewListener(options.Listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		_ = options.Credentials.ReloadFiles() // The previous certificate stays after an error.
-		return newTLSConfig(options.Credentials.GetSnapshot(), apiProtocol, raftProtocol), nil
+		return options.Credentials.GetSnapshot().NewTLSConfig(apiProtocol, raftProtocol), nil
 	}})
 	go func() { _ = s.httpServer.Serve(listener) }() // Ends with Close.
 	ctx, cancel := context.WithCancel(context.Background())

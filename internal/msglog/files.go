@@ -61,10 +61,6 @@ type chainFiles struct {
 	isFailing bool
 }
 
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 func openChainFiles(options Options) (*chainFiles, error) {
 	if options.Directory == "" || options.Credentials == nil {
 		return nil, errors.New("open message log: Options needs Directory and Credentials")
@@ -84,7 +80,7 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	_, _ = rand.Read(f.position.Chain[8:]) // It never fails.
 	f.signer = options.Credentials.GetSnapshot()
 	f.header.certificateDER = f.signer.Certificate.Raw
-	if err := CreateDirectory(options.Directory); err != nil && !isDiskFull(err) {
+	if err := CreateDirectory(options.Directory); err != nil && !diskio.IsSpaceError(err) {
 		return nil, fmt.Errorf("open message log: %w", err)
 	}
 	if options.LinksPredecessor {
@@ -151,12 +147,13 @@ func (f *chainFiles) attemptWrite(payload []byte, peers []identity.Peer, needsSy
 	}
 	f.appendBlock(payload)
 	isFull := f.syncedSize+int64(len(f.unsynced)) >= f.options.SegmentSize || time.Since(f.createdAt) >= f.options.SegmentAge
-	switch isSigned := f.signedBlockCount == f.position.BlockCount; {
+	// An idle writer signs too, because the audit cannot tell silence from a lost tail.
+	switch isSigned := f.signedBlockCount == f.position.BlockCount && !f.isCheckpointDue(); {
 	case isLast:
 		f.appendCheckpoint(SealClosed)
 	case isFull && !isSigned && !f.isFailing:
 		f.appendCheckpoint(SealRotated)
-	case needsSync && !isSigned && !f.isFailing && f.isCheckpointDue():
+	case needsSync && !f.isFailing && f.isCheckpointDue():
 		f.appendCheckpoint(SealNone)
 	}
 	if err := f.writeFrames(needsSync || f.checkpoint != nil); err != nil || f.file != nil || isLast {

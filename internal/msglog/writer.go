@@ -43,12 +43,13 @@ type Options struct {
 	// requires that no other process is writing there.
 	LinksPredecessor bool
 	// A segment is sealed at SegmentSize bytes or after SegmentAge. The log is synced
-	// and signed each CheckpointInterval if it has changed. Zero selects the default.
+	// and signed each CheckpointInterval. Zero selects the default.
 	SegmentSize                    int64
 	SegmentAge, CheckpointInterval time.Duration
 	// OnCheckpoint, if set, receives each durable checkpoint. It must not block.
 	OnCheckpoint func(*Checkpoint)
-	// OnFlush, if set, runs each flushInterval, after the records so far were written. It must not block.
+	// OnFlush, if set, runs after the first requested sync and each flushInterval, when the
+	// records so far were written. It must not block.
 	OnFlush func()
 	Logger  *slog.Logger
 
@@ -61,6 +62,7 @@ type Options struct {
 // Writer appends to one new chain. It is safe for concurrent use, and no Append
 // method waits for the disk. A nil Writer discards records and reports them durable.
 type Writer struct {
+	chain   ChainID
 	wakeups chan struct{}
 	stopped chan struct{}
 
@@ -89,10 +91,14 @@ func Open(options Options) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), peerIndexes: map[identity.Peer]uint32{}}
+	w.chain = files.position.Chain
 	w.requestFlush()
 	go w.runFlushes(files)
 	return w, nil
 }
+
+// GetChain returns the chain that w writes.
+func (w *Writer) GetChain() ChainID { return w.chain }
 
 // Close seals and syncs the chain. Later records are discarded.
 func (w *Writer) Close() error {
@@ -292,7 +298,7 @@ func (w *Writer) runFlushes(files *chainFiles) {
 	defer ticker.Stop()
 	var payload []byte
 	var lazyWaiters []func()
-	for isClosed := false; !isClosed; {
+	for isClosed, hasSynced := false, false; !isClosed; {
 		isPeriodic := false
 		select {
 		case <-w.wakeups:
@@ -333,8 +339,9 @@ func (w *Writer) runFlushes(files *chainFiles) {
 			}
 			lazyWaiters = nil
 		}
-		if isPeriodic && files.options.OnFlush != nil {
+		if (isPeriodic || !hasSynced && len(waiters) > 0) && files.options.OnFlush != nil {
 			files.options.OnFlush()
 		}
+		hasSynced = hasSynced || len(waiters) > 0
 	}
 }

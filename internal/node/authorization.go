@@ -44,6 +44,9 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	if messageType == protocol.TypeRevocations || messageType == protocol.TypeExchangeMap {
 		return true // This is how a replaced node learns that it must stop, and a new group becomes known.
 	}
+	if peer.Role == identity.RoleCollector {
+		return messageType == protocol.TypeRevocationOrders
+	}
 	if peer.Role == identity.RoleMonitor {
 		return messageType == protocol.TypeStatus
 	}

@@ -2,12 +2,12 @@ package node
 
 import (
 	"errors"
-	"path/filepath"
 	"time"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
+	"sharevault/internal/logship"
 	"sharevault/internal/membership"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -25,21 +25,21 @@ const replicatingDelay = 100 * time.Millisecond
 
 // openMessageLog needs the open store, whose lock keeps other lives out of the directory.
 func (n *node) openMessageLog(settings *config.Node, credentials *identity.Credentials) (err error) {
-	n.messageLog, err = msglog.Open(msglog.Options{
-		Directory: filepath.Join(settings.DataDirectory, msglog.NodeDirectoryName), Credentials: credentials,
-		LinksPredecessor: true, OnCheckpoint: n.replicateCheckpoint, Logger: n.logger,
-	})
+	shipping := logship.NewNodeOptions(settings, credentials, n.clusterMap)
+	shipping.Logger = n.logger
+	n.shippedLog, err = logship.OpenLog(shipping, msglog.Options{LinksPredecessor: true, OnCheckpoint: n.replicateCheckpoint})
 	if err != nil {
 		return err
 	}
+	n.messageLog = n.shippedLog.Writer
 	if n.receipts, err = msglog.OpenReceipts(n.messageLog, n.store); err != nil {
-		return errors.Join(err, n.messageLog.Close())
+		return errors.Join(err, n.shippedLog.Close())
 	}
 	return nil
 }
 
 func (n *node) closeMessageLog() {
-	if err := n.messageLog.Close(); err != nil {
+	if err := n.shippedLog.Close(); err != nil {
 		n.logger.Error("closing the message log failed", "error", err)
 	}
 }

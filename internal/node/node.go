@@ -18,6 +18,7 @@ import (
 	"sharevault/internal/coordinator"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
+	"sharevault/internal/logship"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -61,6 +62,7 @@ type node struct {
 	maps        *mapsync.Exchanger
 
 	messageLog *msglog.Writer
+	shippedLog *logship.Log
 	receipts   *msglog.Receipts
 
 	parked    parkedRequests

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/internal/atomicfile"
+	"sharevault/internal/identity"
 )
 
 // UnitListFile is the file of a bundle that has one line with the systemd unit of each process.
@@ -39,6 +40,8 @@ func (p Process) listFiles() []string {
 		return append(files, MapFile, WriterKeyFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
 	case KindMonitor:
 		return append(files, MapFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
+	case KindCollector:
+		return append(files, MapFile, AuthorityFile+identity.RetiredSuffix)
 	default:
 		return files
 	}

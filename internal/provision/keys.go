@@ -52,6 +52,8 @@ func (g *generator) createKeys(process Process) error {
 		return g.issueCertificate(newClientPeer(process.Name), process.Name)
 	case KindMonitor:
 		return g.issueCertificate(identity.Peer{Role: identity.RoleMonitor, Name: process.Name}, process.Name)
+	case KindCollector:
+		return g.issueCertificate(identity.Peer{Role: identity.RoleCollector, Name: process.Name}, process.Name)
 	default:
 		return g.issueCertificate(identity.Peer{Role: identity.RoleMapServer, Name: process.Name}, process.Name)
 	}

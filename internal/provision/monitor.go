@@ -57,7 +57,7 @@ func (o Options) newHostedMonitorConfig(monitor Process) config.Monitor {
 func (g *generator) saveMonitorConfig() error {
 	settings := g.newMonitorConfig(".", monitorName, monitorAddress)
 	if hasFile(g.getPath(MonitorFile)) {
-		return config.UpdateKeys(g.getPath(MonitorFile), settings, []string{"gateway_urls", "map_service_addresses"})
+		return config.UpdateKeys(g.getPath(MonitorFile), settings, []string{"gateway_urls", "map_service_addresses", "collector_addresses"})
 	}
 	return config.Save(g.getPath(MonitorFile), settings)
 }

@@ -19,6 +19,7 @@ const (
 	KindGateway   Kind = "gateway"
 	KindMapServer Kind = "map"
 	KindMonitor   Kind = "monitor"
+	KindCollector Kind = "collector"
 )
 
 // Process is one server of a cluster.
@@ -168,7 +169,8 @@ func FindAddress(hosts *inventory.Inventory, clusterMap *placement.Map, node pla
 
 // listProcesses returns the processes of hosts, whose map is clusterMap.
 func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (processes []Process) {
-	for _, site := range hosts.Sites {
+	collectors := hosts.ListCollectors()
+	for inventoryIndex, site := range hosts.Sites {
 		siteIndex := findSite(clusterMap, site.Name)
 		for _, group := range listPresentGroups(clusterMap, siteIndex)[:len(site.Groups)] {
 			for member := range placement.AllMembers.All() {
@@ -186,6 +188,10 @@ func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (proce
 		}
 		if site.MapServer != "" {
 			processes = append(processes, Process{Name: fmt.Sprintf("%s-%d", KindMapServer, siteIndex), Kind: KindMapServer, Address: site.MapServer})
+		}
+		if address := collectors[inventoryIndex]; address != "" {
+			name := fmt.Sprintf("%s-%d", KindCollector, siteIndex)
+			processes = append(processes, Process{Name: name, Kind: KindCollector, Address: address})
 		}
 		if site.Monitor != "" {
 			processes = append(processes, Process{

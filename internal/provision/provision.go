@@ -154,8 +154,8 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	}
 	err = errors.Join(tasks.Wait(),
 		g.saveMonitorConfig(),
-		saveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
-		saveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
+		SaveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
+		SaveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
 	for group := range placement.GroupID(len(planned.Groups)) {
 		if current != nil && !current.HasGroup(group) {
 			result.AddedGroups = append(result.AddedGroups, group)
@@ -182,12 +182,14 @@ func (g *generator) writeProcess(process Process, needsKeys bool) error {
 	file := GetConfigFile(g.Directory, process.Name)
 	switch process.Kind {
 	case KindNode:
-		return saveConfig(file, g.newNodeConfig(process))
+		return SaveConfig(file, g.newNodeConfig(process))
 	case KindGateway:
-		return errors.Join(g.ensureHTTPSCertificate(process), saveConfig(file, g.newGatewayConfig(process)))
+		return errors.Join(g.ensureHTTPSCertificate(process), SaveConfig(file, g.newGatewayConfig(process)))
 	case KindMonitor:
-		return errors.Join(g.ensureHTTPSCertificate(process), saveConfig(file, g.newHostedMonitorConfig(process)))
+		return errors.Join(g.ensureHTTPSCertificate(process), SaveConfig(file, g.newHostedMonitorConfig(process)))
+	case KindCollector:
+		return SaveConfig(file, g.newCollectorConfig(process))
 	default:
-		return saveConfig(file, g.newMapServerConfig(process))
+		return SaveConfig(file, g.newMapServerConfig(process))
 	}
 }

@@ -16,9 +16,13 @@ const configRoot = ".."
 
 // inventoryKeys are the keys of an existing configuration that follow the inventory.
 // The operator's changes of all other keys stay.
-var inventoryKeys = []string{"listen_address", "advertised_address", "map_service_addresses", "gateway_urls", "repair_delay", "repair_bytes_per_second"}
+var inventoryKeys = []string{
+	"listen_address", "advertised_address", "map_service_addresses", "collector_addresses", "gateway_urls",
+	"repair_delay", "repair_bytes_per_second",
+}
 
-func saveConfig[T config.Node | config.Client | config.Gateway | config.MapServer | config.Monitor](file string, settings T) error {
+// SaveConfig creates file, or updates the keys in it that follow the inventory.
+func SaveConfig[T config.Settings](file string, settings T) error {
 	if hasFile(file) {
 		return config.UpdateKeys(file, settings, inventoryKeys)
 	}
@@ -31,6 +35,7 @@ func (o Options) NewClientConfig(root, name string) config.Client {
 	client := config.Client{
 		MapFile: filepath.Join(root, MapFile), WriterKeyFile: filepath.Join(root, WriterKeyFile),
 		MapServiceAddresses: o.Inventory.ListMapServers(), TLS: GetTLSFiles(root, name),
+		CollectorAddresses: o.Inventory.ListCollectorAddresses(),
 	}
 	if o.Local != nil && o.Local.PartitionFile != "" {
 		client.PartitionFile = filepath.Join(root, o.Local.PartitionFile)
@@ -71,6 +76,7 @@ func (o Options) newNodeConfig(node Process) config.Node {
 		DataDirectory: o.getStateDirectory(node), NodeKeyFile: GetNodeKeyFile(configRoot, node.Name),
 		RepairDelay: repairDelay, RepairBytesPerSecond: o.Inventory.RepairBytesPerSecond,
 		SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,
+		CollectorAddresses: client.CollectorAddresses,
 	}
 }
 
@@ -94,6 +100,17 @@ func (o Options) setStateFiles(client *config.Client, process Process) {
 	state := o.getStateDirectory(process)
 	client.MessageLogDirectory = filepath.Join(state, config.DefaultMessageLogDirectory)
 	client.RevocationFile = filepath.Join(state, "revocations.pem")
+}
+
+func (o Options) newCollectorConfig(collector Process) config.Collector {
+	client, state := o.newServerClientConfig(collector), o.getStateDirectory(collector)
+	return config.Collector{
+		ListenAddress: getListenAddress(collector.Address), DataDirectory: state,
+		Client: config.Client{
+			MapFile: client.MapFile, RevocationFile: filepath.Join(state, "revocations.pem"),
+			SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,
+		},
+	}
 }
 
 func (o Options) newMapServerConfig(server Process) config.MapServer {

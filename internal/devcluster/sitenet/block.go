@@ -36,6 +36,7 @@ const (
 	gatewayOffset   = 1   // in a site's subnet
 	mapServerOffset = 2   // in a site's subnet
 	firstNodeOffset = 10  // in a site's subnet
+	collectorOffset = 253 // in the host subnet
 	shellOffset     = 254 // in the host subnet; offset S+1 is the client of site S
 
 	// Blocks avoid 127.0.0.0/12, where system services listen, and the broadcast
@@ -118,6 +119,9 @@ func (b Block) GetMapServerAddress(site int) netip.Addr { return b.getAddress(si
 // GetSiteClientAddress returns the source address with which a process outside
 // the cluster has the delays and partitions of site.
 func (b Block) GetSiteClientAddress(site int) netip.Addr { return b.getAddress(hostSubnet, site+1) }
+
+// GetCollectorAddress returns the address of the collector, which is outside every site.
+func (b Block) GetCollectorAddress() netip.Addr { return b.getAddress(hostSubnet, collectorOffset) }
 
 // getShellAddress returns the default source address outside the namespaces.
 func (b Block) getShellAddress() netip.Addr { return b.getAddress(hostSubnet, shellOffset) }

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"sharevault/internal/collector"
+	"sharevault/internal/config"
+)
+
+func newCollectorCommand() *cobra.Command {
+	var configFile string
+	var logging loggingFlags
+	command := &cobra.Command{
+		Use:   "collector --config FILE",
+		Short: "Receive the message logs of a cluster and audit them continuously",
+		Long: "Run one collector until SIGTERM. It stores the logs that nodes and clients ship, audits them,\n" +
+			"and deletes what it has verified. Reads and writes do not wait for it.",
+		Example: "  sharevault collector --config /etc/sharevault/config/collector-0.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			logger := logging.prepareServer(command)
+			settings, err := config.LoadCollector(configFile)
+			if err != nil {
+				return err
+			}
+			return collector.Run(command.Context(), settings, logger)
+		},
+	}
+	command.Flags().StringVar(&configFile, "config", "", "collector configuration file")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	logging.addFlags(command)
+	return command
+}

@@ -1,0 +1,82 @@
+package collector
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/logship"
+	"sharevault/internal/msglog"
+	"sharevault/internal/revocation"
+)
+
+func (f *fixture) sendFrames(sender identity.Peer, name string, offset int, data string) (int, string) {
+	path := fmt.Sprintf("%s%s?offset=%d&groups=4", logship.SegmentPath, name, offset)
+	return f.sendRequest(f.issueCredentials(sender), http.MethodPut, path, data)
+}
+
+func TestSenderCanOnlyAppendToItsOwnLog(t *testing.T) {
+	f := newFixture(t, 1)
+	name, content := f.createSegment(testNode, t.TempDir())
+	otherName, otherContent := f.createSegment(testNode, t.TempDir())
+	frames, err := msglog.ReadFrames(nil, 0, strings.NewReader(content), 1)
+	require.NoError(t, err)
+	headerSize := len(frames.Data)
+	neighbor, successor := testNode, testNode
+	neighbor.Node.Member, successor.Incarnation = 3, 2
+	headerReply := fmt.Sprintf(`{"size":%d}`, headerSize)
+	for _, step := range []struct {
+		sender       identity.Peer
+		name         string
+		offset       int
+		data         string
+		expectedCode int
+		expectedText string
+	}{
+		{neighbor, name, 0, content, http.StatusForbidden, "may not send the log of node 1/2"},
+		{identity.Peer{Role: identity.RoleMonitor}, name, 0, content, http.StatusForbidden, "expected one of the roles"},
+		{testNode, otherName, 0, content, http.StatusConflict, "names another segment"},
+		{testNode, "audit-state", 0, content, http.StatusBadRequest, "expected the name of a segment"},
+		{testNode, name, -1, content, http.StatusBadRequest, "offset"},
+		{testNode, name, 0, "", http.StatusConflict, "magic"},
+		{testNode, name, headerSize, content[headerSize:], http.StatusOK, `{"size":0}`},
+		{testNode, name, 0, content[:headerSize], http.StatusOK, headerReply},
+		{testNode, name, 0, otherContent, http.StatusOK, headerReply},
+		{testNode, name, headerSize, otherContent[headerSize:], http.StatusConflict, "corrupt"},
+		{testNode, name, headerSize, content[headerSize : len(content)-1], http.StatusConflict, "whole frames"},
+		{neighbor, name, headerSize, content[headerSize:], http.StatusOK, `{"size":0}`},
+		{successor, name, headerSize, content[headerSize:], http.StatusForbidden, "may not append"},
+		{testNode, name, headerSize, content[headerSize:], http.StatusForbidden, "is replaced"},
+	} {
+		code, text := f.sendFrames(step.sender, step.name, step.offset, step.data)
+		require.Contains(t, text, step.expectedText)
+		require.Equal(t, step.expectedCode, code, text)
+	}
+	segments := f.listSegments(f.collectors[0].directory)
+	require.Len(t, segments, 1)
+	stored, err := os.ReadFile(segments[0].File)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(stored, frames.Data), "the copy is not the header that the node sent first")
+}
+
+func TestOnlyAValidOperatorStoresStatements(t *testing.T) {
+	f := newFixture(t, 1)
+	revoked, operator := f.issueCredentials(testOperator), f.issueCredentials(testOperator)
+	order := revocation.SignOrder(operator.GetSnapshot(), revocation.GetPublicKey(revoked.GetSnapshot().Certificate))
+	require.NoError(t, f.collectors[0].denylist.AddOrders(order))
+	for _, sender := range []*identity.Credentials{f.issueCredentials(testNode), f.issueCredentials(testClient), revoked} {
+		code, _ := f.sendRequest(sender, http.MethodPut, logship.StatementPath, "statement")
+		require.Equal(t, http.StatusForbidden, code)
+		code, _ = f.sendRequest(sender, http.MethodGet, logship.StatusPath, "")
+		require.Equal(t, http.StatusForbidden, code)
+	}
+	require.NoDirExists(t, f.collectors[0].directory+"/"+statementDirectoryName)
+	code, _ := f.sendRequest(operator, http.MethodPut, logship.StatementPath, "statement")
+	require.Equal(t, http.StatusOK, code)
+}

@@ -1,0 +1,137 @@
+// Package collector receives the message logs of a cluster, audits them continuously and prunes them.
+// No read or write of a secret depends on it.
+package collector
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"sharevault/internal/config"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/identity"
+	"sharevault/internal/logship"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+	"sharevault/internal/revocation"
+	"sharevault/internal/tcp"
+	"sharevault/internal/transport"
+)
+
+const (
+	// minConnectionCount is the number of nodes that a collector stays connected to.
+	minConnectionCount = 3
+	headerTimeout      = 10 * time.Second
+	// connectionTimeout bounds one request, and the time between two.
+	connectionTimeout = 2 * time.Minute
+)
+
+type server struct {
+	credentials *identity.Credentials
+	denylist    *revocation.Denylist
+	storage     *storage
+	logger      *slog.Logger
+	// auditedMap is the map of the running round of the audit, which reads logs as they arrive.
+	auditedMap atomic.Pointer[placement.Map]
+	status     atomic.Pointer[logship.Status]
+}
+
+// Run serves as the collector that settings describes until ctx ends.
+func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) error {
+	logDirectory := filepath.Join(settings.DataDirectory, msglog.CollectedDirectoryName)
+	lock, err := lockDirectory(logDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	// The pool keeps the map and the certificates current.
+	clusterMap, pool, err := coordinator.OpenPool(&settings.Client)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	s := &server{
+		credentials: pool.GetCredentials(), logger: logger,
+		storage: &storage{directory: logDirectory, senders: map[string]*senderLog{}},
+	}
+	if peer := s.credentials.GetPeer(); peer.Role != identity.RoleCollector {
+		return fmt.Errorf("the certificate names %v, expected the role %v", peer, identity.RoleCollector)
+	}
+	s.denylist, err = revocation.OpenDenylist(s.credentials, filepath.Join(settings.DataDirectory, revocation.DenylistFileName))
+	if err != nil {
+		return err
+	}
+	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
+	s.auditedMap.Store(clusterMap.Get())
+	s.status.Store(&logship.Status{Failure: "the first round of the audit is running"})
+	listener, err := tcp.Listen(settings.ListenAddress)
+	if err != nil {
+		return err
+	}
+	logger.Info("collector started", "address", listener.Addr().String())
+	ctx, cancel := context.WithCancel(ctx)
+	var audits sync.WaitGroup
+	defer audits.Wait()
+	defer cancel()
+	audits.Go(func() { s.runAudits(ctx, settings, clusterMap) })
+	return s.serveRequests(ctx, listener)
+}
+
+// lockDirectory creates directory, and keeps a second collector out of it.
+func lockDirectory(directory string) (*os.File, error) {
+	if err := msglog.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another collector may be using: %w", directory, err), lock.Close())
+	}
+	return lock, nil
+}
+
+func (s *server) serveRequests(ctx context.Context, listener net.Listener) error {
+	httpServer := &http.Server{
+		Handler: s.newHandler(), ReadHeaderTimeout: headerTimeout, ReadTimeout: connectionTimeout,
+		WriteTimeout: connectionTimeout, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return s.credentials.GetSnapshot().NewTLSConfig(), nil
+	}
+	result := make(chan error, 1)
+	go func() {
+		result <- httpServer.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: getConfig}))
+	}()
+	select {
+	case err := <-result:
+		return errors.Join(err, httpServer.Close())
+	case <-ctx.Done():
+		return httpServer.Close()
+	}
+}
+
+// pullRevokedKeys also keeps the connections over which the pool fetches the cluster map.
+func (s *server) pullRevokedKeys(ctx context.Context, pool *transport.Pool) {
+	ctx, cancel := context.WithTimeout(ctx, revocation.PullInterval)
+	defer cancel()
+	nodes := pool.ListConnectedNodes()
+	if len(nodes) < minConnectionCount {
+		nodes = slices.Collect(s.auditedMap.Load().AllNodes())
+	}
+	// The next pull asks another node.
+	_ = s.denylist.ExchangeWithNode(ctx, pool, nodes[rand.N(len(nodes))], transport.PriorityClient, nil)
+}

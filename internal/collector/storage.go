@@ -1,0 +1,184 @@
+package collector
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"sharevault/internal/atomicfile"
+	"sharevault/internal/diskio"
+	"sharevault/internal/identity"
+	"sharevault/internal/logship"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+)
+
+const (
+	statementDirectoryName = "statements"
+	// maxCopyCount bounds the copies of one sender that need no scan before an append.
+	maxCopyCount = 256
+	scanSize     = 1 << 20
+)
+
+// errForbidden reports a request that the certificate of its sender does not permit.
+var errForbidden = errors.New("permission denied")
+
+// segmentCopy is a file that this process has verified and synced up to size.
+type segmentCopy struct {
+	owner identity.Peer
+	size  int64
+}
+
+// senderLog is the directory of all incarnations of one node, or of one client or operator name.
+type senderLog struct {
+	mutex sync.Mutex
+	// incarnation is the highest that has sent since the collector started.
+	incarnation placement.Incarnation
+	copies      map[string]segmentCopy
+}
+
+// storage holds the copies of segments. A copy only grows, by frames that continue its hash chain.
+type storage struct {
+	directory string
+
+	mutex   sync.Mutex
+	senders map[string]*senderLog
+}
+
+func getSenderName(sender identity.Peer) string {
+	if sender.Role == identity.RoleNode {
+		return fmt.Sprintf("node-%d-%d", sender.Node.Group, sender.Node.Member)
+	}
+	// The name in a certificate need not be a file name.
+	digest := sha256.Sum256([]byte(sender.Name))
+	return fmt.Sprintf("%v-%x", sender.Role, digest[:16])
+}
+
+func (s *storage) getSenderLog(name string) *senderLog {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.senders[name] == nil {
+		s.senders[name] = &senderLog{copies: map[string]segmentCopy{}}
+	}
+	return s.senders[name]
+}
+
+// appendFrames stores data if offset is the size of the sender's copy of segment. It returns
+// the durable size of the copy.
+func (s *storage) appendFrames(sender identity.Peer, segment msglog.Segment, offset int64, data []byte) (int64, error) {
+	name := getSenderName(sender)
+	log := s.getSenderLog(name)
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.incarnation = max(log.incarnation, sender.Incarnation); sender.Incarnation < log.incarnation {
+		return 0, fmt.Errorf("%w: %v is replaced by incarnation %d", errForbidden, sender, log.incarnation)
+	}
+	segment.File = filepath.Join(s.directory, name, segment.GetName())
+	// After an error, the next request verifies the file again.
+	known := log.copies[segment.File]
+	if delete(log.copies, segment.File); len(log.copies) >= maxCopyCount {
+		clear(log.copies)
+	}
+	stored, err := extendCopy(known, sender, segment, offset, data)
+	if err == nil && stored.size > 0 {
+		log.copies[segment.File] = stored
+	}
+	return stored.size, err
+}
+
+func extendCopy(
+	stored segmentCopy, sender identity.Peer, segment msglog.Segment, offset int64, data []byte,
+) (segmentCopy, error) {
+	file, err := diskio.OpenFile(segment.File, os.O_RDWR)
+	if errors.Is(err, fs.ErrNotExist) && offset == 0 {
+		return createCopy(sender, segment, data)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return segmentCopy{}, nil
+	} else if err != nil {
+		return stored, err
+	}
+	defer file.Close()
+	information, err := file.Stat()
+	if err == nil && (stored.size == 0 || information.Size() != stored.size) {
+		stored, err = recoverCopy(file)
+	}
+	switch {
+	case err != nil:
+		return stored, err
+	case !stored.owner.IsSameHolder(sender):
+		return stored, fmt.Errorf("%w: %v may not append to the log of %v", errForbidden, sender, stored.owner)
+	case offset != stored.size:
+		return stored, nil
+	}
+	if _, err := verifyFrames(file, offset, data); err != nil {
+		return stored, err
+	}
+	if _, err = file.WriteAt(data, offset); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		// The page cache may keep bytes that the disk lacks, which a scan would accept.
+		return stored, errors.Join(err, file.Truncate(offset))
+	}
+	return segmentCopy{stored.owner, offset + int64(len(data))}, nil
+}
+
+func verifyFrames(file io.ReaderAt, offset int64, data []byte) (*msglog.Header, error) {
+	frames, err := msglog.ReadFrames(file, offset, bytes.NewReader(data), math.MaxInt)
+	if err == nil && len(frames.Data) != len(data) {
+		err = fmt.Errorf("%w: only %d of %d bytes are whole frames", msglog.ErrCorrupt, len(frames.Data), len(data))
+	}
+	return frames.Header, err
+}
+
+func createCopy(sender identity.Peer, segment msglog.Segment, data []byte) (segmentCopy, error) {
+	header, err := verifyFrames(nil, 0, data)
+	switch {
+	case err != nil:
+		return segmentCopy{}, err
+	case !header.Owner.IsSameHolder(sender):
+		return segmentCopy{}, fmt.Errorf("%w: %v may not send the log of %v", errForbidden, sender, header.Owner)
+	case header.Start.Chain != segment.Chain || header.SegmentIndex != segment.Index:
+		return segmentCopy{}, fmt.Errorf("%w: the header names another segment", msglog.ErrCorrupt)
+	}
+	if err := msglog.CreateDirectory(filepath.Dir(segment.File)); err != nil {
+		return segmentCopy{}, err
+	}
+	return segmentCopy{header.Owner, int64(len(data))}, atomicfile.Write(segment.File, data)
+}
+
+// recoverCopy removes what a crash left after the last valid frame, and syncs the rest.
+func recoverCopy(file *diskio.File) (stored segmentCopy, err error) {
+	for {
+		source := io.NewSectionReader(file, stored.size, math.MaxInt64-stored.size)
+		frames, err := msglog.ReadFrames(file, stored.size, source, scanSize)
+		if err != nil && (!errors.Is(err, msglog.ErrCorrupt) || stored.size == 0 && frames.Header == nil) {
+			// The cause is no fault of the request, so the sender must keep its file.
+			return stored, fmt.Errorf("read %s: %s", file.Name(), err.Error())
+		}
+		if frames.Header != nil {
+			stored.owner = frames.Header.Owner
+		}
+		if len(frames.Data) == 0 {
+			break
+		}
+		stored.size += int64(len(frames.Data))
+	}
+	return stored, errors.Join(file.Truncate(stored.size), file.Sync(), atomicfile.SyncDirectory(filepath.Dir(file.Name())))
+}
+
+// storeStatement names the file by its content, so a repeated request adds nothing.
+func (s *storage) storeStatement(content []byte) error {
+	directory, digest := filepath.Join(s.directory, statementDirectoryName), sha256.Sum256(content)
+	if err := msglog.CreateDirectory(directory); err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, fmt.Sprintf("%x%s", digest[:16], logship.StatementExtension)), content)
+}

@@ -1,0 +1,123 @@
+package logship
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/partition"
+	"sharevault/internal/tcp"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// requestTimeout lets the largest frame cross a slow link.
+	requestTimeout = time.Minute
+	statusTimeout  = time.Second
+	maxReplySize   = 64 << 10
+)
+
+// Network names the collectors and how a process reaches them.
+type Network struct {
+	Addresses   []string
+	Credentials *identity.Credentials
+	// SourceAddress and PartitionFile have the meaning that they have in [config.Client].
+	SourceAddress, PartitionFile string
+}
+
+// NewNetwork returns the network of a client.
+func NewNetwork(settings *config.Client, credentials *identity.Credentials) Network {
+	return Network{
+		Addresses: settings.CollectorAddresses, Credentials: credentials,
+		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
+	}
+}
+
+// client calls one collector.
+type client struct {
+	address   string
+	transport *http.Transport
+	// partitions is nil outside local clusters.
+	partitions *partition.Filter
+}
+
+func (n Network) newClient(address string) *client {
+	c := &client{address: address}
+	dialer := tcp.Dialer{ConnectTimeout: dialTimeout, SourceAddress: n.SourceAddress}
+	if n.PartitionFile != "" {
+		source, _ := netip.ParseAddr(n.SourceAddress) // It is valid or empty.
+		c.partitions = partition.NewFilter(n.PartitionFile, source)
+	}
+	c.transport = &http.Transport{DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		// The transport detaches a dial from the deadline of its request.
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return dialer.DialTLS(ctx, address, n.Credentials.GetSnapshot().NewDialConfig(address, identity.RoleCollector))
+	}}
+	return c
+}
+
+func (c *client) closeConnections() { c.transport.CloseIdleConnections() }
+
+// callCollector returns an error that matches [msglog.ErrCorrupt] if the collector's copy of a
+// segment has another history.
+func (c *client) callCollector(ctx context.Context, method, path string, body []byte, reply any) error {
+	destination, _ := netip.ParseAddrPort(c.address) // A local cluster has no host names.
+	if c.partitions != nil && c.partitions.IsSeparated(destination.Addr()) {
+		return errors.New("an emulated partition separates the collector")
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	// Every request is idempotent. An empty key lets the transport retry after a stale connection.
+	request.Header["Idempotency-Key"] = nil
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
+	switch err = errors.Join(err, response.Body.Close()); {
+	case err != nil:
+		return err
+	case response.StatusCode == http.StatusOK:
+		return json.Unmarshal(content, reply)
+	case response.StatusCode == http.StatusConflict:
+		return fmt.Errorf("%w: %s", msglog.ErrCorrupt, bytes.TrimSpace(content))
+	default:
+		return fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(content))
+	}
+}
+
+// FetchStatuses asks each collector once. It needs the operator or monitor role.
+func (n Network) FetchStatuses(ctx context.Context) []Status {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	statuses := make([]Status, len(n.Addresses))
+	var calls sync.WaitGroup
+	for index, address := range n.Addresses {
+		calls.Go(func() {
+			c, status := n.newClient(address), &statuses[index]
+			defer c.closeConnections()
+			if err := c.callCollector(ctx, http.MethodGet, StatusPath, nil, status); err != nil {
+				*status = Status{Error: err.Error()}
+			}
+			status.Address = address
+		})
+	}
+	calls.Wait()
+	return statuses
+}

@@ -1,0 +1,178 @@
+package logship
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"sharevault/internal/diskio"
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+)
+
+// requestSize is the size from which a request takes no further frame.
+const requestSize = 1 << 20
+
+// progress is what one collector has confirmed of one segment.
+type progress struct {
+	size int64
+	// isForeign marks a segment that another holder wrote, or whose header is unreadable.
+	isForeign  bool
+	isComplete bool
+}
+
+// destination ships a directory to one collector. One goroutine at a time may run its rounds.
+type destination struct {
+	*client
+	shipper *shipper
+	wakeups chan struct{}
+	// progress is indexed by file, and holds the files of the last round.
+	progress     map[string]*progress
+	backlogBytes atomic.Int64
+}
+
+// runRound ships the segments, oldest first, and then the statements. It sends nothing after an
+// error, so the collector never has a segment without the end of the one before.
+func (d *destination) runRound(ctx context.Context) error {
+	segments, err := msglog.ListDirectorySegments(d.shipper.Directory)
+	if err != nil {
+		return ignoreAbsence(err)
+	}
+	current, backlogBytes := make(map[string]*progress, len(segments)), int64(0)
+	for _, segment := range segments {
+		state := d.progress[segment.File]
+		if state == nil {
+			var readErr error
+			state, readErr = d.shipper.newProgress(segment)
+			if err = cmp.Or(err, ignoreAbsence(readErr)); readErr != nil {
+				continue
+			}
+		}
+		current[segment.File] = state
+		if err == nil && !state.isForeign && !state.isComplete {
+			// Another process of this holder may have shipped and deleted the file.
+			err = ignoreAbsence(d.shipSegment(ctx, segment, state))
+		}
+		if err != nil && !state.isForeign && !state.isComplete {
+			backlogBytes += max(getFileSize(segment.File)-state.size, 0)
+		}
+	}
+	d.progress = current
+	d.backlogBytes.Store(backlogBytes)
+	if err == nil {
+		err = d.shipStatements(ctx)
+	}
+	var latestFile string
+	if len(segments) > 0 && d.shipper.self.Role == identity.RoleNode {
+		latestFile = segments[len(segments)-1].File
+	}
+	return errors.Join(err, d.shipper.copies.deleteShippedFiles(latestFile))
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func getFileSize(file string) int64 {
+	information, err := os.Stat(file)
+	if err != nil {
+		return 0
+	}
+	return information.Size()
+}
+
+func (s *shipper) newProgress(segment msglog.Segment) (*progress, error) {
+	reader, err := msglog.OpenReader(segment)
+	if errors.Is(err, msglog.ErrCorrupt) || errors.Is(err, fs.ErrPermission) {
+		return &progress{isForeign: true}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &progress{isForeign: !reader.GetHeader().Owner.IsSameHolder(s.self)}, reader.Close()
+}
+
+// shipSegment sends the frames that the segment has now. It skips the segment of another running process.
+func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, state *progress) error {
+	file, err := diskio.OpenFile(segment.File, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	isFinished, err := msglog.IsFinished(file)
+	if err != nil || !isFinished && segment.Chain != d.shipper.chain {
+		return err
+	}
+	information, err := file.Stat()
+	if err == nil && state.size < information.Size() {
+		// A block that a power loss could take from its writer must not reach a collector.
+		err = file.Sync()
+	}
+	if err == nil {
+		err = d.sendFrames(ctx, segment, file, information.Size(), state)
+	}
+	// The writer repairs its open segment after a failed write, and nothing repairs a finished one.
+	isDamaged := errors.Is(err, msglog.ErrCorrupt)
+	if isFinished && (err == nil || isDamaged) {
+		state.isComplete = true
+		d.shipper.copies.addCopy(segment.File, d.address, isDamaged)
+	}
+	if isFinished && isDamaged {
+		d.shipper.Logger.Warn("shipped only the valid prefix of a segment", "file", segment.File, "error", err)
+		return nil
+	}
+	return err
+}
+
+func (d *destination) sendFrames(
+	ctx context.Context, segment msglog.Segment, file io.ReaderAt, fileSize int64, state *progress,
+) error {
+	for state.size < fileSize {
+		source := io.NewSectionReader(file, state.size, fileSize-state.size)
+		frames, err := msglog.ReadFrames(file, state.size, source, requestSize)
+		if len(frames.Data) == 0 {
+			return err
+		}
+		path := fmt.Sprintf("%s%s?%s=%d&%s=%d", SegmentPath, segment.GetName(),
+			OffsetParameter, state.size, GroupCountParameter, len(d.shipper.Map.Get().Groups))
+		var reply AppendReply
+		if err := d.callCollector(ctx, http.MethodPut, path, frames.Data, &reply); err != nil {
+			return err
+		}
+		if reply.Size < 0 || reply.Size == state.size {
+			return fmt.Errorf("the reply to frames at offset %d has size %d", state.size, reply.Size)
+		}
+		state.size = reply.Size
+	}
+	return nil
+}
+
+func (d *destination) shipStatements(ctx context.Context) error {
+	if d.shipper.self.Role != identity.RoleOperator {
+		return nil
+	}
+	entries, err := os.ReadDir(d.shipper.Directory)
+	for _, entry := range entries {
+		file := filepath.Join(d.shipper.Directory, entry.Name())
+		if err != nil || filepath.Ext(file) != StatementExtension || d.shipper.copies.hasCopy(file, d.address) {
+			continue
+		}
+		content, sendErr := os.ReadFile(file)
+		if sendErr == nil {
+			sendErr = d.callCollector(ctx, http.MethodPut, StatementPath, content, &struct{}{})
+		}
+		if err = ignoreAbsence(sendErr); sendErr == nil {
+			d.shipper.copies.addCopy(file, d.address, false)
+		}
+	}
+	return err
+}

@@ -1,0 +1,45 @@
+// Package logship copies message logs to collectors while they are written, and deletes
+// the local segments that the collectors have. docs/message-log.md describes the protocol.
+package logship
+
+import "time"
+
+// The requests of a collector, which serves HTTP over mutual TLS.
+const (
+	// SegmentPath, followed by a segment's name, appends whole frames. The reply is an [AppendReply].
+	SegmentPath = "/v1/segments/"
+	// OffsetParameter is the offset of the frames in the segment.
+	OffsetParameter = "offset"
+	// GroupCountParameter is the number of groups in the sender's cluster map. A collector whose
+	// map has fewer defers the frames, because its audit would not know the nodes that they name.
+	GroupCountParameter = "groups"
+	// StatementPath stores the statement of an operator.
+	StatementPath = "/v1/statements"
+	// StatusPath returns a [Status] to an operator or a monitor.
+	StatusPath = "/v1/status"
+)
+
+// StatementExtension ends the name of a statement file.
+const StatementExtension = ".statement"
+
+// AppendReply confirms a prefix of a segment.
+type AppendReply struct {
+	// Size is the durable size of the collector's copy. The collector has stored the
+	// frames only if their offset was the previous size.
+	Size int64 `json:"size"`
+}
+
+// Status describes one collector and its audit.
+type Status struct {
+	Address string `json:"address"`
+	// Error is why the collector did not answer. The fields below are then zero.
+	Error string `json:"error,omitempty"`
+	// AuditedUntil is the time up to which the audit has complete logs. It is zero before the first round.
+	AuditedUntil time.Time `json:"audited_until,omitzero"`
+	// IsProved is true if every claim holds up to AuditedUntil. Otherwise Failure says why not.
+	IsProved bool   `json:"is_proved"`
+	Failure  string `json:"failure,omitempty"`
+	// LogBytes is the size of the logs that the audit has not pruned, and StateBytes that of its state.
+	LogBytes   int64 `json:"log_bytes"`
+	StateBytes int64 `json:"state_bytes"`
+}

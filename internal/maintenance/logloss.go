@@ -1,0 +1,33 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"sharevault/internal/audit"
+	"sharevault/internal/identity"
+	"sharevault/internal/logship"
+)
+
+const shippingTimeout = 5 * time.Second
+
+// declareLogLoss signs that whatever the old machine has not shipped is lost. The statement
+// precedes the keys of the new machine, so it excuses nothing in that one's log.
+func (r Replacement) declareLogLoss(ctx context.Context) error {
+	operator, err := r.Operator.TLS.LoadCredentials()
+	if err == nil {
+		_, err = audit.Declare(audit.Declaration{
+			Subject: identity.Peer{Role: identity.RoleNode, Node: r.Node}, IsLoss: true,
+			Operator: operator, OutputDirectory: r.Operator.GetMessageLogDirectory(),
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("declare the loss of the message log of node %v: %w", r.Node, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, shippingTimeout)
+	defer cancel()
+	// A collector that is down learns of the loss from the certificate of the next incarnation.
+	_ = logship.ShipClientLogs(ctx, r.Operator)
+	return nil
+}
