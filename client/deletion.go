@@ -89,7 +89,9 @@ func (c *Client) ApplyAction(ctx context.Context, path string, action Action, ex
 }
 
 func newDeletedError(metadata Metadata, value *register.Value) error {
-	deleted := &DeletedError{Metadata: metadata, DeletedAt: convertTimestamp(value.DeletedAt), Kind: DeletionKind(value.Deletion)}
+	deleted := &DeletedError{
+		Metadata: metadata, DeletedAt: convertTimestamp(value.DeletedAt), Kind: DeletionKind(value.Deletion),
+	}
 	if value.IsSoftDeleted() {
 		deleted.RetainedUntil = convertTimestamp(value.RetainedUntil)
 	}

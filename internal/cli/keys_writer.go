@@ -178,9 +178,10 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 	var flags writerKeyFlags
 	var isForced bool
 	command := &cobra.Command{
-		Use:     "remove KEY_ID",
-		Short:   "Remove a key that no value uses",
-		Long:    "Read every value, and remove the key from writer_key_file if none is under it. It needs read on all paths.",
+		Use:   "remove KEY_ID",
+		Short: "Remove a key that no value uses",
+		Long: "Read every value, and remove the key from writer_key_file if none is under it. It needs read on all paths.\n" +
+			"The previous ring stays in FILE.before-KEY_ID, for values that are undeleted later.",
 		Example: `  sharevault keys writer remove "$OLD_KEY_ID"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -201,7 +202,13 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) { return ring.RemoveKey(id) })
+			return flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) {
+				// The scan omits deleted values, which need the key if they are undeleted.
+				if err := ring.SaveCopy(fmt.Sprintf("%s.before-%v", settings.WriterKeyFile, id)); err != nil {
+					return nil, err
+				}
+				return ring.RemoveKey(id)
+			})
 		},
 	}
 	flags.addScanFlags(command)

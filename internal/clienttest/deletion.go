@@ -26,7 +26,9 @@ func (s *MemoryStore) Destroy(ctx context.Context, path string) error {
 }
 
 // ApplyAction applies action if expectedVersion is 0 or the latest version of path.
-func (s *MemoryStore) ApplyAction(_ context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error) {
+func (s *MemoryStore) ApplyAction(
+	_ context.Context, path string, action client.Action, expectedVersion uint64,
+) (uint64, error) {
 	if err := client.ValidatePath(path); err != nil {
 		return 0, err
 	}

@@ -18,7 +18,7 @@ func applyMergePatch(target, patch jsontext.Value) (jsontext.Value, error) {
 	}
 	merged := members{}
 	if target.Kind() == '{' && json.Unmarshal(target, &merged) != nil {
-		return nil, errors.New("the stored secret has a duplicate member name or an unpaired surrogate; replace it with a put")
+		return nil, errors.New("the stored secret has a duplicate member name or an unpaired surrogate; put it again")
 	}
 	for name, memberPatch := range patchMembers {
 		if isJSONNull(memberPatch) {

@@ -22,7 +22,8 @@ const (
 	patchBurstCount = 8
 )
 
-var errPatchTimeout = fmt.Errorf("%w: other writes of the path delayed the patch for %v", client.ErrUnavailable, patchTimeout)
+var errPatchTimeout = fmt.Errorf("%w: other writes of the path delayed the patch for %v",
+	client.ErrUnavailable, patchTimeout)
 
 // patchQueue admits one patch of a path at a time, in order of arrival.
 type patchQueue struct {

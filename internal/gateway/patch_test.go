@@ -47,8 +47,8 @@ func TestPatchesThroughSeveralGatewaysAllSucceed(t *testing.T) {
 		deadline := time.Now().Add(2 * patchTimeout)
 		_, err := store.Put(t.Context(), "a", []byte("{}"+objectSuffix))
 		require.NoError(t, err)
-		for _, milliseconds := range []time.Duration{20, 25, 30} {
-			gateway := NewHandler(distantStore{store, milliseconds * time.Millisecond}, testTokens, &gatewaytest.Log{}, 100)
+		for _, roundTripTime := range []time.Duration{20 * time.Millisecond, 25 * time.Millisecond, 30 * time.Millisecond} {
+			gateway := NewHandler(distantStore{store, roundTripTime}, testTokens, &gatewaytest.Log{}, 100)
 			for range 3 {
 				clients.Go(func() {
 					for time.Now().Before(deadline) {
@@ -60,7 +60,8 @@ func TestPatchesThroughSeveralGatewaysAllSucceed(t *testing.T) {
 			handler = gateway
 		}
 		clients.Wait()
-		require.EqualValues(t, patchCount.Load(), strings.Count(sendRequest(handler, "GET", dataRoute, "").Body.String(), `"set"`))
+		body := sendRequest(handler, "GET", dataRoute, "").Body.String()
+		require.EqualValues(t, patchCount.Load(), strings.Count(body, `"set"`))
 		require.Empty(t, handler.patches.queues)
 	})
 }

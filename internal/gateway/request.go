@@ -85,7 +85,7 @@ func parseBody(body []byte) (members, error) {
 	if err := checkDepth(measureJSONDepth(body) - 1); err != nil {
 		return nil, newInvalidError("%v", err)
 	}
-	return nil, newInvalidError("failed to parse JSON input: request body is not one JSON object, or has an unpaired surrogate")
+	return nil, newInvalidError("failed to parse JSON input: body is not one JSON object, or has an unpaired surrogate")
 }
 
 // refuseBody accepts only a body without members, which some clients send with every request.

@@ -65,7 +65,8 @@ func TestInexactRequestsChangeNothing(t *testing.T) {
 	for _, route := range []string{deleteRoute, undeleteRoute, destroyRoute} {
 		steps = append(steps, step{"POST", route + "?version=2", `{"versions":[1]}`, 400, "unsupported query parameter"})
 		for _, body := range []string{
-			"", `{}`, `{"versions":null}`, `{"versions":[]}`, `{"versions":[1,null]}`, `{"versions":[1,-1]}`, `{"versions":[1.5]}`,
+			"", `{}`, `{"versions":null}`, `{"versions":[]}`, `{"versions":[1,null]}`,
+			`{"versions":[1,-1]}`, `{"versions":[1.5]}`,
 			`{"versions":"1,2"}`, `{"Versions":[1]}`, `{"versions":[2],"versions":[1]}`, `{"versions":[1],"options":{"cas":2}}`,
 		} {
 			steps = append(steps, step{"POST", route, body, 400, ""})
@@ -118,7 +119,10 @@ func TestPatchRefusesAStoredObjectWithAmbiguousNames(t *testing.T) {
 		handler := newTestHandler()
 		_, err := handler.store.Put(t.Context(), "a", []byte(text+objectSuffix))
 		require.NoError(t, err)
-		runSteps(t, handler, []step{{"PATCH", dataRoute, `{"data":{"other":1}}`, 400, "stored secret"}, {"GET", dataRoute, "", 200, text}})
+		runSteps(t, handler, []step{
+			{"PATCH", dataRoute, `{"data":{"other":1}}`, 400, "stored secret"},
+			{"GET", dataRoute, "", 200, text},
+		})
 	}
 }
 
@@ -151,14 +155,16 @@ func TestTerraformRequestBody(t *testing.T) {
 func TestLoginMethodIsReportedAsUnsupported(t *testing.T) {
 	for _, route := range []string{"approle/login", "userpass/login/name", "oidc/oidc/auth_url"} {
 		response := httptest.NewRecorder()
-		newTestHandler().ServeHTTP(response, httptest.NewRequest("PUT", "/v1/auth/"+route, strings.NewReader(`{}`)))
+		newTestHandler().ServeHTTP(response, httptest.NewRequest(http.MethodPut, "/v1/auth/"+route, strings.NewReader(`{}`)))
 		require.Equal(t, http.StatusMethodNotAllowed, response.Code)
 		require.Contains(t, response.Body.String(), "unsupported login method")
 	}
 }
 
 func TestListingOfTheLongestDirectoryIsEmpty(t *testing.T) {
-	runSteps(t, newTestHandler(), []step{{"LIST", "secret/metadata/" + strings.Repeat("x", client.MaxPathSize), "", 404, "[]"}})
+	runSteps(t, newTestHandler(), []step{
+		{"LIST", "secret/metadata/" + strings.Repeat("x", client.MaxPathSize), "", 404, "[]"},
+	})
 }
 
 func TestBodyTimeoutIsRetryable(t *testing.T) {
@@ -168,7 +174,7 @@ func TestBodyTimeoutIsRetryable(t *testing.T) {
 		server.StartTLS()
 		body, sender := io.Pipe()
 		go func() { _, _ = io.WriteString(sender, `{"data":`) }()
-		request, err := http.NewRequestWithContext(t.Context(), "PUT", server.URL+"/v1/"+dataRoute, body)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, server.URL+"/v1/"+dataRoute, body)
 		require.NoError(t, err)
 		request.Header.Set("X-Vault-Token", testToken)
 		response, err := server.Client().Do(request)

@@ -125,7 +125,8 @@ func (e *exchange) storeValue(ctx context.Context, value []byte, body writeReque
 		if client.IsTransient(readErr) {
 			return metadata, readErr
 		}
-		if deleted, isDeleted := errors.AsType[*client.DeletedError](readErr); !isDeleted || deleted.Kind != client.DeletionPurged {
+		deleted, isDeleted := errors.AsType[*client.DeletedError](readErr)
+		if !isDeleted || deleted.Kind != client.DeletionPurged {
 			return metadata, err
 		}
 	}

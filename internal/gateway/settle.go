@@ -46,7 +46,9 @@ func (s settlingStore) Replace(ctx context.Context, path string, value []byte, e
 	return s.settleResult(s.Client.Replace(ctx, path, value, expectedVersion))
 }
 
-func (s settlingStore) ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error) {
+func (s settlingStore) ApplyAction(
+	ctx context.Context, path string, action client.Action, expectedVersion uint64,
+) (uint64, error) {
 	version, err := s.Client.ApplyAction(ctx, path, action, expectedVersion)
 	metadata, err := s.settleResult(client.Metadata{Version: version}, err)
 	return metadata.Version, err

@@ -67,7 +67,8 @@ func (o Operation) isDeletion() bool { return o.Kind == Delete || o.Kind == Dest
 
 // isObservation reports whether o returned the version without changing it.
 func (o Operation) isObservation() bool {
-	return o.Outcome == Conflict || ((o.Kind == Get || o.Kind == Undelete) && (o.Outcome == Succeeded || o.Outcome == Deleted))
+	return o.Outcome == Conflict ||
+		((o.Kind == Get || o.Kind == Undelete) && (o.Outcome == Succeeded || o.Outcome == Deleted))
 }
 
 func (o Operation) isAppliedWrite() bool { return o.hasValueToWrite() && o.Outcome == Succeeded }

@@ -21,6 +21,7 @@ import (
 	"sharevault/internal/devcluster"
 	"sharevault/internal/history"
 	"sharevault/internal/keyadmin"
+	"sharevault/internal/writerkey"
 )
 
 // keyFixture follows docs/operations/keys.md with the binary, on a cluster under load.
@@ -143,6 +144,9 @@ func (f *keyFixture) rotateWriterKey() {
 	f.expectFailure("1 values are under key", "keys", "writer", "remove", oldID)
 	f.repeatStep("keys", "sign")
 	f.runStep("keys", "writer", "remove", oldID)
+	previousRing, err := writerkey.LoadRing(f.listFiles("keys", "*.before-"+oldID)[0])
+	require.NoError(f.t, err)
+	require.Contains(f.t, fmt.Sprint(previousRing.ListIDs()), oldID, "an undeleted value may need the removed key")
 	if actual := f.runStep("keys", "writer", "list"); actual != newID+" active" {
 		f.t.Errorf("the ring has %q, expected only key %s", actual, newID)
 	}

@@ -40,6 +40,9 @@ func LoadRing(file string) (*Ring, error) {
 // Save atomically replaces the ring in file by r. It keeps the owner of file.
 func (r *Ring) Save(file string) error { return atomicfile.Replace(file, r.encodeKeys()) }
 
+// SaveCopy writes r to file, which need not exist, with mode 0600.
+func (r *Ring) SaveCopy(file string) error { return atomicfile.Write(file, r.encodeKeys()) }
+
 // RingFile holds the last valid content of a ring file. It is safe for concurrent use.
 type RingFile struct {
 	file        string
