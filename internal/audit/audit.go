@@ -5,6 +5,9 @@
 // show, and writes facts to shard files. It then evaluates all facts with one
 // key together: a write, an epoch, a checkpoint, and then a mask. Last, it decides what
 // the gaps in the logs leave unproved.
+//
+// A [Continuous] audit runs the same phases in rounds. Each round reads the new blocks, and
+// evaluates their facts together with the saved records of the same keys.
 package audit
 
 import (
@@ -12,8 +15,6 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
-	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -40,9 +41,17 @@ type Options struct {
 	// TimeMargin bounds clock skew plus the delay of one message and of its record. It
 	// applies only to lost logs. Zero selects DefaultTimeMargin.
 	TimeMargin time.Duration
-	// StateDirectory, if set, holds what earlier runs verified. A run without a
-	// violation updates it.
+	// StateDirectory, if set, holds what earlier runs verified. [Run] updates it, unless a
+	// [Continuous] audit has it open or IsPreview is true.
 	StateDirectory string
+	// IsPreview continues from a private copy of the saved state.
+	IsPreview bool
+	// ShouldPrune deletes [Report.PrunableFiles].
+	ShouldPrune bool
+	// MaxWait bounds the time for which a run with a saved state waits for logs to reach Until.
+	MaxWait time.Duration
+	// Since, if set, restricts [Report.IsProved] to later times. It needs a saved state.
+	Since time.Time
 	// Path, if set, selects the writes for [Report.Writes].
 	Path string
 
@@ -50,47 +59,65 @@ type Options struct {
 	maxLoadSize int64
 }
 
-// auditor is the state of one run.
+// auditor is the state of one run, or of one round of a continuous audit.
 type auditor struct {
+	// findings are permanent. The arrival of a log or a statement can remove those in revocable.
 	*findings
+	revocable *findings
+	// history is guarded by the mutex of findings while workers run.
+	history
+	// round is nil without a saved state.
+	round     *round
 	options   Options
 	startedAt time.Time
 	// isDistributed makes the first phase write the mask facts, so that machines exchange facts once.
 	isDistributed bool
 	// until and margin are in microseconds.
 	until, margin uint64
-	// pathKey is nil without Options.Path.
-	pathKey    *placement.KeyID
+	// path is nil without Options.Path.
+	path       *pathQuery
 	statements map[party][]*statement
 	chains     map[msglog.ChainID]*chain
 	// lives holds the chains of each subject in the order of their start.
 	lives map[party][]*chain
-	// gaps, strays and incarnations are guarded by the mutex of findings.
-	gaps   []gap
-	strays strayDeltas
-	// incarnations holds the node incarnations that some record names, with its time.
-	incarnations map[party]uint64
+	// missingChains holds the anchors whose chain has no segment.
+	missingChains []*anchor
+}
+
+// history is what the audit knows beyond chains and writes. It is part of the saved state.
+type history struct {
+	Gaps   []gap
+	Strays strayDeltas
+	// Incarnations holds the node incarnations that some record names, with its time.
+	Incarnations map[party]uint64
+	Groups       map[placement.GroupID]*groupHistory
 }
 
 // Run audits the logs. An error means that it could not; a failed claim is in the
 // report: see [Report.GetFailure].
 func Run(ctx context.Context, options Options) (*Report, error) {
+	if options.StateDirectory != "" {
+		return runWithState(ctx, options)
+	}
+	if !options.Since.IsZero() {
+		return nil, errors.New("audit has Options.Since, which needs a saved state")
+	}
 	a, err := newAuditor(options)
 	if err != nil {
 		return nil, err
 	}
-	if options.Path != "" {
-		a.pathKey = new(options.Map.HashPath(options.Path))
-	}
-	state, err := a.openState()
+	a.path = newPathQuery(&options)
+	err = useSpillFiles("", func(files *shardFiles) error {
+		if err := errors.Join(a.readLogs(ctx, files), files.closeFiles()); err != nil {
+			return err
+		}
+		a.checkContinuity()
+		return a.evaluateAllFacts(ctx, files)
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer state.closeState()
-	if err := a.runPhases(ctx, state); err != nil {
-		return nil, err
-	}
-	return a.completeReport(), nil
+	return a.concludeRun(), nil
 }
 
 func newAuditor(options Options) (*auditor, error) {
@@ -99,22 +126,36 @@ func newAuditor(options Options) (*auditor, error) {
 		return nil, errors.New("audit needs Options.Map, Options.Authorities and a TimeMargin of 0 or more")
 	}
 	options.Until, options.TimeMargin = cmp.Or(options.Until, startedAt), cmp.Or(options.TimeMargin, DefaultTimeMargin)
-	return &auditor{
-		findings: newFindings(), options: options, startedAt: startedAt, until: uint64(max(options.Until.UnixMicro(), 0)), margin: uint64(options.TimeMargin.Microseconds()),
-		statements: map[party][]*statement{}, chains: map[msglog.ChainID]*chain{}, lives: map[party][]*chain{}, incarnations: map[party]uint64{},
-	}, nil
+	a := &auditor{
+		findings: newFindings(), options: options, startedAt: startedAt,
+		until: getMicroseconds(options.Until), margin: uint64(options.TimeMargin.Microseconds()),
+		history:    history{Incarnations: map[party]uint64{}, Groups: map[placement.GroupID]*groupHistory{}},
+		statements: map[party][]*statement{}, chains: map[msglog.ChainID]*chain{}, lives: map[party][]*chain{},
+	}
+	a.revocable = a.findings
+	return a, nil
+}
+
+// concludeRun is the last phase without a saved state.
+func (a *auditor) concludeRun() *Report {
+	a.concludeStrayDeltas()
+	a.addUnlocatedLosses()
+	a.concludeEpochs()
+	a.concludeGaps()
+	return a.completeReport()
 }
 
 func (a *auditor) completeReport() *Report {
 	report := &a.report
 	slices.SortFunc(report.Writes, func(first, second WriteHistory) int { return first.Events[0].Time.Compare(second.Events[0].Time) })
-	report.Until, report.Threshold, report.ChainCount = a.options.Until.UTC(), placement.ShareThreshold, len(a.chains)
+	report.Until, report.Threshold, report.ChainCount = getTime(a.until), placement.ShareThreshold, len(a.chains)
 	report.IsProved, report.Seconds = report.GetFailure() == nil, time.Since(a.startedAt).Seconds()
 	return report
 }
 
-// readLogs is the first phase. It closes files.
+// readLogs is the first phase.
 func (a *auditor) readLogs(ctx context.Context, files *shardFiles) error {
+	// Statements come first, so that the listing has every segment that one of them names.
 	if err := a.loadStatements(); err != nil {
 		return err
 	}
@@ -124,30 +165,11 @@ func (a *auditor) readLogs(ctx context.Context, files *shardFiles) error {
 	if err := a.scanChains(ctx, files); err != nil {
 		return err
 	}
+	if a.round != nil {
+		a.locateLogEnds()
+	}
 	a.checkAnchors()
 	return nil
-}
-
-func (a *auditor) runPhases(ctx context.Context, state *stateDirectory) error {
-	spillDirectory, err := os.MkdirTemp(a.options.StateDirectory, spillPrefix)
-	if err != nil {
-		return fmt.Errorf("create a directory for shards: %w", err)
-	}
-	defer os.RemoveAll(spillDirectory)
-	files := &shardFiles{directory: spillDirectory}
-	if err := a.readLogs(ctx, files); err != nil {
-		return err
-	}
-	a.checkContinuity()
-	if err := a.evaluateAllFacts(ctx, files, state); err != nil {
-		return err
-	}
-	a.concludeStrayDeltas()
-	a.concludeGaps()
-	if state == nil || slices.ContainsFunc(a.report.Claims, func(claim Claim) bool { return claim.Status == StatusViolated }) {
-		return nil
-	}
-	return a.saveState(state)
 }
 
 // runWorkers runs one worker per processor. Each ranges over indexes, which yields

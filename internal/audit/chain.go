@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"sharevault/internal/msglog"
 )
@@ -26,7 +28,9 @@ type chainState struct {
 	StartedAt, SignedAt, EndedAt uint64
 	// IsFinished is true once the chain is known to end at End.
 	IsFinished bool
-	Epochs     epochTracker
+	// The saved state no longer has the checkpoints below ForgottenBlockCount.
+	ForgottenBlockCount uint64
+	Epochs              epochTracker
 }
 
 // anchor is a position that another log or a statement requires of a chain.
@@ -47,6 +51,29 @@ type chain struct {
 	segments [][]msglog.Segment
 	// anchors is indexed by block count.
 	anchors map[uint64][]*anchor
+
+	// The remaining fields are zero without a saved state.
+	// cursor, if set, is at End. hasBacklog is true if the round stopped before the last block.
+	cursor     *msglog.Cursor
+	hasBacklog bool
+	// readLimit is the time after which the round reads no further block.
+	readLimit uint64
+	// readIndexes holds the segments in which the round found records.
+	readIndexes []uint64
+}
+
+// segmentName identifies all copies of a segment.
+type segmentName struct {
+	Chain msglog.ChainID
+	Index uint64
+}
+
+// isPastReadLimit reports whether the round ends for c after a block of the time instant. All
+// chains stop at multiples of roundDuration, so most records meet their counterparts in one round.
+func (c *chain) isPastReadLimit(instant uint64) bool {
+	const window = uint64(roundDuration / time.Microsecond)
+	c.readLimit = cmp.Or(c.readLimit, (instant/window+1)*window)
+	return instant >= c.readLimit
 }
 
 // groupCopies splits the sorted segments into runs with equal chain and index.
@@ -86,10 +113,20 @@ func (a *auditor) listChains() error {
 			}
 			delete(unidentified, id)
 		}
+		if a.round.isRetired(a.chains[id].Owner, id) {
+			delete(a.chains, id)
+			a.round.retiredSegments = append(a.round.retiredSegments, copies...)
+			continue
+		}
 		a.chains[id].segments = append(a.chains[id].segments, copies)
 	}
 	for id, cause := range unidentified {
-		a.addViolation(ClaimLogIntegrity, "chain %v has no valid header: %v", id, cause)
+		// A sender deletes its copy once a collector has one.
+		if a.round != nil && errors.Is(cause, fs.ErrNotExist) {
+			a.round.hasBacklog = true
+			continue
+		}
+		a.revocable.addViolation(ClaimLogIntegrity, "chain %v has no valid header: %v", id, cause)
 	}
 	a.sortLives()
 	for _, current := range a.chains {
@@ -146,8 +183,9 @@ func (a *auditor) addChain(copies []msglog.Segment) (err error) {
 func (a *auditor) addAnchor(required *anchor) {
 	target := a.chains[required.position.Chain]
 	if target == nil || target.Owner.getSubject() != required.subject {
-		a.addDeficiency(required.subject, getChainStart(required.position.Chain), required.unixMicroseconds,
-			"chain %v is missing, but %s names it", required.position.Chain, required.source)
+		if !a.round.mayBeRetired(required.subject, required.position.Chain) {
+			a.missingChains = append(a.missingChains, required)
+		}
 		return
 	}
 	if target.anchors == nil {
@@ -158,10 +196,10 @@ func (a *auditor) addAnchor(required *anchor) {
 	target.anchors[required.position.BlockCount] = append(target.anchors[required.position.BlockCount], required)
 }
 
-// scanChains reads all chains and writes their facts to files, which it closes.
+// scanChains reads all chains and writes their facts to files.
 func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 	chains := slices.Collect(maps.Values(a.chains))
-	err := runWorkers(ctx, len(chains), func(indexes func(func(int) bool)) error {
+	return runWorkers(ctx, len(chains), func(indexes func(func(int) bool)) error {
 		s := &scanner{auditor: a, factWriter: factWriter{files: files}}
 		s.contributions.auditor, s.contributions.facts.files = a, files
 		defer s.contributions.worker.Wait()
@@ -173,7 +211,6 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 		a.updateReport(func(report *Report) { report.Read.addCounts(&s.totals) })
 		return errors.Join(s.flushFacts(), s.contributions.flushContributions())
 	})
-	return errors.Join(err, files.closeFiles())
 }
 
 // segmentScan is the result of reading one copy of a segment.
@@ -183,6 +220,9 @@ type segmentScan struct {
 	header *msglog.Header
 	// damage is why the copy ends early, or nil.
 	damage error
+	cursor *msglog.Cursor
+	// isPaused is true if the scan stopped at the chain's readLimit.
+	isPaused bool
 }
 
 func (s *scanner) scanChain(ctx context.Context, current *chain) error {
@@ -190,21 +230,60 @@ func (s *scanner) scanChain(ctx context.Context, current *chain) error {
 		if current.IsFinished || copies[0].Index < current.NextSegment {
 			continue
 		}
+		if copies[0].Index > current.NextSegment && s.isSegmentAwaited(current) {
+			current.hasBacklog = true
+			return nil
+		}
 		best, err := s.scanCopies(current, copies)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
+		if best == nil {
+			current.hasBacklog = true
+			return nil
+		}
 		subject := current.Owner.getSubject()
 		if best.header != nil && isAfterHole(&current.chainState, best.header) {
-			s.addDeficiencyUntil(subject, current.EndedAt, best.header.UnixMicroseconds, current.EndedAt,
-				"chain %v lacks the blocks from %d to the start of segment %d", current.id, current.End.BlockCount, copies[0].Index)
+			s.addHole(current, best.header)
 		}
-		if current.chainState = best.state; best.damage != nil {
-			s.addDeficiency(subject, current.EndedAt, current.EndedAt, "%v", best.damage)
+		if current.chainState, current.cursor = best.state, best.cursor; best.damage != nil {
+			lost := gap{Subject: subject, From: current.EndedAt, Until: s.findNextLife(subject, current.EndedAt)}
+			s.addScanDeficiency(deficiency{lost, current.EndedAt, best.damage.Error(), true})
+			s.preserveSegment(segmentName{current.id, copies[0].Index})
 		}
-		s.totals.addCounts(&best.counts)
+		if s.totals.addCounts(&best.counts); best.counts.RecordCount > 0 {
+			current.readIndexes = append(current.readIndexes, copies[0].Index)
+		}
+		if current.hasBacklog = best.isPaused; best.isPaused {
+			return nil
+		}
 	}
 	return nil
+}
+
+// mayBeForgottenClient reports whether a saved state may have read the start of current, and then
+// dropped it as silent. Only receipts then show whether sends are missing.
+func (a *auditor) mayBeForgottenClient(current *chain) bool {
+	return a.round != nil && !current.Owner.isNode() && current.End.BlockCount == 0
+}
+
+// isSegmentAwaited reports whether the next segment of current, which is absent, may be in transit.
+func (a *auditor) isSegmentAwaited(current *chain) bool {
+	return a.round != nil && !a.mayBeForgottenClient(current) &&
+		!a.round.isPersistent(segmentName{current.id, current.NextSegment})
+}
+
+// addHole handles the blocks between the end of current and the segment with header.
+func (s *scanner) addHole(current *chain, header *msglog.Header) {
+	if s.mayBeForgottenClient(current) {
+		return
+	}
+	s.addScanDeficiency(deficiency{
+		Gap:       gap{Subject: current.Owner.getSubject(), From: current.EndedAt, Until: header.UnixMicroseconds},
+		ExistedAt: current.EndedAt,
+		Description: fmt.Sprintf("chain %v lacks the blocks from %d to the start of segment %d",
+			current.id, current.End.BlockCount, header.SegmentIndex),
+	})
 }
 
 // isAfterHole reports whether the segment with header does not continue state.
@@ -214,7 +293,8 @@ func isAfterHole(state *chainState, header *msglog.Header) bool {
 }
 
 // scanCopies returns the copy with the most valid blocks. The facts of all copies
-// that it reads are kept: a repeated fact changes no result.
+// that it reads are kept: a repeated fact changes no result. With a saved state, it
+// returns nil if all copies have been deleted since they were listed.
 func (s *scanner) scanCopies(current *chain, copies []msglog.Segment) (best *segmentScan, err error) {
 	getSize := func(segment msglog.Segment) int64 {
 		if information, err := os.Stat(segment.File); err == nil {
@@ -226,7 +306,9 @@ func (s *scanner) scanCopies(current *chain, copies []msglog.Segment) (best *seg
 	var damagedCount int64
 	for _, segment := range copies {
 		scan, err := s.scanSegment(current, segment)
-		if err != nil {
+		if s.round != nil && errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if scan.damage != nil {
@@ -235,9 +317,12 @@ func (s *scanner) scanCopies(current *chain, copies []msglog.Segment) (best *seg
 		if best == nil || scan.state.End.BlockCount > best.state.End.BlockCount || scan.state.End == best.state.End && scan.damage == nil {
 			best = scan
 		}
-		if best.damage == nil && best.state.NextSegment > segment.Index {
+		if best.damage == nil && (best.state.NextSegment > segment.Index || best.isPaused) {
 			break
 		}
+	}
+	if best == nil {
+		return nil, nil //nolint:nilnil // The next round finds another copy.
 	}
 	if best.counts.SegmentCount = 1; best.damage == nil {
 		best.counts.DamagedCopyCount = damagedCount
@@ -245,30 +330,48 @@ func (s *scanner) scanCopies(current *chain, copies []msglog.Segment) (best *seg
 	return best, nil
 }
 
-// scanSegment does not modify the state of current. It returns an error only if
-// the file is unreadable.
-func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentScan, error) {
-	scan := &segmentScan{state: current.chainState}
+// openSegment resumes at the cursor of current if it can. The reader is nil if the
+// segment is damaged.
+func (s *scanner) openSegment(current *chain, segment msglog.Segment, scan *segmentScan) (*msglog.Reader, error) {
+	if current.cursor != nil {
+		if index, end := current.cursor.GetPosition(); index == segment.Index && end == current.End {
+			if reader, err := msglog.ResumeReader(segment.File, current.cursor); !errors.Is(err, msglog.ErrCorrupt) {
+				return reader, err
+			}
+		}
+	}
 	reader, err := msglog.OpenReader(segment)
 	if errors.Is(err, msglog.ErrCorrupt) {
 		scan.damage = err
-		return scan, nil
+		return nil, nil //nolint:nilnil // scan has the result.
 	} else if err != nil {
 		return nil, err
 	}
+	if owner, err := s.verifyHeader(reader.GetHeader()); err != nil || owner != current.Owner {
+		scan.damage = errors.Join(fmt.Errorf("segment %s is not from %v", segment.File, current.Owner), err)
+		return nil, reader.Close()
+	}
+	return reader, nil
+}
+
+// scanSegment does not modify the saved state of current. It returns an error only if
+// the file is unreadable.
+func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentScan, error) {
+	scan := &segmentScan{state: current.chainState}
+	reader, err := s.openSegment(current, segment, scan)
+	if reader == nil {
+		return scan, err
+	}
 	defer reader.Close()
 	header := reader.GetHeader()
-	if owner, err := s.verifyHeader(header); err != nil || owner != current.Owner {
-		scan.damage = errors.Join(fmt.Errorf("segment %s is not from %v", segment.File, current.Owner), err)
-		return scan, nil
-	}
 	scan.header, s.segmentScan = header, scan
 	// An earlier run has read the blocks up to resumeAt.
 	resumeAt, isNew := current.End, true
 	if isAfterHole(&scan.state, header) {
 		resumeAt, scan.state.Epochs = header.Start, epochTracker{IsUnknown: true}
 	}
-	isResumed := resumeAt == header.Start
+	start := reader.GetSummary().End
+	isResumed := resumeAt == start
 	visitPosition := func(position msglog.Position) {
 		for _, required := range current.anchors[position.BlockCount] {
 			required.isFound = required.isFound || required.position == position
@@ -278,14 +381,21 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 		}
 		isResumed = isResumed || position == resumeAt
 	}
-	visitPosition(header.Start)
+	visitPosition(start)
 	reader.OnBlock = visitPosition
 	for err = reader.ReadRecord(&s.record); err == nil; err = reader.ReadRecord(&s.record) {
-		if isNew {
-			s.visitRecord()
+		if !isNew {
+			continue
+		}
+		s.visitRecord()
+		if s.round != nil && reader.IsAtBlockEnd() && current.isPastReadLimit(scan.state.EndedAt) {
+			scan.isPaused = true
+			break
 		}
 	}
+	scan.cursor = reader.GetCursor()
 	switch {
+	case scan.isPaused:
 	case errors.Is(err, msglog.ErrCorrupt):
 		scan.damage = fmt.Errorf("segment %s: %w", segment.File, err)
 	case !errors.Is(err, io.EOF):

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"sharevault/internal/codec"
 )
@@ -13,11 +12,12 @@ import (
 type evaluator struct {
 	*auditor
 	reader factReader
-	// output receives the facts that later runs need. It is nil without saved state.
-	output *stateShard
-	// masks receives the facts of the mask phase, and maskUses is reused memory.
+	// output receives what later rounds need. It is nil without a saved state.
+	output *stateWriter
+	// masks receives the facts of the mask phase, and maskUses and maskSum are reused memory.
 	masks    factWriter
 	maskUses []maskUse
+	maskSum  maskUse
 	counts   HistoryCounts
 	worst    Exposures
 	write    write
@@ -26,43 +26,37 @@ type evaluator struct {
 	strays strayDeltas
 }
 
-// evaluateAllFacts evaluates the facts of the logs and of state, and then the masks in them.
-func (a *auditor) evaluateAllFacts(ctx context.Context, spilled *shardFiles, state *stateDirectory) error {
-	directory, err := os.MkdirTemp(spilled.directory, "")
-	if err != nil {
-		return err
-	}
-	masks := &shardFiles{directory: directory}
-	if err := errors.Join(a.evaluateShards(ctx, spilled, state, masks), masks.closeFiles()); err != nil {
-		return err
-	}
-	// The state holds each contribution whole, so it needs no mask facts.
-	return a.evaluateShards(ctx, masks, nil, nil)
+// evaluateAllFacts evaluates the facts in spilled, and then the masks in them.
+func (a *auditor) evaluateAllFacts(ctx context.Context, spilled *shardFiles) error {
+	return useSpillFiles(spilled.directory, func(masks *shardFiles) error {
+		if err := errors.Join(a.evaluateShards(ctx, spilled, masks), masks.closeFiles()); err != nil {
+			return err
+		}
+		return a.evaluateShards(ctx, masks, nil)
+	})
 }
 
 // evaluateShards adds the masks of each write to masks, which may be nil if spilled has no write.
-func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state *stateDirectory, masks *shardFiles) error {
+func (a *auditor) evaluateShards(ctx context.Context, spilled, masks *shardFiles) error {
 	return runWorkers(ctx, shardCount, func(shards func(func(int) bool)) error {
-		e := &evaluator{auditor: a, masks: factWriter{files: masks}, reader: newFactReader(a.options.maxLoadSize, spilled.directory)}
+		e := &evaluator{
+			auditor: a, masks: factWriter{files: masks}, reader: newFactReader(a.options.maxLoadSize, spilled.directory),
+		}
+		if a.round != nil {
+			e.output = a.round.newStateWriter()
+		}
 		for shard := range shards {
-			files := spilled.listFiles(shard)
-			var err error
-			if state == nil {
-				err = e.reader.visitGroups(files, 1, e.evaluateGroup)
-			} else {
-				err = state.rewriteShard(shard, func(savedFiles []string, output *stateShard) error {
-					e.output = output
-					return e.reader.visitGroups(append(files, savedFiles...), 1, e.evaluateGroup)
-				})
+			if err := e.reader.visitGroups(spilled.listFiles(shard), 1, e.evaluateGroup); err != nil {
+				return err
 			}
-			if err != nil {
+			if err := e.output.submitChanges(); err != nil {
 				return err
 			}
 		}
 		a.updateReport(func(report *Report) {
 			report.History.addCounts(&e.counts)
 			report.Worst.addExposures(&e.worst)
-			a.strays.addAll(&e.strays)
+			a.Strays.addAll(&e.strays)
 		})
 		return e.masks.flushFacts()
 	})
@@ -70,10 +64,13 @@ func (a *auditor) evaluateShards(ctx context.Context, spilled *shardFiles, state
 
 func (e *evaluator) evaluateGroup(group []fact) error {
 	switch kind := group[0].getKind(); kind.getFamily() {
-	case kindSettledItems:
+	case kindTransfer:
 		return e.evaluateWrite(group)
 	case kindMaskUse:
-		return evaluateFacts(group, &e.maskUses, e.evaluateMask)
+		if err := evaluateFacts(group, &e.maskUses, e.evaluateMask); err != nil || e.output == nil {
+			return err
+		}
+		return e.updateMaskRecord(group[0].getKey(), e.maskUses)
 	case kindEpochKey:
 		return evaluateFacts(group, new([]epochKey), e.evaluateEpoch)
 	case kindCheckpoint:
@@ -117,23 +114,29 @@ func (e *evaluator) evaluateMask(id factKey, uses []maskUse) {
 }
 
 // evaluateEpoch requires that an installed key is the one that every member derived.
-func (e *evaluator) evaluateEpoch(name factKey, keys []epochKey) {
+func (e *evaluator) evaluateEpoch(_ factKey, keys []epochKey) {
 	var installed *epochKey
+	var counted epochKey
 	for index := range keys {
-		if key := &keys[index]; key.isInstalled && (installed == nil || key.isMerge) {
+		key := &keys[index]
+		if key.isInstalled && (installed == nil || key.isMerge) {
 			installed = key
+		}
+		if key.isInstalled && key.isCounted {
+			counted = *key
 		}
 	}
 	if installed == nil {
-		for index := range keys {
-			e.output.addFact(name, kindEpochKey, &keys[index])
-		}
+		e.output.carryEpochKeys(keys...)
 		return
 	}
-	e.output.addFact(name, kindEpochKey, installed)
-	if e.counts.EpochCount++; installed.isMerge {
+	if installed.isCounted = true; !counted.isCounted {
+		e.counts.EpochCount++
+	}
+	if installed.isMerge && !counted.isMerge {
 		e.counts.MergeCount++
 	}
+	e.output.carryEpochKeys(*installed)
 	for _, key := range keys {
 		expected := installed.event
 		if expected.Member = key.event.Member; key.event != expected {
@@ -145,12 +148,12 @@ func (e *evaluator) evaluateEpoch(name factKey, keys []epochKey) {
 
 // evaluateCheckpoint requires that a replicated position is in its owner's chain, where
 // the reader has verified its signature.
-func (e *evaluator) evaluateCheckpoint(key factKey, copies []checkpoint) {
+func (e *evaluator) evaluateCheckpoint(_ factKey, copies []checkpoint) {
 	var own *checkpoint
 	for index := range copies {
 		if copies[index].replicatedAt == 0 {
 			own = &copies[index]
-			e.output.addFact(key, kindCheckpoint, own)
+			e.output.carryCheckpoint(own)
 			break
 		}
 	}
@@ -159,16 +162,23 @@ func (e *evaluator) evaluateCheckpoint(key factKey, copies []checkpoint) {
 		case replicated.replicatedAt == 0:
 		case own != nil && own.owner == replicated.owner:
 			e.counts.ReplicatedCheckpointCount++
+		case e.round != nil && e.isForgotten(replicated):
 		case replicated.replicatedAt > e.until:
-			e.output.addFact(key, kindCheckpoint, replicated)
+			e.output.carryCheckpoint(replicated)
 		default:
 			subject := replicated.owner.getSubject()
 			from := getChainStart(replicated.position.Chain)
 			if truncated := e.chains[replicated.position.Chain]; truncated != nil {
 				from = min(truncated.EndedAt, replicated.replicatedAt)
+				if e.round != nil && replicated.position.BlockCount >= truncated.End.BlockCount {
+					from = truncated.EndedAt
+				}
 			}
-			e.addDeficiency(subject, from, max(from, e.subtractMargin(replicated.replicatedAt)),
-				"chain %v lacks its checkpoint at block %d, which a peer holds", replicated.position.Chain, replicated.position.BlockCount)
+			if !e.addDeficiency(subject, from, max(from, e.subtractMargin(replicated.replicatedAt)),
+				"chain %v lacks its checkpoint at block %d, which a peer holds",
+				replicated.position.Chain, replicated.position.BlockCount) {
+				e.output.carryCheckpoint(replicated)
+			}
 		}
 	}
 }

@@ -51,8 +51,10 @@ type knowledge struct {
 	id     holderID
 	holder *party
 	item   item
-	// received is nil if holder sent or stored item.
+	// received is nil if holder sent or stored item, or if the saved record has it.
 	received *transfer
+	// flags are those of the saved holding.
+	flags holdingFlags
 }
 
 // findIncarnation returns the incarnation of node that had started last at instant,
@@ -60,6 +62,11 @@ type knowledge struct {
 func (a *auditor) findIncarnation(node party, instant uint64) placement.Incarnation {
 	var incarnation placement.Incarnation
 	var endedAt uint64
+	if retired := a.round.getRetirement(node); instant < retired.EndedAt {
+		return retired.findIncarnation(instant)
+	} else if retired.EndedAt > 0 {
+		incarnation, endedAt = retired.Incarnation, retired.EndedAt
+	}
 	for _, life := range a.lives[node.getSubject()] {
 		if life.StartedAt > instant {
 			if instant > endedAt {
@@ -89,6 +96,11 @@ func (e *evaluator) listKnowledge() {
 		stored := &w.commits[index]
 		w.knowledge = append(w.knowledge, knowledge{id: e.getHolderID(&stored.target), holder: &stored.target, item: stored.item})
 	}
+	for index := range w.holdings {
+		held := &w.holdings[index]
+		w.knowledge = append(w.knowledge,
+			knowledge{id: e.getHolderID(&held.holder), holder: &held.holder, item: held.item, flags: held.flags})
+	}
 	slices.SortFunc(w.knowledge, func(a, b knowledge) int {
 		if a.id.siteAndGroup != b.id.siteAndGroup {
 			return cmp.Compare(a.id.siteAndGroup, b.id.siteAndGroup)
@@ -108,10 +120,14 @@ func (e *evaluator) computeExposures() (worst Exposures) {
 				count++
 			}
 			var span *sharing.Span
-			if level == scopeNode {
-				span = e.computeNodeSpan(rest[:count])
-			} else {
+			switch {
+			case level != scopeNode:
 				span = e.computeSpan(level, rest[:count])
+			case rest[0].holder.Incarnation == 0:
+				// These sends count against a node once the logs show which incarnation was running.
+				span = new(sharing.Span)
+			default:
+				span = e.computeNodeSpan(rest[:count])
 			}
 			e.checkSpan(level, rest[0].holder, span)
 			if own := worst.getExposure(level); own.isBelow(span.Rank, span.HasSecret) {
@@ -138,13 +154,13 @@ func (e *evaluator) checkSpan(level scope, holder *party, span *sharing.Span) {
 		*worst = Exposure{Rank: span.Rank, HasSecret: span.HasSecret, Holder: getName(), WriteID: fmt.Sprintf("%x", e.write.id)}
 	}
 	if span.HasSecret {
-		e.addViolation(ClaimSecrecy, "%s can derive the secret of write %x, at rank %d", getName(), e.write.id, span.Rank)
+		e.addWriteViolation(ClaimSecrecy, "%s can derive the secret of write %x, at rank %d", getName(), e.write.id, span.Rank)
 	}
 	if level == scopeNode && (span.Rank > 1 || span.Rank == 1 && span.Items == [placement.StripeCount]sharing.SlotSet{}) {
-		e.addViolation(ClaimOneSlotPerNode, "%s can derive %d independent forms of write %x, expected at most its own item", getName(), span.Rank, e.write.id)
+		e.addWriteViolation(ClaimOneSlotPerNode, "%s can derive %d independent forms of write %x, expected at most its own item", getName(), span.Rank, e.write.id)
 	}
 	if level == scopeSite && !slices.Contains(span.StripeRanks[:], span.Rank) {
-		e.addViolation(ClaimOneStripe, "%s can derive %d independent forms of write %x, with ranks %v in the stripes", getName(), span.Rank, e.write.id, span.StripeRanks)
+		e.addWriteViolation(ClaimOneStripe, "%s can derive %d independent forms of write %x, with ranks %v in the stripes", getName(), span.Rank, e.write.id, span.StripeRanks)
 	}
 }
 

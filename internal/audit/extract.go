@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	extractFormatVersion = 1
+	extractFormatVersion = 2
 	// summaryFile, in an extract, holds an extractSummary.
 	summaryFile = "summary"
 	// MaxPartCount bounds the files that [Extract] holds open.
@@ -38,13 +38,12 @@ type extractSettings struct {
 
 // extractSummary is the result of the first phase on one machine, apart from the facts.
 type extractSummary struct {
-	Settings     extractSettings
-	PartDigests  [][sha256.Size]byte
-	Chains       map[msglog.ChainID]chainState
-	Statements   [][]byte
-	Incarnations map[party]uint64
-	Gaps         []gap
-	Report       Report
+	Settings    extractSettings
+	PartDigests [][sha256.Size]byte
+	Chains      map[msglog.ChainID]chainState
+	Statements  [][]byte
+	History     history
+	Report      Report
 }
 
 func getPartFile(directory string, part int) string {
@@ -74,12 +73,12 @@ func Extract(ctx context.Context, options Options, partCount int, directory stri
 		return nil, fmt.Errorf("create extract: %w", err)
 	}
 	defer os.RemoveAll(files.directory)
-	if err := a.readLogs(ctx, files); err != nil {
+	if err := errors.Join(a.readLogs(ctx, files), files.closeFiles()); err != nil {
 		return nil, err
 	}
 	summary := &extractSummary{
 		Settings: extractSettings{extractFormatVersion, sha256.Sum256(options.Map.Salt), options.Until.UnixMicro(), a.options.TimeMargin, partCount},
-		Chains:   map[msglog.ChainID]chainState{}, Incarnations: a.incarnations, Gaps: a.gaps, Report: a.report,
+		Chains:   map[msglog.ChainID]chainState{}, History: a.history, Report: a.report,
 	}
 	for id, current := range a.chains {
 		summary.Chains[id] = current.chainState

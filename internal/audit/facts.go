@@ -27,10 +27,19 @@ const (
 	kindMaskUse
 	kindEpochKey
 	kindCheckpoint
+
+	// These have the write ID as their key too. A kindRevisit has no body.
+	kindErasure
+	kindRevisit
 )
 
 // getFamily is equal for the kinds that share a key space.
-func (k factKind) getFamily() factKind { return max(k, kindSettledItems) }
+func (k factKind) getFamily() factKind {
+	if k <= kindSettledItems || k >= kindErasure {
+		return kindTransfer
+	}
+	return k
+}
 
 func hashMessage(message codec.Message) (key factKey) {
 	codec.UseEncoding(message, func(encoding []byte) { key = hashEncoding(encoding) })
@@ -97,8 +106,11 @@ type evidence uint8
 const (
 	evidenceSent evidence = 1 << iota
 	evidenceReceived
-	// evidenceSettled marks an item from a client whose records an earlier run has matched.
-	evidenceSettled
+	_ // The state of format 1 may have this bit.
+	// evidenceRepeated marks a transfer of an item that its receiver holds by the saved record.
+	evidenceRepeated
+	// evidenceRecovered marks a receipt that a later life of the receiver logged.
+	evidenceRecovered
 )
 
 func (e evidence) containsAll(other evidence) bool { return e&other == other }
@@ -110,6 +122,10 @@ type item struct {
 }
 
 const itemCount = placement.StripeCount * placement.SlotsPerStripe
+
+func getItem(index uint8) item {
+	return item{index / placement.SlotsPerStripe, sharing.Slot(index % placement.SlotsPerStripe)}
+}
 
 func (i item) getIndex() int { return int(i.stripe)*placement.SlotsPerStripe + int(i.slot) }
 
@@ -171,8 +187,7 @@ func (t *transfer) isSamePayload(other *transfer) bool {
 		return t.sender == other.sender && t.receiver == other.receiver && t.digest == other.digest &&
 			t.coefficient == other.coefficient && slices.Equal(t.masks, other.masks)
 	}
-	isSettled := (t.evidence | other.evidence).containsAll(evidenceSettled)
-	return t.sender == other.sender && t.digest == other.digest || isSettled && !t.sender.isNode() && !other.sender.isNode()
+	return t.sender == other.sender && t.digest == other.digest
 }
 
 // commit is the decision of a repair's target to store its sum.
@@ -194,27 +209,21 @@ func (m *commit) Code(c *codec.Codec) {
 	codec.Uint(c, &m.unixMicroseconds)
 }
 
-// holding states that a node knows an item.
-type holding struct {
-	item
-	holder party
+// erasure states that holder deleted its item of the write.
+type erasure struct {
+	holder           party
+	unixMicroseconds uint64
 }
 
-func (h *holding) Code(c *codec.Codec) {
-	h.item.Code(c)
-	h.holder.Code(c)
+func (m *erasure) Code(c *codec.Codec) {
+	m.holder.Code(c)
+	codec.Uint(c, &m.unixMicroseconds)
 }
 
-// settledItems replaces the matched transfers from the client of one write in the saved state.
-type settledItems struct {
-	key      placement.KeyID
-	holdings []holding
-}
+// emptyBody is the body of a fact whose key is all its content.
+type emptyBody struct{}
 
-func (s *settledItems) Code(c *codec.Codec) {
-	s.key.Code(c)
-	codec.List(c, &s.holdings, (*holding).Code)
-}
+func (emptyBody) Code(*codec.Codec) {}
 
 // maskUse is one occurrence of the mask that is its key.
 type maskUse struct {
@@ -248,13 +257,15 @@ type epochKey struct {
 	group                placement.GroupID
 	event                msglog.EpochEvent
 	isInstalled, isMerge bool
+	// isCounted is true if an earlier round has counted the installation.
+	isCounted bool
 }
 
 func (k *epochKey) Code(c *codec.Codec) {
 	codec.Uint(c, &k.group)
 	k.event.Code(c)
 	c.Bool(&k.isInstalled)
-	c.Bool(&k.isMerge)
+	c.Flags(&k.isMerge, &k.isCounted)
 }
 
 // checkpoint is a signed position, from its own chain or from a peer's.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -34,7 +35,8 @@ type fixture struct {
 	// epochs holds the last promise of each group.
 	epochs map[placement.GroupID]msglog.EpochEvent
 	// segmentSize applies to the logs that are opened next.
-	segmentSize int64
+	segmentSize                    int64
+	checkpointInterval, segmentAge time.Duration
 	// checkpoints maps a party to its last *msglog.Checkpoint.
 	checkpoints sync.Map
 }
@@ -45,10 +47,13 @@ func (p party) getPeer() identity.Peer {
 	return identity.Peer{Role: p.Role, Node: p.Node, Incarnation: p.Incarnation, Name: p.Name}
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB, configurations ...func(*fixture)) *fixture {
 	f := &fixture{
 		t: t, directory: t.TempDir(), writers: map[party]*msglog.Writer{},
 		incarnations: map[placement.NodeID]placement.Incarnation{}, epochs: map[placement.GroupID]msglog.EpochEvent{},
+	}
+	for _, configure := range configurations {
+		configure(f)
 	}
 	var sites []placement.Site
 	for index := range placement.StripeCount {
@@ -94,7 +99,8 @@ func (f *fixture) openLog(owner party) {
 	var err error
 	f.writers[owner], err = msglog.Open(msglog.Options{
 		Directory: f.getLogDirectory(owner), Credentials: f.issueCredentials(owner), LinksPredecessor: owner.isNode(), SegmentSize: f.segmentSize,
-		CheckpointInterval: time.Hour, OnCheckpoint: func(signed *msglog.Checkpoint) { f.checkpoints.Store(owner, signed) },
+		CheckpointInterval: cmp.Or(f.checkpointInterval, time.Hour), SegmentAge: f.segmentAge,
+		OnCheckpoint: func(signed *msglog.Checkpoint) { f.checkpoints.Store(owner, signed) },
 	})
 	require.NoError(f.t, err)
 }

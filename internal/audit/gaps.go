@@ -14,6 +14,29 @@ import (
 type gap struct {
 	Subject     party
 	From, Until uint64
+	// ActiveUntil, unless it is zero, is the earlier time from which the node was in no epoch.
+	ActiveUntil uint64
+	// SilentChain is set if a client's chain ends at From, and nobody declared a loss.
+	SilentChain msglog.ChainID
+	// IsOverdue marks the undeclared tail of a node that is in no epoch. It is never saved.
+	IsOverdue bool
+	// HasUnknownEpochs marks a gap from the state of format 1.
+	HasUnknownEpochs bool
+}
+
+func (g *gap) isWithin(other gap) bool {
+	return g.Subject == other.Subject && g.SilentChain == other.SilentChain && other.From <= g.From && g.Until <= other.Until
+}
+
+func (g *gap) getActiveEnd() uint64 { return cmp.Or(g.ActiveUntil, g.Until) }
+
+// deficiency is a part of a log that is absent or damaged, and existed at the time ExistedAt.
+type deficiency struct {
+	Gap         gap
+	ExistedAt   uint64
+	Description string
+	// IsDamage is true if the part is corrupt. Each round reads it again.
+	IsDamage bool
 }
 
 // getChainStart returns the time in the identifier of a chain, in Unix microseconds.
@@ -22,11 +45,34 @@ func getChainStart(id msglog.ChainID) uint64 { return binary.BigEndian.Uint64(id
 // subtractMargin returns the earliest time, at its origin, of what a peer logged at instant.
 func (a *auditor) subtractMargin(instant uint64) uint64 { return instant - min(a.margin, instant) }
 
-// addDeficiency handles a part of the log of subject that is absent or damaged from
-// the time from, and that existed at the time existedAt. It is a gap if an operator
-// declared a loss after that, and otherwise a violation.
-func (a *auditor) addDeficiency(subject party, from, existedAt uint64, format string, arguments ...any) {
-	a.addDeficiencyUntil(subject, from, a.findNextLife(subject, from), existedAt, format, arguments...)
+// addDeficiency is [auditor.resolveDeficiency] for a log that lacks a part from the time
+// from until its next life.
+func (a *auditor) addDeficiency(subject party, from, existedAt uint64, format string, arguments ...any) bool {
+	lost := gap{Subject: subject, From: from, Until: a.findNextLife(subject, from)}
+	return a.resolveDeficiency(deficiency{Gap: lost, ExistedAt: existedAt, Description: fmt.Sprintf(format, arguments...)})
+}
+
+// resolveDeficiency records a gap if an operator declared a loss after the part existed.
+// Otherwise it is a violation, unless a continuous audit can still expect that part.
+func (a *auditor) resolveDeficiency(lacking deficiency) (isDeclared bool) {
+	subject := lacking.Gap.Subject
+	if !a.round.mayBeUnread(&lacking.Gap) && a.addDeclaredGap(lacking.Gap, lacking.ExistedAt) {
+		return true
+	}
+	if a.round == nil || !a.awaitLog(&lacking) {
+		a.revocable.addViolation(ClaimLogIntegrity, "%v: %s", subject, lacking.Description)
+		a.revocable.extendAffectedPeriod(min(lacking.Gap.Until, a.until))
+	}
+	return false
+}
+
+// addScanDeficiency is for the first phase. A round resolves lacking after that phase.
+func (a *auditor) addScanDeficiency(lacking deficiency) {
+	if a.round == nil {
+		a.resolveDeficiency(lacking)
+	} else {
+		a.updateReport(func(*Report) { a.round.Deficiencies = append(a.round.Deficiencies, lacking) })
+	}
 }
 
 // findNextLife returns the first start of the node subject after instant, or else the largest time.
@@ -39,22 +85,48 @@ func (a *auditor) findNextLife(subject party, instant uint64) uint64 {
 	return math.MaxUint64
 }
 
-// addGapForSend reports whether a declared loss explains why the log of subject lacks
+// addGapForSend reports whether a declared loss explains why the log of sender lacks
 // the send of a payload that was received at receivedAt. No loss does if that part survives.
-func (a *auditor) addGapForSend(subject party, receivedAt uint64) (isExplained bool) {
-	earliest, latest := a.subtractMargin(receivedAt), receivedAt+a.margin
-	if !slices.ContainsFunc(a.lives[subject], func(life *chain) bool { return life.StartedAt <= earliest && latest <= life.EndedAt }) {
-		// If some life covers receivedAt, the send is in the adjacent gap, with which this one merges.
-		lost := gap{subject, a.findLastEvidence(subject, receivedAt), receivedAt}
-		if lost.From < receivedAt {
-			lost.Until = a.findNextLife(subject, lost.From)
-		}
-		return a.addDeclaredGap(lost, earliest)
+func (a *auditor) addGapForSend(sender party, receivedAt uint64) (isExplained bool) {
+	subject := sender.getSubject()
+	if a.round != nil && !subject.isNode() {
+		return a.addClientGap(subject, receivedAt)
 	}
+	earliest, latest := a.subtractMargin(receivedAt), receivedAt+a.margin
 	a.updateReport(func(*Report) {
-		isExplained = slices.ContainsFunc(a.gaps, func(lost gap) bool { return lost.Subject == subject && lost.From <= latest && earliest <= lost.Until })
+		isExplained = slices.ContainsFunc(a.Gaps, func(lost gap) bool {
+			return lost.Subject == subject && lost.From <= latest && earliest <= lost.Until
+		}) || a.isInLastTail(sender, latest)
 	})
-	return isExplained
+	switch {
+	case a.round != nil && isExplained || a.round.isRetiredLoss(subject, earliest):
+		return true
+	case slices.ContainsFunc(a.lives[subject], func(life *chain) bool {
+		return life.StartedAt <= earliest && latest <= life.EndedAt
+	}):
+		return isExplained
+	}
+	// If some life covers receivedAt, the send is in the adjacent gap, with which this one merges.
+	lost := gap{Subject: subject, From: a.findLastEvidence(subject, receivedAt), Until: receivedAt}
+	if lost.From < receivedAt {
+		lost.Until = a.findNextLife(subject, lost.From)
+	}
+	return a.addDeclaredGap(lost, earliest)
+}
+
+// isInLastTail reports whether instant follows the lost tail of a replaced incarnation. A
+// paused receiver can log the last payloads of that node much later.
+func (a *auditor) isInLastTail(sender party, instant uint64) bool {
+	lives := a.lives[sender.getSubject()]
+	index := slices.IndexFunc(lives, func(life *chain) bool { return life.Owner.Incarnation > sender.Incarnation })
+	return index > 0 && lives[index-1].Owner == sender && lives[index-1].EndedAt <= instant && a.isTailLost(lives[index-1])
+}
+
+// isTailLost reports whether a gap follows the last block of life.
+func (a *auditor) isTailLost(life *chain) bool {
+	return life.Seal != msglog.SealClosed && slices.ContainsFunc(a.Gaps, func(lost gap) bool {
+		return lost.Subject == life.Owner.getSubject() && lost.From <= life.EndedAt && life.EndedAt <= lost.Until
+	})
 }
 
 // addUnlocatedLosses gives each declared loss that no gap accounts for the whole
@@ -70,19 +142,12 @@ func (a *auditor) addUnlocatedLosses() {
 				continue
 			}
 			period.From, period.Until = period.Until, declared.unixMicroseconds
-			if !slices.ContainsFunc(a.gaps, func(lost gap) bool {
+			if !slices.ContainsFunc(a.Gaps, func(lost gap) bool {
 				return lost.Subject == subject && lost.From <= period.Until && lost.Until > period.From
 			}) {
-				a.gaps = append(a.gaps, period)
+				a.Gaps = append(a.Gaps, period)
 			}
 		}
-	}
-}
-
-// addDeficiencyUntil is like addDeficiency for a log that resumes at the time until.
-func (a *auditor) addDeficiencyUntil(subject party, from, until, existedAt uint64, format string, arguments ...any) {
-	if !a.addDeclaredGap(gap{subject, from, until}, existedAt) {
-		a.addViolation(ClaimLogIntegrity, "%v: %s", subject, fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -95,38 +160,64 @@ func (a *auditor) addDeclaredGap(lost gap, existedAt uint64) (isDeclared bool) {
 		}
 	}
 	if isDeclared {
-		lost.Until = max(lost.From, lost.Until)
-		a.updateReport(func(*Report) {
-			// A lost log yields one gap for each record that refers to it.
-			if a.gaps = append(a.gaps, lost); len(a.gaps) == cap(a.gaps) {
-				a.mergeGaps()
-				a.gaps = slices.Grow(a.gaps, len(a.gaps))
-			}
-		})
+		a.addGap(lost)
 	}
 	return isDeclared
+}
+
+func (a *auditor) addGap(lost gap) {
+	lost.Until = max(lost.From, lost.Until)
+	a.updateReport(func(*Report) {
+		// Each round finds a declared loss again, for as long as the saved state has its chains.
+		if a.round != nil && lost.isDeclared() && lost.Until <= a.round.ForgottenGapsUntil ||
+			slices.ContainsFunc(a.Gaps, lost.isWithin) {
+			return
+		}
+		if leftAt := a.findExclusion(lost.Subject, lost.From); leftAt != 0 && leftAt < lost.Until {
+			lost.ActiveUntil = leftAt
+		}
+		// A lost log yields one gap for each record that refers to it.
+		if a.Gaps = append(a.Gaps, lost); len(a.Gaps) == cap(a.Gaps) {
+			a.mergeGaps()
+			a.Gaps = slices.Grow(a.Gaps, len(a.Gaps))
+		}
+	})
 }
 
 // mergeGaps joins the gaps of one subject that are within the margin of each other,
 // and sorts all by their start.
 func (a *auditor) mergeGaps() {
-	slices.SortFunc(a.gaps, func(first, second gap) int {
-		return cmp.Or(compareParties(&first.Subject, &second.Subject), cmp.Compare(first.From, second.From))
+	slices.SortFunc(a.Gaps, func(first, second gap) int {
+		return cmp.Or(compareParties(&first.Subject, &second.Subject),
+			slices.Compare(first.SilentChain[:], second.SilentChain[:]), cmp.Compare(first.From, second.From))
 	})
-	merged := a.gaps[:0]
-	for _, next := range a.gaps {
-		if last := len(merged) - 1; last >= 0 && merged[last].Subject == next.Subject && next.From <= merged[last].Until+a.margin {
-			merged[last].Until = max(merged[last].Until, next.Until)
-		} else {
+	merged := a.Gaps[:0]
+	for _, next := range a.Gaps {
+		if len(merged) == 0 || !merged[len(merged)-1].absorbGap(&next, a.margin) {
 			merged = append(merged, next)
 		}
 	}
-	a.gaps = merged
-	slices.SortStableFunc(a.gaps, func(first, second gap) int { return cmp.Compare(first.From, second.From) })
+	a.Gaps = merged
+	slices.SortStableFunc(a.Gaps, func(first, second gap) int { return cmp.Compare(first.From, second.From) })
+}
+
+// absorbGap extends g by next, which does not start earlier, if they are one loss.
+func (g *gap) absorbGap(next *gap, margin uint64) bool {
+	if g.Subject != next.Subject || g.SilentChain != next.SilentChain || g.IsOverdue != next.IsOverdue ||
+		next.From > g.Until+margin {
+		return false
+	}
+	g.ActiveUntil, g.Until = max(g.getActiveEnd(), next.getActiveEnd()), max(g.Until, next.Until)
+	g.HasUnknownEpochs = g.HasUnknownEpochs || next.HasUnknownEpochs
+	return true
 }
 
 // checkAnchors requires each position that a successor or a statement names.
 func (a *auditor) checkAnchors() {
+	for _, required := range a.missingChains {
+		a.addDeficiency(required.subject, getChainStart(required.position.Chain), required.unixMicroseconds,
+			"chain %v is missing, but %s names it", required.position.Chain, required.source)
+	}
 	for _, current := range a.chains {
 		for _, anchors := range current.anchors {
 			for _, required := range anchors {
@@ -156,9 +247,15 @@ func (a *auditor) checkContinuity() {
 			a.checkChainEnd(life, successor)
 		}
 	}
-	for named, namedAt := range a.incarnations {
-		if namedAt <= a.until && !slices.ContainsFunc(a.lives[named.getSubject()], func(life *chain) bool { return life.Owner == named }) {
-			a.addDeficiency(named.getSubject(), a.findLastEvidence(named.getSubject(), namedAt), a.subtractMargin(namedAt),
+	for named, namedAt := range a.Incarnations {
+		subject, existedAt := named.getSubject(), a.subtractMargin(namedAt)
+		if a.round != nil {
+			// The statement about its predecessor must not excuse a log that is in transit.
+			existedAt = namedAt
+		}
+		hasLog := slices.ContainsFunc(a.lives[subject], func(life *chain) bool { return life.Owner == named })
+		if namedAt <= a.until && !hasLog && !a.round.isRetired(named, msglog.ChainID{}) {
+			a.addDeficiency(subject, a.findLastEvidence(subject, namedAt), existedAt,
 				"incarnation %d was in an epoch, but has no log", named.Incarnation)
 		}
 	}
@@ -170,10 +267,11 @@ func (a *auditor) checkContinuity() {
 		}
 	}
 	// The processes of one client run concurrently and are not linked, so its loss has no known start.
+	// With a saved state, the receipts without a send locate it.
 	for subject, statements := range a.statements {
 		for _, declared := range statements {
-			if declared.isLoss && !subject.isNode() {
-				a.addDeclaredGap(gap{subject, 0, declared.unixMicroseconds}, declared.unixMicroseconds-1)
+			if declared.isLoss && !subject.isNode() && a.round == nil {
+				a.addDeclaredGap(gap{Subject: subject, Until: declared.unixMicroseconds}, declared.unixMicroseconds-1)
 			}
 		}
 	}
@@ -189,82 +287,31 @@ func (a *auditor) findLastEvidence(subject party, instant uint64) (last uint64) 
 	return last
 }
 
+// isStopped reports whether an operator signed that life ends where its log does.
+func (a *auditor) isStopped(life *chain) bool {
+	return slices.ContainsFunc(a.statements[life.Owner.getSubject()], func(declared *statement) bool {
+		return !declared.isLoss && slices.Contains(declared.ends, life.End)
+	})
+}
+
 // checkChainEnd requires evidence that neither a tail of life nor a life before
 // successor is missing. successor is nil for the last life of a node.
 func (a *auditor) checkChainEnd(life, successor *chain) {
 	subject := life.Owner.getSubject()
-	isStopped := slices.ContainsFunc(a.statements[subject], func(declared *statement) bool {
-		return !declared.isLoss && slices.Contains(declared.ends, life.End)
-	})
+	isLinked := successor != nil && successor.Predecessor != nil && *successor.Predecessor == life.End
 	switch {
-	case isStopped, successor != nil && successor.Predecessor != nil && *successor.Predecessor == life.End, successor == nil && life.Seal == msglog.SealClosed:
+	case life.hasBacklog:
+		a.addDeficiency(subject, life.EndedAt, life.EndedAt, "chain %v has unread blocks", life.id)
+	case a.isStopped(life), isLinked, successor == nil && life.Seal == msglog.SealClosed:
 		life.IsFinished = true
 	case successor != nil:
-		life.IsFinished = true
-		a.addDeficiency(subject, life.EndedAt, life.EndedAt,
-			"chain %v does not continue from block %d of chain %v; the log was wiped, rolled back or edited", successor.id, life.End.BlockCount, life.id)
+		isDeclared := a.addDeficiency(subject, life.EndedAt, life.EndedAt,
+			"chain %v does not continue from block %d of chain %v; the log was wiped, rolled back or edited",
+			successor.id, life.End.BlockCount, life.id)
+		life.IsFinished = life.IsFinished || isDeclared
 	case max(life.StartedAt, life.SignedAt) < a.until:
 		a.addDeficiency(subject, life.EndedAt, life.EndedAt,
-			"chain %v ends at %s without a seal; it is truncated, or the process is down and no statement says so", life.id, formatTime(getTime(life.EndedAt)))
-	}
-}
-
-var (
-	// allClaims rest on complete logs. The last does not rest on matching.
-	allClaims = []ClaimName{
-		ClaimSecrecy, ClaimOneSlotPerNode, ClaimOneStripe, ClaimUniqueMasks, ClaimRepairLocality, ClaimRepairEpoch, ClaimKeyConfirmation, ClaimMatching, ClaimLogIntegrity,
-	}
-	// spanClaims treat distinct writes and sums as independent.
-	spanClaims = []ClaimName{ClaimSecrecy, ClaimOneSlotPerNode, ClaimOneStripe}
-	// siteClaims are those that no exchange inside one site can break: it adds nothing to
-	// the site's span, which contains that of each of its groups and nodes.
-	siteClaims = []ClaimName{ClaimSecrecy, ClaimOneStripe}
-)
-
-// concludeGaps lowers the claims that the gaps and damaged logs affect. An exchange
-// is in some log unless both of its ends have a gap at that time.
-func (a *auditor) concludeGaps() {
-	a.addUnlocatedLosses()
-	a.mergeGaps()
-	for index, first := range a.gaps {
-		reported := Gap{Subject: first.Subject.String(), Until: getTime(first.Until)}
-		if first.From != 0 {
-			reported.From = getTime(first.From)
-		}
-		a.report.Gaps = append(a.report.Gaps, reported)
-		for _, name := range allClaims {
-			if claim := a.report.GetClaim(name); claim.Status == StatusProved {
-				claim.Status = StatusReconstructed
-			}
-		}
-		for _, second := range a.gaps[index+1:] {
-			if second.From > first.Until+a.margin {
-				break
-			}
-			a.concludeOverlap(first.Subject, second.Subject, cmp.Or(second.From, min(first.Until, second.Until)))
-		}
-	}
-	a.lowerDependents(ClaimLogIntegrity, allClaims)
-	a.lowerDependents(ClaimMatching, allClaims[:len(allClaims)-1])
-	a.lowerDependents(ClaimUniqueMasks, spanClaims)
-}
-
-func (a *auditor) lowerDependents(prerequisite ClaimName, dependents []ClaimName) {
-	for _, name := range dependents {
-		if a.report.GetClaim(prerequisite).Status == StatusViolated && a.report.GetClaim(name).Status != StatusGap {
-			a.lowerStatus(name, StatusGap, "depends on %s", prerequisite)
-		}
-	}
-}
-
-func (a *auditor) concludeOverlap(first, second party, instant uint64) {
-	if !first.isNode() && !second.isNode() {
-		return
-	}
-	isOneSite := a.isClusterNode(&first) && a.isClusterNode(&second) && a.options.Map.GetSite(first.Node.Group) == a.options.Map.GetSite(second.Node.Group)
-	for _, name := range allClaims {
-		if !isOneSite || !slices.Contains(siteClaims, name) {
-			a.lowerStatus(name, StatusGap, "%v and %v both lack a log near %s, so an exchange between them could be in neither", first, second, formatTime(getTime(instant)))
-		}
+			"chain %v ends at %s without a seal; it is truncated, or the process is down and no statement says so",
+			life.id, formatTime(getTime(life.EndedAt)))
 	}
 }

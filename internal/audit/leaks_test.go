@@ -76,15 +76,17 @@ func editMasks(payloads []payload, edit func(index int, mask *sharing.Mask) (isK
 
 func removeMask(int, *sharing.Mask) bool { return false }
 
-func TestSeededLeakIsFound(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		name     string
-		seedLeak func(*fixture, sharing.WriteID)
-		violated []ClaimName
-		// expectedRanks are the worst at a node, in a group and in a site, unless they are zero.
-		expectedRanks [scopeCount]int
-	}{
+// seededLeak adds a defect to the logs of a stored write.
+type seededLeak struct {
+	name     string
+	seedLeak func(*fixture, sharing.WriteID)
+	violated []ClaimName
+	// expectedRanks are the worst at a node, in a group and in a site, unless they are zero.
+	expectedRanks [scopeCount]int
+}
+
+func listSeededLeaks() []seededLeak {
+	return []seededLeak{
 		{"unmasked repair", func(f *fixture, id sharing.WriteID) {
 			f.logRepair(editMasks(f.createRepair(id, f.getNode(1, spareMember)), removeMask))
 		}, []ClaimName{ClaimOneSlotPerNode}, [...]int{3, 4, 4}},
@@ -211,7 +213,12 @@ func TestSeededLeakIsFound(t *testing.T) {
 		{"sum without contributions", func(f *fixture, id sharing.WriteID) {
 			f.logCommit(f.createRepair(id, f.getNode(1, spareMember))[0], placement.AllMembers)
 		}, []ClaimName{ClaimMatching}, [scopeCount]int{}},
-	} {
+	}
+}
+
+func TestSeededLeakIsFound(t *testing.T) {
+	t.Parallel()
+	for _, test := range listSeededLeaks() {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t)

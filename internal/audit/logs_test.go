@@ -12,6 +12,7 @@ import (
 
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
 )
 
@@ -190,9 +191,17 @@ func TestLogEvidence(t *testing.T) {
 			f.editLastFile(unsent.sender, removeLastByte)
 			f.declareLog(unsent.sender, true)
 		}, statuses{ClaimMatching: StatusViolated}},
-		{"two lost logs in one site", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(4, 2)) },
+		{"two lost logs in one group", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(0, 2)) },
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneStripe: StatusReconstructed, ClaimOneSlotPerNode: StatusGap, ClaimRepairEpoch: StatusGap}},
-		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(1, 1), f.getNode(2, 1)) }, statuses{ClaimSecrecy: StatusGap}},
+		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(1, 1), f.getNode(2, 1)) },
+			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusReconstructed}},
+		{"lost logs of a rack", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(4, 1)) },
+			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusReconstructed}},
+		{"lost logs of a whole site", func(f *fixture, _ sharing.WriteID) {
+			for member := range placement.GroupSize {
+				loseLogs(f, f.getNode(1, member))
+			}
+		}, statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusGap}},
 		{"lost logs of a client and a node", func(f *fixture, _ sharing.WriteID) { loseLogs(f, testClient, f.getNode(2, 1)) }, statuses{ClaimSecrecy: StatusGap}},
 		{"lost logs at different times", func(f *fixture, _ sharing.WriteID) {
 			f.options.TimeMargin = time.Millisecond

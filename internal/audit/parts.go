@@ -81,10 +81,11 @@ func (a *auditor) addSummary(summary *extractSummary) error {
 		}
 		a.statements[declared.subject] = append(a.statements[declared.subject], declared)
 	}
-	for named, namedAt := range summary.Incarnations {
+	for named, namedAt := range summary.History.Incarnations {
 		a.addIncarnation(named, namedAt)
 	}
-	a.gaps = append(a.gaps, summary.Gaps...)
+	a.Gaps = append(a.Gaps, summary.History.Gaps...)
+	a.addGroups(summary.History.Groups)
 	a.report.addReport(&summary.Report)
 	return nil
 }
@@ -118,11 +119,12 @@ func EvaluatePart(ctx context.Context, options Options, extractDirectories []str
 	}
 	// Conclude repeats the findings up to here.
 	m.findings = newFindings()
-	if err := m.evaluateShards(ctx, files, nil, nil); err != nil {
+	m.revocable = m.findings
+	if err := m.evaluateShards(ctx, files, nil); err != nil {
 		return nil, err
 	}
 	m.mergeGaps()
-	return &m.report.History, saveDocument(resultFile, &partResult{m.digest, part, m.gaps, m.report, m.strays})
+	return &m.report.History, saveDocument(resultFile, &partResult{m.digest, part, m.Gaps, m.report, m.Strays})
 }
 
 // Conclude returns the report that [Run] gives for all logs together. It needs the
@@ -141,14 +143,12 @@ func Conclude(options Options, extractDirectories, resultFiles []string) (*Repor
 		if result.ExtractsDigest != m.digest || result.Part < 0 || result.Part >= len(hasResult) || hasResult[result.Part] {
 			return nil, fmt.Errorf("result %s is from other extracts, or repeats part %d", file, result.Part)
 		}
-		hasResult[result.Part], m.gaps = true, append(m.gaps, result.Gaps...)
+		hasResult[result.Part], m.Gaps = true, append(m.Gaps, result.Gaps...)
 		m.report.addReport(&result.Report)
-		m.strays.addAll(&result.Strays)
+		m.Strays.addAll(&result.Strays)
 	}
 	if part := slices.Index(hasResult, false); part >= 0 {
 		return nil, fmt.Errorf("part %d of %d has no result", part, len(hasResult))
 	}
-	m.concludeStrayDeltas()
-	m.concludeGaps()
-	return m.completeReport(), nil
+	return m.concludeRun(), nil
 }

@@ -91,29 +91,33 @@ func (e *evaluator) computeNodeSpan(known []knowledge) *sharing.Span {
 	return span
 }
 
-// findUnmasker counts an item from the saved state, which has no purpose, as a delta.
 func (e *evaluator) findUnmasker(known []knowledge) {
-	var delta *transfer
-	hasOtherMaterial := false
+	var flags holdingFlags
 	for _, entry := range known {
-		switch t := entry.received; {
-		case t == nil || t.purpose == purposeNextRefresh:
-		case t.purpose == msglog.PurposeRefresh || t.evidence.containsAll(evidenceSettled):
-			delta = t
-		default:
-			hasOtherMaterial = true
+		if flags |= entry.flags; entry.received != nil {
+			flags |= getMaterialFlag(entry.received.purpose)
 		}
 	}
-	if delta != nil && hasOtherMaterial {
-		e.strays.Unmaskers = append(e.strays.Unmaskers, keyHolder{delta.key, delta.receiver})
+	if flags.containsAll(receivedDelta | receivedItem) {
+		e.strays.Unmaskers = append(e.strays.Unmaskers, keyHolder{e.write.key, *known[0].holder})
 	}
 }
 
-// concludeStrayDeltas must follow the evaluation of all writes.
+// concludeStrayDeltas must follow the evaluation of all writes. It removes the suspects that it reports.
 func (a *auditor) concludeStrayDeltas() {
-	for _, suspect := range a.strays.Suspects {
-		if slices.Contains(a.strays.Unmaskers, suspect.Holder) {
-			a.addViolation(ClaimOneSlotPerNode, "%v has an item of write %x, and can derive another from a delta and a later write", suspect.Holder.Node, suspect.WriteID)
+	isUnmasker, isSeen := map[keyHolder]bool{}, map[strayDelta]bool{}
+	a.Strays.Unmaskers = slices.DeleteFunc(a.Strays.Unmaskers, func(holder keyHolder) (isRepeated bool) {
+		isRepeated, isUnmasker[holder] = isUnmasker[holder], true
+		return isRepeated
+	})
+	a.Strays.Suspects = slices.DeleteFunc(a.Strays.Suspects, func(suspect strayDelta) bool {
+		if isSeen[suspect] {
+			return true
 		}
-	}
+		if isSeen[suspect] = true; isUnmasker[suspect.Holder] {
+			a.addViolation(ClaimOneSlotPerNode, "%v has an item of write %x, and can derive another from a delta and a later write",
+				suspect.Holder.Node, suspect.WriteID)
+		}
+		return isUnmasker[suspect.Holder]
+	})
 }

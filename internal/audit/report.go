@@ -101,12 +101,15 @@ func (e *Exposures) addExposures(other *Exposures) {
 	}
 }
 
-// Gap is a period for which an operator has declared the log of Subject lost.
+// Gap is a period for which the log of Subject is lost, and is reconstructed from other logs.
 type Gap struct {
 	Subject string `json:"subject"`
 	// From is zero if the log is lost from its start.
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until"`
+	// IsOverdue is true if nobody has declared the loss: a node's group has excluded it, or
+	// a client is silent. The gap ends if the log arrives.
+	IsOverdue bool `json:"is_overdue,omitempty"`
 }
 
 // ReadCounts describe what one run read. They exclude what the saved state covers.
@@ -141,6 +144,8 @@ type HistoryCounts struct {
 	EpochCount                int64 `json:"epochs"`
 	MergeCount                int64 `json:"merges"`
 	ReplicatedCheckpointCount int64 `json:"replicated_checkpoints"`
+	// DroppedWriteCount counts the erased writes, which the saved state no longer has.
+	DroppedWriteCount int64 `json:"dropped_writes,omitempty"`
 }
 
 func (c *HistoryCounts) addCounts(other *HistoryCounts) {
@@ -152,6 +157,7 @@ func (c *HistoryCounts) addCounts(other *HistoryCounts) {
 	c.RepairCount += other.RepairCount
 	c.EpochCount += other.EpochCount
 	c.MergeCount += other.MergeCount
+	c.DroppedWriteCount += other.DroppedWriteCount
 	c.ReplicatedCheckpointCount += other.ReplicatedCheckpointCount
 }
 
@@ -171,10 +177,22 @@ type Event struct {
 // Report is the result of [Run].
 type Report struct {
 	FormatVersion int `json:"format_version"`
-	// IsProved is true if every claim is proved or reconstructed.
+	// IsProved is true if every claim is proved or reconstructed, or if Since is set and not before AffectedUntil.
 	IsProved bool      `json:"is_proved"`
+	Since    time.Time `json:"since,omitzero"`
 	Until    time.Time `json:"until"`
-	Claims   []Claim   `json:"claims"`
+	// AffectedUntil is set, with a saved state, if a claim has a gap or is violated. All claims
+	// hold for the later records, up to Until.
+	AffectedUntil time.Time `json:"affected_until,omitzero"`
+	// AwaitedLogs names the first logs whose delay keeps Until from advancing.
+	AwaitedLogs []string `json:"awaited_logs,omitempty"`
+	// HasBacklog is true if another round has work at once.
+	HasBacklog bool `json:"has_backlog,omitempty"`
+	// StateBytes is the size of the saved state.
+	StateBytes uint64 `json:"state_bytes,omitempty"`
+	// EvidenceFiles holds the segments that are kept because of a violation.
+	EvidenceFiles []string `json:"evidence_files,omitempty"`
+	Claims        []Claim  `json:"claims"`
 	// Threshold is the rank that determines a secret.
 	Threshold  int       `json:"threshold"`
 	Worst      Exposures `json:"worst"`
@@ -199,8 +217,16 @@ func (r *Report) GetClaim(name ClaimName) *Claim {
 	return nil
 }
 
-// GetFailure returns nil only if every claim is proved or reconstructed.
+// hasLaterProof reports whether all claims hold after AffectedUntil, although some do not before it.
+func (r *Report) hasLaterProof() bool {
+	return !r.AffectedUntil.IsZero() && r.AffectedUntil.Before(r.Until)
+}
+
+// GetFailure returns nil only if every claim is proved or reconstructed, from Since on.
 func (r *Report) GetFailure() error {
+	if r.hasLaterProof() && !r.Since.Before(r.AffectedUntil) {
+		return nil
+	}
 	var failures []string
 	for _, claim := range r.Claims {
 		if claim.Status != StatusProved && claim.Status != StatusReconstructed {
@@ -217,6 +243,21 @@ func (r *Report) GetFailure() error {
 type findings struct {
 	mutex  sync.Mutex
 	report Report
+	// affectedUntil is the last time, in Unix microseconds, that a gap or violation concerns.
+	affectedUntil uint64
+	// hasViolation is true once one was added, and hasListedViolation if the report has its text.
+	hasViolation, hasListedViolation bool
+}
+
+// claimSet has one bit for each element of claimDefinitions.
+type claimSet uint16
+
+func getClaimSet(name ClaimName) claimSet {
+	return 1 << slices.IndexFunc(claimDefinitions, func(claim Claim) bool { return claim.Name == name })
+}
+
+func (f *findings) extendAffectedPeriod(until uint64) {
+	f.updateReport(func(*Report) { f.affectedUntil = max(f.affectedUntil, until) })
 }
 
 func newFindings() *findings {
@@ -237,7 +278,9 @@ func (f *findings) updateReport(update func(*Report)) {
 // for the worst status are kept.
 func (f *findings) lowerStatus(name ClaimName, status Status, format string, arguments ...any) {
 	f.updateReport(func(report *Report) {
+		f.hasViolation = f.hasViolation || status == StatusViolated
 		if claim := report.GetClaim(name); claim.addFindingCount(status, 1) && len(claim.Findings) < maxExampleCount {
+			f.hasListedViolation = f.hasListedViolation || status == StatusViolated
 			claim.Findings = append(claim.Findings, fmt.Sprintf(format, arguments...))
 		}
 	})
@@ -272,5 +315,7 @@ func (f *findings) addViolation(name ClaimName, format string, arguments ...any)
 }
 
 func getTime(unixMicroseconds uint64) time.Time { return time.UnixMicro(int64(unixMicroseconds)).UTC() }
+
+func getMicroseconds(instant time.Time) uint64 { return uint64(max(instant.UnixMicro(), 0)) }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }

@@ -18,6 +18,7 @@ type scanner struct {
 	totals        ReadCounts
 	record        msglog.Record
 	transfer      transfer
+	erasure       erasure
 	contributions contributionWriter
 }
 
@@ -41,6 +42,11 @@ func (s *scanner) visitRecord() {
 		}
 	case msglog.KindReplicatedCheckpoint:
 		s.addCheckpoint(&checkpoint{owner: getParty(record.CheckpointOwner), position: record.Checkpoint.Position, replicatedAt: s.state.EndedAt})
+	case msglog.KindErasure:
+		if s.round != nil && owner.isNode() {
+			s.erasure = erasure{*owner, s.state.EndedAt}
+			s.addFact(factKey(record.ErasedWriteID), kindErasure, &s.erasure)
+		}
 	case msglog.KindOmission:
 		s.counts.OmittedRecordCount += int64(record.OmittedCount)
 	default:
@@ -65,6 +71,10 @@ func (a *auditor) isPermittedReader(reader *party, key placement.KeyID) bool {
 }
 
 func (s *scanner) visitMaterial(material *msglog.Material) {
+	if material.IsAbbreviated && s.path == nil {
+		s.counts.ClientShareCount++
+		return
+	}
 	t := &s.transfer
 	*t = transfer{
 		item: item{material.Stripe, material.Slot}, key: material.Key, sender: getParty(material.Peer), receiver: s.state.Owner, purpose: material.Purpose,
@@ -72,13 +82,18 @@ func (s *scanner) visitMaterial(material *msglog.Material) {
 	}
 	if material.IsSent {
 		t.sender, t.receiver, t.evidence = t.receiver, t.sender, evidenceSent
+	} else if material.IsRecovered {
+		t.evidence |= evidenceRecovered
 	}
 	switch {
 	case t.purpose == msglog.PurposeRead && s.isPermittedReader(&t.receiver, t.key):
-		if s.counts.ClientShareCount++; s.pathKey == nil || *s.pathKey != t.key {
-			return
-		}
+		s.counts.ClientShareCount++
+		s.path.addRead(material, t)
+		return
 	case !s.isClusterNode(&t.receiver) || t.sender.isNode() && !s.isClusterNode(&t.sender):
+		if s.round != nil && t.receiver.isNode() {
+			s.round.hasUnknownGroup.Store(true)
+		}
 		s.addViolation(ClaimSecrecy, "%v sent material of write %x to %v; expected nodes of the cluster map, or a client's read", t.sender, material.WriteID, t.receiver)
 		return
 	case t.purpose == msglog.PurposeRepair:
@@ -146,6 +161,9 @@ func (s *scanner) visitEpochEvent(kind msglog.Kind, event *msglog.EpochEvent) {
 		if event.Epoch.Number <= tracker.Promised.Epoch.Number {
 			s.addViolation(ClaimRepairEpoch, "%v promised epoch %v after epoch %v", owner, event.Epoch, tracker.Promised.Epoch)
 		}
+		if !tracker.IsCurrent && tracker.Promised.Epoch != tracker.Installed.Epoch {
+			s.closeEpoch(&owner, tracker.Promised.Epoch, s.state.EndedAt)
+		}
 		*tracker = epochTracker{Promised: *event, Installed: tracker.Installed}
 		return
 	case msglog.KindConfirmation:
@@ -160,20 +178,19 @@ func (s *scanner) visitEpochEvent(kind msglog.Kind, event *msglog.EpochEvent) {
 			s.addViolation(ClaimKeyConfirmation, "%v installed epoch %v of %d members with %d matching confirmations", owner, event.Epoch, event.Members.Count(), tracker.Confirmed.Count())
 		}
 		derived.isInstalled, derived.isMerge = true, tracker.Installed.Members != 0 && event.Members&^tracker.Installed.Members != 0
+		// A promise does not close the installed epoch: it may be for one that failed, after
+		// which only lost logs would name the next.
+		s.closeEpoch(&owner, tracker.Installed.Epoch, s.state.EndedAt)
 		tracker.Installed, tracker.IsCurrent = *event, true
-		s.updateReport(func(*Report) {
-			for member := range event.Members.All() {
-				s.addIncarnation(getNodeParty(placement.NodeID{Group: owner.Node.Group, Member: member}, event.Incarnations[member]), s.state.EndedAt)
-			}
-		})
+		s.addInstallation(owner.Node.Group, event, s.state.EndedAt)
 	}
 	s.addFact(hashMessage(&epochName{derived.group, event.Epoch}), kindEpochKey, derived)
 }
 
 // addIncarnation keeps the earliest instant at which a record names an incarnation.
 func (a *auditor) addIncarnation(named party, instant uint64) {
-	if namedAt, isNamed := a.incarnations[named]; !isNamed || instant < namedAt {
-		a.incarnations[named] = instant
+	if namedAt, isNamed := a.Incarnations[named]; !isNamed || instant < namedAt {
+		a.Incarnations[named] = instant
 	}
 }
 

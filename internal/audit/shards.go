@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,8 @@ import (
 )
 
 const (
+	// spillPrefix starts the name of each temporary directory.
+	spillPrefix = "sharevault-audit-"
 	// shardCount divides the values of a key's first byte. It is part of the state format.
 	shardCount = 32
 	// spillSize is the size at which a worker appends its buffer to a shard file.
@@ -42,6 +45,16 @@ func appendFact(buffer []byte, key factKey, kind factKind, body codec.Message) [
 	buffer = codec.Append(buffer, body)
 	binary.BigEndian.PutUint16(buffer[start-2:], uint16(len(buffer)-start))
 	return buffer
+}
+
+// useSpillFiles calls use with empty shards in a temporary subdirectory of parent. use must close them.
+func useSpillFiles(parent string, use func(*shardFiles) error) error {
+	directory, err := os.MkdirTemp(parent, spillPrefix)
+	if err != nil {
+		return fmt.Errorf("create a directory for shards: %w", err)
+	}
+	defer os.RemoveAll(directory)
+	return use(&shardFiles{directory: directory})
 }
 
 // shardFiles holds one file for each shard that has a fact.
@@ -95,10 +108,12 @@ type factWriter struct {
 
 func (w *factWriter) addFact(key factKey, kind factKind, body codec.Message) {
 	shard := int(key[0]) % shardCount
-	if w.buffers[shard] == nil {
-		w.buffers[shard] = make([]byte, 0, spillSize+spillSize/16)
-	}
 	w.setBuffer(shard, appendFact(w.buffers[shard], key, kind, body))
+}
+
+func (w *factWriter) addEncodedFact(f fact, keyIndex int) {
+	shard := int(f[keyIndex]) % shardCount
+	w.setBuffer(shard, append(w.buffers[shard], f...))
 }
 
 func (w *factWriter) setBuffer(shard int, buffer []byte) {
@@ -129,6 +144,19 @@ func (f fact) getKey() factKey   { return factKey(f) }
 func (f fact) getKind() factKind { return factKind(f[len(factKey{})]) }
 
 func (f fact) decodeBody(body codec.Message) error { return codec.Decode(f[factHeaderSize:], body) }
+
+// splitFacts returns the facts in a concatenation that [appendFact] produced.
+func splitFacts(data []byte) iter.Seq[fact] {
+	return func(yield func(fact) bool) {
+		for len(data) > 0 {
+			size := factHeaderSize + int(binary.BigEndian.Uint16(data[factHeaderSize-2:]))
+			if !yield(data[:size]) {
+				return
+			}
+			data = data[size:]
+		}
+	}
+}
 
 // visitFacts calls visit for each fact in files. The fact is valid during the call.
 func (r *factReader) visitFacts(files []string, visit func(fact)) error {
@@ -228,10 +256,7 @@ func (r *factReader) visitParts(files []string, keyIndex int, visit func([]fact)
 // divideFacts copies each fact to the shard that its key's byte at keyIndex selects, and closes parts.
 func (r *factReader) divideFacts(files []string, keyIndex int, parts *shardFiles) error {
 	writer := factWriter{files: parts}
-	err := r.visitFacts(files, func(f fact) {
-		shard := int(f[keyIndex]) % shardCount
-		writer.setBuffer(shard, append(writer.buffers[shard], f...))
-	})
+	err := r.visitFacts(files, func(f fact) { writer.addEncodedFact(f, keyIndex) })
 	return errors.Join(err, writer.flushFacts(), parts.closeFiles())
 }
 

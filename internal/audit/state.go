@@ -1,207 +1,192 @@
 package audit
 
 import (
-	"bufio"
 	"bytes"
-	"crypto/sha256"
 	"encoding/gob"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
-	"syscall"
+	"log"
+	"runtime"
+	"sync"
 
-	"sharevault/internal/atomicfile"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
 	"sharevault/internal/codec"
-	"sharevault/internal/msglog"
+)
+
+// keyPrefix is the first byte of a key in the database of the saved state.
+type keyPrefix byte
+
+const (
+	// prefixProgress is the whole key of the progress.
+	prefixProgress keyPrefix = 'c'
+	// prefixMask precedes the ID of a maskRecord, and prefixWrite that of a writeRecord.
+	prefixMask  keyPrefix = 'm'
+	prefixWrite keyPrefix = 'w'
+	// prefixAwaited starts the keys of [awaitedLog.getKey].
+	prefixAwaited keyPrefix = 'a'
 )
 
 const (
-	stateFormatVersion = 1
-	// stateFile holds a savedState and its SHA-256 digest.
-	stateFile = "audit.state"
-	// Subdirectories with these prefixes hold shards.
-	generationPrefix = "facts-"
-	spillPrefix      = "sharevault-audit-"
+	// blockCacheSize holds the filters and indexes of the design size. Data blocks use the page cache.
+	blockCacheSize = 1 << 30
+	memtableSize   = 16 << 20
+	tableSize      = 16 << 20
+	// maxManifestSize bounds the bytes that each snapshot copies.
+	maxManifestSize    = 1 << 20
+	maxCompactionCount = 4
+	bloomBitCount      = 10
 )
 
-// savedState is what a later run needs, apart from the facts in the shards.
-type savedState struct {
-	FormatVersion int
-	// SaltDigest identifies the cluster.
-	SaltDigest [sha256.Size]byte
-	// Generation names the subdirectory of the shards.
-	Generation   string
-	ShardDigests [shardCount][sha256.Size]byte
-	Chains       map[msglog.ChainID]chainState
-	Gaps         []gap
+// databaseLogger drops informational messages.
+type databaseLogger struct{}
+
+func (databaseLogger) Infof(string, ...any)                   {}
+func (databaseLogger) Errorf(format string, arguments ...any) { log.Printf(format, arguments...) }
+func (databaseLogger) Fatalf(format string, arguments ...any) { log.Panicf(format, arguments...) }
+
+// openDatabase returns a database whose batches are atomic, and durable after the next flush.
+// The message logs stand in for its write-ahead log.
+func openDatabase(directory string, isPreview bool) (*pebble.DB, error) {
+	options := &pebble.Options{
+		DisableWAL: true, Logger: databaseLogger{},
+		FormatMajorVersion: pebble.FormatColumnarBlocks, CacheSize: blockCacheSize, MemTableSize: memtableSize,
+		MaxManifestFileSize: maxManifestSize, L0CompactionThreshold: 2, LBaseMaxBytes: 16 * tableSize,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
+		// A failed read returns the error. The default would end the process.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	}
+	options.DisableTableStats = isPreview
+	options.TargetFileSizes[0] = tableSize
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitCount)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return pebble.Open(directory, options)
 }
 
-// stateDirectory is a locked directory in which next replaces previous atomically.
-type stateDirectory struct {
-	directory      string
-	lock           *os.File
-	previous, next savedState
+// newIterator ranges over the keys with prefix.
+func newIterator(database *pebble.DB, prefix keyPrefix) (*pebble.Iterator, error) {
+	return database.NewIter(&pebble.IterOptions{LowerBound: []byte{byte(prefix)}, UpperBound: []byte{byte(prefix + 1)}})
 }
 
-// openState loads the saved chains and gaps into a. It returns nil without a state directory.
-func (a *auditor) openState() (*stateDirectory, error) {
-	if a.options.StateDirectory == "" {
-		return nil, nil //nolint:nilnil // The state is optional.
+// loadProgress leaves saved unchanged if no round has been committed.
+func loadProgress(database *pebble.DB, saved *progress) (isSaved bool, err error) {
+	value, closer, err := database.Get([]byte{byte(prefixProgress)})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	s := &stateDirectory{directory: a.options.StateDirectory}
-	s.next = savedState{FormatVersion: stateFormatVersion, SaltDigest: sha256.Sum256(a.options.Map.Salt), Chains: map[msglog.ChainID]chainState{}}
-	if err := s.loadState(); err != nil {
-		if s.lock != nil {
-			err = errors.Join(err, s.lock.Close())
-		}
-		return nil, fmt.Errorf("open audit state in %s: %w", s.directory, err)
-	}
-	for id, state := range s.previous.Chains {
-		a.chains[id] = &chain{chainState: state, id: id}
-	}
-	a.gaps = s.previous.Gaps
-	return s, nil
+	defer closer.Close()
+	return true, gob.NewDecoder(bytes.NewReader(value)).Decode(saved)
 }
 
-func (s *stateDirectory) loadState() (err error) {
-	if err = os.MkdirAll(s.directory, 0o700); err != nil {
+// transaction collects the changes that one commit applies together with the progress.
+type transaction struct {
+	database *pebble.DB
+	// isImport commits changes early. Without a progress, the next attempt discards them.
+	isImport bool
+
+	mutex sync.Mutex
+	batch *pebble.Batch
+	// recordCounts counts the records that the round has written.
+	recordCounts map[keyPrefix]int
+	// These facts are not in the database. The next round evaluates some of them again.
+	epochKeys   []epochKey
+	checkpoints []checkpoint
+}
+
+func (t *transaction) commitChanges(saved *progress) error {
+	var value bytes.Buffer
+	if err := gob.NewEncoder(&value).Encode(saved); err != nil {
 		return err
 	}
-	if s.lock, err = os.Open(s.directory); err != nil {
+	if err := t.batch.Set([]byte{byte(prefixProgress)}, value.Bytes(), nil); err != nil {
 		return err
 	}
-	if err = syscall.Flock(int(s.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("another audit holds the lock: %w", err)
+	return t.commitBatch()
+}
+
+func (t *transaction) commitBatch() error {
+	committed := t.batch
+	t.batch = t.database.NewBatch()
+	return errors.Join(committed.Commit(pebble.NoSync), committed.Close())
+}
+
+// stateWriter buffers the changes of one worker. A nil stateWriter discards them.
+type stateWriter struct {
+	shared       *transaction
+	batch        *pebble.Batch
+	recordCounts map[keyPrefix]int
+	epochKeys    []epochKey
+	checkpoints  []checkpoint
+	err          error
+	// The remaining fields are reused memory.
+	key, value, encoding, facts []byte
+}
+
+func (t *transaction) newStateWriter() *stateWriter {
+	return &stateWriter{shared: t, batch: t.database.NewBatch(), recordCounts: map[keyPrefix]int{}}
+}
+
+func (w *stateWriter) getKey(prefix keyPrefix, id []byte) []byte {
+	w.key = append(append(w.key[:0], byte(prefix)), id...)
+	return w.key
+}
+
+// getValue returns the committed value, which is valid until the next call, or else nil.
+func (w *stateWriter) getValue(prefix keyPrefix, id []byte) ([]byte, error) {
+	value, closer, err := w.shared.database.Get(w.getKey(prefix, id))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	if _, err = loadDocument(filepath.Join(s.directory, stateFile), &s.previous); err == nil {
-		if s.previous.FormatVersion != stateFormatVersion || s.previous.SaltDigest != s.next.SaltDigest {
-			return fmt.Errorf("state has format version %d or another cluster map, expected version %d", s.previous.FormatVersion, stateFormatVersion)
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+	w.value = append(w.value[:0], value...)
+	return w.value, closer.Close()
+}
+
+// setRecord returns the first error of any change.
+func (w *stateWriter) setRecord(prefix keyPrefix, id []byte, record codec.Message) error {
+	w.encoding = codec.Append(w.encoding[:0], record)
+	w.recordCounts[prefix]++
+	w.setValue(w.getKey(prefix, id), w.encoding)
+	return w.err
+}
+
+func (w *stateWriter) setValue(key, value []byte) {
+	w.err = errors.Join(w.err, w.batch.Set(key, value, nil))
+}
+func (w *stateWriter) deleteKey(key []byte) { w.err = errors.Join(w.err, w.batch.Delete(key, nil)) }
+
+func (w *stateWriter) carryEpochKeys(keys ...epochKey) {
+	if w != nil {
+		w.epochKeys = append(w.epochKeys, keys...)
 	}
-	generation, err := os.MkdirTemp(s.directory, generationPrefix)
-	s.next.Generation = filepath.Base(generation)
+}
+
+func (w *stateWriter) carryCheckpoint(signed *checkpoint) {
+	if w != nil {
+		w.checkpoints = append(w.checkpoints, *signed)
+	}
+}
+
+// submitChanges moves the buffered changes to the transaction.
+func (w *stateWriter) submitChanges() error {
+	if w == nil {
+		return nil
+	}
+	t := w.shared
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for prefix, count := range w.recordCounts {
+		t.recordCounts[prefix] += count
+	}
+	t.epochKeys, t.checkpoints = append(t.epochKeys, w.epochKeys...), append(t.checkpoints, w.checkpoints...)
+	err := errors.Join(w.err, t.batch.Apply(w.batch, nil))
+	clear(w.recordCounts)
+	w.batch.Reset()
+	if w.epochKeys, w.checkpoints = nil, nil; err == nil && t.isImport {
+		return t.commitBatch()
+	}
 	return err
-}
-
-// closeState removes all shards that the state file does not name. s may be nil.
-func (s *stateDirectory) closeState() {
-	if s == nil {
-		return
-	}
-	// The next run removes whatever remains after an error.
-	entries, _ := os.ReadDir(s.directory)
-	for _, entry := range entries {
-		if name := entry.Name(); name != s.previous.Generation && (strings.HasPrefix(name, generationPrefix) || strings.HasPrefix(name, spillPrefix)) {
-			_ = os.RemoveAll(filepath.Join(s.directory, name))
-		}
-	}
-	_ = s.lock.Close()
-}
-
-// stateShard writes one shard of the next generation. A nil stateShard discards facts.
-type stateShard struct {
-	writer *bufio.Writer
-	buffer []byte
-}
-
-func (s *stateShard) addFact(key factKey, kind factKind, body codec.Message) {
-	if s != nil {
-		s.buffer = appendFact(s.buffer[:0], key, kind, body)
-		_, _ = s.writer.Write(s.buffer) // Flush returns the first error.
-	}
-}
-
-// rewriteShard passes the verified previous version of shard, if there is one, and
-// its next version to rewrite.
-func (s *stateDirectory) rewriteShard(shard int, rewrite func(savedFiles []string, output *stateShard) error) error {
-	var savedFiles []string
-	if s.previous.Generation != "" {
-		savedFiles = []string{getShardFile(filepath.Join(s.directory, s.previous.Generation), shard)}
-		if err := verifyFileDigest(savedFiles[0], s.previous.ShardDigests[shard]); err != nil {
-			return err
-		}
-	}
-	file, err := os.OpenFile(getShardFile(filepath.Join(s.directory, s.next.Generation), shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	hash := sha256.New()
-	output := &stateShard{writer: bufio.NewWriterSize(io.MultiWriter(file, hash), 64<<10)}
-	err = errors.Join(rewrite(savedFiles, output), output.writer.Flush(), file.Sync(), file.Close())
-	hash.Sum(s.next.ShardDigests[shard][:0])
-	return err
-}
-
-func verifyFileDigest(name string, expected [sha256.Size]byte) error {
-	file, err := os.Open(name)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, file); err != nil {
-		return err
-	}
-	if !bytes.Equal(hash.Sum(nil), expected[:]) {
-		return fmt.Errorf("saved shard %s does not match its digest", name)
-	}
-	return nil
-}
-
-// saveState commits the next generation, and lists the segments that it replaces.
-func (a *auditor) saveState(s *stateDirectory) error {
-	s.next.Gaps = a.gaps
-	var prunable []string
-	for id, current := range a.chains {
-		s.next.Chains[id] = current.chainState
-		lives := a.lives[current.Owner.getSubject()]
-		for index, copies := range current.segments {
-			// A node links its next life to the last segment of its last chain.
-			isLink := current.Owner.isNode() && current == lives[len(lives)-1] && index == len(current.segments)-1
-			if !isLink && (current.IsFinished || copies[0].Index < current.NextSegment) {
-				for _, segment := range copies {
-					prunable = append(prunable, segment.File)
-				}
-			}
-		}
-	}
-	if err := atomicfile.SyncDirectory(filepath.Join(s.directory, s.next.Generation)); err != nil {
-		return err
-	}
-	if err := saveDocument(filepath.Join(s.directory, stateFile), &s.next); err != nil {
-		return err
-	}
-	slices.Sort(prunable)
-	s.previous, a.report.PrunableFiles = s.next, prunable
-	return nil
-}
-
-// saveDocument writes the gob encoding of document, and its SHA-256 digest.
-func saveDocument(file string, document any) error {
-	var content bytes.Buffer
-	if err := gob.NewEncoder(&content).Encode(document); err != nil {
-		return err
-	}
-	digest := sha256.Sum256(content.Bytes())
-	return atomicfile.Write(file, append(content.Bytes(), digest[:]...))
-}
-
-// loadDocument reverses saveDocument, and returns the digest.
-func loadDocument(file string, document any) (digest [sha256.Size]byte, err error) {
-	content, err := os.ReadFile(file)
-	if err != nil {
-		return digest, err
-	}
-	size := max(len(content)-sha256.Size, 0)
-	if digest = sha256.Sum256(content[:size]); !bytes.Equal(digest[:], content[size:]) {
-		return digest, fmt.Errorf("%s does not match its digest", file)
-	}
-	return digest, gob.NewDecoder(bytes.NewReader(content)).Decode(document)
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -87,22 +88,25 @@ func TestSavedStateReplacesPrunedSegments(t *testing.T) {
 
 func TestDamagedStateIsAnError(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.options.StateDirectory = t.TempDir()
-	id := f.storeWrite()
-	f.runIncrement()
-	for _, pattern := range []string{getShardFile(generationPrefix+"*", int(id[0])%shardCount), stateFile} {
-		files, err := filepath.Glob(filepath.Join(f.options.StateDirectory, pattern))
-		if err != nil || len(files) != 1 {
-			t.Fatalf("files of %s = %v, %v; expected one", pattern, files, err)
-		}
-		content, err := os.ReadFile(files[0])
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(files[0], nil, 0o600))
-		if _, err := Run(t.Context(), f.options); err == nil {
-			t.Errorf("the audit accepted an empty %s", pattern)
-		}
-		require.NoError(t, os.WriteFile(files[0], content, 0o600))
+	for name, damageDatabase := range map[string]func(directory string) error{
+		"deleted": os.RemoveAll,
+		"edited": func(directory string) error {
+			tables, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+			for _, table := range tables {
+				content, readErr := os.ReadFile(table)
+				content[100] ^= 1
+				err = errors.Join(err, readErr, os.WriteFile(table, content, 0o600))
+			}
+			return err
+		},
+	} {
+		f := newFixture(t)
+		f.options.StateDirectory = t.TempDir()
+		f.storeWrite()
+		f.runIncrement()
+		require.NoError(t, damageDatabase(filepath.Join(f.options.StateDirectory, databaseDirectory)))
+		_, err := Run(t.Context(), f.options)
+		require.Error(t, err, "the database is %s", name)
 	}
 }
 

@@ -32,6 +32,8 @@ type statement struct {
 	unixMicroseconds uint64
 	// ends holds the end of each surviving segment after a loss, or else of the last one.
 	ends []msglog.Position
+	// file is empty unless the statement was loaded from it.
+	file string
 }
 
 func (s *statement) Code(c *codec.Codec) {
@@ -148,34 +150,35 @@ func parseStatement(content []byte, authorities *x509.CertPool) (*statement, err
 
 // loadStatements fills a.statements from the log directories.
 func (a *auditor) loadStatements() error {
-	const maxStatementSize = 64 << 20
-	for _, directory := range a.options.LogDirectories {
-		err := filepath.WalkDir(directory, func(name string, entry fs.DirEntry, err error) error {
-			if errors.Is(err, fs.ErrNotExist) && name != directory {
-				return nil
-			}
-			if err != nil || entry.IsDir() || filepath.Ext(name) != statementExtension {
-				return err
-			}
-			file, err := os.Open(name)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			content, err := io.ReadAll(io.LimitReader(file, maxStatementSize))
-			if err != nil {
-				return err
-			}
-			if parsed, err := parseStatement(content, a.options.Authorities); err != nil {
-				a.addViolation(ClaimLogIntegrity, "statement %s is invalid: %v", name, err)
-			} else {
-				a.statements[parsed.subject] = append(a.statements[parsed.subject], parsed)
-			}
-			return nil
-		})
-		if err != nil {
+	files, err := msglog.ListFiles(a.options.LogDirectories...)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if filepath.Ext(file) != statementExtension {
+			continue
+		}
+		content, err := readStatementFile(file)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return fmt.Errorf("read statements: %w", err)
+		}
+		if parsed, err := parseStatement(content, a.options.Authorities); err != nil {
+			a.revocable.addViolation(ClaimLogIntegrity, "statement %s is invalid: %v", file, err)
+		} else {
+			parsed.file, a.statements[parsed.subject] = file, append(a.statements[parsed.subject], parsed)
 		}
 	}
 	return nil
+}
+
+func readStatementFile(name string) ([]byte, error) {
+	const maxStatementSize = 64 << 20
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxStatementSize))
 }

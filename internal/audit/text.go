@@ -28,12 +28,29 @@ func (r *Report) FormatText() string {
 	if r.Read.DamagedCopyCount+r.Read.OmittedRecordCount > 0 {
 		printLine("damage    %d corrupt files replaced by another copy, %d records without material omitted", r.Read.DamagedCopyCount, r.Read.OmittedRecordCount)
 	}
-	for _, gap := range r.Gaps {
-		from := "its start"
+	hiddenGapCount := max(len(r.Gaps)-maxExampleCount, 0)
+	if hiddenGapCount > 0 {
+		printLine("lost log  %d earlier ones; --json lists them", hiddenGapCount)
+	}
+	for _, gap := range r.Gaps[hiddenGapCount:] {
+		label, from := "lost log", "its start"
+		if gap.IsOverdue {
+			label = "overdue"
+		}
 		if !gap.From.IsZero() {
 			from = formatTime(gap.From)
 		}
-		printLine("lost log  %s, from %s until %s", gap.Subject, from, formatTime(gap.Until))
+		printLine("%-8s  %s, from %s until %s", label, gap.Subject, from, formatTime(gap.Until))
+	}
+	if len(r.AwaitedLogs) > 0 {
+		printLine("awaited   %s", strings.Join(r.AwaitedLogs, ", "))
+	}
+	if r.StateBytes > 0 {
+		printLine("state     %d writes in %d bytes; %d erased writes dropped",
+			r.History.WriteCount-r.History.DroppedWriteCount, r.StateBytes, r.History.DroppedWriteCount)
+	}
+	if len(r.EvidenceFiles) > 0 {
+		printLine("evidence  %d segment files are kept; --json lists them", len(r.EvidenceFiles))
 	}
 	printLine("")
 	for level, name := range scopeNames {
@@ -56,9 +73,16 @@ func (r *Report) FormatText() string {
 	if len(r.PrunableFiles) > 0 {
 		printLine("\nthe saved state replaces %d segment files", len(r.PrunableFiles))
 	}
-	if r.IsProved {
+	switch {
+	case r.IsProved && r.hasLaterProof():
+		printLine("\nthe findings concern the time until %s", formatTime(r.AffectedUntil))
+		printLine("PROVED from %s until %s", formatTime(r.Since), formatTime(r.Until))
+	case r.IsProved:
 		printLine("\nPROVED until %s", formatTime(r.Until))
-	} else {
+	case r.hasLaterProof():
+		printLine("\nall claims hold from %s until %s, but not before", formatTime(r.AffectedUntil), formatTime(r.Until))
+		printLine("NOT PROVED")
+	default:
 		printLine("\nNOT PROVED")
 	}
 	return text.String()

@@ -11,53 +11,76 @@ import (
 
 // write holds all facts about one write. Its slices are reused.
 type write struct {
-	id        sharing.WriteID
+	id sharing.WriteID
+	// writeRecord is zero without a saved state, except for key and violatedClaims.
+	writeRecord
 	transfers []transfer
 	commits   []commit
-	// knowledge and terms are described in exposure.go.
-	knowledge []knowledge
-	terms     []*transfer
+	// reportedClaims is violatedClaims before this evaluation.
+	reportedClaims claimSet
+	// storageEvents is described in record.go, and knowledge and terms in exposure.go.
+	storageEvents []storageEvent
+	knowledge     []knowledge
+	terms         []*transfer
 }
 
-func (w *write) decodeFacts(group []fact) error {
-	w.id, w.transfers, w.commits = sharing.WriteID(group[0].getKey()), w.transfers[:0], w.commits[:0]
-	for _, encoded := range group {
-		var err error
-		switch encoded.getKind() {
-		case kindTransfer:
-			w.transfers = append(w.transfers, transfer{})
-			err = encoded.decodeBody(&w.transfers[len(w.transfers)-1])
-		case kindCommit:
-			w.commits = append(w.commits, commit{})
-			err = encoded.decodeBody(&w.commits[len(w.commits)-1])
-		default:
-			var settled settledItems
-			err = encoded.decodeBody(&settled)
-			for _, held := range settled.holdings {
-				w.transfers = append(w.transfers, transfer{item: held.item, key: settled.key, receiver: held.holder, evidence: evidenceSent | evidenceSettled})
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("decode a fact of write %x: %w", w.id, err)
-		}
+func (w *write) decodeFact(encoded fact) (err error) {
+	switch encoded.getKind() {
+	case kindTransfer:
+		w.transfers = append(w.transfers, transfer{})
+		t := &w.transfers[len(w.transfers)-1]
+		err = encoded.decodeBody(t)
+		w.key = t.key
+	case kindCommit:
+		w.commits = append(w.commits, commit{})
+		err = encoded.decodeBody(&w.commits[len(w.commits)-1])
+	case kindErasure:
+		w.storageEvents = append(w.storageEvents, storageEvent{isErasure: true})
+		err = encoded.decodeBody(&w.storageEvents[len(w.storageEvents)-1].erasure)
+	case kindSettledItems:
+		err = encoded.decodeBody((*format1Items)(w))
+	default:
+	}
+	if err != nil {
+		return fmt.Errorf("decode a fact of write %x: %w", w.id, err)
 	}
 	return nil
 }
 
+// addWriteViolation omits the claims that an earlier round has reported for the write.
+func (e *evaluator) addWriteViolation(name ClaimName, format string, arguments ...any) {
+	if e.write.violatedClaims |= getClaimSet(name); e.write.reportedClaims&getClaimSet(name) == 0 {
+		e.addViolation(name, format, arguments...)
+	}
+}
+
 func (e *evaluator) evaluateWrite(group []fact) error {
 	w := &e.write
-	if err := w.decodeFacts(group); err != nil {
+	w.resetRecord()
+	w.id, w.reportedClaims = sharing.WriteID(group[0].getKey()), 0
+	w.transfers, w.commits, w.storageEvents = w.transfers[:0], w.commits[:0], w.storageEvents[:0]
+	isSaved, err := e.loadWrite()
+	if err != nil {
 		return err
 	}
-	e.counts.WriteCount++
-	var reads []transfer
-	if e.pathKey != nil {
-		w.transfers = slices.DeleteFunc(w.transfers, func(t transfer) bool {
-			if !t.receiver.isNode() {
-				reads = append(reads, t)
-			}
-			return !t.receiver.isNode()
-		})
+	savedTransferCount, savedCommitCount, savedHoldingCount := len(w.transfers), len(w.commits), len(w.holdings)
+	for _, encoded := range group {
+		if err := w.decodeFact(encoded); err != nil {
+			return err
+		}
+	}
+	if !isSaved && len(w.transfers)+len(w.commits)+len(w.holdings) == 0 {
+		return nil // A straggler erased its item of a dropped write.
+	} else if !isSaved {
+		e.counts.WriteCount++
+	}
+	e.counts.ItemCount += int64(len(w.holdings) - savedHoldingCount)
+	if e.output != nil {
+		w.trackStorage(w.transfers[savedTransferCount:], w.commits[savedCommitCount:])
+	}
+	// Erasures alone change no span.
+	if isSaved && e.path == nil && len(w.transfers)+len(w.commits) == 0 {
+		return e.saveWrite()
 	}
 	e.checkDigests()
 	e.matchTransfers()
@@ -66,29 +89,35 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 	}
 	e.checkCommits()
 	worst := e.computeExposures()
-	if e.pathKey != nil && (len(reads) > 0 || slices.ContainsFunc(w.transfers, func(t transfer) bool { return t.key == *e.pathKey })) {
-		e.explainWrite(worst, reads)
+	if e.path != nil && w.key == e.path.key && (e.round == nil || e.round.explainsPath) {
+		e.explainWrite(worst)
 	}
-	if e.output != nil {
-		e.saveWrite()
+	if e.output == nil {
+		return nil
 	}
-	return nil
+	e.checkOrigin()
+	e.settleFacts()
+	return e.saveWrite()
 }
 
 // checkDigests requires one digest for each item. Otherwise some payload is not the
 // linear form that its record names.
 func (e *evaluator) checkDigests() {
 	var itemDigests, deltaDigests [itemCount]*msglog.Digest
+	reportMismatch := func(named item, holder *party) {
+		e.addWriteViolation(ClaimMatching, "stripe %d slot %d of write %x has two digests, one of them at %v",
+			named.stripe, named.slot, e.write.id, holder)
+	}
 	checkDigest := func(digests *[itemCount]*msglog.Digest, named item, digest *msglog.Digest, holder *party) {
 		if first := &digests[named.getIndex()]; *first == nil {
 			*first = digest
 		} else if **first != *digest {
-			e.addViolation(ClaimMatching, "stripe %d slot %d of write %x has two digests, one of them at %v", named.stripe, named.slot, e.write.id, holder)
+			reportMismatch(named, holder)
 		}
 	}
 	for index := range e.write.transfers {
 		switch t := &e.write.transfers[index]; {
-		case t.purpose.IsContribution() || t.purpose == purposeNextRefresh || t.evidence.containsAll(evidenceSettled):
+		case t.purpose.IsContribution() || t.purpose == purposeNextRefresh:
 		case t.purpose == msglog.PurposeRefresh:
 			checkDigest(&deltaDigests, t.item, &t.digest, &t.receiver)
 		default:
@@ -98,6 +127,20 @@ func (e *evaluator) checkDigests() {
 	for index := range e.write.commits {
 		stored := &e.write.commits[index]
 		checkDigest(&itemDigests, stored.item, &stored.digest, &stored.target)
+	}
+	checkPrefix := func(digests *[itemCount]*msglog.Digest, held *holding, prefix digestPrefix) {
+		if digest := digests[held.getIndex()]; digest != nil && digestPrefix(digest[:]) != prefix {
+			reportMismatch(held.item, &held.holder)
+		}
+	}
+	for index := range e.write.holdings {
+		held := &e.write.holdings[index]
+		if held.flags.containsAll(hasItemDigest) {
+			checkPrefix(&itemDigests, held, held.itemDigest)
+		}
+		if held.flags.containsAll(hasDeltaDigest) {
+			checkPrefix(&deltaDigests, held, held.deltaDigest)
+		}
 	}
 }
 
@@ -135,18 +178,23 @@ func (e *evaluator) mergeTransfer(t *transfer, earlier []*transfer) (isRepeated 
 	isEqual := func(other *transfer) bool { return other.evidence != 0 && other.isSamePayload(t) }
 	// A receipt names the incarnation that received one send. Any other send is assigned by its time.
 	if t.receiver.Incarnation == 0 {
-		if index := slices.IndexFunc(earlier, func(other *transfer) bool { return other.evidence == evidenceReceived && isEqual(other) }); index >= 0 {
+		index := slices.IndexFunc(earlier, func(other *transfer) bool {
+			return other.evidence&(evidenceReceived|evidenceSent) == evidenceReceived && isEqual(other)
+		})
+		if index >= 0 {
 			t.receiver = earlier[index].receiver
-		} else {
+		} else if e.round == nil || t.unixMicroseconds <= e.round.ProvedUntil {
 			t.receiver.Incarnation = e.findIncarnation(t.receiver, t.unixMicroseconds)
 		}
 	}
 	for _, other := range earlier {
-		if !isEqual(other) {
+		// Two sends that await their assignment may have gone to different incarnations.
+		if !isEqual(other) || t.receiver.Incarnation == 0 && other.receiver == t.receiver &&
+			other.unixMicroseconds != t.unixMicroseconds {
 			continue
 		}
 		if other.evidence |= t.evidence & evidenceSent; other.receiver == t.receiver {
-			other.unixMicroseconds, isRepeated = min(other.unixMicroseconds, cmp.Or(t.unixMicroseconds, other.unixMicroseconds)), true
+			other.unixMicroseconds, isRepeated = min(other.unixMicroseconds, t.unixMicroseconds), true
 		}
 	}
 	return isRepeated
@@ -163,23 +211,39 @@ func compareReceivers(a, b *transfer) int {
 }
 
 func (e *evaluator) checkTransfer(t *transfer) {
+	e.write.applyHoldings(t)
+	e.counts.addTransfer(t, 1)
 	switch {
-	case t.purpose == purposeNextRefresh:
-		return // The new write checks and counts the delta.
-	case t.purpose.IsContribution():
-		e.counts.ContributionCount++
-	default:
-		e.counts.ItemCount++
-	}
-	switch {
-	case t.evidence&(evidenceReceived|evidenceSettled) == 0:
-		e.counts.UnreceivedCount++
-	case t.evidence.containsAll(evidenceSent) || t.unixMicroseconds > e.until:
-	case e.addGapForSend(t.sender.getSubject(), t.unixMicroseconds):
+	case t.receiver.Incarnation == 0 && e.round != nil && t.unixMicroseconds > e.round.ProvedUntil:
+		e.write.awaitLog(party{}, t.unixMicroseconds)
+	case t.purpose == purposeNextRefresh: // The new write checks the delta.
+	case t.evidence.containsAll(evidenceSent):
+	case e.round == nil && t.unixMicroseconds > e.until:
+	case e.round != nil && e.isRecoveredAfterDrop(t):
+		t.evidence |= evidenceSent
+	case e.round != nil && !e.isLogDecided(t.sender, t.unixMicroseconds):
+		e.write.awaitLog(t.sender, t.unixMicroseconds)
+	case e.addGapForSend(t.sender, t.unixMicroseconds):
 		e.counts.UnsentCount++
 		t.evidence |= evidenceSent
 	default:
-		e.addViolation(ClaimMatching, "%v received stripe %d slot %d of write %x from %v, whose log has no equal send", t.receiver, t.stripe, t.slot, e.write.id, t.sender)
+		e.addWriteViolation(ClaimMatching, "%v received stripe %d slot %d of write %x from %v, whose log has no equal send",
+			t.receiver, t.stripe, t.slot, e.write.id, t.sender)
+	}
+}
+
+// addTransfer counts t increment times.
+func (c *HistoryCounts) addTransfer(t *transfer, increment int64) {
+	switch {
+	case t.purpose == purposeNextRefresh || t.evidence.containsAll(evidenceRepeated):
+		return
+	case t.purpose.IsContribution():
+		c.ContributionCount += increment
+	default:
+		c.ItemCount += increment
+	}
+	if !t.evidence.containsAll(evidenceReceived) {
+		c.UnreceivedCount += increment
 	}
 }
 
@@ -202,7 +266,9 @@ func (w *factWriter) addMaskFacts(writeID sharing.WriteID, t *transfer) {
 func (e *evaluator) checkCommits() {
 	w := &e.write
 	slices.SortFunc(w.commits, func(a, b commit) int { return slices.Compare(a.specDigest[:], b.specDigest[:]) })
-	w.commits = slices.Compact(w.commits)
+	w.commits = slices.DeleteFunc(slices.Compact(w.commits), func(stored commit) bool {
+		return w.hasSettledSum(stored.specDigest, &stored.target)
+	})
 	for _, stored := range w.commits {
 		e.counts.RepairCount++
 		missing := stored.helpers
@@ -212,62 +278,7 @@ func (e *evaluator) checkCommits() {
 			}
 		}
 		if missing != 0 {
-			e.addViolation(ClaimMatching, "%v stored a repair of write %x, but no log has %d of its contributions", stored.target, w.id, missing.Count())
+			e.addWriteViolation(ClaimMatching, "%v stored a repair of write %x, but no log has %d of its contributions", stored.target, w.id, missing.Count())
 		}
 	}
-}
-
-// saveWrite keeps what later facts about the write can interact with. Of a matched
-// item, that is only who knows it.
-func (e *evaluator) saveWrite() {
-	w := &e.write
-	var settled settledItems
-	for index := range w.transfers {
-		t := &w.transfers[index]
-		if t.purpose.IsContribution() || !t.evidence.containsAll(evidenceSent) || t.sender.isNode() || w.isStray(t) || len(settled.holdings) == maxHoldingCount {
-			e.output.addFact(factKey(w.id), kindTransfer, t)
-		} else {
-			settled.key, settled.holdings = t.key, append(settled.holdings, holding{t.item, t.receiver})
-		}
-	}
-	if len(settled.holdings) > 0 {
-		e.output.addFact(factKey(w.id), kindSettledItems, &settled)
-	}
-	for index := range w.commits {
-		e.output.addFact(factKey(w.id), kindCommit, &w.commits[index])
-	}
-}
-
-// maxHoldingCount keeps a settledItems fact below the size limit of a fact.
-const maxHoldingCount = 1024
-
-var purposeDescriptions = map[msglog.Purpose]string{
-	msglog.PurposeStore: "store", msglog.PurposeReturn: "return", msglog.PurposeRepair: "repair", msglog.PurposeRebuild: "rebuild", msglog.PurposeRead: "read",
-	msglog.PurposeRefresh: "delta", purposeNextRefresh: "refresh",
-}
-
-func (e *evaluator) explainWrite(worst Exposures, reads []transfer) {
-	w := &e.write
-	history := WriteHistory{WriteID: fmt.Sprintf("%x", w.id), Worst: worst}
-	for _, t := range append(reads, w.transfers...) {
-		form := fmt.Sprintf("stripe %d slot %d", t.stripe, t.slot)
-		if t.evidence.containsAll(evidenceSettled) {
-			history.Events = append(history.Events, Event{Description: fmt.Sprintf("store    %s at %v", form, t.receiver)})
-			continue
-		}
-		if t.purpose.IsContribution() {
-			form = fmt.Sprintf("%#04x * (%s) + %d masks", t.coefficient, form, len(t.masks))
-		}
-		description := fmt.Sprintf("%-7s  %s from %v to %v", purposeDescriptions[t.purpose], form, t.sender, t.receiver)
-		if t.receiver.isNode() && !t.evidence.containsAll(evidenceReceived) {
-			description += ", without a receipt"
-		}
-		history.Events = append(history.Events, Event{getTime(t.unixMicroseconds), description})
-	}
-	for _, stored := range w.commits {
-		description := fmt.Sprintf("sum      stripe %d slot %d stored by %v", stored.stripe, stored.slot, stored.target)
-		history.Events = append(history.Events, Event{getTime(stored.unixMicroseconds), description})
-	}
-	slices.SortFunc(history.Events, func(a, b Event) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Description, b.Description)) })
-	e.updateReport(func(report *Report) { report.Writes = append(report.Writes, history) })
 }

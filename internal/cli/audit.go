@@ -60,7 +60,7 @@ func newAuditCommand() *cobra.Command {
 	var flags logFlags
 	var options audit.Options
 	var inputs auditInputFlags
-	var isJSON, shouldPrune bool
+	var isJSON bool
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Prove from the message logs that no node, group or site could derive a secret",
@@ -70,28 +70,25 @@ func newAuditCommand() *cobra.Command {
 		Example: "  sharevault audit\n  sharevault audit --logs /srv/message-logs --map cluster.json --authority ca.pem --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if shouldPrune && options.StateDirectory == "" {
+			if options.ShouldPrune && options.StateDirectory == "" {
 				return errors.New("--prune needs --state")
 			}
 			if err := inputs.loadInputs(flags.directory, &options); err != nil {
 				return err
 			}
-			if options.LogDirectories = flags.listDirectories(); options.Until.IsZero() {
-				options.Until = time.Now()
-				if err := waitForCheckpoints(command.Context(), options.LogDirectories); err != nil {
-					return err
-				}
+			options.LogDirectories = flags.listDirectories()
+			if options.StateDirectory == "" {
+				options.StateDirectory = findCollectorState(options.LogDirectories)
+				options.IsPreview = true
+			}
+			if err := awaitRunningLogs(command.Context(), &options); err != nil {
+				return err
 			}
 			report, err := audit.Run(command.Context(), options)
 			if err != nil {
 				return err
 			}
-			if err = errors.Join(printReport(command.OutOrStdout(), isJSON, report, report.FormatText()), report.GetFailure()); err == nil && shouldPrune {
-				for _, file := range report.PrunableFiles {
-					err = errors.Join(err, os.Remove(file))
-				}
-			}
-			return err
+			return errors.Join(printReport(command.OutOrStdout(), isJSON, report, report.FormatText()), report.GetFailure())
 		},
 	}
 	addDirectoryFlag(command, &flags.directory)
@@ -100,8 +97,10 @@ func newAuditCommand() *cobra.Command {
 	inputs.addFlags(command)
 	set.StringVar(&options.Path, "path", "", "also list every payload of each write of this path")
 	addAuditTimeFlags(command, &options, " (default: now)")
-	set.StringVar(&options.StateDirectory, "state", "", "directory of the saved state for incremental audits")
-	set.BoolVar(&shouldPrune, "prune", false, "after a proof, delete the segments that the saved state replaces")
+	set.StringVar(&options.StateDirectory, "state", "", "directory of the saved state (default: read that of a collector)")
+	set.BoolVar(&options.ShouldPrune, "prune", false, "delete the segments that the saved state replaces")
+	set.TimeVar(&options.Since, "since", time.Time{}, []string{time.RFC3339Nano},
+		"give the verdict for the time after this, in RFC 3339; earlier findings are still listed")
 	set.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.AddCommand(newAuditDeclareCommand(&flags), newAuditExtractCommand(&flags), newAuditEvaluateCommand(&flags), newAuditConcludeCommand(&flags))
 	return command
@@ -124,15 +123,42 @@ func loadAuthorities(file string) (*x509.CertPool, error) {
 	return authorities, nil
 }
 
-// waitForCheckpoints lets running nodes sign their logs up to the current time.
-func waitForCheckpoints(ctx context.Context, directories []string) error {
-	segments, err := msglog.ListSegments(directories...)
+// findCollectorState returns the state directory of a collector that has, or is in, one of
+// logDirectories, or else "".
+func findCollectorState(logDirectories []string) string {
+	for _, directory := range logDirectories {
+		parents := []string{directory, filepath.Join(directory, "data", "collector-0")}
+		if filepath.Base(directory) == msglog.CollectedDirectoryName {
+			parents = append(parents, filepath.Dir(filepath.Clean(directory)))
+		}
+		for _, parent := range parents {
+			if state := filepath.Join(parent, msglog.AuditStateDirectoryName); audit.HasState(state) {
+				return state
+			}
+		}
+	}
+	return ""
+}
+
+// awaitRunningLogs sets options.Until if it is zero, and lets running processes sign their logs up to then.
+func awaitRunningLogs(ctx context.Context, options *audit.Options) error {
+	if !options.Until.IsZero() {
+		return nil
+	}
+	options.Until = time.Now()
+	segments, err := msglog.ListSegments(options.LogDirectories...)
 	isRecent := func(segment msglog.Segment) bool {
 		information, err := os.Stat(segment.File)
-		return err == nil && time.Since(information.ModTime()) < msglog.DefaultCheckpointInterval
+		return err == nil && time.Since(information.ModTime()) < checkpointDelay
 	}
-	if err != nil || !slices.ContainsFunc(segments, isRecent) {
+	switch {
+	case err != nil || !slices.ContainsFunc(segments, isRecent):
 		return err
+	case options.StateDirectory == "":
+		return timing.SleepFor(ctx, checkpointDelay)
+	default:
+		// The lost tail of a client is known only after the time margin.
+		options.MaxWait = options.TimeMargin + 2*checkpointDelay
+		return nil
 	}
-	return timing.SleepFor(ctx, checkpointDelay)
 }

@@ -1,0 +1,153 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/timing"
+)
+
+const (
+	// roundDuration is the span of each log that one round reads. It bounds the memory of a round.
+	roundDuration = 20 * time.Second
+	// pollInterval is the pause of [Run] while it waits for logs.
+	pollInterval = 500 * time.Millisecond
+)
+
+// Continuous audits logs as they arrive, and keeps its result in a state directory.
+// A crash loses at most the last round. It is not safe for concurrent use.
+type Continuous struct {
+	directory string
+	// previewDirectory, if set, holds the database instead of directory, and is temporary.
+	previewDirectory string
+	lock             *os.File
+	database         *pebble.DB
+	// cursors lets a round continue inside a segment without reading its start again.
+	cursors map[msglog.ChainID]*msglog.Cursor
+	// noticedAt is described at [round.isPersistent].
+	noticedAt map[any]time.Time
+	// roundCount is that of the last commit.
+	roundCount uint64
+}
+
+// OpenContinuous creates directory if it is absent, and locks it until [Continuous.Close].
+func OpenContinuous(directory string) (*Continuous, error) { return openState(directory, false) }
+
+func openState(directory string, isPreview bool) (*Continuous, error) {
+	c := &Continuous{directory: directory}
+	if err := c.openFiles(isPreview); err != nil {
+		return nil, errors.Join(fmt.Errorf("open audit state in %s: %w", directory, err), c.Close())
+	}
+	return c, nil
+}
+
+func (c *Continuous) openFiles(isPreview bool) (err error) {
+	if err = os.MkdirAll(c.directory, 0o700); err != nil {
+		return err
+	}
+	if !isPreview {
+		if c.lock, err = lockFile(c.directory, os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			c.database, err = openDatabase(filepath.Join(c.directory, databaseDirectory), false)
+		}
+		return err
+	}
+	if c.lock, err = lockPreviews(c.directory, syscall.LOCK_SH); err != nil {
+		return err
+	}
+	if c.previewDirectory, err = os.MkdirTemp(c.directory, previewPrefix); err != nil {
+		return err
+	}
+	target := filepath.Join(c.previewDirectory, databaseDirectory)
+	if err = copySnapshot(c.directory, target); err == nil {
+		c.database, err = openDatabase(target, true)
+	}
+	return err
+}
+
+// Close releases the state directory.
+func (c *Continuous) Close() (err error) {
+	if c.database != nil {
+		err = c.database.Close()
+	}
+	if c.previewDirectory != "" {
+		err = errors.Join(err, os.RemoveAll(c.previewDirectory))
+	}
+	if c.lock != nil {
+		err = errors.Join(err, c.lock.Close())
+	}
+	return err
+}
+
+// RunRound audits the next blocks of each log, saves the result, and deletes the files that
+// the saved state replaces. The report covers the whole history up to [Report.Until], which is
+// as late as the logs permit. If [Report.HasBacklog] is true, the next round should follow at
+// once. Of options, it uses Map, which must be current, Authorities, LogDirectories and TimeMargin.
+// After an error, another round may succeed.
+func (c *Continuous) RunRound(ctx context.Context, options Options) (*Report, error) {
+	a, err := c.runRound(ctx, Options{
+		Map: options.Map, Authorities: options.Authorities, LogDirectories: options.LogDirectories, TimeMargin: options.TimeMargin,
+	}, nil, false)
+	if err != nil {
+		return nil, err
+	}
+	return &a.report, c.publishState(a.report.PrunableFiles)
+}
+
+func (c *Continuous) publishState(prunableFiles []string) error {
+	if err := c.database.Flush(); err != nil {
+		return fmt.Errorf("save the audit state: %w", err)
+	}
+	return publishSnapshot(c.database, c.directory, c.roundCount, prunableFiles)
+}
+
+// runWithState is [Run] with Options.StateDirectory.
+func runWithState(ctx context.Context, options Options) (report *Report, err error) {
+	startedAt := time.Now()
+	if options.Until.IsZero() {
+		options.Until = startedAt
+	}
+	c, err := openState(options.StateDirectory, options.IsPreview)
+	if errors.Is(err, errLocked) {
+		c, err = openState(options.StateDirectory, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, c.Close()) }()
+	var read ReadCounts
+	path := newPathQuery(&options)
+	// The last round decides the facts that waited for the proof to reach their time.
+	for isLast := false; ; {
+		a, err := c.runRound(ctx, options, path, isLast)
+		if err != nil {
+			return nil, err
+		}
+		report = &a.report
+		if read.addCounts(&report.Read); isLast && !report.HasBacklog {
+			break
+		}
+		isWaiting := a.round.ProvedUntil < a.until && time.Since(startedAt) < options.MaxWait
+		if isLast = !report.HasBacklog && !isWaiting; isWaiting && !report.HasBacklog {
+			if err := timing.SleepFor(ctx, pollInterval); err != nil {
+				return nil, err
+			}
+		}
+	}
+	report.Read, report.Seconds = read, time.Since(startedAt).Seconds()
+	if c.previewDirectory != "" {
+		report.PrunableFiles = nil
+		return report, nil
+	}
+	if !options.ShouldPrune {
+		return report, c.publishState(nil)
+	}
+	return report, c.publishState(report.PrunableFiles)
+}

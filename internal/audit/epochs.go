@@ -1,0 +1,231 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+)
+
+// retainedEpochCount is the number of concluded epochs of a group that the saved state keeps.
+const retainedEpochCount = 16
+
+// epochRecord shows which members of one epoch have a complete log of it.
+type epochRecord struct {
+	// Event has only its epoch until some log shows an installation, at InstalledAt.
+	Event       msglog.EpochEvent
+	InstalledAt uint64
+	// LoggedAt is the time of the record that created the entry.
+	LoggedAt uint64
+	// Closed holds the members whose log continues to the end of their part in the epoch.
+	Closed placement.MemberSet
+	// IsConcluded is true once no later log can change the result for the epoch.
+	IsConcluded bool
+}
+
+func (r *epochRecord) isActive() bool {
+	return r.Event.Members.Count() >= placement.MinActiveMemberCount
+}
+
+// groupHistory holds the epochs of one group. It is part of the saved state.
+type groupHistory struct {
+	Epochs []*epochRecord
+	// The epochs with numbers up to ForgottenNumber are concluded and removed.
+	ForgottenNumber uint64
+	// ActiveCount counts all active epochs, and ConcludedCount the concluded ones.
+	ActiveCount, ConcludedCount uint64
+}
+
+// getEpoch creates the record if needed. It returns nil for an epoch that is zero or forgotten.
+func (h *history) getEpoch(group placement.GroupID, epoch placement.Epoch, instant uint64) *epochRecord {
+	if h.Groups[group] == nil {
+		h.Groups[group] = new(groupHistory)
+	}
+	epochs := &h.Groups[group].Epochs
+	if epoch.Number <= h.Groups[group].ForgottenNumber {
+		return nil
+	}
+	index, isFound := slices.BinarySearchFunc(*epochs, epoch, func(record *epochRecord, epoch placement.Epoch) int {
+		return cmp.Or(cmp.Compare(record.Event.Epoch.Number, epoch.Number), cmp.Compare(record.Event.Epoch.Nonce, epoch.Nonce))
+	})
+	if !isFound {
+		*epochs = slices.Insert(*epochs, index, &epochRecord{Event: msglog.EpochEvent{Epoch: epoch}, LoggedAt: instant})
+	}
+	return (*epochs)[index]
+}
+
+// closeEpoch records that the log of node has all that it did in epoch.
+func (a *auditor) closeEpoch(node *party, epoch placement.Epoch, instant uint64) {
+	a.updateReport(func(*Report) {
+		if record := a.getEpoch(node.Node.Group, epoch, instant); record != nil {
+			record.Closed = record.Closed.Add(node.Node.Member)
+		}
+	})
+}
+
+func (a *auditor) addInstallation(group placement.GroupID, event *msglog.EpochEvent, instant uint64) {
+	a.updateReport(func(*Report) {
+		for member := range event.Members.All() {
+			a.addIncarnation(getNodeParty(placement.NodeID{Group: group, Member: member}, event.Incarnations[member]), instant)
+		}
+		record := a.getEpoch(group, event.Epoch, instant)
+		switch {
+		case record == nil:
+		case record.InstalledAt != 0:
+			record.InstalledAt = min(record.InstalledAt, instant)
+		default:
+			if record.Event, record.InstalledAt = *event, instant; record.isActive() {
+				a.Groups[group].ActiveCount++
+			}
+		}
+	})
+}
+
+// addGroups adds the epochs from the logs of another machine.
+func (a *auditor) addGroups(groups map[placement.GroupID]*groupHistory) {
+	for group, added := range groups {
+		for _, record := range added.Epochs {
+			if a.getEpoch(group, record.Event.Epoch, record.LoggedAt).Closed |= record.Closed; record.InstalledAt != 0 {
+				a.addInstallation(group, &record.Event, record.InstalledAt)
+			}
+		}
+	}
+}
+
+func (h *history) listEpochs(group placement.GroupID) []*epochRecord {
+	if h.Groups[group] == nil {
+		return nil
+	}
+	return h.Groups[group].Epochs
+}
+
+// isExcluded reports whether the latest active epoch of its group lacks node. Such a node
+// takes no part in repair and stores no item.
+func (h *history) isExcluded(node placement.NodeID) bool {
+	for _, record := range slices.Backward(h.listEpochs(node.Group)) {
+		if record.isActive() {
+			return !record.Event.Members.Contains(node.Member)
+		}
+	}
+	return false
+}
+
+// findExclusion returns the time from which subject was in no active epoch, after a gap
+// that starts at from. It returns 0 if the incarnation of that time is still a member.
+func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
+	if !subject.isNode() || from == 0 {
+		return 0
+	}
+	member, incarnation := subject.Node.Member, a.findIncarnation(subject, from)
+	for _, record := range a.listEpochs(subject.Node.Group) {
+		switch {
+		case !record.isActive():
+		case record.Event.Members.Contains(member) && record.Event.Incarnations[member] == incarnation:
+			leftAt = 0
+		case leftAt == 0:
+			leftAt = max(record.InstalledAt, from)
+		}
+	}
+	return leftAt
+}
+
+// listUnloggedMembers returns the members of record whose log lacks a part of that epoch, except
+// those that the proof awaits. isFinal is false if the log of some member may still arrive.
+func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochRecord) (unlogged []party, isFinal bool) {
+	isFinal = true
+	for member := range (record.Event.Members &^ record.Closed).All() {
+		node := getNodeParty(placement.NodeID{Group: group, Member: member}, record.Event.Incarnations[member])
+		lives, instant := a.lives[node.getSubject()], record.InstalledAt
+		index := slices.IndexFunc(lives, func(life *chain) bool {
+			return life.Epochs.Installed.Epoch == record.Event.Epoch || life.Epochs.Promised.Epoch == record.Event.Epoch
+		})
+		if index >= 0 {
+			instant = lives[index].EndedAt
+		}
+		state := a.round.getLogState(node, instant)
+		if index >= 0 && (lives[index].Seal == msglog.SealClosed || state == logComplete && !a.isTailLost(lives[index])) {
+			continue
+		}
+		if isFinal = isFinal && state == logComplete; state != logAwaited {
+			unlogged = append(unlogged, node)
+		}
+	}
+	return unlogged, isFinal
+}
+
+// concludeEpochs lowers the claims for each active epoch that two members have not logged
+// to its end. Members exchange material only in an active epoch that contains both.
+func (a *auditor) concludeEpochs() {
+	for group, saved := range a.Groups {
+		// endedAt is the installation of the next active epoch, or else zero.
+		var endedAt uint64
+		for _, record := range slices.Backward(saved.Epochs) {
+			isPast := a.round != nil && endedAt != 0 && max(endedAt, record.LoggedAt)+a.margin <= a.round.ProvedUntil
+			if !record.isActive() {
+				record.IsConcluded = record.IsConcluded || isPast
+				continue
+			}
+			if !record.IsConcluded && record.InstalledAt <= a.until {
+				a.concludeEpoch(group, record, cmp.Or(endedAt, a.until), isPast)
+			}
+			endedAt = record.InstalledAt
+		}
+	}
+}
+
+func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, endedAt uint64, isPast bool) {
+	unlogged, isFinal := a.listUnloggedMembers(group, record)
+	target := a.revocable
+	// An awaited log can add a second member, and an overdue one can remove it.
+	if isPast && (isFinal || (record.Event.Members&^record.Closed).Count() < 2) {
+		target, record.IsConcluded = a.findings, true
+		a.Groups[group].ConcludedCount++
+	}
+	if len(unlogged) >= 2 {
+		target.addOverlap(nodeClaims, endedAt,
+			"%v and %v both lack a log of epoch %v near %s, so an exchange between them could be in neither",
+			unlogged[0], unlogged[1], record.Event.Epoch, formatTime(getTime(endedAt)))
+	}
+}
+
+// closeFinishedLives closes the last epochs of each chain that ended without a loss, so that
+// the result for them does not need the chain.
+func (a *auditor) closeFinishedLives() {
+	for _, life := range a.chains {
+		if life.Owner.isNode() && life.IsFinished && !a.isTailLost(life) &&
+			a.round.getLogState(life.Owner, life.EndedAt) == logComplete {
+			a.closeEpoch(&life.Owner, life.Epochs.Installed.Epoch, life.EndedAt)
+			a.closeEpoch(&life.Owner, life.Epochs.Promised.Epoch, life.EndedAt)
+		}
+	}
+}
+
+// forgetEpochs removes the oldest concluded epochs. One that awaits a log stays.
+func (h *groupHistory) forgetEpochs() {
+	excessCount := len(h.Epochs) - retainedEpochCount
+	for _, record := range h.Epochs[:max(excessCount, 0)] {
+		if !record.IsConcluded {
+			break
+		}
+		h.ForgottenNumber, h.Epochs = record.Event.Epoch.Number, h.Epochs[1:]
+	}
+}
+
+// maskExpiry is the number of active epochs that a group had when one of its masks was first used.
+type maskExpiry struct {
+	group      placement.GroupID
+	epochCount uint64
+}
+
+func (h *history) getMaskExpiry(use *maskUse) maskExpiry {
+	expiry := maskExpiry{group: use.sender.Node.Group}
+	if saved := h.Groups[expiry.group]; saved != nil {
+		expiry.epochCount = saved.ActiveCount
+	}
+	return expiry
+}
+
+func (h *history) isExpired(expiry maskExpiry) bool {
+	return h.Groups[expiry.group] != nil && h.Groups[expiry.group].ConcludedCount > expiry.epochCount
+}

@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+)
+
+// pathQuery collects the reads of [Options.Path], which are not facts of any write.
+type pathQuery struct {
+	key   placement.KeyID
+	mutex sync.Mutex
+	reads []pathRead
+}
+
+type pathRead struct {
+	material msglog.Material
+	transfer transfer
+}
+
+// newPathQuery returns nil without a path.
+func newPathQuery(options *Options) *pathQuery {
+	if options.Path == "" || options.Map == nil {
+		return nil
+	}
+	return &pathQuery{key: options.Map.HashPath(options.Path)}
+}
+
+func (q *pathQuery) addRead(material *msglog.Material, t *transfer) {
+	if q != nil && material.MatchesKey(q.key) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.reads = append(q.reads, pathRead{*material, *t})
+	}
+}
+
+var purposeDescriptions = map[msglog.Purpose]string{
+	msglog.PurposeStore: "store", msglog.PurposeReturn: "return", msglog.PurposeRepair: "repair",
+	msglog.PurposeRebuild: "rebuild", msglog.PurposeRead: "read", msglog.PurposeRefresh: "delta",
+	purposeNextRefresh: "refresh",
+}
+
+func (i item) String() string { return fmt.Sprintf("stripe %d slot %d", i.stripe, i.slot) }
+
+func (t *transfer) getEvent() Event {
+	form := t.item.String()
+	if t.purpose.IsContribution() {
+		form = fmt.Sprintf("%#04x * (%s) + %d masks", t.coefficient, form, len(t.masks))
+	}
+	description := fmt.Sprintf("%-7s  %s from %v to %v", purposeDescriptions[t.purpose], form, t.sender, t.receiver)
+	if t.receiver.isNode() && !t.evidence.containsAll(evidenceReceived) {
+		description += ", without a receipt"
+	}
+	return Event{getTime(t.unixMicroseconds), description}
+}
+
+func (h *holding) getEvent() Event {
+	if h.flags.containsAll(hasSum) {
+		return Event{Description: fmt.Sprintf("sum      %v stored by %v", h.item, h.holder)}
+	}
+	return Event{Description: fmt.Sprintf("store    %v at %v", h.item, h.holder)}
+}
+
+func (e *evaluator) explainWrite(worst Exposures) {
+	w := &e.write
+	var events []Event
+	for index := range e.path.reads {
+		if read := &e.path.reads[index]; read.material.MatchesWrite(w.key, w.id) {
+			events = append(events, read.transfer.getEvent())
+		}
+	}
+	for index := range w.transfers {
+		events = append(events, w.transfers[index].getEvent())
+	}
+	for index := range w.holdings {
+		events = append(events, w.holdings[index].getEvent())
+	}
+	for _, stored := range w.commits {
+		description := fmt.Sprintf("sum      %v stored by %v", stored.item, stored.target)
+		events = append(events, Event{getTime(stored.unixMicroseconds), description})
+	}
+	slices.SortFunc(events, func(a, b Event) int {
+		return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Description, b.Description))
+	})
+	e.updateReport(func(report *Report) {
+		report.Writes = append(report.Writes, WriteHistory{fmt.Sprintf("%x", w.id), worst, events})
+	})
+}

@@ -1,0 +1,195 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+)
+
+// These bound the parts of the saved state that each round rewrites.
+const (
+	retainedLifeCount       = 3
+	retainedCheckpointCount = 8
+	retainedGapCount        = 200
+	// The chain of a client is dropped after a silence of silentMarginCount time margins.
+	silentMarginCount = 60
+)
+
+// retirement replaces the earliest lives of a node in the saved state.
+type retirement struct {
+	// These identify the last of them.
+	Incarnation placement.Incarnation
+	Chain       msglog.ChainID
+	// IncarnationStartedAt is the start of the first life of Incarnation.
+	IncarnationStartedAt, EndedAt uint64
+	// LostUntil is the end of the last gap that followed one of them.
+	LostUntil uint64
+}
+
+// findIncarnation returns 0 if the incarnation at instant is no longer known.
+func (r retirement) findIncarnation(instant uint64) placement.Incarnation {
+	if instant < r.IncarnationStartedAt {
+		return 0
+	}
+	return r.Incarnation
+}
+
+func (r *round) getRetirement(node party) retirement {
+	if r == nil || !node.isNode() {
+		return retirement{}
+	}
+	return r.Retirements[node.getSubject()]
+}
+
+// isRetired reports whether the life id of owner has been audited and removed.
+func (r *round) isRetired(owner party, id msglog.ChainID) bool {
+	retired := r.getRetirement(owner)
+	return retired.EndedAt > 0 &&
+		cmp.Or(cmp.Compare(owner.Incarnation, retired.Incarnation), slices.Compare(id[:], retired.Chain[:])) <= 0
+}
+
+// mayBeRetired is [round.isRetired] for a chain of an unknown incarnation.
+func (r *round) mayBeRetired(subject party, id msglog.ChainID) bool {
+	return r != nil && !subject.isNode() || getChainStart(id) < r.getRetirement(subject).EndedAt
+}
+
+func (r *round) isRetiredLoss(subject party, instant uint64) bool {
+	return instant < r.getRetirement(subject).LostUntil
+}
+
+// isForgotten reports whether the saved state has dropped the checkpoint that replicated must equal.
+func (a *auditor) isForgotten(replicated *checkpoint) bool {
+	if own := a.chains[replicated.position.Chain]; own != nil {
+		return replicated.position.BlockCount < own.ForgottenBlockCount
+	}
+	return a.round.isRetired(replicated.owner, replicated.position.Chain)
+}
+
+// selectCarriedFacts keeps the keys of recent epochs, the last checkpoints of each chain, and
+// the first and last replicated checkpoint that it lacks.
+func (a *auditor) selectCarriedFacts() {
+	r := a.round
+	r.CarriedFacts = nil
+	for index := range r.epochKeys {
+		key := &r.epochKeys[index]
+		if saved := a.Groups[key.group]; saved == nil || key.event.Epoch.Number > saved.ForgottenNumber {
+			r.CarriedFacts = appendFact(r.CarriedFacts, hashMessage(&epochName{key.group, key.event.Epoch}), kindEpochKey, key)
+		}
+	}
+	type source struct {
+		chain msglog.ChainID
+		isOwn bool
+	}
+	lists := map[source][]checkpoint{}
+	for _, signed := range r.checkpoints {
+		key := source{signed.position.Chain, signed.replicatedAt == 0}
+		lists[key] = append(lists[key], signed)
+	}
+	for key, list := range lists {
+		slices.SortFunc(list, func(a, b checkpoint) int { return cmp.Compare(a.position.BlockCount, b.position.BlockCount) })
+		if own := a.chains[key.chain]; key.isOwn && own != nil {
+			droppedCount := max(len(list)-retainedCheckpointCount, 0)
+			if own.IsFinished && own.EndedAt+a.margin <= r.ProvedUntil {
+				droppedCount = len(list)
+			}
+			if droppedCount > 0 {
+				own.ForgottenBlockCount, list = list[droppedCount-1].position.BlockCount+1, list[droppedCount:]
+			}
+		} else if key.isOwn {
+			list = nil
+		} else if len(list) > 2 {
+			list = slices.Delete(list, 1, len(list)-1)
+		}
+		for index := range list {
+			r.CarriedFacts = appendFact(r.CarriedFacts, hashMessage(&list[index].position), kindCheckpoint, &list[index])
+		}
+	}
+}
+
+// isAbandoned reports whether current is the chain of a client that has long been silent.
+func (a *auditor) isAbandoned(current *chain) bool {
+	return !current.Owner.isNode() && !current.IsFinished && !current.hasBacklog &&
+		current.EndedAt+silentMarginCount*a.margin <= a.round.NodesUntil
+}
+
+// listPrunableFiles adds to the report the files that the saved state replaces, and the evidence.
+func (a *auditor) listPrunableFiles() {
+	r, report := a.round, &a.report
+	addSegments := func(copies []msglog.Segment, isAudited bool) {
+		for _, segment := range copies {
+			if r.EvidenceSegments[segmentName{segment.Chain, segment.Index}] {
+				report.EvidenceFiles = append(report.EvidenceFiles, segment.File)
+			} else if isAudited {
+				report.PrunableFiles = append(report.PrunableFiles, segment.File)
+			}
+		}
+	}
+	addSegments(r.retiredSegments, true)
+	for _, current := range a.chains {
+		lives := a.lives[current.Owner.getSubject()]
+		for index, copies := range current.segments {
+			// A node links its next life to the last segment of its last chain.
+			isLink := current.Owner.isNode() && current == lives[len(lives)-1] && index == len(current.segments)-1
+			addSegments(copies, !isLink && (current.IsFinished || copies[0].Index < current.NextSegment || a.isAbandoned(current)))
+		}
+	}
+	for subject, statements := range a.statements {
+		for _, declared := range statements {
+			if declared.file != "" && declared.unixMicroseconds < r.getRetirement(subject).EndedAt {
+				report.PrunableFiles = append(report.PrunableFiles, declared.file)
+			}
+		}
+	}
+	slices.Sort(report.PrunableFiles)
+	slices.Sort(report.EvidenceFiles)
+}
+
+// forgetHistory removes what no later record needs.
+func (a *auditor) forgetHistory() {
+	r := a.round
+	for subject, lives := range a.lives {
+		if subject.isNode() {
+			a.retireLives(subject, lives)
+			continue
+		}
+		for _, life := range lives {
+			// Reading a client's chain again repeats its facts, which changes no result.
+			if life.IsFinished && len(life.segments) == 0 || a.isAbandoned(life) {
+				delete(a.chains, life.id)
+			}
+		}
+	}
+	maps.DeleteFunc(a.Incarnations, func(named party, _ uint64) bool { return r.isRetired(named, msglog.ChainID{}) })
+	for _, saved := range a.Groups {
+		saved.forgetEpochs()
+	}
+	isGone := func(holder keyHolder) bool { return holder.Node.Incarnation < r.getRetirement(holder.Node).Incarnation }
+	a.Strays.Unmaskers = slices.DeleteFunc(a.Strays.Unmaskers, isGone)
+	a.Strays.Suspects = slices.DeleteFunc(a.Strays.Suspects, func(suspect strayDelta) bool { return isGone(suspect.Holder) })
+	for a.mergeGaps(); len(a.Gaps) > retainedGapCount && a.Gaps[0].Until+2*a.margin <= r.ProvedUntil; a.Gaps = a.Gaps[1:] {
+		a.concludeGap(0)
+		r.ForgottenGapsUntil = max(r.ForgottenGapsUntil, a.Gaps[0].Until)
+	}
+}
+
+func (a *auditor) retireLives(subject party, lives []*chain) {
+	r := a.round
+	for ; len(lives) > retainedLifeCount; lives = lives[1:] {
+		life, retired, nextStart := lives[0], r.Retirements[subject], lives[1].StartedAt
+		if !life.IsFinished || nextStart+a.margin > r.ProvedUntil || r.getLogState(subject, nextStart) != logComplete {
+			return
+		}
+		if retired.Incarnation != life.Owner.Incarnation {
+			retired.IncarnationStartedAt = life.StartedAt
+		}
+		if a.isTailLost(life) {
+			retired.LostUntil = nextStart
+		}
+		retired.Incarnation, retired.Chain, retired.EndedAt = life.Owner.Incarnation, life.id, life.EndedAt
+		r.Retirements[subject] = retired
+		delete(a.chains, life.id)
+	}
+}

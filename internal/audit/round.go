@@ -1,0 +1,236 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/msglog"
+)
+
+const stateFormatVersion = 2
+
+// progress is the saved state apart from the records of writes and masks. Each round
+// rewrites it, and its size is proportional to the number of nodes. Times are in Unix microseconds.
+type progress struct {
+	FormatVersion int
+	// SaltDigest identifies the cluster.
+	SaltDigest [sha256.Size]byte
+	RoundCount uint64
+	Chains     map[msglog.ChainID]chainState
+	History    history
+	// CarriedFacts holds recent facts of the kinds that the database lacks.
+	CarriedFacts []byte
+	// Deficiencies holds the holes that no statement explains yet.
+	Deficiencies []deficiency
+	Retirements  map[party]retirement
+	// EvidenceSegments are never pruned.
+	EvidenceSegments map[segmentName]bool
+	// The logs of all nodes that are not overdue reach NodesUntil, and the sends that their
+	// receipts need reach ProvedUntil.
+	NodesUntil, ProvedUntil uint64
+	// The gaps up to ForgottenGapsUntil remain only as their effect on Claims.
+	ForgottenGapsUntil uint64
+	// SweepKeys holds the key at which each sweep continues.
+	SweepKeys map[keyPrefix][]byte
+
+	// These are the permanent findings.
+	Claims        []Claim
+	AffectedUntil uint64
+	Counts        HistoryCounts
+	Worst         Exposures
+}
+
+// round is what an auditor has in addition with a saved state. Some methods accept nil.
+type round struct {
+	progress
+	transaction
+	// hasDeadline is true if the logs must be complete up to Options.Until.
+	hasDeadline  bool
+	explainsPath bool
+	hasBacklog   bool
+	// hasUnknownGroup is true if a record names a group that the cluster map lacks.
+	hasUnknownGroup atomic.Bool
+	retiredSegments []msglog.Segment
+	logs            logStatuses
+	// format1Files holds the shards of the state that this round imports.
+	format1Files []string
+
+	noticeMutex              sync.Mutex
+	gracePeriod              time.Duration
+	previousNotices, notices map[any]time.Time
+}
+
+// isPersistent reports whether the defect with key has been found by consecutive rounds for the grace
+// period. A file can be missing from one listing, and a statement can follow the log that needs it.
+func (r *round) isPersistent(key any) bool {
+	r.noticeMutex.Lock()
+	defer r.noticeMutex.Unlock()
+	noticedAt, isNoticed := r.previousNotices[key]
+	r.notices[key] = cmp.Or(noticedAt, time.Now())
+	return isNoticed && time.Since(noticedAt) >= r.gracePeriod
+}
+
+// startRound returns an auditor with the saved state. A failed round therefore leaves no trace.
+func (c *Continuous) startRound(options Options) (*auditor, error) {
+	a, err := newAuditor(options)
+	if err != nil {
+		return nil, err
+	}
+	r := &round{hasDeadline: !options.Until.IsZero(), previousNotices: c.noticedAt, notices: map[any]time.Time{}}
+	r.transaction = transaction{database: c.database, batch: c.database.NewBatch(), recordCounts: map[keyPrefix]int{}}
+	if a.round, a.revocable, c.noticedAt = r, newFindings(), r.notices; !r.hasDeadline {
+		r.gracePeriod = a.options.TimeMargin
+	}
+	// The decoder adds to these maps, and leaves those that were empty.
+	saltDigest := sha256.Sum256(options.Map.Salt)
+	r.progress = progress{
+		History: a.history, Retirements: map[party]retirement{}, EvidenceSegments: map[segmentName]bool{},
+		SweepKeys: map[keyPrefix][]byte{},
+	}
+	isSaved, err := loadProgress(c.database, &r.progress)
+	switch {
+	case err != nil:
+		return nil, err
+	case !isSaved:
+		r.FormatVersion, r.SaltDigest, r.Claims = stateFormatVersion, saltDigest, a.report.Claims
+		err = c.loadFormat1State(r)
+	case r.FormatVersion != stateFormatVersion || r.SaltDigest != saltDigest:
+		err = fmt.Errorf("state has format version %d or another cluster map, expected version %d", r.FormatVersion, stateFormatVersion)
+	}
+	a.history, a.affectedUntil = r.History, r.AffectedUntil
+	a.report.Claims, a.report.History, a.report.Worst = r.Claims, r.Counts, r.Worst
+	for id, state := range r.Chains {
+		a.chains[id] = &chain{chainState: state, id: id, cursor: c.cursors[id]}
+	}
+	return a, err
+}
+
+// runRound returns the auditor with its report. The database has its changes, but is not flushed.
+func (c *Continuous) runRound(ctx context.Context, options Options, path *pathQuery, explainsPath bool) (*auditor, error) {
+	a, err := c.startRound(options)
+	if err != nil {
+		return nil, fmt.Errorf("read audit state in %s: %w", c.directory, err)
+	}
+	r := a.round
+	a.path, r.explainsPath = path, explainsPath && path != nil
+	r.RoundCount++
+	err = useSpillFiles(cmp.Or(c.previewDirectory, c.directory), func(files *shardFiles) error {
+		if err := errors.Join(a.collectFacts(ctx, files), files.closeFiles()); err != nil {
+			return err
+		}
+		return a.evaluateAllFacts(ctx, files)
+	})
+	if err != nil {
+		return nil, err
+	}
+	a.concludeStrayDeltas()
+	a.preserveEvidence()
+	a.selectCarriedFacts()
+	// The remaining steps read what the evaluation wrote. Each commit leaves a consistent state.
+	if err := a.commitRound(); err != nil {
+		return nil, err
+	}
+	if err := a.advanceProof(); err != nil {
+		return nil, err
+	}
+	a.closeFinishedLives()
+	a.concludeEpochs()
+	if err := a.sweepRecords(ctx); err != nil {
+		return nil, err
+	}
+	a.listPrunableFiles()
+	a.forgetHistory()
+	if err := a.commitRound(); err != nil {
+		return nil, err
+	}
+	c.roundCount, c.cursors = r.RoundCount, map[msglog.ChainID]*msglog.Cursor{}
+	for id, current := range a.chains {
+		if !current.IsFinished {
+			c.cursors[id] = current.cursor
+		}
+	}
+	a.reportRound()
+	return a, nil
+}
+
+// collectFacts writes to files the facts of the new blocks, and the saved ones that need an evaluation.
+func (a *auditor) collectFacts(ctx context.Context, files *shardFiles) error {
+	r := a.round
+	if err := a.readLogs(ctx, files); err != nil {
+		return err
+	}
+	if r.hasUnknownGroup.Load() && !r.hasDeadline && !r.isPersistent("unknown group") {
+		return errors.New("a log names a group that the cluster map lacks; the audit waits for a newer map")
+	}
+	a.checkContinuity()
+	a.decideLogs()
+	facts := factWriter{files: files}
+	for carried := range splitFacts(r.CarriedFacts) {
+		facts.addEncodedFact(carried, 0)
+	}
+	return errors.Join(r.addFormat1Facts(&facts), a.revisitAwaitingWrites(&facts), a.revisitPath(&facts), facts.flushFacts())
+}
+
+func (a *auditor) commitRound() error {
+	r := a.round
+	r.History, r.AffectedUntil, r.Chains = a.history, a.affectedUntil, map[msglog.ChainID]chainState{}
+	r.Claims, r.Counts, r.Worst = a.report.Claims, a.report.History, a.report.Worst
+	for id, current := range a.chains {
+		r.Chains[id] = current.chainState
+	}
+	if err := r.commitChanges(&r.progress); err != nil {
+		return fmt.Errorf("save the audit state: %w", err)
+	}
+	return nil
+}
+
+// preserveEvidence keeps the segments of a round that found one of the listed violations.
+func (a *auditor) preserveEvidence() {
+	for _, current := range a.chains {
+		if a.hasViolation {
+			a.extendAffectedPeriod(current.EndedAt)
+		}
+		for _, index := range current.readIndexes {
+			if a.hasListedViolation {
+				a.preserveSegment(segmentName{current.id, index})
+			}
+		}
+	}
+}
+
+func (a *auditor) preserveSegment(name segmentName) {
+	if a.round != nil {
+		a.updateReport(func(*Report) { a.round.EvidenceSegments[name] = true })
+	}
+}
+
+// reportRound adds to the report what is not saved.
+func (a *auditor) reportRound() {
+	r, report := a.round, &a.report
+	for subject, status := range r.logs.nodes {
+		if from := min(status.overdueFrom, status.awaitedFrom); from < r.ProvedUntil {
+			a.addGap(gap{Subject: subject, From: from, Until: a.until, IsOverdue: true})
+		}
+	}
+	report.addReport(&a.revocable.report)
+	if a.revocable.hasViolation && a.revocable.affectedUntil == 0 {
+		a.revocable.affectedUntil = a.until
+	}
+	a.extendAffectedPeriod(a.revocable.affectedUntil)
+	a.concludeGaps()
+	if report.Since = a.options.Since; a.affectedUntil != 0 {
+		// The report has milliseconds in its text.
+		report.AffectedUntil = getTime(a.affectedUntil).Truncate(time.Millisecond).Add(time.Millisecond)
+	}
+	slices.Sort(report.AwaitedLogs)
+	report.AwaitedLogs = report.AwaitedLogs[:min(len(report.AwaitedLogs), maxExampleCount)]
+	report.HasBacklog, report.StateBytes = r.hasBacklog, r.database.Metrics().DiskSpaceUsage()
+	a.completeReport()
+}

@@ -1,0 +1,159 @@
+package audit
+
+import (
+	"math/bits"
+	"slices"
+
+	"sharevault/internal/msglog"
+	"sharevault/internal/sharing"
+)
+
+// settleFacts replaces by holdings the facts whose details no later fact needs. It must
+// follow [evaluator.computeExposures].
+func (e *evaluator) settleFacts() {
+	w := &e.write
+	// The explanation of a path needs the facts of all rounds of its run.
+	isExplainedLater := e.path != nil && e.path.key == w.key && !e.round.explainsPath
+	if w.violatedClaims != 0 || len(w.awaited) > 0 && !w.hasOrigin() || isExplainedLater {
+		return
+	}
+	// isStray reads w.knowledge, which points into the slices that the loops below change.
+	w.terms = w.terms[:0]
+	for index := range w.transfers {
+		if t := &w.transfers[index]; e.isSettled(t) {
+			w.terms = append(w.terms, t)
+		}
+	}
+	for _, t := range w.terms {
+		e.settleItem(t)
+	}
+	for index := range w.transfers {
+		if t := &w.transfers[index]; t.evidence != 0 && t.purpose.IsContribution() {
+			e.settleSum(t.specDigest, t.receiver)
+		}
+	}
+	w.transfers = slices.DeleteFunc(w.transfers, func(t transfer) bool { return t.evidence == 0 })
+}
+
+func (e *evaluator) isSettled(t *transfer) bool {
+	switch {
+	case t.purpose.IsContribution() || !t.evidence.containsAll(evidenceSent):
+		return false
+	case t.receiver.Incarnation == 0 && t.unixMicroseconds > e.round.ProvedUntil:
+		return false
+	default:
+		return !e.write.isStray(t)
+	}
+}
+
+// settleItem clears the evidence of t.
+func (e *evaluator) settleItem(t *transfer) {
+	w := &e.write
+	if t.sender.isNode() {
+		w.getHolding(t.item, &t.sender)
+	}
+	held := w.getHolding(t.item, &t.receiver)
+	if t.purpose != purposeNextRefresh {
+		held.flags |= getMaterialFlag(t.purpose) | getSenderFlag(&t.sender)
+		if t.purpose == msglog.PurposeRefresh {
+			held.flags, held.deltaDigest = held.flags|hasDeltaDigest, digestPrefix(t.digest[:])
+		} else {
+			held.flags, held.itemDigest = held.flags|hasItemDigest, digestPrefix(t.digest[:])
+		}
+		switch isReceived := t.evidence.containsAll(evidenceReceived); {
+		case !isReceived && !t.evidence.containsAll(evidenceRepeated):
+			held.flags |= lacksReceipt
+		case isReceived && held.flags.containsAll(lacksReceipt):
+			held.flags &^= lacksReceipt
+			e.counts.UnreceivedCount--
+		}
+	}
+	t.evidence = 0
+}
+
+// settleSum replaces the matched terms of one sum if they give their target one item, and
+// give its site nothing else. Only a reuse of their masks could then reveal more, and the
+// mask records detect that. It clears the evidence of those terms.
+func (e *evaluator) settleSum(specDigest factKey, target party) {
+	w := &e.write
+	known := w.knowledge[:0]
+	for index := range w.transfers {
+		t := &w.transfers[index]
+		if t.evidence == 0 || t.specDigest != specDigest || t.receiver != target {
+			continue
+		}
+		if !t.evidence.containsAll(evidenceSent) || t.purpose == msglog.PurposeRebuild && !t.evidence.containsAll(evidenceReceived) {
+			return
+		}
+		known = append(known, knowledge{id: e.getHolderID(&target), holder: &t.receiver, item: t.item, received: t})
+	}
+	w.knowledge = known
+	span := e.computeSpan(scopeNode, known)
+	sum, isItem := getOnlyItem(span)
+	commitIndex := slices.IndexFunc(w.commits, func(stored commit) bool {
+		return stored.specDigest == specDigest && stored.target == target
+	})
+	// The commit of a repair needs the terms.
+	isRebuild := known[0].received.purpose == msglog.PurposeRebuild
+	if !isItem || commitIndex < 0 && !isRebuild || commitIndex >= 0 && w.commits[commitIndex].item != sum {
+		return
+	}
+	if siteSpan := e.computeSpan(scopeSite, known); siteSpan.Rank != 0 && *siteSpan != *span {
+		return
+	}
+	for _, entry := range known {
+		if t := entry.received; t.sender.isNode() {
+			w.getHolding(t.item, &t.sender)
+		}
+		entry.received.evidence = 0
+	}
+	held := w.getHolding(sum, &target)
+	held.flags, held.specDigest = held.flags|receivedItem|hasSum, digestPrefix(specDigest[:])
+	if commitIndex >= 0 {
+		held.flags, held.itemDigest = held.flags|hasItemDigest, digestPrefix(w.commits[commitIndex].digest[:])
+		w.commits = slices.Delete(w.commits, commitIndex, commitIndex+1)
+	}
+}
+
+// getOnlyItem returns false unless span consists of the multiples of one item.
+func getOnlyItem(span *sharing.Span) (only item, isItem bool) {
+	for stripe, slots := range span.Items {
+		if slots != 0 {
+			return item{uint8(stripe), sharing.Slot(bits.TrailingZeros(uint(slots)))}, span.Rank == 1
+		}
+	}
+	return item{}, false
+}
+
+// hasOrigin reports whether some fact shows a client's send of the write.
+func (w *write) hasOrigin() bool {
+	return slices.ContainsFunc(w.holdings, func(held holding) bool { return held.flags.containsAll(sentByClient) }) ||
+		slices.ContainsFunc(w.transfers, func(t transfer) bool {
+			return !t.sender.isNode() && t.purpose != purposeNextRefresh && !t.evidence.containsAll(evidenceRecovered)
+		})
+}
+
+// isRecoveredAfterDrop reports whether t can be the repeated receipt of a dropped write.
+// A restored disk logs its receipts again, however old they are.
+func (e *evaluator) isRecoveredAfterDrop(t *transfer) bool {
+	return t.evidence.containsAll(evidenceRecovered) && e.round.Counts.DroppedWriteCount > 0 && !e.write.hasOrigin()
+}
+
+// checkOrigin flags material that a node sent of a write that the state has dropped. The
+// spans of that write would lack its earlier holders.
+func (e *evaluator) checkOrigin() {
+	w := &e.write
+	index := slices.IndexFunc(w.transfers, func(t transfer) bool {
+		return t.sender.isNode() && !t.evidence.containsAll(evidenceRecovered)
+	})
+	if index < 0 || w.hasOrigin() {
+		return
+	}
+	t := &w.transfers[index]
+	if dueAt := t.unixMicroseconds + e.margin; dueAt > e.round.ProvedUntil {
+		w.awaitLog(party{}, dueAt)
+	} else {
+		e.addWriteViolation(ClaimMatching, "%v sent material of write %x to %v, but that write was erased, or no client sent it",
+			t.sender, w.id, t.receiver)
+	}
+}

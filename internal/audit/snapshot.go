@@ -1,0 +1,120 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"sharevault/internal/atomicfile"
+)
+
+// The entries of a state directory. Its owner locks the directory itself.
+const (
+	databaseDirectory = "database"
+	// A snapshot consists of hard links to the files of the database. Only pruned segments
+	// are older than the latest one, whose name is the highest.
+	snapshotPrefix = "snapshot-"
+	// Each preview holds a shared lock on previewLockFile. The owner prunes under an exclusive one.
+	previewLockFile = "preview.lock"
+	previewPrefix   = "preview-"
+)
+
+// errLocked reports that another process holds a lock.
+var errLocked = errors.New("another audit holds the lock")
+
+// lockFile returns a file whose Close releases the lock.
+func lockFile(name string, flags, operation int) (*os.File, error) {
+	file, err := os.OpenFile(name, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
+		err = syscall.Flock(int(file.Fd()), operation)
+	}
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errLocked
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func lockPreviews(directory string, operation int) (*os.File, error) {
+	return lockFile(filepath.Join(directory, previewLockFile), os.O_RDONLY|os.O_CREATE, operation)
+}
+
+// listEntries returns the sorted paths of the entries of directory that have one of prefixes.
+func listEntries(directory string, prefixes ...string) (paths []string, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		for _, prefix := range prefixes {
+			if strings.HasPrefix(entry.Name(), prefix) {
+				paths = append(paths, filepath.Join(directory, entry.Name()))
+			}
+		}
+	}
+	return paths, err
+}
+
+// publishSnapshot replaces the snapshot by one of the flushed database, and then deletes
+// prunableFiles. While a preview runs, it does nothing.
+func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, prunableFiles []string) error {
+	lock, err := lockPreviews(directory, syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, errLocked) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	obsolete, err := listEntries(directory, snapshotPrefix, previewPrefix, spillPrefix, format1StateFile, format1ShardPrefix)
+	if err != nil {
+		return err
+	}
+	temporary := filepath.Join(directory, spillPrefix+"snapshot")
+	if err := errors.Join(os.RemoveAll(temporary), database.Checkpoint(temporary)); err != nil {
+		return fmt.Errorf("create a snapshot of the audit state: %w", err)
+	}
+	if err := os.Rename(temporary, filepath.Join(directory, fmt.Sprintf("%s%020d", snapshotPrefix, roundCount))); err != nil {
+		return err
+	}
+	if err := atomicfile.SyncDirectory(directory); err != nil {
+		return err
+	}
+	for _, path := range append(obsolete, prunableFiles...) {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+// copySnapshot creates the directory target with the content of the latest snapshot, if there is one.
+func copySnapshot(directory, target string) error {
+	snapshots, err := listEntries(directory, snapshotPrefix)
+	if err != nil || len(snapshots) == 0 {
+		return err
+	}
+	latest := snapshots[len(snapshots)-1]
+	entries, err := os.ReadDir(latest)
+	err = errors.Join(err, os.Mkdir(target, 0o700))
+	for _, entry := range entries {
+		// The database never modifies a file that it did not create.
+		err = errors.Join(err, os.Link(filepath.Join(latest, entry.Name()), filepath.Join(target, entry.Name())))
+	}
+	return err
+}
+
+// HasState reports whether directory holds the saved state of an audit.
+func HasState(directory string) bool {
+	for _, name := range []string{databaseDirectory, format1StateFile} {
+		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	return false
+}
