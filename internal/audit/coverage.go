@@ -113,7 +113,9 @@ func (a *auditor) addReplacementOrders() {
 		for _, life := range lives {
 			isNext := life.Owner.Incarnation == previous.Owner.Incarnation+1
 			if life.Owner.Incarnation > previous.Owner.Incarnation && (!isNext || !a.isStopped(previous)) {
-				order := &statement{subject: subject, isLoss: true, unixMicroseconds: max(life.StartedAt, previous.EndedAt+1)}
+				// The clock of the replacement can be behind.
+				existedAt := max(previous.EndedAt, a.Incarnations[getNodeParty(subject.Node, life.Owner.Incarnation-1)])
+				order := &statement{subject: subject, isLoss: true, unixMicroseconds: max(life.StartedAt, existedAt+1)}
 				a.statements[subject] = append(a.statements[subject], order)
 			}
 			previous = life

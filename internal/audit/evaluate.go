@@ -46,7 +46,7 @@ func (a *auditor) evaluateShards(ctx context.Context, spilled, masks *shardFiles
 			e.output = a.round.newStateWriter()
 		}
 		for shard := range shards {
-			if err := e.reader.visitGroups(spilled.listFiles(shard), 1, e.evaluateGroup); err != nil {
+			if err := e.reader.visitGroups(spilled.getShard(shard), 1, e.evaluateGroup); err != nil {
 				return err
 			}
 			if err := e.output.submitChanges(); err != nil {

@@ -112,7 +112,7 @@ func writeParts(ctx context.Context, files *shardFiles, partCount int, directory
 	}
 	reader := newFactReader(0, "")
 	for shard := 0; shard < shardCount && err == nil; shard++ {
-		err = cmp.Or(reader.visitFacts(files.listFiles(shard), func(f fact) {
+		err = cmp.Or(reader.visitFacts(files.getShard(shard), func(f fact) {
 			_, _ = writers[selectPart(f.getKey(), partCount)].Write(f) // Flush returns the first error.
 		}), os.RemoveAll(getShardFile(files.directory, shard)), ctx.Err())
 	}

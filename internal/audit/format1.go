@@ -66,7 +66,7 @@ func (c *Continuous) checkStateIsNew() error {
 
 func (r *round) addFormat1Facts(facts *factWriter) error {
 	reader := newFactReader(0, "")
-	return reader.visitFacts(r.format1Files, func(f fact) { facts.addEncodedFact(f, 0) })
+	return reader.visitFacts(factSource{files: r.format1Files}, func(f fact) { facts.addEncodedFact(f, 0) })
 }
 
 // format1Items decodes a kindSettledItems fact into the holdings of a write.

@@ -114,7 +114,7 @@ func EvaluatePart(ctx context.Context, options Options, extractDirectories []str
 	}
 	defer os.RemoveAll(spillDirectory)
 	files, reader := &shardFiles{directory: spillDirectory}, newFactReader(0, "")
-	if err := reader.divideFacts(partFiles, 0, files); err != nil {
+	if err := reader.divideFacts(factSource{files: partFiles}, 0, files); err != nil {
 		return nil, err
 	}
 	// Conclude repeats the findings up to here.

@@ -21,6 +21,8 @@ const (
 	spillPrefix = "sharevault-audit-"
 	// shardCount divides the values of a key's first byte. It is part of the state format.
 	shardCount = 32
+	// residentShardSize lets a round with few records create no file.
+	residentShardSize = 1 << 20
 	// spillSize is the size at which a worker appends its buffer to a shard file.
 	spillSize = 64 << 10
 	// defaultMaxLoadSize bounds the facts that one worker holds in memory.
@@ -54,14 +56,17 @@ func useSpillFiles(parent string, use func(*shardFiles) error) error {
 		return fmt.Errorf("create a directory for shards: %w", err)
 	}
 	defer os.RemoveAll(directory)
-	return use(&shardFiles{directory: directory})
+	return use(&shardFiles{directory: directory, residentSize: residentShardSize})
 }
 
-// shardFiles holds one file for each shard that has a fact.
+// shardFiles holds the first facts of each shard in memory, and the others in a file.
 type shardFiles struct {
 	directory string
-	shards    [shardCount]struct {
+	// residentSize bounds the memory of one shard.
+	residentSize int
+	shards       [shardCount]struct {
 		mutex sync.Mutex
+		data  []byte
 		file  *os.File
 	}
 }
@@ -71,6 +76,10 @@ func (f *shardFiles) appendFacts(shard int, facts []byte) (err error) {
 	target := &f.shards[shard]
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
+	if len(target.data)+len(facts) <= f.residentSize {
+		target.data = append(target.data, facts...)
+		return nil
+	}
 	if target.file == nil {
 		target.file, err = os.OpenFile(getShardFile(f.directory, shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	}
@@ -89,12 +98,18 @@ func (f *shardFiles) closeFiles() (err error) {
 	return err
 }
 
-// listFiles returns the file of shard, if it has one.
-func (f *shardFiles) listFiles(shard int) []string {
+// factSource is the concatenation of data and files.
+type factSource struct {
+	data  []byte
+	files []string
+}
+
+func (f *shardFiles) getShard(shard int) factSource {
+	source := factSource{data: f.shards[shard].data}
 	if file := f.shards[shard].file; file != nil {
-		return []string{file.Name()}
+		source.files = []string{file.Name()}
 	}
-	return nil
+	return source
 }
 
 // factWriter buffers the facts of one worker.
@@ -158,9 +173,15 @@ func splitFacts(data []byte) iter.Seq[fact] {
 	}
 }
 
-// visitFacts calls visit for each fact in files. The fact is valid during the call.
-func (r *factReader) visitFacts(files []string, visit func(fact)) error {
-	for _, name := range files {
+// visitFacts calls visit for each fact in source. The fact is valid during the call.
+func (r *factReader) visitFacts(source factSource, visit func(fact)) error {
+	for f := range splitFacts(source.data) {
+		visit(f)
+	}
+	for _, name := range source.files {
+		if r.source == nil {
+			r.source = bufio.NewReaderSize(nil, readBufferSize)
+		}
 		file, err := os.Open(name)
 		if err != nil {
 			return err
@@ -200,11 +221,11 @@ type factEntry struct {
 	start, end int
 }
 
-// visitGroups calls visit once for each key and family in files, whose keys select
+// visitGroups calls visit once for each key and family in source, whose keys select
 // the same shard at each byte before keyIndex.
-func (r *factReader) visitGroups(files []string, keyIndex int, visit func([]fact) error) error {
-	var totalSize int64
-	for _, file := range files {
+func (r *factReader) visitGroups(source factSource, keyIndex int, visit func([]fact) error) error {
+	totalSize := int64(len(source.data))
+	for _, file := range source.files {
 		information, err := os.Stat(file)
 		if err != nil {
 			return err
@@ -212,11 +233,11 @@ func (r *factReader) visitGroups(files []string, keyIndex int, visit func([]fact
 		totalSize += information.Size()
 	}
 	if totalSize > r.maxLoadSize && keyIndex < len(factKey{}) {
-		return r.visitParts(files, keyIndex, visit)
+		return r.visitParts(source, keyIndex, visit)
 	}
 	r.data, r.entries = slices.Grow(r.data[:0], int(totalSize)), r.entries[:0]
 	r.entries = slices.Grow(r.entries, int(totalSize/typicalFactSize))
-	err := r.visitFacts(files, func(f fact) {
+	err := r.visitFacts(source, func(f fact) {
 		key := [2]uint64{binary.BigEndian.Uint64(f), binary.BigEndian.Uint64(f[8:])}
 		r.entries = append(r.entries, factEntry{key, f.getKind().getFamily(), len(r.data), len(r.data) + len(f)})
 		r.data = append(r.data, f...)
@@ -238,30 +259,30 @@ func (r *factReader) visitGroups(files []string, keyIndex int, visit func([]fact
 	return nil
 }
 
-// visitParts divides files by the key's byte at keyIndex, and visits each part.
-func (r *factReader) visitParts(files []string, keyIndex int, visit func([]fact) error) error {
+// visitParts divides source by the key's byte at keyIndex, and visits each part.
+func (r *factReader) visitParts(source factSource, keyIndex int, visit func([]fact) error) error {
 	directory, err := os.MkdirTemp(r.spillDirectory, "")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
 	parts := &shardFiles{directory: directory}
-	err = r.divideFacts(files, keyIndex, parts)
+	err = r.divideFacts(source, keyIndex, parts)
 	for shard := 0; shard < shardCount && err == nil; shard++ {
-		err = r.visitGroups(parts.listFiles(shard), keyIndex+1, visit)
+		err = r.visitGroups(parts.getShard(shard), keyIndex+1, visit)
 	}
 	return err
 }
 
 // divideFacts copies each fact to the shard that its key's byte at keyIndex selects, and closes parts.
-func (r *factReader) divideFacts(files []string, keyIndex int, parts *shardFiles) error {
+func (r *factReader) divideFacts(source factSource, keyIndex int, parts *shardFiles) error {
 	writer := factWriter{files: parts}
-	err := r.visitFacts(files, func(f fact) { writer.addEncodedFact(f, keyIndex) })
+	err := r.visitFacts(source, func(f fact) { writer.addEncodedFact(f, keyIndex) })
 	return errors.Join(err, writer.flushFacts(), parts.closeFiles())
 }
 
 func newFactReader(maxLoadSize int64, spillDirectory string) factReader {
-	return factReader{maxLoadSize: cmp.Or(maxLoadSize, defaultMaxLoadSize), spillDirectory: spillDirectory, source: bufio.NewReaderSize(nil, readBufferSize)}
+	return factReader{maxLoadSize: cmp.Or(maxLoadSize, defaultMaxLoadSize), spillDirectory: spillDirectory}
 }
 
 func compareEntries(a, b factEntry) int {
