@@ -94,6 +94,26 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The write p99 of gateway {{ $labels.instance }} is above 1 s."}
+      - alert: SharevaultAuditNotProved
+        expr: max by (collector) (sharevault_collector_proved) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "The audit of collector {{ $labels.collector }} has a violation or a gap."}
+      - alert: SharevaultAuditBehind
+        expr: min(sharevault_collector_audit_lag_seconds) > 300 or absent(sharevault_collector_audit_lag_seconds)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "No collector has audited the logs up to 5 minutes ago."}
+      - alert: SharevaultCollectorDown
+        expr: max by (collector) (sharevault_collector_up) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Collector {{ $labels.collector }} is unreachable."}
+      - alert: SharevaultLogsNotShipped
+        expr: count(sharevault_node_log_backlog_bytes > 0 or sharevault_gateway_log_backlog_bytes > 0)
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Message logs accumulate on nodes or gateways."}
       - alert: SharevaultMonitorDown
         expr: absent(sharevault_monitor_poll_success == 1)
         for: 2m

@@ -203,3 +203,43 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No monitor reports on the nodes, so their alerts cannot fire."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_collector_proved{collector="0"}', values: 1+0x59 0+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultAuditNotProved, eval_time: 59m}
+      - alertname: SharevaultAuditNotProved
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, collector: "0"}
+            exp_annotations: {summary: "The audit of collector 0 has a violation or a gap."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_collector_audit_lag_seconds{collector="0"}', values: 60+0x59 60+60x90}
+    alert_rule_test:
+      - {alertname: SharevaultAuditBehind, eval_time: 59m}
+      - alertname: SharevaultAuditBehind
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No collector has audited the logs up to 5 minutes ago."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_collector_up{collector="0"}', values: 1+0x59 0+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultCollectorDown, eval_time: 59m}
+      - alertname: SharevaultCollectorDown
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, collector: "0"}
+            exp_annotations: {summary: "Collector 0 is unreachable."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_log_backlog_bytes{instance="g:8200"}', values: 0+0x59 1000+1000x90}
+    alert_rule_test:
+      - {alertname: SharevaultLogsNotShipped, eval_time: 59m}
+      - alertname: SharevaultLogsNotShipped
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Message logs accumulate on nodes or gateways."}

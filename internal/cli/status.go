@@ -35,6 +35,7 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			report.LogCollectors = collector.FetchAuditStatuses(command.Context())
 			err = printReport(command.OutOrStdout(), isJSON, report, formatStatus(report))
 			if err == nil && !report.IsHealthy {
 				return errors.New("the cluster is not healthy")
@@ -90,5 +91,6 @@ func formatStatus(report *status.Report) string {
 	if report.OperatorRebuildBytes > 0 {
 		fmt.Fprintf(&text, "the rebuild command restored %d items with %d bytes between nodes\n", report.OperatorRebuildItemCount, report.OperatorRebuildBytes)
 	}
+	text.WriteString(report.DescribeAudit(time.Now()))
 	return formatTable(text.String())
 }

@@ -24,7 +24,6 @@ const (
 	dialTimeout = 5 * time.Second
 	// requestTimeout lets the largest frame cross a slow link.
 	requestTimeout = time.Minute
-	statusTimeout  = time.Second
 	maxReplySize   = 64 << 10
 )
 
@@ -104,8 +103,6 @@ func (c *client) callCollector(ctx context.Context, method, path string, body []
 
 // FetchStatuses asks each collector once. It needs the operator or monitor role.
 func (n Network) FetchStatuses(ctx context.Context) []Status {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	statuses := make([]Status, len(n.Addresses))
 	var calls sync.WaitGroup
 	for index, address := range n.Addresses {

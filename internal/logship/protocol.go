@@ -2,7 +2,10 @@
 // the local segments that the collectors have. docs/message-log.md describes the protocol.
 package logship
 
-import "time"
+import (
+"fmt"
+"time"
+)
 
 // The requests of a collector, which serves HTTP over mutual TLS.
 const (
@@ -42,4 +45,16 @@ type Status struct {
 	// LogBytes is the size of the logs that the audit has not pruned, and StateBytes that of its state.
 	LogBytes   int64 `json:"log_bytes"`
 	StateBytes int64 `json:"state_bytes"`
+}
+
+// DescribeState returns the verdict of s and its age.
+func (s *Status) DescribeState(now time.Time) string {
+	switch {
+	case s.Error != "":
+		return "unreachable: " + s.Error
+	case s.IsProved:
+		return fmt.Sprintf("proved until %v ago", now.Sub(s.AuditedUntil).Round(time.Second))
+	default:
+		return "not proved: " + s.Failure
+	}
 }

@@ -71,6 +71,8 @@ type GatewayOptions struct {
 	GetReadinessProblem func() string
 	// GetCertificateExpiry returns the earliest expiry of the gateway's certificates.
 	GetCertificateExpiry func() time.Time
+	// GetLogBacklogBytes returns the size of the message log that a collector lacks.
+	GetLogBacklogBytes func() int64
 }
 
 type gatewayHandler struct {
@@ -100,8 +102,11 @@ func InstrumentGateway(api http.Handler, options GatewayOptions) http.Handler {
 	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sharevault_gateway_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the gateway's HTTPS and client certificates.",
 	}, func() float64 { return float64(options.GetCertificateExpiry().Unix()) })
+	backlog := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "sharevault_gateway_log_backlog_bytes", Help: "Size of the message log that a collector lacks.",
+	}, func() float64 { return float64(options.GetLogBacklogBytes()) })
 	return &gatewayHandler{
-		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry)),
+		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry, backlog)),
 
 		getReadinessProblem: options.GetReadinessProblem,
 		reads:               resolveSeries(OperationRead), writes: resolveSeries(OperationWrite), deletes: resolveSeries(operationDelete), others: resolveSeries(operationOther),

@@ -29,7 +29,10 @@ func newTestGateway(tokens TokenFile, readinessProblem string) http.Handler {
 			writer.Header().Set(gateway.ErrorClassHeader, class)
 		}
 	})
-	return InstrumentGateway(api, GatewayOptions{Tokens: tokens, GetReadinessProblem: func() string { return readinessProblem }, GetCertificateExpiry: time.Now})
+	return InstrumentGateway(api, GatewayOptions{
+Tokens: tokens, GetReadinessProblem: func() string { return readinessProblem }, GetCertificateExpiry: time.Now,
+GetLogBacklogBytes: func() int64 { return 0 },
+})
 }
 
 func sendRequest(handler http.Handler, method, url, token string) *httptest.ResponseRecorder {

@@ -70,6 +70,7 @@ var nodeFamilies = []family[*status.Node]{
 	{"node_disk_full", "1 while writes fail for lack of disk space.", gauge, func(n *status.Node) float64 { return metrics.ConvertBool(n.IsDiskFull) }},
 	{"node_file_system_bytes", "Size of the data directory's file system.", gauge, func(n *status.Node) float64 { return float64(n.FileSystemBytes) }},
 	{"node_file_system_available_bytes", "Free space in the data directory's file system.", gauge, func(n *status.Node) float64 { return float64(n.FileSystemAvailableBytes) }},
+	{"node_log_backlog_bytes", "Size of the message log that a collector lacks.", gauge, func(n *status.Node) float64 { return float64(n.LogBacklogBytes) }},
 	{"node_memory_bytes", "Memory that the Go runtime holds.", gauge, func(n *status.Node) float64 { return float64(n.MemoryBytes) }},
 	{"node_goroutines", "Goroutines of the process.", gauge, func(n *status.Node) float64 { return float64(n.GoroutineCount) }},
 	{"node_cpu_seconds_total", "User and system CPU time.", counter, func(n *status.Node) float64 { return float64(n.CPUMicroseconds) / 1e6 }},
@@ -133,6 +134,7 @@ func (e exporter) Collect(samples chan<- prometheus.Metric) {
 	if latest.repair.HasEstimate || !latest.repair.IsActive {
 		newEmitFunc(samples, estimateFamilies)(latest)
 	}
+	emitCollectors(samples, latest.report.LogCollectors)
 	emitGroup := newEmitFunc(samples, groupFamilies, "site", "group")
 	for index := range latest.report.Groups {
 		group := &latest.report.Groups[index]

@@ -95,7 +95,7 @@ func (m *Monitor) pollCluster(ctx context.Context) *snapshot {
 	current := &snapshot{polledAt: time.Now()}
 	var scrape sync.WaitGroup
 	scrape.Go(func() { current.traffic = m.gateways.scrapeGateways(ctx, current.polledAt) })
-	if current.report, current.pollError = m.collector.Collect(ctx); current.pollError == nil {
+	if current.report, current.pollError = m.collector.CollectWithAudit(ctx); current.pollError == nil {
 		current.repair = m.repairs.addReport(current.report, current.polledAt)
 	}
 	scrape.Wait()

@@ -25,6 +25,7 @@ func (n *node) getStatus() *status.Node {
 			AwaitingReplacementCount: uint64(repairs.UnplacedCount), UnverifiedStripeCount: uint64(repairs.UnverifiedCount + repairs.UnconfirmedCount),
 		},
 	}
+	report.LogBacklogBytes = uint64(n.shippedLog.GetBacklogBytes())
 	logError := n.messageLog.CheckAvailability()
 	report.IsDiskFull = disk.IsDiskFull || diskio.IsSpaceError(logError)
 	report.StorageProblem = describeStorageProblem(disk, logError)

@@ -10,6 +10,7 @@ import (
 
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
+	"sharevault/internal/logship"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/timing"
@@ -27,6 +28,7 @@ type Collector struct {
 	clusterMap *placement.LiveMap
 	pool       *transport.Pool
 	history    ScanHistory
+	logCollectors logship.Network
 }
 
 // OpenCollector returns a collector. settings must name an operator or monitor certificate.
@@ -35,7 +37,7 @@ func OpenCollector(settings *config.Client) (*Collector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Collector{clusterMap: clusterMap, pool: pool}, nil
+	return &Collector{clusterMap: clusterMap, pool: pool, logCollectors: logship.NewNetwork(settings, pool.GetCredentials())}, nil
 }
 
 // GetMap returns the latest cluster map.

@@ -40,6 +40,8 @@ type Counters struct {
 	NoSpareStripeCount  uint64 `json:"stripes_without_spare"`
 	OneSpareStripeCount uint64 `json:"stripes_with_1_spare"`
 	TwoSpareStripeCount uint64 `json:"stripes_with_2_spares"`
+	// LogBacklogBytes is the size of the message log that a collector lacks after a failure.
+	LogBacklogBytes uint64 `json:"log_backlog_bytes"`
 }
 
 func (c *Counters) listVersion1Fields() []*uint64 {
@@ -51,7 +53,10 @@ func (c *Counters) listVersion1Fields() []*uint64 {
 }
 
 func (c *Counters) listVersion2Fields() []*uint64 {
-	return []*uint64{&c.AwaitingReplacementCount, &c.UnverifiedStripeCount, &c.NoSpareStripeCount, &c.OneSpareStripeCount, &c.TwoSpareStripeCount}
+	return []*uint64{
+&c.AwaitingReplacementCount, &c.UnverifiedStripeCount, &c.NoSpareStripeCount, &c.OneSpareStripeCount,
+&c.TwoSpareStripeCount, &c.LogBacklogBytes,
+}
 }
 
 func (c *Counters) listFields() []*uint64 {

@@ -1,0 +1,49 @@
+package monitor
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"sharevault/internal/logship"
+	"sharevault/internal/metrics"
+)
+
+var collectorFamilies = []family[*logship.Status]{
+	{"collector_up", "1 if the log collector answered the last poll.", gauge,
+		func(s *logship.Status) float64 { return metrics.ConvertBool(s.Error == "") }},
+}
+
+// auditFamilies have no series for a collector that is unreachable, or has not completed a round.
+var auditFamilies = []family[*logship.Status]{
+	{"collector_proved", "1 if the audit proves every claim.", gauge,
+		func(s *logship.Status) float64 { return metrics.ConvertBool(s.IsProved) }},
+	{"collector_audit_lag_seconds", "Age of the time up to which the logs are audited.", gauge,
+		func(s *logship.Status) float64 { return time.Since(s.AuditedUntil).Seconds() }},
+	{"collector_log_bytes", "Size of the logs that the audit has not pruned.", gauge,
+		func(s *logship.Status) float64 { return float64(s.LogBytes) }},
+	{"collector_state_bytes", "Size of the state of the audit.", gauge,
+		func(s *logship.Status) float64 { return float64(s.StateBytes) }},
+}
+
+func emitCollectors(samples chan<- prometheus.Metric, statuses []logship.Status) {
+	emitCollector := newEmitFunc(samples, collectorFamilies, "collector")
+	emitAudit := newEmitFunc(samples, auditFamilies, "collector")
+	for index := range statuses {
+		emitCollector(&statuses[index], strconv.Itoa(index))
+		if !statuses[index].AuditedUntil.IsZero() {
+			emitAudit(&statuses[index], strconv.Itoa(index))
+		}
+	}
+}
+
+func listCollectorProblems(statuses []logship.Status) (problems []problemView) {
+	for _, status := range statuses {
+		if status.Error != "" || !status.IsProved && !status.AuditedUntil.IsZero() {
+			text := "The collector is " + status.DescribeState(time.Now()) + "."
+			problems = append(problems, problemView{levelWarning, status.Address, text})
+		}
+	}
+	return problems
+}
