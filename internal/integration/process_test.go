@@ -20,8 +20,8 @@ import (
 	"sharevault/client"
 	"sharevault/internal/config"
 	"sharevault/internal/hardening"
-	"sharevault/internal/msglog"
 	"sharevault/internal/logship"
+	"sharevault/internal/msglog"
 	"sharevault/internal/provision"
 	"sharevault/internal/status"
 )

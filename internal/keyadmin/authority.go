@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"sharevault/client"
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
+	"sharevault/internal/logship"
 	"sharevault/internal/mapservice"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -105,6 +107,7 @@ func checkCluster(ctx context.Context, settings *config.Client, subjects []revoc
 			err = errors.Join(err, fmt.Errorf("a map server is down or presents a certificate of an old authority: %s", server.Error))
 		}
 	}
+	err = errors.Join(err, checkCollectors(ctx, logship.NewNetwork(settings, session.credentials)))
 	orders, _ := session.ListRevocations(ctx) // An order that is missing causes an error below.
 	signedSubjects := listSubjects(orders)
 	for _, subject := range subjects {
@@ -118,6 +121,19 @@ func checkCluster(ctx context.Context, settings *config.Client, subjects []revoc
 		}
 		return nil
 	}))
+}
+
+func checkCollectors(ctx context.Context, collectors logship.Network) (err error) {
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, status := range collectors.FetchStatuses(ctx) {
+		if status.Error != "" {
+			err = errors.Join(err, fmt.Errorf("the collector %s is down or presents a certificate of an old authority: %s",
+				status.Address, status.Error))
+		}
+	}
+	return err
 }
 
 func (o *Operator) listUnreachableNodes(ctx context.Context) (nodes []placement.NodeID) {

@@ -3,8 +3,8 @@
 package logship
 
 import (
-"fmt"
-"time"
+	"fmt"
+	"time"
 )
 
 // The requests of a collector, which serves HTTP over mutual TLS.

@@ -30,9 +30,9 @@ func newTestGateway(tokens TokenFile, readinessProblem string) http.Handler {
 		}
 	})
 	return InstrumentGateway(api, GatewayOptions{
-Tokens: tokens, GetReadinessProblem: func() string { return readinessProblem }, GetCertificateExpiry: time.Now,
-GetLogBacklogBytes: func() int64 { return 0 },
-})
+		Tokens: tokens, GetReadinessProblem: func() string { return readinessProblem }, GetCertificateExpiry: time.Now,
+		GetLogBacklogBytes: func() int64 { return 0 },
+	})
 }
 
 func sendRequest(handler http.Handler, method, url, token string) *httptest.ResponseRecorder {

@@ -74,6 +74,7 @@ func newPageView(latest *snapshot) *pageView {
 	for _, site := range view.Sites {
 		view.Problems = append(view.Problems, site.listProblems()...)
 	}
+	view.Problems = append(view.Problems, listCollectorProblems(report.LogCollectors)...)
 	for _, gateway := range latest.traffic.gateways {
 		if gateway.Err == nil {
 			view.ReachableGatewayCount++

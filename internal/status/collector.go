@@ -25,9 +25,9 @@ const (
 
 // Collector keeps its connections between reports.
 type Collector struct {
-	clusterMap *placement.LiveMap
-	pool       *transport.Pool
-	history    ScanHistory
+	clusterMap    *placement.LiveMap
+	pool          *transport.Pool
+	history       ScanHistory
 	logCollectors logship.Network
 }
 

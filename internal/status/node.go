@@ -54,9 +54,9 @@ func (c *Counters) listVersion1Fields() []*uint64 {
 
 func (c *Counters) listVersion2Fields() []*uint64 {
 	return []*uint64{
-&c.AwaitingReplacementCount, &c.UnverifiedStripeCount, &c.NoSpareStripeCount, &c.OneSpareStripeCount,
-&c.TwoSpareStripeCount, &c.LogBacklogBytes,
-}
+		&c.AwaitingReplacementCount, &c.UnverifiedStripeCount, &c.NoSpareStripeCount, &c.OneSpareStripeCount,
+		&c.TwoSpareStripeCount, &c.LogBacklogBytes,
+	}
 }
 
 func (c *Counters) listFields() []*uint64 {

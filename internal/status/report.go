@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
+	"sharevault/internal/logship"
 	"sharevault/internal/placement"
 )
 
@@ -31,6 +32,8 @@ type Report struct {
 	SpareMargin *int `json:"spare_margin"`
 	Counters
 	Groups []Group `json:"groups"`
+	// LogCollectors is set only by the calls that ask them. IsHealthy does not depend on it.
+	LogCollectors []logship.Status `json:"collectors,omitempty"`
 }
 
 // Group is the state of one repair group.
