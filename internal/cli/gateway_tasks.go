@@ -17,7 +17,7 @@ type gatewayTasks struct{ renewal refresh.RenewalOptions }
 
 func (g *gatewayTasks) addFlags(command *cobra.Command) {
 	addMinSparesFlag(command, &g.renewal)
-	command.Flags().Float64Var(&g.renewal.MaxSecretsPerSecond, "refresh-rate", refresh.DefaultMaxRenewalPerSecond, "most secrets to refresh in a second to renew their spares")
+	command.Flags().Float64Var(&g.renewal.MaxSecretsPerSecond, "refresh-rate", refresh.GetDefaultRenewalRate(), "most secrets to refresh in a second to renew their spares")
 }
 
 func (g *gatewayTasks) validateFlags() error { return g.renewal.Validate() }

@@ -45,6 +45,6 @@ func newRenewSparesCommand() *cobra.Command {
 	flags.addFlags(command)
 	logging.addFlags(command)
 	addMinSparesFlag(command, &options)
-	command.Flags().Float64Var(&options.MaxSecretsPerSecond, "rate", refresh.DefaultMaxRenewalPerSecond, "most secrets to refresh in a second")
+	command.Flags().Float64Var(&options.MaxSecretsPerSecond, "rate", refresh.GetDefaultRenewalRate(), "most secrets to refresh in a second")
 	return command
 }

@@ -39,7 +39,7 @@ func (c *cluster) startRenewal(peer identity.Peer) (log *lockedBuffer, stopRenew
 	ctx, cancel := context.WithCancel(c.t.Context())
 	log, result := new(lockedBuffer), make(chan error)
 	go func() {
-		options := refresh.RenewalOptions{MinSpareCount: refresh.DefaultMinSpareCount, MaxSecretsPerSecond: refresh.DefaultMaxRenewalPerSecond}
+		options := refresh.RenewalOptions{MinSpareCount: refresh.DefaultMinSpareCount, MaxSecretsPerSecond: refresh.GetDefaultRenewalRate()}
 		result <- refresh.NewSession(opened).RenewSpares(ctx, assignment.Start(ctx, opened), options, slog.New(slog.NewTextHandler(log, nil)))
 	}()
 	stopRenewal = sync.OnceFunc(func() {
@@ -185,9 +185,10 @@ func TestWritesAndRefreshesUseOneSpareForADeadHome(t *testing.T) {
 			stripe, _ := layout.FindStripe(dead.Group)
 			position, eligibleCount, receiverCount := layout.Positions[stripe].FindPosition(dead.Member), 0, 0
 			for _, slots := range value.Locations[stripe].PrimarySpares {
-				if slots == 0 {
+				switch slots {
+				case 0:
 					eligibleCount++
-				} else if slots == 1<<position {
+				case 1 << position:
 					receiverCount++
 				}
 			}

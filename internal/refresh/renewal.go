@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,13 +19,22 @@ import (
 	"sharevault/internal/timing"
 )
 
-// Defaults of [RenewalOptions]. journal/spares.md compares the values of MinSpareCount.
-const (
-	DefaultMinSpareCount       = 1
-	DefaultMaxRenewalPerSecond = 500
-)
+// DefaultMinSpareCount is the cheapest value of [RenewalOptions.MinSpareCount]; journal/spares.md compares them.
+const DefaultMinSpareCount = 1
+
+// GetDefaultRenewalRate returns a [RenewalOptions.MaxSecretsPerSecond] that leaves most of the
+// processors to requests. A refresh costs its dealer up to 8 ms of CPU time.
+func GetDefaultRenewalRate() float64 {
+	const secretsPerProcessorSecond = 40
+	return min(secretsPerProcessorSecond*float64(runtime.GOMAXPROCS(0)), placement.GroupSize*secretsPerNodeSecond)
+}
 
 const (
+	// secretsPerNodeSecond is the rate for each node that has work. It bounds the rate for one
+	// group at any number of workers.
+	secretsPerNodeSecond = 50
+	// After each batchDuration, a worker decides its order and rate again.
+	batchDuration = 2 * time.Second
 	// overloadRateFraction keeps renewal going under a lasting overload.
 	overloadRateFraction = 0.1
 	// An idle worker polls up to maxIdlePollsPerSecond nodes, each at most once in minPollInterval.
@@ -56,8 +66,8 @@ func (o *RenewalOptions) Validate() error {
 	return nil
 }
 
-// computeRate returns the refreshes per second for the counts of the polled nodes. Each node with
-// work adds a tenth of the maximum, which bounds the rate for one group at any number of workers.
+// computeRate returns the refreshes per second for the counts of the polled nodes. A maximum above
+// the default rate for a group raises that too.
 func (o *RenewalOptions) computeRate(needs []nodeNeed) float64 {
 	dueNodeCount := 0
 	for _, need := range needs {
@@ -65,7 +75,8 @@ func (o *RenewalOptions) computeRate(needs []nodeNeed) float64 {
 			dueNodeCount++
 		}
 	}
-	secretsPerSecond := o.MaxSecretsPerSecond * min(float64(dueNodeCount)/placement.GroupSize, 1)
+	nodeRate := max(secretsPerNodeSecond, o.MaxSecretsPerSecond/placement.GroupSize)
+	secretsPerSecond := min(nodeRate*float64(dueNodeCount), o.MaxSecretsPerSecond)
 	if o.IsOverloaded != nil && o.IsOverloaded() {
 		secretsPerSecond *= overloadRateFraction
 	}
@@ -112,8 +123,7 @@ func (s *Session) RenewSpares(ctx context.Context, assigned NodeAssignment, opti
 		needs := r.pollNodes(ctx, dealer)
 		secretsPerSecond := r.computeRate(needs)
 		limiter.SetLimit(rate.Limit(secretsPerSecond))
-		// A batch lasts a second, after which the order and the rate are decided again.
-		targets := r.takeTargets(ctx, dealer, needs, int(secretsPerSecond))
+		targets := r.takeTargets(ctx, dealer, needs, int(secretsPerSecond*batchDuration.Seconds()))
 		for _, target := range targets {
 			if timing.SleepFor(ctx, limiter.Reserve().Delay()) != nil {
 				break
@@ -183,10 +193,11 @@ func (r *renewal) logResults(ctx context.Context) {
 	switch err := r.assigned.CheckRegistration(); {
 	case err != nil:
 		r.logger.Warn("this process renews no spares", "error", err)
-	case r.report.FailedCount > 0:
-		r.logger.Warn("some refreshes failed and will be retried", "refreshed", r.report.RefreshedCount, "failed", r.report.FailedCount, "last_error", r.report.LastError)
 	case r.report.RefreshedCount > 0:
-		r.logger.Info("renewed spares", "refreshed", r.report.RefreshedCount)
+		// A refresh fails while repair has yet to reach its secret.
+		r.logger.Info("renewed spares", "refreshed", r.report.RefreshedCount, "failed", r.report.FailedCount)
+	case r.report.FailedCount > 0:
+		r.logger.Warn("refreshes failed and will be retried", "failed", r.report.FailedCount, "last_error", r.report.LastError)
 	default:
 		return
 	}

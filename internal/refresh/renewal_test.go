@@ -26,6 +26,9 @@ func TestRenewalRateFollowsTheNodesWithWork(t *testing.T) {
 	options := RenewalOptions{MinSpareCount: 1, MaxSecretsPerSecond: 500, IsOverloaded: func() bool { return isOverloaded }}
 	require.InDelta(t, 100, options.computeRate(append(createNeeds(2, 1), createNeeds(30, 2)...)), 0.01)
 	require.InDelta(t, 500, options.computeRate(createNeeds(50, 0)), 0.01)
+	limited := RenewalOptions{MinSpareCount: 1, MaxSecretsPerSecond: 120}
+	require.InDelta(t, 100, limited.computeRate(createNeeds(2, 1)), 0.01)
+	require.InDelta(t, 120, limited.computeRate(createNeeds(3, 1)), 0.01)
 	isOverloaded = true
 	require.InDelta(t, 50, options.computeRate(createNeeds(50, 0)), 0.01)
 }
