@@ -72,8 +72,9 @@ type segmentName struct {
 // chains stop at multiples of roundDuration, so most records meet their counterparts in one round.
 func (c *chain) isPastReadLimit(instant uint64) bool {
 	const window = uint64(roundDuration / time.Microsecond)
-	c.readLimit = cmp.Or(c.readLimit, (instant/window+1)*window)
-	return instant >= c.readLimit
+	// A round that keeps up with the logs reads less than 3/4 of a window, and never stops.
+	c.readLimit = cmp.Or(c.readLimit, ((instant+window*3/4)/window+1)*window)
+	return instant > c.readLimit
 }
 
 // groupCopies splits the sorted segments into runs with equal chain and index.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// roundDuration is the span of each log that one round reads. It bounds the memory of a round.
-	roundDuration = 20 * time.Second
+	// roundDuration is the span of each log that a round with a backlog reads. It bounds the memory of a round.
+	roundDuration = 10 * time.Second
 	// pollInterval is the pause of [Run] while it waits for logs.
 	pollInterval = 500 * time.Millisecond
 )

@@ -37,6 +37,7 @@ type fixture struct {
 	// segmentSize applies to the logs that are opened next.
 	segmentSize                    int64
 	checkpointInterval, segmentAge time.Duration
+	groupCount                     int
 	// checkpoints maps a party to its last *msglog.Checkpoint.
 	checkpoints sync.Map
 }
@@ -59,7 +60,11 @@ func newFixture(t testing.TB, configurations ...func(*fixture)) *fixture {
 	for index := range placement.StripeCount {
 		sites = append(sites, placement.Site{Name: fmt.Sprintf("site%d", index)})
 	}
-	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 0}})
+	groups := make([]placement.Group, cmp.Or(f.groupCount, placement.StripeCount+1))
+	for index := range groups {
+		groups[index].Site = index % len(sites)
+	}
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
 	require.NoError(t, err)
 	f.authority, err = identity.NewAuthority()
 	require.NoError(t, err)

@@ -37,8 +37,8 @@ type progress struct {
 	NodesUntil, ProvedUntil uint64
 	// The gaps up to ForgottenGapsUntil remain only as their effect on Claims.
 	ForgottenGapsUntil uint64
-	// SweepKeys holds the key at which each sweep continues.
-	SweepKeys map[keyPrefix][]byte
+	// SweepKeys holds the key at which the sweep of each part continues.
+	SweepKeys [sweepPartCount][]byte
 
 	// These are the permanent findings.
 	Claims        []Claim
@@ -92,7 +92,6 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	saltDigest := sha256.Sum256(options.Map.Salt)
 	r.progress = progress{
 		History: a.history, Retirements: map[party]retirement{}, EvidenceSegments: map[segmentName]bool{},
-		SweepKeys: map[keyPrefix][]byte{},
 	}
 	isSaved, err := loadProgress(c.database, &r.progress)
 	switch {

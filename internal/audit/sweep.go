@@ -2,9 +2,14 @@ package audit
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -15,47 +20,67 @@ const (
 	// more. About one record in sweepFactor is then obsolete.
 	sweepFactor   = 4
 	minSweepCount = 20_000
+	// The keys of each of sweptPrefixes form rangeCount parts, which are swept in parallel.
+	rangeCount     = 16
+	sweepPartCount = rangeCount * len(sweptPrefixes)
 	// minHelperCount is the number of items that a local repair needs.
 	minHelperCount = placement.SharesPerStripe - 1
 )
 
-// sweepRecords deletes the obsolete records in the next part of the saved state.
+var sweptPrefixes = [...]keyPrefix{prefixWrite, prefixMask}
+
+// sweepRecords deletes the obsolete records among the next ones of the saved state.
 func (a *auditor) sweepRecords(ctx context.Context) error {
-	e := &evaluator{auditor: a}
-	droppedCount, err := a.round.sweepPrefix(ctx, prefixWrite, e.isWriteObsolete)
-	if a.report.History.DroppedWriteCount += droppedCount; err != nil {
-		return err
-	}
-	var record maskRecord
-	_, err = a.round.sweepPrefix(ctx, prefixMask, func(value []byte) (bool, error) {
-		err := codec.Decode(value, &record)
-		return err == nil && a.isExpired(record.expiry), err
+	recordCounts := maps.Clone(a.round.recordCounts)
+	return runWorkers(ctx, sweepPartCount, func(parts func(func(int) bool)) error {
+		e := &evaluator{auditor: a, output: a.round.newStateWriter()}
+		for part := range parts {
+			budget := (minSweepCount + sweepFactor*recordCounts[sweptPrefixes[part/rangeCount]]) / rangeCount
+			if err := e.sweepPart(part, budget); err != nil {
+				return err
+			}
+		}
+		a.updateReport(func(report *Report) { report.History.addCounts(&e.counts) })
+		return e.output.submitChanges()
 	})
-	return err
 }
 
-func (r *round) sweepPrefix(
-	ctx context.Context, prefix keyPrefix, isObsolete func(value []byte) (bool, error),
-) (deletedCount int64, err error) {
-	iterator, err := newIterator(r.database, prefix)
+func (e *evaluator) sweepPart(part, budget int) error {
+	const rangeSize = (math.MaxUint8 + 1) / rangeCount
+	prefix, position := sweptPrefixes[part/rangeCount], &e.round.SweepKeys[part]
+	start := uint16(prefix)<<8 + uint16(part%rangeCount*rangeSize)
+	iterator, err := e.round.database.NewIter(&pebble.IterOptions{
+		LowerBound: binary.BigEndian.AppendUint16(nil, start), UpperBound: binary.BigEndian.AppendUint16(nil, start+rangeSize),
+	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	iterator.SeekGE(append([]byte{byte(prefix)}, r.SweepKeys[prefix]...))
-	for budget := minSweepCount + sweepFactor*r.recordCounts[prefix]; budget > 0 && iterator.Valid(); budget-- {
+	isObsolete := e.isMaskObsolete
+	if prefix == prefixWrite {
+		isObsolete = e.isWriteObsolete
+	}
+	for iterator.SeekGE(*position); budget > 0 && iterator.Valid(); budget-- {
 		shouldDelete, err := isObsolete(iterator.Value())
-		if shouldDelete {
-			deletedCount, err = deletedCount+1, r.batch.Delete(iterator.Key(), nil)
-		}
 		if err != nil {
-			return 0, errors.Join(fmt.Errorf("sweep the saved record %x: %w", iterator.Key(), err), iterator.Close())
+			return errors.Join(fmt.Errorf("sweep the saved record %x: %w", iterator.Key(), err), iterator.Close())
+		}
+		if shouldDelete {
+			if e.output.deleteKey(iterator.Key()); prefix == prefixWrite {
+				e.counts.DroppedWriteCount++
+			}
 		}
 		iterator.Next()
 	}
-	if r.SweepKeys[prefix] = nil; iterator.Valid() {
-		r.SweepKeys[prefix] = slices.Clone(iterator.Key()[1:])
+	if *position = nil; iterator.Valid() {
+		*position = slices.Clone(iterator.Key())
 	}
-	return deletedCount, errors.Join(iterator.Close(), ctx.Err())
+	return iterator.Close()
+}
+
+func (e *evaluator) isMaskObsolete(value []byte) (bool, error) {
+	var record maskRecord
+	err := codec.Decode(value, &record)
+	return err == nil && e.isExpired(record.expiry), err
 }
 
 // isWriteObsolete reports whether no node can send material of the write with the record value
