@@ -266,6 +266,7 @@ func TestStateFollowsLiveWrites(t *testing.T) {
 		require.Zero(t, c.countKeys(prefixMask))
 	})
 	runWithCollector(t, "nothing grows with the number of deaths", func(t *testing.T, c *collector) {
+		c.runSteps(stepDuration)
 		ids := make([]sharing.WriteID, 4)
 		measureState := func(deathCount int) []int {
 			for index := range deathCount {
