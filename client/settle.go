@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/timing"
 )
@@ -40,18 +39,16 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	for {
-		// A contended writer without items passes its command to a delegate.
-		result := c.coordinator.Write(ctx, write.path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
-			return register.NewWriter(environment, clusterMap, write.path, write.command, nil, true)
-		})
+		result := c.coordinator.SubmitCommand(ctx, write.path, write.command, 0)
 		switch result.Status {
 		case register.StatusApplied:
 			return Metadata{Version: result.Version, CreatedAt: convertTimestamp(write.command.IssuedAt)}, nil
 		case register.StatusConflict:
 			return Metadata{}, newConflictError(&write.command, result.Version)
-		case register.StatusFenced:
-			return Metadata{}, writeErr
 		default:
+		}
+		if result.Decision != nil {
+			return Metadata{}, writeErr // The command is fenced.
 		}
 		if timing.SleepFor(ctx, settleRetryDelay) != nil {
 			return Metadata{}, writeErr

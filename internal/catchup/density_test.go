@@ -1,8 +1,6 @@
 package catchup
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +9,6 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
-	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
 	"sharevault/internal/replica/replicatest"
@@ -21,8 +18,7 @@ import (
 // The records have the longest path, and the decisions of a burst of 40 writes.
 func TestPullAtTheDensityOf400MillionSecrets(t *testing.T) {
 	const bucketCount = 2
-	donor, requester := newTestService(t), newTestService(t)
-	requester.Replica.OnCommit = func(placement.KeyID, replica.Stripe, bool) {}
+	donor := newTestService(t)
 	decisions := slices.Repeat([]register.Decision{{Tag: 1 << 63, Birth: 1 << 50, Version: 1 << 20}}, 40)
 	donor.Replica = replicatest.OpenDense(t, donor.Map.Get(), donor.Self, bucketCount,
 		func(index int, key placement.KeyID) *register.Record {
@@ -30,26 +26,29 @@ func TestPullAtTheDensityOf400MillionSecrets(t *testing.T) {
 			record.Committed.State.Decisions = decisions
 			return record
 		})
-	recordCount := 0
-	requester.Call = func(ctx context.Context, _ placement.NodeID, request protocol.Request, reply codec.Message) error {
-		if compare, isCompare := request.(*CompareRequest); isCompare {
-			answer, err := donor.HandleCompare(ctx, placement.NodeID{}, compare)
-			return errors.Join(err, codec.Decode(codec.Encode(answer), reply))
-		}
-		var fetch FetchRequest
-		require.NoError(t, codec.Decode(codec.Encode(request), &fetch))
-		answer, err := donor.HandleFetch(&fetch)
+	request, recordCount := &FetchRequest{Scope: replica.ScopeAll, Buckets: []KnownRecords{{Bucket: 0}, {Bucket: 1}}}, 0
+	for len(request.Buckets) > 0 {
+		page, err := donor.HandleFetch(request)
 		require.NoError(t, err)
-		body := codec.Encode(answer)
-		require.Less(t, len(body), transport.MaxBodySize)
-		require.Less(t, len(body), maxFetchReplySize+4096)
-		recordCount += len(answer.Records)
-		return codec.Decode(body, reply)
+		require.Less(t, len(codec.Encode(page)), min(transport.MaxBodySize, maxFetchReplySize+4096))
+		require.Less(t, 2*len(page.Records), maxClaimCount)
+		request.Buckets, request.Start, recordCount = request.Buckets[page.BucketCount:], page.Next, recordCount+len(page.Records)
 	}
-	isEligible := func(DonorStatus) bool { return true }
-	_, err := requester.pullRecords(t.Context(), placement.NodeID{}, requester.allRanges, replica.ScopeAll, isEligible)
-	require.NoError(t, err)
 	require.Equal(t, bucketCount*replicatest.BucketKeyCount, recordCount)
-	require.Equal(t, bucketCount, requester.CountMergedBuckets())
-	require.Equal(t, recordCount, requester.Replica.Storage.Count(replica.TableRecords))
+}
+
+// A requester checks that each path hashes into its bucket, so few and large records fill the pages here.
+func TestPullContinuesInsideABucket(t *testing.T) {
+	const pathCount = 64
+	donor, requester := newTestService(t), newTestService(t)
+	state := register.State{Decisions: slices.Repeat([]register.Decision{{Tag: 1 << 63, Birth: 1 << 50, Version: 1 << 20}}, 2048)}
+	for _, path := range findPathsInFirstBucket(donor, pathCount) {
+		committed := register.Proposal{Ballot: register.Ballot{Time: 1}, State: state}
+		require.NoError(t, donor.Replica.MergeRecord(&register.Record{Path: path, Committed: committed}))
+	}
+	recordCount, pageCount := pullAllRecords(t, requester, donor)
+	require.Equal(t, pathCount, recordCount)
+	require.Greater(t, pageCount, 2)
+	require.Equal(t, 1, requester.CountMergedBuckets())
+	require.Equal(t, pathCount, requester.Replica.Storage.Count(replica.TableRecords))
 }

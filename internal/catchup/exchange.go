@@ -32,10 +32,8 @@ var (
 
 // HandleCompare answers a requester, which is a member of this group or another.
 func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID, request *CompareRequest) (*CompareReply, error) {
-	if !slices.Equal(request.Generations, s.Replica.GetGenerations()) {
-		if err := s.Replica.MergeGenerations(request.Generations); err != nil {
-			return nil, err
-		}
+	if _, err := s.mergeGenerations(requester, request.Generations); err != nil {
+		return nil, err
 	}
 	if request.Scope == replica.ScopeAll {
 		if err := s.Sync(ctx); err != nil {
@@ -66,7 +64,15 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 	reply, size := &FetchReply{Life: s.Life}, 0
 	var record register.Record
-	start := request.Start
+	start, signers := request.Start, map[register.SignerID]bool{}
+	addSigner := func(proposal *register.Proposal) {
+		if !signers[proposal.Signature.Signer] {
+			signers[proposal.Signature.Signer] = true
+			if certificate := s.Replica.GetCertificate(proposal); certificate != nil {
+				reply.Certificates, size = append(reply.Certificates, certificate), size+len(certificate)
+			}
+		}
+	}
 	for _, known := range request.Buckets {
 		var keys []placement.KeyID
 		var err error
@@ -86,6 +92,8 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 			if err = cmp.Or(err, readError); !isEmpty {
 				encoding := codec.Encode(&record)
 				reply.Records, size = append(reply.Records, encoding), size+len(encoding)
+				addSigner(&record.Committed)
+				addSigner(record.GetLatest())
 			}
 		})
 		if err != nil {
@@ -125,11 +133,18 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 		s.ExchangeMap(ctx, donor)
 		return DonorStatus{}, errOtherMap
 	}
-	if err := s.Replica.MergeGenerations(reply.Generations); err != nil || !isEligible(reply.DonorStatus) {
+	if err := s.learnGenerations(ctx, donor, reply.Generations); err != nil || !isEligible(reply.DonorStatus) {
 		return reply.DonorStatus, err
 	}
 	var buckets []replica.Bucket
 	for _, remote := range reply.Ranges {
+		// A donor answers for each requested range at most once, in order.
+		offset := slices.Index(ranges, remote.Index)
+		if offset < 0 {
+			s.OnFalseEvidence(donor)
+			return DonorStatus{}, errFalseRecord
+		}
+		ranges = ranges[offset+1:]
 		local := s.Replica.GetBucketDigests(remote.Index, scope)
 		for index, digest := range remote.Digests {
 			if digest != 0 && digest != local[index] {
@@ -138,8 +153,9 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 		}
 	}
 	var start keyscan.Position
+	transfer := &pull{Service: s, donor: donor, scope: scope}
 	for limit := minFetchBucketCount; len(buckets) > 0; {
-		page, err := s.fetchBuckets(ctx, donor, reply.Life, buckets[:min(len(buckets), limit)], start, scope)
+		page, err := transfer.fetchBuckets(ctx, reply.Life, buckets[:min(len(buckets), limit)], start)
 		if err != nil {
 			return DonorStatus{}, err
 		}
@@ -150,43 +166,48 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 	return reply.DonorStatus, nil
 }
 
+// pullStatus merges only the generations of donor.
+func (s *Service) pullStatus(ctx context.Context, donor placement.NodeID) (DonorStatus, error) {
+	return s.pullRecords(ctx, donor, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false })
+}
+
+// learnGenerations asks one more member if only donor knows of a generation.
+func (s *Service) learnGenerations(ctx context.Context, donor placement.NodeID, generations []uint64) error {
+	isPending, err := s.mergeGenerations(donor, generations)
+	if !isPending || err != nil {
+		return err
+	}
+	for _, witness := range s.listWitnesses(donor) {
+		var reply CompareReply
+		if s.Call(ctx, witness, &CompareRequest{Life: s.Life}, &reply) == nil {
+			_, err = s.mergeGenerations(witness, reply.Generations)
+			break
+		}
+	}
+	return err
+}
+
 // fetchBuckets merges a prefix of buckets, from start on.
-func (s *Service) fetchBuckets(
-	ctx context.Context, donor placement.NodeID, donorLife uint64,
-	buckets []replica.Bucket, start keyscan.Position, scope replica.Scope,
-) (*FetchReply, error) {
-	request := &FetchRequest{Scope: scope, Start: start}
+func (p *pull) fetchBuckets(ctx context.Context, donorLife uint64, buckets []replica.Bucket, start keyscan.Position) (*FetchReply, error) {
+	request := &FetchRequest{Scope: p.scope, Start: start}
 	for _, bucket := range buckets {
-		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: s.Replica.GetSectionDigests(bucket, scope)})
+		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: p.Replica.GetSectionDigests(bucket, p.scope)})
 	}
 	var reply FetchReply
-	if err := s.Call(ctx, donor, request, &reply); err != nil {
+	if err := p.Call(ctx, p.donor, request, &reply); err != nil {
 		return nil, err
 	}
-	hasProgress := reply.BucketCount > 0 || reply.Next > start
+	hasProgress := reply.BucketCount > 0 || reply.Next > start && len(reply.Records) > 0
 	if reply.Life != donorLife || !hasProgress || int(reply.BucketCount) > len(request.Buckets) {
 		return nil, errDonorRestarted
 	}
-	if err := s.mergeRecords(reply.Records); err != nil {
+	if err := p.mergePage(ctx, request, &reply); err != nil {
 		return nil, err
 	}
 	if len(reply.Records) > maxUnsyncedRecordCount || reply.Next != 0 {
-		return &reply, s.Sync(ctx)
+		return &reply, p.Sync(ctx)
 	}
 	return &reply, nil
-}
-
-func (s *Service) mergeRecords(encodings [][]byte) (err error) {
-	var record register.Record
-	s.Gate.RunEach(len(encodings), func(index int) {
-		if record = (register.Record{}); err == nil {
-			err = codec.Decode(encodings[index], &record)
-		}
-		if err == nil {
-			err = s.Replica.MergeRecord(&record)
-		}
-	})
-	return err
 }
 
 // maxUnsyncedRecordCount is the batch size above which a pull waits for the disk,

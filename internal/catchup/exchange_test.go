@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -31,50 +33,74 @@ func newTestService(t testing.TB) *Service {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(Options{Map: liveMap, Replica: records, GetView: func() *View { return nil }, Sync: func(context.Context) error { return nil }})
+	return New(Options{
+		Map: liveMap, Replica: records, GetView: func() *View { return nil }, Sync: func(context.Context) error { return nil },
+		GetGenerationHint: func() uint64 { return 0 }, OnFalseEvidence: func(placement.NodeID) {}, Verifier: distrustingVerifier{},
+		Call: func(context.Context, placement.NodeID, protocol.Request, codec.Message) error { return errUntrusted },
+	})
+}
+
+var errUntrusted = errors.New("peer is not trusted")
+
+type distrustingVerifier struct{}
+
+func (distrustingVerifier) VerifyCertificate([]byte) (register.SignerID, error) {
+	return register.SignerID{}, errUntrusted
+}
+
+func (distrustingVerifier) VerifySignature([]byte, *register.Signature, []byte) (register.Rights, error) {
+	return nil, errUntrusted
+}
+
+func findPathsInFirstBucket(service *Service, count int) (paths []string) {
+	for number := 0; len(paths) < count; number++ {
+		if path := fmt.Sprint(number); replica.GetBucket(service.Map.HashPath(path)) == 0 {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// pullAllRecords requires equal digests after a pull from donor, which also stands for its witnesses.
+func pullAllRecords(t *testing.T, requester, donor *Service) (recordCount, pageCount int) {
+	t.Helper()
+	requester.Call = func(ctx context.Context, _ placement.NodeID, request protocol.Request, reply codec.Message) (err error) {
+		var answer codec.Message
+		switch request := request.(type) {
+		case *CompareRequest:
+			answer, err = donor.HandleCompare(ctx, placement.NodeID{}, request)
+		case *ConfirmRequest:
+			answer, err = donor.HandleConfirm(request)
+		case *FetchRequest:
+			var page *FetchReply
+			page, err = donor.HandleFetch(request)
+			answer, recordCount, pageCount = page, recordCount+len(page.Records), pageCount+1
+		}
+		return errors.Join(err, codec.Decode(codec.Encode(answer), reply))
+	}
+	_, err := requester.pullRecords(t.Context(), placement.NodeID{}, requester.allRanges, replica.ScopeAll, func(DonorStatus) bool { return true })
+	require.NoError(t, err)
+	require.Equal(t, donor.Replica.GetBucketDigests(0, replica.ScopeAll), requester.Replica.GetBucketDigests(0, replica.ScopeAll))
+	return recordCount, pageCount
 }
 
 func TestPullTransfersOnlyTheSectionThatDiffers(t *testing.T) {
 	const pathCount = 32
 	donor, requester := newTestService(t), newTestService(t)
-	var paths []string
-	for number := 0; len(paths) < pathCount; number++ {
-		if path := fmt.Sprint(number); [2]byte(new(donor.Map.Get().HashPath(path))[:]) == [2]byte{} {
-			paths = append(paths, path)
-		}
-	}
+	paths := findPathsInFirstBucket(donor, pathCount)
 	commitRecord := func(path string, ballotTime register.Timestamp) {
 		if err := donor.Replica.MergeRecord(&register.Record{Path: path, Committed: register.Proposal{Ballot: register.Ballot{Time: ballotTime}}}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	countPulledRecords := func() (count int) {
-		requester.Call = func(ctx context.Context, _ placement.NodeID, request protocol.Request, reply codec.Message) error {
-			if compare, isCompare := request.(*CompareRequest); isCompare {
-				answer, err := donor.HandleCompare(ctx, placement.NodeID{}, compare)
-				return errors.Join(err, codec.Decode(codec.Encode(answer), reply))
-			}
-			fetch, _ := request.(*FetchRequest)
-			answer, err := donor.HandleFetch(fetch)
-			count += len(answer.Records)
-			return errors.Join(err, codec.Decode(codec.Encode(answer), reply))
-		}
-		if _, err := requester.pullRecords(t.Context(), placement.NodeID{}, requester.allRanges, replica.ScopeAll, func(DonorStatus) bool { return true }); err != nil {
-			t.Fatal(err)
-		}
-		if requester.Replica.GetBucketDigests(0, replica.ScopeAll) != donor.Replica.GetBucketDigests(0, replica.ScopeAll) {
-			t.Fatal("the digests differ after a pull")
-		}
-		return count
-	}
 	for _, path := range paths {
 		commitRecord(path, 1)
 	}
-	if count := countPulledRecords(); count != pathCount {
+	if count, _ := pullAllRecords(t, requester, donor); count != pathCount {
 		t.Errorf("an empty replica pulled %d records, expected %d", count, pathCount)
 	}
 	commitRecord(paths[0], 2)
-	if count := countPulledRecords(); count > pathCount/4 {
+	if count, _ := pullAllRecords(t, requester, donor); count > pathCount/4 {
 		t.Errorf("one change moved %d of the bucket's %d records, expected about 1 in %d", count, pathCount, replica.SectionsPerBucket)
 	}
 }

@@ -21,12 +21,16 @@ func FuzzMessages(f *testing.F) {
 		case *FetchRequest:
 			_, _ = service.HandleFetch(message)
 		case *FetchReply:
-			_ = service.mergeRecords(message.Records)
+			request := &FetchRequest{Buckets: []KnownRecords{{Bucket: replica.GetBucket(service.Map.HashPath("a"))}}}
+			_ = (&pull{Service: service, scope: replica.ScopeAll}).mergePage(t.Context(), request, message)
+		case *ConfirmRequest:
+			_, _ = service.HandleConfirm(message)
 		}
 	}
 	codectest.FuzzMessages(f, useMessage,
 		&CompareRequest{Scope: replica.ScopeAll, Generations: []uint64{1}, Ranges: []RangeDigest{{Index: 1, Digest: 2}}},
 		&CompareReply{Generations: []uint64{1}, Ranges: make([]RangeBuckets, 1)},
 		&FetchRequest{Buckets: []KnownRecords{{Bucket: 1, Digests: replica.SectionDigests{2}}}},
-		&FetchReply{Records: [][]byte{codec.Encode(&register.Record{Path: "a", Accepted: &register.Proposal{Ballot: register.Ballot{Time: 1}}, Promises: make([]register.Ballot, 1)})}})
+		&ConfirmRequest{Claims: make([]Claim, 1)}, &ConfirmReply{Supports: []Support{SupportCommitted}},
+		&FetchReply{BucketCount: 1, Records: [][]byte{codec.Encode(&register.Record{Path: "a", Accepted: &register.Proposal{Ballot: register.Ballot{Time: 1}}, Promises: make([]register.Ballot, 1)})}})
 }

@@ -33,9 +33,11 @@ func newEmptyService(t *testing.T, clusterMap *placement.Map, self placement.Nod
 	t.Cleanup(func() { require.NoError(t, storage.Close()) })
 	local, err := replica.Open(replica.Options{Map: placement.NewLiveMap(clusterMap), Self: self, Storage: storage})
 	require.NoError(t, err)
+	view := &catchup.View{Members: placement.AllMembers}
+	view.Lives[self.Member] = life
 	return catchup.New(catchup.Options{
 		Map: placement.NewLiveMap(clusterMap), Self: self, Replica: local, Life: life, Sync: storage.Sync, Logger: slog.New(slog.DiscardHandler),
-		GetView:           func() *catchup.View { return &catchup.View{Members: placement.AllMembers} },
+		GetView:           func() *catchup.View { return view },
 		GetGenerationHint: func() uint64 { return 1_800_000_000 },
 		RunAll: func(count int, task func(int)) {
 			for index := range count {
@@ -43,7 +45,11 @@ func newEmptyService(t *testing.T, clusterMap *placement.Map, self placement.Nod
 			}
 		},
 		Call: func(_ context.Context, node placement.NodeID, _ protocol.Request, reply codec.Message) error {
-			isPartner, compared := node.Group != 0, reply.(*catchup.CompareReply)
+			compared, isCompare := reply.(*catchup.CompareReply)
+			if !isCompare {
+				return nil
+			}
+			isPartner := node.Group != 0
 			compared.DonorStatus = catchup.DonorStatus{Life: getLife(node), IsReady: isPartner, IsComplete: isPartner, SharesEpoch: !isPartner}
 			compared.MapVersion = clusterMap.Version
 			return nil
@@ -70,8 +76,8 @@ func TestOneMemberRecoversTheVotesOfAFinishedMove(t *testing.T) {
 		service := newEmptyService(t, clusterMap, placement.NodeID{Member: member}, 1, func(placement.NodeID) uint64 { return 1 })
 		require.NoError(t, service.CompleteCatchUp(t.Context()))
 		require.ErrorContains(t, service.AttemptInheritance(t.Context(), true), "has finished")
-		require.NoError(t, service.AttemptGroupRecovery(t.Context()))
-		if service.Replica.GetGenerations()[0] != 0 {
+		service.HandleRecover()
+		if service.AttemptGroupRecovery(t.Context()) == nil && service.Replica.GetGenerations()[0] != 0 {
 			require.False(t, service.NeedsInheritance())
 			recovered = recovered.Add(member)
 		}

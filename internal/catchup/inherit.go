@@ -33,6 +33,17 @@ func (s *Service) markInherited(version uint64) {
 	}
 }
 
+// addInheritedVersion records that the node has merged member, which had inherited version. The
+// node has then inherited what sourceCount merged members have.
+func (s *Service) addInheritedVersion(member placement.MemberIndex, version uint64) {
+	s.inheritanceMutex.Lock()
+	s.inheritedVersions[member] = max(s.inheritedVersions[member], min(version, s.Map.Get().Version))
+	versions := s.inheritedVersions
+	s.inheritanceMutex.Unlock()
+	slices.Sort(versions[:])
+	s.markInherited(versions[len(versions)-sourceCount])
+}
+
 // listJoinedRanges returns the key ranges that this group joined after the map version
 // since, and the highest version at which it joined one.
 func (s *Service) listJoinedRanges(clusterMap *placement.Map, since uint64) (ranges []placement.RangeIndex, highestVersion uint64) {
@@ -55,7 +66,7 @@ func (s *Service) NeedsInheritance() bool {
 }
 
 // AttemptInheritance makes one attempt to inherit the votes of the key ranges that the
-// group joined. It merges a member that has them. If there is none and mayUseOtherGroups is
+// group joined. It merges sourceCount members that have them. If there are fewer and mayUseOtherGroups is
 // true, it merges the previous primary groups. Calls must not be concurrent.
 func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool) error {
 	clusterMap, view := s.Map.Get(), s.GetView()
@@ -66,12 +77,26 @@ func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool
 	isDonor := func(status DonorStatus) bool {
 		return status.IsReady && status.InheritedVersion > s.Replica.GetInheritedVersion()
 	}
+	var donors placement.MemberSet
 	for member := range view.Members.Remove(s.Self.Member).All() {
+		if status, err := s.pullStatus(ctx, s.getMember(member)); err == nil && isDonor(status) {
+			donors = donors.Add(member)
+		}
+	}
+	if donors.Count() < sourceCount {
+		donors = 0
+	}
+	for member := range donors.All() {
 		status, err := s.pullRecords(ctx, s.getMember(member), ranges, replica.ScopeAll, isDonor)
-		if err == nil && isDonor(status) {
-			if err := s.completeInheritance(ctx, min(status.InheritedVersion, clusterMap.Version)); err != nil || status.InheritedVersion >= joinVersion {
-				return err
-			}
+		if err != nil || !isDonor(status) {
+			continue
+		}
+		if err := s.Sync(ctx); err != nil {
+			return err
+		}
+		s.addInheritedVersion(member, min(status.InheritedVersion, clusterMap.Version))
+		if s.Replica.GetInheritedVersion() >= joinVersion {
+			return nil
 		}
 	}
 	if !mayUseOtherGroups {
@@ -98,12 +123,12 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 	for _, index := range ranges {
 		if move, isMoving := clusterMap.FindMove(index); !isMoving || clusterMap.Ranges[index][move.Stripe] != s.Self.Group {
 			// A group that lost its disks can have recovered under a map without the range.
-			// The leader lacks the votes too, and the others merge it after its recovery.
-			if view.getLeader() == s.Self.Member {
+			// The other members merge those that recover it.
+			if view.GetSourceRank(s.Self.Member) == 0 {
 				s.hasLostRanges.Store(true)
-				s.HandleRecover()
+				_ = s.requestRecovery(ctx, view) // The next attempt repeats it.
 			}
-			return fmt.Errorf("the move of key range %d has finished, and no member that has its votes answers", index)
+			return fmt.Errorf("the move of key range %d has finished, and too few members that have its votes answer", index)
 		}
 		for _, group := range clusterMap.GetPreviousPrimaries(index) {
 			shared[group] = append(shared[group], index)
@@ -151,7 +176,7 @@ func (s *Service) pullVoters(ctx context.Context, clusterMap *placement.Map, sou
 	// from members that had not installed it yet.
 	for member := range donors.All() {
 		donor := placement.NodeID{Group: source.group, Member: member}
-		if status, err := s.pullRecords(ctx, donor, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false }); err != nil || status.Life != lives[member] {
+		if status, err := s.pullStatus(ctx, donor); err != nil || status.Life != lives[member] {
 			donors = donors.Remove(member)
 		}
 	}

@@ -139,6 +139,8 @@ type FetchReply struct {
 	Next keyscan.Position
 	// Records holds encodings of [register.Record], which is several times larger decoded.
 	Records [][]byte
+	// Certificates holds those of the records' signers.
+	Certificates [][]byte
 }
 
 // Code implements [codec.Message].
@@ -147,6 +149,7 @@ func (m *FetchReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.BucketCount)
 	m.Next.Code(c)
 	codec.List(c, &m.Records, func(record *[]byte, c *codec.Codec) { c.Bytes(record) })
+	codec.List(c, &m.Certificates, func(certificate *[]byte, c *codec.Codec) { c.Bytes(certificate) })
 }
 
 // RecoverRequest asks a member to merge the other primary groups on behalf of

@@ -1,12 +1,14 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/replica"
 )
 
@@ -54,6 +56,50 @@ var errGenerationRaised = errors.New("a donor knows a later recovery generation"
 // HandleRecover records that a member of this group needs a group recovery.
 func (s *Service) HandleRecover() { s.isRecoveryRequested.Store(true) }
 
+// requestRecovery asks the members that run a recovery in view, and returns the first error.
+func (s *Service) requestRecovery(ctx context.Context, view *View) (err error) {
+	for member := range view.Members.All() {
+		if view.GetSourceRank(member) == 0 {
+			err = cmp.Or(err, s.Call(ctx, s.getMember(member), new(RecoverRequest), new(protocol.Empty)))
+		}
+	}
+	return err
+}
+
+// mergeRecoverers reports whether it has merged sourceCount of recoverers, which may include this node.
+func (s *Service) mergeRecoverers(ctx context.Context, recoverers placement.MemberSet) bool {
+	if recoverers.Count() < sourceCount {
+		return false
+	}
+	isRecoverer := func(status DonorStatus) bool { return status.HasRecoveredGroup }
+	s.prefetchRecords(ctx, recoverers.Remove(s.Self.Member), isRecoverer)
+	for member := range recoverers.Remove(s.Self.Member).All() {
+		status, err := s.pullRecords(ctx, s.getMember(member), s.allRanges, replica.ScopeAll, isRecoverer)
+		if err == nil && isRecoverer(status) {
+			s.addInheritedVersion(member, status.InheritedVersion)
+		} else {
+			recoverers = recoverers.Remove(member)
+		}
+	}
+	return recoverers.Count() >= sourceCount
+}
+
+// startGeneration returns the generation of a recovery in view. Donors echo it in their votes. A
+// proposer then discards the votes that this group cast before, which may be on no disk any more.
+func (s *Service) startGeneration(ctx context.Context, view *View) (uint64, error) {
+	if leader := view.getLeader(); leader != s.Self.Member {
+		status, err := s.pullStatus(ctx, s.getMember(leader))
+		generation := s.Replica.GetGenerations()[s.Self.Group]
+		if err == nil && (!status.HasRecoveredGroup || !view.hasGeneration(generation)) {
+			err = fmt.Errorf("member %d has not recovered the group in this epoch", leader)
+		}
+		return generation, err
+	}
+	generations := slices.Clone(s.Replica.GetGenerations())
+	generations[s.Self.Group] = s.selectGeneration(generations[s.Self.Group], view)
+	return generations[s.Self.Group], s.Replica.MergeGenerations(generations)
+}
+
 // AttemptGroupRecovery makes one attempt to recover the group, if a member asked
 // for that. Calls must not be concurrent.
 func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
@@ -62,17 +108,16 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 		return nil
 	}
 	hasLostRanges := s.hasLostRanges.Swap(false)
-	if recovered := s.recoveredView.Load(); recovered != nil && *recovered == *view && !hasLostRanges {
+	if recovered := s.recoveredView.Load(); recovered != nil && *recovered == *view && !hasLostRanges &&
+		view.hasGeneration(s.Replica.GetGenerations()[s.Self.Group]) {
 		return nil
 	}
-	// Donors echo the new generation in their votes. A proposer then discards the
-	// votes that this group cast before, which may be on no disk any more.
-	generations := slices.Clone(s.Replica.GetGenerations())
-	generation := s.selectGeneration(generations[s.Self.Group])
-	generations[s.Self.Group] = generation
-	if err := s.Replica.MergeGenerations(generations); err != nil {
+	generation, err := s.startGeneration(ctx, view)
+	if err != nil {
 		return err
 	}
+	sharesEpoch := func(status DonorStatus) bool { return status.SharesEpoch }
+	s.prefetchRecords(ctx, view.Members.Remove(s.Self.Member), sharesEpoch)
 	clusterMap := s.Map.Get()
 	partners, evidence := listPartners(clusterMap, s.Self.Group), make([]groupEvidence, len(clusterMap.Groups))
 	for group := range evidence {
@@ -80,14 +125,14 @@ func (s *Service) AttemptGroupRecovery(ctx context.Context) error {
 			evidence[group] = evidenceDamaged // It never answers, so waiting cannot yield more.
 		}
 	}
-	var err error
+	// The other groups come first, because they can confirm what only one member has.
+	s.RunAll(len(partners), func(index int) { evidence[partners[index].group] = s.pullPartner(ctx, partners[index]) })
 	if evidence[s.Self.Group], err = s.pullOwnGroup(ctx, view); err != nil {
 		return err
 	}
 	if hasLostRanges {
 		evidence[s.Self.Group] = min(evidence[s.Self.Group], evidenceDamaged)
 	}
-	s.RunAll(len(partners), func(index int) { evidence[partners[index].group] = s.pullPartner(ctx, partners[index]) })
 	if s.Replica.GetGenerations()[s.Self.Group] != generation {
 		return errGenerationRaised
 	}
@@ -119,14 +164,6 @@ func (s *Service) checkEvidence(clusterMap *placement.Map, evidence []groupEvide
 		}
 	}
 	return nil
-}
-
-// selectGeneration returns a generation above known. Its low bits come from the
-// random life, so that it differs from any that a lost disk held, whatever the
-// hint is. A repeated generation would void no vote.
-func (s *Service) selectGeneration(known uint64) uint64 {
-	const lifeBitCount = 28
-	return max(known>>lifeBitCount+1, s.GetGenerationHint())<<lifeBitCount | s.Life&(1<<lifeBitCount-1)
 }
 
 // pullOwnGroup merges every member of view, caught up or not.
@@ -171,7 +208,7 @@ func (s *Service) pullPartner(ctx context.Context, source partner) groupEvidence
 	// and caught up from members that had not received it yet.
 	var completeCount int
 	for member := range answered.All() {
-		status, err := s.pullRecords(ctx, placement.NodeID{Group: source.group, Member: member}, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false })
+		status, err := s.pullStatus(ctx, placement.NodeID{Group: source.group, Member: member})
 		if err != nil || status.Life != statuses[member].Life {
 			return evidenceNone
 		}

@@ -4,8 +4,8 @@
 // Every start counts as a possible rollback of the disk. The node joins a new
 // epoch, and merges records, promises included, from 7 caught-up members of that
 // epoch. Any 4 votes that included its earlier life intersect them. If fewer are
-// caught up, one member merges the disks of the whole epoch and of the other
-// primary groups, and the others merge from it.
+// caught up, up to 4 members each merge the disks of the whole epoch and of the other
+// primary groups, and every member merges 3 of those.
 package catchup
 
 import (
@@ -21,6 +21,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/register"
 	"sharevault/internal/replica"
 )
 
@@ -35,10 +36,20 @@ func (v *View) containsLife(member placement.MemberIndex, life uint64) bool {
 	return v != nil && v.Members.Contains(member) && v.Lives[member] == life
 }
 
-// getLeader returns the one member that runs group recoveries. Concurrent recoveries would
-// abort each other, because each raises the group's generation.
+// sourceCount is the number of members whose word a node takes for a group recovery or an
+// inheritance. Two of them are honest, and so confirm each other's records.
+const sourceCount = register.WitnessCount + 1
+
+// getLeader returns the one member that raises the generation in a group recovery. Several would
+// abort each other's recoveries.
 func (v *View) getLeader() placement.MemberIndex {
 	return placement.MemberIndex(bits.TrailingZeros16(uint16(v.Members)))
+}
+
+// GetSourceRank returns 0 for the members that are the first to run a recovery or an inheritance,
+// of which one may fail, and 1, 2 and so on for the others.
+func (v *View) GetSourceRank(member placement.MemberIndex) int {
+	return max((v.Members&(1<<member-1)).Count()-sourceCount, 0)
 }
 
 // Options are the dependencies of a [Service].
@@ -57,7 +68,10 @@ type Options struct {
 	// Sync returns once the replica's earlier changes are durable.
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
-	RunAll func(count int, task func(index int))
+	RunAll   func(count int, task func(index int))
+	Verifier register.Verifier
+	// OnFalseEvidence reports a donor that sent what no honest node sends.
+	OnFalseEvidence func(donor placement.NodeID)
 	// Gate may be nil.
 	Gate *background.Gate
 	// GetGenerationHint returns a number that tends to grow over time, such as the clock.
@@ -73,6 +87,10 @@ type Service struct {
 	allRanges []placement.RangeIndex
 	// donors holds the caught-up members that this life has merged.
 	donors placement.MemberSet
+	// inheritedVersions holds, under inheritanceMutex, what each merged member has inherited.
+	inheritedVersions [placement.GroupSize]uint64
+	generationReports generationReports
+	witnessRotation   atomic.Uint64
 	// inheritanceMutex serializes [replica.Replica.MarkInherited].
 	inheritanceMutex sync.Mutex
 	// isRecoveryRequested is set by a member that lacks 7 caught-up donors.
@@ -104,38 +122,45 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 	if view == nil || view.Members.Count() < placement.MinActiveMemberCount {
 		return nil
 	}
-	isDonor := func(status DonorStatus) bool { return status.IsReady && status.SharesEpoch || status.HasRecoveredGroup }
-	// An earlier attempt can have merged enough donors and then failed on a full disk.
-	isCaughtUp := s.recoveredView.Load().containsLife(s.Self.Member, s.Life) || s.donors.Count() >= placement.MinActiveMemberCount
+	isDonor := func(status DonorStatus) bool { return status.IsReady && status.SharesEpoch }
 	candidates := view.Members.Remove(s.Self.Member) | s.donors
-	if !isCaughtUp && s.donors == 0 {
+	if s.donors == 0 {
 		s.prefetchRecords(ctx, candidates, isDonor)
 	}
-	for member := range (candidates &^ s.donors).All() {
-		if isCaughtUp {
-			break
+	var recoverers placement.MemberSet
+	if s.recoveredView.Load().containsLife(s.Self.Member, s.Life) {
+		recoverers = recoverers.Add(s.Self.Member)
+	}
+	for member := range view.Members.Remove(s.Self.Member).All() {
+		// An earlier attempt can have merged enough donors and then failed on a full disk.
+		if s.donors.Count() >= placement.MinActiveMemberCount {
+			return s.CompleteCatchUp(ctx)
 		}
-		status, err := s.pullRecords(ctx, s.getMember(member), s.allRanges, replica.ScopeAll, isDonor)
+		ranges := s.allRanges
+		if s.donors.Contains(member) {
+			ranges = nil
+		}
+		status, err := s.pullRecords(ctx, s.getMember(member), ranges, replica.ScopeAll, isDonor)
 		switch {
 		case err != nil:
 			s.Logger.Debug("pull from member failed", "member", member, "error", err)
-		case isDonor(status):
+		case isDonor(status) && ranges != nil:
 			s.donors = s.donors.Add(member)
-			s.markInherited(status.InheritedVersion)
-			isCaughtUp = status.HasRecoveredGroup || s.donors.Count() >= placement.MinActiveMemberCount
-		case !status.IsReady:
+			s.addInheritedVersion(member, status.InheritedVersion)
+		case !status.IsReady && ranges != nil:
 			candidates = candidates.Remove(member)
 		}
+		if status.HasRecoveredGroup {
+			recoverers = recoverers.Add(member)
+		}
 	}
-	if isCaughtUp {
+	if s.donors.Count() >= placement.MinActiveMemberCount || s.mergeRecoverers(ctx, recoverers) {
 		return s.CompleteCatchUp(ctx)
 	}
 	if candidates.Count() >= placement.MinActiveMemberCount {
 		return nil
 	}
-	// The leader reports its recovery in a pull, so an earlier pull must not count.
-	s.donors = s.donors.Remove(view.getLeader())
-	return s.Call(ctx, s.getMember(view.getLeader()), new(RecoverRequest), new(protocol.Empty))
+	return s.requestRecovery(ctx, view)
 }
 
 // prefetchRecords pulls a part of the ranges from each of members at once. It

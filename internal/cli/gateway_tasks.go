@@ -9,6 +9,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/assignment"
+	"sharevault/internal/delegation"
 	"sharevault/internal/refresh"
 )
 
@@ -27,6 +28,7 @@ func (g *gatewayTasks) startTasks(ctx context.Context, vault *client.Client, log
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	assigned := assignment.Start(ctx, vault.GetCoordinator())
+	stopWorker := delegation.StartWorker(vault.GetCoordinator())
 	g.renewal.IsOverloaded = vault.IsOverloaded
 	tasks.Go(func() {
 		cobra.CheckErr(refresh.NewSession(vault.GetCoordinator()).RenewSpares(ctx, assigned, g.renewal, logger))
@@ -34,5 +36,6 @@ func (g *gatewayTasks) startTasks(ctx context.Context, vault *client.Client, log
 	return func() {
 		cancel()
 		tasks.Wait()
+		stopWorker()
 	}
 }

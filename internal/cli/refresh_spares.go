@@ -8,6 +8,7 @@ import (
 	"sharevault/internal/assignment"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
+	"sharevault/internal/delegation"
 	"sharevault/internal/refresh"
 )
 
@@ -21,9 +22,9 @@ func newRenewSparesCommand() *cobra.Command {
 	var options refresh.RenewalOptions
 	command := &cobra.Command{
 		Use:   "renew-spares",
-		Short: "Keep spares eligible in a cluster that has no gateway",
-		Long: "Refresh the secrets whose stripes lack an eligible spare, until SIGTERM. Gateways do this by themselves.\n" +
-			"Several processes divide the work. Use a client certificate that may read and write every path; with fewer\n" +
+		Short: "Do the background work of gateways in a cluster that has none",
+		Long: "Refresh the secrets whose stripes lack an eligible spare, and run the ballots that nodes ask for, until SIGTERM.\n" +
+			"Several processes divide the work. Use a client certificate with all rights to every path; with fewer\n" +
 			"rights, an item that no spare can take waits for its replacement node.",
 		Example: "  sharevault renew-spares --config /etc/sharevault/config/client.toml --log-format json",
 		Args:    cobra.NoArgs,
@@ -38,7 +39,9 @@ func newRenewSparesCommand() *cobra.Command {
 				return err
 			}
 			ctx := command.Context()
+			stopWorker := delegation.StartWorker(opened)
 			err = refresh.NewSession(opened).RenewSpares(ctx, assignment.Start(ctx, opened), options, logger)
+			stopWorker()
 			return errors.Join(err, opened.Close())
 		},
 	}

@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/quantile"
 	"sharevault/internal/register"
+	"sharevault/internal/signing"
 	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
@@ -35,8 +36,10 @@ var queueingDelayOptions = quantile.Options{Min: time.Millisecond, Max: time.Sec
 
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
-	clusterMap *placement.LiveMap
-	pool       *transport.Pool
+	clusterMap    *placement.LiveMap
+	pool          *transport.Pool
+	authenticator *signing.Authenticator
+	delegate      *delegate
 	// messageLog is nil unless the coordinator is from [Open].
 	messageLog *msglog.Writer
 	shippedLog *logship.Log
@@ -61,11 +64,13 @@ type nodeHint struct {
 
 // New returns a coordinator that sends through pool and logs no item.
 func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
-	return &Coordinator{
-		clusterMap: clusterMap, pool: pool, startedAt: time.Now(),
+	c := &Coordinator{
+		clusterMap: clusterMap, pool: pool, startedAt: time.Now(), authenticator: signing.NewAuthenticator(pool.GetCredentials()),
 		readDelay: quantile.Tracker{Options: queueingDelayOptions}, writeDelay: quantile.Tracker{Options: queueingDelayOptions},
 		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
+	c.delegate = newDelegate(c)
+	return c
 }
 
 // NewTimestamp returns a timestamp above floor, the wall clock and all earlier results.
@@ -108,16 +113,11 @@ func WaitForRefusalExpiry(ctx context.Context) {
 	_ = timing.SleepFor(ctx, refusalBackoff+probeInterval)
 }
 
-// Propose runs a [register.Proposer] until it finishes or ctx ends.
-func (c *Coordinator) Propose(ctx context.Context, path string, floor register.Timestamp, getCommands func() []register.Command) *register.ProposerResult {
-	execution := c.newExecution(false)
-	proposer := register.NewProposer(execution, execution.useMap(path), path, floor, getCommands)
-	execution.runOperation(ctx, proposer)
-	return proposer.GetResult()
-}
+// GetAuthenticator returns the signer of the proposals and commands of c.
+func (c *Coordinator) GetAuthenticator() register.Authenticator { return c.authenticator }
 
 func (c *Coordinator) newBallot(floor register.Timestamp) register.Ballot {
-	return register.Ballot{Time: c.NewTimestamp(floor), Proposer: rand.Uint64()}
+	return register.Ballot{Time: max(c.NewTimestamp(0), floor+1), Proposer: rand.Uint64()}
 }
 
 func (c *Coordinator) getUptime() int64 { return int64(time.Since(c.startedAt)) }

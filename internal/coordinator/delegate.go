@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/timing"
 )
@@ -17,49 +18,74 @@ const (
 	maxActivePathCount = 4096
 )
 
-// Delegate orders the commands that contend for a path. One ballot applies all
+// delegate orders the commands that contend for a path. One ballot applies all
 // the commands that arrived before its prepare phase ended.
-type Delegate struct {
+type delegate struct {
 	coordinator *Coordinator
-	// getFloor returns the time of the highest ballot known for path.
-	getFloor func(path string) register.Timestamp
-	// onChosen receives each chosen proposal before its commands are answered.
-	onChosen func(path string, proposal *register.Proposal)
+	// ctx ends when the coordinator closes.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 
 	mutex sync.Mutex
 	// queues has an entry for each path that has a goroutine.
 	queues map[string][]register.QueuedCommand
 }
 
-// NewDelegate returns a delegate that proposes through c.
-func (c *Coordinator) NewDelegate(getFloor func(path string) register.Timestamp, onChosen func(string, *register.Proposal)) *Delegate {
-	return &Delegate{coordinator: c, getFloor: getFloor, onChosen: onChosen, queues: map[string][]register.QueuedCommand{}}
+func newDelegate(c *Coordinator) *delegate {
+	d := &delegate{coordinator: c, queues: map[string][]register.QueuedCommand{}}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	return d
 }
 
-// Submit queues command without blocking, and calls reply once with its outcome.
-// ctx must be the same for all calls.
-func (d *Delegate) Submit(ctx context.Context, path string, command register.Command, reply func(*register.SubmitReply)) {
+// DecideCommand has the delegate of this process apply command in a ballot above floor.
+func (c *Coordinator) DecideCommand(path string, command register.Command, floor register.Timestamp) *register.SubmitReply {
+	replies := make(chan *register.SubmitReply, 1)
+	c.delegate.queueCommand(path, register.QueuedCommand{
+		Command: command, Floor: floor, Reply: func(reply *register.SubmitReply) { replies <- reply },
+	})
+	return <-replies
+}
+
+// SubmitCommand runs a [register.NewCommandWriter] until it finishes or ctx ends.
+func (c *Coordinator) SubmitCommand(ctx context.Context, path string, command register.Command, floor register.Timestamp) register.WriterResult {
+	return c.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
+		return register.NewCommandWriter(environment, clusterMap, path, command, floor)
+	})
+}
+
+// queueCommand does not block.
+func (d *delegate) queueCommand(path string, queued register.QueuedCommand) {
 	d.mutex.Lock()
 	queue, isActive := d.queues[path]
-	isFull := len(queue) >= maxQueuedCommandCount || !isActive && len(d.queues) >= maxActivePathCount
-	if !isFull {
-		d.queues[path] = append(queue, register.QueuedCommand{Command: command, Reply: reply})
+	isRefused := len(queue) >= maxQueuedCommandCount || !isActive && len(d.queues) >= maxActivePathCount || d.ctx.Err() != nil
+	if !isRefused {
+		d.queues[path] = append(queue, queued)
+	}
+	if !isRefused && !isActive {
+		d.goroutines.Go(func() {
+			environment := &pathDelegate{delegate: d, path: path}
+			for floor := register.Timestamp(0); !d.removeEmptyQueue(path); {
+				floor = register.DecideBatch(environment, floor)
+			}
+		})
 	}
 	d.mutex.Unlock()
-	if isFull {
-		reply(new(register.SubmitReply))
-	} else if !isActive {
-		go func() {
-			environment := &pathDelegate{Delegate: d, ctx: ctx, path: path}
-			for !d.removeEmptyQueue(path) {
-				register.DecideBatch(environment, d.getFloor(path))
-			}
-		}()
+	if isRefused {
+		queued.Reply(new(register.SubmitReply))
 	}
+}
+
+// stopBallots ends the ballots in progress, which withdraw their promises.
+func (d *delegate) stopBallots() {
+	d.mutex.Lock()
+	d.cancel()
+	d.mutex.Unlock()
+	d.goroutines.Wait()
 }
 
 // removeEmptyQueue removes the entry of path if it has no command, and reports whether it did.
-func (d *Delegate) removeEmptyQueue(path string) bool {
+func (d *delegate) removeEmptyQueue(path string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	isEmpty := len(d.queues[path]) == 0
@@ -71,8 +97,7 @@ func (d *Delegate) removeEmptyQueue(path string) bool {
 
 // pathDelegate implements [register.DelegateEnvironment].
 type pathDelegate struct {
-	*Delegate
-	ctx  context.Context
+	*delegate
 	path string
 }
 
@@ -91,10 +116,11 @@ func (d *pathDelegate) GetQueueingDelay() time.Duration {
 func (d *pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration, getCommands func() []register.Command) *register.ProposerResult {
 	ctx, cancel := context.WithTimeout(d.ctx, timeout)
 	defer cancel()
-	return d.coordinator.Propose(ctx, d.path, floor, getCommands)
+	execution := d.coordinator.newExecution(false)
+	proposer := register.NewProposer(execution, execution.useMap(d.path), d.path, floor, getCommands)
+	execution.runOperation(ctx, proposer)
+	return proposer.GetResult()
 }
-
-func (d *pathDelegate) LearnProposal(proposal *register.Proposal) { d.onChosen(d.path, proposal) }
 
 func (d *pathDelegate) WaitForRetry(maxDelay time.Duration) bool {
 	return timing.SleepFor(d.ctx, rand.N(maxDelay+1)) == nil

@@ -232,6 +232,18 @@ func (e *execution) Send(node placement.NodeID, call register.Call) {
 	}
 }
 
+func (e *execution) GetAuthenticator() register.Authenticator { return e.coordinator.authenticator }
+
+func (e *execution) SubmitLocally(call register.LocalSubmission) {
+	e.coordinator.delegate.queueCommand(call.Path, register.QueuedCommand{
+		Command: call.Command, Floor: call.Floor,
+		// A refusal arrives during the current step.
+		Reply: func(reply *register.SubmitReply) {
+			go e.stepOperation(func() { e.operation.HandleReply(placement.NodeID{}, call, reply) })
+		},
+	})
+}
+
 func (e *execution) Notify(node placement.NodeID, notice protocol.Request) {
 	e.notices = appendMessage(e.notices, node, notice)
 }

@@ -40,9 +40,6 @@ func startExchanger(settings *config.Client, clusterMap *placement.LiveMap, cred
 	return exchanger
 }
 
-// SetExchanger lets c follow map changes. It must precede the first operation.
-func (c *Coordinator) SetExchanger(exchanger *mapsync.Exchanger) { c.exchanger = exchanger }
-
 // GetExchanger returns the exchanger of a coordinator from [Open].
 func (c *Coordinator) GetExchanger() *mapsync.Exchanger { return c.exchanger }
 

@@ -76,6 +76,7 @@ func (c *Coordinator) GetLogBacklogBytes() int64 { return c.shippedLog.GetBacklo
 
 // Close closes the pool and the message log.
 func (c *Coordinator) Close() error {
+	c.delegate.stopBallots()
 	c.pool.Close()
 	return c.shippedLog.Close()
 }

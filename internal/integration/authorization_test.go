@@ -24,6 +24,7 @@ import (
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
+	"sharevault/internal/signing"
 	"sharevault/internal/transport"
 )
 
@@ -93,20 +94,40 @@ func newBallot() register.Ballot {
 	return register.Ballot{Time: register.Timestamp(time.Now().UnixMicro()), Proposer: 1}
 }
 
-// listChangeRequests returns one request of each kind that changes the record of path.
-func (c *cluster) listChangeRequests(path string) []protocol.Request {
-	ballot, state := newBallot(), register.State{Value: register.Value{Version: 99}}
+func newCommitNotice(path string, ballot register.Ballot, state register.State) *register.CommitNotice {
+	return register.NewCommitNotice(path, &register.Proposal{Ballot: ballot, State: state})
+}
+
+// newSubmission returns a request with the signature of the certificate of pool.
+func newSubmission(pool *transport.Pool, path string, command register.Command) *register.SubmitRequest {
+	request := &register.SubmitRequest{Path: path, Command: command, Nonce: newBallot()}
+	request.Sign(signing.NewAuthenticator(pool.GetCredentials()))
+	return request
+}
+
+// listValueRequests returns one request of each kind that only a holder of the right to write or delete path may send.
+func (c *cluster) listValueRequests(pool *transport.Pool, path string) []protocol.Request {
+	birth := newBallot().Time
 	return []protocol.Request{
 		c.createStoreRequest(path, 0, 0),
+		newSubmission(pool, path, register.Command{Kind: register.CommandPut, Birth: birth}),
+		newSubmission(pool, path, register.Command{Kind: register.CommandDelete, Birth: birth}),
+		// It would pass for the node's own request.
+		&register.SubmitRequest{Path: path},
+	}
+}
+
+// listChangeRequests returns one request of each kind that changes the record of path.
+func (c *cluster) listChangeRequests(pool *transport.Pool, path string) []protocol.Request {
+	ballot, state := newBallot(), register.State{Value: register.Value{Version: 99}}
+	return append(c.listValueRequests(pool, path),
 		&register.PrepareRequest{Path: path, Ballot: ballot},
 		&register.AcceptRequest{Path: path, Proposal: register.Proposal{Ballot: ballot, State: state}},
-		&register.CommitNotice{Path: path, Ballot: ballot, State: &state},
+		newCommitNotice(path, ballot, state),
 		&register.WithdrawNotice{Path: path, Ballot: ballot},
-		&register.SubmitRequest{Path: path, Command: register.Command{Kind: register.CommandPut, Birth: ballot.Time}},
-		&register.SubmitRequest{Path: path, Command: register.Command{Kind: register.CommandDelete, Birth: ballot.Time}},
-		&register.SubmitRequest{Path: path, Command: register.Command{Kind: register.CommandFence, Birth: ballot.Time}},
-		&register.SubmitRequest{Path: path, Command: register.Command{Kind: register.CommandEndHandoff}},
-	}
+		newSubmission(pool, path, register.Command{Kind: register.CommandFence, Birth: ballot.Time}),
+		newSubmission(pool, path, register.Command{Kind: register.CommandEndHandoff}),
+	)
 }
 
 func TestClientOperationsFollowTheCertificate(t *testing.T) {
@@ -177,18 +198,24 @@ func TestNodesEnforceRightsAndLimits(t *testing.T) {
 			t.Errorf("a read of key %x returned a share of %s", key, path)
 		}
 	}
-	for _, pool := range []*transport.Pool{outsider, operator, reader} {
-		for _, request := range c.listChangeRequests(path) {
+	for _, pool := range []*transport.Pool{outsider, reader} {
+		for _, request := range c.listChangeRequests(pool, path) {
 			c.verifyFailure(pool, holder, request, denialMessage)
 		}
 	}
-	for _, request := range c.listChangeRequests("sys/a") {
-		c.verifyFailure(full, holder, request, denialMessage)
+	// These two run the ballots of others on every path, but store no item there.
+	for pool, otherPath := range map[*transport.Pool]string{operator: path, full: "sys/a"} {
+		for _, request := range c.listValueRequests(pool, otherPath) {
+			c.verifyFailure(pool, holder, request, denialMessage)
+		}
+	}
+	for _, request := range c.listChangeRequests(outsider, "sys/a") {
+		c.verifyFailure(outsider, holder, request, denialMessage)
 	}
 	for grants, value := range map[string]register.Value{"write:app": {Version: 1, DeletedAt: 1}, "delete:app": {Version: 2}} {
 		pool, state := c.openPeerPool(c.createRestrictedPeer(grants)), register.State{Value: value}
 		c.verifyFailure(pool, holder, &register.AcceptRequest{Path: path, Proposal: register.Proposal{Ballot: newBallot(), State: state}}, denialMessage)
-		c.verifyFailure(pool, holder, &register.CommitNotice{Path: path, Ballot: newBallot(), State: &state}, denialMessage)
+		c.verifyFailure(pool, holder, newCommitNotice(path, newBallot(), state), denialMessage)
 	}
 	c.verifyFailure(full, holder, new(catchup.FetchRequest), denialMessage)
 
@@ -197,8 +224,8 @@ func TestNodesEnforceRightsAndLimits(t *testing.T) {
 	c.verifyFailure(full, holder, oversized, "item has")
 	c.verifyFailure(full, holder, &register.PrepareRequest{Path: strings.Repeat("a", client.MaxPathSize+1)}, "invalid path")
 	c.verifyFailure(full, holder, &register.PrepareRequest{Path: path, Ballot: register.Ballot{Time: math.MaxUint64 - 1}}, "timestamp is")
-	c.verifyFailure(full, holder, &register.CommitNotice{Path: path, State: &register.State{Fence: math.MaxUint64 - 1}}, "timestamp is")
-	c.verifyFailure(full, holder, &register.CommitNotice{Path: path, State: &register.State{Decisions: make([]register.Decision, 4096)}}, "malformed")
+	c.verifyFailure(full, holder, newCommitNotice(path, register.Ballot{}, register.State{Fence: math.MaxUint64 - 1}), "timestamp is")
+	c.verifyFailure(full, holder, newCommitNotice(path, register.Ballot{}, register.State{Decisions: make([]register.Decision, 4096)}), "malformed")
 	if _, err := full.Call(t.Context(), holder, uint8(protocol.TypeStore), transport.PriorityClient, make([]byte, 1<<20)); !errors.Is(err, transport.ErrConnectionLost) {
 		t.Errorf("a client's frame of 1 MiB returned %v, expected the end of the connection", err)
 	}
@@ -211,7 +238,7 @@ func TestWriterCannotEraseTheItemsOfAnotherPath(t *testing.T) {
 	protected := c.readValues(secrets)[secrets.listPaths()[0]]
 	pool := c.openPeerPool(c.createRestrictedPeer("read+write+delete:own"))
 	for _, id := range c.listNodes() {
-		notice := &register.CommitNotice{Path: "own/a", Ballot: register.Ballot{Time: 1}, State: &register.State{Value: protected}}
+		notice := newCommitNotice("own/a", register.Ballot{Time: 1}, register.State{Value: protected})
 		pool.Notify(id, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
 		c.callForReply(pool, id, new(register.ReadRequest), new(register.ReadReply))
 	}
@@ -235,7 +262,7 @@ func TestReadOnlyClientCompletesAnAbandonedWrite(t *testing.T) {
 	var decision register.SubmitReply
 	pool := c.openPeerPool(c.createRestrictedPeer("read:app"))
 	waitUntil(t, "a delegate applies the reader's command", func() error {
-		if c.callForReply(pool, c.getLayout(path).GetNode(0, 9), &register.SubmitRequest{Path: path}, &decision); decision.Status != register.StatusApplied {
+		if c.callForReply(pool, c.getLayout(path).GetNode(0, 9), newSubmission(pool, path, register.Command{}), &decision); decision.Status != register.StatusApplied {
 			return fmt.Errorf("status is %d", decision.Status)
 		}
 		return nil
@@ -249,7 +276,7 @@ func TestReadOnlyClientCompletesAnAbandonedWrite(t *testing.T) {
 	var reply register.ReadReply
 	waitUntil(t, "the first voter has the proposal", func() error {
 		reply = register.ReadReply{}
-		c.callForReply(pool, layout.GetNode(0, 0), &register.ReadRequest{Key: layout.Key, Path: path}, &reply)
+		c.callForReply(pool, layout.GetNode(0, 0), &register.ReadRequest{Key: layout.Key, Path: path, NeedsState: true}, &reply)
 		if reply.Accepted == nil && reply.Committed.Version != 2 {
 			return errors.New("the accept has not arrived")
 		}
@@ -257,7 +284,8 @@ func TestReadOnlyClientCompletesAnAbandonedWrite(t *testing.T) {
 	})
 	if reply.Accepted != nil {
 		// A write-back with the right ballot and another state must not store that state.
-		forged := &register.AcceptRequest{Path: path, Proposal: register.Proposal{Ballot: reply.Accepted.Ballot, State: register.State{Value: register.Value{Version: 99, DeletedAt: 1}}}}
+		forged := &register.AcceptRequest{Path: path, Proposal: *reply.Accepted, Certificate: reply.Certificate}
+		forged.Proposal.State.DeletedAt = 1
 		c.verifyFailure(pool, layout.GetNode(1, 9), forged, denialMessage)
 	}
 	waitUntil(t, "the reader returns the new value", func() error {
@@ -281,7 +309,9 @@ func TestNodeCertificateIsLimitedToItsDuties(t *testing.T) {
 
 	for _, pool := range []*transport.Pool{member, partner, handoffHolder} {
 		c.verifyFailure(pool, receiver, &register.ReadRequest{Key: layout.Key, Path: path}, denialMessage)
-		c.verifyFailure(pool, receiver, &register.SubmitRequest{Path: path}, denialMessage)
+		for _, request := range c.listChangeRequests(pool, path) {
+			c.verifyFailure(pool, receiver, request, denialMessage)
+		}
 	}
 	for messageType := protocol.TypeInventory; messageType <= protocol.TypeSurvey; messageType++ {
 		c.verifyFailure(partner, receiver, &repair.Envelope{Type: messageType}, denialMessage)
@@ -294,7 +324,7 @@ func TestNodeCertificateIsLimitedToItsDuties(t *testing.T) {
 	// once that knows of the handoff.
 	returned, otherSlot := c.createStoreRequest(path, 0, 0), c.createStoreRequest(path, 0, 1)
 	c.verifyFailure(handoffHolder, receiver, returned, denialMessage)
-	c.announceHandoff(handoffHolder, path, returned.Item.WriteID, handoffGroup)
+	c.announceHandoff(path, returned.Item.WriteID, handoffGroup)
 	withBallot := *returned
 	withBallot.Ballot, otherSlot.Item.WriteID = newBallot(), returned.Item.WriteID
 	c.verifyFailure(handoffHolder, receiver, &withBallot, denialMessage)
@@ -312,7 +342,7 @@ func TestNodeCertificateIsLimitedToItsDuties(t *testing.T) {
 	c.verifyFailure(member, receiver, &catchup.CompareRequest{Ranges: make([]catchup.RangeDigest, placement.RangeCount+1)}, "malformed")
 
 	foreign := openNodePool(placement.NodeID{Group: placement.GroupID(len(c.clusterMap.Groups))})
-	for _, request := range c.listChangeRequests(path) {
+	for _, request := range c.listChangeRequests(foreign, path) {
 		c.verifyFailure(foreign, receiver, request, denialMessage)
 	}
 }

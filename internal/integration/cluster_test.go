@@ -23,6 +23,7 @@ import (
 	"sharevault/internal/access"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
+	"sharevault/internal/delegation"
 	"sharevault/internal/devcluster/sitenet"
 	"sharevault/internal/identity"
 	"sharevault/internal/node"
@@ -51,6 +52,8 @@ type clusterOptions struct {
 	hasHandoffSite bool
 	// changesGroups excludes other clusters from the process: a move connects nearly every pair of nodes twice.
 	changesGroups bool
+	// lacksWorker omits the client that runs the ballots of nodes, as a gateway does.
+	lacksWorker bool
 	// hasProxies puts the nodes of site 0 behind proxies.
 	hasProxies           bool
 	repairDelay          time.Duration
@@ -148,7 +151,22 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Cleanup(c.collector.Close)
 	c.waitUntilHealthy()
 	c.client = c.openClient("")
+	if !options.lacksWorker {
+		c.startWorker()
+	}
 	return c
+}
+
+// startWorker returns once every running node has a worker, which is on no side of a partition.
+func (c *cluster) startWorker() {
+	c.t.Cleanup(delegation.StartWorker(c.openClient("").GetCoordinator()))
+	waitUntil(c.t, "every node has a worker", func() error {
+		report, err := c.collector.Collect(c.t.Context())
+		if err == nil && report.NodeWithoutWorkerCount > 0 {
+			return fmt.Errorf("%d nodes have none", report.NodeWithoutWorkerCount)
+		}
+		return err
+	})
 }
 
 func (c *cluster) getFile(name string) string { return filepath.Join(c.directory, name) }

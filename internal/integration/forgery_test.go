@@ -18,17 +18,17 @@ import (
 	"sharevault/internal/writerkey"
 )
 
-// replaceValue makes content the committed value of path, with nothing but the
-// certificate of one spare in a handoff group: it returns 28 items of a write that
-// no client made, and announces a state that names this write.
+// replaceValue makes content the committed value of path, as any number of nodes could without
+// a writer key: one returns 28 items of a write that no client made, and all hold a state that
+// names this write.
 func (c *cluster) replaceValue(path string, writeID sharing.WriteID, content []byte) {
 	layout := c.getLayout(path)
 	group := c.clusterMap.ListHandoffGroups(layout.Key)[0]
 	spare := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[placement.SlotsPerStripe]}
 	pool := c.openPeerPool(getNodePeer(spare))
-	c.announceHandoff(pool, path, writeID, group)
+	c.announceHandoff(path, writeID, group)
 	c.storeItems(pool, path, writeID, newBallot().Time, content)
-	c.announceValue(pool, path, register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)})
+	c.announceValue(path, register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)})
 }
 
 // storeItems splits content and stores its 28 items at their homes, without a ballot.
@@ -48,25 +48,25 @@ func (c *cluster) storeItems(pool *transport.Pool, path string, writeID sharing.
 }
 
 // announceHandoff has the voters of path expect each stripe of writeID from group.
-func (c *cluster) announceHandoff(pool *transport.Pool, path string, writeID sharing.WriteID, group placement.GroupID) {
+func (c *cluster) announceHandoff(path string, writeID sharing.WriteID, group placement.GroupID) {
 	value := register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)}
 	for stripe := range value.Locations {
 		value.Locations[stripe].IsHandedOff, value.Locations[stripe].HandoffGroup = true, group
 	}
-	c.announceValue(pool, path, value)
+	c.announceValue(path, value)
 }
 
 // announceValue tells the voters of path that value is chosen.
-func (c *cluster) announceValue(pool *transport.Pool, path string, value register.Value) {
+func (c *cluster) announceValue(path string, value register.Value) {
 	layout := c.getLayout(path)
-	notice := &register.CommitNotice{Path: path, Ballot: newBallot(), State: &register.State{Value: value}}
+	pool, notice := c.getCoordinator().GetPool(), newCommitNotice(path, newBallot(), register.State{Value: value})
 	for _, primary := range layout.Primaries {
 		for _, voter := range listSiteNodes(int(primary)) {
 			pool.Notify(voter, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
 		}
 	}
 	waitUntil(c.t, "the voters have the false state", func() error {
-		return c.readDisks(c.listNodes()...).checkRecords(c.clusterMap, map[string]register.Value{path: notice.State.Value})
+		return c.readDisks(c.listNodes()...).checkRecords(c.clusterMap, map[string]register.Value{path: value})
 	})
 }
 
@@ -113,7 +113,7 @@ func TestHomeRefusesAReturnThatDiffersFromItsItem(t *testing.T) {
 	first.Item.Birth = newBallot().Time
 	second.Item.ItemHeader = first.Item.ItemHeader
 	second.Item.Digests[0] = sharing.HashItem(second.Item.WriteID, 0, 0, second.Item.Data)
-	c.announceHandoff(pool, path, first.Item.WriteID, group)
+	c.announceHandoff(path, first.Item.WriteID, group)
 	for index, request := range []*register.StoreRequest{first, second, first} {
 		var vote register.Vote
 		if c.callForReply(pool, layout.GetNode(0, 0), request, &vote); vote.IsReady != (request == first) {

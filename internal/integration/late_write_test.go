@@ -9,15 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/rebalance"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
+	"sharevault/internal/transport"
 )
 
 // startLateWrites stores the items of secrets, and returns a function that submits their puts
-// to site 1 at its first call. That function sets the value of a fenced write to nil.
+// at its first call. That function sets the value of a fenced write to nil.
 func (c *cluster) startLateWrites(secrets secretSet) (commitWrites func()) {
 	pool, commands := c.openPeerPool(getTestPeer(identity.RoleClient)), map[string]register.Command{}
 	for path, value := range secrets {
@@ -26,9 +28,10 @@ func (c *cluster) startLateWrites(secrets secretSet) (commitWrites func()) {
 		c.storeItems(pool, path, writeID, birth, c.loadWriterKeys().SealValue(path, writeID, value))
 	}
 	return sync.OnceFunc(func() {
+		delegate := c.client.GetCoordinator()
+		delegate.FetchLatestMap(c.t.Context())
 		for path, command := range commands {
-			var reply register.SubmitReply
-			c.callForReply(pool, listSiteNodes(1)[0], &register.SubmitRequest{Path: path, Command: command}, &reply)
+			reply := delegate.DecideCommand(path, command, 0)
 			// On a slow machine, the nodes fence the write before the rebalancing waits for it.
 			if require.Contains(c.t, []register.Status{register.StatusApplied, register.StatusFenced}, reply.Status); reply.Status == register.StatusFenced {
 				secrets[path] = nil
@@ -110,8 +113,10 @@ func TestRebalanceIgnoresItemsThatNoFenceDecides(t *testing.T) {
 		require.True(t, vote.IsReady)
 	}
 	// The holders learn the current write, as they would from their first fence.
+	notice := register.NewCommitNotice(path, c.getCoordinator().DecideCommand(path, register.Command{}, 0).Proposal)
 	for _, node := range listSiteNodes(int(group)) {
-		c.callForReply(pool, node, &register.SubmitRequest{Path: path}, new(register.SubmitReply))
+		pool.Notify(node, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+		c.callForReply(pool, node, new(register.ReadRequest), new(register.ReadReply))
 	}
 	require.Equal(t, rebalance.PhaseDone, c.newMapOperator().runUntil(rebalance.Change{}, nil).Phase)
 }

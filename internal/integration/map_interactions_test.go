@@ -98,9 +98,9 @@ func TestLeavingGroupTakesNoReturn(t *testing.T) {
 	state := register.State{Value: register.Value{Version: 1, WriteID: store.Item.WriteID, Locations: register.GetHomeLocations(layout.Primaries)}}
 	state.Locations[0] = register.StripeLocation{PrimaryGroup: group, IsHandedOff: true, HandoffGroup: holderGroup}
 	receiver := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[0]}
-	holderPool, notice := c.openPeerPool(getNodePeer(layout.GetNode(0, 0))), &register.CommitNotice{Path: path, Ballot: newBallot(), State: &state}
+	holderPool, notice := c.openPeerPool(getNodePeer(layout.GetNode(0, 0))), newCommitNotice(path, newBallot(), state)
 	waitUntil(t, "the active group takes the returned item", func() error {
-		holderPool.Notify(receiver, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+		c.getCoordinator().GetPool().Notify(receiver, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
 		return rpc.CallNode(t.Context(), holderPool, receiver, transport.PriorityClient, store, new(register.Vote))
 	})
 
@@ -169,13 +169,10 @@ func TestOtherGroupCannotChangeAValueAfterAMapChange(t *testing.T) {
 	unchanged := register.Proposal{Ballot: newBallot(), State: register.State{Value: value}}
 	deleted, redirected := unchanged, unchanged
 	deleted.State.DeletedAt, redirected.State.Locations[0].PrimaryGroup = 1, group
-	for _, proposal := range []register.Proposal{deleted, redirected} {
+	for _, proposal := range []register.Proposal{unchanged, deleted, redirected} {
 		c.verifyFailure(pool, voter, &register.AcceptRequest{Path: path, Proposal: proposal}, denialMessage)
-		c.verifyFailure(pool, voter, &register.CommitNotice{Path: path, Ballot: proposal.Ballot, State: &proposal.State}, denialMessage)
+		c.verifyFailure(pool, voter, register.NewCommitNotice(path, &proposal), denialMessage)
 	}
-	// It may still fence the items of an abandoned write.
-	c.callForReply(pool, voter, &register.PrepareRequest{Path: path, Ballot: unchanged.Ballot}, new(register.Vote))
-	c.callForReply(pool, voter, &register.AcceptRequest{Path: path, Proposal: unchanged}, new(register.Vote))
 	c.verifySecrets(c.client, secrets)
 }
 

@@ -2,6 +2,7 @@ package integration
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -79,11 +80,17 @@ func (p *proxy) getPool(peer identity.Peer) *transport.Pool {
 	return p.pools[peer]
 }
 
+// noticeTypes are the types of message that have no reply.
+var noticeTypes = []protocol.Type{
+	protocol.TypeReplicateCheckpoint, protocol.TypeCommit, protocol.TypeWithdraw, protocol.TypeMembership,
+	protocol.TypeTaskResult, protocol.TypeFalseEvidence,
+}
+
 func (p *proxy) forwardRequest(request *transport.Request) {
 	pool, recorder := p.getPool(request.Peer), p.cluster.options.capture
 	recorder.addRequest(p.id, request)
 	messageType := protocol.Type(request.Type)
-	if messageType == protocol.TypeReplicateCheckpoint || messageType == protocol.TypeCommit || messageType == protocol.TypeWithdraw || messageType == protocol.TypeMembership {
+	if slices.Contains(noticeTypes, messageType) {
 		pool.Notify(p.id, request.Type, request.Priority, request.Body)
 		return
 	}

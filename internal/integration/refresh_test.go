@@ -139,11 +139,12 @@ func TestRefreshKeepsTheVersionAndInvalidatesOldShares(t *testing.T) {
 		t.Errorf("refresh without the right to write gave the error %v, expected a denial", err)
 	}
 	for _, peer := range []identity.Peer{c.createRestrictedPeer("read+delete:*,write:other"), getNodePeer(placement.NodeID{Group: 1, Member: 1})} {
+		pool := c.openPeerPool(peer)
 		for _, request := range []protocol.Request{
 			&refresh.LocateRequest{Path: path}, &refresh.DealRequest{Path: path}, new(refresh.ListRequest),
-			&register.SubmitRequest{Path: path, Command: register.Command{Kind: register.CommandRefresh}},
+			newSubmission(pool, path, register.Command{Kind: register.CommandRefresh}),
 		} {
-			c.verifyFailure(c.openPeerPool(peer), placement.NodeID{Group: 1}, request, denialMessage)
+			c.verifyFailure(pool, placement.NodeID{Group: 1}, request, denialMessage)
 		}
 	}
 }

@@ -183,7 +183,7 @@ func (l *Lister) decideCandidates(ctx context.Context, scope Scope, candidates [
 
 // probeCandidates decides each path from the highest ballots in a read quorum.
 // The highest accepted one is at or above that of every acknowledged write. If
-// the highest committed one disagrees with it, only a read can tell which holds.
+// a committed one does not settle it, only a read can tell which holds.
 func (l *Lister) probeCandidates(ctx context.Context, candidates []*candidate) error {
 	listHeld := func(group placement.GroupID) []*candidate {
 		return slices.DeleteFunc(slices.Clone(candidates), func(current *candidate) bool {
@@ -202,12 +202,9 @@ func (l *Lister) probeCandidates(ctx context.Context, candidates []*candidate) e
 	}
 	var unfinished []*candidate
 	for _, current := range candidates {
-		var highest PathState
-		for _, states := range replies {
-			highest.Committed.mergeObservation(states[current].Committed)
-			highest.Latest.mergeObservation(states[current].Latest)
-		}
-		if current.isPresent = highest.Latest.HasSecret; current.isPresent != highest.Committed.HasSecret {
+		var isDecided bool
+		current.isPresent, isDecided = decidePresence(current, replies)
+		if !isDecided {
 			unfinished = append(unfinished, current)
 		}
 	}
@@ -215,6 +212,32 @@ func (l *Lister) probeCandidates(ctx context.Context, candidates []*candidate) e
 		current.isPresent, err = l.ReadPresence(ctx, current.path)
 		return err
 	})
+}
+
+// decidePresence takes the highest committed ballot that two members of a group report, because
+// any one may lie. isDecided is false if some node has a ballot at least as high that disagrees.
+func decidePresence(path *candidate, replies map[placement.NodeID]map[*candidate]PathState) (isPresent, isDecided bool) {
+	type report struct {
+		group     placement.GroupID
+		committed Observation
+	}
+	var highest Observation
+	counts := map[report]int{}
+	for node, states := range replies {
+		if state, isVoter := states[path]; isVoter {
+			reported := report{group: node.Group, committed: state.Committed}
+			counts[reported]++
+			if counts[reported] == register.WitnessCount && !highest.Ballot.IsAbove(state.Committed.Ballot) {
+				highest, isDecided = state.Committed, true
+			}
+		}
+	}
+	for _, states := range replies {
+		for _, observed := range [...]Observation{states[path].Committed, states[path].Latest} {
+			isDecided = isDecided && (observed.HasSecret == highest.HasSecret || highest.Ballot.IsAbove(observed.Ballot))
+		}
+	}
+	return highest.HasSecret, isDecided
 }
 
 func (l *Lister) probeNode(ctx context.Context, node placement.NodeID, candidates []*candidate) (map[*candidate]PathState, *RangeSet, error) {

@@ -127,12 +127,6 @@ type Observation struct {
 	HasSecret bool
 }
 
-func (o *Observation) mergeObservation(other Observation) {
-	if other.Ballot.IsAbove(o.Ballot) {
-		*o = other
-	}
-}
-
 // PathState is one voter's committed and latest accepted proposal of a path.
 type PathState struct {
 	// IsVoter is false if the node does not answer for the path's key range.

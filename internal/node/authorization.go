@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"sharevault/client"
@@ -16,6 +15,8 @@ import (
 	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
 	"sharevault/internal/sharing"
+	"sharevault/internal/signing"
+	"sharevault/internal/status"
 )
 
 const (
@@ -26,8 +27,6 @@ const (
 	// from one key to others, so one near overflow would block paths to which its
 	// sender has no rights.
 	maxClockLead = 100 * 365 * 24 * time.Hour
-	// changePermissions are those of which a proposer needs one.
-	changePermissions = access.Write | access.Delete
 )
 
 func newDenial(peer *identity.Peer, format string, arguments ...any) error {
@@ -35,7 +34,7 @@ func newDenial(peer *identity.Peer, format string, arguments ...any) error {
 }
 
 // isAllowed reports whether the certificate of peer permits messageType. No node
-// may read shares, and only a member of this group may take part in its epochs
+// may read shares or propose, and only a member of this group may take part in its epochs
 // and repairs. [node.authorizeMessage] checks the content.
 func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	if peer.Role == identity.RoleMapServer {
@@ -55,14 +54,20 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return false
 	}
 	switch messageType {
-	case protocol.TypeRead, protocol.TypeSubmit, protocol.TypeScanPaths, protocol.TypeProbePaths:
+	case protocol.TypePrepare, protocol.TypeAccept, protocol.TypeCommit, protocol.TypeWithdraw:
+		if isNode {
+			n.reportFalseEvidence(peer.Node, status.EvidenceProposal)
+		}
 		return !isNode
-	case protocol.TypeStore, protocol.TypePrepare, protocol.TypeAccept, protocol.TypeCommit, protocol.TypeWithdraw:
+	case protocol.TypeRead, protocol.TypeSubmit, protocol.TypeScanPaths, protocol.TypeProbePaths, protocol.TypePollTasks,
+		protocol.TypeTaskResult, protocol.TypeFalseEvidence:
+		return !isNode
+	case protocol.TypeStore:
 		return true
 	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList, protocol.TypeRefreshMargins,
 		protocol.TypeRefreshFetch, protocol.TypeWorkerHeartbeat:
 		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
-	case protocol.TypeCompareRanges, protocol.TypeFetchRecords:
+	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords:
 		return isNode
 	case protocol.TypeScanMoves:
 		return peer.Role == identity.RoleOperator
@@ -89,11 +94,20 @@ func (n *node) authorizeMessage(peer *identity.Peer, message codec.Message) erro
 	case *register.WithdrawNotice:
 		return n.authorizeBallot(peer, m.Path, m.Ballot, nil)
 	case *register.AcceptRequest:
-		return n.authorizeBallot(peer, m.Path, m.Proposal.Ballot, &m.Proposal.State)
+		if len(m.Certificate) > 0 {
+			return n.authorizeWriteBack(peer, m)
+		}
+		return n.authorizeBallot(peer, m.Path, m.Proposal.Ballot, &m.Proposal)
 	case *register.CommitNotice:
-		return n.authorizeBallot(peer, m.Path, m.Ballot, m.State)
+		return n.authorizeBallot(peer, m.Path, m.Ballot, m.Proposal)
 	case *register.SubmitRequest:
-		return authorizeCommand(peer, m.Path, &m.Command)
+		return authorizeCommand(peer, m)
+	case *catchup.ConfirmRequest:
+		for _, claim := range m.Claims {
+			if !n.sharesRange(peer, claim.Key.GetRange()) {
+				return newDenial(peer, "confirm the records of key range %d", claim.Key.GetRange())
+			}
+		}
 	case *revocation.OrderRequest:
 		if len(m.Orders) > 0 && peer.Role != identity.RoleOperator {
 			return newDenial(peer, "deliver revocations")
@@ -177,78 +191,56 @@ func (n *node) checkGroupState(key placement.KeyID) error {
 	return nil
 }
 
-// mayPropose reports whether a member of group may send a ballot for key, with state if that is
-// not nil. Under an earlier map, which is not kept, any group may have got an item or a promise
-// to resolve. It may change the value only while this node's record names the group.
-func (n *node) mayPropose(key placement.KeyID, group placement.GroupID, state *register.State) bool {
-	clusterMap := n.clusterMap.Get()
-	switch {
-	case clusterMap.KeepsRange(group, key.GetRange()) || slices.Contains(clusterMap.ListHandoffGroups(key), group):
-		return true
-	case clusterMap.Version == 0:
-		return false
-	case state == nil || group == n.self.Node.Group:
-		return true
+func validateProposal(path string, ballot register.Ballot, proposal *register.Proposal) error {
+	if proposal == nil {
+		return validateChange(path, ballot.Time)
 	}
-	record, err := n.replica.GetRecord(key)
-	latest := &record.GetLatest().State.Value
-	namesGroup := func(value *register.Value) bool { return value.Version != 0 && value.Locations.NamesGroup(group) }
-	return err == nil && (state.Value == *latest || namesGroup(latest) || namesGroup(&record.Committed.State.Value))
+	return validateChange(path, max(ballot.Time, proposal.State.GetHighestBirth()))
 }
 
-// authorizeBallot checks a message of a proposer. state is nil if it carries none.
-func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register.Ballot, state *register.State) error {
-	highestTime := ballot.Time
-	if state != nil {
-		highestTime = max(highestTime, state.GetHighestBirth())
-	}
-	if err := validateChange(path, highestTime); err != nil {
+// authorizeBallot checks a message of a proposer. proposal is nil if it carries none.
+func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register.Ballot, proposal *register.Proposal) error {
+	if err := validateProposal(path, ballot, proposal); err != nil {
 		return err
 	}
-	if peer.Role == identity.RoleNode {
-		if !n.mayPropose(n.clusterMap.HashPath(path), peer.Node.Group, state) {
-			return newDenial(peer, "propose for a key that its group cannot hold")
-		}
-		return nil
-	}
-	granted := peer.GetPermissions(path) & changePermissions
+	granted := signing.Rights{Peer: peer}.GetProposalPermissions(path)
 	if granted == 0 {
 		return newDenial(peer, "change this path")
 	}
-	if state == nil || granted == changePermissions || state.IsReadable() == (granted == access.Write) {
+	if proposal == nil || granted == signing.ChangePermissions || proposal.State.IsReadable() == (granted == access.Write) {
 		return nil
 	}
 	// A failed check-and-set proposes the value that it found. If this node lacks
 	// that value, the writer falls back to a delegate.
-	if record, err := n.replica.GetRecord(n.clusterMap.HashPath(path)); err != nil || record.GetLatest().State.Value != state.Value {
-		return newDenial(peer, "%v this path", changePermissions&^granted)
+	record, err := n.replica.GetRecord(n.clusterMap.HashPath(path))
+	if err != nil || record.GetLatest().State.Value != proposal.State.Value {
+		return newDenial(peer, "%v this path", signing.ChangePermissions&^granted)
 	}
 	return nil
 }
 
-// authorizeCommand permits any peer with a right to path the command that changes
-// nothing, by which a reader resolves abandoned ballots.
-func authorizeCommand(peer *identity.Peer, path string, command *register.Command) error {
-	if err := validateChange(path, command.Birth); err != nil {
+// authorizeWriteBack permits any peer with a right to the path a proposal that a proposer signed.
+func (n *node) authorizeWriteBack(peer *identity.Peer, request *register.AcceptRequest) error {
+	if err := validateProposal(request.Path, request.Proposal.Ballot, &request.Proposal); err != nil {
 		return err
 	}
-	// An operator moves stripes, and reads locations by the command that changes nothing.
-	if peer.Role == identity.RoleOperator && (command.Kind == register.CommandMove || *command == register.Command{Kind: register.CommandFence}) {
-		return nil
+	if peer.GetPermissions(request.Path) == 0 {
+		return newDenial(peer, "write back a proposal for this path")
 	}
-	var sufficient access.Permission
-	switch {
-	case command.Kind == register.CommandRefresh && mayRefresh(peer, path):
-		return nil
-	case command.Kind == register.CommandPut || command.Kind == register.CommandUndelete:
-		sufficient = access.Write
-	case command.Kind == register.CommandDelete || command.Kind == register.CommandExpire:
-		sufficient = access.Delete
-	case *command == register.Command{Kind: register.CommandFence}:
-		sufficient = access.AllPermissions
+	if err := request.Proposal.VerifySignature(n.verifier, request.Path, request.Certificate); err != nil {
+		return newDenial(peer, "write back this proposal: %v", err)
 	}
-	if peer.GetPermissions(path)&sufficient == 0 {
-		return newDenial(peer, "submit a command of kind %d for this path", command.Kind)
+	return nil
+}
+
+// authorizeCommand keeps a client from posing as this node: a command without a certificate would
+// pass for the node's own.
+func authorizeCommand(peer *identity.Peer, request *register.SubmitRequest) error {
+	if err := validateChange(request.Path, request.Command.Birth); err != nil {
+		return err
+	}
+	if !(signing.Rights{Peer: peer}).MaySubmit(request.Path, &request.Command) || len(request.Certificate) == 0 {
+		return newDenial(peer, "submit this command of kind %d for this path", request.Command.Kind)
 	}
 	return nil
 }

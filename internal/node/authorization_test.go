@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"sharevault/client"
@@ -28,19 +27,16 @@ func newTestNode(t testing.TB) *node {
 	return &node{clusterMap: placement.NewLiveMap(clusterMap)}
 }
 
-func TestOnlyPrimaryAndHandoffGroupsPropose(t *testing.T) {
+func TestNoNodeProposes(t *testing.T) {
 	n := newTestNode(t)
-	key := n.clusterMap.HashPath(testPath)
-	primaries := n.clusterMap.GetPrimaries(key)
-	permitted := append(n.clusterMap.Get().ListHandoffGroups(key), primaries[:]...)
 	for group := range placement.GroupID(len(n.clusterMap.Get().Groups)) {
 		peer := &identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{Group: group}, Incarnation: 1}
 		for _, message := range []codec.Message{
 			&register.PrepareRequest{Path: testPath}, &register.AcceptRequest{Path: testPath},
 			&register.CommitNotice{Path: testPath}, &register.WithdrawNotice{Path: testPath},
 		} {
-			if err := n.authorizeMessage(peer, message); errors.Is(err, client.ErrPermissionDenied) == slices.Contains(permitted, group) {
-				t.Errorf("%T of group %d returned %v, but the permitted groups are %v", message, group, err, permitted)
+			if err := n.authorizeMessage(peer, message); !errors.Is(err, client.ErrPermissionDenied) {
+				t.Errorf("%T of group %d returned %v, expected a denial", message, group, err)
 			}
 		}
 	}

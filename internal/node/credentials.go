@@ -72,6 +72,9 @@ func (n *node) pullRevokedKeys(ctx context.Context, donor placement.NodeID, prio
 // callDonor is callNode for catch-up. It first pulls the revoked keys of each donor, so that
 // a node that was down or wiped never serves a key whose revocation its group has confirmed.
 func (n *node) callDonor(ctx context.Context, donor placement.NodeID, request protocol.Request, reply codec.Message) error {
+	// A lying donor may answer pings, and nothing else.
+	ctx, cancel := context.WithTimeout(ctx, taskTimeout+time.Second)
+	defer cancel()
 	if request.GetType() == protocol.TypeCompareRanges && !n.replica.IsReady() {
 		// An order that this node cannot verify or save must not keep it from catching up.
 		if err := n.denylist.ExchangeWithNode(ctx, n.pool, donor, transport.PriorityBackground, nil); err != nil && !errors.Is(err, revocation.ErrNotAdded) {

@@ -60,9 +60,12 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypePrepare:
 		serveVote(n, request, n.replica.HandlePrepare)
 	case protocol.TypeAccept:
-		n.serveAccept(request)
+		decodeRequest(n, request, func(message *register.AcceptRequest) { n.serveAccept(request, message) })
 	case protocol.TypeCommit:
 		decodeRequest(n, request, func(notice *register.CommitNotice) {
+			if notice.Proposal != nil {
+				n.addPeerAsSigner(request)
+			}
 			// It needs no epoch, but must not overtake a parked accept.
 			n.parked.serveOrPark(func() bool { return true }, func() { n.logFailure("commit", n.replica.HandleCommit(notice)) })
 		})
@@ -70,13 +73,11 @@ func (n *node) handleRequest(request *transport.Request) {
 		decodeRequest(n, request, func(notice *register.WithdrawNotice) {
 			n.parked.serveOrPark(n.canAnswerVote, func() { n.logFailure("withdraw", n.replica.HandleWithdraw(notice)) })
 		})
-	case protocol.TypeSubmit:
-		decodeRequest(n, request, func(message *register.SubmitRequest) {
-			n.drain.submittedCount.Add(1)
-			n.delegate.Submit(n.ctx, message.Path, message.Command, func(reply *register.SubmitReply) {
-				request.Reply(codec.Encode(reply))
-				n.drain.submittedCount.Add(-1)
-			})
+	case protocol.TypeSubmit, protocol.TypePollTasks, protocol.TypeTaskResult:
+		n.serveDelegation(request)
+	case protocol.TypeFalseEvidence:
+		decodeRequest(n, request, func(notice *register.FalseEvidenceNotice) {
+			n.reportFalseEvidence(placement.NodeID{Group: n.self.Node.Group, Member: notice.Member}, status.EvidenceSignature)
 		})
 	case protocol.TypeScanPaths, protocol.TypeProbePaths:
 		n.serveListing(request)
@@ -98,6 +99,10 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeFetchRecords:
 		serveTask(n, request, func(_ context.Context, message *catchup.FetchRequest) (codec.Message, error) {
 			return n.catchUp.HandleFetch(message)
+		})
+	case protocol.TypeConfirmRecords:
+		serveTask(n, request, func(_ context.Context, message *catchup.ConfirmRequest) (codec.Message, error) {
+			return n.catchUp.HandleConfirm(message)
 		})
 	case protocol.TypeRecoverGroup:
 		n.catchUp.HandleRecover()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"sharevault/internal/msglog"
-	"sharevault/internal/register"
 	"sharevault/internal/replica"
 	"sharevault/internal/store"
 )
@@ -102,11 +101,14 @@ func (n *node) runSynchronization(meanInterval time.Duration, synchronize func(c
 func (n *node) runSweeps() {
 	var resolvingCount atomic.Int64
 	for n.waitForWakeup(sweepInterval, nil) {
-		resolutions, overdueCount := n.replica.Sweep(maxResolutionCount - int(resolvingCount.Load()))
+		n.broker.ApplyTimeouts()
+		// Without a worker, an attempt would only postpone the next.
+		limit := min(n.broker.CountWorkers(), 1) * (maxResolutionCount - int(resolvingCount.Load()))
+		resolutions, overdueCount := n.replica.Sweep(limit)
 		n.progress.overdueKeyCount.Store(uint64(overdueCount))
 		for _, resolution := range resolutions {
 			resolvingCount.Add(1)
-			n.delegate.Submit(n.ctx, resolution.Path, resolution.Command, func(*register.SubmitReply) { resolvingCount.Add(-1) })
+			n.broker.RequestMaintenance(n.replica, resolution.Path, resolution.Command, func(bool) { resolvingCount.Add(-1) })
 		}
 	}
 }

@@ -110,8 +110,8 @@ func (n *node) runInheritance() {
 		startedAt := time.Now()
 		n.repeatAttempts("inherit key ranges", nil, func() (bool, error) {
 			rank := 0
-			if view := n.epochs.GetView(); view != nil {
-				rank = (view.Members & (1<<n.self.Node.Member - 1)).Count()
+			if view := n.getCatchUpView(); view != nil {
+				rank = view.GetSourceRank(n.self.Node.Member)
 			}
 			err := n.catchUp.AttemptInheritance(n.ctx, time.Since(startedAt) >= time.Duration(rank)*inheritanceStagger)
 			return !n.catchUp.NeedsInheritance(), err

@@ -15,7 +15,7 @@ import (
 	"sharevault/internal/background"
 	"sharevault/internal/catchup"
 	"sharevault/internal/config"
-	"sharevault/internal/coordinator"
+	"sharevault/internal/delegation"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
@@ -27,6 +27,7 @@ import (
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
+	"sharevault/internal/signing"
 	"sharevault/internal/store"
 	"sharevault/internal/transport"
 )
@@ -56,7 +57,8 @@ type node struct {
 	rebuild     *rebuild.Service
 	listing     *listingServer
 	holder      *refresh.Holder
-	delegate    *coordinator.Delegate
+	broker      *delegation.Broker
+	verifier    *signing.Authenticator
 	revocations *revocation.List
 	denylist    *revocation.Denylist
 	maps        *mapsync.Exchanger
@@ -68,6 +70,7 @@ type node struct {
 	parked    parkedRequests
 	drain     drainState
 	workers   workerRegistries
+	evidence  evidenceLog
 	progress  maintenanceProgress
 	resources resourceReader
 	// gate runs repair and catch-up below the priority of requests.

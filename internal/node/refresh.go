@@ -5,20 +5,12 @@ import (
 
 	"sharevault/internal/access"
 	"sharevault/internal/codec"
-	"sharevault/internal/identity"
 	"sharevault/internal/protocol"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
+	"sharevault/internal/signing"
 	"sharevault/internal/transport"
 )
-
-// mayRefresh reports whether peer may deal for path. A dealer can destroy a secret but
-// not read it, like a writer. A node may not deal, because it would know all 28 deltas.
-// Gateways renew the spares of the token table too, whose signature binds its version.
-func mayRefresh(peer *identity.Peer, path string) bool {
-	return peer.Role == identity.RoleOperator ||
-		peer.Role == identity.RoleClient && (peer.GetPermissions(path)&access.Write != 0 || peer.Rights.AllowsEverywhere(access.Read|access.Write))
-}
 
 // admitRestoration fails request and returns false unless its sender may read path. Only such a
 // dealer may see items, or choose one.
@@ -33,7 +25,7 @@ func admitRestoration(request *transport.Request, path string) bool {
 // admitRefresh fails request and returns false unless its sender may refresh path.
 func admitRefresh(request *transport.Request, path string, birth register.Timestamp) bool {
 	err := validateChange(path, birth)
-	if err == nil && !mayRefresh(&request.Peer, path) {
+	if err == nil && !(signing.Rights{Peer: &request.Peer}).MayRefresh(path) {
 		err = newDenial(&request.Peer, "refresh this path")
 	}
 	if err != nil {
@@ -65,7 +57,7 @@ func (n *node) serveRefresh(request *transport.Request) {
 
 // serveRefreshList answers the requests that reveal paths.
 func (n *node) serveRefreshList(request *transport.Request) {
-	isVisible := func(path string) bool { return mayRefresh(&request.Peer, path) }
+	isVisible := signing.Rights{Peer: &request.Peer}.MayRefresh
 	switch {
 	case !isVisible(""): // The empty path is covered only by a grant for all paths.
 		request.Fail(newDenial(&request.Peer, "list the paths to refresh").Error())

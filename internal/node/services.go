@@ -2,20 +2,21 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"fmt"
 	"time"
 
 	"sharevault/internal/catchup"
 	"sharevault/internal/config"
-	"sharevault/internal/coordinator"
+	"sharevault/internal/delegation"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/rpc"
+	"sharevault/internal/signing"
+	"sharevault/internal/status"
 	"sharevault/internal/transport"
 )
 
@@ -46,12 +47,13 @@ func (n *node) openReplica() error {
 }
 
 func (n *node) createServices(settings *config.Node) {
-	proposers := coordinator.New(n.clusterMap, n.pool)
-	proposers.SetExchanger(n.maps)
-	n.delegate = proposers.NewDelegate(n.getBallotFloor, n.learnProposal)
+	startedAt := time.Now()
+	n.verifier = signing.NewAuthenticator(n.pool.GetCredentials())
+	n.broker = delegation.NewBroker(delegation.Ticket(n.epochs.GetLifeID()), func() time.Duration { return time.Since(startedAt) })
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
 		Call: n.callDonor, Sync: n.store.Sync, RunAll: rpc.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
+		Verifier: n.verifier, OnFalseEvidence: func(donor placement.NodeID) { n.reportFalseEvidence(donor, status.EvidenceRecord) },
 		GetGenerationHint: func() uint64 { return uint64(time.Now().Unix()) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
@@ -120,26 +122,4 @@ func (n *node) getRepairView() *repair.View {
 		n.repairView.Store(view)
 	}
 	return view
-}
-
-func (n *node) getBallotFloor(path string) register.Timestamp {
-	record, _ := n.replica.GetRecord(n.clusterMap.HashPath(path)) // The floor is a hint.
-	return record.GetFloor().Time
-}
-
-// learnProposal records what this node's delegate chose. The commit notice does
-// not reach a node that holds only an abandoned handoff item.
-func (n *node) learnProposal(path string, proposal *register.Proposal) {
-	n.logFailure("learn a proposal", n.replica.HandleCommit(&register.CommitNotice{Path: path, Ballot: proposal.Ballot, State: &proposal.State}))
-}
-
-func (n *node) submitCommand(ctx context.Context, path string, command register.Command) bool {
-	isApplied := make(chan bool, 1)
-	n.delegate.Submit(n.ctx, path, command, func(reply *register.SubmitReply) { isApplied <- reply.Status == register.StatusApplied })
-	select {
-	case result := <-isApplied:
-		return result
-	case <-ctx.Done():
-		return false
-	}
 }

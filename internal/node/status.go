@@ -32,6 +32,7 @@ func (n *node) getStatus() *status.Node {
 	margins, hasMargins := n.scheduler.GetMarginCounts()
 	report.IsScanComplete = report.IsScanComplete && hasMargins
 	report.NoSpareStripeCount, report.OneSpareStripeCount, report.TwoSpareStripeCount = uint64(margins[0]+margins[1]), uint64(margins[2]), uint64(margins[3])
+	report.WorkerCount, report.FalseEvidence = uint64(n.broker.CountWorkers()), n.listFalseEvidence()
 	report.Resources = n.resources.readResources(n.pool.GetCredentials())
 	for missingCount, stripeCount := range repairs.CountsByMissingShares {
 		if stripeCount > 0 {

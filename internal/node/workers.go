@@ -6,6 +6,7 @@ import (
 	"sharevault/internal/access"
 	"sharevault/internal/assignment"
 	"sharevault/internal/codec"
+	"sharevault/internal/signing"
 	"sharevault/internal/transport"
 )
 
@@ -15,7 +16,7 @@ type workerRegistries struct{ readers, others assignment.Registry }
 
 func (n *node) serveHeartbeat(request *transport.Request) {
 	decodeRequest(n, request, func(heartbeat *assignment.Heartbeat) {
-		if !mayRefresh(&request.Peer, "") {
+		if !(signing.Rights{Peer: &request.Peer}).MayRefresh("") {
 			request.Fail(newDenial(&request.Peer, "run background tasks without the right to write every path").Error())
 			return
 		}

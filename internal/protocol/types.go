@@ -36,6 +36,11 @@ const (
 
 	TypeRevocationOrders Type = 112
 
+	TypePollTasks      Type = 120
+	TypeTaskResult     Type = 121
+	TypeFalseEvidence  Type = 122
+	TypeConfirmRecords Type = 123
+
 	TypeReplicateCheckpoint Type = 52
 
 	// Type 58 is retired.

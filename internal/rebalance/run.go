@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"sharevault/internal/delegation"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/rebuild"
@@ -82,6 +83,8 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 	if options.IsDryRun {
 		return &r.report, nil
 	}
+	// Nodes need ballots to return stripes and to fence abandoned items, also while no gateway runs.
+	defer delegation.StartWorker(s.coordinator)()
 	if err = r.publishChange(ctx, next); err == nil {
 		err = r.convergeMap(ctx)
 	}

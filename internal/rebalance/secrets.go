@@ -11,18 +11,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
+	"sharevault/internal/transport"
 )
 
 const (
 	// maxConcurrentKeyCount bounds the ballots in progress.
 	maxConcurrentKeyCount = 128
 	// maxStepCount bounds the ballots for one key in one pass.
-	maxStepCount = 8
+	maxStepCount  = 8
+	ballotTimeout = 10 * time.Second
 	// transitTimeout is how long copies may make no progress before their holders are reminded.
 	transitTimeout = 5 * time.Second
 	// refreshItemCount is the number of items whose size a refresh sends: 28 deltas, twice.
@@ -177,8 +180,7 @@ func (p *pass) markStarted(key placement.KeyID) (isFirst bool) {
 }
 
 // moveKey starts the moves that path needs. value may be stale, and a ballot then shows the
-// present one. The reporter runs the ballots, so that it learns their results even if its
-// group is no longer a primary group.
+// present one.
 func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path string, value register.Value, itemSize int) error {
 	key := r.current.HashPath(path)
 	for stepCount := range maxStepCount {
@@ -205,11 +207,11 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 		if err := r.limiter.WaitN(ctx, byteCount); err != nil {
 			return err
 		}
-		var reply register.SubmitReply
-		if err := r.callNode(ctx, reporter, &register.SubmitRequest{Path: path, Command: command}, &reply); err != nil || reply.Status != register.StatusApplied {
-			return cmp.Or(err, errBallotFailed)
+		chosen, err := r.submitCommand(ctx, reporter, path, command)
+		if err != nil {
+			return err
 		}
-		value = reply.Value
+		value = *chosen
 		if isNewMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
 			r.progressCount.Add(1)
 			r.updateReport(func(report *Report) {
@@ -219,6 +221,20 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 		}
 	}
 	return nil
+}
+
+// submitCommand returns the value after command. It also informs reporter, whose group may no longer
+// be a primary group.
+func (r *runner) submitCommand(ctx context.Context, reporter placement.NodeID, path string, command register.Command) (*register.Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, ballotTimeout)
+	defer cancel()
+	decision := r.coordinator.SubmitCommand(ctx, path, command, 0).Decision
+	if decision == nil {
+		return nil, errBallotFailed
+	}
+	notice := register.NewCommitNotice(path, decision.Proposal)
+	r.coordinator.GetPool().Notify(reporter, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+	return &decision.Value, nil
 }
 
 func (r *runner) refreshKey(ctx context.Context, path string, value *register.Value, itemSize int) error {

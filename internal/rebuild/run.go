@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
+	"sharevault/internal/delegation"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -67,7 +69,7 @@ type runner struct {
 // Run rebuilds stripes until all are whole or the run stalls; [Report.IsWhole]
 // tells which. It keeps no state, so a later run resumes an interrupted one.
 // settings must name an operator certificate.
-func Run(ctx context.Context, settings *config.Client, options Options) (*Report, error) {
+func Run(ctx context.Context, settings *config.Client, options Options) (_ *Report, err error) {
 	if options.BytesPerSecond <= 0 || options.StallTimeout < 0 {
 		return nil, fmt.Errorf("rebuild has a budget of %d bytes per second and a stall timeout of %v, expected a positive budget and no negative timeout", options.BytesPerSecond, options.StallTimeout)
 	}
@@ -78,11 +80,14 @@ func Run(ctx context.Context, settings *config.Client, options Options) (*Report
 	if peer := credentials.GetPeer(); peer.Role != identity.RoleOperator {
 		return nil, fmt.Errorf("certificate %s names %v, expected the role %v", settings.TLS.CertificateFile, peer, identity.RoleOperator)
 	}
-	clusterMap, pool, err := coordinator.OpenPool(settings)
+	opened, err := coordinator.Open(settings)
 	if err != nil {
 		return nil, err
 	}
-	defer pool.Close()
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	// The end of a handoff needs a ballot, also while no gateway runs.
+	defer delegation.StartWorker(opened)()
+	clusterMap, pool := opened.GetMap(), opened.GetPool()
 	call := func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 		return rpc.CallNode(ctx, pool, node, transport.PriorityBackground, request, reply)
 	}

@@ -176,10 +176,10 @@ func (s *Service) endHandoff(ctx context.Context, request *EndHandoffRequest) (c
 	if err != nil {
 		return nil, err
 	}
-	command := register.Command{
-		Kind: register.CommandEndHandoff, WriteID: request.WriteID, Stripe: request.Stripe, Target: register.StripeLocation{PrimaryGroup: s.self.Node.Group},
-	}
-	if record.Committed.State.IsCurrent(request.WriteID) && !s.Submit(ctx, record.Path, command) {
+	value := &record.Committed.State.Value
+	location := &value.Locations[request.Stripe]
+	isHandoff := value.IsCurrent(request.WriteID) && location.IsHandedOff && location.PrimaryGroup == s.self.Node.Group
+	if isHandoff && !s.Submit(ctx, record.Path, value.NewHandoffEnd(request.Stripe)) {
 		return nil, errors.New("no write quorum accepted the end of a handoff")
 	}
 	return &protocol.Empty{}, nil

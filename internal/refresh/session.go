@@ -79,8 +79,5 @@ func (s *Session) callNode(ctx context.Context, node placement.NodeID, request p
 func (s *Session) submitCommand(ctx context.Context, path string, command register.Command) register.Status {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return s.coordinator.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
-		// A contended writer runs no ballot of its own, so it needs no right to propose.
-		return register.NewWriter(environment, clusterMap, path, command, nil, true)
-	}).Status
+	return s.coordinator.SubmitCommand(ctx, path, command, 0).Status
 }

@@ -21,14 +21,15 @@ type CommandKind uint8
 
 const (
 	// CommandFence prevents every command born at or before Birth from applying.
-	// With a zero Birth it changes nothing and only resolves older ballots.
+	// With a zero Birth it changes nothing and only resolves older ballots. A proposer
+	// exceeds IssuedAt only up to the birth of an item that two voters hold as abandoned.
 	CommandFence CommandKind = iota
 	// CommandPut makes WriteID the next version. Its 28 items must be durable.
 	CommandPut
 	// CommandDelete gives the current version the kind Deletion.
 	CommandDelete
 	// CommandEndHandoff records that Stripe of WriteID is durable in its primary group,
-	// unless that is no longer Target.PrimaryGroup.
+	// if the location of the stripe still equals that in Locations. [Value.NewHandoffEnd] creates it.
 	CommandEndHandoff
 	// CommandRefresh replaces the items of PreviousWriteID by those of WriteID, which
 	// must be durable, and keeps the version. It conflicts unless PreviousWriteID is current.
@@ -43,6 +44,12 @@ const (
 	CommandExpire
 	commandKindCount
 )
+
+// IsMaintenance reports whether a node may ask for a command of kind k. Such a command changes no
+// readable value, needs no decision, and may apply more than once.
+func (k CommandKind) IsMaintenance() bool {
+	return k == CommandFence || k == CommandEndHandoff || k == CommandMove || k == CommandExpire
+}
 
 // Command is a request to change a register. It contains no item.
 type Command struct {
@@ -78,12 +85,19 @@ func (m *Command) Code(c *codec.Codec) {
 	if m.Kind == CommandRefresh {
 		c.Array(m.PreviousWriteID[:])
 	}
-	if m.Kind == CommandEndHandoff || m.Kind == CommandMove {
+	if m.Kind == CommandMove {
 		m.Target.Code(c)
 	}
 	if m.Kind == CommandDelete || m.Kind == CommandExpire {
 		codec.Index(c, &m.Deletion, deletionCount)
 		codec.Uint(c, &m.RetainedUntil)
+	}
+}
+
+// limitFence keeps a node that asks for a fence from blocking later writes.
+func (m *Command) limitFence(abandonedBirth Timestamp) {
+	if m.Kind == CommandFence {
+		m.Birth = min(m.Birth, max(m.IssuedAt, abandonedBirth))
 	}
 }
 
@@ -117,7 +131,7 @@ func (s *State) Apply(command *Command) Outcome {
 	case CommandFence:
 		s.Fence = max(s.Fence, command.Birth)
 	case CommandEndHandoff:
-		if location := &s.Locations[command.Stripe]; s.WriteID == command.WriteID && location.PrimaryGroup == command.Target.PrimaryGroup {
+		if location := &s.Locations[command.Stripe]; s.WriteID == command.WriteID && *location == command.Locations[command.Stripe] {
 			location.endHandoff()
 		}
 	case CommandMove:

@@ -62,12 +62,14 @@ func TestEndHandoffMovesOnlyItsWrite(t *testing.T) {
 	put, item := makePut(1, 10), &ItemHeader{WriteID: makeWriteID(1), Birth: 10, Stripe: 2}
 	put.Locations[2] = StripeLocation{IsHandedOff: true, HandoffGroup: handoff, OtherSites: 1 << handoff, PrimarySpares: SpareSlots{1}}
 	state.Apply(&put)
-	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: makeWriteID(2), Stripe: 2})
-	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: put.WriteID, Stripe: 2, Target: StripeLocation{PrimaryGroup: primary + 1}})
+	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: makeWriteID(2), Stripe: 2, Locations: put.Locations})
+	otherView := state.Value
+	otherView.Locations[2].PrimaryGroup++
+	state.Apply(new(otherView.NewHandoffEnd(2)))
 	if state.ClassifyItem(item, handoff, int(handoff)) != ItemCurrent || state.ClassifyItem(item, handoff+1, int(handoff)+1) != ItemUndecided {
 		t.Errorf("location is %+v, expected only group %d to hold the stripe, and a later move to any other to be possible", state.Locations[2], handoff)
 	}
-	state.Apply(&Command{Kind: CommandEndHandoff, WriteID: put.WriteID, Stripe: 2})
+	state.Apply(new(state.NewHandoffEnd(2)))
 	if state.ClassifyItem(item, handoff, int(handoff)) != ItemObsolete || state.ClassifyItem(item, primary, 0) != ItemCurrent ||
 		state.Locations[2].PrimarySpares != put.Locations[2].PrimarySpares {
 		t.Errorf("location is %+v, expected the primary group with its spares", state.Locations[2])

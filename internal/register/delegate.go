@@ -16,7 +16,9 @@ const (
 
 // QueuedCommand is a command that waits at a delegate. Reply receives its outcome once.
 type QueuedCommand struct {
-	Command       Command
+	Command Command
+	// Floor is a ballot time that the command's ballot should exceed.
+	Floor         Timestamp
 	Reply         func(*SubmitReply)
 	failedBallots failedBallots
 }
@@ -29,16 +31,18 @@ type DelegateEnvironment interface {
 	GetQueueingDelay() time.Duration
 	// RunBallot runs a [Proposer] until it ends or timeout has passed.
 	RunBallot(floor Timestamp, timeout time.Duration, getCommands func() []Command) *ProposerResult
-	// LearnProposal receives a chosen proposal before its commands are answered.
-	LearnProposal(proposal *Proposal)
 	// WaitForRetry sleeps for a random time up to maxDelay, and reports whether the delegate still runs.
 	WaitForRetry(maxDelay time.Duration) bool
 }
 
 // DecideBatch runs ballots above floor until one is chosen or maxBallotCount have failed, and
 // answers the queued commands. A ballot applies all that arrived before its prepare phase ended.
-func DecideBatch(environment DelegateEnvironment, floor Timestamp) {
-	var batch []QueuedCommand
+// It returns the floor for the next batch.
+func DecideBatch(environment DelegateEnvironment, floor Timestamp) Timestamp {
+	batch := environment.TakeCommands()
+	for index := range batch {
+		floor = max(floor, batch[index].Floor)
+	}
 	getCommands := func() []Command {
 		batch = append(batch, environment.TakeCommands()...)
 		commands := make([]Command, len(batch))
@@ -51,17 +55,17 @@ func DecideBatch(environment DelegateEnvironment, floor Timestamp) {
 		queueingDelay := environment.GetQueueingDelay()
 		result := environment.RunBallot(floor, minBallotTimeout+ballotDelayFactor*queueingDelay, getCommands)
 		if result.IsChosen {
-			environment.LearnProposal(&result.Proposal)
-			for index := range batch {
-				batch[index].Reply(batch[index].failedBallots.resolveReply(result.GetReply(index)))
+			for index, queued := range batch {
+				queued.Reply(queued.failedBallots.resolveReply(result.GetReply(index, queued.Command.Kind)))
 			}
-			return
+			return result.Proposal.Ballot.Time
 		}
 		for index := range batch {
 			batch[index].failedBallots.addResult(result, index)
 		}
 		var maxDelay time.Duration
-		if floor = result.HighestFloor.Time; attempt > 0 {
+		floor = max(floor, result.Floor)
+		if attempt > 0 {
 			maxDelay = minPreemptionBackoff<<attempt + time.Duration(2*attempt)*queueingDelay
 		}
 		if !result.IsPreempted || !environment.WaitForRetry(maxDelay) {
@@ -71,4 +75,5 @@ func DecideBatch(environment DelegateEnvironment, floor Timestamp) {
 	for _, queued := range append(batch, environment.TakeCommands()...) {
 		queued.Reply(queued.failedBallots.resolveReply(nil))
 	}
+	return floor
 }

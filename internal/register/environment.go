@@ -28,10 +28,14 @@ type Environment interface {
 	GetQueueingDelay() time.Duration
 	// GetElapsedTime returns the monotonic time since the operation started.
 	GetElapsedTime() time.Duration
-	// NewBallot returns an unused ballot with a time above floor.
+	// NewBallot returns an unused ballot with a time above floor. A node may have chosen floor,
+	// so it must not affect later results.
 	NewBallot(floor Timestamp) Ballot
+	GetAuthenticator() Authenticator
 	// Send causes at most one later HandleReply for call.
 	Send(node placement.NodeID, call Call)
+	// SubmitLocally is Send to the delegate of this process.
+	SubmitLocally(call LocalSubmission)
 	// Notify sends notice, without a reply, in order with other messages to node.
 	Notify(node placement.NodeID, notice protocol.Request)
 	// SetTimer causes one HandleTimer after delay, and cancels the previous timer.

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"slices"
 
 	"sharevault/internal/placement"
@@ -27,24 +28,43 @@ type candidate struct {
 	isFresh bool
 	// votes is allocated at the first vote.
 	votes *tally
-	// proposal is set if a node sent the whole state.
-	proposal *Proposal
+	// committers holds the voters that report the proposal as chosen.
+	committers placement.VoterSet
+	// writeBacks holds each distinct whole proposal that a node sent with ballot and value.
+	writeBacks []*AcceptRequest
+	// writtenBackCount is the length of the prefix of writeBacks that has been sent.
+	writtenBackCount int
 }
 
+// addCandidate keeps different values under one ballot apart, because one of them is a lie.
 func (e *evidence) addCandidate(ballot Ballot, value *Value) *candidate {
-	index, isPresent := slices.BinarySearchFunc(e.candidates, ballot, func(c *candidate, ballot Ballot) int {
+	index, _ := slices.BinarySearchFunc(e.candidates, ballot, func(c *candidate, ballot Ballot) int {
 		return ballot.Compare(c.ballot)
 	})
-	if !isPresent {
-		e.candidates = slices.Insert(e.candidates, index, &candidate{ballot: ballot, value: *value})
+	for ; index < len(e.candidates) && e.candidates[index].ballot == ballot; index++ {
+		if e.candidates[index].value == *value {
+			return e.candidates[index]
+		}
 	}
-	return e.candidates[index]
+	added := &candidate{ballot: ballot, value: *value, isChosen: ballot == Ballot{} && *value == Value{}}
+	e.candidates = slices.Insert(e.candidates, index, added)
+	return added
+}
+
+// isAboveCandidates reports whether no node has reported a proposal at or above ballot.
+func (e *evidence) isAboveCandidates(ballot Ballot) bool {
+	return len(e.candidates) > 0 && ballot.IsAbove(e.candidates[0].ballot)
 }
 
 func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {
-	e.addCandidate(reply.CommittedBallot, &reply.Committed).isChosen = true
 	stripe, isPrimary := e.layout.FindStripe(node.Group)
-	if !isPrimary || !reply.Role.IsVoterOf(e.layout) {
+	if !isPrimary {
+		return
+	}
+	committed := e.addCandidate(reply.CommittedBallot, &reply.Committed)
+	committed.committers[stripe] = committed.committers[stripe].Add(node.Member)
+	e.updateChoice(committed)
+	if !reply.Role.IsVoterOf(e.layout) {
 		return
 	}
 	latest := reply.CommittedBallot
@@ -53,7 +73,7 @@ func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *
 		accepted := e.addCandidate(latest, &reply.Accepted.State.Value)
 		e.addVote(accepted, node, &reply.Voter)
 		if request.NeedsState {
-			accepted.proposal = reply.Accepted
+			accepted.addWriteBack(&AcceptRequest{Path: request.Path, Proposal: *reply.Accepted, Certificate: reply.Certificate})
 		}
 	}
 	isFirst := !e.answered[stripe].Contains(node.Member)
@@ -76,7 +96,31 @@ func (e *evidence) addVote(accepted *candidate, node placement.NodeID, voter *Vo
 	}
 	stripe, _ := e.layout.FindStripe(node.Group)
 	accepted.votes.addVote(stripe, node.Member, voter)
-	accepted.isChosen = e.layout.IsAcceptQuorum(accepted.votes.getVoters())
+	e.updateChoice(accepted)
+}
+
+// updateChoice believes a commit that two members of a group report. A single report counts as a
+// vote: if it is true the proposal is chosen, and a liar could as well claim the vote.
+func (e *evidence) updateChoice(c *candidate) {
+	c.isChosen = c.isChosen || isWitnessed(c.committers)
+	if c.isChosen || c.votes == nil {
+		return
+	}
+	voters := c.votes.getAcceptVoters()
+	for stripe, members := range c.committers {
+		voters[stripe] |= members
+	}
+	c.isChosen = e.layout.IsAcceptQuorum(voters)
+}
+
+// addWriteBack ignores a request without a certificate, which nodes would take for the reader's own proposal.
+func (c *candidate) addWriteBack(request *AcceptRequest) {
+	isKnown := slices.ContainsFunc(c.writeBacks, func(known *AcceptRequest) bool {
+		return known.Proposal.IsEqual(&request.Proposal) && bytes.Equal(known.Certificate, request.Certificate)
+	})
+	if !isKnown && len(request.Certificate) > 0 {
+		c.writeBacks = append(c.writeBacks, request)
+	}
 }
 
 // isReturnable reports whether c is chosen and no higher ballot was chosen

@@ -53,6 +53,25 @@ func (c *scriptedCluster) GetElapsedTime() time.Duration         { return c.now 
 func (c *scriptedCluster) SetTimer(time.Duration)                {}
 func (c *scriptedCluster) Send(node placement.NodeID, call Call) { c.Notify(node, call) }
 
+func (c *scriptedCluster) GetAuthenticator() Authenticator { return lengthAuthenticator{} }
+func (c *scriptedCluster) SubmitLocally(LocalSubmission)   {}
+
+// lengthAuthenticator signs with the length of a message, and accepts every signature.
+type lengthAuthenticator struct{}
+
+func (lengthAuthenticator) MayPropose(string) bool                     { return true }
+func (lengthAuthenticator) MaySubmit(string, *Command) bool            { return true }
+func (a lengthAuthenticator) GetRights() Rights                        { return a }
+func (lengthAuthenticator) VerifyCertificate([]byte) (SignerID, error) { return SignerID{}, nil }
+
+func (lengthAuthenticator) SignMessage(message []byte) (Signature, []byte) {
+	return Signature{Signer: SignerID{byte(len(message))}}, []byte{1}
+}
+
+func (a lengthAuthenticator) VerifySignature([]byte, *Signature, []byte) (Rights, error) {
+	return a, nil
+}
+
 func (c *scriptedCluster) NewBallot(floor Timestamp) Ballot {
 	c.clock = max(c.clock, floor) + 1
 	return Ballot{Time: c.clock}
@@ -88,22 +107,23 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 	switch request := request.(type) {
 	case *StoreRequest:
 		c.items[node] = append(c.items[node], request.Item)
-		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest())}
+		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()), Certificate: []byte{1}}
 	case *PrepareRequest:
 		return &Vote{
 			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()),
-			WallTime: c.wallTimes[node.Group],
+			WallTime: c.wallTimes[node.Group], Certificate: []byte{1},
 		}
 	case *AcceptRequest:
 		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Accept(&request.Proposal)}
 	case *CommitNotice:
-		if request.State != nil {
-			record.Learn(&Proposal{Ballot: request.Ballot, State: *request.State})
+		if request.Proposal != nil {
+			record.Learn(request.Proposal)
 		} else if record.GetLatest().Ballot == request.Ballot {
 			record.Learn(record.GetLatest())
 		}
 	case *ReadRequest:
 		reply := NewReadReply(&record, request, voter)
+		reply.Certificate = []byte{1}
 		for _, item := range c.items[node] {
 			if item.IsShare() {
 				reply.Shares = append(reply.Shares, Share{WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Data: append([]byte(nil), item.Data...)})

@@ -68,6 +68,10 @@ type Vote struct {
 	Floor     Ballot
 	// Latest is set in a granted promise.
 	Latest *Proposal
+	// Certificate is that of the signer of Latest, unless Latest is committed. A write quorum
+	// has accepted a committed proposal, so other promises witness it.
+	Certificate []byte
+	Progress    Progress
 	// WallTime is the voter's wall clock in a granted promise for a soft-deleted value.
 	WallTime Timestamp
 }
@@ -80,6 +84,8 @@ func (v *Vote) Code(c *codec.Codec) {
 	c.Bool(&v.IsGranted)
 	v.Floor.Code(c)
 	codec.Optional(c, &v.Latest, (*Proposal).Code)
+	c.Bytes(&v.Certificate)
+	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }
 
@@ -124,6 +130,9 @@ func (m *StoreRequest) Code(c *codec.Codec) {
 type AcceptRequest struct {
 	Path     string
 	Proposal Proposal
+	// Certificate is set in a write-back, whose sender did not make the proposal. The node must
+	// then verify the proposal's signature.
+	Certificate []byte
 }
 
 // GetType implements [protocol.Request].
@@ -136,14 +145,20 @@ func (*AcceptRequest) NewReply() codec.Message { return new(Vote) }
 func (m *AcceptRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Proposal.Code(c)
+	c.Bytes(&m.Certificate)
 }
 
 // CommitNotice announces that the proposal of Ballot is chosen.
 type CommitNotice struct {
 	Path   string
 	Ballot Ballot
-	// State is nil for a node that accepted the proposal.
-	State *State
+	// Proposal is nil for a node that accepted it.
+	Proposal *Proposal
+}
+
+// NewCommitNotice returns the notice of proposal for a node that may lack it.
+func NewCommitNotice(path string, proposal *Proposal) *CommitNotice {
+	return &CommitNotice{Path: path, Ballot: proposal.Ballot, Proposal: proposal}
 }
 
 // GetType implements [protocol.Request].
@@ -153,7 +168,8 @@ func (*CommitNotice) GetType() protocol.Type { return protocol.TypeCommit }
 func (m *CommitNotice) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Ballot.Code(c)
-	codec.Optional(c, &m.State, (*State).Code)
+	codec.Optional(c, &m.Proposal, (*Proposal).Code)
+	c.Require(m.Proposal == nil || m.Proposal.Ballot == m.Ballot)
 }
 
 // WithdrawNotice announces that no accept is ever sent for Ballot.
@@ -169,43 +185,6 @@ func (*WithdrawNotice) GetType() protocol.Type { return protocol.TypeWithdraw }
 func (m *WithdrawNotice) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Ballot.Code(c)
-}
-
-// SubmitRequest passes a command to the delegate, the node that orders the
-// contending commands of a key.
-type SubmitRequest struct {
-	Path    string
-	Command Command
-}
-
-// GetType implements [protocol.Request].
-func (*SubmitRequest) GetType() protocol.Type { return protocol.TypeSubmit }
-
-// NewReply implements [Call].
-func (*SubmitRequest) NewReply() codec.Message { return new(SubmitReply) }
-
-// Code implements [codec.Message].
-func (m *SubmitRequest) Code(c *codec.Codec) {
-	c.String(&m.Path)
-	m.Command.Code(c)
-}
-
-// SubmitReply is the outcome of a submitted command.
-type SubmitReply struct {
-	Outcome
-	// Ballot, Value and Fence are from the proposal that decided the command.
-	Ballot Ballot
-	Value  Value
-	Fence  Timestamp
-}
-
-// Code implements [codec.Message].
-func (m *SubmitReply) Code(c *codec.Codec) {
-	codec.Index(c, &m.Status, statusCount)
-	codec.Uint(c, &m.Version)
-	m.Ballot.Code(c)
-	m.Value.Code(c)
-	codec.Uint(c, &m.Fence)
 }
 
 // ReadRequest asks for a node's record and shares.
@@ -268,7 +247,9 @@ type ReadReply struct {
 	Committed       Value
 	// Accepted holds only the value of its state, unless the request needs more.
 	Accepted *Proposal
-	Shares   []Share
+	// Certificate is that of the signer of Accepted, if the request needs the state.
+	Certificate []byte
+	Shares      []Share
 }
 
 // NewReadReply returns the reply of record to request, without shares. voter
@@ -311,5 +292,6 @@ func (m *ReadReply) Code(c *codec.Codec) {
 	m.CommittedBallot.Code(c)
 	m.Committed.Code(c)
 	codec.Optional(c, &m.Accepted, (*Proposal).Code)
+	c.Bytes(&m.Certificate)
 	codec.List(c, &m.Shares, (*Share).Code)
 }

@@ -15,22 +15,24 @@ func listSampleMessages() []codec.Message {
 	locations := Locations{{PrimarySpares: SpareSlots{1, 2, 64}}, 3: {PrimaryGroup: 200, OtherSites: 1 << 63, IsHandedOff: true, HandoffGroup: 300, HandoffSpares: SpareSlots{4, 8, 16}}}
 	value := Value{Version: 5, WriteID: writeID, CreatedAt: 6, DeletedAt: 7, Locations: locations}
 	proposal := Proposal{Ballot: ballot, State: State{Value: value, Fence: 8, Decisions: []Decision{{Tag: 9, Birth: 10, Version: 11, IsConflict: true}}}}
+	proposal.Signature = Signature{Signer: SignerID{30}, Value: [64]byte{63: 31}}
+	attestation := Attestation{Signature: proposal.Signature, Certificate: []byte{32}}
 	voter := Voter{Epoch: placement.Epoch{Number: 12, Nonce: 13}, Generations: Generations{14, 15, 16, 17}}
 	prepare := PrepareRequest{Path: "a/b", Ballot: ballot, IsLowPriority: true}
 	item := Item{ItemHeader: ItemHeader{Key: key, WriteID: writeID, Birth: 18, Stripe: 3, Slot: 6}, Digests: sharing.StripeDigests{{19}, 6: {20}}, Data: []byte{21}}
-	command := Command{Kind: CommandEndHandoff, WriteID: writeID, Birth: 22, IssuedAt: 23, HasCondition: true, ExpectedVersion: 24, Locations: locations, Stripe: 3, Target: locations[3]}
+	command := Command{Kind: CommandMove, WriteID: writeID, Birth: 22, IssuedAt: 23, HasCondition: true, ExpectedVersion: 24, Locations: locations, Stripe: 3, Target: locations[3]}
 	return []codec.Message{
 		&prepare, &item,
 		&StoreRequest{PrepareRequest: prepare, Item: item},
-		&AcceptRequest{Path: "a/b", Proposal: proposal},
-		&Vote{Voter: voter, Role: Role{RangeVersion: 27, IsJoining: true}, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal},
-		&CommitNotice{Path: "a/b", Ballot: ballot, State: &proposal.State},
+		&AcceptRequest{Path: "a/b", Proposal: proposal, Certificate: []byte{33}},
+		&Vote{Voter: voter, Role: Role{RangeVersion: 27, IsJoining: true}, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal, Certificate: []byte{34}, Progress: Progress{35, 36, 37}},
+		&CommitNotice{Path: "a/b", Ballot: ballot, Proposal: &proposal},
 		&WithdrawNotice{Path: "a/b", Ballot: ballot},
-		&SubmitRequest{Path: "a/b", Command: command},
-		&SubmitReply{Outcome: Outcome{Status: StatusFenced, Version: 25}, Ballot: ballot, Value: value, Fence: 26},
+		&SubmitRequest{Path: "a/b", Command: command, Nonce: ballot, Floor: 38, Attestation: attestation},
+		&SubmitReply{Outcome: Outcome{Status: StatusFenced, Version: 25}, Ballot: ballot, Value: value, Fence: 26, HasNoDelegate: true, Proposal: &proposal, Attestation: attestation},
 		&ReadRequest{Key: key, WriteID: writeID, MissingSlots: 15, NeedsState: true},
 		&ReadReply{Role: Role{RangeVersion: 27, IsJoining: true},
-			Voter: voter, IsReady: true, Floor: ballot, CommittedBallot: Ballot{Time: 27, Proposer: 28}, Committed: value, Accepted: &proposal,
+			Voter: voter, IsReady: true, Floor: ballot, CommittedBallot: Ballot{Time: 27, Proposer: 28}, Committed: value, Accepted: &proposal, Certificate: []byte{39},
 			Shares: []Share{{WriteID: writeID, Stripe: 3, Slot: 3, Data: []byte{29}}},
 		},
 		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, IsInherited: true, Promises: []Ballot{ballot}, PinnedPromise: ballot},

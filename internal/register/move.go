@@ -43,6 +43,12 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 	return step, command
 }
 
+// NewHandoffEnd returns the [CommandEndHandoff] of a stripe of v. It applies only while the stripe
+// has its location in v.
+func (v *Value) NewHandoffEnd(stripe uint8) Command {
+	return Command{Kind: CommandEndHandoff, WriteID: v.WriteID, Stripe: stripe, Locations: v.Locations}
+}
+
 // AddSpares returns command, or if that is no [CommandMove] one for a handed-off stripe of
 // value, with a spare for each slot whose new home is unavailable. The holder copies such a
 // slot to that spare. isChanged is false if no slot needed and found one.

@@ -61,7 +61,7 @@ func TestPlanMove(t *testing.T) {
 				t.Errorf("the command applied after the locations had changed")
 			}
 			state.Apply(&command)
-			if state.Apply(&Command{Kind: CommandEndHandoff, Target: StripeLocation{PrimaryGroup: 9}}); state.Locations[0] != testCase.expectedTarget {
+			if state.Apply(&Command{Kind: CommandEndHandoff, Locations: Locations{{PrimaryGroup: 9, IsHandedOff: true}}}); state.Locations[0] != testCase.expectedTarget {
 				t.Errorf("location = %+v, expected %+v despite the end of a handoff to another group", state.Locations[0], testCase.expectedTarget)
 			}
 		})

@@ -18,7 +18,8 @@ type Proposer struct {
 	isHeld bool
 
 	promises, accepts *round
-	previous          Proposal
+	reported          reportedProposals
+	progress          witnessedProgress
 	voterClocks       voterClocks
 	result            ProposerResult
 	isDone            bool
@@ -30,17 +31,21 @@ type ProposerResult struct {
 	IsChosen bool
 	// IsPreempted is true if another proposer caused the failure.
 	IsPreempted bool
-	// HighestFloor is the highest ballot that an acceptor reported in a rejection.
-	HighestFloor Ballot
-	Proposal     Proposal
+	// Floor is the ballot time that the next attempt should exceed.
+	Floor    Timestamp
+	Proposal Proposal
 	// Outcomes holds the outcome of each command in Proposal, once an accept is sent.
 	Outcomes []Outcome
 }
 
 // GetReply returns the reply for the command at index. r.IsChosen must be true.
-func (r *ProposerResult) GetReply(index int) *SubmitReply {
+func (r *ProposerResult) GetReply(index int, kind CommandKind) *SubmitReply {
 	state := &r.Proposal.State
-	return &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
+	reply := &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
+	if kind.IsMaintenance() {
+		reply.Proposal = &r.Proposal
+	}
+	return reply
 }
 
 // NewProposer returns a proposer for path with a ballot above floor. It calls
@@ -71,25 +76,52 @@ func (p *Proposer) Start() {
 
 // HandleReply implements [Operation].
 func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
-	vote, _ := reply.(*Vote)
-	if vote != nil && !vote.Role.IsVoterOf(p.layout) {
-		// Like a preemption, this passes: the map spreads, and a new group inherits.
-		vote = &Vote{IsReady: true}
-	}
+	vote := p.observeVote(node, reply)
 	if _, isAccept := call.(*AcceptRequest); isAccept {
 		p.accepts.handleVote(node, vote)
 	} else if p.accepts == nil {
-		if vote != nil && vote.IsGranted {
-			if vote.Latest == nil {
-				vote = nil
-			} else if vote.Latest.Ballot.IsAbove(p.previous.Ballot) {
-				p.previous = *vote.Latest
-			}
-		}
-		p.voterClocks.addVote(node, vote)
+		vote = p.addPromise(node, vote)
 		p.promises.handleVote(node, vote)
 	}
 	p.advanceBallot(vote == nil || !vote.IsGranted)
+}
+
+// observeVote records the progress in reply, and returns the vote that it casts in the layout.
+func (p *Proposer) observeVote(node placement.NodeID, reply codec.Message) *Vote {
+	vote, _ := reply.(*Vote)
+	stripe, isPrimary := p.layout.FindStripe(node.Group)
+	switch {
+	case vote == nil || !isPrimary:
+		return nil
+	case !vote.Role.IsVoterOf(p.layout):
+		// Like a preemption, this passes: the map spreads, and a new group inherits.
+		return &Vote{IsReady: true}
+	}
+	p.progress.addVote(stripe, node.Member, vote)
+	return vote
+}
+
+// addPromise records the proposal of a granted vote. It returns nil if no honest voter casts vote.
+func (p *Proposer) addPromise(node placement.NodeID, vote *Vote) *Vote {
+	if vote == nil || !vote.IsGranted {
+		return vote
+	}
+	if vote.Latest == nil || !p.prepare.Ballot.IsAbove(vote.Latest.Ballot) {
+		return nil
+	}
+	stripe, _ := p.layout.FindStripe(node.Group)
+	p.reported.addPromise(stripe, node, vote)
+	p.voterClocks.addVote(node, vote)
+	return vote
+}
+
+// getFloor relies on a single voter only if no two voters are above the ballot.
+func (p *Proposer) getFloor() Timestamp {
+	witnessed := p.progress.floor.getWitnessed()
+	if witnessed > p.prepare.Ballot.Time {
+		return witnessed
+	}
+	return max(witnessed, LimitFloor(p.progress.floor.getHighest(), p.environment.NewBallot(0).Time))
 }
 
 // HandleTimer implements [Operation].
@@ -103,8 +135,7 @@ func (p *Proposer) HandleTimer() {
 
 // Abort implements [Operation].
 func (p *Proposer) Abort() {
-	current := p.getRound()
-	p.isDone, p.result.IsPreempted, p.result.HighestFloor = true, current.isRejected(), current.highestFloor
+	p.isDone, p.result.IsPreempted, p.result.Floor = true, p.getRound().isRejected(), p.getFloor()
 	if p.accepts == nil {
 		p.notifyVoters(p.promises.asked, &WithdrawNotice{Path: p.prepare.Path, Ballot: p.prepare.Ballot})
 	}
@@ -121,7 +152,14 @@ func (p *Proposer) getRound() *round {
 // have made a quorum impossible.
 func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	current := p.getRound()
-	switch hasQuorum := current.hasQuorum(); {
+	hasQuorum := current.hasQuorum()
+	if hasQuorum && current == p.promises && !p.isHeld {
+		unproved := p.reported.verifyReports(p.environment, p.prepare.Path)
+		if current.excludeVoters(unproved) {
+			hasQuorum, mayHaveFailed = current.hasQuorum(), true
+		}
+	}
+	switch {
 	case hasQuorum && current == p.accepts:
 		p.isDone, p.result.IsChosen = true, true
 		p.announceCommit()
@@ -140,12 +178,14 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 }
 
 func (p *Proposer) sendAccept() {
-	proposal := Proposal{Ballot: p.prepare.Ballot, State: p.previous.State}
+	proposal := Proposal{Ballot: p.prepare.Ballot, State: p.reported.adopted.State}
 	commands := p.getCommands()
 	for index := range commands {
 		p.voterClocks.limitExpiry(&commands[index])
+		commands[index].limitFence(p.progress.abandonedBirth.getWitnessed())
 		p.result.Outcomes = append(p.result.Outcomes, proposal.State.Apply(&commands[index]))
 	}
+	proposal.Sign(p.environment.GetAuthenticator(), p.prepare.Path)
 	p.result.Proposal = proposal
 	p.accepts = newRound(p.environment, p.layout, &AcceptRequest{Path: p.prepare.Path, Proposal: proposal})
 	p.accepts.askVoters(placement.MinActiveMemberCount)
@@ -155,14 +195,14 @@ func (p *Proposer) sendAccept() {
 // new state names.
 func (p *Proposer) announceCommit() {
 	proposal := &p.result.Proposal
-	withState := &CommitNotice{Path: p.prepare.Path, Ballot: proposal.Ballot, State: &proposal.State}
+	withState := NewCommitNotice(p.prepare.Path, proposal)
 	p.notifyVoters(p.accepts.tally.granted, &CommitNotice{Path: p.prepare.Path, Ballot: proposal.Ballot})
 	var others placement.VoterSet
 	for stripe, granted := range p.accepts.tally.granted {
 		others[stripe] = placement.AllMembers &^ granted
 	}
 	p.notifyVoters(others, withState)
-	for _, state := range []*State{&p.previous.State, &proposal.State} {
+	for _, state := range []*State{&p.reported.adopted.State, &proposal.State} {
 		for group := range state.AllOtherGroups(p.layout.Primaries) {
 			if p.clusterMap.HasGroup(group) && !p.clusterMap.IsRemoved(group) {
 				p.notifyMembers(group, placement.AllMembers, withState)

@@ -44,7 +44,6 @@ type Reader struct {
 
 	hasAskedWriteQuorum             bool
 	quickPollCount, escalationCount int
-	writtenBack                     *candidate
 	resolution                      *submission
 	result                          ReaderResult
 	isDone, expectsContendedKey     bool
@@ -156,16 +155,16 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			r.sources.handleAbstention(node)
 		}
 		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot
-		if answer.Floor.IsAbove(r.evidence.candidates[0].ballot) {
+		if r.evidence.isAboveCandidates(answer.Floor) {
 			r.handlePromise()
 		}
 	case *AcceptRequest:
 		if vote, _ := reply.(*Vote); vote != nil && vote.IsGranted && vote.Role.IsVoterOf(&r.layout) {
 			r.evidence.addVote(r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value), node, &vote.Voter)
 		}
-	case *SubmitRequest:
-		decision, _ := reply.(*SubmitReply)
-		if r.resolution.handleReply(decision); decision != nil && decision.Status == StatusApplied {
+	default:
+		r.resolution.handleReply(node, call, reply)
+		if decision := r.resolution.decision; decision != nil {
 			// The delegate may have prepared before the read began, but a write quorum
 			// accepted after that, so no higher ballot was chosen before it.
 			resolved := r.evidence.addCandidate(decision.Ballot, &decision.Value)
@@ -292,21 +291,26 @@ func (r *Reader) HandleTimer() {
 	r.resetTimer()
 }
 
-// resolveBallots writes the highest proposal back, which needs two groups only.
-// If a higher promise prevents that, a delegate must run a new ballot.
+// resolveBallots writes back the proposals above the highest chosen one, which needs two groups
+// only. Nodes refuse a forged one. If a higher promise prevents it, a delegate must run a new ballot.
 func (r *Reader) resolveBallots() {
 	if len(r.evidence.candidates) == 0 {
 		return
 	}
-	if highest := r.evidence.candidates[0]; !highest.isChosen && highest.proposal != nil && highest != r.writtenBack {
-		r.writtenBack = highest
-		newRound(r.environment, &r.layout, &AcceptRequest{Path: r.path, Proposal: *highest.proposal}).askVoters(placement.GroupSize)
+	for _, c := range r.evidence.candidates {
+		if c.isChosen {
+			break
+		}
+		for _, request := range c.writeBacks[c.writtenBackCount:] {
+			newRound(r.environment, &r.layout, request).askVoters(placement.GroupSize)
+		}
+		c.writtenBackCount = len(c.writeBacks)
 	}
 	if r.escalationCount <= resolvePollCount {
 		return
 	}
 	if r.resolution == nil {
-		r.resolution = &submission{environment: r.environment, layout: &r.layout, request: SubmitRequest{Path: r.path}}
+		r.resolution = newSubmission(r.environment, &r.layout, r.path, &Command{Kind: CommandFence}, 0)
 	}
 	r.resolution.handleTick()
 }

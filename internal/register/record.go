@@ -31,11 +31,19 @@ type Record struct {
 // Code implements [codec.Message].
 func (r *Record) Code(c *codec.Codec) {
 	c.String(&r.Path)
-	r.Committed.Code(c)
-	codec.Optional(c, &r.Accepted, (*Proposal).Code)
-	c.Bool(&r.IsInherited)
+	r.Committed.codeUnsigned(c)
+	codec.Optional(c, &r.Accepted, (*Proposal).codeUnsigned)
+	// Format 1 has no second flag, and so no signatures.
+	hasSignatures := r.Committed.Signature != Signature{} || r.GetLatest().Signature != Signature{}
+	c.Flags(&r.IsInherited, &hasSignatures)
 	codec.List(c, &r.Promises, (*Ballot).Code)
 	r.PinnedPromise.Code(c)
+	if hasSignatures {
+		r.Committed.Signature.Code(c)
+	}
+	if hasSignatures && r.Accepted != nil {
+		r.Accepted.Signature.Code(c)
+	}
 }
 
 // GetLatest returns the proposal with the highest ballot.

@@ -13,7 +13,12 @@ func (f *failedBallots) addResult(result *ProposerResult, index int) {
 	if result.IsChosen || index >= len(result.Outcomes) || result.Outcomes[index].Status != StatusApplied {
 		return
 	}
-	if version := result.Outcomes[index].Version; !f.mayHaveApplied || version < f.lowestVersion {
+	f.addAttempt(result.Outcomes[index].Version)
+}
+
+// addAttempt records an attempt that may apply the command at version or above.
+func (f *failedBallots) addAttempt(version uint64) {
+	if !f.mayHaveApplied || version < f.lowestVersion {
 		f.mayHaveApplied, f.lowestVersion = true, version
 	}
 }

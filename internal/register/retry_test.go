@@ -37,7 +37,7 @@ func TestFencedRetryIsIndeterminateOnlyIfItMayHaveApplied(t *testing.T) {
 			ballots.addResult(testCase.failedBallot, 0)
 			result := ProposerResult{IsChosen: true, Proposal: Proposal{State: testCase.chosen}}
 			result.Outcomes = []Outcome{result.Proposal.State.Apply(command)}
-			if status := ballots.resolveReply(result.GetReply(0)).Status; status != testCase.expected {
+			if status := ballots.resolveReply(result.GetReply(0, CommandPut)).Status; status != testCase.expected {
 				t.Errorf("status is %d, expected %d", status, testCase.expected)
 			}
 		})

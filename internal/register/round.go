@@ -29,7 +29,8 @@ type round struct {
 	asked, pending placement.VoterSet
 	// rejected voters are at a higher ballot; failed ones cannot vote at present.
 	rejected, failed placement.VoterSet
-	highestFloor     Ballot
+	// distrusted voters were alone in reporting the newest epoch of their group.
+	distrusted placement.VoterSet
 	// askedAllAt is the elapsed time at which every voter was last asked.
 	askedAllAt time.Duration
 }
@@ -85,7 +86,6 @@ func (r *round) handleVote(node placement.NodeID, vote *Vote) {
 		}
 	default:
 		r.rejected[stripe] = r.rejected[stripe].Add(node.Member)
-		r.highestFloor = getMaxBallot(r.highestFloor, vote.Floor)
 	}
 }
 
@@ -96,15 +96,35 @@ func (r *round) discardOlderVotes(stripe int) {
 	if r.tally.getVoters()[stripe].Count() >= placement.MinActiveMemberCount {
 		return
 	}
-	var newest uint64
+	var epochs GroupMaximum[uint64]
 	for member := range r.tally.granted[stripe].All() {
-		newest = max(newest, r.tally.votes[stripe][member].epoch.Number)
+		epochs.AddReport(member, r.tally.votes[stripe][member].epoch.Number)
+	}
+	// One member may lie about its epoch, so it has the others asked again only once.
+	newest := epochs.Highest
+	if r.distrusted[stripe].Contains(epochs.highestMember) {
+		newest = epochs.Witnessed
+	} else if epochs.Highest > epochs.Witnessed {
+		r.distrusted[stripe] = r.distrusted[stripe].Add(epochs.highestMember)
 	}
 	for member := range r.tally.granted[stripe].All() {
-		if r.tally.votes[stripe][member].epoch.Number < newest {
+		if number := r.tally.votes[stripe][member].epoch.Number; number != newest {
 			r.tally.granted[stripe] = r.tally.granted[stripe].Remove(member)
+			if number > newest {
+				r.failed[stripe] = r.failed[stripe].Add(member)
+			}
 		}
 	}
+}
+
+// excludeVoters removes the votes of voters, as if their calls had failed. It reports whether there was one.
+func (r *round) excludeVoters(voters placement.VoterSet) (isChanged bool) {
+	for stripe, members := range voters {
+		isChanged = isChanged || r.tally.granted[stripe]&members != 0
+		r.tally.granted[stripe] &^= members
+		r.failed[stripe] |= members
+	}
+	return isChanged
 }
 
 // handleTick asks all remaining voters if the round is overdue or a pending

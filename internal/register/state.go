@@ -188,12 +188,24 @@ func (s *State) ClassifyItem(item *ItemHeader, group placement.GroupID, site int
 
 // Proposal is a state under a ballot. The zero value is the chosen initial state.
 type Proposal struct {
-	Ballot Ballot
-	State  State
+	Ballot    Ballot
+	State     State
+	Signature Signature
+}
+
+func (p *Proposal) codeUnsigned(c *codec.Codec) {
+	p.Ballot.Code(c)
+	p.State.Code(c)
 }
 
 // Code implements [codec.Message].
 func (p *Proposal) Code(c *codec.Codec) {
-	p.Ballot.Code(c)
-	p.State.Code(c)
+	p.codeUnsigned(c)
+	p.Signature.Code(c)
+}
+
+// IsEqual reports whether p and other have the same encoding.
+func (p *Proposal) IsEqual(other *Proposal) bool {
+	return p.Ballot == other.Ballot && p.Signature == other.Signature && p.State.Value == other.State.Value &&
+		p.State.Fence == other.State.Fence && slices.Equal(p.State.Decisions, other.State.Decisions)
 }

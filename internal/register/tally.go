@@ -12,8 +12,9 @@ type tally struct {
 		epoch      placement.Epoch
 		generation uint64
 	}
-	granted     placement.VoterSet
-	generations Generations
+	granted placement.VoterSet
+	// generations holds the reports about the generation of each group.
+	generations [placement.StripeCount]voterMaximum[uint64]
 }
 
 func (t *tally) addVote(stripe int, member placement.MemberIndex, voter *Voter) {
@@ -24,15 +25,28 @@ func (t *tally) addVote(stripe int, member placement.MemberIndex, voter *Voter) 
 	t.votes[stripe][member].epoch = voter.Epoch
 	t.votes[stripe][member].generation = voter.Generations[stripe]
 	for index, generation := range voter.Generations {
-		t.generations[index] = max(t.generations[index], generation)
+		t.generations[index][stripe].AddReport(member, generation)
 	}
 }
 
-// getVoters returns, for each group, the largest set of votes that share an
-// epoch and are from the group's latest known generation.
+// getVoters returns the votes that count toward a write quorum. Such a quorum has 4 members in
+// common with the donors of a group recovery, so it can ignore a generation that one reports.
 func (t *tally) getVoters() placement.VoterSet {
+	return t.selectVoters((*voterMaximum[uint64]).getWitnessed)
+}
+
+// getAcceptVoters returns the votes that count toward an accept quorum, which may have only one
+// member in common with those donors.
+func (t *tally) getAcceptVoters() placement.VoterSet {
+	return t.selectVoters((*voterMaximum[uint64]).getHighest)
+}
+
+// selectVoters returns, for each group, the largest set of votes that share an
+// epoch and are from at least the generation that getGeneration selects.
+func (t *tally) selectVoters(getGeneration func(*voterMaximum[uint64]) uint64) placement.VoterSet {
 	var voters placement.VoterSet
 	for stripe, remaining := range t.granted {
+		generation := getGeneration(&t.generations[stripe])
 		for remaining != 0 {
 			var epoch placement.Epoch
 			var members placement.MemberSet
@@ -45,7 +59,7 @@ func (t *tally) getVoters() placement.VoterSet {
 					continue
 				}
 				remaining = remaining.Remove(member)
-				if vote.generation == t.generations[stripe] {
+				if vote.generation >= generation {
 					members = members.Add(member)
 				}
 			}

@@ -13,6 +13,7 @@ type Writer struct {
 	environment Environment
 	path        string
 	command     Command
+	floor       Timestamp
 	split       *sharing.Split
 	layout      *placement.Layout
 	proposer    *Proposer
@@ -22,6 +23,10 @@ type Writer struct {
 	// failedBallots holds the writer's own ballot, once that has failed.
 	failedBallots failedBallots
 	mapCheck      MapCheck
+	// lowestVersion is at most the version at which a delegate can apply the command.
+	lowestVersion uint64
+	// isNewCommand is true if no earlier writer has had the command.
+	isNewCommand bool
 	// isContended skips the writer's own ballot.
 	isContended bool
 	result      WriterResult
@@ -43,20 +48,30 @@ type WriterResult struct {
 	IsContended bool
 	// Command includes the locations of the items, so that it can be submitted again.
 	Command Command
+	// Decision is set if a chosen proposal decided the command.
+	Decision *SubmitReply
 }
 
-// NewWriter returns a writer of command. split holds the items of a put and is
-// nil for a delete. isContended is a hint that other writers are at work.
+// NewWriter returns the first writer of command. split holds the items of a put, and is nil for any
+// other command. isContended is a hint that other writers are at work.
 func NewWriter(environment Environment, clusterMap *placement.Map, path string, command Command, split *sharing.Split, isContended bool) *Writer {
-	w := &Writer{environment: environment, path: path, command: command, split: split, isContended: isContended}
-	w.proposer = NewProposer(environment, clusterMap, path, 0, func() []Command { return []Command{w.command} })
+	w := NewCommandWriter(environment, clusterMap, path, command, 0)
+	w.isNewCommand = true
+	if split != nil {
+		w.dispersal = &dispersal{environment: environment, clusterMap: clusterMap, layout: w.layout, sendItem: w.sendItem}
+		w.split, w.isContended, w.proposer.isHeld = split, isContended, true
+	}
+	return w
+}
+
+// NewCommandWriter returns a writer of a command that has no items left to store. Its ballots
+// are above floor.
+func NewCommandWriter(environment Environment, clusterMap *placement.Map, path string, command Command, floor Timestamp) *Writer {
+	w := &Writer{environment: environment, path: path, command: command, floor: floor}
+	w.proposer = NewProposer(environment, clusterMap, path, floor, func() []Command { return []Command{w.command} })
 	w.proposer.prepare.IsLowPriority = true
 	w.layout = w.proposer.layout
 	w.mapCheck = MapCheck{MapVersion: clusterMap.Version, Layout: w.layout}
-	if split != nil {
-		w.dispersal = &dispersal{environment: environment, clusterMap: clusterMap, layout: w.layout, sendItem: w.sendItem}
-		w.proposer.isHeld = true
-	}
 	return w
 }
 
@@ -102,15 +117,16 @@ func (w *Writer) sendItem(node placement.NodeID, stripe int, slot sharing.Slot) 
 
 // HandleReply implements [Operation].
 func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
-	if _, isSubmit := call.(*SubmitRequest); isSubmit {
-		decision, _ := reply.(*SubmitReply)
-		w.submission.handleReply(decision)
+	if isSubmission(call) {
+		w.submission.handleReply(node, call, reply)
 		w.advanceWrite()
 		return
 	}
 	store, isStore := call.(*StoreRequest)
 	if !w.proposer.isDone && (!isStore || store.Ballot != Ballot{}) {
 		w.proposer.HandleReply(node, call, reply)
+	} else {
+		w.proposer.observeVote(node, reply)
 	}
 	if isStore && w.dispersal != nil {
 		vote, _ := reply.(*Vote)
@@ -178,12 +194,9 @@ func (w *Writer) advanceWrite() {
 	switch {
 	case !w.proposer.isDone:
 	case w.proposer.result.IsChosen:
-		w.finishWrite(w.proposer.result.GetReply(0))
+		w.finishWrite(w.proposer.result.GetReply(0, w.command.Kind))
 	case w.submission == nil:
-		w.failedBallots.addResult(&w.proposer.result, 0)
-		w.result.IsContended = w.proposer.result.IsPreempted
-		w.submission = &submission{environment: w.environment, layout: w.layout, request: SubmitRequest{Path: w.path, Command: w.command}}
-		w.submission.sendToNextDelegate()
+		w.startSubmission()
 	case w.submission.decision != nil:
 		// A pending delegate can still turn a fence into a definite result.
 		if w.submission.decision.Status != StatusFenced || w.submission.pendingCount == 0 {
@@ -194,9 +207,28 @@ func (w *Writer) advanceWrite() {
 	}
 }
 
-func (w *Writer) finishWrite(decision *SubmitReply) {
-	w.isDone, w.result.Outcome, w.result.Fence = true, w.failedBallots.resolveReply(decision).Outcome, decision.Fence
-	if decision.Status == StatusFenced && w.submission != nil && w.submission.mayHaveApplied() {
-		w.result.Status = StatusIndeterminate
+// startSubmission passes the command to a delegate, unless it is known to be fenced. After that
+// step, a fence on a busy key could not show that the command never applied.
+func (w *Writer) startSubmission() {
+	w.failedBallots.addResult(&w.proposer.result, 0)
+	w.result.IsContended = w.proposer.result.IsPreempted
+	progress := &w.proposer.progress
+	fence := progress.fence.getWitnessed()
+	if w.command.Birth <= fence && w.isNewCommand && !w.failedBallots.mayHaveApplied {
+		w.isDone, w.result.Status, w.result.Fence = true, StatusFenced, fence
+		return
 	}
+	if w.split != nil {
+		w.lowestVersion = progress.version.getWitnessed() + 1
+	}
+	w.submission = newSubmission(w.environment, w.layout, w.path, &w.command, max(w.floor, progress.floor.getWitnessed()))
+	w.submission.sendToNextDelegate()
+}
+
+func (w *Writer) finishWrite(decision *SubmitReply) {
+	if w.submission != nil && w.submission.mayHaveApplied() {
+		w.failedBallots.addAttempt(w.lowestVersion)
+	}
+	w.isDone, w.result.Decision = true, w.failedBallots.resolveReply(decision)
+	w.result.Outcome, w.result.Fence = decision.Outcome, decision.Fence
 }

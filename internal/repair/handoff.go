@@ -66,9 +66,7 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 			// it, or shows this group that the handoff is over.
 			command := register.Command{Kind: register.CommandFence}
 			if stripe := &task.status.Stripe; copyCounts[task.finding] == placement.SlotsPerStripe {
-				command = register.Command{
-					Kind: register.CommandEndHandoff, WriteID: stripe.WriteID, Stripe: stripe.Index, Target: register.StripeLocation{PrimaryGroup: stripe.PrimaryGroup},
-				}
+				command = record.Committed.State.NewHandoffEnd(stripe.Index)
 			}
 			s.Submit(ctx, record.Path, command)
 			// The result must be in this node's record, from which the other members

@@ -88,9 +88,10 @@ func hashUnsettled(key placement.KeyID, record *register.Record) Digest {
 	return digest
 }
 
-func getBucketIndex(key placement.KeyID) int {
-	return int(binary.BigEndian.Uint16(key[:])) % BucketsPerRange
-}
+// GetBucket returns the bucket that contains key.
+func GetBucket(key placement.KeyID) Bucket { return Bucket(binary.BigEndian.Uint16(key[:])) }
+
+func getBucketIndex(key placement.KeyID) int { return int(GetBucket(key)) % BucketsPerRange }
 
 func getSectionIndex(key placement.KeyID) int { return int(key[2]) % SectionsPerBucket }
 

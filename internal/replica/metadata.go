@@ -13,10 +13,11 @@ import (
 	"sharevault/internal/store"
 )
 
-// FormatVersion is the version of the record layouts in the store's tables.
-const FormatVersion = 1
+// FormatVersion is the version of the record layouts in the store's tables. Format 2 adds
+// signatures and soft deletion. A record of format 1 is also one of format 2.
+const FormatVersion = 2
 
-// metadataRecord is the one record of [TableMetadata].
+// metadataRecord is the record of [TableMetadata] with the zero ID.
 type metadataRecord struct {
 	formatVersion uint64
 	owner         placement.NodeID
@@ -35,6 +36,13 @@ func (m *metadataRecord) Code(c *codec.Codec) {
 	codec.List(c, &m.generations, func(generation *uint64, c *codec.Codec) { codec.Uint(c, generation) })
 }
 
+func (m *metadataRecord) checkFormat() error {
+	if m.formatVersion < 1 || m.formatVersion > FormatVersion {
+		return fmt.Errorf("data directory has record format version %d, expected 1 to %d", m.formatVersion, FormatVersion)
+	}
+	return nil
+}
+
 // metadata holds an immutable record; mutex serializes its replacement.
 type metadata struct {
 	mutex  sync.Mutex
@@ -48,8 +56,8 @@ func (r *Replica) loadMetadata() error {
 		err = codec.Decode(data, record)
 	}
 	switch {
-	case record.formatVersion != FormatVersion:
-		return fmt.Errorf("data directory has record format version %d, expected %d", record.formatVersion, FormatVersion)
+	case record.checkFormat() != nil:
+		return record.checkFormat()
 	case err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt):
 		return fmt.Errorf("read node metadata: %w", err)
 	case record.owner != r.Self:
@@ -57,7 +65,12 @@ func (r *Replica) loadMetadata() error {
 	}
 	record.generations = append(record.generations, make([]uint64, max(0, len(r.Map.Get().Groups)-len(record.generations)))...)
 	r.metadata.record.Store(record)
-	return nil
+	if record.formatVersion == FormatVersion {
+		return nil
+	}
+	// An earlier release must refuse the directory before it holds a record of this format.
+	record.formatVersion = FormatVersion
+	return r.Storage.Put(TableMetadata, store.ID{}, codec.Encode(record))
 }
 
 func (r *Replica) updateMetadata(update func(*metadataRecord)) error {

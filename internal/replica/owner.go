@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"fmt"
+	"cmp"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -18,8 +18,5 @@ func ReadOwner(storage Storage) (placement.NodeID, error) {
 	}
 	record := metadataRecord{formatVersion: FormatVersion}
 	err = codec.Decode(data, &record)
-	if record.formatVersion != FormatVersion {
-		err = fmt.Errorf("data directory has record format version %d, expected %d", record.formatVersion, FormatVersion)
-	}
-	return record.owner, err
+	return record.owner, cmp.Or(record.checkFormat(), err)
 }

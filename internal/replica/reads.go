@@ -81,6 +81,9 @@ func (r *Replica) readRecord(request *register.ReadRequest, isCachedOnly bool) (
 		voter, _ = r.getVoter(clusterMap, request.Key)
 	}
 	reply = register.NewReadReply(record, request, voter)
+	if request.NeedsState && record.Accepted != nil {
+		reply.Certificate = r.GetCertificate(record.Accepted)
+	}
 	reply.Role, _ = r.getRole(clusterMap, request.Key.GetRange())
 	return reply, true
 }

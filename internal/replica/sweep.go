@@ -110,14 +110,27 @@ func (r *Replica) getResolverDelay(key placement.KeyID) time.Duration {
 func (r *Replica) getResolution(state *keyState, now time.Duration) (resolution Resolution, isOverdue bool) {
 	now -= r.getResolverDelay(state.key)
 	isOverdue = !state.record.IsSettled() && now-state.changedAt > ballotTimeout
-	resolution = Resolution{Path: state.record.Path, Command: register.Command{Kind: register.CommandFence}}
-	for _, item := range state.undecided {
-		if now-item.storedAt > itemTimeout {
-			// An item is no reason to preempt a ballot in progress: its 28 holders
-			// would preempt each other's ballots without end.
-			resolution.Command.Birth, isOverdue = max(resolution.Command.Birth, item.header.Birth), isOverdue || state.record.IsSettled()
-		}
-	}
+	birth := state.getAbandonedBirth(now)
+	resolution = Resolution{Path: state.record.Path, Command: register.Command{Kind: register.CommandFence, Birth: birth}}
+	// An item is no reason to preempt a ballot in progress: its 28 holders
+	// would preempt each other's ballots without end.
+	isOverdue = isOverdue || birth != 0 && state.record.IsSettled()
 	// An item without a record has no known path until a peer's record arrives.
 	return resolution, isOverdue && resolution.Path != ""
+}
+
+// getAbandonedBirth returns the highest birth of the items that have been undecided for itemTimeout, or 0.
+func (s *keyState) getAbandonedBirth(now time.Duration) (birth register.Timestamp) {
+	for _, item := range s.undecided {
+		if now-item.storedAt > itemTimeout {
+			birth = max(birth, item.header.Birth)
+		}
+	}
+	return birth
+}
+
+// GetFloorHint returns the time of the highest ballot that the node knows for path, or 0.
+func (r *Replica) GetFloorHint(path string) register.Timestamp {
+	record, _ := r.GetRecord(r.Map.HashPath(path)) // An unreadable record has stopped the replica.
+	return record.GetFloor().Time
 }

@@ -50,7 +50,9 @@ func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, vo
 	if err != nil {
 		return err
 	}
+	committed := &record.Committed.State
 	vote.Floor = record.GetFloor()
+	vote.Progress = register.Progress{Version: committed.Version, Fence: committed.Fence, AbandonedBirth: state.getAbandonedBirth(r.GetTime())}
 	return nil
 }
 
@@ -66,6 +68,9 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 	}
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
 		vote.Latest = record.GetLatest()
+		if record.Accepted != nil {
+			vote.Certificate = r.GetCertificate(record.Accepted)
+		}
 		if vote.Latest.State.IsSoftDeleted() && r.GetWallTime != nil {
 			vote.WallTime = r.GetWallTime()
 		}
@@ -135,8 +140,8 @@ func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*regi
 // commit is recovered from peers or by a new ballot.
 func (r *Replica) HandleCommit(notice *register.CommitNotice) error {
 	return r.updateRecord(notice.Path, true, func(record *register.Record) bool {
-		if notice.State != nil {
-			return record.Learn(&register.Proposal{Ballot: notice.Ballot, State: *notice.State})
+		if notice.Proposal != nil {
+			return record.Learn(notice.Proposal)
 		}
 		return record.GetLatest().Ballot == notice.Ballot && record.Learn(record.GetLatest())
 	})

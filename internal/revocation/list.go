@@ -60,7 +60,12 @@ func NewList(options Options) *List {
 
 // IsRevoked reports whether peer is a node with a known higher incarnation. It takes no lock.
 func (l *List) IsRevoked(peer *identity.Peer) bool {
-	return peer.Role == identity.RoleNode && peer.Incarnation < (*l.entries.Load())[peer.Node].incarnation
+	return peer.Role == identity.RoleNode && peer.Incarnation < l.GetIncarnation(peer.Node)
+}
+
+// GetIncarnation returns the highest known incarnation of node, or 0 if it was never replaced.
+func (l *List) GetIncarnation(node placement.NodeID) placement.Incarnation {
+	return (*l.entries.Load())[node].incarnation
 }
 
 // LoadFile adds the evidence in the file, which may be absent. It skips damaged

@@ -33,6 +33,7 @@ var (
 	errDivergentKey     = errors.New("members of one epoch hold different keys")
 	errNotConverged     = errors.New("cluster did not converge after the faults ended")
 	errUnavailable      = errors.New("operation failed after the faults ended")
+	errFalseAccusation  = errors.New("an honest node is reported as a liar")
 	errPanic            = errors.New("panic")
 )
 
@@ -118,6 +119,9 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 	case *refresh.DealRequest:
 		c.checkDelta(c.world.getMachine(target), request)
 	case *register.AcceptRequest:
+		if !isAuthentic(request) {
+			break
+		}
 		c.proposals[request.Proposal.Ballot] = &request.Proposal.State
 		if request.Proposal.State.HasSecret() {
 			c.recordSkippedStripe(&request.Proposal.State)
@@ -125,7 +129,7 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 		}
 	case *register.CommitNotice:
 		c.checkChosenState(c.world.findPath(request.Path), request.Ballot, c.proposals[request.Ballot])
-		if request.State != nil && !bytes.Equal(codec.Encode(request.State), codec.Encode(c.proposals[request.Ballot])) {
+		if request.Proposal != nil && !bytes.Equal(codec.Encode(&request.Proposal.State), codec.Encode(c.proposals[request.Ballot])) {
 			c.reportViolation(errDivergentState, "commit notice of ballot %v differs from its accept", request.Ballot)
 		}
 	}

@@ -25,6 +25,9 @@ func (w *world) waitForConvergence(findDivergence func() error) {
 		if err == nil {
 			return
 		}
+		if w.now > end-convergenceTimeout/2 {
+			w.advanceWorkerClocks()
+		}
 		if w.now > end {
 			w.checker.reportViolation(errNotConverged, "%v", err)
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
-
-	"sharevault/internal/register"
 )
 
 // The constants and loops of this file follow package node. A loop that would
@@ -98,11 +96,12 @@ func (n *node) scheduleSynchronization(meanInterval time.Duration, synchronize f
 }
 
 func (n *node) sweepReplica() {
-	resolutions, _ := n.replica.Sweep(maxResolutionCount)
+	n.broker.ApplyTimeouts()
+	resolutions, _ := n.replica.Sweep(min(n.broker.CountWorkers(), 1) * maxResolutionCount)
 	for _, resolution := range resolutions {
 		n.world.counters[counterResolutions]++
 		n.world.logEvent("resolve %s on %v: fence %d", resolution.Path, n.identity, resolution.Command.Birth)
-		n.submitCommand(resolution.Path, resolution.Command, func(*register.SubmitReply) {})
+		n.broker.RequestMaintenance(n.replica, resolution.Path, resolution.Command, func(bool) {})
 	}
 	n.scheduleEvent(n.world.sweepInterval, n.sweepReplica)
 }

@@ -57,13 +57,13 @@ func (n *node) serveMapExchange(x *exchange) {
 	})
 }
 
-func (n *node) scheduleMapExchange() {
-	n.scheduleEvent(n.world.drawDuration(2*mapsync.Interval), func() {
-		n.startTask(func() {
-			if n.world.drawEvent(n.world.mapExchangeRate) {
-				n.exchangeMap(context.Background(), drawElement(n.world, n.world.machines).id)
+func (e *endpoint) scheduleMapExchange() {
+	e.scheduleEvent(e.world.drawDuration(2*mapsync.Interval), func() {
+		e.startTask(func() {
+			if e.world.drawEvent(e.world.mapExchangeRate) {
+				e.exchangeMap(context.Background(), drawElement(e.world, e.world.machines).id)
 			}
-			n.scheduleMapExchange()
+			e.scheduleMapExchange()
 		})
 	})
 }

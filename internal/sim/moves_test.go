@@ -202,9 +202,12 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	if command, _ = register.AddSpares(path.key, value, command, isAvailable); command.Kind != register.CommandMove {
 		command = register.Command{Kind: register.CommandFence}
 	}
-	var reply register.SubmitReply
-	err := o.callNode(context.Background(), reporter, &register.SubmitRequest{Path: path.name, Command: command}, &reply)
-	if err == nil && step == register.MoveByCommand && reply.Value.Locations[command.Stripe] == command.Target {
+	decision := o.submitCommand(path.name, command, 0, 10*time.Second).Decision
+	if decision == nil {
+		return
+	}
+	o.sendMessage(reporter, register.NewCommitNotice(path.name, decision.Proposal), nil)
+	if step == register.MoveByCommand && decision.Value.Locations[command.Stripe] == command.Target {
 		w.counters[counterMovedStripes]++
 	}
 }

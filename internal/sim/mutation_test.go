@@ -33,7 +33,7 @@ var mutations = []struct {
 	}, errSupersededEpoch},
 	{"read without proof of freshness", []replacement{{"register/evidence.go", "return c.isChosen && c.isFresh", "return c.isChosen"}}, errNotLinearizable},
 	{"read an unchosen proposal", []replacement{
-		{"register/evidence.go", "accepted.isChosen = e.layout.IsAcceptQuorum(accepted.votes.getVoters())", "accepted.isChosen = true"},
+		{"register/evidence.go", "c.isChosen = e.layout.IsAcceptQuorum(voters)", "c.isChosen = true"},
 	}, errStaleQuorum},
 	{"catch up without accepted proposals", []replacement{{"register/record.go", "if donor.Accepted != nil &&", "if false &&"}}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{
@@ -62,6 +62,16 @@ var mutations = []struct {
 	{"soft delete: ignore an undelete", []replacement{
 		{"register/command.go", "s.DeletedAt, s.Deletion, s.RetainedUntil = 0, DeletionErased, 0", ""},
 	}, errNotLinearizable},
+	{"liar: believe one commit in a read", []replacement{
+		{"register/evidence.go", "isWitnessed(c.committers)", "c.committers != placement.VoterSet{}"},
+	}, errNotLinearizable},
+	{"liar: adopt one promise", []replacement{{"register/promises.go", "if isWitnessed(report.voters) {", "if true {"}}, errDivergentState},
+	{"liar: merge an unconfirmed commit", []replacement{{"catchup/claims.go", "case c.isCommitted && c.isConfirmed():", "case c.isCommitted:"}}, errErasedCurrent},
+	{"liar: believe one recovery", []replacement{
+		{"catchup/service.go", "sourceCount = register.WitnessCount + 1", "sourceCount = register.WitnessCount - 1"},
+	}, errStaleQuorum},
+	{"liar: believe a relay", []replacement{{"register/submission.go", "case err == nil:", "case reply != nil && reply.IsDecision():"}}, errNotLinearizable},
+	{"liar: run any maintenance", []replacement{{"delegation/worker.go", "default:\n\t\treturn register.Command{}, false", "default:\n\t\treturn *requested, true"}}, errNotLinearizable},
 	{"store a wrong sum", []replacement{
 		{"repair/target.go", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands[1:])"},
 		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
@@ -102,7 +112,7 @@ func TestMutationsAreCaught(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			class := mutation.expected.Error()
 			scenario, _, _ := strings.Cut(mutation.name, ":")
-			firstSeed := map[string]int{"map change": firstMoveSeed, "lost group": firstLossSeed, "soft delete": firstDeletionSeed}[scenario]
+			firstSeed := map[string]int{"map change": firstMoveSeed, "lost group": firstLossSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed}[scenario]
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation.replacements), "-vet=off", "-run", "^TestSeeds$", ".",
 				"-seeds", fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
 			if failure := regexp.MustCompile(`seed \d+: ` + class + ".*").Find(output); failure != nil {

@@ -100,9 +100,8 @@ func (w *world) sendRequest(x *exchange) {
 		latency += s.delay
 	}
 	w.scheduleEvent(latency, func() { w.deliverRequest(x) })
-	// The transport delivers at most once. Only a submit depends on that: a
-	// duplicate could apply a command after the original was refused.
-	if x.messageType != protocol.TypeSubmit && w.drawEvent(w.duplicateRate) {
+	// The transport delivers at most once. Only a poll depends on that: a duplicate would discard tasks.
+	if x.messageType != protocol.TypePollTasks && w.drawEvent(w.duplicateRate) {
 		w.replayRequest(x, w.drawLogDuration(time.Millisecond, 4*time.Second))
 	}
 }
@@ -154,7 +153,7 @@ func (w *world) sendReply(x *exchange, reply codec.Message) {
 	case reply == nil:
 		w.endExchange(x, w.drawLatency(sender, receiver), nil, false)
 	default:
-		body := codec.Encode(reply)
+		body := codec.Encode(w.falsifyReply(x, reply))
 		w.recordMessage(sender, receiver, x.messageType, body)
 		w.endExchange(x, w.drawLatency(sender, receiver), body, true)
 	}

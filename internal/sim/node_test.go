@@ -9,6 +9,7 @@ import (
 
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
+	"sharevault/internal/delegation"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -54,10 +55,10 @@ type node struct {
 	replica *replica.Replica
 	catchUp *catchup.Service
 	agent   *repair.Agent
+	broker  *delegation.Broker
 
 	// exchanges includes every call that this life has yet to answer.
 	exchanges        []*exchange
-	commands         map[string][]register.QueuedCommand
 	parked           []func()
 	isParkingExpired bool
 	maintenanceState
@@ -78,7 +79,7 @@ func (m *machine) startNode(isNewCluster bool) {
 		return
 	}
 	w := m.world
-	n := &node{endpoint: w.newEndpoint(m.host), machine: m, lifeID: w.random.Uint64(), commands: map[string][]register.QueuedCommand{}}
+	n := &node{endpoint: w.newEndpoint(m.host), machine: m, lifeID: w.random.Uint64()}
 	m.life, n.identity, n.incarnation = n, m.id, m.incarnation
 	w.logEvent("start %v", m.id)
 	w.epochs.handleStart(n)
@@ -131,9 +132,11 @@ func (n *node) createServices() {
 		OnRecordLoss: requireNoError,
 	})
 	requireNoError(err)
+	n.broker = delegation.NewBroker(delegation.Ticket(n.lifeID), func() time.Duration { return w.now })
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.liveMap, Self: n.identity, Replica: n.replica, Life: n.lifeID, GetView: n.getCatchUpView,
 		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, ExchangeMap: n.exchangeMap, Logger: slog.New(slog.DiscardHandler),
+		Verifier: hashAuthenticator{}, OnFalseEvidence: w.reportFalseEvidence,
 		GetGenerationHint: func() uint64 { return uint64(n.getWallClock() / time.Second) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
@@ -141,8 +144,8 @@ func (n *node) createServices() {
 		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, IsReachable: n.isReachable, Random: w.entropy,
 		Submit: func(_ context.Context, path string, command register.Command) (isApplied bool) {
 			n.awaitCallback(func(callback func()) {
-				n.submitCommand(path, command, func(reply *register.SubmitReply) {
-					isApplied = reply.Status == register.StatusApplied
+				n.broker.RequestMaintenance(n.replica, path, command, func(result bool) {
+					isApplied = result
 					n.scheduleEvent(0, callback)
 				})
 			})
@@ -219,14 +222,25 @@ func (n *node) handleRequest(x *exchange) {
 	case protocol.TypePrepare:
 		serveVote(n, x, n.replica.HandlePrepare)
 	case protocol.TypeAccept:
+		if !isAuthentic(decodeRequest[register.AcceptRequest](x)) {
+			w.sendReply(x, nil)
+			return
+		}
+		n.addSigner()
 		serveVote(n, x, n.replica.HandleAccept)
 	case protocol.TypeCommit:
+		n.addSigner()
 		_ = n.replica.HandleCommit(decodeRequest[register.CommitNotice](x))
 	case protocol.TypeWithdraw:
 		n.serveOrPark(func() { _ = n.replica.HandleWithdraw(decodeRequest[register.WithdrawNotice](x)) })
-	case protocol.TypeSubmit:
-		request := decodeRequest[register.SubmitRequest](x)
-		n.submitCommand(request.Path, request.Command, func(reply *register.SubmitReply) { w.sendReply(x, reply) })
+	case protocol.TypeSubmit, protocol.TypePollTasks, protocol.TypeTaskResult:
+		n.serveDelegation(x)
+	case protocol.TypeFalseEvidence:
+		w.reportFalseEvidence(placement.NodeID{Group: n.identity.Group, Member: decodeRequest[register.FalseEvidenceNotice](x).Member})
+	case protocol.TypeConfirmRecords:
+		n.serveTask(x, func() (codec.Message, error) {
+			return n.catchUp.HandleConfirm(decodeRequest[catchup.ConfirmRequest](x))
+		})
 	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal:
 		n.serveRefresh(x)
 	case protocol.TypeCompareRanges:
@@ -252,6 +266,15 @@ func (n *node) handleRequest(x *exchange) {
 			return n.agent.HandleEnvelope(context.Background(), x.caller.identity.Member, x.caller.incarnation, envelope)
 		})
 	}
+}
+
+// isAuthentic reports whether request comes from its proposer, or is a write-back with a valid signature.
+func isAuthentic(request *register.AcceptRequest) bool {
+	return len(request.Certificate) == 0 || request.Proposal.VerifySignature(hashAuthenticator{}, request.Path, request.Certificate) == nil
+}
+
+func (n *node) addSigner() {
+	_ = n.replica.AddSigner(register.SignerID{1}, []byte(clientCertificate)) // A full disk also refuses the vote.
 }
 
 type messagePointer[T any] interface {

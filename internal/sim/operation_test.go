@@ -30,12 +30,19 @@ type endpoint struct {
 	// liveMap starts at version 0 in a client.
 	liveMap      *placement.LiveMap
 	isExchanging bool
+	// commands holds the queue of the process's delegate.
+	commands map[string][]register.QueuedCommand
 	// beforeSend, if set, may kill the process before each message.
 	beforeSend func()
 }
 
 func (w *world) newEndpoint(host hostIndex) *endpoint {
-	return &endpoint{process: process{scheduler: &w.scheduler}, world: w, host: host, liveMap: placement.NewLiveMap(w.maps[0])}
+	e := &endpoint{
+		process: process{scheduler: &w.scheduler}, world: w, host: host, liveMap: placement.NewLiveMap(w.maps[0]),
+		commands: map[string][]register.QueuedCommand{},
+	}
+	w.endpoints = append(w.endpoints, e)
+	return e
 }
 
 func (e *endpoint) getWallClock() time.Duration {
@@ -44,6 +51,7 @@ func (e *endpoint) getWallClock() time.Duration {
 
 func (e *endpoint) newTimestamp(floor register.Timestamp) register.Timestamp {
 	e.lastTimestamp = max(register.Timestamp(e.getWallClock().Microseconds()), floor+1, e.lastTimestamp+1)
+	e.world.highestTimestamp = max(e.world.highestTimestamp, e.lastTimestamp)
 	return e.lastTimestamp
 }
 
@@ -140,7 +148,7 @@ func (x *execution) GetQueueingDelay() time.Duration { return x.endpoint.world.q
 func (x *execution) GetElapsedTime() time.Duration { return x.endpoint.world.now - x.startedAt }
 
 func (x *execution) NewBallot(floor register.Timestamp) register.Ballot {
-	return register.Ballot{Time: x.endpoint.newTimestamp(floor), Proposer: x.endpoint.world.random.Uint64()}
+	return register.Ballot{Time: max(x.endpoint.newTimestamp(0), floor+1), Proposer: x.endpoint.world.random.Uint64()}
 }
 
 func (x *execution) Send(node placement.NodeID, call register.Call) {
@@ -156,6 +164,14 @@ func (x *execution) Send(node placement.NodeID, call register.Call) {
 		}
 		x.stepOperation(func() { x.operation.HandleReply(node, call, reply) })
 	})
+}
+
+func (x *execution) GetAuthenticator() register.Authenticator { return hashAuthenticator{} }
+
+func (x *execution) SubmitLocally(call register.LocalSubmission) {
+	x.endpoint.queueCommand(call.Path, register.QueuedCommand{Command: call.Command, Floor: call.Floor, Reply: func(reply *register.SubmitReply) {
+		x.endpoint.scheduleEvent(0, func() { x.stepOperation(func() { x.operation.HandleReply(placement.NodeID{}, call, reply) }) })
+	}})
 }
 
 func isRefusal(reply codec.Message) bool {

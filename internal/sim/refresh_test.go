@@ -85,10 +85,7 @@ func (w *world) checkRefreshAvailability(e *endpoint) {
 }
 
 func (e *endpoint) submitRefresh(_ context.Context, path string, command register.Command) register.Status {
-	execution := e.newExecution()
-	writer := register.NewWriter(execution, e.liveMap.Get(), path, command, nil, true)
-	e.awaitCallback(func(callback func()) { execution.runOperation(writer, 10*time.Second, callback) })
-	return writer.GetResult().Status
+	return e.submitCommand(path, command, 0, 10*time.Second).Status
 }
 
 func (n *node) serveRefresh(x *exchange) {

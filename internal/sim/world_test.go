@@ -95,11 +95,14 @@ type world struct {
 	lostGroup  *lostGroup
 	machines   []*machine
 	dealers    []*endpoint
+	endpoints  []*endpoint
+	liars      hostSet
 	paths      []*pathRecord
 	epochs     epochSource
 	checker    checker
 
 	clockOffsets         [maxHostCount]time.Duration
+	highestTimestamp     register.Timestamp
 	corruptingMachine    *machine
 	destroyedGroups      []placement.GroupID
 	isDetectionScheduled bool
@@ -153,6 +156,10 @@ func runSeed(options runOptions) (result runResult) {
 	w.runUntil(faultPeriod, func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
 	})
+	for index := range hostIndex(workerCount) {
+		w.startWorker(firstWorkerHost + index)
+	}
+	w.selectLiars()
 	for index := range w.clientCount {
 		w.startClient(hostIndex(len(w.machines) + index))
 	}
@@ -184,13 +191,8 @@ func runSeed(options runOptions) (result runResult) {
 func describePanic(value any) string { return fmt.Sprintf("%v\n%s", value, debug.Stack()) }
 
 func (w *world) stopTasks() {
-	for _, m := range w.machines {
-		if m.life != nil {
-			m.life.killProcess()
-		}
-	}
-	for _, dealer := range w.dealers {
-		dealer.killProcess()
+	for _, e := range w.endpoints {
+		e.killProcess()
 	}
 	for _, t := range w.idleTasks {
 		t.stop()

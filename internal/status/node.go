@@ -114,6 +114,9 @@ type Node struct {
 	IsDiskFull     bool   `json:"is_disk_full"`
 	// StorageProblem is why the node cannot store items, or empty.
 	StorageProblem string `json:"storage_problem,omitempty"`
+	// WorkerCount counts the gateways and other clients that run ballots for the node.
+	WorkerCount   uint64          `json:"workers"`
+	FalseEvidence []FalseEvidence `json:"-"`
 	// MaxMissingShareCount is the most shares that a stripe in the node's repair queue lacks.
 	MaxMissingShareCount uint8 `json:"max_missing_shares"`
 	Resources

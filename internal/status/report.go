@@ -30,6 +30,11 @@ type Report struct {
 	// SpareMargin is the fewest eligible spares of any stripe, or nil if that is unknown. At 0,
 	// the next death may not be repaired, although IsHealthy can be true.
 	SpareMargin *int `json:"spare_margin"`
+	// NodeWithoutWorkerCount counts the reachable nodes for which no gateway runs ballots. They
+	// erase no abandoned or expired item, and return no handed-off stripe.
+	NodeWithoutWorkerCount int `json:"nodes_without_worker"`
+	// Accusations names the nodes that sent provably false evidence.
+	Accusations []Accusation `json:"false_evidence"`
 	Counters
 	Groups []Group `json:"groups"`
 	// LogCollectors is set only by the calls that ask them. IsHealthy does not depend on it.
@@ -85,6 +90,7 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
 	report.computeShareBound(nil)
 	report.computeSpareMargins()
+	report.collectAccusations()
 	return report
 }
 

@@ -13,6 +13,8 @@ type version2Reply struct{ node *Node }
 func (r version2Reply) Code(c *codec.Codec) {
 	r.node.Code(c)
 	c.String(&r.node.StorageProblem)
+	codec.Uint(c, &r.node.WorkerCount)
+	codec.List(c, &r.node.FalseEvidence, (*FalseEvidence).Code)
 	for _, field := range r.node.listVersion2Fields() {
 		codec.Uint(c, field)
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 
 	"sharevault/internal/identity"
@@ -18,11 +19,12 @@ const (
 // Request is a call or a notification that a [Server] received.
 type Request struct {
 	// Peer and SigningKey come from the sender's verified certificate.
-	Peer       identity.Peer
-	SigningKey ed25519.PublicKey
-	Type       uint8
-	Priority   Priority
-	callID     uint32
+	Peer        identity.Peer
+	SigningKey  ed25519.PublicKey
+	Certificate *x509.Certificate
+	Type        uint8
+	Priority    Priority
+	callID      uint32
 	// Body belongs to the handler.
 	Body []byte
 	// session is nil for a notification and after the reply.
@@ -86,7 +88,7 @@ func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodyS
 		s.corkQueues()
 		switch f.kind {
 		case kindRequest, kindNotification:
-			request := &Request{Peer: s.conn.peer, SigningKey: signingKey, Type: f.messageType, Priority: f.priority, Body: f.body}
+			request := &Request{Peer: s.conn.peer, SigningKey: signingKey, Certificate: s.conn.certificate, Type: f.messageType, Priority: f.priority, Body: f.body}
 			if f.kind == kindRequest {
 				request.session, request.callID = s, f.callID
 			}

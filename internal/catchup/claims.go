@@ -1,0 +1,182 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/keyscan"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+// A donor may lie, so its proposals are claims:
+//
+//   - A proposal is committed only if a second member of the donor's group has committed it.
+//   - It is accepted if that member holds it at all, or if its signature verifies.
+//   - A promise needs no proof. It can only make a proposer repeat a ballot, and dropping a true
+//     one could lose a vote.
+
+const (
+	// maxUnsettledCount bounds the records of one pull that are news and lack a confirmed commit.
+	// They stay in memory until a ballot resolves them. A later pull continues.
+	maxUnsettledCount = 16384
+	// maxClockLeadSeconds bounds the promises and generations of a donor, so that higher ones remain.
+	maxClockLeadSeconds = 50 * 365 * 24 * 3600
+)
+
+var (
+	errTooManyUnsettled = fmt.Errorf("donor sent more than %d records that are not settled", maxUnsettledCount)
+	errTooFewWitnesses  = errors.New("too few members of the donor's group answered to refute its claims")
+	errFalseRecord      = errors.New("donor sent a record that was not requested")
+)
+
+// pull is the state of one transfer from one donor.
+type pull struct {
+	*Service
+	donor          placement.NodeID
+	scope          replica.Scope
+	unsettledCount int
+}
+
+// claim is a proposal of the donor that is above this node's.
+type claim struct {
+	Claim
+	recordIndex int
+	isCommitted bool
+	// support is the most that a witness has said.
+	support Support
+}
+
+func (c *claim) isConfirmed() bool {
+	return c.support == SupportCommitted || c.support == SupportAccepted && !c.isCommitted
+}
+
+// mergePage merges what is proved of the records in page, the reply to request.
+func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *FetchReply) error {
+	for _, certificate := range page.Certificates {
+		// A certificate of a retired authority is of no use.
+		if signer, err := p.Verifier.VerifyCertificate(certificate); err == nil {
+			if err := p.Replica.AddSigner(signer, certificate); err != nil {
+				return err
+			}
+		}
+	}
+	records, claims, err := p.listClaims(request, page)
+	if err != nil {
+		return err
+	}
+	hasRefuters := p.askWitnesses(ctx, claims)
+	p.Gate.RunEach(len(records), func(index int) {
+		count := 0
+		for count < len(claims) && claims[count].recordIndex == index {
+			count++
+		}
+		if err == nil {
+			err = p.mergeRecord(&records[index], claims[:count], hasRefuters)
+		}
+		claims = claims[count:]
+	})
+	return err
+}
+
+// listClaims decodes the records of page. It keeps those that hold news, without the proposals
+// that this node has passed.
+func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []register.Record, claims []claim, err error) {
+	order := pageOrder{request: request, page: page, position: request.Start}
+	p.Gate.RunEach(len(page.Records), func(index int) {
+		var record, local register.Record
+		if err = cmp.Or(err, codec.Decode(page.Records[index], &record)); err != nil {
+			return
+		}
+		key := p.Map.HashPath(record.Path)
+		if !order.advanceTo(key) || record.GetFloor() == (register.Ballot{}) {
+			err = errFalseRecord
+			p.OnFalseEvidence(p.donor)
+			return
+		}
+		if local, err = p.Replica.GetRecord(key); err != nil {
+			return
+		}
+		if p.scope == replica.ScopeCommitted {
+			record = register.Record{Path: record.Path, Committed: record.Committed}
+		}
+		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) {
+			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true})
+		}
+		if record.Accepted != nil && record.Accepted.Ballot.IsAbove(local.GetLatest().Ballot) {
+			claims = append(claims, claim{Claim: newClaim(key, record.Accepted), recordIndex: len(records)})
+		}
+		if local.Merge(&record) {
+			records = append(records, record)
+		}
+	})
+	return records, claims, err
+}
+
+// pageOrder checks that the keys of a page ascend through the part of the key space that it covers.
+type pageOrder struct {
+	request     *FetchRequest
+	page        *FetchReply
+	bucketIndex int
+	position    keyscan.Position
+}
+
+func (o *pageOrder) advanceTo(key placement.KeyID) bool {
+	buckets, position := o.request.Buckets[o.bucketIndex:], keyscan.GetPosition(key)
+	offset := slices.IndexFunc(buckets, func(known KnownRecords) bool { return known.Bucket == replica.GetBucket(key) })
+	if offset < 0 || offset == 0 && position < o.position {
+		return false
+	}
+	o.bucketIndex, o.position = o.bucketIndex+offset, position
+	return o.bucketIndex < int(o.page.BucketCount) || o.bucketIndex == int(o.page.BucketCount) && position < o.page.Next
+}
+
+// mergeRecord merges the promises of donated, and those of its proposals that claims establish.
+func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters bool) error {
+	limit := register.Timestamp((p.GetGenerationHint() + maxClockLeadSeconds) * 1_000_000)
+	proved := register.Record{Path: donated.Path}
+	proved.Promises = slices.DeleteFunc(donated.Promises, func(ballot register.Ballot) bool { return ballot.Time > limit })
+	if donated.PinnedPromise.Time <= limit {
+		proved.PinnedPromise = donated.PinnedPromise
+	}
+	isSettled := donated.IsSettled()
+	for _, c := range claims {
+		proposal := donated.Accepted
+		if c.isCommitted {
+			proposal = &donated.Committed
+		}
+		isSettled = isSettled && c.isConfirmed()
+		switch {
+		case c.isCommitted && c.isConfirmed():
+			proved.Committed = *proposal
+		case p.scope == replica.ScopeCommitted && p.Replica.IsVoter(c.Key.GetRange()):
+			// The voters that accepted it will have it resolved. Any other node must do that itself.
+		case c.support != SupportNone || p.isSigned(donated.Path, proposal):
+			if proposal.Ballot.IsAbove(proved.GetLatest().Ballot) {
+				proved.Accepted = proposal
+			}
+		case !hasRefuters && p.scope == replica.ScopeAll:
+			return errTooFewWitnesses
+		}
+	}
+	if !isSettled {
+		p.unsettledCount++
+	}
+	if p.unsettledCount > maxUnsettledCount {
+		return errTooManyUnsettled
+	}
+	return p.Replica.MergeRecord(&proved)
+}
+
+func (p *pull) isSigned(path string, proposal *register.Proposal) bool {
+	err := proposal.VerifySignature(p.Verifier, path, p.Replica.GetCertificate(proposal))
+	if errors.Is(err, register.ErrFalseSignature) {
+		p.OnFalseEvidence(p.donor)
+	}
+	return err == nil
+}

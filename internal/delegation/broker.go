@@ -1,0 +1,223 @@
+package delegation
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"sharevault/internal/register"
+)
+
+const (
+	// pollTimeout is the longest time for which a node holds a poll.
+	pollTimeout = 10 * time.Second
+	// workerTimeout is the time within which a live worker polls again.
+	workerTimeout = 2 * time.Second
+	// taskTimeout ends a task whose worker sends no result.
+	taskTimeout = 10 * time.Second
+	// roundTripStep is the difference below which two workers are equally near.
+	roundTripStep = 4 * time.Millisecond
+
+	maxWorkerCount = 1024
+	maxTaskCount   = 8192
+)
+
+var errTooManyWorkers = errors.New("node has reached its limit of workers")
+
+// Decider is the identity of a worker.
+type Decider interface {
+	// MayDecide reports whether the worker may run the ballot of any command for path.
+	MayDecide(path string) bool
+}
+
+// Broker passes the commands that reach one node to workers. It performs no I/O, and is safe
+// for concurrent use. Its callbacks run without its lock.
+type Broker struct {
+	getTime func() time.Duration
+
+	mutex sync.Mutex
+	// workers is in the order of their first polls.
+	workers    []*worker
+	tasks      map[Ticket]*pendingTask
+	nextTicket Ticket
+	// paths keeps the tasks of a path with one worker, whose ballots then apply them together.
+	paths map[string]*pathAssignment
+	// callbacks run when the mutex is released.
+	callbacks []func()
+}
+
+type worker struct {
+	id        WorkerID
+	decider   Decider
+	roundTrip time.Duration
+	// reply is set while a poll is pending. changedAt is when it was last set or used.
+	reply     func(*PollReply)
+	changedAt time.Duration
+	queue     []Task
+	isGone    bool
+}
+
+type pendingTask struct {
+	path       string
+	assignment *pathAssignment
+	startedAt  time.Duration
+	reply      func(*register.SubmitReply)
+}
+
+type pathAssignment struct {
+	worker    *worker
+	taskCount int
+}
+
+// NewBroker returns the broker of one run of a node. firstTicket must be random, and getTime monotonic.
+func NewBroker(firstTicket Ticket, getTime func() time.Duration) *Broker {
+	return &Broker{getTime: getTime, nextTicket: firstTicket, tasks: map[Ticket]*pendingTask{}, paths: map[string]*pathAssignment{}}
+}
+
+func (b *Broker) unlockAndRunCallbacks() {
+	callbacks := b.callbacks
+	b.callbacks = nil
+	b.mutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// SubmitTask passes request to a worker, and calls reply once. floor is the node's highest ballot
+// time for the path.
+func (b *Broker) SubmitTask(request *register.SubmitRequest, floor register.Timestamp, reply func(*register.SubmitReply)) {
+	b.mutex.Lock()
+	defer b.unlockAndRunCallbacks()
+	assignment := b.paths[request.Path]
+	if assignment == nil || assignment.worker.isGone {
+		assignment = &pathAssignment{worker: b.selectWorker(request.Path)}
+	}
+	if assignment.worker == nil || len(b.tasks) >= maxTaskCount {
+		b.callbacks = append(b.callbacks, func() { reply(&register.SubmitReply{HasNoDelegate: assignment.worker == nil}) })
+		return
+	}
+	b.nextTicket++
+	assignment.taskCount++
+	b.paths[request.Path] = assignment
+	b.tasks[b.nextTicket] = &pendingTask{path: request.Path, assignment: assignment, startedAt: b.getTime(), reply: reply}
+	assignment.worker.queue = append(assignment.worker.queue, Task{Ticket: b.nextTicket, Floor: floor, Request: *request})
+	b.answerPoll(assignment.worker)
+}
+
+// selectWorker returns one of the nearest workers that may decide for path, or nil.
+func (b *Broker) selectWorker(path string) *worker {
+	var nearest []*worker
+	for _, w := range b.workers {
+		order := -1
+		if len(nearest) > 0 {
+			order = cmp.Compare(w.roundTrip/roundTripStep, nearest[0].roundTrip/roundTripStep)
+		}
+		if order > 0 || !w.decider.MayDecide(path) {
+			continue
+		}
+		if order < 0 {
+			nearest = nearest[:0]
+		}
+		nearest = append(nearest, w)
+	}
+	if len(nearest) == 0 {
+		return nil
+	}
+	return nearest[b.nextTicket%Ticket(len(nearest))]
+}
+
+// answerPoll answers the pending poll of w, if there is one.
+func (b *Broker) answerPoll(w *worker) {
+	if w.reply == nil {
+		return
+	}
+	count := min(len(w.queue), maxPollTaskCount)
+	reply, answer := w.reply, &PollReply{Tasks: w.queue[:count:count]}
+	w.reply, w.changedAt, w.queue = nil, b.getTime(), w.queue[count:]
+	b.callbacks = append(b.callbacks, func() { reply(answer) })
+}
+
+// HandlePoll calls reply once, unless it returns an error.
+func (b *Broker) HandlePoll(decider Decider, request *PollRequest, reply func(*PollReply)) error {
+	b.mutex.Lock()
+	defer b.unlockAndRunCallbacks()
+	index := slices.IndexFunc(b.workers, func(w *worker) bool { return w.id == request.Worker })
+	if index < 0 && len(b.workers) >= maxWorkerCount {
+		return errTooManyWorkers
+	}
+	if index < 0 {
+		index, b.workers = len(b.workers), append(b.workers, &worker{id: request.Worker})
+	}
+	w := b.workers[index]
+	b.answerPoll(w) // A worker that has given up a poll receives no result for it.
+	w.decider, w.roundTrip = decider, time.Duration(request.RoundTripMicroseconds)*time.Microsecond
+	w.reply, w.changedAt = reply, b.getTime()
+	if request.IsLeaving {
+		b.removeWorker(w)
+	}
+	if request.IsLeaving || len(w.queue) > 0 {
+		b.answerPoll(w)
+	}
+	return nil
+}
+
+// removeWorker also fails the tasks that w has not received.
+func (b *Broker) removeWorker(w *worker) {
+	b.workers = slices.DeleteFunc(b.workers, func(other *worker) bool { return other == w })
+	for _, task := range w.queue {
+		b.endTask(task.Ticket, new(register.SubmitReply))
+	}
+	w.isGone, w.queue = true, nil
+}
+
+// HandleResult ends the task of notice, unless decider may not decide for its path.
+func (b *Broker) HandleResult(decider Decider, notice *ResultNotice) {
+	b.mutex.Lock()
+	defer b.unlockAndRunCallbacks()
+	if task := b.tasks[notice.Ticket]; task != nil && decider.MayDecide(task.path) {
+		b.endTask(notice.Ticket, &notice.Reply)
+	}
+}
+
+func (b *Broker) endTask(ticket Ticket, reply *register.SubmitReply) {
+	task := b.tasks[ticket]
+	if task == nil {
+		return
+	}
+	delete(b.tasks, ticket)
+	task.assignment.taskCount--
+	if task.assignment.taskCount == 0 && b.paths[task.path] == task.assignment {
+		delete(b.paths, task.path)
+	}
+	b.callbacks = append(b.callbacks, func() { task.reply(reply) })
+}
+
+// ApplyTimeouts must be called about twice a second.
+func (b *Broker) ApplyTimeouts() {
+	b.mutex.Lock()
+	defer b.unlockAndRunCallbacks()
+	now := b.getTime()
+	for _, w := range slices.Clone(b.workers) {
+		if age := now - w.changedAt; w.reply == nil && age > workerTimeout {
+			b.removeWorker(w)
+		} else if age > pollTimeout {
+			b.answerPoll(w)
+		}
+	}
+	// Map order is random; a seeded simulation needs a fixed one.
+	for _, ticket := range slices.Sorted(maps.Keys(b.tasks)) {
+		if task := b.tasks[ticket]; now-task.startedAt > taskTimeout || task.assignment.worker.isGone {
+			b.endTask(ticket, &register.SubmitReply{Outcome: register.Outcome{Status: register.StatusIndeterminate}})
+		}
+	}
+}
+
+// CountWorkers returns the number of workers that poll the node.
+func (b *Broker) CountWorkers() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.workers)
+}

@@ -1,0 +1,134 @@
+package delegation
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/coordinator"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/repair"
+	"sharevault/internal/rpc"
+	"sharevault/internal/timing"
+	"sharevault/internal/transport"
+)
+
+const (
+	// pollRetryDelay is the wait after a failed poll, and between checks of the cluster map.
+	pollRetryDelay = 200 * time.Millisecond
+	// maintenanceTimeout is below taskTimeout, so that the node receives the result.
+	maintenanceTimeout = 8 * time.Second
+	// These bound the tasks of one node that are in progress. A lying node gets no more.
+	maxRelayedCount     = 1024
+	maxMaintenanceCount = 128
+)
+
+// poller connects a [Worker] to the nodes.
+type poller struct {
+	Worker
+	id    WorkerID
+	pool  *transport.Pool
+	tasks sync.WaitGroup
+}
+
+// StartWorker serves the nodes of the cluster until stop is called, which waits for the tasks in
+// progress. Nodes use the worker for the paths that its certificate may write and delete.
+func StartWorker(opened *coordinator.Coordinator) (stop func()) {
+	p := &poller{id: WorkerID(rand.Uint64()), pool: opened.GetPool()}
+	p.Worker = Worker{
+		Map: opened.GetMap(), Authenticator: opened.GetAuthenticator(), Decide: opened.DecideCommand, Submit: opened.SubmitCommand,
+		GetWallTime: func() register.Timestamp { return register.Timestamp(time.Now().UnixMicro()) },
+		CheckReturn: func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool {
+			return repair.CheckReturn(ctx, p.callNode, rpc.RunAll, key, value, stripe)
+		},
+		IsReachable: func(node placement.NodeID) bool { return p.pool.GetPeerState(node).IsReachable },
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p.tasks.Go(func() { p.followMap(ctx) })
+	return func() {
+		cancel()
+		p.tasks.Wait()
+	}
+}
+
+func (p *poller) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	defer cancel()
+	return rpc.CallNode(ctx, p.pool, node, transport.PriorityClient, request, reply)
+}
+
+// followMap starts the polls of each group that the map has or gains.
+func (p *poller) followMap(ctx context.Context) {
+	for group := placement.GroupID(0); ; {
+		for ; p.Map.HasGroup(group); group++ {
+			for member := range placement.AllMembers.All() {
+				node := placement.NodeID{Group: group, Member: member}
+				p.tasks.Go(func() { p.pollNode(ctx, node) })
+			}
+		}
+		if timing.SleepFor(ctx, pollRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+func (p *poller) pollNode(ctx context.Context, node placement.NodeID) {
+	relayedSlots, maintenanceSlots := make(chan struct{}, maxRelayedCount), make(chan struct{}, maxMaintenanceCount)
+	for ctx.Err() == nil && !p.Map.Get().IsRemoved(node.Group) {
+		tasks, err := p.fetchTasks(ctx, node)
+		if err != nil || len(tasks) == 0 {
+			_ = timing.SleepFor(ctx, pollRetryDelay) // The loop ends with ctx.
+		}
+		for index := range tasks {
+			if tasks[index].isMaintenance() {
+				p.startTask(node, &tasks[index], maintenanceSlots)
+			} else {
+				p.startTask(node, &tasks[index], relayedSlots)
+			}
+		}
+	}
+	if state := p.pool.GetPeerState(node); state.IsReachable && state.RoundTripTime > 0 {
+		p.notifyNode(node, &PollRequest{Worker: p.id, IsLeaving: true})
+	}
+}
+
+// fetchTasks polls node, unless its distance is yet to be measured.
+func (p *poller) fetchTasks(ctx context.Context, node placement.NodeID) ([]Task, error) {
+	p.pool.Connect(node)
+	roundTrip := p.pool.GetPeerState(node).RoundTripTime
+	if roundTrip == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
+	defer cancel()
+	var reply PollReply
+	request := &PollRequest{Worker: p.id, RoundTripMicroseconds: uint64(roundTrip.Microseconds())}
+	if err := rpc.CallNode(ctx, p.pool, node, transport.PriorityClient, request, &reply); err != nil {
+		return nil, err
+	}
+	return reply.Tasks, nil
+}
+
+// startTask refuses task if no element of slots is free.
+func (p *poller) startTask(node placement.NodeID, task *Task, slots chan struct{}) {
+	select {
+	case slots <- struct{}{}:
+	default:
+		p.notifyNode(node, &ResultNotice{Ticket: task.Ticket})
+		return
+	}
+	p.tasks.Go(func() {
+		defer func() { <-slots }()
+		ctx, cancel := context.WithTimeout(context.Background(), maintenanceTimeout)
+		defer cancel()
+		p.notifyNode(node, p.RunTask(ctx, task))
+	})
+}
+
+func (p *poller) notifyNode(node placement.NodeID, notice protocol.Request) {
+	p.pool.Notify(node, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/delegation"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/signing"
+	"sharevault/internal/transport"
+)
+
+// serveDelegation connects the broker to submitting clients and to workers.
+func (n *node) serveDelegation(request *transport.Request) {
+	rights := signing.Rights{Peer: &request.Peer}
+	switch protocol.Type(request.Type) {
+	case protocol.TypeSubmit:
+		decodeRequest(n, request, func(message *register.SubmitRequest) {
+			n.drain.submittedCount.Add(1)
+			n.broker.SubmitTask(message, n.replica.GetFloorHint(message.Path), func(reply *register.SubmitReply) {
+				codec.UseEncoding(reply, request.Reply)
+				n.drain.submittedCount.Add(-1)
+			})
+		})
+	case protocol.TypePollTasks:
+		decodeRequest(n, request, func(message *delegation.PollRequest) {
+			err := n.broker.HandlePoll(rights, message, func(reply *delegation.PollReply) { codec.UseEncoding(reply, request.Reply) })
+			if err != nil {
+				request.Fail(err.Error())
+			}
+		})
+	default:
+		decodeRequest(n, request, func(notice *delegation.ResultNotice) { n.broker.HandleResult(rights, notice) })
+	}
+}
+
+// submitCommand asks a worker for the maintenance command, and reports whether a ballot applied it.
+func (n *node) submitCommand(ctx context.Context, path string, command register.Command) bool {
+	isApplied := make(chan bool, 1)
+	n.broker.RequestMaintenance(n.replica, path, command, func(result bool) { isApplied <- result })
+	select {
+	case result := <-isApplied:
+		return result
+	case <-ctx.Done():
+		return false
+	}
+}
