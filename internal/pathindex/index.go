@@ -29,9 +29,10 @@ const (
 const (
 	// maxPendingCount is the number of unsorted changes at which they become a run.
 	maxPendingCount = 8192
-	// maxAbsentCount is the number of deleted paths at which all runs are merged,
-	// so that a page after a mass delete does not have to step over them.
-	maxAbsentCount = 32768
+	// All runs are merged once minPurgedCount paths, and one in maxEntriesPerPurge, are deleted.
+	// A page after a mass delete then steps over few, and a delete rewrites few other entries.
+	minPurgedCount     = 32768
+	maxEntriesPerPurge = 128
 )
 
 // ErrNotReady reports that [Index.Run] has not loaded the index, or has ended.
@@ -202,12 +203,9 @@ func (x *Index) loadRuns(ctx context.Context, load LoadFunc) error {
 	return err
 }
 
-// mergeRuns merges the newest runs so that each run has more entries than all
-// newer ones together. That leaves a logarithmic number of runs.
-func (x *Index) mergeRuns(ctx context.Context) error {
-	x.runsMutex.Lock()
-	runs := slices.Clone(x.runs)
-	x.runsMutex.Unlock()
+// findFirstMergedRun returns the index from which runs are to be merged, or len(runs). Each run
+// must have more entries than all newer ones together, which leaves a logarithmic number of runs.
+func findFirstMergedRun(runs []*run) int {
 	first, newerCount, absentCount := len(runs), 0, 0
 	for index, current := range slices.Backward(runs) {
 		if current.entryCount <= newerCount {
@@ -215,9 +213,22 @@ func (x *Index) mergeRuns(ctx context.Context) error {
 		}
 		newerCount, absentCount = newerCount+current.entryCount, absentCount+current.absentCount
 	}
-	if absentCount >= maxAbsentCount {
-		first = 0
-	} else if first >= len(runs)-1 {
+	switch {
+	case absentCount >= max(minPurgedCount, newerCount/maxEntriesPerPurge):
+		return 0
+	case first >= len(runs)-1:
+		return len(runs)
+	default:
+		return first
+	}
+}
+
+func (x *Index) mergeRuns(ctx context.Context) error {
+	x.runsMutex.Lock()
+	runs := slices.Clone(x.runs)
+	x.runsMutex.Unlock()
+	first := findFirstMergedRun(runs)
+	if first == len(runs) {
 		return nil
 	}
 	writer, cursor := newRunWriter(x.directory), newCursor(runs[first:], "")

@@ -30,6 +30,8 @@ const (
 	// A batch holds the refreshes of one scan interval, within these bounds.
 	minBatchSize = 1000
 	maxBatchSize = 1 << 19
+	// batchTimeFactor is the least ratio of the time of a batch to that of the scan before it.
+	batchTimeFactor = 4
 )
 
 // Options control a run.
@@ -64,6 +66,10 @@ func (o *Options) validateLimits() error {
 		return fmt.Errorf("continuous refresh has %d paths, expected none", len(o.Paths))
 	}
 	return nil
+}
+
+func (o *Options) getBatchSize(duration time.Duration) int {
+	return int(min(max(o.SecretsPerSecond*duration.Seconds(), minBatchSize), maxBatchSize))
 }
 
 // Report counts the secrets of one pass.
@@ -115,7 +121,7 @@ func (s *Session) Run(ctx context.Context, options Options) (Report, error) {
 		return Report{}, err
 	}
 	limiter := rate.NewLimiter(rate.Limit(options.SecretsPerSecond), 1+int(min(options.SecretsPerSecond*burstSeconds, maxConcurrentCount)))
-	batchSize := int(min(max(options.SecretsPerSecond*options.ScanInterval.Seconds(), minBatchSize), maxBatchSize))
+	batchSize := options.getBatchSize(options.ScanInterval)
 	for number := 1; ; number++ {
 		p := &pass{Options: &options, getDealer: s.GetDealer, limiter: limiter, batchSize: batchSize, startTime: time.Now(), report: Report{Pass: number}}
 		if p.runPass(ctx); !options.IsContinuous || ctx.Err() != nil {
@@ -150,6 +156,7 @@ func (p *pass) refreshDueSecrets(ctx context.Context) {
 	due := newBacklog(p.batchSize)
 	cutoff := max(convertTime(p.startTime.Add(-p.MaxAge)), convertTime(p.DealtBefore))
 	for end := convertTime(p.startTime); ctx.Err() == nil; {
+		scanStartTime := time.Now()
 		failures := (&scan{dealer: p.getDealer(), cutoff: cutoff, end: end, backlog: due}).scanGroups(ctx)
 		if len(failures) > 0 && ctx.Err() == nil {
 			p.updateReport(func(report *Report) {
@@ -157,6 +164,8 @@ func (p *pass) refreshDueSecrets(ctx context.Context) {
 			})
 		}
 		batch, isExposedExhausted, isLast := due.takeBatch()
+		nextBatchSize := max(p.batchSize, p.getBatchSize(batchTimeFactor*time.Since(scanStartTime)))
+		due.exposed.limit, due.aged.limit = nextBatchSize, nextBatchSize
 		if p.refreshBatch(ctx, batch); isLast {
 			return
 		}
