@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
+	"sharevault/internal/status"
 )
 
 const lostGroup placement.GroupID = 0
@@ -152,4 +154,29 @@ func TestResumedRebalanceWaitsForNoWriteOfItsOwnMap(t *testing.T) {
 		_, err := session.Run(t.Context(), options)
 		return err
 	}))
+}
+
+func TestStatusShowsStripesInARemovedGroup(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	path := c.findPathByLostGroup(true)
+	secrets := secretSet{path: generateValue(smallSecretSize)}
+	c.writeSecrets(c.client, secrets)
+	c.waitUntilSettled(secrets)
+	c.killNodes(listSiteNodes(int(lostGroup))...)
+	operator := c.newMapOperator()
+	operator.publishChange(func(next *placement.Map) { next.Groups[lostGroup].State = placement.GroupRemoved })
+	restarted := listSiteNodes(int(slices.Max(c.getLayout(path).Primaries[:])))
+	c.killNodes(restarted...)
+	c.startNodes(restarted...)
+	report := c.waitForReport("every group has checked its stripes", func(report *status.Report) bool {
+		return !slices.ContainsFunc(report.Groups, func(group status.Group) bool { return !group.IsScanComplete })
+	})
+	require.False(t, report.IsHealthy)
+	require.Equal(t, 12, report.MinShareCount)
+	for _, group := range report.Groups {
+		isPrimary := slices.Contains(c.getLayout(path).Primaries[:], group.ID)
+		require.Equal(t, isPrimary, strings.Contains(group.Problem, "1 stripes are in a removed group"), group.Problem)
+	}
+	operator.runUntil(rebalance.Change{}, nil)
+	require.Equal(t, 16, c.waitUntilHealthy().MinShareCount)
 }

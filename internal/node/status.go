@@ -4,6 +4,7 @@ import (
 	"sharevault/internal/buildinfo"
 	"sharevault/internal/diskio"
 	"sharevault/internal/identity"
+	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/replica"
 	"sharevault/internal/status"
@@ -33,6 +34,8 @@ func (n *node) getStatus() *status.Node {
 	report.IsScanComplete = report.IsScanComplete && hasMargins
 	report.NoSpareStripeCount, report.OneSpareStripeCount, report.TwoSpareStripeCount = uint64(margins[0]+margins[1]), uint64(margins[2]), uint64(margins[3])
 	report.WorkerCount, report.FalseEvidence = uint64(n.broker.CountWorkers()), n.listFalseEvidence()
+	lostStripeCount, lostGroupCount := n.replica.CountLostStripes()
+	report.LostStripeCount, report.MaxLostGroupCount = uint64(lostStripeCount), uint8(min(lostGroupCount, placement.StripeCount))
 	report.Resources = n.resources.readResources(n.pool.GetCredentials())
 	for missingCount, stripeCount := range repairs.CountsByMissingShares {
 		if stripeCount > 0 {

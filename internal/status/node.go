@@ -119,6 +119,10 @@ type Node struct {
 	FalseEvidence []FalseEvidence `json:"-"`
 	// MaxMissingShareCount is the most shares that a stripe in the node's repair queue lacks.
 	MaxMissingShareCount uint8 `json:"max_missing_shares"`
+	// LostStripeCount counts the stripes that the node's records place in removed groups, and
+	// MaxLostGroupCount is the most such groups in one key range.
+	LostStripeCount   uint64 `json:"stripes_in_removed_groups,omitempty"`
+	MaxLostGroupCount uint8  `json:"-"`
 	Resources
 	Counters
 }

@@ -158,7 +158,10 @@ func (g *Group) evaluateNodes() int {
 }
 
 func (g *Group) describeRepair(scanningCount int) string {
+	lostStripeCount, _ := g.countLostStripes()
 	switch {
+	case lostStripeCount > 0:
+		return fmt.Sprintf("%d stripes are in a removed group; `sharevault rebalance` restores them", lostStripeCount)
 	case g.UndecodableStripeCount > 0:
 		return fmt.Sprintf("%d stripes are beyond local repair", g.UndecodableStripeCount)
 	case scanningCount > 0:

@@ -55,12 +55,14 @@ func (h *ScanHistory) RefineReport(report *Report) {
 
 // computeShareBound sets each MinShareCount. The stripes of a write are in 4 different
 // sites, so the sum of the 4 lowest site bounds holds for every secret, wherever
-// a handoff or a range move has put its stripes.
+// a handoff or a range move has put its stripes. A stripe in a removed group counts as none.
 func (r *Report) computeShareBound(previousScans map[placement.GroupID]scanResult) {
-	siteBounds := map[int]int{}
+	siteBounds, stripeCount := map[int]int{}, placement.StripeCount
 	r.UnverifiedGroupCount = 0
 	for index := range r.Groups {
 		group := &r.Groups[index]
+		_, lostGroupCount := group.countLostStripes()
+		stripeCount = min(stripeCount, max(placement.StripeCount-lostGroupCount, 0))
 		var isUnverified bool
 		if group.MinShareCount, isUnverified = group.computeShareBound(previousScans[group.ID]); isUnverified {
 			r.UnverifiedGroupCount++
@@ -70,9 +72,19 @@ func (r *Report) computeShareBound(previousScans map[placement.GroupID]scanResul
 		}
 	}
 	r.MinShareCount = 0
-	for _, bound := range slices.Sorted(maps.Values(siteBounds))[:min(placement.StripeCount, len(siteBounds))] {
+	for _, bound := range slices.Sorted(maps.Values(siteBounds))[:min(stripeCount, len(siteBounds))] {
 		r.MinShareCount += bound
 	}
+}
+
+// countLostStripes returns the highest counts of the members, which all have the same records.
+func (g *Group) countLostStripes() (stripeCount uint64, maxGroupCount int) {
+	for _, node := range g.Nodes {
+		if node != nil {
+			stripeCount, maxGroupCount = max(stripeCount, node.LostStripeCount), max(maxGroupCount, int(node.MaxLostGroupCount))
+		}
+	}
+	return stripeCount, maxGroupCount
 }
 
 // computeShareBound returns a lower bound on the shares of each stripe of g. After a

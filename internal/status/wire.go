@@ -15,6 +15,8 @@ func (r version2Reply) Code(c *codec.Codec) {
 	c.String(&r.node.StorageProblem)
 	codec.Uint(c, &r.node.WorkerCount)
 	codec.List(c, &r.node.FalseEvidence, (*FalseEvidence).Code)
+	codec.Uint(c, &r.node.LostStripeCount)
+	codec.Uint(c, &r.node.MaxLostGroupCount)
 	for _, field := range r.node.listVersion2Fields() {
 		codec.Uint(c, field)
 	}
