@@ -1,0 +1,78 @@
+# One lying node in each group
+
+## Problem
+
+Nodes proposed: each was the delegate of contended keys and the resolver of abandoned ballots.
+So one stolen node certificate could commit a tombstone, and 28 honest nodes then erased their
+items. Proposers, readers and catch-up also believed any single reply.
+
+## Two kinds of evidence
+
+|Evidence|Cost|Shows|
+|-|-|-|
+|Two members of one group say the same|A comparison|One honest node says it|
+|A client's Ed25519 signature over path, ballot and state|1 signature for each ballot, 72 bytes in each record, about 55 µs to verify|A client proposed it. Not that it is chosen|
+
+The recommended design signed proposals and commits, and verified whatever came second-hand. Three
+things spoke against signatures alone:
+
+- A replacement merges 2.7 million records. At 55 µs each that is 150 CPU seconds, against a
+  target of 30 s for the whole replacement.
+- 40 million stored records have no signature. A migration by ballots takes about an hour, needs
+  an unsigned path meanwhile, and then a switch that closes it.
+- A signature must then verify for the life of a secret, across rotations of the authority.
+
+Witnesses alone fail too: an accept quorum and a prepare quorum can meet in one node, whose
+proposal must be adopted although nobody confirms it.
+
+**Chosen (b988dc6): witnesses first, and the signature only for what one node alone reports.** A
+committed proposal was accepted by a write quorum, so any write quorum or 7 donors contain 3 honest
+holders. Commits therefore need no signature, old records need no migration, and there is no
+unsigned path to downgrade to: one rule covers both formats. A signature is verified only for a
+proposal of the last seconds, or after a disaster.
+
+The signature stays in the committed record. Without it, three honest donors that each committed a
+different ballot of a busy key leave a restarted node with nothing that it may believe, and it
+cannot abstain without giving a liar the same power.
+
+A proposer does not *ignore* an unproved proposal, which would be unsafe if it is true. It does not
+count that promise. The remaining promises are an ordinary Paxos quorum.
+
+## Who orders contending writes
+
+|Option|Verdict|
+|-|-|
+|Each gateway runs its own ballots|12 sites preempt each other on a hot key. Kept as the fallback|
+|Gateways call each other|A new listener, discovery and firewall rules|
+|Nodes stay delegates, and acceptors verify 21 signed promises|21 × 28 × 55 µs = 32 ms for a ballot|
+|A node grants turns|12 turns of 200 ms|
+|**A node relays signed commands to its nearest gateway, and signed decisions back**|One hop inside a site, and no new connection. The same poll carries the node's own requests|
+
+The price: a relay can hold a signed command and pass it on twice, so no refusal is believed after
+the command has left the client. A fence is then definite only if the version has not moved. To
+keep a client with a slow clock from meeting that on every hot key, votes carry the fence, and the
+writer checks it before it signs.
+
+## Paths that the issue did not list
+
+Found by going through every field that a node sends.
+
+|Field|Effect|Now|
+|-|-|-|
+|A floor 100 years ahead in a rejection|It entered the client's clock, and nodes then refused all its writes|Two witnesses, or at most 7 days ahead; it never enters the clock|
+|A high generation in a vote or a comparison|Voided the votes of any group|Two witnesses, except from the group itself|
+|A high epoch in a vote|The other members were asked again without end|Once for each liar|
+|`HasRecoveredGroup`, `InheritedVersion`|One donor made an empty node a voter|3 members. With 2, the liar could refuse to confirm the honest one's records|
+|A listing probe|Hid a path, also from a backup|Two witnesses, or a read|
+|A fence request|A fence in the future blocks writes|10 s in the past, or the birth that two members hold as abandoned|
+|A donor that never answers|No timeout|21 s|
+
+## What went wrong
+
+- Simulation seeds 143 and 168 kept an obsolete item. In a handoff group one member learned the
+  result of its ballot, and the others used to copy it. With the witness rule they never did. A
+  node that is no voter now takes a signed claim as an accepted proposal, and so resolves it itself.
+- An item with a birth in the future that only one member of each group holds is not fenced until
+  that time has come. An abort by write ID instead of a fence is unsafe: once its decision is
+  evicted, the write can commit without its items. The simulation advances the workers' clocks for
+  this case after 90 s without convergence.
