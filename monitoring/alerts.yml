@@ -95,7 +95,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The write p99 of gateway {{ $labels.instance }} is above 1 s."}
       - alert: SharevaultAuditNotProved
-        expr: max by (collector) (sharevault_collector_proved) == 0
+        expr: >-
+          max by (collector) (sharevault_collector_proved) == 0
+          unless max by (collector) (sharevault_collector_affected_timestamp_seconds > 0) < time() - 86400
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "The audit of collector {{ $labels.collector }} has a violation or a gap."}

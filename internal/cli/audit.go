@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"errors"
 	"os"
 	"path/filepath"
@@ -45,7 +44,7 @@ func (f *auditInputFlags) addFlags(command *cobra.Command) {
 
 func (f *auditInputFlags) loadInputs(directory string, options *audit.Options) (err error) {
 	if options.Map, err = config.LoadMap(cmp.Or(f.mapFile, filepath.Join(directory, "cluster.json"))); err == nil {
-		options.Authorities, err = loadAuthorities(cmp.Or(f.authorityFile, filepath.Join(directory, "ca.pem")))
+		options.Authorities, err = identity.LoadAuthoritiesWithRetired(cmp.Or(f.authorityFile, filepath.Join(directory, "ca.pem")))
 	}
 	return err
 }
@@ -104,23 +103,6 @@ func newAuditCommand() *cobra.Command {
 	set.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.AddCommand(newAuditDeclareCommand(&flags), newAuditExtractCommand(&flags), newAuditEvaluateCommand(&flags), newAuditConcludeCommand(&flags))
 	return command
-}
-
-// loadAuthorities includes the retired authorities, under which older logs are signed.
-func loadAuthorities(file string) (*x509.CertPool, error) {
-	current, err := identity.LoadCertificates(file)
-	if err != nil {
-		return nil, err
-	}
-	retired, err := identity.LoadCertificates(file + identity.RetiredSuffix)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	authorities := x509.NewCertPool()
-	for _, certificate := range slices.Concat(current, retired) {
-		authorities.AddCert(certificate)
-	}
-	return authorities, nil
 }
 
 // findCollectorState returns the state directory of a collector that has, or is in, one of

@@ -10,6 +10,7 @@ import (
 	"sharevault/internal/audit"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
+	"sharevault/internal/logship"
 	"sharevault/internal/placement"
 )
 
@@ -43,6 +44,9 @@ func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
 			if err == nil {
 				_, err = fmt.Fprintln(command.OutOrStdout(), file)
 			}
+			if err == nil && declaration.IsLoss && len(settings.CollectorAddresses) > 0 {
+				err = shipStatement(command, settings, file)
+			}
 			return err
 		},
 	}
@@ -57,4 +61,15 @@ func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
 		command.MarkFlagsMutuallyExclusive(pair...)
 	}
 	return command
+}
+
+// shipStatement only warns of a collector that is down, because the statement is queued for it.
+func shipStatement(command *cobra.Command, operator *config.Client, file string) error {
+	if err := logship.QueueStatement(operator, file); err != nil {
+		return err
+	}
+	if err := logship.ShipStatements(command.Context(), operator); err != nil {
+		command.PrintErrf("warning: %v; repeat with `sharevault log ship` and the operator's configuration\n", err)
+	}
+	return nil
 }

@@ -2,18 +2,76 @@ package collector
 
 import (
 	"context"
+	"os"
 	"time"
 
-	"sharevault/internal/config"
+	"sharevault/internal/audit"
+	"sharevault/internal/identity"
+	"sharevault/internal/logship"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/timing"
 )
 
-// roundInterval is the pause after a round that left no backlog.
+// roundInterval is the pause after a round that failed or left no backlog.
 const roundInterval = 5 * time.Second
 
-func (s *server) runAudits(ctx context.Context, _ *config.Collector, clusterMap *placement.LiveMap) {
-	for timing.SleepFor(ctx, roundInterval) == nil {
+// runAudits runs rounds until ctx ends. A failed round stops no reception.
+func (s *server) runAudits(ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap, authorityFile string) {
+	var loggedFailure string
+	for hasBacklog := false; hasBacklog || timing.SleepFor(ctx, roundInterval) == nil; {
 		s.auditedMap.Store(clusterMap.Get())
+		report, err := s.runRound(ctx, state, authorityFile)
+		if ctx.Err() != nil {
+			return
+		}
+		status := *s.status.Load()
+		if hasBacklog = err == nil && report.HasBacklog; err == nil {
+			status = describeReport(report)
+		}
+		if status.LogBytes = measureSegments(s.storage.directory); err != nil {
+			status.IsProved, status.Failure = false, "the last round failed: "+err.Error()
+		}
+		s.status.Store(&status)
+		if status.Failure != loggedFailure && !status.IsProved {
+			s.logger.Error("the logs are not proved", "cause", status.Failure)
+		} else if status.Failure != loggedFailure {
+			s.logger.Info("the logs are proved again", "until", status.AuditedUntil)
+		}
+		loggedFailure = status.Failure
 	}
+}
+
+func (s *server) runRound(ctx context.Context, state *audit.Continuous, authorityFile string) (*audit.Report, error) {
+	authorities, err := identity.LoadAuthoritiesWithRetired(authorityFile)
+	if err != nil {
+		return nil, err
+	}
+	return state.RunRound(ctx, audit.Options{
+		Map: s.auditedMap.Load(), Authorities: authorities, LogDirectories: []string{s.storage.directory},
+	})
+}
+
+func describeReport(report *audit.Report) logship.Status {
+	status := logship.Status{
+		IsProved: report.IsProved, AffectedUntil: report.AffectedUntil, AwaitedLogs: report.AwaitedLogs,
+		StateBytes: int64(report.StateBytes),
+	}
+	if report.Until.Unix() > 0 {
+		status.AuditedUntil = report.Until
+	}
+	if err := report.GetFailure(); err != nil {
+		status.Failure = err.Error()
+	}
+	return status
+}
+
+func measureSegments(directory string) (byteCount int64) {
+	segments, _ := msglog.ListSegments(directory) // The round has reported the same error.
+	for _, segment := range segments {
+		if information, err := os.Stat(segment.File); err == nil {
+			byteCount += information.Size()
+		}
+	}
+	return byteCount
 }

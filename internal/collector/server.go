@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"sharevault/internal/audit"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/identity"
@@ -49,7 +50,7 @@ type server struct {
 }
 
 // Run serves as the collector that settings describes until ctx ends.
-func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) error {
+func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (err error) {
 	logDirectory := filepath.Join(settings.DataDirectory, msglog.CollectedDirectoryName)
 	lock, err := lockDirectory(logDirectory)
 	if err != nil {
@@ -75,7 +76,12 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	}
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
 	s.auditedMap.Store(clusterMap.Get())
-	s.status.Store(&logship.Status{Failure: "the first round of the audit is running"})
+	s.status.Store(new(logship.Status))
+	state, err := audit.OpenContinuous(filepath.Join(settings.DataDirectory, msglog.AuditStateDirectoryName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, state.Close()) }()
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return err
@@ -85,7 +91,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	var audits sync.WaitGroup
 	defer audits.Wait()
 	defer cancel()
-	audits.Go(func() { s.runAudits(ctx, settings, clusterMap) })
+	audits.Go(func() { s.runAudits(ctx, state, clusterMap, settings.Client.TLS.AuthorityFile) })
 	return s.serveRequests(ctx, listener)
 }
 

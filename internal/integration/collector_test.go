@@ -1,17 +1,64 @@
 package integration
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/audit"
 	"sharevault/internal/config"
 	"sharevault/internal/logship"
+	"sharevault/internal/msglog"
 	"sharevault/internal/provision"
 )
+
+func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
+	b := buildBinary(t)
+	b.runDevUp("--sites", "4")
+	collected := filepath.Join(b.directory, "data", "collector-0", msglog.CollectedDirectoryName)
+	writeSecrets := func(prefix string) {
+		b.expectExitCode(exitSuccess, "bench", "--prefix", prefix, "--secrets", "20", "--duration", "0", "--timeout", "1m")
+	}
+	writeSecrets("before")
+	b.expectExitCode(exitSuccess, "dev", "replace", "node:0/0/1")
+	b.expectExitCode(exitSuccess, "dev", "kill", "--wipe", "node:1/0/2")
+	require.NoDirExists(t, filepath.Join(b.directory, "data", "node-1-0-2"))
+	b.expectExitCode(exitSuccess, "dev", "restart", "node:1/0/2")
+	b.getStatus(exitSuccess)
+
+	b.expectExitCode(exitSuccess, "dev", "kill", "collector")
+	b.expectExitCode(exitSuccess, "dev", "restart", "node:2/0/3")
+	writeSecrets("during")
+	waitForMatch(t, `(?s)collector \S+: unreachable.*bytes of the nodes' message logs await shipping`, func() string {
+		return b.runCommand(nil, "status").stdout.String()
+	})
+	nodeLog := filepath.Join(b.directory, "data", "node-2-0-3", msglog.NodeDirectoryName)
+	finished := filepath.Base(listMatchingFiles(t, nodeLog, "*.msglog")[0])
+
+	b.expectExitCode(exitSuccess, "dev", "restart", "collector")
+	restartedAt := time.Now()
+	b.waitForCollector(func(status logship.Status) bool { return status.IsProved && status.AuditedUntil.After(restartedAt) })
+	require.Contains(t, string(b.expectExitCode(exitSuccess, "status", "--wait-healthy", "1m")), "proved until")
+	require.NoFileExists(t, filepath.Join(nodeLog, finished))
+	waitUntil(t, "the collector has pruned the finished segment", func() error {
+		if _, err := os.Stat(filepath.Join(collected, "node-2-3", finished)); !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("the result of stat is %w", cmp.Or(err, os.ErrExist))
+		}
+		return nil
+	})
+	var report audit.Report
+	require.NoError(t, json.Unmarshal(b.expectExitCode(exitSuccess, "audit", "--json"), &report))
+	require.GreaterOrEqual(t, report.History.WriteCount, int64(40))
+	require.Equal(t, audit.StatusReconstructed, report.GetClaim(audit.ClaimSecrecy).Status)
+}
 
 // removeCollector leaves a stopped local cluster as a release without collectors created it.
 func (b *binary) removeCollector() {

@@ -30,7 +30,8 @@ func TestInventoryDeploysACluster(t *testing.T) {
 		t.Errorf("a repeated init added %v and changed %v", result.AddedProcesses, result.ChangedHosts)
 	}
 	require.NoError(t, d.getHandle("node-1-0-1").Terminate(waitTimeout))
-	d.startWithEmptyDisk("node-1-0-1", "1/1")
+	d.expectExitCode(exitSuccess, "audit", "declare", "--node", "1/1", "--lost")
+	d.startWithEmptyDisk("node-1-0-1")
 	d.expectExitCode(exitSuccess, "bootstrap")
 
 	// The data path does not use the map service, whose lost server is replaceable.

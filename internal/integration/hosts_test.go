@@ -2,7 +2,6 @@ package integration
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -105,13 +104,8 @@ func (d *deployment) installBundle(name string) {
 	}
 }
 
-// startWithEmptyDisk starts the stopped node name, which is id, from its bundle alone.
-// It keeps the previous disk, whose message log the audit needs.
-func (d *deployment) startWithEmptyDisk(name, id string) {
-	d.expectExitCode(exitSuccess, "audit", "declare", "--node", id, "--stopped", "--logs", d.directory, "--logs", d.root)
-	if err := os.Rename(d.getHostDirectory(name), filepath.Join(d.root, "previous-"+name)); !errors.Is(err, os.ErrNotExist) {
-		require.NoError(d.t, err)
-	}
+// startWithEmptyDisk starts the stopped node name from its bundle alone. Its previous disk is lost.
+func (d *deployment) startWithEmptyDisk(name string) {
 	d.installBundle(name)
 	d.startProcess(name, d.executable)
 }
@@ -139,6 +133,7 @@ func (d *deployment) bootstrapAndStartLoad() *load {
 	return (&cluster{t: d.t, client: clients[0]}).startLoad(clients...)
 }
 
+// runAudit reads only what the collector has.
 func (d *deployment) runAudit() {
-	d.expectExitCode(exitSuccess, "audit", "--logs", d.directory, "--logs", d.root)
+	d.expectExitCode(exitSuccess, "audit", "--logs", filepath.Join(d.getHostDirectory("collector-0"), "state", "collector-0"))
 }

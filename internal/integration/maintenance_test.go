@@ -49,7 +49,7 @@ func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
 	d.expectExitCode(exitSuccess, "node", "drain", running)
 	first := d.replaceNode(running, "--id", "first")
 	d.waitForExit(d.getHandle(running), "node is replaced")
-	d.startWithEmptyDisk(running, first.Node)
+	d.startWithEmptyDisk(running)
 	if repeated := d.replaceNode(running, "--id", "first", "--wait-healthy", waitTimeout.String()); *repeated != *first || first.Incarnation != 2 {
 		t.Errorf("the results are %+v and %+v, expected incarnation 2 twice", first, repeated)
 	}
@@ -76,7 +76,7 @@ func TestReplaceNodeFencesTheOldMachine(t *testing.T) {
 	require.NoError(t, d.getHandle(silent).Resume())
 	d.waitForExit(d.getHandle(silent), "node is replaced")
 	d.runInit()
-	d.startWithEmptyDisk(silent, "1/7")
+	d.startWithEmptyDisk(silent)
 	d.expectExitCode(exitSuccess, "node", "wait", silent)
 
 	l.verifyNoRefusal(secretSet{})

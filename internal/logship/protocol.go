@@ -4,6 +4,7 @@ package logship
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -25,6 +26,9 @@ const (
 // StatementExtension ends the name of a statement file.
 const StatementExtension = ".statement"
 
+// maxUsualLag is the age of a verdict up to which no log counts as late.
+const maxUsualLag = 2 * time.Minute
+
 // AppendReply confirms a prefix of a segment.
 type AppendReply struct {
 	// Size is the durable size of the collector's copy. The collector has stored the
@@ -42,6 +46,10 @@ type Status struct {
 	// IsProved is true if every claim holds up to AuditedUntil. Otherwise Failure says why not.
 	IsProved bool   `json:"is_proved"`
 	Failure  string `json:"failure,omitempty"`
+	// AffectedUntil is the end of the last gap or violation, if there is one.
+	AffectedUntil time.Time `json:"affected_until,omitzero"`
+	// AwaitedLogs names logs that keep AuditedUntil from advancing.
+	AwaitedLogs []string `json:"awaited_logs,omitempty"`
 	// LogBytes is the size of the logs that the audit has not pruned, and StateBytes that of its state.
 	LogBytes   int64 `json:"log_bytes"`
 	StateBytes int64 `json:"state_bytes"`
@@ -49,12 +57,23 @@ type Status struct {
 
 // DescribeState returns the verdict of s and its age.
 func (s *Status) DescribeState(now time.Time) string {
+	var text string
 	switch {
 	case s.Error != "":
 		return "unreachable: " + s.Error
-	case s.IsProved:
-		return fmt.Sprintf("proved until %v ago", now.Sub(s.AuditedUntil).Round(time.Second))
+	case s.Failure != "":
+		text = "not proved: " + s.Failure
+	case s.AuditedUntil.IsZero():
+		text = "starting its audit"
 	default:
-		return "not proved: " + s.Failure
+		text = fmt.Sprintf("proved until %v ago", now.Sub(s.AuditedUntil).Round(time.Second))
 	}
+	if !s.AffectedUntil.IsZero() && s.AffectedUntil.Before(s.AuditedUntil) {
+		text += fmt.Sprintf("; proved from %s until %v ago",
+			s.AffectedUntil.Format(time.RFC3339), now.Sub(s.AuditedUntil).Round(time.Second))
+	}
+	if len(s.AwaitedLogs) > 0 && now.Sub(s.AuditedUntil) > maxUsualLag {
+		text += "; awaiting " + strings.Join(s.AwaitedLogs, ", ")
+	}
+	return text
 }

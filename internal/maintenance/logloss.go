@@ -3,14 +3,11 @@ package maintenance
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"sharevault/internal/audit"
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
 )
-
-const shippingTimeout = 5 * time.Second
 
 // declareLogLoss signs that whatever the old machine has not shipped is lost. The statement
 // precedes the keys of the new machine, so it excuses nothing in that one's log.
@@ -25,9 +22,7 @@ func (r Replacement) declareLogLoss(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("declare the loss of the message log of node %v: %w", r.Node, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, shippingTimeout)
-	defer cancel()
 	// A collector that is down learns of the loss from the certificate of the next incarnation.
-	_ = logship.ShipClientLogs(ctx, r.Operator)
+	_ = logship.ShipStatements(ctx, r.Operator)
 	return nil
 }

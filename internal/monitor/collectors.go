@@ -21,6 +21,8 @@ var auditFamilies = []family[*logship.Status]{
 		func(s *logship.Status) float64 { return metrics.ConvertBool(s.IsProved) }},
 	{"collector_audit_lag_seconds", "Age of the time up to which the logs are audited.", gauge,
 		func(s *logship.Status) float64 { return time.Since(s.AuditedUntil).Seconds() }},
+	{"collector_affected_timestamp_seconds", "End of the last gap or violation, or 0.", gauge,
+		func(s *logship.Status) float64 { return float64(max(s.AffectedUntil.Unix(), 0)) }},
 	{"collector_log_bytes", "Size of the logs that the audit has not pruned.", gauge,
 		func(s *logship.Status) float64 { return float64(s.LogBytes) }},
 	{"collector_state_bytes", "Size of the state of the audit.", gauge,
@@ -40,8 +42,8 @@ func emitCollectors(samples chan<- prometheus.Metric, statuses []logship.Status)
 
 func listCollectorProblems(statuses []logship.Status) (problems []problemView) {
 	for _, status := range statuses {
-		if status.Error != "" || !status.IsProved && !status.AuditedUntil.IsZero() {
-			text := "The collector is " + status.DescribeState(time.Now()) + "."
+		if status.Error != "" || status.Failure != "" {
+			text := "Collector: " + status.DescribeState(time.Now()) + "."
 			problems = append(problems, problemView{levelWarning, status.Address, text})
 		}
 	}
