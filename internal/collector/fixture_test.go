@@ -60,7 +60,8 @@ func newFixture(t *testing.T, collectorCount int) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, authority: authority, clusterMap: newMap(t, placement.StripeCount)}
 	for range collectorCount {
-		c := &testCollector{address: "127.0.0.1:0", directory: t.TempDir()}
+		// No outgoing connection takes a port of this address while the collector is stopped.
+		c := &testCollector{address: "127.0.0.77:0", directory: t.TempDir()}
 		f.collectors = append(f.collectors, c)
 		f.startCollector(c, identity.RoleCollector)
 		t.Cleanup(func() { c.stopServer() })

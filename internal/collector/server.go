@@ -126,7 +126,9 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 	case err := <-result:
 		return errors.Join(err, httpServer.Close())
 	case <-ctx.Done():
-		return httpServer.Close()
+		err := httpServer.Close()
+		<-result // Serve closes the listener, also if it starts after Close.
+		return err
 	}
 }
 

@@ -44,6 +44,8 @@ func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
 	finished := filepath.Base(listMatchingFiles(t, nodeLog, "*.msglog")[0])
 
 	b.expectExitCode(exitSuccess, "dev", "restart", "collector")
+	// The client of the outage has exited, so no process would ship its log.
+	b.expectExitCode(exitSuccess, "log", "ship")
 	restartedAt := time.Now()
 	b.waitForCollector(func(status logship.Status) bool { return status.IsProved && status.AuditedUntil.After(restartedAt) })
 	require.Contains(t, string(b.expectExitCode(exitSuccess, "status", "--wait-healthy", "1m")), "proved until")

@@ -109,7 +109,7 @@ func TestMonitorReportsARackLoss(t *testing.T) {
 	c.waitForResponse(c.formatURL(c.gatewayAddress, "/v1/secret/data/confidential/0"), "^403 ")
 	c.expectExitCode(exitSuccess, "certificate", "issue", "watcher", "--monitor", "--output-directory", c.directory)
 	c.expectExitCode(exitSuccess, "status", "--wait-healthy", waitTimeout.String(), "--config", filepath.Join(c.directory, "watcher.toml"))
-	exposition := c.waitForResponse(c.formatURL(c.monitorAddress, "/metrics"), "(?s)sharevault_cluster_fewest_shares 16\n.*sharevault_cluster_repair_remaining_seconds 0") +
+	exposition := c.waitForResponse(c.formatURL(c.monitorAddress, "/metrics"), "(?s)sharevault_cluster_fewest_shares 16\n.*sharevault_cluster_repair_remaining_seconds 0.*sharevault_collector_proved\\S+ 1") +
 		c.waitForResponse(c.formatURL(c.gatewayAddress, "/metrics"), `requests_total{operation="write",outcome="success"} [1-9]`)
 	if strings.Contains(exposition, "confidential") || strings.Contains(exposition, c.token) {
 		t.Error("the metrics contain a path or the token")
