@@ -13,6 +13,7 @@ import (
 
 	"sharevault/internal/identity"
 
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
 )
@@ -321,6 +322,17 @@ func TestLostTail(t *testing.T) {
 		require.False(t, report.Gaps[0].IsOverdue)
 		require.EqualValues(t, 1, report.History.UnsentCount)
 		require.Zero(t, c.countKeys(prefixAwaited))
+	})
+	runWithCollector(t, "a leak between two sites that only its witness logged", func(t *testing.T, c *collector) {
+		id, sender, receiver := c.storeWrite(), c.getNode(1, 1), c.getNode(2, 1)
+		c.runSteps(stepDuration)
+		leak := c.createItem(id, 1, 1, receiver)
+		leak.Purpose, leak.IsSent, leak.Peer = msglog.PurposeReturn, true, receiver.getSubject().getPeer()
+		request := &msglog.WitnessRequest{Sends: []msglog.Material{leak.Material}}
+		require.NoError(t, c.writers[c.getNode(1, 2)].AppendWitnessedSends(sender.getPeer(), request))
+		c.killNode(sender)
+		c.killNode(receiver)
+		checkReport(t, c.settleAudit(), statuses{ClaimOneSlotPerNode: StatusViolated, ClaimOneStripe: StatusViolated})
 	})
 	runWithCollector(t, "members of one group in different epochs", func(t *testing.T, c *collector) {
 		for member := range 3 {

@@ -31,7 +31,9 @@ func (s *scanner) visitRecord() {
 			s.addViolation(ClaimRepairLocality, "%v sent a repair message of type %d to %v", owner, message.Type, getParty(message.Peer))
 		}
 	case msglog.KindMaterial:
-		s.visitMaterial(&record.Material)
+		s.visitMaterial(&record.Material, owner)
+	case msglog.KindWitnessedSend:
+		s.visitMaterial(&record.Material, new(getParty(record.Sender)))
 	case msglog.KindPromise, msglog.KindConfirmation, msglog.KindInstall:
 		s.visitEpochEvent(record.Kind, &record.Epoch)
 	case msglog.KindRepairCommit:
@@ -70,14 +72,15 @@ func (a *auditor) isPermittedReader(reader *party, key placement.KeyID) bool {
 	return reader.Role == identity.RoleClient || reader.Role == identity.RoleOperator && key == a.options.Map.HashPath(token.TablePath)
 }
 
-func (s *scanner) visitMaterial(material *msglog.Material) {
+// visitMaterial takes a record of owner, which may be in the log of a witness.
+func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 	if material.IsAbbreviated && s.path == nil {
 		s.counts.ClientShareCount++
 		return
 	}
 	t := &s.transfer
 	*t = transfer{
-		item: item{material.Stripe, material.Slot}, key: material.Key, sender: getParty(material.Peer), receiver: s.state.Owner, purpose: material.Purpose,
+		item: item{material.Stripe, material.Slot}, key: material.Key, sender: getParty(material.Peer), receiver: *owner, purpose: material.Purpose,
 		evidence: evidenceReceived, digest: material.Digest, unixMicroseconds: s.state.EndedAt,
 	}
 	if material.IsSent {

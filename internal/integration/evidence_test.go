@@ -109,7 +109,8 @@ func newEvidenceFixture(t *testing.T) (f *evidenceFixture, replaced []placement.
 	return f, replaced
 }
 
-func (f *evidenceFixture) readLoggedPayloads() (payloads []*loggedPayload) {
+func (f *evidenceFixture) readLoggedPayloads() (payloads []*loggedPayload, isWitnessed map[msglog.Digest]bool) {
+	isWitnessed = map[msglog.Digest]bool{}
 	segments, err := msglog.ListSegments(f.directory)
 	require.NoError(f.t, err)
 	for _, segment := range segments {
@@ -119,6 +120,8 @@ func (f *evidenceFixture) readLoggedPayloads() (payloads []*loggedPayload) {
 		var record msglog.Record
 		for err = reader.ReadRecord(&record); err == nil; err = reader.ReadRecord(&record) {
 			switch material := record.Material; {
+			case record.Kind == msglog.KindWitnessedSend && owner.Node != record.Sender.Node && owner.Node != material.Peer.Node:
+				isWitnessed[material.Digest] = true
 			case record.Kind != msglog.KindMaterial || material.Purpose == msglog.PurposeRead:
 			case material.IsSent:
 				payloads = append(payloads, &loggedPayload{Material: material, sender: owner, receiver: material.Peer.Node})
@@ -131,13 +134,13 @@ func (f *evidenceFixture) readLoggedPayloads() (payloads []*loggedPayload) {
 		}
 		require.NoError(f.t, reader.Close())
 	}
-	return payloads
+	return payloads, isWitnessed
 }
 
 // matchPayloads requires a logged send of every captured payload, and a captured
 // payload for every logged receipt.
 func (f *evidenceFixture) matchPayloads(t *testing.T) {
-	logged := f.readLoggedPayloads()
+	logged, isWitnessed := f.readLoggedPayloads()
 	for _, message := range f.messages {
 		for _, data := range message.listPayloads(t) {
 			isLogged := len(data) == 0
@@ -160,6 +163,9 @@ func (f *evidenceFixture) matchPayloads(t *testing.T) {
 		if record.data != nil && record.IsSent {
 			f.sends = append(f.sends, record)
 			purposes[record.Purpose]++
+			if record.sender.Role == identity.RoleNode && record.sender.Node.Group != record.receiver.Group && !isWitnessed[record.Digest] {
+				t.Errorf("%v sent %+v to another group, and no third node logged that", record.sender, record.getItemName())
+			}
 		}
 	}
 	if len(purposes) != 4 {

@@ -307,6 +307,11 @@ func (d *blockDecoder) readOtherRecord(record *Record) {
 		d.readBody((*omission)(&record.OmittedCount))
 	case KindErasure:
 		copy(record.ErasedWriteID[:], d.readBytes(len(record.ErasedWriteID)))
+	case KindWitnessedSend:
+		d.readPeer(&record.Sender)
+		tag := d.readByte()
+		d.readMaterial(tag, &record.Material)
+		d.requireValid(tag&(messageTag|materialTag) == materialTag && record.Material.IsSent)
 	case kindPeer:
 		var definition peerDefinition
 		if d.readBody(&definition); int(definition.index) == len(d.peers) {

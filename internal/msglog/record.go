@@ -34,6 +34,8 @@ const (
 	kindPeer
 	// KindErasure states that the node deleted its item of a write. Since format 2.
 	KindErasure // Record.ErasedWriteID
+	// KindWitnessedSend is the copy of a record of Record.Sender. Since format 2.
+	KindWitnessedSend // Record.Material
 )
 
 // Record is one decoded record. Only the fields that Kind names are valid.
@@ -47,6 +49,7 @@ type Record struct {
 	CheckpointOwner identity.Peer
 	OmittedCount    uint64
 	ErasedWriteID   sharing.WriteID
+	Sender          identity.Peer
 }
 
 // Message describes Count transport frames, other than pings, that differ only in size.

@@ -10,6 +10,7 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
+	"sharevault/internal/placement"
 )
 
 // Defaults of [Options].
@@ -51,7 +52,9 @@ type Options struct {
 	// OnFlush, if set, runs after the first requested sync and each flushInterval, when the
 	// records so far were written. It must not block.
 	OnFlush func()
-	Logger  *slog.Logger
+	// CallWitness, if set, returns once a node other than the writer and receiver has logged request.
+	CallWitness func(ctx context.Context, receiver placement.NodeID, request *WitnessRequest) error
+	Logger      *slog.Logger
 
 	// createFile replaces createSegmentFile.
 	createFile func(directory, name string, header []byte) (segmentFile, error)
@@ -62,9 +65,10 @@ type Options struct {
 // Writer appends to one new chain. It is safe for concurrent use, and no Append
 // method waits for the disk. A nil Writer discards records and reports them durable.
 type Writer struct {
-	chain   ChainID
-	wakeups chan struct{}
-	stopped chan struct{}
+	chain       ChainID
+	wakeups     chan struct{}
+	stopped     chan struct{}
+	callWitness func(context.Context, placement.NodeID, *WitnessRequest) error
 
 	mutex sync.Mutex
 	block blockEncoder
@@ -91,7 +95,7 @@ func Open(options Options) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), peerIndexes: map[identity.Peer]uint32{}}
-	w.chain = files.position.Chain
+	w.chain, w.callWitness = files.position.Chain, options.CallWitness
 	w.requestFlush()
 	go w.runFlushes(files)
 	return w, nil

@@ -67,6 +67,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList, protocol.TypeRefreshMargins,
 		protocol.TypeRefreshFetch, protocol.TypeWorkerHeartbeat:
 		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
+	case protocol.TypeWitnessSends:
+		return isNode
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords:
 		return isNode
 	case protocol.TypeScanMoves:

@@ -92,6 +92,8 @@ func (n *node) handleRequest(request *transport.Request) {
 		n.epochs.Deliver(request.Peer, request.SigningKey, request.Body)
 	case protocol.TypeReplicateCheckpoint:
 		decodeRequest(n, request, func(checkpoint *msglog.Checkpoint) { n.messageLog.AppendReplicatedCheckpoint(request.Peer, checkpoint) })
+	case protocol.TypeWitnessSends:
+		n.serveWitness(request)
 	case protocol.TypeCompareRanges:
 		serveTask(n, request, func(ctx context.Context, message *catchup.CompareRequest) (codec.Message, error) {
 			return n.catchUp.HandleCompare(ctx, request.Peer.Node, message)

@@ -27,7 +27,9 @@ const replicatingDelay = 100 * time.Millisecond
 func (n *node) openMessageLog(settings *config.Node, credentials *identity.Credentials) (err error) {
 	shipping := logship.NewNodeOptions(settings, credentials, n.clusterMap)
 	shipping.Logger = n.logger
-	n.shippedLog, err = logship.OpenLog(shipping, msglog.Options{LinksPredecessor: true, OnCheckpoint: n.replicateCheckpoint})
+	n.shippedLog, err = logship.OpenLog(shipping, msglog.Options{
+		LinksPredecessor: true, OnCheckpoint: n.replicateCheckpoint, CallWitness: (&witnessCaller{node: n}).callWitness,
+	})
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ const (
 	TypeConfirmRecords Type = 123
 
 	TypeReplicateCheckpoint Type = 52
+	TypeWitnessSends        Type = 53
 
 	// Type 58 is retired.
 	TypeRebuildEndHandoff Type = 55

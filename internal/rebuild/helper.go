@@ -6,6 +6,7 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
 )
@@ -14,6 +15,7 @@ import (
 // target. The request selects nothing: the order and the certificate of target do.
 func (s *Service) computeTerms(ctx context.Context, target identity.Peer, request *ContributeRequest) (codec.Message, error) {
 	reply := new(Contributions)
+	var records []msglog.Material
 	err := s.useSession(request.ID, func(current *session) error {
 		if err := checkTarget(current.order, target); err != nil {
 			return err
@@ -26,12 +28,13 @@ func (s *Service) computeTerms(ctx context.Context, target identity.Peer, reques
 				reply.Terms, reply.Forms = append(reply.Terms, terms...), append(reply.Forms, forms...)
 			}
 		}
-		return s.logTerms(current, s.self, target, reply)
+		records = s.describeTerms(current, s.self, target, reply)
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return reply, s.MessageLog.Sync(ctx)
+	return reply, s.MessageLog.LogRemoteSends(ctx, records)
 }
 
 // computeTaskTerms returns one term for each sum of task that has this node.

@@ -10,8 +10,8 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// logTerms logs the terms in the reply of helper to target, one of which is this node.
-func (s *Service) logTerms(current *session, helper, target identity.Peer, reply *Contributions) error {
+// describeTerms returns the records of the terms in the reply of helper to target, one of which is this node.
+func (s *Service) describeTerms(current *session, helper, target identity.Peer, reply *Contributions) (records []msglog.Material) {
 	material := msglog.Material{Purpose: msglog.PurposeRebuild, Peer: helper}
 	if material.IsSent = helper.Node == s.self.Node; material.IsSent {
 		material.Peer = target
@@ -32,12 +32,10 @@ func (s *Service) logTerms(current *session, helper, target identity.Peer, reply
 			material.Key, material.WriteID, material.Stripe, material.Slot = task.Key, task.WriteID, source.Stripe, source.Slot
 			material.Form, material.Rebuild = reply.Forms[termIndex], *current.getSpec(task, holder, sum)
 			material.SetPayload(reply.Terms[termIndex])
-			if err := s.MessageLog.AppendMaterial(&material); err != nil {
-				return err
-			}
+			records = append(records, material)
 		}
 	}
-	return nil
+	return records
 }
 
 // logReplies returns once the records of the terms that this target received are durable.
@@ -45,8 +43,10 @@ func (s *Service) logReplies(ctx context.Context, id OrderID, replies map[placem
 	err := s.useSession(id, func(current *session) error {
 		for node, reply := range replies {
 			helper := identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: current.participants[node].incarnation}
-			if err := s.logTerms(current, helper, s.self, reply); err != nil {
-				return err
+			for _, material := range s.describeTerms(current, helper, s.self, reply) {
+				if err := s.MessageLog.AppendMaterial(&material); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

@@ -47,8 +47,5 @@ func (s session) logCommit(commit *msglog.RepairCommit, order *Order, item *regi
 
 // logReturn returns once the record of sending item to home is durable.
 func (s session) logReturn(ctx context.Context, home placement.NodeID, item *register.Item) error {
-	if err := s.MessageLog.AppendMaterial(new(msglog.DescribeSentItem(msglog.PurposeReturn, home, item))); err != nil {
-		return err
-	}
-	return s.MessageLog.Sync(ctx)
+	return s.MessageLog.LogRemoteSends(ctx, []msglog.Material{msglog.DescribeSentItem(msglog.PurposeReturn, home, item)})
 }

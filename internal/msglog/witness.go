@@ -1,0 +1,74 @@
+package msglog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/identity"
+	"sharevault/internal/protocol"
+)
+
+// maxWitnessedCount keeps a request far below the size limit of a frame.
+const maxWitnessedCount = 4096
+
+// WitnessRequest asks a node to log the material that its caller is about to send to another group.
+type WitnessRequest struct{ Sends []Material }
+
+// GetType implements [protocol.Request].
+func (*WitnessRequest) GetType() protocol.Type { return protocol.TypeWitnessSends }
+
+// Code implements [codec.Message].
+func (r *WitnessRequest) Code(c *codec.Codec) {
+	codec.List(c, &r.Sends, func(material *Material, c *codec.Codec) {
+		// Only a record that is being decoded is still zero.
+		var encoding []byte
+		if material.IsSent {
+			encoding = encodeReceipt(material)
+		}
+		if c.Bytes(&encoding); !material.IsSent {
+			var err error
+			*material, err = decodeReceipt(encoding)
+			isRemote := material.Purpose == PurposeReturn || material.Purpose == PurposeRebuild
+			c.Require(err == nil && material.IsSent && isRemote)
+		}
+	})
+	c.Require(len(r.Sends) <= maxWitnessedCount)
+}
+
+// LogRemoteSends logs sends, which all go to one node of another group. It returns once they are
+// durable here and at a third node. Two nodes of different groups can lose their disks together,
+// and the log of that witness then still has their exchange.
+func (w *Writer) LogRemoteSends(ctx context.Context, sends []Material) (err error) {
+	for index := range sends {
+		if err := w.AppendMaterial(&sends[index]); err != nil {
+			return err
+		}
+	}
+	waitForSync := w.StartSync()
+	for chunk := range slices.Chunk(sends, maxWitnessedCount) {
+		if err == nil && w != nil && w.callWitness != nil {
+			err = w.callWitness(ctx, chunk[0].Peer.Node, &WitnessRequest{chunk})
+		}
+	}
+	return errors.Join(err, waitForSync(ctx))
+}
+
+// AppendWitnessedSends logs the request of sender.
+func (w *Writer) AppendWitnessedSends(sender identity.Peer, request *WitnessRequest) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err := w.checkAvailabilityLocked(); err != nil {
+		return err
+	}
+	for index := range request.Sends {
+		material := &request.Sends[index]
+		// A new reference appends the definition of its peer.
+		from, to := w.referencePeerLocked(&sender), w.referencePeerLocked(&material.Peer)
+		w.block.data = binary.AppendUvarint(append(w.block.data, byte(KindWitnessedSend)), uint64(from))
+		w.block.appendMaterial(to, material)
+	}
+	return nil
+}
