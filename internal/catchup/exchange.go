@@ -35,12 +35,15 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 	if _, err := s.mergeGenerations(requester, request.Generations); err != nil {
 		return nil, err
 	}
+	if err := s.Replica.MergeLeases(request.Leases, s.GetGenerationHint()); err != nil {
+		return nil, err
+	}
 	if request.Scope == replica.ScopeAll {
 		if err := s.Sync(ctx); err != nil {
 			return nil, err
 		}
 	}
-	reply := &CompareReply{Generations: s.Replica.GetGenerations(), DonorStatus: DonorStatus{
+	reply := &CompareReply{Generations: s.Replica.GetGenerations(), Leases: s.Replica.GetLeases(), DonorStatus: DonorStatus{
 		Life: s.Life, IsReady: s.Replica.IsReady(), IsComplete: s.Replica.IsComplete(),
 		MapVersion: s.Map.Get().Version, InheritedVersion: s.Replica.GetInheritedVersion(),
 	}}
@@ -132,6 +135,9 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 		// The donor must stop voting under an earlier map, and this node must not start to.
 		s.ExchangeMap(ctx, donor)
 		return DonorStatus{}, errOtherMap
+	}
+	if err := s.Replica.MergeLeases(reply.Leases, s.GetGenerationHint()); err != nil {
+		return DonorStatus{}, err
 	}
 	if err := s.learnGenerations(ctx, donor, reply.Generations); err != nil || !isEligible(reply.DonorStatus) {
 		return reply.DonorStatus, err

@@ -27,7 +27,9 @@ type CompareRequest struct {
 	Scope replica.Scope
 	// Generations are merged durably before the donor computes a digest.
 	Generations []uint64
-	Ranges      []RangeDigest
+	// Leases are merged like Generations.
+	Leases replica.Leases
+	Ranges []RangeDigest
 }
 
 // GetType implements [protocol.Request].
@@ -38,6 +40,7 @@ func (m *CompareRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Life)
 	codec.Index(c, &m.Scope, replica.ScopeCount)
 	codec.List(c, &m.Generations, codeUint[uint64])
+	m.Leases.Code(c)
 	codec.List(c, &m.Ranges, (*RangeDigest).Code)
 	c.Require(len(m.Ranges) <= placement.RangeCount)
 }
@@ -80,8 +83,9 @@ func (b *RangeBuckets) Code(c *codec.Codec) {
 // CompareReply lists the ranges that differ.
 type CompareReply struct {
 	DonorStatus
-	// Generations are the donor's after it merged the requester's.
+	// Generations and Leases are the donor's after it merged the requester's.
 	Generations []uint64
+	Leases      replica.Leases
 	Ranges      []RangeBuckets
 }
 
@@ -95,6 +99,7 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.InheritedVersion)
 	codec.List(c, &m.Generations, codeUint[uint64])
+	m.Leases.Code(c)
 	codec.List(c, &m.Ranges, (*RangeBuckets).Code)
 }
 

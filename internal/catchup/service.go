@@ -74,7 +74,7 @@ type Options struct {
 	OnFalseEvidence func(donor placement.NodeID)
 	// Gate may be nil.
 	Gate *background.Gate
-	// GetGenerationHint returns a number that tends to grow over time, such as the clock.
+	// GetGenerationHint returns the wall clock in seconds. It need only tend to grow.
 	GetGenerationHint func() uint64
 	Logger            *slog.Logger
 }

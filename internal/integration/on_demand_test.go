@@ -27,7 +27,7 @@ func TestSpareRebuildsAShareForAReadOnlyIfItsHomeIsDown(t *testing.T) {
 	// Without an inventory, only the direct rebuild can succeed.
 	var bindings exchangeList
 	c.interceptReplies(func(e *exchange) {
-		if e.getType() == protocol.TypeBind {
+		if e.getType() == protocol.TypeClaim {
 			bindings.addExchange(e)
 		}
 		if e.getType() == protocol.TypeInventory && e.getEnvelope().IsUrgent {

@@ -71,6 +71,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return isNode
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords:
 		return isNode
+	case protocol.TypeDescribeItems:
+		return isNode || mayRefresh(peer, "")
 	case protocol.TypeScanMoves:
 		return peer.Role == identity.RoleOperator
 	case protocol.TypeRevocationOrders:

@@ -29,6 +29,12 @@ func (n *node) serveBootstrap(request *transport.Request) {
 		case n.store.Count(replica.TableRecords) > 0:
 			return nil, errors.New("the node holds records, so the cluster is not new")
 		}
-		return new(protocol.Empty), n.catchUp.CompleteCatchUp(ctx)
+		return new(protocol.Empty), n.skipCatchUp(ctx)
 	})
+}
+
+// skipCatchUp lets a node serve that has never voted or granted a claim.
+func (n *node) skipCatchUp(ctx context.Context) error {
+	n.agent.MarkBindingsComplete()
+	return n.catchUp.CompleteCatchUp(ctx)
 }

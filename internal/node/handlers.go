@@ -106,6 +106,10 @@ func (n *node) handleRequest(request *transport.Request) {
 		serveTask(n, request, func(_ context.Context, message *catchup.ConfirmRequest) (codec.Message, error) {
 			return n.catchUp.HandleConfirm(message)
 		})
+	case protocol.TypeDescribeItems:
+		serveTask(n, request, func(ctx context.Context, message *repair.DescribeRequest) (codec.Message, error) {
+			return n.agent.HandleDescribe(ctx, message)
+		})
 	case protocol.TypeRecoverGroup:
 		n.catchUp.HandleRecover()
 		request.Reply(nil)

@@ -201,8 +201,8 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.replica.Pieces = n.epochs
 	n.createServices(settings)
 	n.createRebuildService(credentials)
-	n.holder = &refresh.Holder{Replica: n.replica, DiskCreatedAt: refresh.LoadDiskCreationTime(n.store, time.Now())}
-	if err := consumeNewClusterMarker(settings.DataDirectory, func() error { return n.catchUp.CompleteCatchUp(n.ctx) }); err != nil {
+	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots, DiskCreatedAt: refresh.LoadDiskCreationTime(n.store, time.Now())}
+	if err := consumeNewClusterMarker(settings.DataDirectory, func() error { return n.skipCatchUp(n.ctx) }); err != nil {
 		n.stop(err)
 		return err
 	}

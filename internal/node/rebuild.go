@@ -13,8 +13,9 @@ import (
 func (n *node) createRebuildService(credentials *identity.Credentials) {
 	n.rebuild = rebuild.NewService(rebuild.ServiceOptions{
 		Map: n.clusterMap, Credentials: credentials, Replica: n.replica, Call: n.callNode, Sync: n.store.Sync, Submit: n.submitCommand,
-		IsActive: func() bool { return n.getRepairView() != nil },
-		OnStore:  n.scheduler.AddKey, MessageLog: n.messageLog, Logger: n.logger,
+		IsActive:      func() bool { return n.getRepairView() != nil },
+		GetSpareSlots: n.agent.GetSpareSlots,
+		OnStore:       n.scheduler.AddKey, MessageLog: n.messageLog, Logger: n.logger,
 	})
 }
 

@@ -59,7 +59,7 @@ func (n *node) createServices(settings *config.Node) {
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
 		Call: n.callMember, Sync: n.store.Sync, RunAll: rpc.RunAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
-		SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
+		GetUnixSeconds: n.catchUp.GetGenerationHint, SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
 		IsReachable: func(peer placement.NodeID) bool { return peer == n.self.Node || n.pool.GetPeerState(peer).IsReachable },
 	})
 	getBudget := func() repair.Budget {

@@ -31,6 +31,11 @@ const (
 	TypeReturn     Type = 38
 	TypeSurvey     Type = 39
 
+	TypeClaim         Type = 110
+	TypeListBindings  Type = 111
+	TypeConfirmCopies Type = 113
+	TypeDescribeItems Type = 114
+
 	TypeStatus      Type = 48
 	TypeRevocations Type = 49
 
@@ -73,7 +78,9 @@ const (
 )
 
 // IsRepair reports whether messages of type t belong to local repair.
-func (t Type) IsRepair() bool { return t >= TypeInventory && t <= TypeRelease || t == TypeSurvey }
+func (t Type) IsRepair() bool {
+	return t >= TypeInventory && t <= TypeRelease || t == TypeSurvey || t == TypeClaim || t == TypeListBindings || t == TypeConfirmCopies
+}
 
 // IsOperatorRebuild reports whether messages of type t belong to the operator's
 // rebuild across sites. [TypeRebuild] belongs to local repair.

@@ -92,7 +92,7 @@ func TestFalseHolderIsNoHelper(t *testing.T) {
 		liar := getLiar(c, w)
 		c.commitHandoff(w, 1, liar.Group)
 		c.intercept = func(call exchange) error {
-			if reply, isInventory := call.reply.(*Inventory); isInventory && call.receiver == liar && len(reply.Entries) > 0 && reply.Entries[0].Bindings != nil {
+			if reply, isInventory := call.reply.(*Inventory); isInventory && call.receiver == liar && len(reply.Entries) > 0 && reply.Entries[0].SpareSlots != nil {
 				item := w.getItem(1, 2)
 				reply.Entries[0].Slots, reply.Entries[0].Item = 1<<2, &ItemSummary{Birth: item.Birth, Size: uint32(len(item.Data)), Digests: item.Digests}
 			}

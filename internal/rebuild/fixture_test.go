@@ -26,10 +26,10 @@ const secretSize = 200
 
 // memoryReplica is a [Replica] without a disk and without local repair.
 type memoryReplica struct {
-	mutex    sync.Mutex
-	records  map[placement.KeyID]register.Record
-	items    map[sharing.WriteID]register.Item
-	bindings replica.Bindings
+	mutex      sync.Mutex
+	records    map[placement.KeyID]register.Record
+	items      map[sharing.WriteID]register.Item
+	spareSlots register.SpareSlots
 }
 
 func (*memoryReplica) IsReady() bool { return true }
@@ -51,7 +51,7 @@ func (r *memoryReplica) GetRecord(key placement.KeyID) (register.Record, error) 
 	return r.records[key], nil
 }
 
-func (r *memoryReplica) GetBindings(sharing.WriteID) replica.Bindings { return r.bindings }
+func (r *memoryReplica) getSpareSlots(sharing.WriteName) register.SpareSlots { return r.spareSlots }
 
 func (r *memoryReplica) HasItem(writeID sharing.WriteID) bool {
 	_, isPresent := r.GetItem(placement.KeyID{}, writeID)
@@ -117,7 +117,7 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 		c.services[node] = NewService(ServiceOptions{
 			Map: placement.NewLiveMap(c.clusterMap), Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
 			Sync: func(context.Context) error { return nil }, IsActive: func() bool { return true },
-			Submit:  c.submitCommand,
+			Submit: c.submitCommand, GetSpareSlots: c.replicas[node].getSpareSlots,
 			OnStore: func(placement.KeyID) {}, Logger: slog.New(slog.DiscardHandler),
 		})
 	}

@@ -69,7 +69,7 @@ func (s *Service) describeWrites(request *DescribeRequest) (codec.Message, error
 		if !entry.Value.IsCurrent(name.WriteID) || entry.Value.Locations[stripe].NamesGroup(s.self.Node.Group) {
 			entry.Slots, entry.Item = slots, summary
 		}
-		entry.Bindings = new(s.Replica.GetBindings(name.WriteID))
+		entry.SpareSlots = new(s.GetSpareSlots(name))
 		inventory.Entries = append(inventory.Entries, entry)
 	}
 	return inventory, nil

@@ -6,7 +6,6 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
-	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -33,9 +32,9 @@ type Entry struct {
 	Value  register.Value
 	// Slots has at most one slot.
 	Slots sharing.SlotSet
-	// Item and Bindings are nil in a list. Item is also nil if Slots is empty.
-	Item     *ItemSummary
-	Bindings *replica.Bindings
+	// Item and SpareSlots are nil in a list. Item is also nil if Slots is empty.
+	Item       *ItemSummary
+	SpareSlots *register.SpareSlots
 }
 
 // Code implements [codec.Message].
@@ -46,7 +45,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	codec.Index(c, &e.Slots, sharing.AllSlots+1)
 	c.Require(e.Slots.Count() <= 1)
 	codec.Optional(c, &e.Item, (*ItemSummary).Code)
-	codec.Optional(c, &e.Bindings, (*replica.Bindings).Code)
+	codec.Optional(c, &e.SpareSlots, (*register.SpareSlots).Code)
 }
 
 // ItemSummary is the metadata of a stored item.

@@ -6,6 +6,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -27,9 +28,8 @@ const (
 	ReasonInterrupted     Reason = "interrupted"
 )
 
-// minWitnessCount is the number of other members that must know a spare's slot, or
-// hold the stripe of a helper whose group the map does not name. A binding is durable
-// on 7 members, of which 3 may be down.
+// minWitnessCount is the number of other members that must hold the stripe of a helper
+// whose group the map does not name.
 const minWitnessCount = 3
 
 // keyView is what the nodes reported about one key.
@@ -115,24 +115,14 @@ func (s *stripeView) getNode(position int) placement.NodeID {
 // isSpareConfirmed reports whether other members know that the spare at position
 // was assigned exactly the slot that it reports. A spare that could name any slot
 // would, together with a target, learn that share from the other 7 terms.
-func (s *stripeView) isSpareConfirmed(position int, location *register.StripeLocation, incarnation placement.Incarnation) bool {
-	spare, writerSpares, witnessCount := position-placement.SlotsPerStripe, location.PrimarySpares, 0
-	if s.group != location.PrimaryGroup {
-		writerSpares = location.HandoffSpares
-	}
+func (s *stripeView) isSpareConfirmed(position int) bool {
+	slots, witnessCount := s.entries[position].Slots, 0
 	for other, entry := range s.entries {
-		if other == position || entry == nil || entry.Bindings == nil {
-			continue
-		}
-		slots := writerSpares[spare]
-		if binding := entry.Bindings[spare]; binding.Incarnation >= incarnation {
-			slots |= binding.Slots
-		}
-		if slots == s.entries[position].Slots {
+		if other != position && entry != nil && entry.SpareSlots != nil && entry.SpareSlots[position-placement.SlotsPerStripe] == slots {
 			witnessCount++
 		}
 	}
-	return witnessCount >= minWitnessCount
+	return slots.Count() == 1 && witnessCount >= replica.GrantQuorum
 }
 
 // isHolderConfirmed reports whether enough members hold items under value. A node that
@@ -252,7 +242,7 @@ func (p planner) listSources(stripe uint8, group placement.GroupID) (sources []S
 				continue
 			}
 			node := view.getNode(position)
-			if position == int(slot) || position >= placement.SlotsPerStripe && view.isSpareConfirmed(position, &p.latest.Value.Locations[stripe], p.inventories[node].Incarnation) {
+			if position == int(slot) || position >= placement.SlotsPerStripe && view.isSpareConfirmed(position) {
 				sources = append(sources, Source{Node: node, Stripe: stripe, Slot: slot})
 				break
 			}

@@ -151,8 +151,12 @@ func TestSpareHelpsOnlyWithConfirmedSlot(t *testing.T) {
 	c.removeItems(w, 1, 1<<2)
 	spare := w.layout.GetNode(1, placement.SlotsPerStripe)
 	require.NoError(t, c.replicas[spare].AddRebuiltItem(w.getItem(1, 2)))
-	bindings, termCount := replica.Bindings{{Incarnation: 1, Slots: 1 << 2}}, 0
-	c.replicas[spare].bindings = bindings
+	spareSlots, termCount := register.SpareSlots{1 << 2}, 0
+	c.replicas[spare].spareSlots = spareSlots
+	// A lying spare can store a binding on any members that granted it no other.
+	for slot := range replica.GrantQuorum - 1 {
+		c.replicas[w.layout.GetNode(1, slot)].spareSlots = spareSlots
+	}
 	c.intercept = func(call exchange) error {
 		if reply, isTerms := call.reply.(*Contributions); isTerms && call.receiver == spare {
 			termCount += len(reply.Terms)
@@ -163,9 +167,7 @@ func TestSpareHelpsOnlyWithConfirmedSlot(t *testing.T) {
 		t.Fatalf("an unconfirmed spare sent %d terms, expected a rebuild without it", termCount)
 	}
 	c.removeItems(w, 0, sharing.AllSlots)
-	for slot := range placement.SlotsPerStripe {
-		c.replicas[w.layout.GetNode(1, slot)].bindings = bindings
-	}
+	c.replicas[w.layout.GetNode(1, replica.GrantQuorum)].spareSlots = spareSlots
 	if c.runPass(defaultOptions); termCount == 0 || c.getStoredSlots(w, 0) != sharing.AllSlots {
 		t.Fatalf("a confirmed spare sent %d terms, expected a rebuild with it", termCount)
 	}
@@ -259,7 +261,7 @@ func TestBudgetDelaysBatches(t *testing.T) {
 
 func FuzzDecodeMessages(f *testing.F) {
 	f.Add(codec.Encode(&Order{Tasks: []Task{{Sources: make([]Source, 9)}}}))
-	f.Add(codec.Encode(&Inventory{Entries: []Entry{{Item: new(ItemSummary), Bindings: new(replica.Bindings)}}}))
+	f.Add(codec.Encode(&Inventory{Entries: []Entry{{Item: new(ItemSummary), SpareSlots: new(register.SpareSlots)}}}))
 	f.Add(codec.Encode(&CloseRequest{Digests: []*sharing.StripeDigests{nil, {}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		order := new(Order)

@@ -38,7 +38,6 @@ type Replica interface {
 	IsReady() bool
 	ListKeys(bucket replica.Bucket) []placement.KeyID
 	GetRecord(key placement.KeyID) (register.Record, error)
-	GetBindings(writeID sharing.WriteID) replica.Bindings
 	HasItem(writeID sharing.WriteID) bool
 	GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool)
 	AddRebuiltItem(item *register.Item) error
@@ -57,6 +56,8 @@ type ServiceOptions struct {
 	Submit func(ctx context.Context, path string, command register.Command) bool
 	// Sync returns once the replica's earlier changes are durable.
 	Sync func(ctx context.Context) error
+	// GetSpareSlots returns the slots that this node knows to be assigned to each spare.
+	GetSpareSlots func(name sharing.WriteName) register.SpareSlots
 	// IsActive reports whether the node is in an active epoch.
 	IsActive func() bool
 	// OnStore reports a key whose stripe local repair can now complete.

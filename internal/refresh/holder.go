@@ -13,6 +13,8 @@ import (
 // authorizes each request, and logs each delta before it passes it on.
 type Holder struct {
 	Replica *replica.Replica
+	// GetSpareSlots returns the slots that this node knows to be assigned to each spare.
+	GetSpareSlots func(name sharing.WriteName) register.SpareSlots
 	// DiskCreatedAt is the result of [LoadDiskCreationTime].
 	DiskCreatedAt register.Timestamp
 }
@@ -42,6 +44,8 @@ func (h *Holder) HandleLocate(request *LocateRequest) *LocateReply {
 	writeID := request.WriteID
 	if writeID == (sharing.WriteID{}) {
 		writeID = latest.State.WriteID
+	} else {
+		reply.SpareSlots = h.GetSpareSlots(sharing.WriteName{Key: key, WriteID: writeID})
 	}
 	if item, isPresent := h.loadItem(key, writeID); isPresent {
 		reply.ItemSize, reply.Stripe, reply.Slot = uint32(len(item.Data)), item.Stripe, item.Slot

@@ -7,6 +7,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -23,7 +24,7 @@ type survey struct {
 	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
 	found    [placement.StripeCount]sharing.SlotSet
 	itemSize int
-	// vacant holds the members that answered without an item, in the groups of incomplete stripes.
+	// vacant holds the members that answered and hold no slot of found, in the groups of incomplete stripes.
 	vacant [placement.StripeCount]placement.MemberSet
 	// restored holds the items that the dealer has computed for the other slots.
 	restored [placement.StripeCount][placement.SlotsPerStripe][]byte
@@ -61,7 +62,7 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 			continue
 		}
 		for index := range replies {
-			if replies[index].Value.WriteID == s.latest.Value.WriteID {
+			if index%positionCount < placement.SlotsPerStripe && replies[index].Value.WriteID == s.latest.Value.WriteID {
 				s.addHolder(nodes[index], &replies[index])
 			}
 		}
@@ -85,8 +86,12 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 	}
 	replies, _ := d.callLocate(ctx, nodes, &LocateRequest{Path: target.Path, WriteID: s.latest.Value.WriteID}) // A failure leaves a slot without a holder.
 	for index, reply := range replies {
-		s.addHolder(nodes[index], &reply)
-		if reply.IsReady && reply.ItemSize == 0 && !s.isHolder(stripes[index], nodes[index]) {
+		position := index % placement.GroupSize
+		isSpare := position >= placement.SlotsPerStripe
+		if !isSpare || isSpareConfirmed(replies[index-position:][:placement.GroupSize], position) {
+			s.addHolder(nodes[index], &reply)
+		}
+		if reply.IsReady && (reply.ItemSize == 0 || isSpare) && !s.isHolder(stripes[index], nodes[index]) {
 			s.vacant[stripes[index]] = s.vacant[stripes[index]].Add(nodes[index].Member)
 		}
 	}
@@ -100,6 +105,19 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 		}
 	}
 	return nil
+}
+
+// isSpareConfirmed reports whether enough others of replies, which are in position order, know only
+// the slot that the spare at position reports. With the delta of another slot, and that slot of
+// the new write from repair, the spare would have a second slot of the old write.
+func isSpareConfirmed(replies []LocateReply, position int) bool {
+	witnessCount := 0
+	for other := range replies {
+		if other != position && replies[other].SpareSlots[position-placement.SlotsPerStripe] == sharing.SlotSet(0).Add(replies[position].Slot) {
+			witnessCount++
+		}
+	}
+	return witnessCount >= replica.GrantQuorum
 }
 
 func (s *survey) getMissingSlots(stripe int) sharing.SlotSet {

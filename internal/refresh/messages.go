@@ -40,6 +40,8 @@ type LocateReply struct {
 	ItemSize uint32
 	Stripe   uint8
 	Slot     sharing.Slot
+	// SpareSlots is set if the request names a write: the slots that the node knows to be assigned to each spare.
+	SpareSlots register.SpareSlots
 }
 
 // Code implements [codec.Message].
@@ -52,6 +54,7 @@ func (m *LocateReply) Code(c *codec.Codec) {
 	codec.Index(c, &m.ItemSize, sharing.MaxItemSize+1)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
 	codec.Index(c, &m.Slot, placement.SlotsPerStripe)
+	m.SpareSlots.Code(c)
 }
 
 // DealRequest asks a node to add Delta to its item of PreviousWriteID.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"sharevault/internal/background"
-	"sharevault/internal/codec"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -40,8 +40,7 @@ type Options struct {
 	// GetView returns the active epoch, or nil if there is none or the node has
 	// promised a later one.
 	GetView func() *View
-	// Call sends request to node and decodes its answer into reply.
-	Call func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+	Call    CallFunc
 	// IsReachable is the failure detector's estimate for node.
 	IsReachable func(node placement.NodeID) bool
 	// Sync returns once the replica's earlier changes are durable.
@@ -56,6 +55,8 @@ type Options struct {
 	// needs them: a member reports no missing item for a commit that it learned
 	// during catch-up.
 	SynchronizeMembers func(ctx context.Context)
+	// GetUnixSeconds returns the wall clock, which need only tend to grow.
+	GetUnixSeconds func() uint64
 	// Random must be cryptographically secure.
 	Random io.Reader
 	// MessageLog may be nil.
@@ -76,10 +77,19 @@ type Agent struct {
 	// that was rebuilt for a read, before it is stored, and must not retain it.
 	intake       *intakePacer
 	onUrgentItem func(*register.Item)
+	lease        lease
+	recovery     bindingRecovery
+	// getOwnKey returns the key of the attestations that this member gives to itself as a helper.
+	getOwnKey func() (key [32]byte, err error)
 }
 
 // NewAgent returns the agent of one life of a node.
-func NewAgent(options Options) *Agent { return &Agent{Options: options} }
+func NewAgent(options Options) *Agent {
+	return &Agent{Options: options, getOwnKey: sync.OnceValues(func() (key [32]byte, err error) {
+		_, err = io.ReadFull(options.Random, key[:])
+		return key, err
+	})}
+}
 
 // ErrEpochMismatch reports a message from outside the receiver's active epoch.
 var ErrEpochMismatch = errors.New("repair message is not from the active epoch")
@@ -102,6 +112,10 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 		return serveBatch(s, requester, envelope, func(names []sharing.WriteName) ([]Holding, error) { return s.serveInventory(ctx, names) })
 	case protocol.TypeBind:
 		return serveBatch(s, requester, envelope, func(requests []bindRequest) ([]result, error) { return s.serveBind(ctx, requests) })
+	case protocol.TypeClaim:
+		return serveSingle(s, requester, envelope, func(request *claimRequest) (claimReply, error) { return s.serveClaims(ctx, requester, request.claims) })
+	case protocol.TypeListBindings:
+		return serveSingle(s, requester, envelope, s.serveBindingsPage)
 	case protocol.TypeRebuild:
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, requester, orders) })
 	case protocol.TypeContribute:
@@ -113,7 +127,9 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeConfirm:
 		return serveBatch(s, requester, envelope, func([]result) ([]result, error) { return nil, nil })
 	case protocol.TypeRelease:
-		return serveBatch(s, requester, envelope, s.serveRelease)
+		return serveBatch(s, requester, envelope, func(names []sharing.WriteName) ([]result, error) { return s.serveRelease(ctx, names), nil })
+	case protocol.TypeConfirmCopies:
+		return serveBatch(s, requester, envelope, func(names []sharing.WriteName) ([]result, error) { return s.serveConfirmCopies(ctx, names) })
 	case protocol.TypeReturn:
 		return serveBatch(s, requester, envelope, func(names []returnRequest) ([]result, error) { return s.serveReturn(ctx, names), nil })
 	default:

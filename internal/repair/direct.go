@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"sharevault/internal/placement"
-	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -60,10 +59,6 @@ func (a *Agent) RebuildDirectly(ctx context.Context, view *View, demands []Deman
 			task.finding, tasks = &findings[index], append(tasks, task)
 		}
 	}
-	tasks = s.bindSpares(ctx, tasks)
-	for _, task := range tasks {
-		task.preferBoundHelpers()
-	}
 	s.sendOrders(ctx, tasks)
 	for index := range findings {
 		isStored = append(isStored, findings[index].HasProgressed)
@@ -71,28 +66,30 @@ func (a *Agent) RebuildDirectly(ctx context.Context, view *View, demands []Deman
 	return isStored
 }
 
-// preferBoundHelpers changes the one order of a direct task to 3 helpers that were among
-// the first to confirm its binding, if there are such. The others are slow at the moment.
-func (t *stripeTask) preferBoundHelpers() {
+// preferGrantingHelpers changes the helpers of a direct order to 3 homes among grants, if there
+// are such. The other members are slow at the moment.
+func (s session) preferGrantingHelpers(order *Order, grants placement.MemberSet) {
+	positions := placement.GetPositions(order.Key, s.Self.Group)
 	var slots sharing.SlotSet
-	for slot := range t.plan.Available.All() {
-		if t.bound.Contains(t.plan.Holders[slot]) {
+	for slot := range sharing.AllSlots.Remove(order.Target.Slot).All() {
+		if grants.Contains(positions[slot]) {
 			slots = slots.Add(slot)
 		}
 	}
-	target := t.plan.Orders[0].Target
-	helperSlots, canDecode := sharing.ChooseHelpers(int(t.status.Stripe.Index), target.Slot, slots, uint32(t.status.Key[15]))
+	helperSlots, canDecode := sharing.ChooseHelpers(int(order.Stripe), order.Target.Slot, slots, uint32(order.Key[15]))
 	if canDecode && helperSlots.Count() < placement.SharesPerStripe {
-		t.plan.Orders = nil
-		t.plan.addOrder(t.status.Key, &t.status.Stripe, target, helperSlots)
+		order.Helpers = order.Helpers[:0]
+		for slot := range helperSlots.All() {
+			order.Helpers = append(order.Helpers, Holder{Member: positions[slot], Slot: slot})
+		}
 	}
 }
 
 // planDirectly returns nil if demand needs an inventory.
 func (s session) planDirectly(demand Demand, reachable placement.MemberSet) *stripeTask {
-	stripe, proof, isHeld := s.Replica.GetStripeWithProof(demand.Key)
+	stripe, isHeld := s.Replica.GetStripe(demand.Key)
 	history := s.getSpareHistory(demand.Key, &stripe)
-	task := &stripeTask{proof: proof, status: taskStatus{Key: demand.Key, Stripe: stripe, Positions: *history.positions, Answered: reachable}}
+	task := &stripeTask{status: taskStatus{Key: demand.Key, Stripe: stripe, Positions: *history.positions, Answered: reachable}}
 	for slot := range sharing.AllSlots.Remove(demand.Slot).All() {
 		if home := history.positions[slot]; reachable.Contains(home) {
 			task.plan.Holders[slot], task.plan.Available = home, task.plan.Available.Add(slot)
@@ -108,9 +105,8 @@ func (s session) planDirectly(demand Demand, reachable placement.MemberSet) *str
 		if reachable.Contains(history.positions[demand.Slot]) || history.getSlots(spare)&^slots != 0 {
 			return nil
 		}
-		task.plan.Bindings, task.plan.NeedsBind = *history.bindings, true
-		task.plan.Bindings[spare] = replica.Binding{Incarnation: s.view.Incarnations[s.Self.Member], Slots: slots}
 	}
 	task.plan.addOrder(demand.Key, &stripe, Holder{Member: s.Self.Member, Slot: demand.Slot}, helperSlots)
+	task.plan.Orders[0].isDirect = true
 	return task
 }

@@ -139,3 +139,16 @@ func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPo
 	reply := &batch[Reply, ReplyPointer]{elements: replies}
 	return s.sealMessage(envelope.Type, getAssociatedData(envelope.Type, requester, s.Self.Member, true), reply), nil
 }
+
+// serveSingle is serveBatch for a request that must have one element.
+func serveSingle[Request any, RequestPointer element[Request], Reply any, ReplyPointer element[Reply]](
+	s session, requester placement.MemberIndex, envelope *Envelope, handle func(RequestPointer) (Reply, error),
+) (*Envelope, error) {
+	return serveBatch[Request, RequestPointer, Reply, ReplyPointer](s, requester, envelope, func(requests []Request) ([]Reply, error) {
+		if len(requests) != 1 {
+			return nil, fmt.Errorf("repair message of type %d has %d elements, expected 1", envelope.Type, len(requests))
+		}
+		reply, err := handle(&requests[0])
+		return []Reply{reply}, err
+	})
+}

@@ -23,6 +23,10 @@ func FuzzMessages(f *testing.F) {
 	}
 	codectest.FuzzMessages(f, useMessage, &Envelope{Sealed: []byte{1}}, newSampleBatch(sharing.WriteName{}), newSampleBatch(Holding{HasItem: true}),
 		newSampleBatch(surveyRequest{}), newSampleBatch(surveyReply{sections: []surveyedSection{{index: 1}}}),
+		newSampleBatch(claimRequest{claims: []claim{{}}}), newSampleBatch(claimReply{isGranted: []bool{true}}),
+		newSampleBatch(bindingsPageRequest{}), newSampleBatch(bindingsPage{entries: []writeBindings{{}}}),
+		&DescribeRequest{Names: []sharing.WriteName{{}}}, &DescribeReply{Items: []ItemDescription{{IsPresent: true}}},
+		newSampleBatch(Order{isClaimed: true, attestations: new(attestations)}),
 		newSampleBatch(bindRequest{}), newSampleBatch(result{isSuccess: true}), newSampleBatch(contribution{data: []byte{1}}),
 		newSampleBatch(Order{Helpers: []Holder{{Member: 1, Slot: 1}, {Member: 2, Slot: 2}, {Member: 4, Slot: 4}}}))
 }

@@ -37,6 +37,20 @@ func (a *Agent) CanReturn(key placement.KeyID) bool {
 	return true
 }
 
+// AddReturnSpares has the register name a spare of the primary group for each slot of a
+// handed-off stripe that has no reachable receiver. It reports whether it submitted a change.
+func (a *Agent) AddReturnSpares(ctx context.Context, key placement.KeyID) bool {
+	record, err := a.Replica.GetRecord(key)
+	if err != nil {
+		return false
+	}
+	stripe, isHeld := a.Replica.GetStripe(key)
+	// The members of the other groups count as available, so only this group's stripe changes.
+	isAvailable := func(node placement.NodeID) bool { return node.Group != stripe.PrimaryGroup || a.IsReachable(node) }
+	command, isChanged := register.AddSpares(key, &record.Committed.State.Value, register.Command{}, isAvailable)
+	return isHeld && isChanged && a.Submit(ctx, record.Path, command)
+}
+
 // returnStripes has each holder copy its item to the slot's home in the primary
 // group, and ends the handoff of each stripe whose 7 copies are durable. This is
 // the one exchange of the package that sends items to another site.
@@ -76,17 +90,6 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 		}
 	})
 	return byteCount
-}
-
-// learnStates runs an empty ballot for each task. A handoff group takes no part in
-// the synchronization of the primary groups, so after a lost commit notice or a
-// rollback only a ballot tells it that a stripe it cannot return is obsolete.
-func (s session) learnStates(ctx context.Context, tasks []*stripeTask) {
-	s.RunAll(len(tasks), func(index int) {
-		if record, err := s.Replica.GetRecord(tasks[index].status.Key); err == nil {
-			s.Submit(ctx, record.Path, register.Command{Kind: register.CommandFence})
-		}
-	})
 }
 
 func (s session) serveReturn(ctx context.Context, names []returnRequest) []result {

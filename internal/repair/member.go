@@ -47,25 +47,19 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 	return holdings, nil
 }
 
-// serveBind succeeds for each request whose bindings cover all that this member
-// knew. Its reply also proves that the member's items are durable.
+// serveBind copies bindings to a member that missed them. It permits no contribution.
 func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]result, error) {
 	results := make([]result, len(requests))
 	s.runEachWrite(len(requests), func(index int) sharing.WriteName { return requests[index].WriteName }, holdingTables, func(index int) {
 		request := &requests[index]
-		merged, err := s.Replica.MergeBindings(request.Key, request.WriteID, request.proof, request.bindings)
+		merged, err := s.Replica.MergeBindings(request.WriteName, request.bindings, s.getSpareIncarnations(request.Key))
 		results[index].isSuccess = err == nil && merged == request.bindings
 	})
 	return results, s.Sync(ctx)
 }
 
-func (s session) serveRelease(names []sharing.WriteName) ([]result, error) {
-	results := make([]result, len(names))
-	s.runEach(len(names), func(index int) {
-		name := &names[index]
-		results[index].isSuccess = s.getPosition(name.Key) >= placement.SlotsPerStripe && s.Replica.RemoveItem(name.Key, name.WriteID) == nil
-	})
-	return results, nil
+func (s session) getSpareIncarnations(key placement.KeyID) replica.SpareIncarnations {
+	return replica.GetSpareIncarnations(new(placement.GetPositions(key, s.Self.Group)), &s.view.Incarnations)
 }
 
 // getSpareHistory returns this member's own record of the spares of key.
@@ -74,19 +68,35 @@ func (s session) getSpareHistory(key placement.KeyID, stripe *replica.Stripe) sp
 	return spareHistory{stripe: stripe, positions: &positions, incarnations: &s.view.Incarnations, bindings: &bindings}
 }
 
-// isOrderValid reports whether order names a member that may receive its slot: the
-// home, or a spare that is bound to that slot of the current write.
-func (s session) isOrderValid(order *Order) bool {
-	if position := placement.GetPositions(order.Key, s.Self.Group).FindPosition(order.Target.Member); position < placement.SlotsPerStripe {
+// mayContribute reports whether order names a member that may receive its slot: the home, or
+// a spare to which the writer sent no other slot, and whose claim attesters have granted.
+func (s session) mayContribute(order *Order, attesters placement.MemberSet) bool {
+	position := placement.GetPositions(order.Key, s.Self.Group).FindPosition(order.Target.Member)
+	if position < placement.SlotsPerStripe {
 		return position == int(order.Target.Slot)
 	}
-	// A contribution also needs the key and stripe in the item's header to be those of order.
-	stripe, isHeld := replica.Stripe{Index: order.Stripe, WriteID: order.WriteID}, true
-	if !s.Replica.HasOrdinaryItem(order.Key, order.WriteID) {
-		stripe, isHeld = s.Replica.GetStripe(order.Key)
+	if !order.isClaimed || (order.grants&attesters).Count() < replica.GrantQuorum {
+		return false
 	}
+	// A contribution also needs the key and stripe in the item's header to be those of order.
+	if s.Replica.HasOrdinaryItem(order.Key, order.WriteID) {
+		return true
+	}
+	stripe, isHeld := s.Replica.GetStripe(order.Key)
 	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
-		s.getSpareHistory(order.Key, &stripe).mayReceive(order.Target)
+		stripe.WriterSpares[position-placement.SlotsPerStripe].Remove(order.Target.Slot) == 0
+}
+
+// mayReceive reports whether this member is the home of the slot of order, or a spare that
+// by its own records has had no other slot of the current write.
+func (s session) mayReceive(order *Order) bool {
+	position := s.getPosition(order.Key)
+	if position < placement.SlotsPerStripe {
+		return position == int(order.Target.Slot)
+	}
+	stripe, isHeld := s.Replica.GetStripe(order.Key)
+	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
+		s.getSpareHistory(order.Key, &stripe).getSlots(position-placement.SlotsPerStripe).Remove(order.Target.Slot) == 0
 }
 
 func (s session) runEachOrder(orders []Order, tables []store.Table, task func(index int)) {
@@ -94,9 +104,7 @@ func (s session) runEachOrder(orders []Order, tables []store.Table, task func(in
 }
 
 func getOrderNames(orders []Order) func(index int) sharing.WriteName {
-	return func(index int) sharing.WriteName {
-		return sharing.WriteName{Key: orders[index].Key, WriteID: orders[index].WriteID}
-	}
+	return func(index int) sharing.WriteName { return orders[index].getWriteName() }
 }
 
 // setSpec overwrites spec with that of order, reuses its memory and returns it.
@@ -118,11 +126,13 @@ func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.Repair
 func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
-	itemBuffer := make([]byte, replica.ItemBufferSize)
+	itemBuffer, attesters := make([]byte, replica.ItemBufferSize), s.verifyAttestations(requester, orders)
 	var err error
 	s.readAhead(ctx, replica.TableItems, len(orders), getOrderNames(orders))
 	s.runEachOrder(orders, itemTables, func(index int) {
-		if order := &orders[index]; err == nil && byteCount < maxContributionBytes && order.Target.Member == requester && s.isOrderValid(order) {
+		order := &orders[index]
+		if err == nil && byteCount < maxContributionBytes && order.Target.Member == requester &&
+			order.getHelperMembers().Contains(s.Self.Member) && s.mayContribute(order, attesters) {
 			contributions[index] = s.computeContribution(contributor, itemBuffer, order, s.setSpec(&material.Repair, order))
 			byteCount += len(contributions[index].data)
 			err = s.logContribution(material, order, s.Self.Member, &contributions[index])

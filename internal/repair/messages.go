@@ -69,14 +69,11 @@ func (h *Holding) Code(c *codec.Codec) {
 type bindRequest struct {
 	sharing.WriteName
 	bindings replica.Bindings
-	// proof is the argument of [replica.Replica.MergeBindings].
-	proof replica.Digest
 }
 
 func (r *bindRequest) Code(c *codec.Codec) {
 	r.WriteName.Code(c)
 	r.bindings.Code(c)
-	codec.Uint(c, &r.proof)
 }
 
 // result reports whether one element of a request succeeded.
@@ -112,6 +109,25 @@ type Order struct {
 	Stripe   uint8
 	Target   Holder
 	Helpers  []Holder
+	// isDirect lets a spare replace Helpers by the first homes that grant its claim.
+	isDirect bool
+	// isClaimed is true in a request to a helper if the target claimed the slot for that helper.
+	// grants then holds the members that granted the claim.
+	isClaimed bool
+	grants    placement.MemberSet
+	// attestations is set in the first claimed order of such a request, and covers all of them.
+	attestations *attestations
+}
+
+func (o *Order) getWriteName() sharing.WriteName {
+	return sharing.WriteName{Key: o.Key, WriteID: o.WriteID}
+}
+
+func (o *Order) getHelperMembers() (members placement.MemberSet) {
+	for _, helper := range o.Helpers {
+		members = members.Add(helper.Member)
+	}
+	return members
 }
 
 // Code implements [codec.Message].
@@ -122,6 +138,10 @@ func (o *Order) Code(c *codec.Codec) {
 	codec.Index(c, &o.Stripe, placement.StripeCount)
 	o.Target.Code(c)
 	codec.List(c, &o.Helpers, (*Holder).Code)
+	if c.Flags(&o.isDirect, &o.isClaimed); o.isClaimed {
+		codec.Index(c, &o.grants, placement.AllMembers+1)
+		codec.Optional(c, &o.attestations, (*attestations).Code)
+	}
 }
 
 // contribution is a helper's masked term of one item. Data is empty if the

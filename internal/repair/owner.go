@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"slices"
 	"sync/atomic"
 
 	"sharevault/internal/placement"
@@ -49,10 +48,6 @@ type stripeTask struct {
 	status  taskStatus
 	plan    Plan
 	finding *Finding
-	// proof saves the members without an item a read of their record.
-	proof replica.Digest
-	// bound holds the members that have confirmed the bindings of this step.
-	bound placement.MemberSet
 }
 
 // taskStatus is the part of a [StripeStatus] that outlives the planning.
@@ -115,10 +110,10 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	s.readAhead(ctx, replica.TableRecords, len(keys), getName)
 	s.runEachWrite(len(keys), getName, recordTables, func(index int) {
 		key := keys[index]
-		stripe, proof, isHeld := s.Replica.GetStripeWithProof(key)
+		stripe, isHeld := s.Replica.GetStripe(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
 			findings[index].IsUnverified = true // Until the inventory succeeds.
-			task := stripeTask{finding: &findings[index], proof: proof, status: taskStatus{
+			task := stripeTask{finding: &findings[index], status: taskStatus{
 				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group),
 			}}
 			task.status.Asked = s.chooseInventoryMembers(key, &stripe)
@@ -157,10 +152,6 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		}
 		task.plan = PlanRepair(status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		plan, finding := &task.plan, task.finding
-		// No member checks a release, so it must not rest on an assumption.
-		if assumed != 0 && len(plan.Releases) > 0 {
-			plan.Releases, plan.IsFinal = nil, false
-		}
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
 		finding.MissingShareCount, finding.UnplacedCount, finding.IsUnverified = plan.GetMissingShareCount(), plan.UnplacedCount, plan.Unknown != 0
 		finding.IsOwned = GetOwner(&task.status.Positions, s.view.Members) == s.Self.Member
@@ -190,11 +181,10 @@ func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayR
 // executePlans updates the findings of tasks, and returns the bytes that other
 // members moved for them.
 func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayReturn bool) (byteCount int) {
-	tasks = s.bindSpares(ctx, tasks)
-
 	var releases memberBatches[sharing.WriteName]
 	var releaseTasks memberBatches[*stripeTask]
-	var returns, undecodable []*stripeTask
+	var returns []*stripeTask
+	var undecodable []placement.KeyID
 	for _, task := range tasks {
 		task.finding.IsComplete = task.plan.IsFinal && !task.status.Stripe.IsHandoff
 		for _, spare := range task.plan.Releases {
@@ -205,9 +195,10 @@ func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayRetur
 			returns = append(returns, task)
 		}
 		if task.finding.IsUndecodable && task.status.Stripe.IsHandoff && mayReturn {
-			undecodable = append(undecodable, task)
+			undecodable = append(undecodable, task.status.Key)
 		}
 	}
+	s.copyBindings(ctx, tasks)
 	byteCount = s.sendOrders(ctx, tasks)
 	results, answered := callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
 	applyResults(&releaseTasks, &results, answered, func(*Finding) {})
@@ -253,42 +244,27 @@ func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSi
 	return byteCount
 }
 
-// bindSpares makes the bindings of tasks durable, and returns the tasks that may
-// proceed. Two conflicting bindings cannot both reach 7 members. A release needs
-// the step too, as proof that the home's copy is durable.
-func (s session) bindSpares(ctx context.Context, tasks []*stripeTask) (proceeding []*stripeTask) {
-	requests := make([]bindRequest, 0, len(tasks))
-	var binding []*stripeTask
+// copyBindings sends the bindings of tasks to all members if one lacks them. No order depends
+// on the result, and a waiting read does not wait for it.
+func (s session) copyBindings(ctx context.Context, tasks []*stripeTask) {
+	var requests []bindRequest
+	var findings []*Finding
 	for _, task := range tasks {
-		if task.plan.NeedsBind || len(task.plan.Releases) > 0 {
-			binding, requests = append(binding, task), append(requests, bindRequest{WriteName: task.getWriteName(), bindings: task.plan.Bindings, proof: task.proof})
-		} else {
-			proceeding = append(proceeding, task)
+		if task.plan.NeedsBind {
+			requests, findings = append(requests, bindRequest{task.getWriteName(), task.plan.Bindings}), append(findings, task.finding)
 		}
 	}
-	if len(binding) == 0 {
-		return proceeding
+	if len(requests) == 0 || s.isUrgent {
+		return
 	}
-	// A waiting read does not wait for the slowest disks.
-	var boundCount atomic.Int32
-	isSufficient := func(results []result) bool {
-		return s.isUrgent && !slices.Contains(results, result{}) && boundCount.Add(1) == placement.MinActiveMemberCount
-	}
-	getRequests := func(placement.MemberIndex) []bindRequest { return requests }
-	results, answered := callMembersUntil(ctx, s, protocol.TypeBind, binding[0].status.Answered, getRequests, isSufficient)
-	for index, task := range binding {
+	results, answered := callMembers[result](ctx, s, protocol.TypeBind, tasks[0].status.Answered, func(placement.MemberIndex) []bindRequest { return requests })
+	for index, finding := range findings {
+		successCount := 0
 		for member := range answered.All() {
 			if results[member][index].isSuccess {
-				task.bound = task.bound.Add(member)
+				successCount++
 			}
 		}
-		mayProceed := task.bound.Count() >= placement.MinActiveMemberCount
-		for _, spare := range task.plan.Releases {
-			mayProceed = mayProceed && answered.Contains(task.status.Positions[spare.Slot])
-		}
-		if mayProceed {
-			proceeding = append(proceeding, task)
-		}
+		finding.IsComplete = finding.IsComplete && successCount >= placement.MinActiveMemberCount
 	}
-	return proceeding
 }

@@ -35,7 +35,8 @@ type StripeStatus struct {
 
 // Plan is the next step for one stripe.
 type Plan struct {
-	// Bindings must be durable on 7 members before any order or release.
+	// Bindings is the union of the members' bindings, and of those that the targets of Orders
+	// will claim. NeedsBind is true if a member lacks one of the former.
 	Bindings  replica.Bindings
 	NeedsBind bool
 	Orders    []Order
@@ -74,7 +75,7 @@ func (p *Plan) HasWork() bool { return p.AwaitingCount > 0 || len(p.Releases) > 
 // PlanRepair returns the next step for status. preference selects among equally
 // good sets of helpers.
 func PlanRepair(status *StripeStatus, preference uint32) Plan {
-	plan := Plan{IsFinal: true}
+	plan, incarnations := Plan{IsFinal: true}, replica.GetSpareIncarnations(&status.Positions, &status.Incarnations)
 	// Spares come first, so that a slot's home replaces its spare as the holder.
 	for position := placement.GroupSize - 1; position >= 0; position-- {
 		member := status.Positions[position]
@@ -82,10 +83,13 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 			continue
 		}
 		holding := &status.Holdings[member]
-		plan.Bindings = plan.Bindings.Merge(holding.Bindings)
+		plan.Bindings = plan.Bindings.Merge(holding.Bindings, incarnations)
 		if holding.HasItem {
 			plan.Holders[holding.Slot], plan.Available = member, plan.Available.Add(holding.Slot)
 		}
+	}
+	for member := range status.Answered.All() {
+		plan.NeedsBind = plan.NeedsBind || status.Holdings[member].Bindings != plan.Bindings
 	}
 	canDecode := false
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
@@ -93,9 +97,6 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 	}
 	plan.deferFourHelperOrders(status)
 	plan.IsUndecodable = plan.GetMissingCount() > 0 && plan.Unknown == 0 && !canDecode
-	for member := range status.Answered.All() {
-		plan.NeedsBind = plan.NeedsBind || status.Holdings[member].Bindings != plan.Bindings
-	}
 	return plan
 }
 
@@ -201,16 +202,6 @@ func (h spareHistory) chooseSpare(slot sharing.Slot, candidates placement.Member
 		}
 	}
 	return 0, false
-}
-
-// mayReceive reports whether target is the home of its slot, or a spare that is
-// bound to that slot and no other.
-func (h spareHistory) mayReceive(target Holder) bool {
-	position := h.positions.FindPosition(target.Member)
-	if position < placement.SlotsPerStripe {
-		return position == int(target.Slot)
-	}
-	return h.getSlots(position-placement.SlotsPerStripe) == sharing.SlotSet(0).Add(target.Slot)
 }
 
 // GetOwner returns the member that reconciles a key: the first spare among members,

@@ -37,7 +37,7 @@ func TestPlanRepair(t *testing.T) {
 	}{
 		{"whole stripe", func(*StripeStatus) {}, nil, nil, false, true},
 		{"wiped home", func(s *StripeStatus) { s.Holdings[2] = Holding{} }, []Holder{{2, 2}}, nil, false, true},
-		{"absent home", func(s *StripeStatus) { s.Answered = withoutHome }, []Holder{{7, 2}}, nil, true, true},
+		{"absent home", func(s *StripeStatus) { s.Answered = withoutHome }, []Holder{{7, 2}}, nil, false, true},
 		{"awaited home", func(s *StripeStatus) { s.Answered, s.Awaited = withoutHome, 1<<2 }, nil, nil, false, false},
 		{"awaited spare that was bound to the slot", func(s *StripeStatus) {
 			for member := range s.Holdings {
@@ -45,13 +45,13 @@ func TestPlanRepair(t *testing.T) {
 			}
 			s.Answered, s.Awaited = withoutHome.Remove(7), 1<<7
 		}, nil, nil, false, false},
-		{"two absent homes", func(s *StripeStatus) { s.Answered = withoutHome.Remove(5) }, []Holder{{7, 2}, {8, 5}}, nil, true, true},
+		{"two absent homes", func(s *StripeStatus) { s.Answered = withoutHome.Remove(5) }, []Holder{{7, 2}, {8, 5}}, nil, false, true},
 		{"spare that the writer used for another slot", func(s *StripeStatus) {
 			s.Answered, s.Stripe.WriterSpares = withoutHome, register.SpareSlots{1 << 3}
-		}, []Holder{{8, 2}}, nil, true, true},
+		}, []Holder{{8, 2}}, nil, false, true},
 		{"spare that had the slot before", func(s *StripeStatus) {
 			s.Answered, s.Stripe.WriterSpares = withoutHome, register.SpareSlots{2: 1 << 2}
-		}, []Holder{{9, 2}}, nil, true, true},
+		}, []Holder{{9, 2}}, nil, false, true},
 		{"no unused spare", func(s *StripeStatus) {
 			s.Answered, s.Stripe.WriterSpares = withoutHome, register.SpareSlots{1, 1, 1}
 		}, nil, nil, false, false},

@@ -19,15 +19,21 @@ const (
 
 // runReturns moves the whole stripes of s.returns to their primary groups.
 func (s *Scheduler) runReturns(ctx context.Context) {
+	groups := map[placement.GroupID]groupReachability{}
 	for ctx.Err() == nil {
 		view := s.agent.GetView()
-		keys := s.takeReturnableKeys(view)
+		keys := s.takeReturnableKeys(view, groups)
 		if len(keys) == 0 {
 			_ = timing.SleepFor(ctx, idleInterval)
 			continue
 		}
 		startedAt := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		s.agent.RunAll(len(keys), func(index int) {
+			if !s.agent.CanReturn(keys[index]) {
+				s.agent.AddReturnSpares(stepContext, keys[index])
+			}
+		})
 		findings, byteCount := s.agent.RepairStripes(stepContext, view, keys, false)
 		cancel()
 		for index := range findings {
@@ -44,7 +50,7 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 }
 
 // takeReturnableKeys postpones the keys whose primary group is still unreachable.
-func (s *Scheduler) takeReturnableKeys(view *View) (keys []placement.KeyID) {
+func (s *Scheduler) takeReturnableKeys(view *View, groups map[placement.GroupID]groupReachability) (keys []placement.KeyID) {
 	now := time.Now()
 	for view != nil && len(keys) < returnBatchSize {
 		taken := s.returns.takeKeys(now, returnBatchSize-len(keys))
@@ -52,7 +58,7 @@ func (s *Scheduler) takeReturnableKeys(view *View) (keys []placement.KeyID) {
 			break
 		}
 		for _, key := range taken {
-			if s.agent.CanReturn(key) {
+			if s.agent.CanReturn(key) || s.mayUseSpares(key, groups, now) {
 				keys = append(keys, key)
 			} else {
 				s.returns.finishStep(&Finding{Key: key}, now)
@@ -60,4 +66,25 @@ func (s *Scheduler) takeReturnableKeys(view *View) (keys []placement.KeyID) {
 		}
 	}
 	return keys
+}
+
+// groupReachability is the time since which exactly members of a primary group have seemed reachable.
+type groupReachability struct {
+	members placement.MemberSet
+	since   time.Time
+}
+
+// minReturnSpareDelay outlasts the interval in which the nodes of a returning site start.
+const minReturnSpareDelay = 10 * time.Second
+
+// mayUseSpares reports whether the primary group of key is active, and has lacked the same
+// members for as long as its own repair would wait for them.
+func (s *Scheduler) mayUseSpares(key placement.KeyID, groups map[placement.GroupID]groupReachability, now time.Time) bool {
+	stripe, _ := s.agent.Replica.GetStripe(key)
+	members, known := s.agent.findReachableMembers(stripe.PrimaryGroup), groups[stripe.PrimaryGroup]
+	if known.members != members {
+		known = groupReachability{members: members, since: now}
+		groups[stripe.PrimaryGroup] = known
+	}
+	return members.Count() >= placement.MinActiveMemberCount && now.Sub(known.since) >= max(s.getDelay(members), minReturnSpareDelay)
 }

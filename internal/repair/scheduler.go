@@ -151,6 +151,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 	}
 	workers.Go(func() { s.runAnnouncements(ctx) })
 	workers.Go(func() { s.runReturns(ctx) })
+	workers.Go(func() { s.runDepartures(ctx) })
+	workers.Go(func() { s.runBindingMaintenance(ctx) })
 	workers.Go(func() { s.runMarginUpdates(ctx) })
 	var members placement.MemberSet
 	var resumeAt time.Time

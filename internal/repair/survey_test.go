@@ -125,7 +125,7 @@ func TestSurveyLimitsAScanToTheKeysWithWork(t *testing.T) {
 	lost, bound := g.names[0], g.names[1]
 	home := placement.GetPositions(lost.Key, 0)[2]
 	require.NoError(t, g.agents[home].Replica.RemoveItem(lost.Key, lost.WriteID))
-	_, err := g.agents[placement.GetPositions(bound.Key, 0)[3]].Replica.MergeBindings(bound.Key, bound.WriteID, 0, replica.Bindings{{Incarnation: 1, Slots: 1}})
+	_, err := g.agents[placement.GetPositions(bound.Key, 0)[3]].Replica.MergeBindings(bound, replica.Bindings{{Incarnation: 1, Slots: 1}}, replica.SpareIncarnations{})
 	require.NoError(t, err)
 	keyCount, tasks = g.planAll(t.Context())
 	require.Equal(t, 2, keyCount, "keys to inspect with one lost item and one unshared binding")

@@ -20,34 +20,29 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		return nil, err
 	}
 	results := make([]result, len(orders))
-	var requests memberBatches[Order]
-	// batchIndexes holds the index of each order in the batch of each of its helpers.
-	batchIndexes := make([][placement.SharesPerStripe]int, len(orders))
 	isRequested, requestedCount, commit := make([]bool, len(orders)), 0, new(msglog.RepairCommit)
 	s.runEachOrder(orders, itemTables, func(index int) {
 		order := &orders[index]
-		order.RepairID = repairID
+		order.RepairID, order.isClaimed, order.attestations = repairID, false, nil
 		// An order of this member is from a fresh plan, and each helper validates it too.
-		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.isOrderValid(order) || s.setSpec(&commit.Spec, order).Validate() != nil {
+		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.mayReceive(order) || s.setSpec(&commit.Spec, order).Validate() != nil {
 			return
 		}
-		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); results[index].isSuccess {
-			return
-		}
-		isRequested[index], requestedCount = true, requestedCount+1
-		for helperIndex, helper := range order.Helpers {
-			batchIndexes[index][helperIndex] = requests.addElement(helper.Member, *order)
+		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); !results[index].isSuccess {
+			isRequested[index], requestedCount = true, requestedCount+1
 		}
 	})
+	s.wireBytes = new(atomic.Int64)
+	claims := s.claimSlots(ctx, orders, isRequested)
+	requests, batchIndexes := claims.createRequests(orders, isRequested)
 	intake := s.intake
 	if s.isUrgent {
 		intake = nil
 	}
 	intake.waitForOrders(ctx, requestedCount)
-	s.wireBytes = new(atomic.Int64)
 	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
 	intake.recordOrders(requestedCount, int(s.wireBytes.Load()))
-	if err := s.logReplies(&requests, &replies); err != nil {
+	if err := s.logReplies(requests, &replies); err != nil {
 		return nil, err
 	}
 	waitForLog := s.MessageLog.StartSync()

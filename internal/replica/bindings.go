@@ -8,9 +8,14 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 	"sharevault/internal/sharing"
 	"sharevault/internal/store"
 )
+
+// GrantQuorum is the number of other members that must know a spare's slot, and no other for it,
+// before it gets material of that slot. Two such sets share 3 members, of which at most one lies.
+const GrantQuorum = placement.MinActiveMemberCount - 1
 
 // Binding holds the slots of one write that repair assigned to one incarnation of
 // a spare. A spare with more than one, after a race, may receive none.
@@ -19,21 +24,49 @@ type Binding struct {
 	Slots       sharing.SlotSet
 }
 
-// Bindings holds the binding of each spare position. Merging is commutative,
-// associative and idempotent.
+// Bindings holds the binding of each spare position.
 type Bindings [placement.SpareCount]Binding
 
-// Merge returns the union of b and other. A later incarnation is a new machine,
-// which has received nothing.
-func (b Bindings) Merge(other Bindings) Bindings {
+// SpareIncarnations holds the incarnation of each spare position in an epoch, or 0 for a
+// spare outside the epoch.
+type SpareIncarnations [placement.SpareCount]placement.Incarnation
+
+// GetSpareIncarnations selects the spares of positions from the incarnations of an epoch.
+func GetSpareIncarnations(positions *placement.Positions, incarnations *[placement.GroupSize]placement.Incarnation) (spares SpareIncarnations) {
+	for spare, member := range positions[placement.SlotsPerStripe:] {
+		spares[spare] = incarnations[member]
+	}
+	return spares
+}
+
+// Merge returns the union of b and other. It is commutative, associative and idempotent.
+//
+// A later incarnation is a new machine, which has received nothing. Any member can name one,
+// so only current proves it: a higher incarnation counts as the current one, and no slot of
+// a spare outside the epoch is dropped.
+func (b Bindings) Merge(other Bindings, current SpareIncarnations) Bindings {
 	for spare, binding := range other {
-		if binding.Incarnation > b[spare].Incarnation {
-			b[spare] = binding
-		} else if binding.Incarnation == b[spare].Incarnation {
-			b[spare].Slots |= binding.Slots
+		own := &b[spare]
+		if limit := current[spare]; limit != 0 {
+			own.Incarnation, binding.Incarnation = min(own.Incarnation, limit), min(binding.Incarnation, limit)
+		}
+		if current[spare] == 0 || binding.Incarnation == own.Incarnation {
+			*own = Binding{Incarnation: max(own.Incarnation, binding.Incarnation), Slots: own.Slots | binding.Slots}
+		} else if binding.Incarnation > own.Incarnation {
+			*own = binding
 		}
 	}
 	return b
+}
+
+// Covers reports whether no binding of b has a lower incarnation or fewer slots than that of other.
+func (b Bindings) Covers(other Bindings) bool {
+	for spare, binding := range other {
+		if b[spare].Incarnation < binding.Incarnation || binding.Slots&^b[spare].Slots != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Code implements [codec.Message].
@@ -44,7 +77,8 @@ func (b *Bindings) Code(c *codec.Codec) {
 	}
 }
 
-var errNotCurrent = errors.New("write is not the committed value on this node")
+// ErrNotCurrent reports bindings for a write that this node does not hold.
+var ErrNotCurrent = errors.New("write is not the committed value on this node")
 
 // GetBindings returns the node's record of the spares of writeID. An unreadable
 // record counts as empty, because 6 other members hold it too.
@@ -73,26 +107,51 @@ func (r *Replica) GetRecentBindings(writeID sharing.WriteID) Bindings {
 	return r.GetBindings(writeID)
 }
 
-// MergeBindings adds bindings to the record of a write of key, and returns the result.
-// The record must be erased with the write, so the write must be current or have an
-// item here. proof, unless it is zero, is the section digest of a replica at which the
-// write is current. Only without an item or an equal digest is the key's record read.
-func (r *Replica) MergeBindings(key placement.KeyID, writeID sharing.WriteID, proof Digest, bindings Bindings) (Bindings, error) {
-	keys := r.lockRange(key)
+// MergeBindings adds bindings to the record of a write, and returns the result. The record
+// must be erased with the write, so the write must be committed or accepted, or have an item here.
+func (r *Replica) MergeBindings(name sharing.WriteName, bindings Bindings, current SpareIncarnations) (Bindings, error) {
+	keys := r.lockRange(name.Key)
 	defer keys.mutex.Unlock()
+	return r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID), func(record *register.Record) bool {
+		return record.Committed.State.IsCurrent(name.WriteID) || record.GetLatest().State.IsCurrent(name.WriteID)
+	})
+}
+
+// BindSpare binds the current incarnation of a spare to slot, and reports whether that is its
+// only slot. This group must hold the write as the committed value: the bindings of any other
+// write may be erased already, while members that are behind still have its items.
+func (r *Replica) BindSpare(name sharing.WriteName, spare int, slot sharing.Slot, current SpareIncarnations) (isOnlySlot bool) {
+	keys := r.lockRange(name.Key)
+	defer keys.mutex.Unlock()
+	var bindings Bindings
+	bindings[spare] = Binding{Incarnation: current[spare], Slots: sharing.SlotSet(0).Add(slot)}
+	merged, err := r.mergeBindings(keys, name, bindings, current, r.hasOrdinaryItem(keys, name.Key, name.WriteID), func(record *register.Record) bool {
+		stripe, isHeld := r.findStripe(&record.Committed.State.Value)
+		return isHeld && stripe.WriteID == name.WriteID
+	})
+	return err == nil && merged[spare] == bindings[spare]
+}
+
+// mergeBindings requires isValid of the key's record, unless hasItem is true and the merge only
+// adds. hasItem does not prove that name.Key, which selects current, is the key of the write.
+func (r *Replica) mergeBindings(keys *keyRange, name sharing.WriteName, bindings Bindings, current SpareIncarnations,
+	hasItem bool, isValid func(*register.Record) bool,
+) (Bindings, error) {
+	key, writeID := name.Key, name.WriteID
 	shard := r.lockBindings(writeID)
 	defer shard.mutex.Unlock()
-	// Erasure removes the item first, so with an item this read preceded it.
+	// Erasure removes the item first, and then the bindings with the range locked.
 	stored := r.GetBindings(writeID)
-	if !r.HasItem(writeID) && (proof == 0 || proof != keys.getSectionDigest(key)) {
-		if state, err := r.loadKey(keys, key); err != nil || !state.record.Committed.State.IsCurrent(writeID) {
-			return Bindings{}, cmp.Or(err, errNotCurrent)
+	merged := stored.Merge(bindings, current)
+	if !hasItem || !merged.Covers(stored) {
+		if state, err := r.loadKey(keys, key); err != nil || !isValid(&state.record) {
+			return Bindings{}, cmp.Or(err, ErrNotCurrent)
 		}
 	}
 	if shard.recent == nil {
 		shard.recent = new([recentBindingCount]recentBindings)
 	}
-	entry, merged := shard.getEntry(writeID), stored.Merge(bindings)
+	entry := shard.getEntry(writeID)
 	if *entry = (recentBindings{writeID, merged}); merged == stored {
 		return merged, nil
 	}

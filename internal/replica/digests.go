@@ -95,13 +95,6 @@ func getBucketIndex(key placement.KeyID) int { return int(GetBucket(key)) % Buck
 
 func getSectionIndex(key placement.KeyID) int { return int(key[2]) % SectionsPerBucket }
 
-func (k *keyRange) getSectionDigest(key placement.KeyID) Digest {
-	if k.digests == nil {
-		return 0
-	}
-	return k.digests.sections[getBucketIndex(key)][getSectionIndex(key)]
-}
-
 // toggleDigest adds or removes the committed ballot of key.
 func (k *keyRange) toggleDigest(key placement.KeyID, ballot register.Ballot) {
 	if k.digests == nil {

@@ -38,6 +38,10 @@ func (r *Replica) countExceptions(value *register.Value) int32 {
 func (r *Replica) HasOrdinaryItem(key placement.KeyID, writeID sharing.WriteID) bool {
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
+	return r.hasOrdinaryItem(keys, key, writeID)
+}
+
+func (r *Replica) hasOrdinaryItem(keys *keyRange, key placement.KeyID, writeID sharing.WriteID) bool {
 	return r.hasScannedItems.Load() && keys.active[key] == nil &&
 		(keys.exceptions == nil || keys.exceptions[GetSectionInRange(key)] == 0) && r.HasItem(writeID)
 }

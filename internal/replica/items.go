@@ -130,7 +130,11 @@ func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
 	case register.ItemUndecided:
 		state.undecided = append(state.undecided, item)
 	case register.ItemObsolete:
-		r.retireWrite(state.key, item.header.WriteID)
+		if state.record.Committed.State.IsCurrent(item.header.WriteID) {
+			r.addDeparture(state.key, item.header.WriteID)
+		} else {
+			r.retireWrite(state.key, item.header.WriteID)
+		}
 	case register.ItemCurrent:
 	}
 }

@@ -96,6 +96,12 @@ func (r *Replica) IsComplete() bool { return r.metadata.record.Load().isComplete
 
 // SetComplete records whether the disk holds a caught-up replica.
 func (r *Replica) SetComplete(isComplete bool) error {
+	if !isComplete {
+		// The damage may include bindings.
+		if err := r.SetClosedLease(0); err != nil {
+			return err
+		}
+	}
 	return r.updateMetadata(func(record *metadataRecord) { record.isComplete = isComplete })
 }
 

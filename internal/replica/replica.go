@@ -95,7 +95,9 @@ type Replica struct {
 	ranges           [placement.RangeCount]keyRange
 	bindings         [bindingShardCount]bindingShard
 	metadata         metadata
+	leases           leaseTable
 	retired          retirementQueue
+	departed         retirementQueue
 }
 
 // keyRange guards the records of one key range.
@@ -147,7 +149,7 @@ const (
 // answer reads until [Replica.MarkReady].
 func Open(options Options) (*Replica, error) {
 	r := &Replica{Options: options}
-	if err := r.loadMetadata(); err != nil {
+	if err := errors.Join(r.loadMetadata(), r.loadLeases()); err != nil {
 		return nil, err
 	}
 	visitOptions := store.VisitOptions{WorkerCount: min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)}

@@ -19,8 +19,10 @@ const retirementDelay = 2 * time.Second
 func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	current := &state.record.Committed.State.Value
 	hasLeft := previous.Locations.NamesGroup(r.Self.Group) && !current.Locations.NamesGroup(r.Self.Group)
-	if previous.HasSecret() && (!current.IsCurrent(previous.WriteID) || hasLeft) {
+	if previous.HasSecret() && !current.IsCurrent(previous.WriteID) {
 		r.retireWrite(state.key, previous.WriteID)
+	} else if previous.HasSecret() && hasLeft {
+		r.addDeparture(state.key, previous.WriteID)
 	}
 	undecided := state.undecided
 	state.undecided = undecided[:0]
@@ -32,7 +34,7 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 // retireWrite must be called with the range of key locked.
 func (r *Replica) retireWrite(key placement.KeyID, writeID sharing.WriteID) {
 	r.ranges[key.GetRange()].addExceptions(key, 1)
-	r.retired.addWrite(key, writeID, r.GetTime())
+	r.retired.addWrite(retiredWrite{key: key, writeID: writeID, retiredAt: r.GetTime()})
 }
 
 // retirementQueue holds obsolete writes in order of retirement.
@@ -45,12 +47,14 @@ type retiredWrite struct {
 	key       placement.KeyID
 	writeID   sharing.WriteID
 	retiredAt time.Duration
+	// age is that of a [Departure].
+	age int
 }
 
-func (q *retirementQueue) addWrite(key placement.KeyID, writeID sharing.WriteID, now time.Duration) {
+func (q *retirementQueue) addWrite(write retiredWrite) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.writes = append(q.writes, retiredWrite{key: key, writeID: writeID, retiredAt: now})
+	q.writes = append(q.writes, write)
 }
 
 func (q *retirementQueue) takeWritesBefore(limit time.Duration) []retiredWrite {
@@ -75,7 +79,8 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 		r.Storage.Prefetch(TableItems, ids)
 		for _, write := range writes {
 			if r.eraseWrite(write.key, write.writeID) != nil {
-				r.retired.addWrite(write.key, write.writeID, now)
+				write.retiredAt = now
+				r.retired.addWrite(write)
 			}
 		}
 	}

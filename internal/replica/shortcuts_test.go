@@ -11,7 +11,6 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
-	"sharevault/internal/sharing"
 )
 
 // randomHistory holds the latest chosen proposal of each of some paths in one section.
@@ -99,37 +98,4 @@ func TestOrdinaryItemAgreesWithTheRecord(t *testing.T) {
 		}
 	}
 	require.Positive(t, ordinaryCount)
-}
-
-// The owner and the member learn commits independently, and the owner's proof may be old.
-func TestSectionDigestChangesNoResultOfAMerge(t *testing.T) {
-	owner, member := newSummaryFixture(t), newSummaryFixture(t)
-	h, merged, refusedCount := newRandomHistory(owner.Map, 2), map[sharing.WriteID]replica.Bindings{}, 0
-	for step := range 5000 {
-		path := h.paths[h.IntN(len(h.paths))]
-		key := owner.Map.HashPath(path)
-		stripe, proof, isHeld := owner.GetStripeWithProof(key)
-		if h.IntN(6) == 0 {
-			h.changeValue(owner.Map, path)
-		}
-		h.applyRandomStep(owner, path)
-		if h.applyRandomStep(member, path); !isHeld {
-			continue
-		}
-		_, expectedErr := member.MergeBindings(key, stripe.WriteID, 0, replica.Bindings{})
-		bindings := replica.Bindings{{Incarnation: 1, Slots: 1 << h.IntN(placement.SlotsPerStripe)}}
-		result, err := member.MergeBindings(key, stripe.WriteID, proof, bindings)
-		require.Equal(t, expectedErr, err, "step %d", step)
-		if err != nil {
-			refusedCount++
-			continue
-		}
-		require.Equal(t, result, member.GetRecentBindings(stripe.WriteID), "step %d", step)
-		if held, isHeld := member.GetStripe(key); isHeld && held.WriteID == stripe.WriteID {
-			merged[stripe.WriteID] = merged[stripe.WriteID].Merge(bindings)
-			require.Equal(t, result, result.Merge(merged[stripe.WriteID]), "step %d: a binding of the current write is lost", step)
-		}
-	}
-	require.NotEmpty(t, merged)
-	require.Positive(t, refusedCount)
 }

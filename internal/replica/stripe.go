@@ -36,19 +36,22 @@ func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
 
 // GetStripe returns the stripe of key's committed value that this group holds.
 func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
-	stripe, _, isHeld = r.GetStripeWithProof(key)
-	return stripe, isHeld
-}
-
-// GetStripeWithProof is [Replica.GetStripe], and also returns the digest of the key's
-// section at that moment. A replica with an equal digest has the same committed value.
-func (r *Replica) GetStripeWithProof(key placement.KeyID) (stripe Stripe, proof Digest, isHeld bool) {
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	state, err := r.loadKey(keys, key)
 	if err != nil {
-		return Stripe{}, 0, false
+		return Stripe{}, false
 	}
-	stripe, isHeld = r.findStripe(&state.record.Committed.State.Value)
-	return stripe, keys.getSectionDigest(key), isHeld
+	return r.findStripe(&state.record.Committed.State.Value)
+}
+
+// GetStripeOfWrite returns this group's stripe of a write that is committed or accepted, or else the zero value.
+func (r *Replica) GetStripeOfWrite(name sharing.WriteName) (stripe Stripe, isCommitted bool) {
+	record, err := r.GetRecord(name.Key)
+	for index, proposal := range []*register.Proposal{&record.Committed, record.GetLatest()} {
+		if stripe, isHeld := r.findStripe(&proposal.State.Value); err == nil && isHeld && stripe.WriteID == name.WriteID {
+			return stripe, index == 0
+		}
+	}
+	return Stripe{}, false
 }

@@ -96,7 +96,8 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 		case 3:
 			require.NoError(t, f.RemoveItem(key, getTestWriteID(path, version)))
 		case 4:
-			_, err := f.MergeBindings(key, getTestWriteID(path, version), 0, replica.Bindings{{Incarnation: 1, Slots: 1 << random.IntN(2)}})
+			_, err := f.MergeBindings(sharing.WriteName{Key: key, WriteID: getTestWriteID(path, version)},
+				replica.Bindings{{Incarnation: 1, Slots: 1 << random.IntN(2)}}, replica.SpareIncarnations{})
 			require.NoError(t, err)
 		}
 		versions[path], f.now = version, f.now+time.Minute
@@ -117,24 +118,6 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestBindingsNeedACurrentWriteOrAnEqualDigest(t *testing.T) {
-	f, bindings := newSummaryFixture(t), replica.Bindings{{Incarnation: 1, Slots: 1}}
-	key := f.Map.HashPath("a")
-	f.commitVersion("a", 1)
-	stripe, proof, _ := f.GetStripeWithProof(key)
-	_, err := f.MergeBindings(key, stripe.WriteID, proof, bindings)
-	if require.NoError(t, err); f.GetRecentBindings(stripe.WriteID) != bindings {
-		t.Errorf("recent bindings are %v, expected %v", f.GetRecentBindings(stripe.WriteID), bindings)
-	}
-	f.commitVersion("a", 2)
-	if _, err := f.MergeBindings(key, stripe.WriteID, proof, bindings); err == nil {
-		t.Error("bindings of a superseded write were merged with an outdated digest")
-	}
-	if _, err := f.MergeBindings(f.Map.HashPath("unknown"), sharing.WriteID{9}, 0, bindings); err == nil {
-		t.Error("bindings of an unknown key were merged without a digest")
 	}
 }
 

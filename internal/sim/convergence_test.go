@@ -95,7 +95,8 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
-		if !state.IsCurrent(write.id) || !state.Locations.NamesGroup(m.id.Group) {
+		// A former holder keeps its item if the present one has lost the stripe.
+		if !state.IsCurrent(write.id) || !state.Locations.NamesGroup(m.id.Group) && !write.isStripeBeyondRepair(int(write.groups[m.id.Group].stripe)) {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
 		}
 	}

@@ -84,6 +84,7 @@ func (m *machine) startNode(isNewCluster bool) {
 	w.logEvent("start %v", m.id)
 	w.epochs.handleStart(n)
 	n.createServices()
+	n.startRepairMaintenance(isNewCluster)
 	n.startMaintenance(isNewCluster || w.bug == bugSkipCatchUp)
 	w.handleTopologyChange()
 }
@@ -141,7 +142,7 @@ func (n *node) createServices() {
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.liveMap, Self: n.identity, Replica: n.replica, GetView: w.bug.wrapGetView(n.getRepairView),
-		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, IsReachable: n.isReachable, Random: w.entropy,
+		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, IsReachable: n.isReachable, Random: w.entropy, GetUnixSeconds: n.catchUp.GetGenerationHint,
 		Submit: func(_ context.Context, path string, command register.Command) (isApplied bool) {
 			n.awaitCallback(func(callback func()) {
 				n.broker.RequestMaintenance(n.replica, path, command, func(result bool) {
@@ -249,6 +250,10 @@ func (n *node) handleRequest(x *exchange) {
 		})
 	case protocol.TypeFetchRecords:
 		n.serveTask(x, func() (codec.Message, error) { return n.catchUp.HandleFetch(decodeRequest[catchup.FetchRequest](x)) })
+	case protocol.TypeDescribeItems:
+		n.serveTask(x, func() (codec.Message, error) {
+			return n.agent.HandleDescribe(context.Background(), decodeRequest[repair.DescribeRequest](x))
+		})
 	case protocol.TypeExchangeMap:
 		n.serveMapExchange(x)
 	case protocol.TypeRecoverGroup:

@@ -89,7 +89,7 @@ func (e *endpoint) submitRefresh(_ context.Context, path string, command registe
 }
 
 func (n *node) serveRefresh(x *exchange) {
-	holder, reply := &refresh.Holder{Replica: n.replica}, func(message codec.Message) { n.world.sendReply(x, message) }
+	holder, reply := &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots}, func(message codec.Message) { n.world.sendReply(x, message) }
 	if x.messageType == protocol.TypeRefreshLocate {
 		reply(holder.HandleLocate(decodeRequest[refresh.LocateRequest](x)))
 	} else {

@@ -36,6 +36,22 @@ type queueEntry struct {
 	retryAt                  time.Duration
 }
 
+// startRepairMaintenance starts the loops that complete the bindings, close leases and confirm departures.
+func (n *node) startRepairMaintenance(isNewCluster bool) {
+	if isNewCluster {
+		n.agent.MarkBindingsComplete()
+	}
+	n.startTask(func() {
+		for n.sleepFor(n.world.drawDuration(idleInterval)); ; n.sleepFor(idleInterval) {
+			_ = n.agent.MaintainBindings(context.Background()) // The next attempt repeats it.
+			if n.agent.HasCompleteBindings() {
+				n.agent.ConfirmDepartures(context.Background())
+				n.sleepFor(repair.LeaseInterval / 2)
+			}
+		}
+	})
+}
+
 func (n *node) findEntry(key placement.KeyID) int {
 	return slices.IndexFunc(n.queue, func(entry *queueEntry) bool { return entry.key == key })
 }

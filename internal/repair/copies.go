@@ -1,0 +1,153 @@
+package repair
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// CallFunc sends request to node and decodes its answer into reply.
+type CallFunc = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error
+
+// DescribeRequest asks a node of any group which items of Names it holds durably.
+type DescribeRequest struct{ Names []sharing.WriteName }
+
+// GetType implements [protocol.Request].
+func (*DescribeRequest) GetType() protocol.Type { return protocol.TypeDescribeItems }
+
+// Code implements [codec.Message].
+func (m *DescribeRequest) Code(c *codec.Codec) {
+	codec.List(c, &m.Names, (*sharing.WriteName).Code)
+	c.Require(len(m.Names) <= maxBatchSize)
+}
+
+// DescribeReply has one element for each name.
+type DescribeReply struct{ Items []ItemDescription }
+
+// Code implements [codec.Message].
+func (m *DescribeReply) Code(c *codec.Codec) {
+	codec.List(c, &m.Items, func(item *ItemDescription, c *codec.Codec) {
+		if c.Bool(&item.IsPresent); item.IsPresent {
+			codec.Index(c, &item.Slot, placement.SlotsPerStripe)
+			c.Array(item.Fingerprint[:])
+		}
+	})
+}
+
+// ItemDescription identifies an item without revealing it.
+type ItemDescription struct {
+	IsPresent bool
+	Slot      sharing.Slot
+	// Fingerprint covers the stripe's index, birth and digests, so it is equal in all its genuine items.
+	Fingerprint [sha256.Size]byte
+}
+
+func (a *Agent) describeItem(name sharing.WriteName, itemBuffer []byte) (description ItemDescription, stripe uint8) {
+	item, isPresent := a.Replica.ReadItem(name.Key, name.WriteID, itemBuffer)
+	if !isPresent {
+		return ItemDescription{}, 0
+	}
+	clear(item.Data)
+	input := binary.BigEndian.AppendUint64(append(itemBuffer[:0], item.Stripe), uint64(item.Birth))
+	for _, digest := range item.Digests {
+		input = append(input, digest[:]...)
+	}
+	return ItemDescription{IsPresent: true, Slot: item.Slot, Fingerprint: sha256.Sum256(input)}, item.Stripe
+}
+
+// HandleDescribe answers request.
+func (a *Agent) HandleDescribe(ctx context.Context, request *DescribeRequest) (*DescribeReply, error) {
+	reply, itemBuffer := &DescribeReply{Items: make([]ItemDescription, len(request.Names))}, make([]byte, replica.ItemBufferSize)
+	a.Gate.RunEach(len(request.Names), func(index int) { reply.Items[index], _ = a.describeItem(request.Names[index], itemBuffer) })
+	return reply, a.Sync(ctx)
+}
+
+// callDescribe returns nil if node does not answer.
+func callDescribe(ctx context.Context, call CallFunc, node placement.NodeID, names []sharing.WriteName) []ItemDescription {
+	var reply DescribeReply
+	if call(ctx, node, &DescribeRequest{Names: names}, &reply) != nil || len(reply.Items) != len(names) {
+		return nil
+	}
+	return reply.Items
+}
+
+// stripeCopy holds, by position, what the members of one group have reported of a stripe.
+type stripeCopy [placement.GroupSize]ItemDescription
+
+// getSlots returns the slots of the items with fingerprint, without the member at omittedPosition.
+// A home counts only for its own slot.
+func (c *stripeCopy) getSlots(fingerprint [sha256.Size]byte, omittedPosition int) (slots sharing.SlotSet) {
+	for position, item := range c {
+		if item.IsPresent && item.Fingerprint == fingerprint && position != omittedPosition &&
+			(position >= placement.SlotsPerStripe || position == int(item.Slot)) {
+			slots = slots.Add(item.Slot)
+		}
+	}
+	return slots
+}
+
+// replacesItem reports whether c makes item redundant: its home has it, or local repair can
+// restore it whichever one member has lied.
+func (c *stripeCopy) replacesItem(stripe uint8, item ItemDescription) bool {
+	if c[item.Slot] == item {
+		return true
+	}
+	for position := range c {
+		if !sharing.IsDecodable(int(stripe), c.getSlots(item.Fingerprint, position)) {
+			return false
+		}
+	}
+	return true
+}
+
+// findFingerprint returns a fingerprint that two members report, and so an honest one.
+func (c *stripeCopy) findFingerprint() (fingerprint [sha256.Size]byte, isFound bool) {
+	for position, item := range c {
+		for _, other := range c[:position] {
+			if item.IsPresent && other.IsPresent && item.Fingerprint == other.Fingerprint {
+				return item.Fingerprint, true
+			}
+		}
+	}
+	return fingerprint, false
+}
+
+// CheckReturn reports whether the handoff of a stripe of value may end, by the answers of both
+// groups: the primary group has all 7 items of the handoff group, or can restore a stripe that the
+// handoff group cannot. The proposer of a [register.CommandEndHandoff] must not take a node's word for that.
+func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task func(index int)),
+	key placement.KeyID, value *register.Value, stripe uint8,
+) bool {
+	location := &value.Locations[stripe]
+	groups, names := [...]placement.GroupID{location.GetHolder(), location.PrimaryGroup}, []sharing.WriteName{{Key: key, WriteID: value.WriteID}}
+	var copies [len(groups)]stripeCopy
+	var hasAnswered [len(groups)][placement.GroupSize]bool
+	runAll(len(groups)*placement.GroupSize, func(index int) {
+		side, position := index/placement.GroupSize, index%placement.GroupSize
+		node := placement.NodeID{Group: groups[side], Member: placement.GetPositions(key, groups[side])[position]}
+		if items := callDescribe(ctx, call, node, names); items != nil {
+			copies[side][position], hasAnswered[side][position] = items[0], true
+		}
+	})
+	source, target, sourceAnswerCount := &copies[0], &copies[1], 0
+	for _, isAnswered := range hasAnswered[0] {
+		if isAnswered {
+			sourceAnswerCount++
+		}
+	}
+	fingerprint, isFound := source.findFingerprint()
+	if !isFound {
+		fingerprint, isFound = target.findFingerprint()
+	}
+	const noPosition = -1
+	copied := target.getSlots(fingerprint, noPosition)
+	return isFound && sourceAnswerCount >= placement.MinActiveMemberCount && (copied == sharing.AllSlots ||
+		sharing.IsDecodable(int(stripe), copied) && !sharing.IsDecodable(int(stripe), source.getSlots(fingerprint, noPosition)))
+}

@@ -1,0 +1,111 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+)
+
+// departureTask is one item that this member keeps until the group that now holds its stripe confirms a copy.
+type departureTask struct {
+	replica.Departure
+	item   ItemDescription
+	stripe uint8
+	holder placement.GroupID
+	copy   stripeCopy
+}
+
+// ConfirmDepartures erases the items of the stripes that have left this group, each after its
+// new holder has confirmed the copy to this member. Calls must not be concurrent.
+func (a *Agent) ConfirmDepartures(ctx context.Context) {
+	for departures := range slices.Chunk(a.Replica.TakeDepartures(), maxBatchSize) {
+		tasks := a.createDepartureTasks(departures)
+		tasks = a.confirmCopies(ctx, tasks, func(task *departureTask, position int) bool { return position == int(task.item.Slot) })
+		tasks = a.confirmCopies(ctx, tasks, func(task *departureTask, position int) bool { return position != int(task.item.Slot) })
+		var keys []placement.KeyID
+		for _, task := range tasks {
+			a.Replica.FinishDeparture(task.Departure, false)
+			// The write may be superseded, of which no commit notice tells a former holder. The
+			// holders of a stripe start at different ages, so that their ballots contend less.
+			if task.Age > int(task.item.Slot) {
+				keys = append(keys, task.Key)
+			}
+		}
+		for batch := range slices.Chunk(keys, returnBatchSize) {
+			a.learnStates(ctx, batch)
+		}
+	}
+}
+
+// createDepartureTasks finishes the departures that need no confirmation any more.
+func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*departureTask) {
+	itemBuffer := make([]byte, replica.ItemBufferSize)
+	a.Gate.RunEach(len(departures), func(index int) {
+		task := &departureTask{Departure: departures[index]}
+		task.item, task.stripe = a.describeItem(task.WriteName, itemBuffer)
+		record, err := a.Replica.GetRecord(task.Key)
+		value := &record.Committed.State.Value
+		if task.holder = value.Locations[task.stripe].GetHolder(); err != nil || !task.item.IsPresent || !value.IsCurrent(task.WriteID) {
+			a.Replica.FinishDeparture(task.Departure, err == nil)
+		} else {
+			tasks = append(tasks, task)
+		}
+	})
+	return tasks
+}
+
+// confirmCopies asks the members at the positions that isAsked selects. It finishes the tasks
+// whose item is then redundant, and returns the others.
+func (a *Agent) confirmCopies(ctx context.Context, tasks []*departureTask, isAsked func(*departureTask, int) bool) []*departureTask {
+	type query struct {
+		names   []sharing.WriteName
+		results []*ItemDescription
+	}
+	var nodes []placement.NodeID
+	queries := map[placement.NodeID]*query{}
+	for _, task := range tasks {
+		for position, member := range placement.GetPositions(task.Key, task.holder) {
+			node := placement.NodeID{Group: task.holder, Member: member}
+			if !isAsked(task, position) || node.Group == a.Self.Group || !a.Map.HasGroup(node.Group) || !a.IsReachable(node) {
+				continue
+			}
+			if queries[node] == nil {
+				queries[node], nodes = new(query), append(nodes, node)
+			}
+			q := queries[node]
+			q.names, q.results = append(q.names, task.WriteName), append(q.results, &task.copy[position])
+		}
+	}
+	callContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	a.RunAll(len(nodes), func(index int) {
+		q := queries[nodes[index]]
+		for itemIndex, item := range callDescribe(callContext, a.Call, nodes[index], q.names) {
+			*q.results[itemIndex] = item
+		}
+	})
+	return slices.DeleteFunc(tasks, func(task *departureTask) bool {
+		isRedundant := task.copy.replacesItem(task.stripe, task.item)
+		if isRedundant {
+			a.Replica.FinishDeparture(task.Departure, true)
+		}
+		return isRedundant
+	})
+}
+
+// learnStates runs an empty ballot for each of keys. A handoff group takes no part in
+// the synchronization of the primary groups, so after a lost commit notice or a
+// rollback only a ballot tells it that a stripe it cannot return is obsolete.
+func (a *Agent) learnStates(ctx context.Context, keys []placement.KeyID) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	a.RunAll(len(keys), func(index int) {
+		if record, err := a.Replica.GetRecord(keys[index]); err == nil {
+			a.Submit(ctx, record.Path, register.Command{Kind: register.CommandFence})
+		}
+	})
+}
