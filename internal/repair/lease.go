@@ -33,9 +33,10 @@ type lease struct {
 	isUsed    bool
 }
 
-// listWitnessGroups returns groups of distinct other sites: the lower identifiers in descending
-// order, then the higher ones. An added group, which has no history, thus displaces none.
-func listWitnessGroups(clusterMap *placement.Map, self placement.GroupID) (witnesses []placement.GroupID) {
+// ListWitnessGroups returns the groups that record the leases of self. They are of distinct other
+// sites: the lower identifiers in descending order, then the higher ones. An added group, which
+// has no history, thus displaces none.
+func ListWitnessGroups(clusterMap *placement.Map, self placement.GroupID) (witnesses []placement.GroupID) {
 	sites := placement.SiteSet(0).Add(clusterMap.GetSite(self))
 	for index := 0; index < len(clusterMap.Groups) && len(witnesses) < witnessGroupCount; index++ {
 		group := placement.GroupID(index)
@@ -60,7 +61,7 @@ func (a *Agent) findReachableMembers(group placement.GroupID) (members placement
 
 // listReachableWitnesses returns the reachable members of each witness group that has at least 7.
 func (a *Agent) listReachableWitnesses() (nodes []placement.NodeID) {
-	for _, group := range listWitnessGroups(a.Map.Get(), a.Self.Group) {
+	for _, group := range ListWitnessGroups(a.Map.Get(), a.Self.Group) {
 		if members := a.findReachableMembers(group); members.Count() >= placement.MinActiveMemberCount {
 			for member := range members.All() {
 				nodes = append(nodes, placement.NodeID{Group: group, Member: member})

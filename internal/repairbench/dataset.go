@@ -35,7 +35,11 @@ func newMap(addresses []string) (*placement.Map, error) {
 		}
 	}
 	copy(groups[measuredGroup].Addresses[:], addresses)
-	return placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
+	if err != nil {
+		return nil, err
+	}
+	return clusterMap, setWitnessAddresses(clusterMap)
 }
 
 // secret is a function of its index, so each machine can seed its own members and

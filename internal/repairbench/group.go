@@ -45,12 +45,16 @@ func (g *group) loadAuthority() (err error) {
 
 func getMemberName(member placement.MemberIndex) string { return fmt.Sprintf("node-%d", member) }
 
-func (g *group) getNodeSettings(member placement.MemberIndex) *config.Node {
-	base, address := g.getPath(getMemberName(member)), g.Addresses[member]
-	// A machine's name may resolve to a loopback address on that machine.
+// getListenAddress avoids a machine's name, which may resolve to a loopback address on that machine.
+func getListenAddress(address string) string {
 	if host, port, err := net.SplitHostPort(address); err == nil && net.ParseIP(host) == nil {
-		address = net.JoinHostPort("0.0.0.0", port)
+		return net.JoinHostPort("0.0.0.0", port)
 	}
+	return address
+}
+
+func (g *group) getNodeSettings(member placement.MemberIndex) *config.Node {
+	base, address := g.getPath(getMemberName(member)), getListenAddress(g.Addresses[member])
 	return &config.Node{
 		MapFile: g.getPath("cluster.json"), ListenAddress: address, DataDirectory: base, NodeKeyFile: base + nodeKeySuffix,
 		RepairBytesPerSecond: g.BytesPerSecond * groupsPerSite,

@@ -137,6 +137,11 @@ func Run(ctx context.Context, options Options) (results []Result, err error) {
 		<-ctx.Done()
 		return nil, nil
 	}
+	leaseWitnesses := new(witnesses)
+	defer leaseWitnesses.closeServers()
+	if err := leaseWitnesses.startServers(g); err != nil {
+		return nil, err
+	}
 	return g.runScenarios(ctx)
 }
 

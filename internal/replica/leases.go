@@ -19,6 +19,11 @@ type Lease struct {
 	Incarnation placement.Incarnation
 }
 
+// Merge returns the higher of each field.
+func (l Lease) Merge(other Lease) Lease {
+	return Lease{Number: max(l.Number, other.Number), Incarnation: max(l.Incarnation, other.Incarnation)}
+}
+
 // GroupLeases holds the lease of each member of a group.
 type GroupLeases [placement.GroupSize]Lease
 
@@ -128,11 +133,10 @@ func (r *Replica) MergeLeases(leases Leases, unixSeconds uint64) error {
 		record.leases = append(record.leases, make(Leases, max(0, len(leases)-len(record.leases)))...)
 		for group := range leases {
 			for member, lease := range leases[group] {
-				known := &record.leases[group][member]
-				known.Incarnation = max(known.Incarnation, lease.Incarnation)
-				if lease.Number <= maxNumber {
-					known.Number = max(known.Number, lease.Number)
+				if lease.Number > maxNumber {
+					lease.Number = 0
 				}
+				record.leases[group][member] = record.leases[group][member].Merge(lease)
 			}
 		}
 	})
