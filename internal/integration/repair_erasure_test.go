@@ -87,7 +87,7 @@ func verifyFalseEndOfHandoff(t *testing.T) {
 		if position := c.getLayout(path).Positions[stripe].FindPosition(liar.Member); position < placement.SlotsPerStripe {
 			expectedSlots[path] = sharing.AllSlots.Remove(sharing.Slot(position))
 		}
-		c.endHandoff(path, value.WriteID, stripe, handoffGroup)
+		c.endHandoff(path, &value, stripe, handoffGroup)
 	}
 	liarPool := c.openPool(getNodePeer(liar))
 	c.interceptReplies(func(e *exchange) {
@@ -124,16 +124,16 @@ func verifyFalseEndOfHandoff(t *testing.T) {
 }
 
 // endHandoff has the register end a handoff, and tells the members of holder.
-func (c *cluster) endHandoff(path string, writeID sharing.WriteID, stripe int, holder placement.GroupID) {
-	command := register.Command{Kind: register.CommandEndHandoff, WriteID: writeID, Stripe: uint8(stripe)}
-	var result *register.ProposerResult
+func (c *cluster) endHandoff(path string, value *register.Value, stripe int, holder placement.GroupID) {
+	command := value.NewHandoffEnd(uint8(stripe))
+	var result *register.SubmitReply
 	waitUntil(c.t, "the end of the handoff is chosen", func() error {
-		if result = c.getCoordinator().Propose(c.t.Context(), path, 0, func() []register.Command { return []register.Command{command} }); !result.IsChosen {
+		if result = c.getCoordinator().DecideCommand(path, command, 0); result.Status != register.StatusApplied {
 			return errors.New("the ballot failed")
 		}
 		return nil
 	})
-	notice := register.NewCommitNotice(path, &result.Proposal)
+	notice := register.NewCommitNotice(path, result.Proposal)
 	for _, id := range listSiteNodes(int(holder)) {
 		c.getCoordinator().GetPool().Notify(id, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
 	}

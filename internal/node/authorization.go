@@ -72,7 +72,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords:
 		return isNode
 	case protocol.TypeDescribeItems:
-		return isNode || mayRefresh(peer, "")
+		return true // The request must name a write ID, which is random.
 	case protocol.TypeScanMoves:
 		return peer.Role == identity.RoleOperator
 	case protocol.TypeRevocationOrders:

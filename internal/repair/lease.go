@@ -31,6 +31,8 @@ type lease struct {
 	// userCount counts the requests in progress. isUsed is true if one ended since the last closeIdleLease.
 	userCount int
 	isUsed    bool
+	// turn, if set, has capacity 1, so that concurrent requests wait for one exchange with the witnesses.
+	turn chan struct{}
 }
 
 // ListWitnessGroups returns the groups that record the leases of self. They are of distinct other
@@ -95,6 +97,17 @@ func (a *Agent) exchangeLeases(ctx context.Context, witnesses []placement.NodeID
 // acquireLease returns nil once this member may grant the claims of spare. Whatever the result,
 // the caller must call releaseLease, after the bindings are stored.
 func (s session) acquireLease(ctx context.Context, spare placement.MemberIndex) error {
+	s.lease.mutex.Lock()
+	s.lease.userCount++
+	s.lease.mutex.Unlock()
+	if s.lease.turn != nil {
+		select {
+		case s.lease.turn <- struct{}{}:
+			defer func() { <-s.lease.turn }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	witnesses, isRecorded, err := s.prepareLease(spare)
 	if isRecorded || err != nil {
 		return err
@@ -118,7 +131,7 @@ func (s session) prepareLease(spare placement.MemberIndex) (witnesses []placemen
 	l := &s.lease
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.userCount++; l.number != 0 && l.recorded[spare] == s.view.Incarnations[spare] {
+	if l.number != 0 && l.recorded[spare] == s.view.Incarnations[spare] {
 		return nil, true, nil
 	}
 	if witnesses = s.listReachableWitnesses(); len(witnesses) == 0 {

@@ -84,6 +84,7 @@ func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members p
 	s := &Scheduler{agent: agent, getBudget: getBudget, getDelay: getDelay, sizer: newStepSizer()}
 	s.budget.limiter = rate.NewLimiter(rate.Limit(getBudget().Pace/placement.GroupSize), budgetBurstBytes)
 	agent.intake = newIntakePacer(getBudget().Limit)
+	agent.lease.turn = make(chan struct{}, 1)
 	agent.onUrgentItem = s.urgent.passItem
 	s.urgent.wakeup = make(chan struct{}, 1)
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))

@@ -24,7 +24,7 @@ const (
 
 func TestLyingNodes(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, firstLiarSeed, 40, counterLies, counterFalseRequests, counterReplayedCommands, counterDetectedLies)
+	checkSeeds(t, firstLiarSeed, 40, counterLies, counterFalseRequests, counterReplayedCommands, counterDetectedLies, counterLiarSlots)
 	checkSeeds(t, firstLiarSeed+firstMoveSeed, 20, counterLies, counterInheritances)
 }
 
@@ -37,6 +37,7 @@ func (w *world) selectLiars() {
 		w.liars |= 1 << liar.host
 		w.logEvent("%v lies", liar.id)
 		w.scheduleFalseRequest(liar)
+		w.scheduleFalseDemand(liar)
 	}
 }
 
