@@ -33,21 +33,21 @@ import (
 const shortRepairDelay = 200 * time.Millisecond
 
 // startRenewal runs the service of a gateway as peer, until stopRenewal or the end of the test.
-func (c *cluster) startRenewal(peer identity.Peer) (log *lockedBuffer, stopRenewal func()) {
+func (c *cluster) startRenewal(peer identity.Peer) (stopRenewal func()) {
 	opened, err := coordinator.Open(c.createPeerConfig(peer))
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.t.Context())
-	log, result := new(lockedBuffer), make(chan error)
+	result := make(chan error)
 	go func() {
 		options := refresh.RenewalOptions{MinSpareCount: refresh.DefaultMinSpareCount, MaxSecretsPerSecond: refresh.GetDefaultRenewalRate()}
-		result <- refresh.NewSession(opened).RenewSpares(ctx, assignment.Start(ctx, opened), options, slog.New(slog.NewTextHandler(log, nil)))
+		result <- refresh.NewSession(opened).RenewSpares(ctx, assignment.Start(ctx, opened), options, slog.New(slog.NewTextHandler(c.t.Output(), nil)))
 	}()
 	stopRenewal = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(c.t, errors.Join(<-result, opened.Close()))
 	})
 	c.t.Cleanup(stopRenewal)
-	return log, stopRenewal
+	return stopRenewal
 }
 
 func hasSpareMargin(report *status.Report, minimum int) bool {
@@ -79,8 +79,8 @@ func TestSparesOutlastTheDeathOfEveryMember(t *testing.T) {
 	c := startCluster(t, clusterOptions{repairDelay: shortRepairDelay})
 	secrets := c.createSecrets("accounts", 60, smallSecretSize)
 	// These dealers may not read, so they cannot make up for a death that finds no spare.
-	_, stopFirst := c.startRenewal(c.createRestrictedPeer("write:*"))
-	_, stopSecond := c.startRenewal(c.createRestrictedPeer("write:*"))
+	stopFirst := c.startRenewal(c.createRestrictedPeer("write:*"))
+	stopSecond := c.startRenewal(c.createRestrictedPeer("write:*"))
 	for index, id := range listSiteNodes(0) {
 		if index == placement.GroupSize/2 {
 			stopFirst()
@@ -100,6 +100,8 @@ func TestSparesOutlastTheDeathOfEveryMember(t *testing.T) {
 func TestRenewalRestoresItemsThatNoSpareCanTake(t *testing.T) {
 	c := startCluster(t, clusterOptions{repairDelay: shortRepairDelay})
 	secrets, members := c.createSecrets("accounts", 40, smallSecretSize), listSiteNodes(0)
+	deletedPath := secrets.listPaths()[0] // A soft-deleted secret keeps its items, and needs spares too.
+	require.NoError(t, c.client.Delete(t.Context(), deletedPath))
 	// Each member is down until spares have taken its slots. Nothing renews them yet.
 	for _, id := range members {
 		c.killNodes(id)
@@ -118,17 +120,21 @@ func TestRenewalRestoresItemsThatNoSpareCanTake(t *testing.T) {
 	c.waitForReport("items have no spare", func(report *status.Report) bool {
 		return report.SpareMargin != nil && report.AwaitingReplacementCount > 0 && report.AwaitingRepairCount == report.AwaitingReplacementCount
 	})
-	log, stopRenewal := c.startRenewal(c.createRestrictedPeer("write:*"))
-	waitForMatch(t, "restore an item without the right to read", log.String)
-	stopRenewal()
+	operator, failures := c.openOperatorSession(), []error{}
+	for path := range secrets {
+		_, err := operator.RefreshPath(t.Context(), refresh.Target{Path: path, MayRestoreItems: true})
+		failures = append(failures, err)
+	}
+	require.ErrorContains(t, errors.Join(failures...), "restore an item without the right to read")
 	require.NotZero(t, c.getReport().AwaitingReplacementCount)
 
-	_, stopRenewal = c.startRenewal(getTestPeer(identity.RoleClient))
+	stopRenewal := c.startRenewal(getTestPeer(identity.RoleClient))
 	c.waitUntilRenewed(secrets)
 	// The restored items now help to repair others.
 	c.killNodes(members[0])
 	c.waitUntilRenewed(secrets)
 	require.Zero(t, c.getReport().DigestMismatchCount)
+	waitUntil(t, "the secret is undeleted", func() error { return c.client.Undelete(t.Context(), deletedPath) })
 	c.verifySecrets(c.client, secrets)
 	stopRenewal()
 	c.verifyNoViolation()

@@ -195,7 +195,7 @@ func (r *renewal) logResults(ctx context.Context) {
 		r.logger.Warn("this process renews no spares", "error", err)
 	case r.report.RefreshedCount > 0:
 		// A refresh fails while repair has yet to reach its secret.
-		r.logger.Info("renewed spares", "refreshed", r.report.RefreshedCount, "failed", r.report.FailedCount)
+		r.logger.Info("renewed spares", "refreshed", r.report.RefreshedCount, "failed", r.report.FailedCount, "last_error", r.report.LastError)
 	case r.report.FailedCount > 0:
 		r.logger.Warn("refreshes failed and will be retried", "failed", r.report.FailedCount, "last_error", r.report.LastError)
 	default:
