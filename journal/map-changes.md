@@ -45,6 +45,26 @@ Locations were relative to the map. They now name their groups, for 8 more bytes
 - **The greedy plan made 761 moves where 683 suffice,** when draining 1 of 6 sites. Redirecting planned moves along augmenting chains reaches the bound in all 10 tested changes.
 - **The simulation first missed the seeded bug "donors need not have the new map"** in 1,500 seeds, because maps spread too fast. With whole groups left on the old map, it fails within 305.
 
+## A client paused across a loss
+
+`rebalance` waited for the undecided items that nodes had when its wait began. Two clients escaped it, and `integration/paused_client_test.go` reproduces both: each had stored 7 items in the group that was then lost, and stored the other 21 after the run.
+
+- A **writer** with a handoff to the lost group. Its key's primary groups had not changed, so it met no later range version. The first guess, a writer whose *primary* group is lost, was already stopped by that version.
+- A **dealer**, whose replies carried no version at all.
+
+Both committed a value with 12 shares. `status` said healthy, because only the holder's repair queue counts a stripe. It said the same of every secret between the removal of a group and the ballot of its move.
+
+|Option|Verdict|
+|-|-|
+|Acceptors refuse a state that names a removed group|A few may have accepted it. Every later ballot must then propose it, and the key is stuck|
+|The map carries a birth fence|Depends on clocks, and misses a stale client's new write|
+|A removal raises the version of every key range|Three lines, but interrupts all reads in the cluster while the map spreads|
+|**Replies to stores carry the map version, and the sender gives up before its ballot**|Chosen. One more byte in each reply. Only writes that name a non-primary group restart|
+
+The sender needs 8 such replies, because fewer may lie. With at most 7, 14 of the 21 items predate the map, so some group has 5 and the wait covers them. Nodes that still lack the map when the run ends weaken that count. So each node also counts its committed values by holder, and `status` shows those in removed groups.
+
+The same rule ended the repeated wait of a resumed run. Nodes note the map version with each undecided item, and the run waits for those of earlier maps, not for those older than itself. A restarted node reports all its items as such until it has classified them; it used to report none.
+
 ## Not done
 
 Former groups keep the register records of their ranges. Deleting them would race with the synchronization among members, which would restore them.

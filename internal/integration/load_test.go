@@ -175,6 +175,8 @@ func (l *load) verifyHistories(secrets secretSet) {
 		}
 		if final.Value != 0 {
 			secrets[path] = workload.EncodeValue(path, workload.ValueID{Sequence: final.Value}, smallSecretSize)
+		} else if final.Outcome == history.Deleted {
+			secrets[path] = nil // A soft delete keeps the items.
 		}
 	}
 }

@@ -232,6 +232,10 @@ func TestGrowthResumesAfterFailures(t *testing.T) {
 func TestLostSiteIsRebuiltInTheOthers(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
 	secrets, operator := c.createSecrets("lost", 30, smallSecretSize), c.newMapOperator()
+	softDeleted := c.createSecrets("soft-deleted", 10, smallSecretSize)
+	c.runForSecrets(softDeleted, func(ctx context.Context, path string, _ []byte) error {
+		return c.client.Delete(ctx, path)
+	})
 	// These writes have been in all 5 sites, and some are still handed off to the lost one.
 	c.killNodes(listSiteNodes(1)...)
 	handedOff := generateSecrets("handed-off", 30, smallSecretSize)
@@ -245,6 +249,10 @@ func TestLostSiteIsRebuiltInTheOthers(t *testing.T) {
 	if report.Rebuild == nil || report.Rebuild.RebuiltStripeCount < 30 || report.RefreshedSecretCount == 0 {
 		t.Fatalf("report = %+v, expected rebuilt stripes and refreshed secrets", report)
 	}
+	c.runForSecrets(softDeleted, func(ctx context.Context, path string, _ []byte) error {
+		return c.client.Undelete(ctx, path)
+	})
+	maps.Copy(secrets, softDeleted)
 	load.verifyHistories(secrets)
 	c.waitUntilSettled(secrets)
 
