@@ -37,7 +37,8 @@ func (c *cluster) findPathByLostGroup(isPrimary bool) string {
 
 func (c *cluster) rebalanceAfterGroupLoss() {
 	c.killNodes(listSiteNodes(int(lostGroup))...)
-	c.newMapOperator().runUntil(rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{lostGroup}}}, nil)
+	lost := rebalance.Selection{Groups: []placement.GroupID{lostGroup}}
+	c.newMapOperator().runUntil(rebalance.Change{Lost: lost}, nil)
 }
 
 // pausedEnvironment delays each call outside lostGroup until isResumed, and its clock stands still.
@@ -115,7 +116,9 @@ func TestPausedDealerCommitsNoStripeInALostGroup(t *testing.T) {
 	var lostStores sync.WaitGroup
 	lostStores.Add(placement.SlotsPerStripe)
 	callNode, resumed, errs := dealer.Call, make(chan struct{}), make(chan error, 1)
-	dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	dealer.Call = func(
+		ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message,
+	) error {
 		if deal, isDeal := request.(*refresh.DealRequest); isDeal && deal.Digests != nil {
 			if node.Group == lostGroup {
 				defer lostStores.Done()
@@ -145,10 +148,12 @@ func TestResumedRebalanceWaitsForNoWriteOfItsOwnMap(t *testing.T) {
 	operator := c.newMapOperator()
 	operator.publishChange(func(*placement.Map) {})
 	writeID := sharing.WriteID(generateValue(len(sharing.WriteID{})))
-	c.storeItems(c.openPeerPool(getTestPeer(identity.RoleClient)), "abandoned", writeID, newBallot().Time, []byte("value"))
+	pool := c.openPeerPool(getTestPeer(identity.RoleClient))
+	c.storeItems(pool, "abandoned", writeID, newBallot().Time, []byte("value"))
 	options := rebalance.Options{
-		BytesPerSecond: rebalance.DefaultBytesPerSecond, BatchRangeCount: placement.RangeCount, StallTimeout: waitTimeout,
-		OnProgress: func(report *rebalance.Report) { require.NotContains(t, report.LastError, "earlier write") },
+		BytesPerSecond: rebalance.DefaultBytesPerSecond, BatchRangeCount: placement.RangeCount,
+		StallTimeout: waitTimeout,
+		OnProgress:   func(report *rebalance.Report) { require.NotContains(t, report.LastError, "earlier write") },
 	}
 	require.NoError(t, operator.runSession(func(session *rebalance.Session) error {
 		_, err := session.Run(t.Context(), options)

@@ -12,7 +12,9 @@ import (
 
 // scanWindows scans keys on nodes whose pages have at most the given numbers of keys. It
 // returns the keys and the failures of each node, and the number of windows.
-func scanWindows(keys keySet, pageKeyCounts []int) (received [][]placement.KeyID, failureCounts []int, windowCount int) {
+func scanWindows(
+	keys keySet, pageKeyCounts []int,
+) (received [][]placement.KeyID, failureCounts []int, windowCount int) {
 	received, failureCounts = make([][]placement.KeyID, len(pageKeyCounts)), make([]int, len(pageKeyCounts))
 	for windows := NewWindows(SelectAll()); !windows.IsFinished(); windowCount++ {
 		pages := make([][]placement.KeyID, len(pageKeyCounts))

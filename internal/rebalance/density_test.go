@@ -67,7 +67,8 @@ func TestLongInheritanceStallsOnlyWithoutProgress(t *testing.T) {
 				return &ScanReply{MergedBucketCount: uint32(min(time.Since(startTime), mergingTime).Seconds())}
 			})
 			isDone := func(placement.GroupID, *ScanReply) bool { return time.Since(startTime) > time.Hour }
-			err := r.waitForGroups(t.Context(), PhaseInheriting, []placement.GroupID{0}, "has inherited the votes", isDone)
+			err := r.waitForGroups(t.Context(), PhaseInheriting, []placement.GroupID{0},
+				"has inherited the votes", isDone)
 			require.ErrorIs(t, err, expectedErr)
 		})
 	}
@@ -85,7 +86,8 @@ func TestLaterPassesScanOnlyPendingRanges(t *testing.T) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if rangeCounts = append(rangeCounts, rangeCount); rangeCount == placement.RangeCount {
-					reply.TransitCount, reply.TransitRanges = 1, []placement.RangeIndex{placement.RangeIndex(len(rangeCounts))}
+					reply.TransitCount, reply.TransitRanges = 1,
+						[]placement.RangeIndex{placement.RangeIndex(len(rangeCounts))}
 				}
 			}
 			return reply

@@ -214,7 +214,7 @@ func (c *memoryCluster) getStoredSlots(w *write, stripe int) (slots sharing.Slot
 }
 
 func (c *memoryCluster) newRunner(options Options) *runner {
-	return newRunner(options, c.clusterMap, c.operator, c.createCaller(c.operator.GetPeer()))
+	return newRunner(options, placement.NewLiveMap(c.clusterMap), c.operator, c.createCaller(c.operator.GetPeer()))
 }
 
 // runPass scans and rebuilds once.

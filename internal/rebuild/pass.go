@@ -43,6 +43,10 @@ type pass struct {
 }
 
 func (r *runner) startPass() *pass {
+	if latest := r.liveMap.Get(); latest != r.Map {
+		r.Map = latest
+		clear(r.ranges[:]) // The earlier passes did not ask the groups that it adds.
+	}
 	p := &pass{runner: r, pending: map[placement.GroupID]*batch{}, excludedUntil: map[placement.NodeID]time.Time{}}
 	p.batches.SetLimit(maxConcurrentBatchCount)
 	r.updateReport(func(report *Report) {
@@ -67,7 +71,8 @@ func (r *runner) runPass(ctx context.Context) {
 	var scans sync.WaitGroup
 	for ranges := range slices.Chunk(p.scannedRanges, max(1, (len(p.scannedRanges)-1)/maxConcurrentScanCount+1)) {
 		scans.Go(func() {
-			for windows := keyscan.NewWindows(keyscan.SelectRanges(ranges)); !windows.IsFinished() && ctx.Err() == nil; {
+			windows := keyscan.NewWindows(keyscan.SelectRanges(ranges))
+			for !windows.IsFinished() && ctx.Err() == nil {
 				p.addTasks(ctx, r.planPage(ctx, p.listWindow(ctx, windows)))
 			}
 		})
@@ -146,7 +151,8 @@ func (p *pass) listWindow(ctx context.Context, windows *keyscan.Windows) map[pla
 			continue
 		}
 		inventory := &inventories[index]
-		inventory.Entries = slices.DeleteFunc(inventory.Entries, func(entry Entry) bool { return !window.Contains(entry.Key) })
+		isOutside := func(entry Entry) bool { return !window.Contains(entry.Key) }
+		inventory.Entries = slices.DeleteFunc(inventory.Entries, isOutside)
 		lists[node] = inventory
 		answerCounts[node.Group]++
 	}

@@ -128,6 +128,23 @@ func TestGroupThatMissedOneWindowIsScannedAgain(t *testing.T) {
 	require.Contains(t, r.startPass().scannedRanges, placement.RangeIndex(0))
 }
 
+func TestPassUsesTheLatestMap(t *testing.T) {
+	c := newMemoryCluster(t)
+	for number := range 20 {
+		c.writeSecret(fmt.Sprint(number), 1)
+	}
+	earlier, err := placement.NewMap(make([]byte, placement.SaltSize), c.clusterMap.Sites[:4], c.clusterMap.Groups[:4])
+	require.NoError(t, err)
+	liveMap := placement.NewLiveMap(earlier)
+	r := newRunner(defaultOptions, liveMap, c.operator, c.createCaller(c.operator.GetPeer()))
+	r.runPass(t.Context())
+	require.Positive(t, r.report.GetIncompleteCount())
+	liveMap.Install(c.clusterMap.CreateSuccessor())
+	r.runPass(t.Context())
+	require.Empty(t, r.report.IncompleteStripeCounts)
+	require.Equal(t, 20*placement.StripeCount, r.report.StripeCount)
+}
+
 // In a large cluster, each scan of all keys meets some stripe that local repair is restoring.
 func TestLaterPassesScanOnlyIncompleteRanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -137,14 +154,15 @@ func TestLaterPassesScanOnlyIncompleteRanges(t *testing.T) {
 			writes = append(writes, c.writeSecret(fmt.Sprint(number), 1))
 		}
 		passCount := 0
-		options := Options{BytesPerSecond: DefaultBytesPerSecond, StallTimeout: time.Second, OnProgress: func(report *Report) {
+		options := Options{BytesPerSecond: DefaultBytesPerSecond, StallTimeout: time.Second}
+		options.OnProgress = func(report *Report) {
 			if report.PassCount > passCount {
 				repaired := writes[passCount]
 				require.NoError(t, c.replicas[repaired.layout.GetNode(0, 0)].AddRebuiltItem(repaired.getItem(0, 0)))
 				passCount = report.PassCount
 				c.removeItems(writes[passCount], 0, 1)
 			}
-		}}
+		}
 		report, err := c.newRunner(options).runPasses(t.Context())
 		require.NoError(t, err)
 		require.True(t, report.IsWhole)

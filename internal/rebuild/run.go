@@ -54,7 +54,9 @@ type Options struct {
 
 type runner struct {
 	Options
+	// Map is the version of liveMap that the present pass uses.
 	Map         *placement.Map
+	liveMap     *placement.LiveMap
 	Credentials *identity.Credentials
 	call        CallFunc
 	limiter     *rate.Limiter
@@ -87,16 +89,17 @@ func Run(ctx context.Context, settings *config.Client, options Options) (_ *Repo
 	defer func() { err = errors.Join(err, opened.Close()) }()
 	// The end of a handoff needs a ballot, also while no gateway runs.
 	defer delegation.StartWorker(opened)()
-	clusterMap, pool := opened.GetMap(), opened.GetPool()
+	opened.FetchLatestMap(ctx)
+	pool := opened.GetPool()
 	call := func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 		return rpc.CallNode(ctx, pool, node, transport.PriorityBackground, request, reply)
 	}
-	return newRunner(options, clusterMap.Get(), credentials, call).runPasses(ctx)
+	return newRunner(options, opened.GetMap(), credentials, call).runPasses(ctx)
 }
 
-func newRunner(options Options, clusterMap *placement.Map, credentials *identity.Credentials, call CallFunc) *runner {
+func newRunner(options Options, liveMap *placement.LiveMap, credentials *identity.Credentials, call CallFunc) *runner {
 	return &runner{
-		Options: options, Map: clusterMap, Credentials: credentials, call: call, startTime: time.Now(),
+		Options: options, Map: liveMap.Get(), liveMap: liveMap, Credentials: credentials, call: call, startTime: time.Now(),
 		limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(min(options.BytesPerSecond, maxBatchBytes))),
 	}
 }

@@ -30,7 +30,8 @@ func TestListAtTheDensityOf400MillionSecrets(t *testing.T) {
 			return replicatest.CreateRecord(fmt.Sprintf("%0512d", index), key, clusterMap.Ranges[0])
 		})}
 	// The node is the only member that answers, so it reports every key.
-	request, paths := &ListRequest{DealtBefore: 2, DiskTimes: [placement.GroupSize]register.Timestamp{1}}, map[string]bool{}
+	request := &ListRequest{DealtBefore: 2, DiskTimes: [placement.GroupSize]register.Timestamp{1}}
+	paths := map[string]bool{}
 	require.NoError(t, keyscan.ScanPages(keyscan.SelectAll(), func(span keyscan.Span) (keyscan.Position, error) {
 		request.Span = span
 		reply, err := holder.HandleList(request, func(string) bool { return true })
@@ -49,11 +50,13 @@ func TestSlowScansEnlargeTheBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var candidates []Candidate
 		for index := range 5 * minBatchSize {
-			candidates = append(candidates, Candidate{Path: fmt.Sprint(index), WriteID: [16]byte{1}, DealtAt: 1, Reasons: ReasonAge})
+			candidates = append(candidates, Candidate{Path: fmt.Sprint(index), WriteID: [16]byte{1}, DealtAt: 1,
+				Reasons: ReasonAge})
 		}
 		var scanCount atomic.Int32
 		dealer := &Dealer{Map: replicatest.NewMap(t, 4), RunAll: rpc.RunAll}
-		dealer.Call = func(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		dealer.Call = func(_ context.Context, node placement.NodeID, request protocol.Request,
+			reply codec.Message) error {
 			list, isList := request.(*ListRequest)
 			if !isList {
 				return errors.New("node only lists")
