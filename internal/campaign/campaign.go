@@ -28,25 +28,15 @@ const (
 
 const healthPollInterval = 250 * time.Millisecond
 
-// Options describes one campaign.
-type Options struct {
+// LoadOptions describe the load and the checks that [Run] and [RunAgeing] share.
+type LoadOptions struct {
 	// Seed determines the sequence of faults and of requests, not their interleaving.
-	Seed     uint64
-	Duration time.Duration
+	Seed uint64
 	// Rate is the open-loop arrival rate per second.
 	Rate     float64
 	KeyCount int
 	// Timeout bounds each operation.
-	Timeout    time.Duration
-	FaultKinds []FaultKind
-	// RoundInterval is the mean time from one round of faults to the next.
-	RoundInterval time.Duration
-	// RefreshRate is the arrival rate of refreshes per second. Unless it is 0, Refresher must be set.
-	RefreshRate float64
-	Refresher   Refresher
-	// ChangeKinds selects the operator's tasks. Unless it is empty, Operator must be set.
-	ChangeKinds []ChangeKind
-	Operator    Operator
+	Timeout time.Duration
 	// CheckHealth returns nil if every node is caught up and every stripe is whole.
 	CheckHealth func(context.Context) error
 	// HealthTimeout bounds each wait for a healthy cluster.
@@ -57,18 +47,40 @@ type Options struct {
 	Logger          *slog.Logger
 }
 
+func (o *LoadOptions) validateLoad() error {
+	switch {
+	case min(o.Timeout, o.HealthTimeout) <= 0:
+		return fmt.Errorf("timeout is %v and health timeout %v; expected both positive", o.Timeout, o.HealthTimeout)
+	case !(o.Rate > 0) || math.IsInf(o.Rate, 1):
+		return fmt.Errorf("rate is %g, expected a positive number", o.Rate)
+	case o.KeyCount < 1:
+		return fmt.Errorf("key count is %d, expected 1 or more", o.KeyCount)
+	}
+	return nil
+}
+
+// Options describes one campaign.
+type Options struct {
+	LoadOptions
+	Duration   time.Duration
+	FaultKinds []FaultKind
+	// RoundInterval is the mean time from one round of faults to the next.
+	RoundInterval time.Duration
+	// RefreshRate is the arrival rate of refreshes per second. Unless it is 0, Refresher must be set.
+	RefreshRate float64
+	Refresher   Refresher
+	// ChangeKinds selects the operator's tasks. Unless it is empty, Operator must be set.
+	ChangeKinds []ChangeKind
+	Operator    Operator
+}
+
 // Validate returns an error that names the first invalid option.
 func (o *Options) Validate() error {
 	switch {
-	case min(o.Duration, o.Timeout, o.RoundInterval, o.HealthTimeout) <= 0:
-		return fmt.Errorf("duration is %v, timeout %v, round interval %v and health timeout %v; expected all positive",
-			o.Duration, o.Timeout, o.RoundInterval, o.HealthTimeout)
-	case !(o.Rate > 0) || math.IsInf(o.Rate, 1):
-		return fmt.Errorf("rate is %g, expected a positive number", o.Rate)
+	case min(o.Duration, o.RoundInterval) <= 0:
+		return fmt.Errorf("duration is %v and round interval %v; expected both positive", o.Duration, o.RoundInterval)
 	case !(o.RefreshRate >= 0) || math.IsInf(o.RefreshRate, 1):
 		return fmt.Errorf("refresh rate is %g, expected 0 or a positive number", o.RefreshRate)
-	case o.KeyCount < 1:
-		return fmt.Errorf("key count is %d, expected 1 or more", o.KeyCount)
 	case len(o.FaultKinds) == 0:
 		return fmt.Errorf("no fault kind is selected, expected some of %v", AllFaultKinds)
 	}
@@ -82,7 +94,7 @@ func (o *Options) Validate() error {
 			return fmt.Errorf("unknown fault kind %q, expected one of %v", kind, AllFaultKinds)
 		}
 	}
-	return nil
+	return o.validateLoad()
 }
 
 type runner struct {
@@ -105,27 +117,20 @@ func Run(ctx context.Context, cluster Cluster, clusterMap *placement.Map, siteSt
 	r := &runner{
 		options: &options, clusterMap: clusterMap,
 		injector: injector{cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, diskStream))},
-		report:   &Report{FormatVersion: reportFormatVersion, Seed: options.Seed, KeyCount: options.KeyCount, MinSuccessRatio: options.MinSuccessRatio},
+		report:   &Report{LoadReport: newLoadReport(&options.LoadOptions)},
 	}
-	if err := r.waitUntilHealthy(ctx); err != nil {
+	if err := options.waitUntilHealthy(ctx); err != nil {
 		return nil, fmt.Errorf("before the campaign: %w", err)
 	}
-	r.load = newLoad(siteStores, &options)
+	r.load = newLoad(siteStores, &options.LoadOptions)
 	clusterError := r.runFaultsUnderLoad(ctx)
 	if clusterError == nil {
-		clusterError = r.waitUntilHealthy(ctx)
+		clusterError = options.waitUntilHealthy(ctx)
 	}
-	if clusterError != nil {
-		r.report.ClusterError = clusterError.Error()
-	}
-	options.Logger.Info("reading every key and checking histories")
-	r.report.UnreadableCount = r.load.readAllKeys(ctx)
-	checkStartedAt := time.Now()
-	var err error
-	if r.report.Violations, err = r.load.checkHistories(ctx); err != nil {
+	r.report.addClusterError(clusterError)
+	if err := r.load.verifyKeys(ctx, &r.report.LoadReport); err != nil {
 		return nil, err
 	}
-	r.report.CheckSeconds = time.Since(checkStartedAt).Seconds()
 	return r.report, nil
 }
 
@@ -134,7 +139,9 @@ func (r *runner) runFaultsUnderLoad(ctx context.Context) error {
 	loadContext, stopLoad := context.WithTimeout(ctx, r.options.Duration)
 	var loadTask sync.WaitGroup
 	loadTask.Go(func() { r.load.generateLoad(loadContext) })
-	loadTask.Go(func() { r.report.Refreshes = r.load.generateRefreshes(loadContext) })
+	loadTask.Go(func() {
+		r.report.Refreshes = r.load.generateRefreshes(loadContext, r.options.Refresher, r.options.RefreshRate)
+	})
 	var changeError error
 	loadTask.Go(func() { changeError = r.runChanges(ctx, loadContext) })
 	plan := newPlanner(r.clusterMap, r.options)
@@ -145,8 +152,6 @@ func (r *runner) runFaultsUnderLoad(ctx context.Context) error {
 	stopLoad()
 	r.report.LoadSeconds = min(time.Since(r.load.startedAt), r.options.Duration).Seconds()
 	loadTask.Wait()
-	r.report.Counts = r.load.counters.getCounts()
-	r.report.SuccessRatio = r.report.GetSuccessRatio()
 	return errors.Join(err, changeError)
 }
 
@@ -162,7 +167,7 @@ func (r *runner) setFaults(faults []Fault) {
 // runRound returns early, without an error, if ctx ends.
 func (r *runner) runRound(ctx context.Context, next round) error {
 	if next.requiresHealth {
-		if err := r.waitUntilHealthy(ctx); err != nil && ctx.Err() == nil {
+		if err := r.options.waitUntilHealthy(ctx); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
@@ -198,19 +203,19 @@ func (r *runner) runRound(ctx context.Context, next round) error {
 	return err
 }
 
-func (r *runner) waitUntilHealthy(ctx context.Context) error {
-	return r.waitUntil(ctx, "healthy", r.options.CheckHealth)
+func (o *LoadOptions) waitUntilHealthy(ctx context.Context) error {
+	return o.waitUntil(ctx, "healthy", o.CheckHealth)
 }
 
-func (r *runner) waitUntil(ctx context.Context, state string, check func(context.Context) error) error {
-	r.options.Logger.Info("waiting for a " + state + " cluster")
-	for deadline := time.Now().Add(r.options.HealthTimeout); ; {
+func (o *LoadOptions) waitUntil(ctx context.Context, state string, check func(context.Context) error) error {
+	o.Logger.Info("waiting for a " + state + " cluster")
+	for deadline := time.Now().Add(o.HealthTimeout); ; {
 		err := check(ctx)
 		if err == nil {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("cluster is not %s after %v: %w", state, r.options.HealthTimeout, err)
+			return fmt.Errorf("cluster is not %s after %v: %w", state, o.HealthTimeout, err)
 		}
 		if err := timing.SleepFor(ctx, healthPollInterval); err != nil {
 			return err

@@ -161,9 +161,11 @@ func (s *faultyStore) Delete(ctx context.Context, path string) error {
 
 func newTestOptions(t *testing.T) Options {
 	return Options{
-		Seed: 1, Duration: 30 * time.Second, Rate: 150, KeyCount: 10, Timeout: time.Second, FaultKinds: AllFaultKinds,
-		RoundInterval: time.Second, HealthTimeout: time.Second, MinSuccessRatio: 0.99,
-		OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		Duration: 30 * time.Second, FaultKinds: AllFaultKinds, RoundInterval: time.Second,
+		LoadOptions: LoadOptions{
+			Seed: 1, Rate: 150, KeyCount: 10, Timeout: time.Second, HealthTimeout: time.Second, MinSuccessRatio: 0.99,
+			OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		},
 	}
 }
 

@@ -114,7 +114,7 @@ func (r *runner) runChanges(ctx, loadContext context.Context) error {
 func (r *runner) replaceSite(ctx context.Context, site int) error {
 	r.roundMutex.Lock()
 	defer r.roundMutex.Unlock()
-	if err := r.waitUntilHealthy(ctx); err != nil {
+	if err := r.options.waitUntilHealthy(ctx); err != nil {
 		return err
 	}
 	fault := newSiteFault(r.clusterMap, Replace, site)
@@ -128,7 +128,7 @@ func (r *runner) replaceSite(ctx context.Context, site int) error {
 	if err := r.injector.revertFault(fault); err != nil {
 		return err
 	}
-	return r.waitUntil(ctx, "serving", r.options.Operator.CheckServing)
+	return r.options.waitUntil(ctx, "serving", r.options.Operator.CheckServing)
 }
 
 // repeatCommand interrupts command at random times, and starts it again until it succeeds.

@@ -43,19 +43,22 @@ type keyHistory struct {
 
 // load issues operations and records their histories.
 type load struct {
-	options      *Options
-	siteStores   []Store
-	runID        uint64
-	startedAt    time.Time
-	keys         []keyHistory
-	arrivalCount atomic.Int64
-	writeCount   atomic.Uint64
-	availability atomic.Pointer[availability]
-	counters     counters
+	options    *LoadOptions
+	siteStores []Store
+	runID      uint64
+	startedAt  time.Time
+	keys       []keyHistory
+	// The load writes only to the first mutableKeyCount keys.
+	mutableKeyCount int
+	arrivalCount    atomic.Int64
+	writeCount      atomic.Uint64
+	availability    atomic.Pointer[availability]
+	counters        counters
 }
 
-func newLoad(siteStores []Store, options *Options) *load {
+func newLoad(siteStores []Store, options *LoadOptions) *load {
 	l := &load{options: options, siteStores: siteStores, runID: rand.Uint64(), startedAt: time.Now(), keys: make([]keyHistory, options.KeyCount)}
+	l.mutableKeyCount = len(l.keys)
 	// Each run has its own paths, so every history starts from an unwritten path.
 	for index := range l.keys {
 		l.keys[index].path = fmt.Sprintf("campaign/%016x/%d", l.runID, index)
@@ -76,20 +79,24 @@ func drawKind(random *rand.Rand) history.Kind {
 	}
 }
 
-// drawKey prefers the keys that are hot after arrivalCount operations.
-func (l *load) drawKey(random *rand.Rand, arrivalCount int) *keyHistory {
+// drawKeyIndex prefers the keys that are hot after arrivalCount operations.
+func (l *load) drawKeyIndex(random *rand.Rand, arrivalCount int) int {
 	index := random.IntN(len(l.keys))
 	if random.IntN(100) < hotPercent {
 		index = (arrivalCount/hotWindowSize*hotKeyCount + random.IntN(hotKeyCount)) % len(l.keys)
 	}
-	return &l.keys[index]
+	return index
 }
 
 // generateLoad returns after ctx has ended and every operation has completed.
 func (l *load) generateLoad(ctx context.Context) {
 	random := rand.New(rand.NewPCG(l.options.Seed, loadStream))
 	workload.RunOpenLoop(ctx, l.options.Rate, random, func(time.Time) func() {
-		key, kind := l.drawKey(random, int(l.arrivalCount.Add(1))), drawKind(random)
+		index, kind := l.drawKeyIndex(random, int(l.arrivalCount.Add(1))), drawKind(random)
+		if kind != history.Get {
+			index %= l.mutableKeyCount
+		}
+		key := &l.keys[index]
 		site, size := random.IntN(len(l.siteStores)), workload.ReferenceSizes.DrawSize(random)
 		return func() {
 			hadQuorum := l.availability.Load().hasQuorum(site, key.path, kind != history.Get)

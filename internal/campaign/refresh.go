@@ -32,21 +32,21 @@ const (
 
 // generateRefreshes refreshes the paths of the load until ctx ends. No history records
 // them, so any effect that a client can see fails the check.
-func (l *load) generateRefreshes(ctx context.Context) (counts RefreshCounts) {
-	if l.options.RefreshRate == 0 {
+func (l *load) generateRefreshes(ctx context.Context, refresher Refresher, rate float64) (counts RefreshCounts) {
+	if rate == 0 {
 		return counts
 	}
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(l.options.Seed, refreshStream))
-	workload.RunOpenLoop(ctx, l.options.RefreshRate, random, func(time.Time) func() {
-		path, timeout := l.drawKey(random, int(l.arrivalCount.Load())).path, l.options.Timeout
+	workload.RunOpenLoop(ctx, rate, random, func(time.Time) func() {
+		path, timeout := l.keys[l.drawKeyIndex(random, int(l.arrivalCount.Load()))].path, l.options.Timeout
 		if random.IntN(abandonmentPeriod) == 0 {
 			timeout = time.Duration(random.Int64N(int64(maxAbandonmentDelay)))
 		}
 		return func() {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			outcome, err := l.options.Refresher.RefreshPath(ctx, refresh.Target{Path: path})
+			outcome, err := refresher.RefreshPath(ctx, refresh.Target{Path: path})
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {

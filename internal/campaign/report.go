@@ -69,28 +69,47 @@ type Violation struct {
 	File string `json:"file,omitempty"`
 }
 
-// Report is the result of [Run].
-type Report struct {
+// LoadReport is the part of a report that describes the load and its verification.
+type LoadReport struct {
 	FormatVersion int    `json:"format_version"`
 	Seed          uint64 `json:"seed"`
 	Counts
-	Refreshes       RefreshCounts  `json:"refreshes"`
-	Changes         []ChangeReport `json:"changes"`
-	SuccessRatio    float64        `json:"success_ratio"`
-	MinSuccessRatio float64        `json:"min_success_ratio"`
-	LoadSeconds     float64        `json:"load_seconds"`
-	CheckSeconds    float64        `json:"check_seconds"`
-	FaultCount      int            `json:"fault_count"`
-	Rounds          []RoundReport  `json:"rounds"`
-	KeyCount        int            `json:"keys"`
-	UnreadableCount int            `json:"unreadable_keys"`
-	Violations      []Violation    `json:"violations"`
+	SuccessRatio    float64     `json:"success_ratio"`
+	MinSuccessRatio float64     `json:"min_success_ratio"`
+	LoadSeconds     float64     `json:"load_seconds"`
+	CheckSeconds    float64     `json:"check_seconds"`
+	KeyCount        int         `json:"keys"`
+	UnreadableCount int         `json:"unreadable_keys"`
+	Violations      []Violation `json:"violations"`
 	// ClusterError tells why the faults ended early or the cluster ended unhealthy.
 	ClusterError string `json:"cluster_error,omitempty"`
 }
 
+// Report is the result of [Run].
+type Report struct {
+	LoadReport
+	Refreshes  RefreshCounts  `json:"refreshes"`
+	Changes    []ChangeReport `json:"changes"`
+	FaultCount int            `json:"fault_count"`
+	Rounds     []RoundReport  `json:"rounds"`
+}
+
+func newLoadReport(options *LoadOptions) LoadReport {
+	return LoadReport{
+		FormatVersion: reportFormatVersion, Seed: options.Seed, KeyCount: options.KeyCount,
+		MinSuccessRatio: options.MinSuccessRatio,
+	}
+}
+
+// addClusterError ignores a nil err.
+func (r *LoadReport) addClusterError(err error) {
+	if err != nil {
+		r.ClusterError = strings.TrimSpace(r.ClusterError + "\n" + err.Error())
+	}
+}
+
 // GetFailure returns every reason for which the campaign failed, or nil.
-func (r *Report) GetFailure() error {
+func (r *LoadReport) GetFailure() error {
 	var failures []error
 	if len(r.Violations) > 0 {
 		first := r.Violations[0]
@@ -112,14 +131,19 @@ func (r *Report) GetFailure() error {
 func (r *Report) FormatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "seed %d: %d faults in %d rounds over %.0f s\n", r.Seed, r.FaultCount, len(r.Rounds), r.LoadSeconds)
-	fmt.Fprintf(&text, "operations: %d (%d refused, %d indeterminate)\n", r.OperationCount, r.RefusedCount, r.IndeterminateCount)
-	fmt.Fprintf(&text, "answered while quorums existed: %d of %d (%.3f%%)\n", r.QuorumAnsweredCount, r.QuorumCount, 100*r.SuccessRatio)
 	if refreshes := r.Refreshes; refreshes != (RefreshCounts{}) {
 		fmt.Fprintf(&text, "refreshes: %d (%d superseded or without a secret, %d failed)\n", refreshes.RefreshedCount, refreshes.SkippedCount, refreshes.FailedCount)
 	}
 	for _, change := range r.Changes {
 		fmt.Fprintf(&text, "%s in site %d: %.0f to %.0f s, resumed %d times\n", change.Kind, change.Site, change.StartSeconds, change.EndSeconds, change.InterruptionCount)
 	}
+	return text.String() + r.formatLoad()
+}
+
+func (r *LoadReport) formatLoad() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "operations: %d (%d refused, %d indeterminate)\n", r.OperationCount, r.RefusedCount, r.IndeterminateCount)
+	fmt.Fprintf(&text, "answered while quorums existed: %d of %d (%.3f%%)\n", r.QuorumAnsweredCount, r.QuorumCount, 100*r.SuccessRatio)
 	fmt.Fprintf(&text, "final read: %d of %d keys\n", r.KeyCount-r.UnreadableCount, r.KeyCount)
 	fmt.Fprintf(&text, "linearizable histories: %d of %d, checked in %.1f s\n", r.KeyCount-len(r.Violations), r.KeyCount, r.CheckSeconds)
 	for _, violation := range r.Violations {

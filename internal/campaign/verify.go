@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,11 +15,12 @@ import (
 	"time"
 
 	"sharevault/internal/history"
+	"sharevault/internal/workload"
 )
 
 const (
-	finalReadConcurrency   = 64
-	finalReadAttemptCount  = 3
+	allKeysConcurrency     = 64
+	allKeysAttemptCount    = 3
 	checkTimeout           = time.Minute
 	maxSavedViolationCount = 5
 )
@@ -37,19 +39,33 @@ func visitIndexes(ctx context.Context, count, workerCount int, visit func(index 
 	workers.Wait()
 }
 
-// readAllKeys adds a get to each history, and returns the number of keys for
-// which every attempt was refused.
-func (l *load) readAllKeys(ctx context.Context) int {
-	var unreadableCount atomic.Int64
-	visitIndexes(ctx, len(l.keys), finalReadConcurrency, func(index int) {
-		for attempt := range finalReadAttemptCount {
-			if l.executeOperation(ctx, (index+attempt)%len(l.siteStores), &l.keys[index], history.Get, 0) != history.Refused {
+// executeForAllKeys adds an operation of kind to each history, and returns the number of keys
+// for which no attempt got an answer.
+func (l *load) executeForAllKeys(ctx context.Context, kind history.Kind) int {
+	var unansweredCount atomic.Int64
+	visitIndexes(ctx, len(l.keys), allKeysConcurrency, func(index int) {
+		size := workload.ReferenceSizes.DrawSize(rand.New(rand.NewPCG(l.options.Seed+uint64(index), loadStream)))
+		for attempt := range allKeysAttemptCount {
+			outcome := l.executeOperation(ctx, (index+attempt)%len(l.siteStores), &l.keys[index], kind, size)
+			if outcome != history.Refused && outcome != history.Indeterminate {
 				return
 			}
 		}
-		unreadableCount.Add(1)
+		unansweredCount.Add(1)
 	})
-	return int(unreadableCount.Load())
+	return int(unansweredCount.Load())
+}
+
+// verifyKeys reads every key and checks its history. All operations must have completed.
+func (l *load) verifyKeys(ctx context.Context, report *LoadReport) (err error) {
+	report.Counts = l.counters.getCounts()
+	report.SuccessRatio = report.GetSuccessRatio()
+	l.options.Logger.Info("reading every key and checking histories")
+	report.UnreadableCount = l.executeForAllKeys(ctx, history.Get)
+	checkStartedAt := time.Now()
+	report.Violations, err = l.checkHistories(ctx)
+	report.CheckSeconds = time.Since(checkStartedAt).Seconds()
+	return err
 }
 
 // checkHistories must run after all operations have completed.

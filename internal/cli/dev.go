@@ -47,6 +47,7 @@ func newDevCommand() *cobra.Command {
 		newDevAddGroupCommand(&flags),
 		newDevTrafficCommand(&flags),
 		newDevCampaignCommand(&flags.directory),
+		newDevAgeCommand(&flags.directory),
 		flags.newClusterCommand("down", "Stop all processes and remove the network; keep the data",
 			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Down() }),
 		router,

@@ -3,18 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"sharevault/client"
 	"sharevault/internal/campaign"
 	"sharevault/internal/config"
 	"sharevault/internal/refresh"
-	"sharevault/internal/status"
 )
 
 func newDevCampaignCommand(directory *string) *cobra.Command {
@@ -40,9 +35,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 			for _, name := range changeNames {
 				options.ChangeKinds = append(options.ChangeKinds, campaign.ChangeKind(name))
 			}
-			options.Seed = getSeed(command, options.Seed)
-			options.OutputDirectory = filepath.Join(*directory, "campaign")
-			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			completeLoadOptions(command, *directory, &options.LoadOptions)
 			report, err := runCampaign(command.Context(), *directory, options)
 			if err != nil {
 				return err
@@ -51,17 +44,13 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 		},
 	}
 	set := command.Flags()
-	set.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and requests (default: random)")
+	options.Rate, options.KeyCount, options.MinSuccessRatio = 500, 5000, 0.99
+	addLoadFlags(command, &options.LoadOptions)
 	set.DurationVar(&options.Duration, "duration", time.Minute, "length of the load")
-	set.Float64Var(&options.Rate, "rate", 500, "open-loop operations per second")
 	set.Float64Var(&options.RefreshRate, "refresh-rate", 25, "share refreshes per second, on the paths of the load; 0 for none")
-	set.IntVar(&options.KeyCount, "keys", 5000, "number of paths")
-	set.DurationVar(&options.Timeout, "timeout", client.DefaultTimeout, "timeout of each operation")
 	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault")
 	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain)}, "operator tasks that run beside the faults, of grow, rebuild, drain and lose; empty for none")
 	set.DurationVar(&options.RoundInterval, "interval", 6*time.Second, "mean time between rounds of one or two faults")
-	set.DurationVar(&options.HealthTimeout, "health-timeout", 2*time.Minute, "longest wait for a healthy cluster")
-	set.Float64Var(&options.MinSuccessRatio, "min-success-ratio", 0.99, "required fraction of answers among operations whose quorums exist")
 	set.BoolVar(&isJSON, "json", false, "print the report, with every fault, as JSON")
 	return command
 }
@@ -70,25 +59,12 @@ func runCampaign(ctx context.Context, directory string, options campaign.Options
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	cluster, clusterMap, err := openClusterAndMap(directory)
+	cluster, err := openLoadedCluster(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	collector, err := openCollector(cluster.GetOperatorConfigFile())
-	if err != nil {
-		return nil, err
-	}
-	defer collector.Close()
-	options.CheckHealth = func(ctx context.Context) error { return checkFullHealth(ctx, collector) }
-	var stores []campaign.Store
-	for site := range cluster.GetSiteCount() {
-		vault, err := openConnectedClient(ctx, cluster.GetSiteClientConfigFile(site))
-		if err != nil {
-			return nil, err
-		}
-		defer vault.Close()
-		stores = append(stores, vault)
-	}
+	defer cluster.closeClients()
+	options.CheckHealth = cluster.checkFullHealth
 	settings, err := config.LoadClient(cluster.GetOperatorConfigFile())
 	if err != nil {
 		return nil, err
@@ -99,22 +75,7 @@ func runCampaign(ctx context.Context, directory string, options campaign.Options
 	}
 	defer session.Close()
 	options.Refresher = session
-	options.Operator = devOperator{Cluster: cluster, settings: settings, collector: collector, clusterMap: session.GetMap()}
+	options.Operator = devOperator{Cluster: cluster.Cluster, settings: settings, collector: cluster.collector, clusterMap: session.GetMap()}
 	options.Logger.Info("starting campaign", "seed", options.Seed)
-	return campaign.Run(ctx, cluster, clusterMap, stores, options)
-}
-
-// checkFullHealth returns nil if the cluster is healthy and every node is reachable.
-func checkFullHealth(ctx context.Context, collector *status.Collector) error {
-	report, err := collector.Collect(ctx)
-	if err != nil || (report.IsHealthy && report.ReachableNodeCount == report.NodeCount) {
-		return err
-	}
-	err = fmt.Errorf("%d of %d nodes are reachable", report.ReachableNodeCount, report.NodeCount)
-	for _, group := range report.Groups {
-		if group.Problem != "" {
-			err = fmt.Errorf("%w; group %d: %s", err, group.ID, group.Problem)
-		}
-	}
-	return err
+	return campaign.Run(ctx, cluster, cluster.clusterMap, cluster.stores, options)
 }
