@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -40,25 +41,30 @@ func (c *Coordinator) getBatchDelay() time.Duration {
 // together with the calls to the group whose replies end the step: for votes the
 // third-nearest, and otherwise the farthest. Readers then seldom find a proposal in
 // some groups only.
-func (c *Coordinator) assignSlack(calls []outgoingMessage) {
+func (e *execution) assignSlack(calls []outgoingMessage) {
 	if len(calls) < placement.ShareThreshold {
 		return
 	}
-	roundTrips := make([]time.Duration, 0, placement.StripeCount)
+	// A group takes as long as its fastest member, because a write avoids the slow ones.
+	groupTimes := make([]time.Duration, 0, placement.StripeCount)
+	replyTimes := make([]time.Duration, 0, placement.StripeCount*placement.GroupSize)
 	for index := range calls {
+		state := e.GetPeerState(calls[index].node)
 		if index == 0 || calls[index].node.Group != calls[index-1].node.Group {
-			roundTrips = append(roundTrips, c.pool.GetPeerState(calls[index].node).RoundTripTime)
+			groupTimes = append(groupTimes, math.MaxInt64)
 		}
+		groupTimes[len(groupTimes)-1] = min(groupTimes[len(groupTimes)-1], state.RoundTripTime+state.Typical)
+		replyTimes = append(replyTimes, state.RoundTripTime+state.Tail)
 	}
-	slices.Sort(roundTrips)
-	messageType, critical := calls[0].request.GetType(), roundTrips[len(roundTrips)-1]
+	slices.Sort(groupTimes)
+	messageType, critical := calls[0].request.GetType(), groupTimes[len(groupTimes)-1]
 	isVote := messageType == protocol.TypeAccept || messageType == protocol.TypePrepare
-	if isVote && len(roundTrips) > placement.WriteGroupCount {
-		critical = roundTrips[placement.WriteGroupCount-1]
+	if isVote && len(groupTimes) > placement.WriteGroupCount {
+		critical = groupTimes[placement.WriteGroupCount-1]
 	}
-	for index := range calls {
-		if roundTrip := c.pool.GetPeerState(calls[index].node).RoundTripTime; roundTrip > 0 {
-			calls[index].slack = max(critical-roundTrip, 0) / 2
+	for index, replyTime := range replyTimes {
+		if replyTime > 0 {
+			calls[index].slack = max(critical-replyTime, 0) / 2
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/quantile"
 	"sharevault/internal/register"
+	"sharevault/internal/replytime"
 	"sharevault/internal/signing"
 	"sharevault/internal/timing"
 	"sharevault/internal/transport"
@@ -24,9 +25,12 @@ import (
 const (
 	// refusalBackoff is how long a node that refused a vote is avoided.
 	refusalBackoff = 250 * time.Millisecond
-	// latenessMargin, with the queueing delay, is the wait beyond the round trip after
-	// which new reads do not rely on a node.
-	latenessMargin = 5 * time.Millisecond
+	// These are the least delays beyond the round trip after which a read, and a call that waits
+	// for a disk, are late.
+	readMargin = 4 * time.Millisecond
+	voteMargin = 10 * time.Millisecond
+	// baseDriftDivisor lets a base round trip rise by 1 ms a minute.
+	baseDriftDivisor = 60_000
 	// probeInterval is the least time between checks of a node that is catching up.
 	probeInterval = 100 * time.Millisecond
 )
@@ -50,6 +54,7 @@ type Coordinator struct {
 	// lastTimestamp is the state of the hybrid logical clock.
 	lastTimestamp         atomic.Uint64
 	readDelay, writeDelay quantile.Tracker
+	readTimes, voteTimes  *replytime.Tracker
 }
 
 // nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
@@ -57,9 +62,8 @@ type nodeHint struct {
 	refusesVotesUntil atomic.Int64
 	// nextProbeAt is nonzero while the node is known to be catching up.
 	nextProbeAt atomic.Int64
-	// readDueAt is nonzero from a read until the node's next reply to any read, and
-	// voteDueAt likewise for the calls that wait for its disk.
-	readDueAt, voteDueAt atomic.Int64
+	// baseRoundTrip was measured at baseAt.
+	baseRoundTrip, baseAt atomic.Int64
 }
 
 // New returns a coordinator that sends through pool and logs no item.
@@ -67,6 +71,7 @@ func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
 	c := &Coordinator{
 		clusterMap: clusterMap, pool: pool, startedAt: time.Now(), authenticator: signing.NewAuthenticator(pool.GetCredentials()),
 		readDelay: quantile.Tracker{Options: queueingDelayOptions}, writeDelay: quantile.Tracker{Options: queueingDelayOptions},
+		readTimes: replytime.NewTracker(readMargin), voteTimes: replytime.NewTracker(voteMargin),
 		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
 	c.delegate = newDelegate(c)
@@ -159,6 +164,32 @@ func (c *Coordinator) probeNode(node placement.NodeID, hint *nodeHint) {
 		var reply register.ReadReply
 		if err != nil || codec.Decode(body, &reply) != nil || reply.IsReady {
 			hint.nextProbeAt.Store(0)
+		}
+	})
+}
+
+// getBaseRoundTrip returns the usual round trip to node, given the present one of its connection.
+// That follows a slow route within minutes, while writes should avoid the route for hours.
+func (c *Coordinator) getBaseRoundTrip(node placement.NodeID, measured, now time.Duration) time.Duration {
+	hint := &c.nodes[node.Group][node.Member]
+	base := time.Duration(hint.baseRoundTrip.Load())
+	if measured > 0 && (base == 0 || measured < base) {
+		hint.baseAt.Store(int64(now))
+		hint.baseRoundTrip.Store(int64(measured))
+		return measured
+	}
+	return min(measured, base+max(now-time.Duration(hint.baseAt.Load()), 0)/baseDriftDivisor)
+}
+
+// probeReadTime measures a node that reads avoid.
+func (c *Coordinator) probeReadTime(node placement.NodeID, roundTrip time.Duration) {
+	expectedAt := time.Since(c.startedAt) + roundTrip
+	c.readTimes.ExpectReply(node, expectedAt)
+	c.pool.Send(node, uint8(protocol.TypeRead), transport.PriorityClient, codec.Encode(new(register.ReadRequest)), func(_ []byte, err error) {
+		if err != nil {
+			c.readTimes.CancelReply(node)
+		} else {
+			c.readTimes.AddReply(node, expectedAt, time.Since(c.startedAt))
 		}
 	})
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"sharevault/internal/codec"
@@ -11,6 +10,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/quantile"
 	"sharevault/internal/register"
+	"sharevault/internal/replytime"
 	"sharevault/internal/transport"
 )
 
@@ -92,7 +92,7 @@ func (e *execution) stepOperation(step func()) {
 	outbox, isDone := e.outbox, e.operation.IsDone()
 	e.outbox = nil
 	if !e.isRead {
-		e.coordinator.assignSlack(outbox)
+		e.assignSlack(outbox)
 	}
 	e.senderCount++
 	if isDone && e.timer != nil {
@@ -131,19 +131,22 @@ func (e *execution) finishSending() {
 func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
-	sentAt := time.Since(e.startedAt) + message.slack
-	dueAt := e.expectReply(node, call, sentAt)
+	now := time.Since(e.coordinator.startedAt)
+	expectedAt := now + message.slack + e.batchDelay + e.coordinator.getBaseRoundTrip(node, pool.GetPeerState(node).RoundTripTime, now)
+	times := e.selectTracker(call)
+	if times != nil {
+		times.ExpectReply(node, expectedAt)
+	}
 	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
-		if dueAt != nil {
-			dueAt.Store(0)
-		}
 		reply := call.NewReply()
 		if err != nil || codec.Decode(body, reply) != nil {
 			reply = nil
 		} else if messageType != protocol.TypeSubmit {
 			e.coordinator.recordRefusal(node, reply)
 			e.observeRole(node, reply)
-			e.getEstimator().AddSample(time.Since(e.startedAt) - sentAt - pool.GetPeerState(node).RoundTripTime)
+		}
+		if times != nil {
+			e.recordReplyTime(times, node, expectedAt, err)
 		}
 		isHandled := false
 		e.stepOperation(func() {
@@ -161,11 +164,8 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	}
 }
 
-// expectReply makes node late unless it answers call, or a similar one, in time. The
-// reply must clear the result, which is nil for a call that may wait for other nodes.
-func (e *execution) expectReply(node placement.NodeID, call register.Call, sentAt time.Duration) (dueAt *atomic.Int64) {
-	hint := &e.coordinator.nodes[node.Group][node.Member]
-	var timeout time.Duration
+// selectTracker returns nil for a call that may wait for other nodes.
+func (e *execution) selectTracker(call register.Call) *replytime.Tracker {
 	switch call := call.(type) {
 	case *register.SubmitRequest:
 		return nil
@@ -173,14 +173,32 @@ func (e *execution) expectReply(node placement.NodeID, call register.Call, sentA
 		if call.MissingSlots != 0 {
 			return nil
 		}
-		dueAt, timeout = &hint.readDueAt, e.GetQueueingDelay()+latenessMargin
+		return e.coordinator.readTimes
 	default:
-		dueAt, timeout = &hint.voteDueAt, register.GetVoteTimeout(e.coordinator.writeDelay.GetEstimate())
+		return e.coordinator.voteTimes
 	}
-	if dueAt.Load() == 0 {
-		dueAt.Store(int64(e.getStartUptime() + sentAt + e.coordinator.pool.GetPeerState(node).RoundTripTime + timeout))
+}
+
+// recordReplyTime keeps slow nodes out of the queueing delay, on which all timeouts depend.
+func (e *execution) recordReplyTime(times *replytime.Tracker, node placement.NodeID, expectedAt time.Duration, err error) {
+	if err != nil {
+		times.CancelReply(node)
+		return
 	}
-	return dueAt
+	now := time.Since(e.coordinator.startedAt)
+	delay := now - expectedAt
+	times.AddReply(node, expectedAt, now)
+	if times.GetEstimate(node, now).Tail > 0 {
+		delay = min(delay, times.GetTolerance())
+	}
+	e.getEstimator().AddSample(delay + e.batchDelay)
+}
+
+func (e *execution) getTracker() *replytime.Tracker {
+	if e.isRead {
+		return e.coordinator.readTimes
+	}
+	return e.coordinator.voteTimes
 }
 
 func (e *execution) getStartUptime() time.Duration { return e.startedAt.Sub(e.coordinator.startedAt) }
@@ -196,17 +214,16 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	state := e.coordinator.pool.GetPeerState(node)
 	isRefusing := state.IsReachable && e.coordinator.isRefusing(node, e.isRead)
 	e.hasAvoidedNode = e.hasAvoidedNode || isRefusing
-	hint := &e.coordinator.nodes[node.Group][node.Member]
-	dueAt := hint.voteDueAt.Load()
-	if e.isRead {
-		dueAt = hint.readDueAt.Load()
+	now := e.getStartUptime() + e.steppedAt
+	estimate, roundTrip := e.getTracker().GetEstimate(node, now), e.coordinator.getBaseRoundTrip(node, state.RoundTripTime, now)
+	// Every write sends an accept to the late voters, but a read asks no late group.
+	if e.isRead && estimate.Tail > 0 && state.IsReachable && e.coordinator.readTimes.NeedsProbe(node, now) {
+		e.coordinator.probeReadTime(node, roundTrip)
 	}
-	return register.PeerState{
-		IsLate:        dueAt != 0 && dueAt < int64(e.getStartUptime()+e.steppedAt),
-		IsAvailable:   state.IsReachable && !isRefusing,
-		RoundTripTime: state.RoundTripTime,
-	}
+	return register.PeerState{IsAvailable: state.IsReachable && !isRefusing, Estimate: estimate, RoundTripTime: roundTrip}
 }
+
+func (e *execution) GetTolerance() time.Duration { return e.getTracker().GetTolerance() + e.batchDelay }
 
 func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().GetEstimate() }
 

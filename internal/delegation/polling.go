@@ -107,7 +107,11 @@ func (p *poller) fetchTasks(ctx context.Context, node placement.NodeID) ([]Task,
 	defer cancel()
 	var reply PollReply
 	request := &PollRequest{Worker: p.id, RoundTripMicroseconds: uint64(roundTrip.Microseconds())}
-	if err := rpc.CallNode(ctx, p.pool, node, transport.PriorityClient, request, &reply); err != nil {
+	body, err := p.pool.Poll(ctx, node, uint8(request.GetType()), codec.Encode(request))
+	if err == nil {
+		err = codec.Decode(body, &reply)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return reply.Tasks, nil

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type dispersal struct {
 	clusterMap  *placement.Map
 	layout      *placement.Layout
 	sendItem    func(node placement.NodeID, stripe int, slot sharing.Slot)
+	// timeLimit is the reply time above which a member delays the write.
+	timeLimit time.Duration
 	// attempts starts with the primary group of each stripe.
 	attempts []*stripeAttempt
 	// completed holds, by stripe, the first attempt that stored all slots.
@@ -41,25 +44,46 @@ type stripeAttempt struct {
 }
 
 func (d *dispersal) startStores() {
+	var paces [placement.StripeCount]*groupPace
 	for stripe, group := range d.layout.Primaries {
 		d.attempts = append(d.attempts, &stripeAttempt{stripe: stripe, group: group, positions: d.layout.Positions[stripe]})
+		if paces[stripe] = measurePace(d.environment, group); paces[stripe].canHoldStripe() {
+			d.timeLimit = max(d.timeLimit, paces[stripe].roundTrip+d.environment.GetTolerance())
+		}
 	}
-	for _, attempt := range d.attempts[:placement.StripeCount] {
-		d.startAttempt(attempt)
+	slowStripe, hasSlowGroup := d.findSlowStripe(&paces)
+	for stripe, attempt := range d.attempts[:placement.StripeCount] {
+		if hasSlowGroup && stripe == slowStripe && d.handOffWithin(attempt, paces[stripe].getStripeTime()-minHandoffGain) {
+			continue
+		}
+		d.startAttempt(attempt, paces[stripe])
 	}
 }
 
-func (d *dispersal) startAttempt(attempt *stripeAttempt) {
-	responsive := getResponsiveMembers(d.environment, attempt.group)
-	if responsive.Count() < placement.SlotsPerStripe {
+// findSlowStripe returns the stripe whose group is slow as a whole, while the others are prompt.
+// If several are slow, the cause is probably this client, or overload.
+func (d *dispersal) findSlowStripe(paces *[placement.StripeCount]*groupPace) (slowStripe int, isFound bool) {
+	slowCount := 0
+	for stripe, pace := range paces {
+		if pace.getPromptMembers(d.timeLimit).Count() < placement.SlotsPerStripe {
+			slowStripe, slowCount = stripe, slowCount+1
+		}
+	}
+	slow := paces[slowStripe]
+	return slowStripe, slowCount == 1 && slow.canHoldStripe() && slow.getStripeTime() > d.timeLimit+minHandoffGain
+}
+
+func (d *dispersal) startAttempt(attempt *stripeAttempt, pace *groupPace) {
+	if !pace.canHoldStripe() {
 		d.handOff(attempt)
 		return
 	}
+	preferred := pace.getPreferredMembers(d.timeLimit)
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
-		if home := attempt.positions[slot]; responsive.Contains(home) {
+		if home := attempt.positions[slot]; preferred.Contains(home) {
 			d.sendSlot(attempt, slot, home)
 		} else {
-			d.sendToSpare(attempt, slot)
+			d.sendToSpare(attempt, slot, pace)
 		}
 	}
 }
@@ -70,13 +94,15 @@ func (d *dispersal) sendSlot(attempt *stripeAttempt, slot sharing.Slot, member p
 	d.sendItem(placement.NodeID{Group: attempt.group, Member: member}, attempt.stripe, slot)
 }
 
-func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot) {
-	responsive := getResponsiveMembers(d.environment, attempt.group)
-	for spare, member := range attempt.positions[placement.SlotsPerStripe:] {
-		if attempt.spares[spare] == 0 && responsive.Contains(member) {
-			attempt.spares[spare] = attempt.spares[spare].Add(slot)
-			d.sendSlot(attempt, slot, member)
-			return
+// sendToSpare prefers a prompt spare.
+func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot, pace *groupPace) {
+	for _, candidates := range [...]placement.MemberSet{pace.getPromptMembers(d.timeLimit), pace.available} {
+		for spare, member := range attempt.positions[placement.SlotsPerStripe:] {
+			if attempt.spares[spare] == 0 && candidates.Contains(member) {
+				attempt.spares[spare] = attempt.spares[spare].Add(slot)
+				d.sendSlot(attempt, slot, member)
+				return
+			}
 		}
 	}
 	d.handOff(attempt)
@@ -85,18 +111,34 @@ func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot) {
 // handOff starts the stripe of exhausted in an unused site, if one is available.
 // Replies to the exhausted attempt can still complete it.
 func (d *dispersal) handOff(exhausted *stripeAttempt) {
-	if exhausted.isExhausted {
-		return
+	if !exhausted.isExhausted {
+		d.handOffWithin(exhausted, math.MaxInt64)
+		exhausted.isExhausted = true
 	}
-	exhausted.isExhausted = true
+}
+
+// handOffWithin reports whether it has started the stripe of exhausted in a group that stores it
+// within maxTime. It takes the first group that does not delay the write, or else the fastest.
+func (d *dispersal) handOffWithin(exhausted *stripeAttempt, maxTime time.Duration) bool {
+	var selected placement.GroupID
+	var selectedPace *groupPace
 	for _, group := range d.clusterMap.ListHandoffGroups(d.layout.Key) {
-		if d.findAttempt(group) == nil && getAvailableMembers(d.environment, group).Count() >= placement.SlotsPerStripe {
-			attempt := &stripeAttempt{stripe: exhausted.stripe, group: group, positions: placement.GetPositions(d.layout.Key, group)}
-			d.attempts = append(d.attempts, attempt)
-			d.startAttempt(attempt)
-			return
+		pace := measurePace(d.environment, group)
+		if d.findAttempt(group) == nil && pace.canHoldStripe() && pace.getStripeTime() < maxTime {
+			selected, selectedPace, maxTime = group, pace, pace.getStripeTime()
+			if maxTime <= d.timeLimit {
+				break
+			}
 		}
 	}
+	if selectedPace == nil {
+		return false
+	}
+	exhausted.isExhausted = true
+	attempt := &stripeAttempt{stripe: exhausted.stripe, group: selected, positions: placement.GetPositions(d.layout.Key, selected)}
+	d.attempts = append(d.attempts, attempt)
+	d.startAttempt(attempt, selectedPace)
+	return true
 }
 
 func (d *dispersal) findAttempt(group placement.GroupID) *stripeAttempt {
@@ -116,7 +158,7 @@ func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, i
 			d.completed[attempt.stripe] = attempt
 		}
 	case attempt.holders[slot] == node.Member && !attempt.stored.Contains(slot) && !attempt.isExhausted:
-		d.sendToSpare(attempt, slot)
+		d.sendToSpare(attempt, slot, measurePace(d.environment, attempt.group))
 	}
 }
 
@@ -129,13 +171,17 @@ func (d *dispersal) handleTick() {
 		if d.completed[attempt.stripe] != nil || attempt.isExhausted {
 			continue
 		}
-		available := getAvailableMembers(d.environment, attempt.group)
-		lateSlots := attempt.getLateSlots(getResponsiveMembers(d.environment, attempt.group), now-timeout)
+		pace := measurePace(d.environment, attempt.group)
+		working := pace.available &^ pace.getStalledMembers()
+		if working.Count() < placement.SlotsPerStripe {
+			working = pace.available
+		}
+		lateSlots := attempt.getLateSlots(working, now-timeout)
 		if lateSlots.Count() <= placement.SpareCount {
 			for slot := range lateSlots.All() {
-				d.sendToSpare(attempt, slot)
+				d.sendToSpare(attempt, slot, pace)
 			}
-		} else if attempt.getLateSlots(available, now-2*timeout).Count() > placement.SpareCount {
+		} else if attempt.getLateSlots(pace.available, now-2*timeout).Count() > placement.SpareCount {
 			d.handOff(attempt)
 		}
 	}

@@ -3,9 +3,13 @@ package register
 import (
 	"crypto/rand"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/replytime"
 	"sharevault/internal/sharing"
 )
 
@@ -46,16 +50,19 @@ type stalledCluster struct {
 
 func (c stalledCluster) GetPeerState(node placement.NodeID) PeerState {
 	isLate := node.Group == c.layout.Primaries[0] && c.layout.Positions[0].FindPosition(node.Member) < c.stalledCount
-	return PeerState{IsAvailable: true, IsLate: isLate}
+	if isLate {
+		return PeerState{IsAvailable: true, Estimate: replytime.Estimate{Typical: time.Second, Tail: time.Second}}
+	}
+	return PeerState{IsAvailable: true}
 }
 
 func TestWriteAvoidsFewLateHomes(t *testing.T) {
-	for lateCount, expectedSpareCount := range []int{0, 1, 2, 0, 0} {
+	for lateCount, expectedSpareCount := range []int{0, 1, 2, 3, 0} {
 		scripted := newScriptedCluster(t)
 		cluster := stalledCluster{scripted, scripted.clusterMap.GetLayout(scripted.clusterMap.HashPath(scenarioPath)), lateCount}
 		// A second group is silent in the accept phase, so the group with the late homes must vote.
 		scripted.isLost = func(node placement.NodeID, request protocol.Request) bool {
-			isStalled := expectedSpareCount > 0 && cluster.GetPeerState(node).IsLate
+			isStalled := expectedSpareCount > 0 && cluster.GetPeerState(node).Tail > 0
 			return isStalled || node.Group == cluster.layout.Primaries[1] && request.GetType() == protocol.TypeAccept
 		}
 		command := makePut(1, 1)
@@ -73,5 +80,47 @@ func TestWriteAvoidsFewLateHomes(t *testing.T) {
 			t.Errorf("with %d late homes, write has status %v after %v and used %d spares, expected success before any timer and %d spares",
 				lateCount, result.Status, scripted.now, spareCount, expectedSpareCount)
 		}
+	}
+}
+
+// slowGroupCluster has a fifth site. Every round trip takes 20 ms, and the members of some groups answer late.
+type slowGroupCluster struct {
+	*scriptedCluster
+	delays map[placement.GroupID]time.Duration
+}
+
+func (c slowGroupCluster) GetPeerState(node placement.NodeID) PeerState {
+	delay := c.delays[node.Group]
+	return PeerState{IsAvailable: true, RoundTripTime: 20 * time.Millisecond, Estimate: replytime.Estimate{Typical: delay, Tail: delay}}
+}
+
+func TestWriteHandsOffOnlyASingleSlowGroup(t *testing.T) {
+	const slow, fifthStripe = 200 * time.Millisecond, placement.StripeCount
+	for name, testCase := range map[string]struct {
+		delaysByStripe    map[int]time.Duration
+		expectedHandedOff bool
+	}{
+		"one slow group":       {map[int]time.Duration{0: slow}, true},
+		"a small gain":         {map[int]time.Duration{0: minHandoffGain}, false},
+		"two slow groups":      {map[int]time.Duration{0: slow, 1: slow}, false},
+		"a slow handoff group": {map[int]time.Duration{0: slow, fifthStripe: slow}, false},
+	} {
+		scripted := newScriptedCluster(t)
+		groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}}
+		clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, len(groups)), groups)
+		require.NoError(t, err)
+		key := clusterMap.HashPath(scenarioPath)
+		primaries := clusterMap.GetPrimaries(key)
+		cluster := slowGroupCluster{scripted, map[placement.GroupID]time.Duration{}}
+		for stripe, group := range append(primaries[:], clusterMap.ListHandoffGroups(key)...) {
+			cluster.delays[group] = testCase.delaysByStripe[stripe]
+		}
+		command := makePut(1, 1)
+		split, err := sharing.SplitSecret(rand.Reader, scenarioPath, command.WriteID, []byte("secret"))
+		require.NoError(t, err)
+		writer := NewWriter(cluster, clusterMap, scenarioPath, command, split, false)
+		scripted.runOperation(writer)
+		require.Equal(t, StatusApplied, writer.GetResult().Status, name)
+		require.Equal(t, testCase.expectedHandedOff, writer.GetResult().Command.Locations[0].IsHandedOff, name)
 	}
 }

@@ -6,18 +6,21 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/replytime"
 )
 
 // PeerState is a failure detector's estimate for one node. A wrong estimate
 // costs time only.
 type PeerState struct {
 	IsAvailable bool
-	// IsLate is true while the node's reply to an earlier operation of the same kind,
-	// read or write, is overdue.
-	IsLate bool
+	// Estimate is the node's delay in recent operations of the same kind, read or write.
+	replytime.Estimate
 	// RoundTripTime is zero if unknown.
 	RoundTripTime time.Duration
 }
+
+// IsLate reports whether an operation should not rely on a prompt reply of the node.
+func (s *PeerState) IsLate() bool { return s.Tail > 0 }
 
 // Environment is the network, clock and random source of one [Operation]. Its
 // methods never call back into the operation.
@@ -26,6 +29,8 @@ type Environment interface {
 	// GetQueueingDelay returns a high percentile of recent reply times, less
 	// their network round trips.
 	GetQueueingDelay() time.Duration
+	// GetTolerance returns the delay beyond its round trip after which a reply is late.
+	GetTolerance() time.Duration
 	// GetElapsedTime returns the monotonic time since the operation started.
 	GetElapsedTime() time.Duration
 	// NewBallot returns an unused ballot with a time above floor. A node may have chosen floor,
@@ -63,27 +68,6 @@ func getAvailableMembers(environment Environment, group placement.GroupID) place
 		}
 	}
 	return members
-}
-
-// maxAvoidedCount is the number of members of a group, unavailable or late, up to
-// which a write avoids the late ones. More suggest a common cause, such as overload.
-const maxAvoidedCount = placement.SpareCount - 1
-
-// getResponsiveMembers returns the members of group that a write should prefer. It omits
-// one whose disk has stalled, which still answers pings.
-func getResponsiveMembers(environment Environment, group placement.GroupID) placement.MemberSet {
-	var available, responsive placement.MemberSet
-	for member := range placement.AllMembers.All() {
-		if state := environment.GetPeerState(placement.NodeID{Group: group, Member: member}); state.IsAvailable {
-			if available = available.Add(member); !state.IsLate {
-				responsive = responsive.Add(member)
-			}
-		}
-	}
-	if placement.GroupSize-responsive.Count() > maxAvoidedCount {
-		return available
-	}
-	return responsive
 }
 
 // getAvailableVoters returns the voters of layout that seem available.

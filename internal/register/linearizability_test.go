@@ -49,6 +49,7 @@ func (c *scriptedCluster) GetPeerState(node placement.NodeID) PeerState {
 }
 
 func (c *scriptedCluster) GetQueueingDelay() time.Duration       { return 0 }
+func (c *scriptedCluster) GetTolerance() time.Duration           { return 0 }
 func (c *scriptedCluster) GetElapsedTime() time.Duration         { return c.now }
 func (c *scriptedCluster) SetTimer(time.Duration)                {}
 func (c *scriptedCluster) Send(node placement.NodeID, call Call) { c.Notify(node, call) }
@@ -111,7 +112,7 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 	case *PrepareRequest:
 		return &Vote{
 			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()),
-			WallTime: c.wallTimes[node.Group], Certificate: []byte{1},
+			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1},
 		}
 	case *AcceptRequest:
 		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Accept(&request.Proposal)}
@@ -232,7 +233,10 @@ type measuredCluster struct {
 
 func (c measuredCluster) GetPeerState(node placement.NodeID) PeerState {
 	state := c.scriptedCluster.GetPeerState(node)
-	state.IsLate, state.RoundTripTime = c.isHomeLate && node == c.home, 30*time.Millisecond
+	state.RoundTripTime = 30 * time.Millisecond
+	if c.isHomeLate && node == c.home {
+		state.Tail = time.Second
+	}
 	if node.Group == c.home.Group {
 		state.RoundTripTime = time.Millisecond
 	}

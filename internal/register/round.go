@@ -61,7 +61,7 @@ func (r *round) askVoters(memberCount int) {
 			}
 			if state := r.environment.GetPeerState(node); state.IsAvailable {
 				r.markAsked(stripe, node.Member)
-				if r.environment.Send(node, r.call); !state.IsLate {
+				if r.environment.Send(node, r.call); !state.IsLate() {
 					missingCount--
 				}
 			}

@@ -64,7 +64,7 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 		if state.IsAvailable {
 			source.available = source.available.Add(member)
 		}
-		if state.IsLate {
+		if state.IsLate() {
 			source.late = source.late.Add(member)
 		}
 		if state.RoundTripTime > 0 && (source.roundTrip == 0 || state.RoundTripTime < source.roundTrip) {

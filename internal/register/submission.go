@@ -80,11 +80,17 @@ func (s *submission) selectRelay(available placement.VoterSet) placement.NodeID 
 		stripe := (int(s.layout.Key[2]) + s.attemptCount) % placement.StripeCount
 		skippedCount := s.attemptCount / placement.StripeCount % placement.SpareCount
 		s.attemptCount++
-		if available[stripe].Count() < placement.MinActiveMemberCount {
+		pace := measurePace(s.environment, s.layout.Primaries[stripe])
+		// Other clients find the same nodes far too slow, so they still agree on the relay.
+		candidates := pace.getPromptMembers(pace.roundTrip + minHandoffGain)
+		if s.attemptCount > placement.StripeCount {
+			candidates = available[stripe]
+		}
+		if candidates.Count() < placement.MinActiveMemberCount {
 			continue
 		}
 		for position := placement.GroupSize - 1 - skippedCount; ; position-- {
-			if relay := s.layout.GetNode(stripe, position); available[stripe].Contains(relay.Member) {
+			if relay := s.layout.GetNode(stripe, position); candidates.Contains(relay.Member) {
 				return relay
 			}
 		}

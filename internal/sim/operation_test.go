@@ -7,6 +7,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/replytime"
 )
 
 const (
@@ -135,15 +136,21 @@ const latenessPeriod = 61
 
 func (x *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	e, w, host := x.endpoint, x.endpoint.world, getHost(node)
+	// The start time stands in for a random draw, which would differ between calls.
+	var delay time.Duration
+	if (int64(x.startedAt/time.Microsecond)+int64(host))%latenessPeriod == 0 {
+		delay = time.Second
+	}
 	return register.PeerState{
-		IsAvailable: e.isReachable(node) && e.refusingUntil[host] <= w.now && !x.misjudged.containsHost(host),
-		// The start time stands in for a random draw, which would differ between calls.
-		IsLate:        (int64(x.startedAt/time.Microsecond)+int64(host))%latenessPeriod == 0,
+		IsAvailable:   e.isReachable(node) && e.refusingUntil[host] <= w.now && !x.misjudged.containsHost(host),
+		Estimate:      replytime.Estimate{Typical: delay, Tail: delay},
 		RoundTripTime: 2 * w.latencies[w.sites[e.host]][w.sites[host]],
 	}
 }
 
 func (x *execution) GetQueueingDelay() time.Duration { return x.endpoint.world.queueingDelay }
+
+func (x *execution) GetTolerance() time.Duration { return x.endpoint.world.queueingDelay }
 
 func (x *execution) GetElapsedTime() time.Duration { return x.endpoint.world.now - x.startedAt }
 

@@ -32,6 +32,8 @@ func (k frameKind) hasMessage() bool {
 const headerSize = 11
 
 type frame struct {
+	// isPoll is not sent. It marks a request of [Pool.Poll].
+	isPoll      bool
 	kind        frameKind
 	messageType uint8
 	priority    Priority

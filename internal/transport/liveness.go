@@ -47,7 +47,7 @@ type liveness struct {
 
 func (s *outboundSession) recordSendLocked(now time.Duration, isCall bool) {
 	state := &s.liveness
-	if len(s.calls) == 0 && (isCall || !state.hasUnconfirmedSend) {
+	if !s.awaitsReplyLocked() && (isCall || !state.hasUnconfirmedSend) {
 		state.silentSince = now
 	}
 	state.lastUsedAt = now
@@ -102,7 +102,7 @@ func (s *outboundSession) checkSession(now time.Duration) (isWaiting bool) {
 	}
 	cause := s.detectFailureLocked(now)
 	expiredCalls := s.removeExpiredCallsLocked(now)
-	isWaiting = s.conn == nil || len(s.calls) > 0 || s.liveness.isPingOutstanding
+	isWaiting = s.conn == nil || s.awaitsReplyLocked() || s.liveness.isPingOutstanding
 	s.mutex.Unlock()
 	for _, call := range expiredCalls {
 		call.onReply(nil, fmt.Errorf("%w: node %s", ErrCallExpired, s.link.peer.node))
@@ -134,7 +134,7 @@ func (s *outboundSession) detectFailureLocked(now time.Duration) error {
 	switch silence := now - state.silentSince; {
 	case state.isPingOutstanding:
 		return s.advanceWaitTimeLocked(max(minPingTimeout, roundTripTime*5/2) + s.link.pool.overload.getExtraTimeout(now))
-	case len(s.calls) > 0 && silence >= max(minPingDelay, roundTripTime*3/2),
+	case s.awaitsReplyLocked() && silence >= max(minPingDelay, roundTripTime*3/2),
 		state.hasUnconfirmedSend && silence >= notificationPingDelay,
 		!s.link.isBackground && state.pongCount < probeCount && now-state.pingSentAt >= probeInterval:
 		s.sendPingLocked(now)
@@ -164,7 +164,7 @@ func (s *outboundSession) removeExpiredCallsLocked(now time.Duration) (expiredCa
 	for callID, call := range s.calls {
 		if now-call.sentAt >= timeout {
 			expiredCalls = append(expiredCalls, call)
-			delete(s.calls, callID)
+			s.removeCallLocked(callID)
 		}
 	}
 	return expiredCalls

@@ -14,6 +14,7 @@ type replyCallback = func(body []byte, err error)
 type outstandingCall struct {
 	onReply replyCallback
 	sentAt  time.Duration
+	isPoll  bool
 }
 
 // An outboundSession is the dialer's side of one connection, from the start of
@@ -25,6 +26,8 @@ type outboundSession struct {
 	// call runs its callback, without the mutex.
 	calls      map[uint32]outstandingCall
 	lastCallID uint32
+	// pollCount counts the calls that the node may hold, so that its silence means nothing.
+	pollCount int
 	// isEstablished is true once a frame shows that the server accepted the certificate.
 	isEstablished bool
 	liveness      liveness
@@ -55,13 +58,26 @@ func (s *outboundSession) sendMessage(f frame, maxDelay time.Duration, onReply r
 	if err := s.enqueueLocked(f, maxDelay); err != nil {
 		return err
 	}
-	s.recordSendLocked(now, onReply != nil)
+	s.recordSendLocked(now, onReply != nil && !f.isPoll)
 	if onReply != nil {
-		s.calls[f.callID] = outstandingCall{onReply, now}
+		s.calls[f.callID] = outstandingCall{onReply, now, f.isPoll}
+		if f.isPoll {
+			s.pollCount++
+		}
 		s.probeCongestionLocked(now)
 	}
 	return nil
 }
+
+func (s *outboundSession) removeCallLocked(callID uint32) {
+	if s.calls[callID].isPoll {
+		s.pollCount--
+	}
+	delete(s.calls, callID)
+}
+
+// awaitsReplyLocked reports whether a call is outstanding that the node should answer at once.
+func (s *outboundSession) awaitsReplyLocked() bool { return len(s.calls) > s.pollCount }
 
 // attachConnection starts sending on conn. It returns false if the session has ended.
 func (s *outboundSession) attachConnection(conn *secureConn) bool {
@@ -127,7 +143,7 @@ func (s *outboundSession) acceptFrame(f frame) replyCallback {
 	if !isOutstanding || !f.kind.hasMessage() {
 		return nil
 	}
-	delete(s.calls, f.callID)
+	s.removeCallLocked(f.callID)
 	s.link.recordRoundTrip(now - call.sentAt)
 	return call.onReply
 }

@@ -129,6 +129,16 @@ func (p *Pool) GetCongestion() time.Duration { return p.congestion.getMedian(rea
 
 // Call is like [Pool.Send], but waits for the reply or the end of ctx.
 func (p *Pool) Call(ctx context.Context, node placement.NodeID, messageType uint8, priority Priority, body []byte) ([]byte, error) {
+	return p.awaitReply(ctx, node, frame{kind: kindRequest, messageType: messageType, priority: priority, body: body})
+}
+
+// Poll is like [Pool.Call] with PriorityClient, for a request that the node may hold for seconds.
+// The wait causes no pings.
+func (p *Pool) Poll(ctx context.Context, node placement.NodeID, messageType uint8, body []byte) ([]byte, error) {
+	return p.awaitReply(ctx, node, frame{kind: kindRequest, messageType: messageType, priority: PriorityClient, body: body, isPoll: true})
+}
+
+func (p *Pool) awaitReply(ctx context.Context, node placement.NodeID, request frame) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -137,7 +147,9 @@ func (p *Pool) Call(ctx context.Context, node placement.NodeID, messageType uint
 		err  error
 	}
 	results := make(chan result, 1)
-	p.Send(node, messageType, priority, body, func(body []byte, err error) { results <- result{body, err} })
+	if err := p.sendMessage(node, request, 0, func(body []byte, err error) { results <- result{body, err} }); err != nil {
+		return nil, err
+	}
 	select {
 	case reply := <-results:
 		return reply.body, reply.err

@@ -1,0 +1,82 @@
+package register
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sharevault/internal/placement"
+)
+
+const (
+	// minHandoffGain is the time that a write must save to hand off the stripe of a group that is
+	// slow but available. The stripe is later copied once more.
+	minHandoffGain = 50 * time.Millisecond
+	// minResendDelay, beyond a round trip, is the wait for a store before a spare gets its slot too.
+	minResendDelay = 100 * time.Millisecond
+)
+
+// groupPace holds the expected reply times of the members of one group in a write.
+type groupPace struct {
+	available placement.MemberSet
+	// roundTrip is the least of the members, or 0 if none is measured.
+	roundTrip time.Duration
+	states    [placement.GroupSize]PeerState
+}
+
+func measurePace(environment Environment, group placement.GroupID) *groupPace {
+	pace := new(groupPace)
+	for member := range placement.AllMembers.All() {
+		state := environment.GetPeerState(placement.NodeID{Group: group, Member: member})
+		if pace.states[member] = state; state.IsAvailable {
+			pace.available = pace.available.Add(member)
+		}
+		if state.RoundTripTime > 0 && (pace.roundTrip == 0 || state.RoundTripTime < pace.roundTrip) {
+			pace.roundTrip = state.RoundTripTime
+		}
+	}
+	return pace
+}
+
+// getPromptMembers returns the available members whose late replies still arrive within limit.
+func (p *groupPace) getPromptMembers(limit time.Duration) placement.MemberSet {
+	members := p.available
+	for member := range p.available.All() {
+		if state := &p.states[member]; state.IsLate() && p.roundTrip+state.Tail > limit {
+			members = members.Remove(member)
+		}
+	}
+	return members
+}
+
+// getPreferredMembers returns the prompt members, or all available ones if the prompt ones cannot
+// hold a stripe. So many late members have a common cause, such as overload.
+func (p *groupPace) getPreferredMembers(limit time.Duration) placement.MemberSet {
+	if prompt := p.getPromptMembers(limit); prompt.Count() >= placement.SlotsPerStripe {
+		return prompt
+	}
+	return p.available
+}
+
+// getStalledMembers returns the members whose replies are overdue by more than it would take to
+// send their slot to a spare.
+func (p *groupPace) getStalledMembers() (members placement.MemberSet) {
+	for member := range p.available.All() {
+		if p.states[member].Typical > p.roundTrip+minResendDelay {
+			members = members.Add(member)
+		}
+	}
+	return members
+}
+
+// getStripeTime returns the time in which the fastest members store a stripe. Enough must be available.
+func (p *groupPace) getStripeTime() time.Duration {
+	tails := make([]time.Duration, 0, placement.GroupSize)
+	for member := range p.available.All() {
+		tails = append(tails, p.states[member].Tail)
+	}
+	slices.Sort(tails)
+	return cmp.Or(p.roundTrip, unknownRoundTripTime) + tails[placement.SlotsPerStripe-1]
+}
+
+func (p *groupPace) canHoldStripe() bool { return p.available.Count() >= placement.SlotsPerStripe }

@@ -1,0 +1,137 @@
+// Package replytime estimates, from recent replies, how late each node answers. It performs no
+// I/O and reads no clock. A wrong estimate costs time or messages, never a right answer.
+package replytime
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/quantile"
+)
+
+const (
+	// A node's history has one bit for each slot of slotDuration in which it replied. The replies
+	// behind one pause or retransmission then count as one late event.
+	slotDuration = 100 * time.Millisecond
+	// A node becomes slow with minLateSlotCount late slots among the last entrySlotCount, and
+	// stays slow until its 32 last slots are on time.
+	minLateSlotCount = 3
+	entrySlotCount   = 24
+	// persistentReplyCount consecutive late replies show a delay that the next will have too.
+	persistentReplyCount = 3
+	// toleranceFactor multiplies the median delay of all nodes, which slow ones cannot move.
+	toleranceFactor = 3
+)
+
+var medianOptions = quantile.Options{Min: 100 * time.Microsecond, Max: time.Second, UpwardDivisor: 200, DownwardDivisor: 201}
+
+// Estimate is the time by which a node's replies exceed its round trip. Both fields are 0 for a
+// node that answers within the tolerance.
+type Estimate struct {
+	// Typical is the delay of its next reply, as far as is known.
+	Typical time.Duration
+	// Tail is the delay of its late replies, if they are frequent. It is at least Typical.
+	Tail time.Duration
+}
+
+// Tracker observes one class of calls. It is safe for concurrent use, but concurrent samples
+// may be lost. Times are monotonic and positive.
+type Tracker struct {
+	margin time.Duration
+	median quantile.Tracker
+	groups [placement.MaxGroupCount]atomic.Pointer[[placement.GroupSize]history]
+}
+
+type history struct {
+	// dueAt is nonzero from a call until the node's next reply to any call.
+	dueAt, repliedAt atomic.Int64
+	lateSlots        atomic.Uint32
+	// lateReplyCount counts the consecutive late replies, and lateDelay is the mean of recent ones.
+	lateReplyCount atomic.Uint32
+	lateDelay      atomic.Int64
+	isSlow         atomic.Bool
+}
+
+// NewTracker returns a tracker whose tolerance is at least margin.
+func NewTracker(margin time.Duration) *Tracker {
+	return &Tracker{margin: margin, median: quantile.Tracker{Options: medianOptions}}
+}
+
+// GetTolerance returns the delay beyond its round trip after which a reply is late.
+func (t *Tracker) GetTolerance() time.Duration {
+	return t.margin + toleranceFactor*t.median.GetEstimate()
+}
+
+func (t *Tracker) ensureHistory(node placement.NodeID) *history {
+	group := &t.groups[node.Group]
+	if group.Load() == nil {
+		group.CompareAndSwap(nil, new([placement.GroupSize]history))
+	}
+	return &group.Load()[node.Member]
+}
+
+// ExpectReply records a call whose reply, without any delay, would arrive at expectedAt.
+func (t *Tracker) ExpectReply(node placement.NodeID, expectedAt time.Duration) {
+	if h := t.ensureHistory(node); h.dueAt.Load() == 0 {
+		h.dueAt.Store(int64(expectedAt + t.GetTolerance()))
+	}
+}
+
+// CancelReply records a call that ended without a reply.
+func (t *Tracker) CancelReply(node placement.NodeID) { t.ensureHistory(node).dueAt.Store(0) }
+
+// AddReply records a reply that arrived at now, and was expected at expectedAt.
+func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration) {
+	h, delay := t.ensureHistory(node), now-expectedAt
+	isLate := delay > t.GetTolerance()
+	t.median.AddSample(delay)
+	h.dueAt.Store(0)
+	slots := h.lateSlots.Load()
+	if time.Duration(h.repliedAt.Swap(int64(now)))/slotDuration != now/slotDuration {
+		slots <<= 1
+	}
+	if isLate {
+		mean := time.Duration(h.lateDelay.Load())
+		if slots == 0 {
+			mean = delay
+		}
+		slots |= 1
+		h.lateDelay.Store(int64(mean + (delay-mean)/4))
+		h.lateReplyCount.Store(min(h.lateReplyCount.Load()+1, persistentReplyCount))
+	} else if h.lateReplyCount.Load() != 0 {
+		h.lateReplyCount.Store(0)
+	}
+	if slots != h.lateSlots.Load() {
+		h.lateSlots.Store(slots)
+		h.isSlow.Store(bits.OnesCount32(slots&(1<<entrySlotCount-1)) >= minLateSlotCount || h.isSlow.Load() && slots != 0)
+	}
+}
+
+// GetEstimate returns the estimate for node at now.
+func (t *Tracker) GetEstimate(node placement.NodeID, now time.Duration) (estimate Estimate) {
+	group := t.groups[node.Group].Load()
+	if group == nil {
+		return estimate
+	}
+	h := &group[node.Member]
+	if h.lateReplyCount.Load() == persistentReplyCount {
+		estimate.Typical = time.Duration(h.lateDelay.Load())
+	}
+	if dueAt := time.Duration(h.dueAt.Load()); dueAt != 0 && dueAt < now {
+		estimate.Typical = max(estimate.Typical, now-dueAt+t.GetTolerance())
+	}
+	if h.isSlow.Load() {
+		estimate.Tail = time.Duration(h.lateDelay.Load())
+	}
+	estimate.Tail = max(estimate.Tail, estimate.Typical)
+	return estimate
+}
+
+// NeedsProbe reports whether node has no call pending, and has not replied for a slot. A caller
+// that avoids the node must then call it, or its estimate would never recover.
+func (t *Tracker) NeedsProbe(node placement.NodeID, now time.Duration) bool {
+	h := t.ensureHistory(node)
+	return h.dueAt.Load() == 0 && now-time.Duration(h.repliedAt.Load()) > slotDuration
+}
