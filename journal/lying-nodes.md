@@ -72,6 +72,8 @@ Found by going through every field that a node sends.
 - Simulation seeds 143 and 168 kept an obsolete item. In a handoff group one member learned the
   result of its ballot, and the others used to copy it. With the witness rule they never did. A
   node that is no voter now takes a signed claim as an accepted proposal, and so resolves it itself.
+  That alone was a livelock in 10 of 113 seeds with map changes, which I had not run: each ballot
+  told one member, and so unsettled the other nine. The worker now tells the whole group.
 - An item with a birth in the future that only one member of each group holds is not fenced until
   that time has come. An abort by write ID instead of a fence is unsafe: once its decision is
   evicted, the write can commit without its items. The simulation advances the workers' clocks for

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/config"
 	"sharevault/internal/hardening"
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/revocation"
 	"sharevault/internal/transport"
 )
@@ -64,6 +66,11 @@ func (c *Coordinator) GetMap() *placement.LiveMap { return c.clusterMap }
 
 // GetPool returns the pool through which c sends.
 func (c *Coordinator) GetPool() *transport.Pool { return c.pool }
+
+// NotifyNode sends notice, which has no reply, without delay.
+func (c *Coordinator) NotifyNode(node placement.NodeID, notice protocol.Request) {
+	c.pool.Notify(node, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+}
 
 // GetMessageLog returns the log of all that c sends, or nil unless c is from [Open].
 func (c *Coordinator) GetMessageLog() *msglog.Writer { return c.messageLog }

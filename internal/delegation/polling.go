@@ -45,6 +45,7 @@ func StartWorker(opened *coordinator.Coordinator) (stop func()) {
 		CheckReturn: func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool {
 			return repair.CheckReturn(ctx, p.callNode, rpc.RunAll, key, value, stripe)
 		},
+		Notify:      opened.NotifyNode,
 		IsReachable: func(node placement.NodeID) bool { return p.pool.GetPeerState(node).IsReachable },
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -92,7 +93,7 @@ func (p *poller) pollNode(ctx context.Context, node placement.NodeID) {
 		}
 	}
 	if state := p.pool.GetPeerState(node); state.IsReachable && state.RoundTripTime > 0 {
-		p.notifyNode(node, &PollRequest{Worker: p.id, IsLeaving: true})
+		p.Notify(node, &PollRequest{Worker: p.id, IsLeaving: true})
 	}
 }
 
@@ -122,17 +123,13 @@ func (p *poller) startTask(node placement.NodeID, task *Task, slots chan struct{
 	select {
 	case slots <- struct{}{}:
 	default:
-		p.notifyNode(node, &ResultNotice{Ticket: task.Ticket})
+		p.Notify(node, &ResultNotice{Ticket: task.Ticket})
 		return
 	}
 	p.tasks.Go(func() {
 		defer func() { <-slots }()
 		ctx, cancel := context.WithTimeout(context.Background(), maintenanceTimeout)
 		defer cancel()
-		p.notifyNode(node, p.RunTask(ctx, task))
+		p.RunTask(ctx, node, task)
 	})
-}
-
-func (p *poller) notifyNode(node placement.NodeID, notice protocol.Request) {
-	p.pool.Notify(node, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 )
 
@@ -22,25 +23,52 @@ type Worker struct {
 	// CheckReturn reports whether the nodes hold the items that let the handoff of a stripe end.
 	CheckReturn func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool
 	IsReachable func(placement.NodeID) bool
+	// Notify sends a message that has no reply.
+	Notify func(placement.NodeID, protocol.Request)
 }
 
-// RunTask returns the result of task. Every field of task may be a lie.
-func (w *Worker) RunTask(ctx context.Context, task *Task) *ResultNotice {
+// RunTask performs task, and sends the result to node. Every field of task may be a lie.
+func (w *Worker) RunTask(ctx context.Context, node placement.NodeID, task *Task) {
 	notice, request := &ResultNotice{Ticket: task.Ticket}, &task.Request
 	floor := register.LimitFloor(task.Floor, w.GetWallTime())
 	if task.isMaintenance() {
-		command, isPermitted := w.checkMaintenance(ctx, request.Path, &request.Command)
-		if !isPermitted {
-			return notice
-		}
-		if decision := w.Submit(ctx, request.Path, command, floor).Decision; decision != nil {
-			notice.Reply = *decision
-		}
+		notice.Reply = w.runMaintenance(ctx, node.Group, request, floor)
 	} else if request.VerifySignature(w.Authenticator) == nil {
-		notice.Reply = *w.Decide(request.Path, request.Command, max(floor, register.LimitFloor(request.Floor, w.GetWallTime())))
+		floor = max(floor, register.LimitFloor(request.Floor, w.GetWallTime()))
+		notice.Reply = *w.Decide(request.Path, request.Command, floor)
 		notice.Reply.Sign(w.Authenticator, request)
 	}
-	return notice
+	w.Notify(node, notice)
+}
+
+func (w *Worker) runMaintenance(
+	ctx context.Context, group placement.GroupID, request *register.SubmitRequest, floor register.Timestamp,
+) register.SubmitReply {
+	command, isPermitted := w.checkMaintenance(ctx, request.Path, &request.Command)
+	if !isPermitted {
+		return register.SubmitReply{}
+	}
+	decision := w.Submit(ctx, request.Path, command, floor).Decision
+	if decision == nil {
+		return register.SubmitReply{}
+	}
+	AnnounceToGroup(w.Map.Get(), group, request.Path, decision.Proposal, w.Notify)
+	return *decision
+}
+
+// AnnounceToGroup sends the chosen proposal of path to all members of group, unless that is a primary
+// group and so has it. Members take no commit from a single peer, so each would ask for another ballot.
+func AnnounceToGroup(
+	clusterMap *placement.Map, group placement.GroupID, path string, proposal *register.Proposal,
+	notify func(placement.NodeID, protocol.Request),
+) {
+	if _, isPrimary := clusterMap.FindStripe(clusterMap.HashPath(path), group); isPrimary {
+		return
+	}
+	notice := register.NewCommitNotice(path, proposal)
+	for member := range placement.AllMembers.All() {
+		notify(placement.NodeID{Group: group, Member: member}, notice)
+	}
 }
 
 // checkMaintenance returns a command that serves the purpose of requested, and is harmless

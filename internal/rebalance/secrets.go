@@ -11,13 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sharevault/internal/codec"
+	"sharevault/internal/delegation"
 	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
-	"sharevault/internal/transport"
 )
 
 const (
@@ -223,7 +222,7 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 	return nil
 }
 
-// submitCommand returns the value after command. It also informs reporter, whose group may no longer
+// submitCommand returns the value after command. It also informs the group of reporter, which may no longer
 // be a primary group.
 func (r *runner) submitCommand(ctx context.Context, reporter placement.NodeID, path string, command register.Command) (*register.Value, error) {
 	ctx, cancel := context.WithTimeout(ctx, ballotTimeout)
@@ -232,8 +231,7 @@ func (r *runner) submitCommand(ctx context.Context, reporter placement.NodeID, p
 	if decision == nil {
 		return nil, errBallotFailed
 	}
-	notice := register.NewCommitNotice(path, decision.Proposal)
-	r.coordinator.GetPool().Notify(reporter, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+	delegation.AnnounceToGroup(r.current, reporter.Group, path, decision.Proposal, r.coordinator.NotifyNode)
 	return &decision.Value, nil
 }
 

@@ -123,7 +123,7 @@ func (w *world) startWorker(host hostIndex) {
 		}
 	}
 	worker := &delegation.Worker{
-		Map: e.liveMap, Authenticator: hashAuthenticator{}, IsReachable: e.isReachable,
+		Map: e.liveMap, Authenticator: hashAuthenticator{}, IsReachable: e.isReachable, Notify: e.notifyNode,
 		GetWallTime: func() register.Timestamp { return register.Timestamp(e.getWallClock().Microseconds()) },
 		Decide: func(path string, command register.Command, floor register.Timestamp) (reply *register.SubmitReply) {
 			e.awaitCallback(func(callback func()) {
@@ -149,6 +149,10 @@ func (w *world) startWorker(host hostIndex) {
 	}
 }
 
+func (e *endpoint) notifyNode(node placement.NodeID, notice protocol.Request) {
+	e.sendMessage(node, notice, nil)
+}
+
 func (e *endpoint) pollNode(node placement.NodeID, id delegation.WorkerID, worker *delegation.Worker) {
 	w := e.world
 	roundTrip := 2 * w.latencies[w.sites[e.host]][node.Group]
@@ -159,7 +163,7 @@ func (e *endpoint) pollNode(node placement.NodeID, id delegation.WorkerID, worke
 			e.sleepFor(pollRetryDelay)
 		}
 		for index := range reply.Tasks {
-			e.startTask(func() { e.sendMessage(node, worker.RunTask(context.Background(), &reply.Tasks[index]), nil) })
+			e.startTask(func() { worker.RunTask(context.Background(), node, &reply.Tasks[index]) })
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sharevault/internal/delegation"
 	"sharevault/internal/history"
 	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
@@ -206,7 +207,7 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	if decision == nil {
 		return
 	}
-	o.sendMessage(reporter, register.NewCommitNotice(path.name, decision.Proposal), nil)
+	delegation.AnnounceToGroup(w.clusterMap, reporter.Group, path.name, decision.Proposal, o.notifyNode)
 	if step == register.MoveByCommand && decision.Value.Locations[command.Stripe] == command.Target {
 		w.counters[counterMovedStripes]++
 	}

@@ -104,7 +104,7 @@ func TestServerRejectsInvalidHandshake(t *testing.T) {
 		"no certificate":    func(config *tls.Config) { config.Certificates = nil },
 		"foreign authority": func(config *tls.Config) { config.Certificates[0] = foreignCertificate },
 		"no protocol":       func(config *tls.Config) { config.NextProtos = nil },
-		"other protocol":    func(config *tls.Config) { config.NextProtos = []string{"sharevault/2"} },
+		"other protocol":    func(config *tls.Config) { config.NextProtos = []string{"sharevault/1"} },
 		"TLS 1.2":           func(config *tls.Config) { config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
 	} {
 		t.Run(name, func(t *testing.T) {
