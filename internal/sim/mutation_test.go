@@ -72,6 +72,9 @@ var mutations = []struct {
 	}, errStaleQuorum},
 	{"liar: believe a relay", []replacement{{"register/submission.go", "case err == nil:", "case reply != nil && reply.IsDecision():"}}, errNotLinearizable},
 	{"liar: run any maintenance", []replacement{{"delegation/worker.go", "default:\n\t\treturn register.Command{}, false", "default:\n\t\treturn *requested, true"}}, errNotLinearizable},
+	{"liar: accept 3 grants of a claim", []replacement{
+		{"replica/bindings.go", "GrantQuorum = placement.MinActiveMemberCount - 1", "GrantQuorum = 3"},
+	}, errSecondSlot},
 	{"store a wrong sum", []replacement{
 		{"repair/target.go", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands[1:])"},
 		{"register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
