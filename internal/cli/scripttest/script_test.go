@@ -20,9 +20,14 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"sharevault": func() { os.Exit(cli.Run(os.Args[1:])) }})
 }
 
-func TestScripts(t *testing.T) {
+func TestScripts(t *testing.T) { runScripts(t, "testdata") }
+
+// TestAgeing does not wait for its cluster, so it shares the processors with no other script.
+func TestAgeing(t *testing.T) { runScripts(t, "testdata/ageing") }
+
+func runScripts(t *testing.T, scriptDirectory string) {
 	testscript.Run(t, testscript.Params{
-		Dir: "testdata",
+		Dir: scriptDirectory,
 		Setup: func(environment *testscript.Env) error {
 			directory := filepath.Join(environment.WorkDir, "cluster")
 			environment.Setenv("SHAREVAULT_DIR", directory)
