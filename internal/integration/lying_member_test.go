@@ -41,11 +41,14 @@ func (c *cluster) newLyingMember(id placement.NodeID) *lyingMember {
 
 // waitForEpoch takes the keys of the epoch of all running members, once each has caught up.
 func (l *lyingMember) waitForEpoch() {
-	memberCount := len(slices.DeleteFunc(l.listRunningNodes(), func(id placement.NodeID) bool { return id.Group != l.id.Group }))
+	memberCount := len(
+		slices.DeleteFunc(l.listRunningNodes(), func(id placement.NodeID) bool { return id.Group != l.id.Group }),
+	)
 	l.waitForReport("the liar's group has one epoch", func(report *status.Report) bool {
 		nodes, servingCount := report.Groups[l.id.Group].Nodes, 0
 		for _, node := range nodes {
-			if node != nil && node.IsCaughtUp && node.Epoch == nodes[l.id.Member].Epoch && node.Members.Count() == memberCount {
+			if node != nil && node.IsCaughtUp && node.Epoch == nodes[l.id.Member].Epoch &&
+				node.Members.Count() == memberCount {
 				servingCount++
 			}
 		}
@@ -65,7 +68,12 @@ func (l *lyingMember) sealBatch(associatedData []byte, element codeFunc) []byte 
 func (l *lyingMember) callMember(member placement.MemberIndex, messageType protocol.Type, request codeFunc) []byte {
 	l.t.Helper()
 	associatedData := []byte{byte(messageType), byte(l.id.Member), byte(member), 0}
-	body, refusal := l.callNode(l.pool, placement.NodeID{Group: l.id.Group, Member: member}, messageType, l.sealBatch(associatedData, request))
+	body, refusal := l.callNode(
+		l.pool,
+		placement.NodeID{Group: l.id.Group, Member: member},
+		messageType,
+		l.sealBatch(associatedData, request),
+	)
 	if refusal != nil {
 		return nil
 	}
@@ -90,7 +98,8 @@ func (l *lyingMember) findPath(prefix string, position int) string {
 	for number := 0; ; number++ {
 		path := fmt.Sprintf("%s/%d", prefix, number)
 		layout := l.getLayout(path)
-		if stripe, isPrimary := layout.FindStripe(l.id.Group); isPrimary && layout.Positions[stripe][position] == l.id.Member {
+		if stripe, isPrimary := layout.FindStripe(l.id.Group); isPrimary &&
+			layout.Positions[stripe][position] == l.id.Member {
 			return path
 		}
 	}
@@ -108,7 +117,12 @@ func (c *cluster) getStripe(path string, group placement.GroupID) *testStripe {
 		}
 		return nil
 	})
-	return &testStripe{WriteName: sharing.WriteName{Key: layout.Key, WriteID: value.WriteID}, path: path, index: uint8(stripe), positions: layout.Positions[stripe]}
+	return &testStripe{
+		WriteName: sharing.WriteName{Key: layout.Key, WriteID: value.WriteID},
+		path:      path,
+		index:     uint8(stripe),
+		positions: layout.Positions[stripe],
+	}
 }
 
 // createStripe writes a secret for which the liar has position, and the writer has used no spare.
@@ -143,7 +157,8 @@ func (s *testStripe) getHomes(slots sharing.SlotSet) (members placement.MemberSe
 // listHelperSets returns each set of 3 slots that determines slot.
 func (s *testStripe) listHelperSets(slot sharing.Slot) (sets []sharing.SlotSet) {
 	for slots := range sharing.AllSlots + 1 {
-		if _, isFound := sharing.ChooseHelpers(int(s.index), slot, slots, 0); isFound && slots.Count() == 3 && !slots.Contains(slot) {
+		if _, isFound := sharing.ChooseHelpers(int(s.index), slot, slots, 0); isFound && slots.Count() == 3 &&
+			!slots.Contains(slot) {
 			sets = append(sets, slots)
 		}
 	}
@@ -153,7 +168,7 @@ func (s *testStripe) listHelperSets(slot sharing.Slot) (sets []sharing.SlotSet) 
 func (l *lyingMember) sendBindings(s *testStripe, members placement.MemberSet, bindings replica.Bindings) {
 	for member := range members.All() {
 		l.callMember(member, protocol.TypeBind, func(c *codec.Codec) {
-			s.WriteName.Code(c)
+			s.Code(c)
 			bindings.Code(c)
 		})
 	}
@@ -171,7 +186,7 @@ func (l *lyingMember) claimSlot(s *testStripe, slot sharing.Slot, members placem
 	for member := range (members & l.view.Members).All() {
 		reply := l.callMember(member, protocol.TypeClaim, func(c *codec.Codec) {
 			c.Array([]byte{1})
-			s.WriteName.Code(c)
+			s.Code(c)
 			codec.Uint(c, &slot)
 			codec.Uint(c, new(placement.AllMembers))
 		})
@@ -186,10 +201,15 @@ func (l *lyingMember) claimSlot(s *testStripe, slot sharing.Slot, members placem
 }
 
 // codeOrder codes an order for target, with the tags of presented for helper unless that is nil.
-func (s *testStripe) codeOrder(target repair.Holder, helpers sharing.SlotSet, presented *grants, helper placement.MemberIndex) codeFunc {
+func (s *testStripe) codeOrder(
+	target repair.Holder,
+	helpers sharing.SlotSet,
+	presented *grants,
+	helper placement.MemberIndex,
+) codeFunc {
 	return func(c *codec.Codec) {
 		c.Array(make([]byte, 16))
-		s.WriteName.Code(c)
+		s.Code(c)
 		c.Array([]byte{s.index, byte(target.Member), byte(target.Slot), byte(helpers.Count())})
 		for slot := range helpers.All() {
 			c.Array([]byte{byte(s.positions[slot]), byte(slot)})
@@ -211,7 +231,11 @@ func (l *lyingMember) obtainSlot(s *testStripe, slot sharing.Slot, presented *gr
 		var digests sharing.StripeDigests
 		for helper := range (s.getHomes(helpers) & l.view.Members).All() {
 			var term []byte
-			reply := l.callMember(helper, protocol.TypeContribute, s.codeOrder(repair.Holder{Member: l.id.Member, Slot: slot}, helpers, presented, helper))
+			reply := l.callMember(
+				helper,
+				protocol.TypeContribute,
+				s.codeOrder(repair.Holder{Member: l.id.Member, Slot: slot}, helpers, presented, helper),
+			)
 			require.NoError(l.t, codec.Decode(reply, codeFunc(func(c *codec.Codec) {
 				codec.Uint(c, new(register.Timestamp))
 				for index := range digests {
@@ -240,7 +264,7 @@ func (l *lyingMember) orderRebuild(s *testStripe, position int, slot sharing.Slo
 }
 
 func (l *lyingMember) orderRelease(s *testStripe, position int) {
-	l.callMember(s.positions[position], protocol.TypeRelease, s.WriteName.Code)
+	l.callMember(s.positions[position], protocol.TypeRelease, s.Code)
 }
 
 // silenceOwner keeps the liar's own process from repairing, or copying bindings, and passes all
@@ -264,5 +288,7 @@ func (l *lyingMember) replaceReply(e *exchange, element codeFunc) {
 		return
 	}
 	inEpoch := lyingMember{view: view.(*epochs.View)}
-	e.request.Reply(inEpoch.sealBatch([]byte{byte(e.getType()), byte(e.request.Peer.Node.Member), byte(l.id.Member), 1}, element))
+	e.request.Reply(
+		inEpoch.sealBatch([]byte{byte(e.getType()), byte(e.request.Peer.Node.Member), byte(l.id.Member), 1}, element),
+	)
 }

@@ -38,7 +38,9 @@ func (l *lyingMember) waitUntilGranting(prefix string) {
 	l.waitForEpoch()
 	probe := l.createStripe(prefix+"/probe", firstSpare)
 	waitUntil(l.t, "all members grant a claim", func() error {
-		if granted := l.claimSlot(probe, 0, placement.AllMembers).members; granted != l.view.Members.Remove(l.id.Member) {
+		if granted := l.claimSlot(probe, 0, placement.AllMembers).members; granted != l.view.Members.Remove(
+			l.id.Member,
+		) {
 			return fmt.Errorf("members %010b grant it", granted)
 		}
 		return nil
@@ -81,11 +83,22 @@ func verifyDisjointHelpers(t *testing.T, l *lyingMember) {
 	s := l.createStripe(t.Name(), firstSpare)
 	for slot := range sharing.AllSlots.Remove(0).All() {
 		for _, first := range s.listHelperSets(0) {
-			if !slices.ContainsFunc(s.listHelperSets(slot), func(second sharing.SlotSet) bool { return first&second == 0 }) {
+			if !slices.ContainsFunc(
+				s.listHelperSets(slot),
+				func(second sharing.SlotSet) bool { return first&second == 0 },
+			) {
 				continue
 			}
 			firstPart := s.getHomes(first) | s.getMembers(firstSpare+1, firstSpare+2)
-			firstGrants, secondGrants := l.claimSlot(s, 0, firstPart), l.claimSlot(s, slot, placement.AllMembers&^firstPart)
+			firstGrants, secondGrants := l.claimSlot(
+				s,
+				0,
+				firstPart,
+			), l.claimSlot(
+				s,
+				slot,
+				placement.AllMembers&^firstPart,
+			)
 			isObtained := []bool{l.obtainSlot(s, 0, firstGrants), l.obtainSlot(s, slot, secondGrants)}
 			require.Equal(t, []bool{false, false}, isObtained, "the slots with 5 and with 4 grants")
 			return
@@ -99,7 +112,10 @@ func verifyForgedGrants(t *testing.T, l *lyingMember) {
 	s, other := l.createStripe(t.Name(), firstSpare), l.createStripe(t.Name()+"/other", firstSpare)
 	for slot := range sharing.AllSlots.Remove(0).All() {
 		for _, first := range s.listHelperSets(0) {
-			index := slices.IndexFunc(s.listHelperSets(slot), func(second sharing.SlotSet) bool { return first&second == 0 })
+			index := slices.IndexFunc(
+				s.listHelperSets(slot),
+				func(second sharing.SlotSet) bool { return first&second == 0 },
+			)
 			if index < 0 {
 				continue
 			}
@@ -110,7 +126,8 @@ func verifyForgedGrants(t *testing.T, l *lyingMember) {
 			overstated.members = placement.AllMembers
 			for name, presented := range map[string]*grants{
 				"no grants": nil, "zero tags": {members: placement.AllMembers}, "refusals as grants": overstated,
-				"grants of the first slot": firstGrants, "grants of another write": l.claimSlot(other, slot, placement.AllMembers),
+				"grants of the first slot": firstGrants,
+				"grants of another write":  l.claimSlot(other, slot, placement.AllMembers),
 			} {
 				require.False(t, l.obtainSlot(s, slot, presented), "a second slot with %s", name)
 			}
@@ -139,9 +156,11 @@ func (l *lyingMember) listReceivedSlots(key placement.KeyID) map[sharing.WriteID
 		var deal refresh.DealRequest
 		switch {
 		case message.receiver != l.id || message.isReply:
-		case message.messageType == protocol.TypeStore && codec.Decode(message.body, &storeRequest) == nil && storeRequest.Item.Key == key:
+		case message.messageType == protocol.TypeStore && codec.Decode(message.body, &storeRequest) == nil &&
+			storeRequest.Item.Key == key:
 			slots[storeRequest.Item.WriteID] = slots[storeRequest.Item.WriteID].Add(storeRequest.Item.Slot)
-		case message.messageType == protocol.TypeRefreshDeal && codec.Decode(message.body, &deal) == nil && deal.Header.Key == key:
+		case message.messageType == protocol.TypeRefreshDeal && codec.Decode(message.body, &deal) == nil &&
+			deal.Header.Key == key:
 			slots[deal.PreviousWriteID] = slots[deal.PreviousWriteID].Add(deal.Header.Slot)
 		}
 	}
@@ -154,7 +173,8 @@ func verifyRefusedStore(t *testing.T, l *lyingMember) {
 	layout := l.getLayout(path)
 	stripe, _ := layout.FindStripe(l.id.Group)
 	l.silenceOwner(t, func(e *exchange) {
-		if e.getType() == protocol.TypeStore && (e.receiver == l.id || e.receiver == layout.GetNode(stripe, 0) || e.receiver == layout.GetNode(stripe, 1)) {
+		if e.getType() == protocol.TypeStore &&
+			(e.receiver == l.id || e.receiver == layout.GetNode(stripe, 0) || e.receiver == layout.GetNode(stripe, 1)) {
 			e.request.Fail("store is refused")
 		} else {
 			e.deliverReply()
@@ -180,7 +200,11 @@ func verifyFalseSlotForDealer(t *testing.T, l *lyingMember) {
 		case e.receiver.Member == s.positions[1]:
 			e.request.Fail("home is late")
 		case e.receiver == l.id && codec.Decode(e.reply, &reply) == nil:
-			reply.ItemSize, reply.Stripe, reply.Slot = uint32(sharing.GetItemSize(len(l.loadWriterKeys().SealValue(s.path, s.WriteID, make([]byte, smallSecretSize))))), s.index, 1
+			reply.ItemSize, reply.Stripe, reply.Slot = uint32(
+				sharing.GetItemSize(
+					len(l.loadWriterKeys().SealValue(s.path, s.WriteID, make([]byte, smallSecretSize))),
+				),
+			), s.index, 1
 			e.request.Reply(codec.Encode(&reply))
 		default:
 			e.deliverReply()
@@ -280,8 +304,12 @@ func (c *cluster) stopAnotherNode() (unplacedCount uint64) {
 	c.killNodes(placement.NodeID{Member: failedRack.Member + 1})
 	return c.waitForReport("repair has done what it can", func(report *status.Report) bool {
 		group := &report.Groups[0]
-		return len(group.Members) == placement.GroupSize-1 && group.UnverifiedStripeCount == 0 && group.AwaitingRepairCount == group.AwaitingReplacementCount &&
-			!slices.ContainsFunc(group.Nodes[:], func(node *status.Node) bool { return node != nil && !node.IsScanComplete })
+		return len(group.Members) == placement.GroupSize-1 && group.UnverifiedStripeCount == 0 &&
+			group.AwaitingRepairCount == group.AwaitingReplacementCount &&
+			!slices.ContainsFunc(
+				group.Nodes[:],
+				func(node *status.Node) bool { return node != nil && !node.IsScanComplete },
+			)
 	}).AwaitingReplacementCount
 }
 
@@ -336,9 +364,18 @@ func TestSitePowerLossUsesNoSpare(t *testing.T) {
 func (c *cluster) checkClosedLeases(ids []placement.NodeID) error {
 	for _, id := range ids {
 		n := c.nodes[id]
-		disk, err := store.OpenReadOnly(store.Options{Directory: n.settings.DataDirectory, NodeKey: n.nodeKey, FS: n.disk.CopyDurableState()})
+		disk, err := store.OpenReadOnly(
+			store.Options{Directory: n.settings.DataDirectory, NodeKey: n.nodeKey, FS: n.disk.CopyDurableState()},
+		)
 		require.NoError(c.t, err)
-		records, err := replica.Open(replica.Options{Map: placement.NewLiveMap(c.clusterMap), Self: id, Storage: disk, GetTime: func() time.Duration { return 0 }})
+		records, err := replica.Open(
+			replica.Options{
+				Map:     placement.NewLiveMap(c.clusterMap),
+				Self:    id,
+				Storage: disk,
+				GetTime: func() time.Duration { return 0 },
+			},
+		)
 		require.NoError(c.t, errors.Join(err, disk.Close()))
 		if lease, isClosed := records.GetOwnLease(); !isClosed {
 			return fmt.Errorf("node %v has the open lease %d", id, lease.Number)

@@ -67,9 +67,16 @@ func verifyFalseRelease(t *testing.T) {
 
 func (c *cluster) checkReturn(path string, value *register.Value, stripe int) bool {
 	pool := c.getCoordinator().GetPool()
-	return repair.CheckReturn(c.t.Context(), func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-		return rpc.CallNode(ctx, pool, node, transport.PriorityClient, request, reply)
-	}, rpc.RunAll, c.clusterMap.HashPath(path), value, uint8(stripe))
+	return repair.CheckReturn(
+		c.t.Context(),
+		func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+			return rpc.CallNode(ctx, pool, node, transport.PriorityClient, request, reply)
+		},
+		rpc.RunAll,
+		c.clusterMap.HashPath(path),
+		value,
+		uint8(stripe),
+	)
 }
 
 // A proposer has ended handoffs without a copy. One member of the primary group, a home of some
@@ -84,7 +91,8 @@ func verifyFalseEndOfHandoff(t *testing.T) {
 		stripe, _ := c.getLayout(path).FindStripe(0)
 		require.False(t, c.checkReturn(path, &value, stripe), "return of %s to a site that is down", path)
 		expectedSlots[path] = sharing.AllSlots
-		if position := c.getLayout(path).Positions[stripe].FindPosition(liar.Member); position < placement.SlotsPerStripe {
+		position := c.getLayout(path).Positions[stripe].FindPosition(liar.Member)
+		if position < placement.SlotsPerStripe {
 			expectedSlots[path] = sharing.AllSlots.Remove(sharing.Slot(position))
 		}
 		c.endHandoff(path, &value, stripe, handoffGroup)
@@ -95,7 +103,13 @@ func verifyFalseEndOfHandoff(t *testing.T) {
 			e.deliverReply()
 			return
 		}
-		liarPool.Send(e.request.Peer.Node, e.request.Type, e.request.Priority, e.request.Body, func(reply []byte, _ error) { e.request.Reply(reply) })
+		liarPool.Send(
+			e.request.Peer.Node,
+			e.request.Type,
+			e.request.Priority,
+			e.request.Body,
+			func(reply []byte, _ error) { e.request.Reply(reply) },
+		)
 	})
 	c.startNodes(listSiteNodes(0)...)
 	waitUntil(t, "the items that the liar confirms as their home are erased", func() error {
@@ -143,7 +157,10 @@ func TestHandoffReturnsToSparesOfDeadHomes(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true})
 	secrets := c.createHandedOffSecrets()
 	c.startNodes(listSiteNodes(0)[2:]...)
-	c.waitForReport("no stripe is handed off", func(report *status.Report) bool { return report.IsServing && report.HandedOffStripeCount == 0 })
+	c.waitForReport(
+		"no stripe is handed off",
+		func(report *status.Report) bool { return report.IsServing && report.HandedOffStripeCount == 0 },
+	)
 	values := c.readValues(secrets)
 	waitUntil(t, "the primary group has every stripe, and the handoff group none", func() error {
 		if items := c.readDisks(listSiteNodes(1)...).items; len(items) > 0 {

@@ -33,7 +33,7 @@ type claimRequest struct{ claims []claim }
 
 func (r *claimRequest) Code(c *codec.Codec) {
 	codec.List(c, &r.claims, func(claim *claim, c *codec.Codec) {
-		claim.WriteName.Code(c)
+		claim.Code(c)
 		codec.Index(c, &claim.slot, placement.SlotsPerStripe)
 		codec.Index(c, &claim.helpers, placement.AllMembers+1)
 	})
@@ -75,18 +75,30 @@ func (t *claimTranscript) addClaim(name sharing.WriteName, slot sharing.Slot) {
 
 // computeTag returns the tag with which attester tells helper which claims of target it has
 // granted. This member is one of the two. grants has one byte for each claim of transcript.
-func (s session) computeTag(attester, helper, target placement.MemberIndex, transcript *claimTranscript, grants []byte) (tag [16]byte, isValid bool) {
+func (s session) computeTag(
+	attester, helper, target placement.MemberIndex,
+	transcript *claimTranscript,
+	grants []byte,
+) (tag [16]byte, isValid bool) {
 	key, err := s.getOwnKey()
 	if attester != helper {
 		key = s.view.Keys.GetPairwiseKey(attester + helper - s.Self.Member)
 	}
 	defer clear(key[:])
 	// A member outside the epoch has no pairwise key.
-	if err != nil || transcript.digest == nil || !s.view.Members.Contains(attester) || !s.view.Members.Contains(helper) {
+	if err != nil || transcript.digest == nil || !s.view.Members.Contains(attester) ||
+		!s.view.Members.Contains(helper) {
 		return tag, false
 	}
 	mac := hmac.New(sha256.New, key[:])
-	mac.Write(transcript.digest.Sum(codec.Append(append([]byte(attestationLabel), byte(attester), byte(helper), byte(target)), new(s.view.Epoch))))
+	mac.Write(
+		transcript.digest.Sum(
+			codec.Append(
+				append([]byte(attestationLabel), byte(attester), byte(helper), byte(target)),
+				new(s.view.Epoch),
+			),
+		),
+	)
 	mac.Write(grants)
 	return [16]byte(mac.Sum(nil)), true
 }
@@ -111,16 +123,27 @@ func (s session) serveClaims(ctx context.Context, requester placement.MemberInde
 	var transcripts [placement.GroupSize]claimTranscript
 	var grants [placement.GroupSize][]byte
 	s.readAheadRecords(ctx, claims)
-	s.runEachWrite(len(claims), func(index int) sharing.WriteName { return claims[index].WriteName }, holdingTables, func(index int) {
-		claim, positions := &claims[index], placement.GetPositions(claims[index].Key, s.Self.Group)
-		spare := positions.FindPosition(requester) - placement.SlotsPerStripe
-		isBound := spare >= 0 && s.Replica.BindSpare(claim.WriteName, spare, claim.slot, replica.GetSpareIncarnations(&positions, &s.view.Incarnations))
-		reply.isGranted[index] = isBound && mayGrant
-		for helper := range claim.helpers.All() {
-			transcripts[helper].addClaim(claim.WriteName, claim.slot)
-			grants[helper] = append(grants[helper], encodeGrant(reply.isGranted[index]))
-		}
-	})
+	s.runEachWrite(
+		len(claims),
+		func(index int) sharing.WriteName { return claims[index].WriteName },
+		holdingTables,
+		func(index int) {
+			claim, positions := &claims[index], placement.GetPositions(claims[index].Key, s.Self.Group)
+			spare := positions.FindPosition(requester) - placement.SlotsPerStripe
+			isBound := spare >= 0 &&
+				s.Replica.BindSpare(
+					claim.WriteName,
+					spare,
+					claim.slot,
+					replica.GetSpareIncarnations(&positions, &s.view.Incarnations),
+				)
+			reply.isGranted[index] = isBound && mayGrant
+			for helper := range claim.helpers.All() {
+				transcripts[helper].addClaim(claim.WriteName, claim.slot)
+				grants[helper] = append(grants[helper], encodeGrant(reply.isGranted[index]))
+			}
+		},
+	)
 	for helper := range s.view.Members.Remove(requester).All() {
 		reply.tags[helper], _ = s.computeTag(s.Self.Member, helper, requester, &transcripts[helper], grants[helper])
 	}
@@ -134,11 +157,16 @@ func (s session) readAheadRecords(ctx context.Context, claims []claim) {
 		return
 	}
 	var names []sharing.WriteName
-	s.runEachWrite(len(claims), func(index int) sharing.WriteName { return claims[index].WriteName }, itemTables, func(index int) {
-		if !s.Replica.HasItem(claims[index].WriteID) {
-			names = append(names, claims[index].WriteName)
-		}
-	})
+	s.runEachWrite(
+		len(claims),
+		func(index int) sharing.WriteName { return claims[index].WriteName },
+		itemTables,
+		func(index int) {
+			if !s.Replica.HasItem(claims[index].WriteID) {
+				names = append(names, claims[index].WriteName)
+			}
+		},
+	)
 	s.readAhead(ctx, replica.TableRecords, len(names), func(index int) sharing.WriteName { return names[index] })
 }
 
@@ -187,7 +215,10 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 				results.helpers[index] = placement.AllMembers
 			}
 			order.isClaimed, order.grants, isDirect = true, 0, isDirect && order.isDirect
-			request.claims = append(request.claims, claim{WriteName: order.getWriteName(), slot: order.Target.Slot, helpers: results.helpers[index]})
+			request.claims = append(
+				request.claims,
+				claim{WriteName: order.getWriteName(), slot: order.Target.Slot, helpers: results.helpers[index]},
+			)
 			orderIndexes = append(orderIndexes, index)
 		}
 	})
@@ -224,7 +255,10 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 
 // createRequests returns the orders for each helper of a requested order, and the index of each
 // order in the batch of each of its helpers. A helper also gets the other orders that its tags cover.
-func (r *claimResults) createRequests(orders []Order, isRequested []bool) (*memberBatches[Order], [][placement.SharesPerStripe]int) {
+func (r *claimResults) createRequests(
+	orders []Order,
+	isRequested []bool,
+) (*memberBatches[Order], [][placement.SharesPerStripe]int) {
 	requests, batchIndexes := new(memberBatches[Order]), make([][placement.SharesPerStripe]int, len(orders))
 	var allHelpers, attested placement.MemberSet
 	for index := range orders {
@@ -238,11 +272,13 @@ func (r *claimResults) createRequests(orders []Order, isRequested []bool) (*memb
 			recipients |= order.getHelperMembers()
 		}
 		for recipient := range recipients.All() {
-			if order.attestations = nil; order.isClaimed && !attested.Contains(recipient) {
+			order.attestations = nil
+			if order.isClaimed && !attested.Contains(recipient) {
 				order.attestations, attested = &r.tags[recipient], attested.Add(recipient)
 			}
 			batchIndex := requests.addElement(recipient, order)
-			if helperIndex := slices.IndexFunc(order.Helpers, func(helper Holder) bool { return helper.Member == recipient }); helperIndex >= 0 {
+			isRecipient := func(helper Holder) bool { return helper.Member == recipient }
+			if helperIndex := slices.IndexFunc(order.Helpers, isRecipient); helperIndex >= 0 {
 				batchIndexes[index][helperIndex] = batchIndex
 			}
 		}

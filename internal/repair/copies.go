@@ -64,13 +64,26 @@ func (a *Agent) describeItem(name sharing.WriteName, itemBuffer []byte) (descrip
 
 // HandleDescribe answers request.
 func (a *Agent) HandleDescribe(ctx context.Context, request *DescribeRequest) (*DescribeReply, error) {
-	reply, itemBuffer := &DescribeReply{Items: make([]ItemDescription, len(request.Names))}, make([]byte, replica.ItemBufferSize)
-	a.Gate.RunEach(len(request.Names), func(index int) { reply.Items[index], _ = a.describeItem(request.Names[index], itemBuffer) })
+	reply, itemBuffer := &DescribeReply{
+		Items: make([]ItemDescription, len(request.Names)),
+	}, make(
+		[]byte,
+		replica.ItemBufferSize,
+	)
+	a.Gate.RunEach(
+		len(request.Names),
+		func(index int) { reply.Items[index], _ = a.describeItem(request.Names[index], itemBuffer) },
+	)
 	return reply, a.Sync(ctx)
 }
 
 // callDescribe returns nil if node does not answer.
-func callDescribe(ctx context.Context, call CallFunc, node placement.NodeID, names []sharing.WriteName) []ItemDescription {
+func callDescribe(
+	ctx context.Context,
+	call CallFunc,
+	node placement.NodeID,
+	names []sharing.WriteName,
+) []ItemDescription {
 	var reply DescribeReply
 	if call(ctx, node, &DescribeRequest{Names: names}, &reply) != nil || len(reply.Items) != len(names) {
 		return nil
@@ -126,7 +139,12 @@ func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task
 	key placement.KeyID, value *register.Value, stripe uint8,
 ) bool {
 	location := &value.Locations[stripe]
-	groups, names := [...]placement.GroupID{location.GetHolder(), location.PrimaryGroup}, []sharing.WriteName{{Key: key, WriteID: value.WriteID}}
+	groups, names := [...]placement.GroupID{
+		location.GetHolder(),
+		location.PrimaryGroup,
+	}, []sharing.WriteName{
+		{Key: key, WriteID: value.WriteID},
+	}
 	var copies [len(groups)]stripeCopy
 	var hasAnswered [len(groups)][placement.GroupSize]bool
 	runAll(len(groups)*placement.GroupSize, func(index int) {
@@ -148,6 +166,7 @@ func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task
 	}
 	const noPosition = -1
 	copied := target.getSlots(fingerprint, noPosition)
-	return isFound && sourceAnswerCount >= placement.MinActiveMemberCount && (copied == sharing.AllSlots ||
-		sharing.IsDecodable(int(stripe), copied) && !sharing.IsDecodable(int(stripe), source.getSlots(fingerprint, noPosition)))
+	isSourceLost := !sharing.IsDecodable(int(stripe), source.getSlots(fingerprint, noPosition))
+	return isFound && sourceAnswerCount >= placement.MinActiveMemberCount &&
+		(copied == sharing.AllSlots || isSourceLost && sharing.IsDecodable(int(stripe), copied))
 }

@@ -24,8 +24,16 @@ type departureTask struct {
 func (a *Agent) ConfirmDepartures(ctx context.Context) {
 	for departures := range slices.Chunk(a.Replica.TakeDepartures(), maxBatchSize) {
 		tasks := a.createDepartureTasks(departures)
-		tasks = a.confirmCopies(ctx, tasks, func(task *departureTask, position int) bool { return position == int(task.item.Slot) })
-		tasks = a.confirmCopies(ctx, tasks, func(task *departureTask, position int) bool { return position != int(task.item.Slot) })
+		tasks = a.confirmCopies(
+			ctx,
+			tasks,
+			func(task *departureTask, position int) bool { return position == int(task.item.Slot) },
+		)
+		tasks = a.confirmCopies(
+			ctx,
+			tasks,
+			func(task *departureTask, position int) bool { return position != int(task.item.Slot) },
+		)
 		var keys []placement.KeyID
 		for _, task := range tasks {
 			a.Replica.FinishDeparture(task.Departure, false)
@@ -49,7 +57,8 @@ func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*d
 		task.item, task.stripe = a.describeItem(task.WriteName, itemBuffer)
 		record, err := a.Replica.GetRecord(task.Key)
 		value := &record.Committed.State.Value
-		if task.holder = value.Locations[task.stripe].GetHolder(); err != nil || !task.item.IsPresent || !value.IsCurrent(task.WriteID) {
+		if task.holder = value.Locations[task.stripe].GetHolder(); err != nil || !task.item.IsPresent ||
+			!value.IsCurrent(task.WriteID) {
 			a.Replica.FinishDeparture(task.Departure, err == nil)
 		} else {
 			tasks = append(tasks, task)
@@ -60,7 +69,11 @@ func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*d
 
 // confirmCopies asks the members at the positions that isAsked selects. It finishes the tasks
 // whose item is then redundant, and returns the others.
-func (a *Agent) confirmCopies(ctx context.Context, tasks []*departureTask, isAsked func(*departureTask, int) bool) []*departureTask {
+func (a *Agent) confirmCopies(
+	ctx context.Context,
+	tasks []*departureTask,
+	isAsked func(*departureTask, int) bool,
+) []*departureTask {
 	type query struct {
 		names   []sharing.WriteName
 		results []*ItemDescription
@@ -70,7 +83,8 @@ func (a *Agent) confirmCopies(ctx context.Context, tasks []*departureTask, isAsk
 	for _, task := range tasks {
 		for position, member := range placement.GetPositions(task.Key, task.holder) {
 			node := placement.NodeID{Group: task.holder, Member: member}
-			if !isAsked(task, position) || node.Group == a.Self.Group || !a.Map.HasGroup(node.Group) || !a.IsReachable(node) {
+			if !isAsked(task, position) || node.Group == a.Self.Group || !a.Map.HasGroup(node.Group) ||
+				!a.IsReachable(node) {
 				continue
 			}
 			if queries[node] == nil {

@@ -86,8 +86,12 @@ func (a *Agent) exchangeLeases(ctx context.Context, witnesses []placement.NodeID
 	a.RunAll(len(witnesses), func(index int) {
 		var reply catchup.CompareReply
 		isRecorded := a.Call(ctx, witnesses[index], request, &reply) == nil && reply.IsReady &&
-			a.Replica.MergeLeases(reply.Leases, a.GetUnixSeconds()) == nil && getNumber(reply.Leases) >= getNumber(request.Leases)
-		if isRecorded && memberCounts[witnesses[index].Group].Add(1) == placement.MinActiveMemberCount && completeCount.Add(1) == witnessQuorum {
+			a.Replica.MergeLeases(
+				reply.Leases,
+				a.GetUnixSeconds(),
+			) == nil && getNumber(reply.Leases) >= getNumber(request.Leases)
+		if isRecorded && memberCounts[witnesses[index].Group].Add(1) == placement.MinActiveMemberCount &&
+			completeCount.Add(1) == witnessQuorum {
 			cancel()
 		}
 	})

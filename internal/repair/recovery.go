@@ -111,7 +111,10 @@ func (a *Agent) MaintainBindings(ctx context.Context) error {
 		return errors.Join(s.recordFirstLease(ctx), a.closeIdleLease(ctx))
 	case s.view == nil || !a.Replica.IsReady():
 		return nil
-	case a.getBindingState() == bindingsUnverified && a.exchangeLeases(ctx, a.listReachableWitnesses()) == witnessQuorum:
+	case a.getBindingState() == bindingsUnverified:
+		if a.exchangeLeases(ctx, a.listReachableWitnesses()) < witnessQuorum {
+			break
+		}
 		if _, isClosed := a.Replica.GetOwnLease(); isClosed {
 			a.MarkBindingsComplete()
 			return nil
@@ -124,7 +127,8 @@ func (a *Agent) MaintainBindings(ctx context.Context) error {
 
 // recordFirstLease makes the loss of the bindings detectable that a release without leases stored.
 func (s session) recordFirstLease(ctx context.Context) error {
-	if known, _ := s.Replica.GetOwnLease(); known.Number != 0 || s.view == nil || s.Replica.Storage.Count(replica.TableBindings) == 0 {
+	if known, _ := s.Replica.GetOwnLease(); known.Number != 0 || s.view == nil ||
+		s.Replica.Storage.Count(replica.TableBindings) == 0 {
 		return nil
 	}
 	defer s.releaseLease()
@@ -139,7 +143,10 @@ func (s session) serveBindingsPage(request *bindingsPageRequest) (bindingsPage, 
 	s.runEach(prefixCount-int(page.nextPrefix), func(int) {
 		if len(page.entries) < maxPageBindingCount {
 			for _, id := range s.Replica.Storage.ListIDs(replica.TableBindings, uint16(page.nextPrefix)) {
-				page.entries = append(page.entries, writeBindings{sharing.WriteID(id), s.Replica.GetBindings(sharing.WriteID(id))})
+				page.entries = append(
+					page.entries,
+					writeBindings{sharing.WriteID(id), s.Replica.GetBindings(sharing.WriteID(id))},
+				)
 			}
 			page.nextPrefix++
 		}
@@ -147,10 +154,20 @@ func (s session) serveBindingsPage(request *bindingsPageRequest) (bindingsPage, 
 	return page, nil
 }
 
-func (s session) fetchPages(ctx context.Context, members placement.MemberSet, firstPrefix uint32) ([placement.GroupSize][]bindingsPage, placement.MemberSet) {
-	return callMembers[bindingsPage](ctx, s, protocol.TypeListBindings, members, func(placement.MemberIndex) []bindingsPageRequest {
-		return []bindingsPageRequest{{firstPrefix}}
-	})
+func (s session) fetchPages(
+	ctx context.Context,
+	members placement.MemberSet,
+	firstPrefix uint32,
+) ([placement.GroupSize][]bindingsPage, placement.MemberSet) {
+	return callMembers[bindingsPage](
+		ctx,
+		s,
+		protocol.TypeListBindings,
+		members,
+		func(placement.MemberIndex) []bindingsPageRequest {
+			return []bindingsPageRequest{{firstPrefix}}
+		},
+	)
 }
 
 // recoverBindings merges the bindings of donorQuorum members. If too many members have lost
@@ -238,7 +255,11 @@ func (s session) mergePage(ctx context.Context, entries []writeBindings) (err er
 	}
 	writes, err := s.listWrites()
 	s.runEach(len(missing), func(index int) {
-		position, isFound := slices.BinarySearchFunc(writes, sharing.WriteName{WriteID: missing[index].writeID}, compareWriteIDs)
+		position, isFound := slices.BinarySearchFunc(
+			writes,
+			sharing.WriteName{WriteID: missing[index].writeID},
+			compareWriteIDs,
+		)
 		if isFound && err == nil {
 			err = s.restoreBindings(writes[position], missing[index].bindings)
 		}
@@ -267,7 +288,10 @@ func (s session) listWrites() (writes []sharing.WriteName, err error) {
 
 // restoreBindings ignores a write that has been superseded meanwhile.
 func (s session) restoreBindings(name sharing.WriteName, bindings replica.Bindings) error {
-	if _, err := s.Replica.MergeBindings(name, bindings, s.getSpareIncarnations(name.Key)); !errors.Is(err, replica.ErrNotCurrent) {
+	if _, err := s.Replica.MergeBindings(name, bindings, s.getSpareIncarnations(name.Key)); !errors.Is(
+		err,
+		replica.ErrNotCurrent,
+	) {
 		return err
 	}
 	return nil

@@ -32,7 +32,8 @@ func (s session) serveRelease(ctx context.Context, names []sharing.WriteName) []
 	for home := range answered.All() {
 		s.runEach(len(replies[home]), func(batchIndex int) {
 			index := indexes.batches[home][batchIndex]
-			results[index].isSuccess = replies[home][batchIndex].isSuccess && s.Replica.RemoveItem(names[index].Key, names[index].WriteID) == nil
+			results[index].isSuccess = replies[home][batchIndex].isSuccess &&
+				s.Replica.RemoveItem(names[index].Key, names[index].WriteID) == nil
 		})
 	}
 	return results

@@ -50,7 +50,10 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 }
 
 // takeReturnableKeys postpones the keys whose primary group is still unreachable.
-func (s *Scheduler) takeReturnableKeys(view *View, groups map[placement.GroupID]groupReachability) (keys []placement.KeyID) {
+func (s *Scheduler) takeReturnableKeys(
+	view *View,
+	groups map[placement.GroupID]groupReachability,
+) (keys []placement.KeyID) {
 	now := time.Now()
 	for view != nil && len(keys) < returnBatchSize {
 		taken := s.returns.takeKeys(now, returnBatchSize-len(keys))
@@ -79,12 +82,17 @@ const minReturnSpareDelay = 10 * time.Second
 
 // mayUseSpares reports whether the primary group of key is active, and has lacked the same
 // members for as long as its own repair would wait for them.
-func (s *Scheduler) mayUseSpares(key placement.KeyID, groups map[placement.GroupID]groupReachability, now time.Time) bool {
+func (s *Scheduler) mayUseSpares(
+	key placement.KeyID,
+	groups map[placement.GroupID]groupReachability,
+	now time.Time,
+) bool {
 	stripe, _ := s.agent.Replica.GetStripe(key)
 	members, known := s.agent.findReachableMembers(stripe.PrimaryGroup), groups[stripe.PrimaryGroup]
 	if known.members != members {
 		known = groupReachability{members: members, since: now}
 		groups[stripe.PrimaryGroup] = known
 	}
-	return members.Count() >= placement.MinActiveMemberCount && now.Sub(known.since) >= max(s.getDelay(members), minReturnSpareDelay)
+	return members.Count() >= placement.MinActiveMemberCount &&
+		now.Sub(known.since) >= max(s.getDelay(members), minReturnSpareDelay)
 }

@@ -39,7 +39,10 @@ func setWitnessAddresses(clusterMap *placement.Map) error {
 		return fmt.Errorf("port of member %d: %w", failingMember, err)
 	}
 	for index, node := range listWitnesses(clusterMap) {
-		clusterMap.Groups[node.Group].Addresses[node.Member] = net.JoinHostPort(host, strconv.Itoa(port+witnessPortOffset+index))
+		clusterMap.Groups[node.Group].Addresses[node.Member] = net.JoinHostPort(
+			host,
+			strconv.Itoa(port+witnessPortOffset+index),
+		)
 	}
 	return nil
 }
@@ -59,7 +62,12 @@ func (w *witnesses) startServers(g *group) error {
 		if err != nil {
 			return err
 		}
-		server, err := transport.Listen(getListenAddress(g.clusterMap.GetAddress(node)), credentials, w.handleRequest, transport.ServerOptions{})
+		server, err := transport.Listen(
+			getListenAddress(g.clusterMap.GetAddress(node)),
+			credentials,
+			w.handleRequest,
+			transport.ServerOptions{},
+		)
 		if err != nil {
 			return fmt.Errorf("start witness %v: %w", node, err)
 		}
@@ -76,7 +84,8 @@ func (w *witnesses) closeServers() {
 
 func (w *witnesses) handleRequest(request *transport.Request) {
 	var message catchup.CompareRequest
-	if protocol.Type(request.Type) != protocol.TypeCompareRanges || codec.Decode(request.Body, &message) != nil || len(message.Ranges) > 0 {
+	if protocol.Type(request.Type) != protocol.TypeCompareRanges || codec.Decode(request.Body, &message) != nil ||
+		len(message.Ranges) > 0 {
 		request.Fail("this node only records leases")
 		return
 	}
@@ -85,5 +94,12 @@ func (w *witnesses) handleRequest(request *transport.Request) {
 	for member, lease := range message.Leases.GetGroup(measuredGroup) {
 		w.leases[member] = w.leases[member].Merge(lease)
 	}
-	request.Reply(codec.Encode(&catchup.CompareReply{DonorStatus: catchup.DonorStatus{IsReady: true}, Leases: replica.Leases{measuredGroup: w.leases}}))
+	request.Reply(
+		codec.Encode(
+			&catchup.CompareReply{
+				DonorStatus: catchup.DonorStatus{IsReady: true},
+				Leases:      replica.Leases{measuredGroup: w.leases},
+			},
+		),
+	)
 }

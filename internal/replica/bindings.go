@@ -32,7 +32,10 @@ type Bindings [placement.SpareCount]Binding
 type SpareIncarnations [placement.SpareCount]placement.Incarnation
 
 // GetSpareIncarnations selects the spares of positions from the incarnations of an epoch.
-func GetSpareIncarnations(positions *placement.Positions, incarnations *[placement.GroupSize]placement.Incarnation) (spares SpareIncarnations) {
+func GetSpareIncarnations(
+	positions *placement.Positions,
+	incarnations *[placement.GroupSize]placement.Incarnation,
+) (spares SpareIncarnations) {
 	for spare, member := range positions[placement.SlotsPerStripe:] {
 		spares[spare] = incarnations[member]
 	}
@@ -109,7 +112,11 @@ func (r *Replica) GetRecentBindings(writeID sharing.WriteID) Bindings {
 
 // MergeBindings adds bindings to the record of a write, and returns the result. The record
 // must be erased with the write, so the write must be committed or accepted, or have an item here.
-func (r *Replica) MergeBindings(name sharing.WriteName, bindings Bindings, current SpareIncarnations) (Bindings, error) {
+func (r *Replica) MergeBindings(
+	name sharing.WriteName,
+	bindings Bindings,
+	current SpareIncarnations,
+) (Bindings, error) {
 	keys := r.lockRange(name.Key)
 	defer keys.mutex.Unlock()
 	return r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID), func(record *register.Record) bool {
@@ -120,15 +127,27 @@ func (r *Replica) MergeBindings(name sharing.WriteName, bindings Bindings, curre
 // BindSpare binds the current incarnation of a spare to slot, and reports whether that is its
 // only slot. This group must hold the write as the committed value: the bindings of any other
 // write may be erased already, while members that are behind still have its items.
-func (r *Replica) BindSpare(name sharing.WriteName, spare int, slot sharing.Slot, current SpareIncarnations) (isOnlySlot bool) {
+func (r *Replica) BindSpare(
+	name sharing.WriteName,
+	spare int,
+	slot sharing.Slot,
+	current SpareIncarnations,
+) (isOnlySlot bool) {
 	keys := r.lockRange(name.Key)
 	defer keys.mutex.Unlock()
 	var bindings Bindings
 	bindings[spare] = Binding{Incarnation: current[spare], Slots: sharing.SlotSet(0).Add(slot)}
-	merged, err := r.mergeBindings(keys, name, bindings, current, r.hasOrdinaryItem(keys, name.Key, name.WriteID), func(record *register.Record) bool {
-		stripe, isHeld := r.findStripe(&record.Committed.State.Value)
-		return isHeld && stripe.WriteID == name.WriteID
-	})
+	merged, err := r.mergeBindings(
+		keys,
+		name,
+		bindings,
+		current,
+		r.hasOrdinaryItem(keys, name.Key, name.WriteID),
+		func(record *register.Record) bool {
+			stripe, isHeld := r.findStripe(&record.Committed.State.Value)
+			return isHeld && stripe.WriteID == name.WriteID
+		},
+	)
 	return err == nil && merged[spare] == bindings[spare]
 }
 
@@ -156,7 +175,10 @@ func (r *Replica) mergeBindings(keys *keyRange, name sharing.WriteName, bindings
 		return merged, nil
 	}
 	var err error
-	codec.UseEncoding(&entry.bindings, func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) })
+	codec.UseEncoding(
+		&entry.bindings,
+		func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) },
+	)
 	if err != nil {
 		entry.bindings = stored
 		return merged, err

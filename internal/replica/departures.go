@@ -53,5 +53,7 @@ func (r *Replica) FinishDeparture(departure Departure, mayErase bool) {
 	if mayErase {
 		queue = &r.retired
 	}
-	queue.addWrite(retiredWrite{key: departure.Key, writeID: departure.WriteID, retiredAt: r.GetTime(), age: departure.Age})
+	queue.addWrite(
+		retiredWrite{key: departure.Key, writeID: departure.WriteID, retiredAt: r.GetTime(), age: departure.Age},
+	)
 }

@@ -93,7 +93,11 @@ func (r *Replica) loadLeases() error {
 	}
 	switch {
 	case record.formatVersion != leaseFormatVersion:
-		return fmt.Errorf("data directory has lease format version %d, expected %d", record.formatVersion, leaseFormatVersion)
+		return fmt.Errorf(
+			"data directory has lease format version %d, expected %d",
+			record.formatVersion,
+			leaseFormatVersion,
+		)
 	case err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt):
 		return fmt.Errorf("read binding leases: %w", err)
 	}

@@ -17,7 +17,8 @@ func (r *Replica) AppendWrites(names []sharing.WriteName, bucket Bucket) ([]shar
 	}
 	for _, key := range r.ListKeys(bucket) {
 		err := r.trackItem(key, func(state *keyState) error {
-			if value := &state.record.Committed.State.Value; value.HasSecret() && value.Locations.NamesGroup(r.Self.Group) {
+			if value := &state.record.Committed.State.Value; value.HasSecret() &&
+				value.Locations.NamesGroup(r.Self.Group) {
 				names = append(names, sharing.WriteName{Key: key, WriteID: value.WriteID})
 			}
 			if accepted := state.record.Accepted; accepted != nil && accepted.State.HasSecret() {

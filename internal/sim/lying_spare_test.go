@@ -60,12 +60,17 @@ func (w *world) scheduleFalseDemand(liar *machine) {
 		w.scheduleFalseDemand(liar)
 		key := drawElement(w, w.paths).key
 		positions := placement.GetPositions(key, liar.id.Group)
-		if n := liar.life; liar.isRunning() && n.getRepairView() != nil && slices.Contains(positions[placement.SlotsPerStripe:], liar.id.Member) {
+		if n := liar.life; liar.isRunning() && n.getRepairView() != nil &&
+			slices.Contains(positions[placement.SlotsPerStripe:], liar.id.Member) {
 			slot := sharing.Slot(w.random.IntN(placement.SlotsPerStripe))
-			omitted, view := w.drawMembers(w.random.IntN(4)).Add(positions[slot]).Remove(liar.id.Member), n.getRepairView()
+			omitted, view := w.drawMembers(w.random.IntN(4)).
+				Add(positions[slot]).
+				Remove(liar.id.Member),
+				n.getRepairView()
 			w.counters[counterFalseDemands]++
 			n.startTask(func() {
-				n.newLyingAgent(omitted).RebuildDirectly(context.Background(), view, []repair.Demand{{Key: key, Slot: slot}})
+				n.newLyingAgent(omitted).
+					RebuildDirectly(context.Background(), view, []repair.Demand{{Key: key, Slot: slot}})
 			})
 		}
 	})
