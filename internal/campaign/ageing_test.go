@@ -178,9 +178,9 @@ func TestAgeingPassesAndLeavesMostSecretsUnchanged(t *testing.T) {
 
 func TestInterruptedAgeingLeavesNoNodeDown(t *testing.T) {
 	// These fall into deaths, a reboot and the loss of the racks.
-	for _, seconds := range []time.Duration{20, 320, 1070} {
+	for _, timeout := range []time.Duration{20 * time.Second, 320 * time.Second, 1070 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			_, cluster, err := runFakeAgeing(ctx, t, "no spare")
 			require.ErrorIs(t, err, context.DeadlineExceeded)
