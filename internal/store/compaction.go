@@ -160,6 +160,9 @@ func (s *Store) isRecordCurrent(owner *segment, candidate *record) bool {
 
 func (s *Store) removeSegments(segments []*segment) (err error) {
 	for _, removed := range segments {
+		s.mutex.Lock()
+		removed.isObsolete = true
+		s.mutex.Unlock()
 		if err := errors.Join(s.removeFileIfExists(removed.logPath), s.removeFileIfExists(removed.summaryPath)); err != nil {
 			return err
 		}

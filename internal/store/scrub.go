@@ -119,6 +119,12 @@ func (s *Store) listRecords(ctx context.Context, source *segment) ([]record, err
 	if summaryError == nil || diskio.IsDescriptorError(summaryError) {
 		return records, summaryError
 	}
+	s.mutex.Lock()
+	isObsolete := source.isObsolete
+	s.mutex.Unlock()
+	if isObsolete {
+		return nil, nil
+	}
 	result, err := scanSegment(source.file, source.cipher, source.size)
 	if err != nil {
 		return nil, err

@@ -84,6 +84,8 @@ type segment struct {
 	cipher               recordCipher
 
 	file File // nil until the first batch is written
+	// isObsolete is true once compaction has begun to remove the files.
+	isObsolete bool
 	// isSealed is true once the segment is durable and its writer is done with it.
 	isSealed    bool
 	handle      segmentHandle
