@@ -23,7 +23,7 @@ import (
 var (
 	savedWriteCount = flag.Int("audit.writes", 1_000_000, "live writes in the saved state of BenchmarkDesignLoad")
 	loadSeconds     = flag.Int("audit.seconds", 30, "seconds of load in BenchmarkDesignLoad")
-	rackItemCount   = flag.Int("audit.repairs", 200_000, "repaired items in BenchmarkDesignLoad")
+	rackItemCount   = flag.Int("audit.repairs", roundRepairCount, "repaired items in BenchmarkDesignLoad")
 )
 
 // The design load. Rates are per second.
@@ -36,7 +36,7 @@ const (
 	// countedMessageRate is the number of message records of one node.
 	countedMessageRate = 130
 	roundSeconds       = 5
-	roundRepairCount   = 100_000
+	roundRepairCount   = 500_000
 )
 
 // designLoad writes the logs of a cluster at the design size.
