@@ -98,12 +98,19 @@ func (c *Continuous) RunRound(ctx context.Context, options Options) (*Report, er
 	if err != nil {
 		return nil, err
 	}
-	return &a.report, c.publishState(a.report.PrunableFiles)
+	return &a.report, c.publishState(ctx, a.report.PrunableFiles)
 }
 
-func (c *Continuous) publishState(prunableFiles []string) error {
-	if err := c.database.Flush(); err != nil {
+func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) error {
+	flushed, err := c.database.AsyncFlush()
+	if err != nil {
 		return fmt.Errorf("save the audit state: %w", err)
+	}
+	// On a full disk, the database logs the failure and retries.
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	return publishSnapshot(c.database, c.directory, c.roundCount, prunableFiles)
 }
@@ -147,7 +154,7 @@ func runWithState(ctx context.Context, options Options) (report *Report, err err
 		return report, nil
 	}
 	if !options.ShouldPrune {
-		return report, c.publishState(nil)
+		return report, c.publishState(ctx, nil)
 	}
-	return report, c.publishState(report.PrunableFiles)
+	return report, c.publishState(ctx, report.PrunableFiles)
 }

@@ -365,6 +365,20 @@ func TestLostTail(t *testing.T) {
 			require.Len(t, c.writers, c.countCollectedFiles())
 		})
 	}
+	runWithCollector(t, "an epoch that only lost logs name", func(t *testing.T, c *collector) {
+		c.promiseEpoch(1, placement.AllMembers)
+		c.runSteps(stepDuration)
+		for member := range placement.MinActiveMemberCount {
+			c.destroyDisk(c.getNode(1, member))
+		}
+		c.runSteps(stepDuration)
+		for member := range placement.MinActiveMemberCount {
+			c.incarnations[c.getNode(1, member).Node]++
+			c.openLog(c.getNode(1, member))
+		}
+		c.startEpoch(1)
+		checkReport(t, c.settleAudit(), statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusGap})
+	})
 	runWithCollector(t, "a node cannot excuse its own log", func(t *testing.T, c *collector) {
 		node := c.getNode(1, 1)
 		heldAt := c.runSteps(stepDuration).Until

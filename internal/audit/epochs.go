@@ -18,7 +18,7 @@ type epochRecord struct {
 	InstalledAt uint64
 	// LoggedAt is the time of the record that created the entry.
 	LoggedAt uint64
-	// Closed holds the members whose log continues to the end of their part in the epoch.
+	// Closed holds the members whose log continues from their promise of the epoch to the end of their part in it.
 	Closed placement.MemberSet
 	// IsConcluded is true once no later log can change the result for the epoch.
 	IsConcluded bool
@@ -138,7 +138,7 @@ func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochReco
 		node := getNodeParty(placement.NodeID{Group: group, Member: member}, record.Event.Incarnations[member])
 		lives, instant := a.lives[node.getSubject()], record.InstalledAt
 		index := slices.IndexFunc(lives, func(life *chain) bool {
-			return life.Epochs.Installed.Epoch == record.Event.Epoch || life.Epochs.Promised.Epoch == record.Event.Epoch
+			return life.Epochs.Promised.Epoch == record.Event.Epoch
 		})
 		if index >= 0 {
 			instant = lives[index].EndedAt
@@ -189,13 +189,12 @@ func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, en
 	}
 }
 
-// closeFinishedLives closes the last epochs of each chain that ended without a loss, so that
-// the result for them does not need the chain.
+// closeFinishedLives closes the last epoch of each chain that ended without a loss, so that
+// the result for it does not need the chain.
 func (a *auditor) closeFinishedLives() {
 	for _, life := range a.chains {
 		if life.Owner.isNode() && life.IsFinished && !a.isTailLost(life) &&
 			a.round.getLogState(life.Owner, life.EndedAt) == logComplete {
-			a.closeEpoch(&life.Owner, life.Epochs.Installed.Epoch, life.EndedAt)
 			a.closeEpoch(&life.Owner, life.Epochs.Promised.Epoch, life.EndedAt)
 		}
 	}

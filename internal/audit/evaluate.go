@@ -44,6 +44,7 @@ func (a *auditor) evaluateShards(ctx context.Context, spilled, masks *shardFiles
 		}
 		if a.round != nil {
 			e.output = a.round.newStateWriter()
+			defer e.output.closeWriter()
 		}
 		for shard := range shards {
 			if err := e.reader.visitGroups(spilled.getShard(shard), 1, e.evaluateGroup); err != nil {

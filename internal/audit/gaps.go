@@ -193,7 +193,11 @@ func (a *auditor) mergeGaps() {
 	})
 	merged := a.Gaps[:0]
 	for _, next := range a.Gaps {
-		if len(merged) == 0 || !merged[len(merged)-1].absorbGap(&next, a.margin) {
+		margin := a.margin
+		if a.round != nil && next.Subject.isNode() {
+			margin = 0 // The collected chains give the exact ends of each loss.
+		}
+		if len(merged) == 0 || !merged[len(merged)-1].absorbGap(&next, margin) {
 			merged = append(merged, next)
 		}
 	}

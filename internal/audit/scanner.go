@@ -164,9 +164,7 @@ func (s *scanner) visitEpochEvent(kind msglog.Kind, event *msglog.EpochEvent) {
 		if event.Epoch.Number <= tracker.Promised.Epoch.Number {
 			s.addViolation(ClaimRepairEpoch, "%v promised epoch %v after epoch %v", owner, event.Epoch, tracker.Promised.Epoch)
 		}
-		if !tracker.IsCurrent && tracker.Promised.Epoch != tracker.Installed.Epoch {
-			s.closeEpoch(&owner, tracker.Promised.Epoch, s.state.EndedAt)
-		}
+		s.closeEpoch(&owner, tracker.Promised.Epoch, s.state.EndedAt)
 		*tracker = epochTracker{Promised: *event, Installed: tracker.Installed}
 		return
 	case msglog.KindConfirmation:
@@ -181,9 +179,6 @@ func (s *scanner) visitEpochEvent(kind msglog.Kind, event *msglog.EpochEvent) {
 			s.addViolation(ClaimKeyConfirmation, "%v installed epoch %v of %d members with %d matching confirmations", owner, event.Epoch, event.Members.Count(), tracker.Confirmed.Count())
 		}
 		derived.isInstalled, derived.isMerge = true, tracker.Installed.Members != 0 && event.Members&^tracker.Installed.Members != 0
-		// A promise does not close the installed epoch: it may be for one that failed, after
-		// which only lost logs would name the next.
-		s.closeEpoch(&owner, tracker.Installed.Epoch, s.state.EndedAt)
 		tracker.Installed, tracker.IsCurrent = *event, true
 		s.addInstallation(owner.Node.Group, event, s.state.EndedAt)
 	}

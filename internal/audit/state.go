@@ -120,8 +120,10 @@ type stateWriter struct {
 	epochKeys    []epochKey
 	checkpoints  []checkpoint
 	err          error
+	// iterator serves all lookups, which are cheaper in the order of their keys.
+	iterator *pebble.Iterator
 	// The remaining fields are reused memory.
-	key, value, encoding, facts []byte
+	key, encoding, facts []byte
 }
 
 func (t *transaction) newStateWriter() *stateWriter {
@@ -135,14 +137,24 @@ func (w *stateWriter) getKey(prefix keyPrefix, id []byte) []byte {
 
 // getValue returns the committed value, which is valid until the next call, or else nil.
 func (w *stateWriter) getValue(prefix keyPrefix, id []byte) ([]byte, error) {
-	value, closer, err := w.shared.database.Get(w.getKey(prefix, id))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	if w.iterator == nil {
+		var err error
+		if w.iterator, err = w.shared.database.NewIter(nil); err != nil {
+			return nil, err
+		}
 	}
-	w.value = append(w.value[:0], value...)
-	return w.value, closer.Close()
+	if !w.iterator.SeekPrefixGE(w.getKey(prefix, id)) {
+		return nil, w.iterator.Error()
+	}
+	return w.iterator.ValueAndErr()
+}
+
+// closeWriter discards the changes that were not submitted.
+func (w *stateWriter) closeWriter() {
+	// The lookup that failed has returned the error of the iterator.
+	if _ = w.batch.Close(); w.iterator != nil {
+		_ = w.iterator.Close()
+	}
 }
 
 // setRecord returns the first error of any change.

@@ -34,6 +34,7 @@ func (a *auditor) sweepRecords(ctx context.Context) error {
 	recordCounts := maps.Clone(a.round.recordCounts)
 	return runWorkers(ctx, sweepPartCount, func(parts func(func(int) bool)) error {
 		e := &evaluator{auditor: a, output: a.round.newStateWriter()}
+		defer e.output.closeWriter()
 		for part := range parts {
 			budget := (minSweepCount + sweepFactor*recordCounts[sweptPrefixes[part/rangeCount]]) / rangeCount
 			if err := e.sweepPart(part, budget); err != nil {
