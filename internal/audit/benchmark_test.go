@@ -89,6 +89,7 @@ func (l *designLoad) saveWrites() {
 			})
 		}
 		w.trackStorage(nil, nil)
+		w.client, w.sentAt = l.gateways[0], w.lastFactAt
 		if _ = output.setRecord(prefixWrite, id[:], &w.writeRecord); index%100_000 == 0 {
 			require.NoError(l.t, output.submitChanges())
 		}

@@ -160,6 +160,7 @@ func TestContinuousAudit(t *testing.T) {
 		require.NoError(t, err)
 		checkReport(t, report, statuses{ClaimOneSlotPerNode: StatusViolated})
 		require.Contains(t, report.FormatText(), "sum      stripe 1 slot 0 stored by node 1/7")
+		require.Contains(t, report.FormatText(), `store    stripe 3 slot 6 from client "test" to node 3/6`)
 		checkReport(t, c.runRounds(), proved)
 
 		options.LogDirectories, options.MaxWait = c.options.LogDirectories, time.Second

@@ -58,11 +58,28 @@ func (t *transfer) getEvent() Event {
 	return Event{getTime(t.unixMicroseconds), description}
 }
 
-func (h *holding) getEvent() Event {
-	if h.flags.containsAll(hasSum) {
-		return Event{Description: fmt.Sprintf("sum      %v stored by %v", h.item, h.holder)}
+// listEvents describes how the node of held obtained its item. Only the client's sends have a time.
+func (w *write) listEvents(held *holding) (events []Event) {
+	if held.flags.containsAll(sentByClient) && w.sentAt != 0 {
+		sent := transfer{item: held.item, sender: w.client, receiver: held.holder, unixMicroseconds: w.sentAt}
+		if held.flags.containsAll(hasDeltaDigest) {
+			sent.purpose = msglog.PurposeRefresh
+		}
+		if !held.flags.containsAll(lacksReceipt) {
+			sent.evidence = evidenceReceived
+		}
+		events = append(events, sent.getEvent())
 	}
-	return Event{Description: fmt.Sprintf("store    %v at %v", h.item, h.holder)}
+	if held.flags.containsAll(sentByNode) {
+		events = append(events, Event{Description: fmt.Sprintf("return   %v to %v", held.item, held.holder)})
+	}
+	if held.flags.containsAll(hasSum) {
+		events = append(events, Event{Description: fmt.Sprintf("sum      %v stored by %v", held.item, held.holder)})
+	}
+	if len(events) == 0 {
+		events = append(events, Event{Description: fmt.Sprintf("store    %v at %v", held.item, held.holder)})
+	}
+	return events
 }
 
 func (e *evaluator) explainWrite(worst Exposures) {
@@ -77,14 +94,16 @@ func (e *evaluator) explainWrite(worst Exposures) {
 		events = append(events, w.transfers[index].getEvent())
 	}
 	for index := range w.holdings {
-		events = append(events, w.holdings[index].getEvent())
+		events = append(events, w.listEvents(&w.holdings[index])...)
 	}
 	for _, stored := range w.commits {
 		description := fmt.Sprintf("sum      %v stored by %v", stored.item, stored.target)
 		events = append(events, Event{getTime(stored.unixMicroseconds), description})
 	}
 	slices.SortFunc(events, func(a, b Event) int {
-		return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Description, b.Description))
+		// An event without a time follows the first send.
+		sentAt := getTime(w.sentAt + 1)
+		return cmp.Or(cmp.Or(a.Time, sentAt).Compare(cmp.Or(b.Time, sentAt)), cmp.Compare(a.Description, b.Description))
 	})
 	e.updateReport(func(report *Report) {
 		report.Writes = append(report.Writes, WriteHistory{fmt.Sprintf("%x", w.id), worst, events})

@@ -98,8 +98,10 @@ func (s *storingMembers) Code(c *codec.Codec) {
 // writeRecord is the saved state of one write: all that later facts can interact with.
 type writeRecord struct {
 	key placement.KeyID
-	// lastFactAt is the time of the latest fact, in Unix microseconds.
-	lastFactAt uint64
+	// client sent the first item at sentAt, and lastFactAt is the time of the latest fact.
+	// Both are in Unix microseconds. The first two fields serve only to explain a path.
+	client             party
+	sentAt, lastFactAt uint64
 	// A write with a violated claim keeps all its facts, as evidence.
 	violatedClaims claimSet
 	awaited        []awaitedLog
@@ -111,6 +113,8 @@ type writeRecord struct {
 
 func (r *writeRecord) Code(c *codec.Codec) {
 	r.key.Code(c)
+	r.client.Code(c)
+	codec.Uint(c, &r.sentAt)
 	codec.Uint(c, &r.lastFactAt)
 	codec.Uint(c, &r.violatedClaims)
 	codec.List(c, &r.awaited, (*awaitedLog).Code)

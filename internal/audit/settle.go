@@ -54,6 +54,9 @@ func (e *evaluator) settleItem(t *transfer) {
 	}
 	held := w.getHolding(t.item, &t.receiver)
 	if t.purpose != purposeNextRefresh {
+		if !t.sender.isNode() && (w.sentAt == 0 || t.unixMicroseconds < w.sentAt) {
+			w.client, w.sentAt = t.sender, t.unixMicroseconds
+		}
 		held.flags |= getMaterialFlag(t.purpose) | getSenderFlag(&t.sender)
 		if t.purpose == msglog.PurposeRefresh {
 			held.flags, held.deltaDigest = held.flags|hasDeltaDigest, digestPrefix(t.digest[:])
