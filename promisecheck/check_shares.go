@@ -61,9 +61,21 @@ func checkAnyEightShares(r *record, v *verdict) {
 	checkProbes(topicAnyEight)(r, v)
 }
 
+func (a *auditReport) hasStatus(name string, statuses ...string) bool {
+	return slices.ContainsFunc(a.Claims, func(claim auditClaim) bool {
+		return claim.Name == name && slices.Contains(statuses, claim.Status)
+	})
+}
+
+// requireClaims permits one gap: no log shows the last exchanges inside a site that loses all
+// its disks. Those add nothing to what the site knows.
 func requireClaims(r *record, v *verdict, names ...string) {
 	for _, name := range names {
-		if !slices.Contains(r.Audit.Claims, auditClaim{name, "proved"}) {
+		if !r.EarlyAudit.hasStatus(name, "proved", "reconstructed") {
+			v.addViolation("the audit does not prove %s before the loss of a site", name)
+		}
+		mayHaveGap := name != "secrecy" && name != "one_stripe_per_site"
+		if !r.Audit.hasStatus(name, "proved", "reconstructed") && !(mayHaveGap && r.Audit.hasStatus(name, "gap")) {
 			v.addViolation("the audit does not prove %s", name)
 		}
 	}

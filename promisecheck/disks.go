@@ -3,24 +3,21 @@ package main
 import (
 	"errors"
 	"os"
-	"path/filepath"
 )
 
 // corruptionStride is the distance between the bytes that corruptDisk inverts.
 const corruptionStride = 100_000
 
-// snapshotDisk copies the data directory of a node, without its message log, while it is paused.
+// snapshotDisk copies the data directory of a node while it is paused.
 func (c *cluster) snapshotDisk(site, member int) {
 	name := formatNodeName(site, member)
 	snapshot := c.joinPath("..", "snapshots", name)
 	c.requireCommand("dev", "pause", formatNodeTarget(site, member))
-	c.requireNoError(errors.Join(
-		os.CopyFS(snapshot, os.DirFS(c.joinPath("data", name))),
-		os.RemoveAll(filepath.Join(snapshot, "message-log"))))
+	c.requireNoError(os.CopyFS(snapshot, os.DirFS(c.joinPath("data", name))))
 	c.requireCommand("dev", "resume", formatNodeTarget(site, member))
 }
 
-// rollBackDisk kills a node, archives its message log, and restores the copy from snapshotDisk.
+// rollBackDisk kills a node, wipes its disk, and restores the copy from snapshotDisk.
 func (c *cluster) rollBackDisk(site, member int) {
 	name := formatNodeName(site, member)
 	c.requireCommand("dev", "kill", "--wipe", formatNodeTarget(site, member))

@@ -80,6 +80,7 @@ func newFixture() *fixture {
 	} {
 		f.Audit.Claims = append(f.Audit.Claims, auditClaim{name, "proved"})
 	}
+	f.EarlyAudit.Claims = slices.Clone(f.Audit.Claims)
 	f.Audit.Worst = map[string]struct{ Rank int }{"node": {1}, "group": {4}, "site": {4}}
 	f.Audit.History.Writes, f.Audit.History.Repairs, f.Audit.History.Merges = 7, 9, 1
 	for _, topic := range []probeTopic{topicInput, topicTokens, topicCertificates, topicBackup, topicPlaintext, topicAudit, topicAnyEight} {

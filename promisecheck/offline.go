@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 )
 
 const (
@@ -117,7 +118,7 @@ func (s *scenario) probeAnyEightShares(seed uint64) {
 
 // probePlaintext searches the files of the cluster. Only access logs may name paths.
 func (s *scenario) probePlaintext() {
-	for _, directory := range []string{"data", "archive", "message-logs", "logs"} {
+	for _, directory := range []string{"data", "message-logs", "logs"} {
 		patterns := []string{valueMarker, s.recorder.gateways.token, rootDirectory + "/"}
 		var matchingFiles []string
 		s.requireNoError(filepath.WalkDir(s.joinPath(directory), func(name string, entry fs.DirEntry, err error) error {
@@ -137,17 +138,26 @@ func (s *scenario) probePlaintext() {
 	}
 }
 
-// auditLogs records the audit, and probes that it fails while one log segment is missing.
-func (s *scenario) auditLogs() {
+func (s *scenario) recordAudit(report *auditReport) {
 	result := s.runCommand(nil, "audit", "--json")
+	if err := json.Unmarshal(result.stdout, report); err != nil {
+		s.abort(fmt.Errorf("sharevault audit printed no report: %s", result.stderr))
+	}
+}
+
+// auditLogs records the audit, and probes that it proves the time after the replacement of a
+// site, unless one log segment is missing.
+func (s *scenario) auditLogs() {
+	s.recordAudit(&s.record.Audit)
 	segments := s.findFiles("data/" + formatNodeName(repairSite, 0) + "/message-log/*.msglog")
-	if err := json.Unmarshal(result.stdout, &s.record.Audit); err != nil || len(segments) == 0 {
-		s.abort(fmt.Errorf("sharevault audit printed no report, or a node has no log: %s", result.stderr))
+	if len(segments) == 0 {
+		s.abort(fmt.Errorf("%s has no log", formatNodeName(repairSite, 0)))
 		return
 	}
-	s.addProbe(topicAudit, "exit code with all logs", 0, result.exitCode)
-	movedSegment := s.joinPath("..", "moved-segment")
-	s.requireNoError(os.Rename(segments[0], movedSegment))
-	s.addProbe(topicAudit, "exit code without one segment", 1, s.runCommand(nil, "audit").exitCode)
-	s.requireNoError(os.Rename(movedSegment, segments[0]))
+	arguments := []string{"audit", "--since", s.siteReplacedAt.Format(time.RFC3339Nano)}
+	s.addProbe(topicAudit, "exit code with all logs", 0, s.runCommand(nil, arguments...).exitCode)
+	segment, movedSegment := segments[len(segments)-1], s.joinPath("..", "moved-segment")
+	s.requireNoError(os.Rename(segment, movedSegment))
+	s.addProbe(topicAudit, "exit code without one segment", 1, s.runCommand(nil, arguments...).exitCode)
+	s.requireNoError(os.Rename(movedSegment, segment))
 }

@@ -24,7 +24,8 @@ type record struct {
 	Statuses   []statusSample
 	Probes     []probe
 	Recoveries []recovery
-	Audit      auditReport
+	// Audit covers the whole run, and EarlyAudit the time before a whole site loses its disks.
+	Audit, EarlyAudit auditReport
 	// ShareCounts maps a path and a node to the shares of the latest version on its final disk.
 	ShareCounts map[string]map[string]int
 	// AbortReason is empty if the scenario ran to its end.

@@ -17,6 +17,8 @@ type scenario struct {
 	*cluster
 	recorder *recorder
 	record   record
+	// siteReplacedAt is after the last loss of a whole site's logs.
+	siteReplacedAt time.Time
 }
 
 // recordScenario runs a cluster in directory through all faults, and leaves it stopped.
@@ -39,13 +41,16 @@ func recordScenario(parent context.Context, binary, directory string, rate float
 		step{"pause a site", s.pauseSite},
 		step{"isolate a site, and revoke a token", s.isolateSite},
 		step{"kill one site, then two", s.killSites},
+		step{"audit the running cluster", func() { s.recordAudit(&s.record.EarlyAudit) }},
 		step{"kill everything, and restart with one site rolled back", s.crashCluster},
-		step{"replace and rebuild a site", s.replaceSite},
+		step{"replace and rebuild a site", func() { s.replaceSite(); s.siteReplacedAt = time.Now() }},
 		step{"restart drained nodes, refresh, and add a group", s.maintainCluster},
 	)
 	stopLoad()
 	s.runSteps(step{"read every path", func() {
 		s.waitUntilHealthy()
+		// The end of each log then exists only on its node, where auditLogs can remove it.
+		s.requireCommand("dev", "kill", "collector")
 		s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
 	}})
 	s.stopProcesses()
