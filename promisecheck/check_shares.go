@@ -74,8 +74,8 @@ func requireClaims(r *record, v *verdict, names ...string) {
 		if !r.EarlyAudit.hasStatus(name, "proved", "reconstructed") {
 			v.addViolation("the audit does not prove %s before the loss of a site", name)
 		}
-		mayHaveGap := name != "secrecy" && name != "one_stripe_per_site"
-		if !r.Audit.hasStatus(name, "proved", "reconstructed") && !(mayHaveGap && r.Audit.hasStatus(name, "gap")) {
+		isPermittedGap := name != "secrecy" && name != "one_stripe_per_site" && r.Audit.hasStatus(name, "gap")
+		if !r.Audit.hasStatus(name, "proved", "reconstructed") && !isPermittedGap {
 			v.addViolation("the audit does not prove %s", name)
 		}
 	}

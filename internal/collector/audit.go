@@ -17,7 +17,9 @@ import (
 const roundInterval = 5 * time.Second
 
 // runAudits runs rounds until ctx ends. A failed round stops no reception.
-func (s *server) runAudits(ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap, authorityFile string) {
+func (s *server) runAudits(
+	ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap, authorityFile string,
+) {
 	var loggedFailure string
 	for hasBacklog := false; hasBacklog || timing.SleepFor(ctx, roundInterval) == nil; {
 		s.auditedMap.Store(clusterMap.Get())

@@ -48,7 +48,8 @@ func newMap(t *testing.T, groupCount int) *placement.Map {
 	var sites []placement.Site
 	var groups []placement.Group
 	for index := range groupCount {
-		sites, groups = append(sites, placement.Site{Name: fmt.Sprint(index)}), append(groups, placement.Group{Site: index})
+		sites = append(sites, placement.Site{Name: fmt.Sprint(index)})
+		groups = append(groups, placement.Group{Site: index})
 	}
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
 	require.NoError(t, err)
@@ -113,7 +114,8 @@ func (f *fixture) openLogWith(owner identity.Peer, directory string, writing msg
 
 func (f *fixture) appendItems(log *logship.Log, count int) {
 	for index := range count {
-		require.NoError(f.t, log.AppendMaterial(&msglog.Material{Peer: testNode, WriteID: sharing.WriteID{byte(index), 1}}))
+		item := &msglog.Material{Peer: testNode, WriteID: sharing.WriteID{byte(index), 1}}
+		require.NoError(f.t, log.AppendMaterial(item))
 		require.NoError(f.t, log.Sync(f.t.Context()))
 	}
 }

@@ -90,7 +90,8 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 			errInvalidRequest, logship.OffsetParameter, logship.GroupCountParameter)
 	}
 	audited := s.auditedMap.Load()
-	if int(groupCount) > len(audited.Groups) || sender.Role == identity.RoleNode && !audited.HasGroup(sender.Node.Group) {
+	isUnknownNode := sender.Role == identity.RoleNode && !audited.HasGroup(sender.Node.Group)
+	if int(groupCount) > len(audited.Groups) || isUnknownNode {
 		return nil, errStaleMap
 	}
 	size, err := s.storage.appendFrames(sender, segment, int64(offset), body)

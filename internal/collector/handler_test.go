@@ -40,7 +40,7 @@ func TestSenderCanOnlyAppendToItsOwnLog(t *testing.T) {
 		expectedText string
 	}{
 		{neighbor, name, 0, content, http.StatusForbidden, "may not send the log of node 1/2"},
-		{identity.Peer{Role: identity.RoleMonitor}, name, 0, content, http.StatusForbidden, "expected one of the roles"},
+		{identity.Peer{Role: identity.RoleMonitor}, name, 0, content, http.StatusForbidden, "one of the roles"},
 		{testNode, otherName, 0, content, http.StatusConflict, "names another segment"},
 		{testNode, "audit-state", 0, content, http.StatusBadRequest, "expected the name of a segment"},
 		{testNode, name, -1, content, http.StatusBadRequest, "offset"},
@@ -70,7 +70,8 @@ func TestOnlyAValidOperatorStoresStatements(t *testing.T) {
 	revoked, operator := f.issueCredentials(testOperator), f.issueCredentials(testOperator)
 	order := revocation.SignOrder(operator.GetSnapshot(), revocation.GetPublicKey(revoked.GetSnapshot().Certificate))
 	require.NoError(t, f.collectors[0].denylist.AddOrders(order))
-	for _, sender := range []*identity.Credentials{f.issueCredentials(testNode), f.issueCredentials(testClient), revoked} {
+	senders := []*identity.Credentials{f.issueCredentials(testNode), f.issueCredentials(testClient), revoked}
+	for _, sender := range senders {
 		code, _ := f.sendRequest(sender, http.MethodPut, logship.StatementPath, "statement")
 		require.Equal(t, http.StatusForbidden, code)
 		code, _ = f.sendRequest(sender, http.MethodGet, logship.StatusPath, "")

@@ -70,7 +70,8 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (
 	if peer := s.credentials.GetPeer(); peer.Role != identity.RoleCollector {
 		return fmt.Errorf("the certificate names %v, expected the role %v", peer, identity.RoleCollector)
 	}
-	s.denylist, err = revocation.OpenDenylist(s.credentials, filepath.Join(settings.DataDirectory, revocation.DenylistFileName))
+	denylistFile := filepath.Join(settings.DataDirectory, revocation.DenylistFileName)
+	s.denylist, err = revocation.OpenDenylist(s.credentials, denylistFile)
 	if err != nil {
 		return err
 	}
@@ -105,7 +106,8 @@ func lockDirectory(directory string) (*os.File, error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another collector may be using: %w", directory, err), lock.Close())
+		err = fmt.Errorf("lock %s, which another collector may be using: %w", directory, err)
+		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
@@ -127,7 +129,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		return errors.Join(err, httpServer.Close())
 	case <-ctx.Done():
 		err := httpServer.Close()
-		<-result // Serve closes the listener, also if it starts after Close.
+		<-result //nolint:errcheck // Serve closes the listener, also if it starts after Close.
 		return err
 	}
 }

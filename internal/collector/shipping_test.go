@@ -111,7 +111,8 @@ func TestSharedDirectoryKeepsTheFilesOfOthers(t *testing.T) {
 	crashed, content := f.createSegment(testClient, directory)
 	require.NoError(t, os.Truncate(filepath.Join(directory, crashed), int64(len(content)-1)))
 	damaged, content := f.createSegment(testClient, directory)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, damaged), []byte(content+"bytes of an earlier file"), 0o600))
+	content += "bytes of an earlier file"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, damaged), []byte(content), 0o600))
 	running := f.openLogWith(testClient, directory, msglog.Options{})
 	f.appendItems(running, 1)
 

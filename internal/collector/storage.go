@@ -97,11 +97,12 @@ func extendCopy(
 	stored segmentCopy, sender identity.Peer, segment msglog.Segment, offset int64, data []byte,
 ) (segmentCopy, error) {
 	file, err := diskio.OpenFile(segment.File, os.O_RDWR)
-	if errors.Is(err, fs.ErrNotExist) && offset == 0 {
+	switch isAbsent := errors.Is(err, fs.ErrNotExist); {
+	case isAbsent && offset == 0:
 		return createCopy(sender, segment, data)
-	} else if errors.Is(err, fs.ErrNotExist) {
+	case isAbsent:
 		return segmentCopy{}, nil
-	} else if err != nil {
+	case err != nil:
 		return stored, err
 	}
 	defer file.Close()
@@ -171,7 +172,8 @@ func recoverCopy(file *diskio.File) (stored segmentCopy, err error) {
 		}
 		stored.size += int64(len(frames.Data))
 	}
-	return stored, errors.Join(file.Truncate(stored.size), file.Sync(), atomicfile.SyncDirectory(filepath.Dir(file.Name())))
+	directory := filepath.Dir(file.Name())
+	return stored, errors.Join(file.Truncate(stored.size), file.Sync(), atomicfile.SyncDirectory(directory))
 }
 
 // storeStatement names the file by its content, so a repeated request adds nothing.
@@ -180,5 +182,6 @@ func (s *storage) storeStatement(content []byte) error {
 	if err := msglog.CreateDirectory(directory); err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(directory, fmt.Sprintf("%x%s", digest[:16], logship.StatementExtension)), content)
+	name := fmt.Sprintf("%x%s", digest[:16], logship.StatementExtension)
+	return atomicfile.Write(filepath.Join(directory, name), content)
 }

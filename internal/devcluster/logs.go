@@ -42,7 +42,8 @@ func (c *Cluster) declareLogEnd(node Node) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), shippingTimeout)
 	defer cancel()
-	declaration := audit.Declaration{LogDirectories: []string{directory}, OutputDirectory: c.getPath(statementDirectory)}
+	declaration := audit.Declaration{LogDirectories: []string{directory}}
+	declaration.OutputDirectory = c.getPath(statementDirectory)
 	if logship.ShipNodeLog(ctx, settings) == nil {
 		declaration.OutputDirectory = c.getCollectedPath(statementDirectory)
 	}
@@ -51,7 +52,8 @@ func (c *Cluster) declareLogEnd(node Node) error {
 
 // declareLogLoss signs that all of the node's log that the collector lacks is lost.
 func (c *Cluster) declareLogLoss(node Node) error {
-	return c.signStatement(node, audit.Declaration{IsLoss: true, OutputDirectory: c.getCollectedPath(statementDirectory)})
+	declaration := audit.Declaration{IsLoss: true, OutputDirectory: c.getCollectedPath(statementDirectory)}
+	return c.signStatement(node, declaration)
 }
 
 // signStatement acts as an operator on the collector's host, so the collector may be down.

@@ -22,7 +22,7 @@ func (s *Snapshot) NewTLSConfig(protocols ...string) *tls.Config {
 // NewDialConfig is [Snapshot.NewTLSConfig] for a client that expects a holder of role at address.
 func (s *Snapshot) NewDialConfig(address string, role Role, protocols ...string) *tls.Config {
 	config := s.NewTLSConfig(protocols...)
-	config.InsecureSkipVerify = true //nolint:gosec // The certificate names no host; VerifyConnection verifies the chain.
+	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection verifies the chain and role.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		peer, err := s.VerifyPeer(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
 		if err == nil && peer.Role != role {

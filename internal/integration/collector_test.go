@@ -25,7 +25,8 @@ func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
 	b.runDevUp("--sites", "4")
 	collected := filepath.Join(b.directory, "data", "collector-0", msglog.CollectedDirectoryName)
 	writeSecrets := func(prefix string) {
-		b.expectExitCode(exitSuccess, "bench", "--prefix", prefix, "--secrets", "20", "--duration", "0", "--timeout", "1m")
+		b.expectExitCode(exitSuccess, "bench", "--prefix", prefix, "--secrets", "20",
+			"--duration", "0", "--timeout", "1m")
 	}
 	writeSecrets("before")
 	b.expectExitCode(exitSuccess, "dev", "replace", "node:0/0/1")
@@ -47,7 +48,9 @@ func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
 	// The client of the outage has exited, so no process would ship its log.
 	b.expectExitCode(exitSuccess, "log", "ship")
 	restartedAt := time.Now()
-	b.waitForCollector(func(status logship.Status) bool { return status.IsProved && status.AuditedUntil.After(restartedAt) })
+	b.waitForCollector(func(status logship.Status) bool {
+		return status.IsProved && status.AuditedUntil.After(restartedAt)
+	})
 	require.Contains(t, string(b.expectExitCode(exitSuccess, "status", "--wait-healthy", "1m")), "proved until")
 	require.NoFileExists(t, filepath.Join(nodeLog, finished))
 	waitUntil(t, "the collector has pruned the finished segment", func() error {

@@ -28,8 +28,12 @@ type Options struct {
 }
 
 // NewClientOptions returns the options of a client or an operator.
-func NewClientOptions(settings *config.Client, credentials *identity.Credentials, clusterMap *placement.LiveMap) Options {
-	return Options{Network: NewNetwork(settings, credentials), Directory: settings.GetMessageLogDirectory(), Map: clusterMap}
+func NewClientOptions(
+	settings *config.Client, credentials *identity.Credentials, clusterMap *placement.LiveMap,
+) Options {
+	return Options{
+		Network: NewNetwork(settings, credentials), Directory: settings.GetMessageLogDirectory(), Map: clusterMap,
+	}
 }
 
 // NewNodeOptions returns the options of a node.
@@ -40,8 +44,8 @@ func NewNodeOptions(settings *config.Node, credentials *identity.Credentials, cl
 func getNodeSettings(node *config.Node) *config.Client {
 	return &config.Client{
 		MapFile: node.MapFile, MessageLogDirectory: filepath.Join(node.DataDirectory, msglog.NodeDirectoryName),
-		CollectorAddresses: node.CollectorAddresses, SourceAddress: node.SourceAddress, PartitionFile: node.PartitionFile,
-		TLS: node.TLS,
+		CollectorAddresses: node.CollectorAddresses, SourceAddress: node.SourceAddress,
+		PartitionFile: node.PartitionFile, TLS: node.TLS,
 	}
 }
 

@@ -1,0 +1,32 @@
+package logship
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOneCopySufficesOnANearlyFullDisk(t *testing.T) {
+	availableGibibytes := uint64(50)
+	table := copyTable{collectorCount: 2, files: map[string]*fileCopies{}}
+	table.getFileSystem = func(_ string, result *syscall.Statfs_t) error {
+		result.Bsize, result.Blocks, result.Bavail = 1<<30, 100, availableGibibytes
+		return nil
+	}
+	directory := t.TempDir()
+	shipped, latest := filepath.Join(directory, "1"), filepath.Join(directory, "2")
+	for _, file := range []string{shipped, latest} {
+		require.NoError(t, os.WriteFile(file, nil, 0o600))
+		table.addCopy(file, "first", false)
+	}
+	require.NoError(t, table.deleteShippedFiles(latest))
+	require.FileExists(t, shipped)
+
+	availableGibibytes = 1
+	require.NoError(t, table.deleteShippedFiles(latest))
+	require.NoFileExists(t, shipped)
+	require.FileExists(t, latest)
+}
