@@ -195,9 +195,9 @@ func (r *renewal) logResults(ctx context.Context) {
 		r.logger.Warn("this process renews no spares", "error", err)
 	case r.report.RefreshedCount > 0:
 		// A refresh fails while repair has yet to reach its secret.
-		r.logger.Info("renewed spares", "refreshed", r.report.RefreshedCount, "failed", r.report.FailedCount, "last_error", r.report.LastError)
+		r.logger.Info("renewed spares", "refreshed", r.report.RefreshedCount, "failed", r.report.FailedCount, "last_error", r.report.lastCause)
 	case r.report.FailedCount > 0:
-		r.logger.Warn("refreshes failed and will be retried", "failed", r.report.FailedCount, "last_error", r.report.LastError)
+		r.logger.Warn("refreshes failed and will be retried", "failed", r.report.FailedCount, "last_error", r.report.lastCause)
 	default:
 		return
 	}

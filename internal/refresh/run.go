@@ -89,6 +89,8 @@ type Report struct {
 	FailedScanCount int     `json:"failed_scans"`
 	LastError       string  `json:"last_error,omitempty"`
 	ElapsedSeconds  float64 `json:"elapsed_seconds"`
+	// lastCause is the last error of a refresh without its path, which no server may log.
+	lastCause error
 }
 
 // GetPendingCount returns the number of selected secrets without a result.
@@ -209,6 +211,7 @@ func (r *Report) addResult(candidate *Candidate, outcome Outcome, err error) {
 		r.DeferredCount++
 	default:
 		r.FailedCount, r.LastError = r.FailedCount+1, fmt.Sprintf("path %q: %v", candidate.Path, err)
+		r.lastCause = err
 	}
 }
 
