@@ -67,12 +67,12 @@ func (a *auditReport) hasStatus(name string, statuses ...string) bool {
 	})
 }
 
-// requireClaims permits one gap: no log shows the last exchanges inside a site that loses all
-// its disks. Those add nothing to what the site knows.
+// requireClaims permits one gap: no log shows the last exchanges between members of one group
+// that lose their disks together. Those add nothing to what their site knows.
 func requireClaims(r *record, v *verdict, names ...string) {
 	for _, name := range names {
 		if !r.EarlyAudit.hasStatus(name, "proved", "reconstructed") {
-			v.addViolation("the audit does not prove %s before the loss of a site", name)
+			v.addViolation("the audit does not prove %s while each group has lost at most one disk", name)
 		}
 		isPermittedGap := name != "secrecy" && name != "one_stripe_per_site" && r.Audit.hasStatus(name, "gap")
 		if !r.Audit.hasStatus(name, "proved", "reconstructed") && !isPermittedGap {

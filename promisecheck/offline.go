@@ -145,6 +145,11 @@ func (s *scenario) recordAudit(report *auditReport) {
 	}
 }
 
+func (s *scenario) probeAuditSinceDiskLoss(name string, expectedExitCode int) {
+	result := s.runCommand(nil, "audit", "--since", s.disksLostAt.Format(time.RFC3339Nano))
+	s.addProbe(topicAudit, name, expectedExitCode, result.exitCode)
+}
+
 // auditLogs records the audit, and probes that it proves the time after the replacement of a
 // site, unless one log segment is missing.
 func (s *scenario) auditLogs() {
@@ -154,10 +159,9 @@ func (s *scenario) auditLogs() {
 		s.abort(fmt.Errorf("%s has no log", formatNodeName(repairSite, 0)))
 		return
 	}
-	arguments := []string{"audit", "--since", s.siteReplacedAt.Format(time.RFC3339Nano)}
-	s.addProbe(topicAudit, "exit code with all logs", 0, s.runCommand(nil, arguments...).exitCode)
+	s.probeAuditSinceDiskLoss("exit code with all logs", 0)
 	segment, movedSegment := segments[len(segments)-1], s.joinPath("..", "moved-segment")
 	s.requireNoError(os.Rename(segment, movedSegment))
-	s.addProbe(topicAudit, "exit code without one segment", 1, s.runCommand(nil, arguments...).exitCode)
+	s.probeAuditSinceDiskLoss("exit code without one segment", 1)
 	s.requireNoError(os.Rename(movedSegment, segment))
 }

@@ -86,7 +86,7 @@ var violationsByPromise = map[string]mutations{
 	},
 	"secrecy": {
 		"gap in the logs":             func(f *fixture) { f.setClaimStatus("secrecy", "gap") },
-		"gap before a site is lost":   func(f *fixture) { f.EarlyAudit.Claims[1].Status = "gap" },
+		"gap after a single loss":     func(f *fixture) { f.EarlyAudit.Claims[1].Status = "gap" },
 		"site with rank 5":            func(f *fixture) { f.Audit.Worst["site"] = struct{ Rank int }{5} },
 		"writes missing in the audit": func(f *fixture) { f.Audit.History.Writes = 1 },
 		"two shares on a node":        func(f *fixture) { f.ShareCounts[testHotPath][formatNodeName(0, 0)] = 2 },

@@ -24,7 +24,7 @@ type record struct {
 	Statuses   []statusSample
 	Probes     []probe
 	Recoveries []recovery
-	// Audit covers the whole run, and EarlyAudit the time before a whole site loses its disks.
+	// Audit covers the whole run, and EarlyAudit the time before members of one group lose their disks together.
 	Audit, EarlyAudit auditReport
 	// ShareCounts maps a path and a node to the shares of the latest version on its final disk.
 	ShareCounts map[string]map[string]int

@@ -17,8 +17,8 @@ type scenario struct {
 	*cluster
 	recorder *recorder
 	record   record
-	// siteReplacedAt is after the last loss of a whole site's logs.
-	siteReplacedAt time.Time
+	// disksLostAt is after the last time that members of one group lost their logs together.
+	disksLostAt time.Time
 }
 
 // recordScenario runs a cluster in directory through all faults, and leaves it stopped.
@@ -37,13 +37,14 @@ func recordScenario(parent context.Context, binary, directory string, rate float
 		step{"copy disks", s.snapshotDisks},
 		step{"lose a rack", s.loseRack},
 		step{"split and merge a group in mid-repair", s.splitGroup},
-		step{"roll two disks back, and corrupt one", s.damageDisks},
+		step{"audit the running cluster", func() { s.recordAudit(&s.record.EarlyAudit) }},
+		step{"roll two disks back, and corrupt one", func() { s.damageDisks(); s.disksLostAt = time.Now() }},
 		step{"pause a site", s.pauseSite},
 		step{"isolate a site, and revoke a token", s.isolateSite},
 		step{"kill one site, then two", s.killSites},
-		step{"audit the running cluster", func() { s.recordAudit(&s.record.EarlyAudit) }},
+		step{"audit the time since the rollback", func() { s.probeAuditSinceDiskLoss("exit code after the rollback", 0) }},
 		step{"kill everything, and restart with one site rolled back", s.crashCluster},
-		step{"replace and rebuild a site", func() { s.replaceSite(); s.siteReplacedAt = time.Now() }},
+		step{"replace and rebuild a site", func() { s.replaceSite(); s.disksLostAt = time.Now() }},
 		step{"restart drained nodes, refresh, and add a group", s.maintainCluster},
 	)
 	stopLoad()
