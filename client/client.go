@@ -168,48 +168,24 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 		return Metadata{}, err
 	}
 	defer c.limiter.ReleaseSlot()
-	var fence register.Timestamp
-	retryCount := 0
-	for ctx.Err() == nil {
-		command.IssuedAt, command.Birth = register.Timestamp(time.Now().UnixMicro()), c.coordinator.NewTimestamp(fence)
-		result, err := c.attemptWrite(ctx, path, command, value)
-		if err != nil {
-			return Metadata{}, err
-		}
-		switch result.Status {
-		case register.StatusApplied:
-			return Metadata{Version: result.Version, CreatedAt: convertTimestamp(command.IssuedAt)}, nil
-		case register.StatusConflict:
-			return Metadata{}, newConflictError(&command, result.Version)
-		case register.StatusIndeterminate:
-			return Metadata{}, &indeterminateError{path: path, command: result.Command}
-		case register.StatusFenced:
-			fence = result.Fence + fenceMargin
-		default:
-			if result.HasMapChanged {
-				continue
-			}
-			if err := c.coordinator.CheckMessageLog(); err != nil && command.Kind == register.CommandPut {
-				return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
-			}
-			if result.HasAvoidedNode && retryCount < maxRefusalRetryCount {
-				retryCount++
-				coordinator.WaitForRefusalExpiry(ctx)
-				continue
-			}
-			return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)
-		}
+	result, err := c.coordinator.RetryWrite(ctx, command, func(command register.Command) (register.WriterResult, error) {
+		return c.attemptWrite(ctx, path, command, value)
+	})
+	switch {
+	case err != nil:
+		return Metadata{}, err
+	case result.Status == register.StatusApplied:
+		return Metadata{Version: result.Version, CreatedAt: convertTimestamp(result.IssuedAt)}, nil
+	case result.Status == register.StatusConflict:
+		return Metadata{}, newConflictError(&command, result.Version)
+	case result.Status == register.StatusIndeterminate:
+		return Metadata{}, &indeterminateError{path: path, command: result.Command}
+	case result.Cause != nil:
+		return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, result.Cause)
+	default:
+		return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)
 	}
-	return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(ctx))
 }
-
-// maxRefusalRetryCount bounds the retries of a write that nodes refused during a
-// restart in their group. See journal/deployment.md.
-const maxRefusalRetryCount = 2
-
-// fenceMargin, in microseconds, keeps the retry of a client with a slow clock
-// ahead of the fence of a hot key, which advances while the retry runs.
-const fenceMargin = 1_000_000
 
 // attemptWrite splits value under a new write ID and runs one writer.
 func (c *Client) attemptWrite(ctx context.Context, path string, command register.Command, value []byte) (register.WriterResult, error) {

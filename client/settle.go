@@ -4,14 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"sharevault/internal/register"
-	"sharevault/internal/timing"
 )
-
-// settleRetryDelay is the wait after an attempt that found no write quorum.
-const settleRetryDelay = 100 * time.Millisecond
 
 // indeterminateError is the [ErrIndeterminate] of a write whose items are durable.
 type indeterminateError struct {
@@ -38,20 +33,12 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	for {
-		result := c.coordinator.SubmitCommand(ctx, write.path, write.command, 0)
-		switch result.Status {
-		case register.StatusApplied:
-			return Metadata{Version: result.Version, CreatedAt: convertTimestamp(write.command.IssuedAt)}, nil
-		case register.StatusConflict:
-			return Metadata{}, newConflictError(&write.command, result.Version)
-		default:
-		}
-		if result.Decision != nil {
-			return Metadata{}, writeErr // The command is fenced.
-		}
-		if timing.SleepFor(ctx, settleRetryDelay) != nil {
-			return Metadata{}, writeErr
-		}
+	switch result := c.coordinator.SettleCommand(ctx, write.path, write.command); result.Status {
+	case register.StatusApplied:
+		return Metadata{Version: result.Version, CreatedAt: convertTimestamp(write.command.IssuedAt)}, nil
+	case register.StatusConflict:
+		return Metadata{}, newConflictError(&write.command, result.Version)
+	default:
+		return Metadata{}, writeErr
 	}
 }

@@ -1,10 +1,9 @@
-// Package coordinator runs the register's client-side state machines over the
-// real transport and clock.
+// Package coordinator runs the register's client-side state machines over a
+// transport and a clock.
 package coordinator
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -41,16 +40,20 @@ var queueingDelayOptions = quantile.Options{Min: time.Millisecond, Max: time.Sec
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
 	clusterMap    *placement.LiveMap
-	pool          *transport.Pool
-	authenticator *signing.Authenticator
+	pool          transport.Caller
+	runtime       timing.Runtime
+	authenticator register.Authenticator
 	delegate      *delegate
 	// messageLog is nil unless the coordinator is from [Open].
 	messageLog *msglog.Writer
 	shippedLog *logship.Log
-	// exchanger is nil if the map never changes.
-	exchanger *mapsync.Exchanger
-	startedAt time.Time
-	nodes     [][placement.GroupSize]nodeHint
+	// connections is nil in the simulation, and exchanger unless the coordinator is from [Open].
+	connections *transport.Pool
+	exchanger   *mapsync.Exchanger
+	// exchangeMap is nil if the map never changes.
+	exchangeMap func(context.Context, placement.NodeID) error
+	startedAt   time.Time
+	nodes       [][placement.GroupSize]nodeHint
 	// lastTimestamp is the state of the hybrid logical clock.
 	lastTimestamp         atomic.Uint64
 	readDelay, writeDelay quantile.Tracker
@@ -66,10 +69,30 @@ type nodeHint struct {
 	baseRoundTrip, baseAt atomic.Int64
 }
 
+// Options are the dependencies of a [Coordinator].
+type Options struct {
+	Map           *placement.LiveMap
+	Pool          transport.Caller
+	Runtime       timing.Runtime
+	Authenticator register.Authenticator
+	// ExchangeMap installs the map of a node if it is later. It is nil if the map never changes.
+	ExchangeMap func(context.Context, placement.NodeID) error
+}
+
 // New returns a coordinator that sends through pool and logs no item.
 func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
+	c := NewWithOptions(Options{
+		Map: clusterMap, Pool: pool, Runtime: timing.System, Authenticator: signing.NewAuthenticator(pool.GetCredentials()),
+	})
+	c.connections = pool
+	return c
+}
+
+// NewWithOptions returns a coordinator that owns no connection and logs no item.
+func NewWithOptions(options Options) *Coordinator {
 	c := &Coordinator{
-		clusterMap: clusterMap, pool: pool, startedAt: time.Now(), authenticator: signing.NewAuthenticator(pool.GetCredentials()),
+		clusterMap: options.Map, pool: options.Pool, runtime: options.Runtime, startedAt: options.Runtime.GetTime(),
+		authenticator: options.Authenticator, exchangeMap: options.ExchangeMap,
 		readDelay: quantile.Tracker{Options: queueingDelayOptions}, writeDelay: quantile.Tracker{Options: queueingDelayOptions},
 		readTimes: replytime.NewTracker(readMargin), voteTimes: replytime.NewTracker(voteMargin),
 		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
@@ -80,7 +103,7 @@ func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
 
 // NewTimestamp returns a timestamp above floor, the wall clock and all earlier results.
 func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp {
-	lowest := max(uint64(time.Now().UnixMicro()), uint64(floor)+1)
+	lowest := max(uint64(c.GetWallTime()), uint64(floor)+1)
 	for {
 		last := c.lastTimestamp.Load()
 		if next := max(lowest, last+1); c.lastTimestamp.CompareAndSwap(last, next) {
@@ -112,20 +135,25 @@ func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(reg
 	return result
 }
 
-// WaitForRefusalExpiry waits until the refusals that a write has met no longer count,
-// and the probes that it sent have returned. It returns early when ctx ends.
-func WaitForRefusalExpiry(ctx context.Context) {
-	_ = timing.SleepFor(ctx, refusalBackoff+probeInterval)
+// GetWallTime returns the wall clock.
+func (c *Coordinator) GetWallTime() register.Timestamp {
+	return register.Timestamp(c.runtime.GetWallTime().UnixMicro())
 }
+
+// GetRuntime returns the clock and the task runner of c.
+func (c *Coordinator) GetRuntime() timing.Runtime { return c.runtime }
+
+// GetCaller returns the transport of c.
+func (c *Coordinator) GetCaller() transport.Caller { return c.pool }
 
 // GetAuthenticator returns the signer of the proposals and commands of c.
 func (c *Coordinator) GetAuthenticator() register.Authenticator { return c.authenticator }
 
 func (c *Coordinator) newBallot(floor register.Timestamp) register.Ballot {
-	return register.Ballot{Time: max(c.NewTimestamp(0), floor+1), Proposer: rand.Uint64()}
+	return register.Ballot{Time: max(c.NewTimestamp(0), floor+1), Proposer: c.runtime.Uint64()}
 }
 
-func (c *Coordinator) getUptime() int64 { return int64(time.Since(c.startedAt)) }
+func (c *Coordinator) getUptime() int64 { return int64(c.runtime.GetTimeSince(c.startedAt)) }
 
 // recordRefusal notes a reply that shows that node cannot serve at present.
 func (c *Coordinator) recordRefusal(node placement.NodeID, reply codec.Message) {
@@ -183,13 +211,13 @@ func (c *Coordinator) getBaseRoundTrip(node placement.NodeID, measured, now time
 
 // probeReadTime measures a node that reads avoid.
 func (c *Coordinator) probeReadTime(node placement.NodeID, roundTrip time.Duration) {
-	expectedAt := time.Since(c.startedAt) + roundTrip
+	expectedAt := c.runtime.GetTimeSince(c.startedAt) + roundTrip
 	c.readTimes.ExpectReply(node, expectedAt)
 	c.pool.Send(node, uint8(protocol.TypeRead), transport.PriorityClient, codec.Encode(new(register.ReadRequest)), func(_ []byte, err error) {
 		if err != nil {
 			c.readTimes.CancelReply(node)
 		} else {
-			c.readTimes.AddReply(node, expectedAt, time.Since(c.startedAt))
+			c.readTimes.AddReply(node, expectedAt, c.runtime.GetTimeSince(c.startedAt))
 		}
 	})
 }

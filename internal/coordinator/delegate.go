@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -23,9 +22,9 @@ const (
 type delegate struct {
 	coordinator *Coordinator
 	// ctx ends when the coordinator closes.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  *timing.TaskGroup
 
 	mutex sync.Mutex
 	// queues has an entry for each path that has a goroutine.
@@ -33,18 +32,23 @@ type delegate struct {
 }
 
 func newDelegate(c *Coordinator) *delegate {
-	d := &delegate{coordinator: c, queues: map[string][]register.QueuedCommand{}}
-	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d := &delegate{coordinator: c, tasks: timing.NewTaskGroup(c.runtime), queues: map[string][]register.QueuedCommand{}}
+	d.ctx, d.cancel = c.runtime.WithCancel(context.Background())
 	return d
 }
 
 // DecideCommand has the delegate of this process apply command in a ballot above floor.
 func (c *Coordinator) DecideCommand(path string, command register.Command, floor register.Timestamp) *register.SubmitReply {
-	replies := make(chan *register.SubmitReply, 1)
+	var decision *register.SubmitReply
+	decided := timing.NewSignal()
 	c.delegate.queueCommand(path, register.QueuedCommand{
-		Command: command, Floor: floor, Reply: func(reply *register.SubmitReply) { replies <- reply },
+		Command: command, Floor: floor, Reply: func(reply *register.SubmitReply) {
+			decision = reply
+			c.runtime.SendSignal(decided)
+		},
 	})
-	return <-replies
+	c.runtime.WaitForSignal(context.Background(), decided, timing.NoTimeout)
+	return decision
 }
 
 // SubmitCommand runs a [register.NewCommandWriter] until it finishes or ctx ends.
@@ -63,7 +67,7 @@ func (d *delegate) queueCommand(path string, queued register.QueuedCommand) {
 		d.queues[path] = append(queue, queued)
 	}
 	if !isRefused && !isActive {
-		d.goroutines.Go(func() {
+		d.tasks.StartTask(func() {
 			environment := &pathDelegate{delegate: d, path: path}
 			for floor := register.Timestamp(0); !d.removeEmptyQueue(path); {
 				floor = register.DecideBatch(environment, floor)
@@ -81,7 +85,7 @@ func (d *delegate) stopBallots() {
 	d.mutex.Lock()
 	d.cancel()
 	d.mutex.Unlock()
-	d.goroutines.Wait()
+	d.tasks.WaitForTasks()
 }
 
 // removeEmptyQueue removes the entry of path if it has no command, and reports whether it did.
@@ -114,7 +118,7 @@ func (d *pathDelegate) GetQueueingDelay() time.Duration {
 }
 
 func (d *pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration, getCommands func() []register.Command) *register.ProposerResult {
-	ctx, cancel := context.WithTimeout(d.ctx, timeout)
+	ctx, cancel := d.coordinator.runtime.WithTimeout(d.ctx, timeout)
 	defer cancel()
 	execution := d.coordinator.newExecution(false)
 	proposer := register.NewProposer(execution, execution.useMap(d.path), d.path, floor, getCommands)
@@ -123,5 +127,5 @@ func (d *pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration
 }
 
 func (d *pathDelegate) WaitForRetry(maxDelay time.Duration) bool {
-	return timing.SleepFor(d.ctx, rand.N(maxDelay+1)) == nil
+	return d.coordinator.runtime.SleepFor(d.ctx, timing.DrawDuration(d.coordinator.runtime, maxDelay+1)) == nil
 }

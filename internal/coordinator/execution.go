@@ -11,6 +11,7 @@ import (
 	"sharevault/internal/quantile"
 	"sharevault/internal/register"
 	"sharevault/internal/replytime"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -21,15 +22,14 @@ type execution struct {
 	isRead      bool
 	startedAt   time.Time
 	batchDelay  time.Duration
-	done        chan struct{}
-	closeDone   sync.Once
+	done        timing.Signal
 	mapUse
 
 	mutex     sync.Mutex
 	operation register.Operation
 	// steppedAt is the time of a write's current step. A read judges lateness at its start.
 	steppedAt time.Duration
-	timer     *time.Timer
+	timer     timing.Timer
 	// timerAt is the time of the timer's pending expiry if hasTimer is true.
 	timerAt  time.Duration
 	hasTimer bool
@@ -59,7 +59,9 @@ type outgoingMessage struct {
 }
 
 func (c *Coordinator) newExecution(isRead bool) *execution {
-	return &execution{coordinator: c, isRead: isRead, startedAt: time.Now(), batchDelay: c.getBatchDelay(), done: make(chan struct{})}
+	return &execution{
+		coordinator: c, isRead: isRead, startedAt: c.runtime.GetTime(), batchDelay: c.getBatchDelay(), done: timing.NewSignal(),
+	}
 }
 
 func (e *execution) runOperation(ctx context.Context, operation register.Operation) {
@@ -67,11 +69,9 @@ func (e *execution) runOperation(ctx context.Context, operation register.Operati
 		e.readBodies = make([][]byte, 0, placement.ShareThreshold)
 	}
 	e.stepOperation(operation.Start)
-	select {
-	case <-e.done:
-	case <-ctx.Done():
+	if !e.coordinator.runtime.WaitForSignal(ctx, e.done, timing.NoTimeout) {
 		e.stepOperation(operation.Abort)
-		<-e.done
+		e.coordinator.runtime.WaitForSignal(context.Background(), e.done, timing.NoTimeout)
 	}
 	for _, body := range e.readBodies {
 		transport.ReleaseBody(body)
@@ -85,7 +85,7 @@ func (e *execution) stepOperation(step func()) {
 		return
 	}
 	if !e.isRead {
-		e.steppedAt = time.Since(e.startedAt)
+		e.steppedAt = e.coordinator.runtime.GetTimeSince(e.startedAt)
 	}
 	step()
 	hasStores, logErr := e.logStoresLocked()
@@ -124,14 +124,14 @@ func (e *execution) finishSending() {
 	}
 	e.notices = nil
 	if isDone {
-		e.closeDone.Do(func() { close(e.done) })
+		e.coordinator.runtime.SendSignal(e.done)
 	}
 }
 
 func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
-	now := time.Since(e.coordinator.startedAt)
+	now := time.Duration(e.coordinator.getUptime())
 	expectedAt := now + message.slack + e.batchDelay + e.coordinator.getBaseRoundTrip(node, pool.GetPeerState(node).RoundTripTime, now)
 	times := e.selectTracker(call)
 	if times != nil {
@@ -185,7 +185,7 @@ func (e *execution) recordReplyTime(times *replytime.Tracker, node placement.Nod
 		times.CancelReply(node)
 		return
 	}
-	now := time.Since(e.coordinator.startedAt)
+	now := time.Duration(e.coordinator.getUptime())
 	delay := now - expectedAt
 	times.AddReply(node, expectedAt, now)
 	if times.GetEstimate(node, now).Tail > 0 {
@@ -231,7 +231,7 @@ func (e *execution) GetElapsedTime() time.Duration {
 	if e.pendingSyncCount > 0 {
 		return e.pausedAt - e.pausedTime
 	}
-	return time.Since(e.startedAt) - e.pausedTime
+	return e.coordinator.runtime.GetTimeSince(e.startedAt) - e.pausedTime
 }
 
 func (e *execution) NewBallot(floor register.Timestamp) register.Ballot {
@@ -256,7 +256,9 @@ func (e *execution) SubmitLocally(call register.LocalSubmission) {
 		Command: call.Command, Floor: call.Floor,
 		// A refusal arrives during the current step.
 		Reply: func(reply *register.SubmitReply) {
-			go e.stepOperation(func() { e.operation.HandleReply(placement.NodeID{}, call, reply) })
+			e.coordinator.runtime.StartTask(func() {
+				e.stepOperation(func() { e.operation.HandleReply(placement.NodeID{}, call, reply) })
+			})
 		},
 	})
 }
@@ -285,7 +287,7 @@ func (e *execution) SetTimer(delay time.Duration) {
 		e.timer.Reset(delay)
 		return
 	}
-	e.timer = time.AfterFunc(delay, func() {
+	e.timer = e.coordinator.runtime.StartTimer(delay, func() {
 		e.stepOperation(func() {
 			// A callback can already be running when the timer is reset.
 			if e.hasTimer && e.GetElapsedTime() >= e.timerAt {

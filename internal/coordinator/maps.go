@@ -13,7 +13,6 @@ import (
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
-	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -89,7 +88,7 @@ func getRole(reply codec.Message) (role register.Role, hasRole bool) {
 // reply alone ends nothing, because the node may be lying.
 func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
 	role, hasRole := getRole(reply)
-	if !hasRole || e.coordinator.exchanger == nil ||
+	if !hasRole || e.coordinator.exchangeMap == nil ||
 		role.RangeVersion == e.rangeVersion && role.MapVersion <= e.clusterMap.Version {
 		return
 	}
@@ -97,14 +96,14 @@ func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
 	if role.RangeVersion == e.rangeVersion {
 		return
 	}
-	go func() {
+	e.coordinator.runtime.StartTask(func() {
 		if !e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
-			_ = e.coordinator.exchanger.ExchangeMap(context.Background(), node) // The next reply retries it.
+			_ = e.coordinator.exchangeMap(context.Background(), node) // The next reply retries it.
 		}
 		if e.isRead && e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
 			e.stepOperation(e.operation.Abort)
 		}
-	}()
+	})
 }
 
 // useMap selects the latest map for the operation on path.
@@ -123,9 +122,9 @@ func (e *execution) awaitMapChange(ctx context.Context) bool {
 	if node == nil {
 		return e.hasRangeMoved(e.coordinator.clusterMap.Get())
 	}
-	_ = e.coordinator.exchanger.ExchangeMap(ctx, *node) // The next attempt meets other nodes.
+	_ = e.coordinator.exchangeMap(ctx, *node) // The next attempt meets other nodes.
 	if !e.hasRangeMoved(e.coordinator.clusterMap.Get()) {
-		_ = timing.SleepFor(ctx, mapRetryDelay)
+		_ = e.coordinator.runtime.SleepFor(ctx, mapRetryDelay)
 	}
 	return true
 }

@@ -58,6 +58,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	c := New(clusterMap, pool)
 	c.messageLog, c.shippedLog = messageLog.Writer, messageLog
 	c.exchanger = startExchanger(settings, clusterMap, credentials, pool)
+	c.exchangeMap = c.exchanger.ExchangeMap
 	return c, nil
 }
 
@@ -65,7 +66,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 func (c *Coordinator) GetMap() *placement.LiveMap { return c.clusterMap }
 
 // GetPool returns the pool through which c sends.
-func (c *Coordinator) GetPool() *transport.Pool { return c.pool }
+func (c *Coordinator) GetPool() *transport.Pool { return c.connections }
 
 // NotifyNode sends notice, which has no reply, without delay.
 func (c *Coordinator) NotifyNode(node placement.NodeID, notice protocol.Request) {
@@ -84,7 +85,7 @@ func (c *Coordinator) GetLogBacklogBytes() int64 { return c.shippedLog.GetBacklo
 // Close closes the pool and the message log.
 func (c *Coordinator) Close() error {
 	c.delegate.stopBallots()
-	c.pool.Close()
+	c.connections.Close()
 	return c.shippedLog.Close()
 }
 

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"time"
-
 	"sharevault/internal/msglog"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -25,7 +23,7 @@ func (e *execution) logStoresLocked() (hasStores bool, err error) {
 	}
 	if hasStores {
 		if e.pendingSyncCount++; e.pendingSyncCount == 1 {
-			e.pausedAt = time.Since(e.startedAt)
+			e.pausedAt = e.coordinator.runtime.GetTimeSince(e.startedAt)
 		}
 	}
 	return hasStores, err
@@ -39,7 +37,9 @@ func (e *execution) sendStores(outbox []outgoingMessage, logErr error) {
 		return
 	}
 	// A goroutine keeps the sends of a batch of writes from delaying the next sync.
-	e.coordinator.messageLog.OnDurable(func(err error) { go e.releaseStores(outbox, err) })
+	e.coordinator.messageLog.OnDurable(func(err error) {
+		e.coordinator.runtime.StartTask(func() { e.releaseStores(outbox, err) })
+	})
 }
 
 func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
@@ -48,7 +48,7 @@ func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
 	e.senderCount++
 	defer e.finishSending()
 	if e.pendingSyncCount--; e.pendingSyncCount == 0 {
-		e.pausedTime += time.Since(e.startedAt) - e.pausedAt
+		e.pausedTime += e.coordinator.runtime.GetTimeSince(e.startedAt) - e.pausedAt
 		if e.hasTimer && !isDone {
 			e.timer.Reset(e.timerAt - e.GetElapsedTime())
 		}

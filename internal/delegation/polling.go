@@ -2,8 +2,6 @@ package delegation
 
 import (
 	"context"
-	"math/rand/v2"
-	"sync"
 	"time"
 
 	"sharevault/internal/codec"
@@ -30,34 +28,36 @@ const (
 // poller connects a [Worker] to the nodes.
 type poller struct {
 	Worker
-	id    WorkerID
-	pool  *transport.Pool
-	tasks sync.WaitGroup
+	id      WorkerID
+	pool    transport.Caller
+	runtime timing.Runtime
+	tasks   *timing.TaskGroup
 }
 
 // StartWorker serves the nodes of the cluster until stop is called, which waits for the tasks in
 // progress. Nodes use the worker for the paths that its certificate may write and delete.
 func StartWorker(opened *coordinator.Coordinator) (stop func()) {
-	p := &poller{id: WorkerID(rand.Uint64()), pool: opened.GetPool()}
+	runtime := opened.GetRuntime()
+	p := &poller{id: WorkerID(runtime.Uint64()), pool: opened.GetCaller(), runtime: runtime, tasks: timing.NewTaskGroup(runtime)}
 	p.Worker = Worker{
 		Map: opened.GetMap(), Authenticator: opened.GetAuthenticator(), Decide: opened.DecideCommand, Submit: opened.SubmitCommand,
-		GetWallTime: func() register.Timestamp { return register.Timestamp(time.Now().UnixMicro()) },
+		GetWallTime: opened.GetWallTime,
 		CheckReturn: func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool {
-			return repair.CheckReturn(ctx, p.callNode, rpc.RunAll, key, value, stripe)
+			return repair.CheckReturn(ctx, p.callNode, p.runtime.RunAll, key, value, stripe)
 		},
 		Notify:      opened.NotifyNode,
 		IsReachable: func(node placement.NodeID) bool { return p.pool.GetPeerState(node).IsReachable },
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	p.tasks.Go(func() { p.followMap(ctx) })
+	ctx, cancel := p.runtime.WithCancel(context.Background())
+	p.tasks.StartTask(func() { p.followMap(ctx) })
 	return func() {
 		cancel()
-		p.tasks.Wait()
+		p.tasks.WaitForTasks()
 	}
 }
 
 func (p *poller) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	ctx, cancel := p.runtime.WithTimeout(ctx, workerTimeout)
 	defer cancel()
 	return rpc.CallNode(ctx, p.pool, node, transport.PriorityClient, request, reply)
 }
@@ -68,21 +68,21 @@ func (p *poller) followMap(ctx context.Context) {
 		for ; p.Map.HasGroup(group); group++ {
 			for member := range placement.AllMembers.All() {
 				node := placement.NodeID{Group: group, Member: member}
-				p.tasks.Go(func() { p.pollNode(ctx, node) })
+				p.tasks.StartTask(func() { p.pollNode(ctx, node) })
 			}
 		}
-		if timing.SleepFor(ctx, pollRetryDelay) != nil {
+		if p.runtime.SleepFor(ctx, pollRetryDelay) != nil {
 			return
 		}
 	}
 }
 
 func (p *poller) pollNode(ctx context.Context, node placement.NodeID) {
-	relayedSlots, maintenanceSlots := make(chan struct{}, maxRelayedCount), make(chan struct{}, maxMaintenanceCount)
+	relayedSlots, maintenanceSlots := timing.NewSemaphore(maxRelayedCount), timing.NewSemaphore(maxMaintenanceCount)
 	for ctx.Err() == nil && !p.Map.Get().IsRemoved(node.Group) {
 		tasks, err := p.fetchTasks(ctx, node)
 		if err != nil || len(tasks) == 0 {
-			_ = timing.SleepFor(ctx, pollRetryDelay) // The loop ends with ctx.
+			_ = p.runtime.SleepFor(ctx, pollRetryDelay) // The loop ends with ctx.
 		}
 		for index := range tasks {
 			if tasks[index].isMaintenance() {
@@ -104,7 +104,7 @@ func (p *poller) fetchTasks(ctx context.Context, node placement.NodeID) ([]Task,
 	if roundTrip == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
+	ctx, cancel := p.runtime.WithTimeout(ctx, 2*pollTimeout)
 	defer cancel()
 	var reply PollReply
 	request := &PollRequest{Worker: p.id, RoundTripMicroseconds: uint64(roundTrip.Microseconds())}
@@ -119,16 +119,14 @@ func (p *poller) fetchTasks(ctx context.Context, node placement.NodeID) ([]Task,
 }
 
 // startTask refuses task if no element of slots is free.
-func (p *poller) startTask(node placement.NodeID, task *Task, slots chan struct{}) {
-	select {
-	case slots <- struct{}{}:
-	default:
+func (p *poller) startTask(node placement.NodeID, task *Task, slots timing.Signal) {
+	if !slots.TryReceive() {
 		p.Notify(node, &ResultNotice{Ticket: task.Ticket})
 		return
 	}
-	p.tasks.Go(func() {
-		defer func() { <-slots }()
-		ctx, cancel := context.WithTimeout(context.Background(), maintenanceTimeout)
+	p.tasks.StartTask(func() {
+		defer p.runtime.SendSignal(slots)
+		ctx, cancel := p.runtime.WithTimeout(context.Background(), maintenanceTimeout)
 		defer cancel()
 		p.RunTask(ctx, node, task)
 	})

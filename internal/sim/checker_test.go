@@ -112,13 +112,14 @@ func (c *checker) addWrite(write *writeRecord) {
 }
 
 // checkRequest inspects each request as it is sent.
-func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, request protocol.Request) {
-	switch request := request.(type) {
-	case *register.StoreRequest:
-		c.checkReceipt(c.world.getMachine(target), &request.Item)
-	case *refresh.DealRequest:
-		c.checkDelta(c.world.getMachine(target), request)
-	case *register.AcceptRequest:
+func (c *checker) checkRequest(x *exchange) {
+	switch x.messageType {
+	case protocol.TypeStore:
+		c.checkReceipt(c.world.getMachine(x.target), &decodeRequest[register.StoreRequest](x).Item)
+	case protocol.TypeRefreshDeal:
+		c.checkDelta(c.world.getMachine(x.target), decodeRequest[refresh.DealRequest](x))
+	case protocol.TypeAccept:
+		request := decodeRequest[register.AcceptRequest](x)
 		if !isAuthentic(request) {
 			break
 		}
@@ -127,14 +128,16 @@ func (c *checker) checkRequest(sender *endpoint, target placement.NodeID, reques
 			c.recordSkippedStripe(&request.Proposal.State)
 			c.checkDispersal(request.Proposal.State.WriteID)
 		}
-	case *register.CommitNotice:
+	case protocol.TypeCommit:
+		request := decodeRequest[register.CommitNotice](x)
 		c.checkChosenState(c.world.findPath(request.Path), request.Ballot, c.proposals[request.Ballot])
 		if request.Proposal != nil && !bytes.Equal(codec.Encode(&request.Proposal.State), codec.Encode(c.proposals[request.Ballot])) {
 			c.reportViolation(errDivergentState, "commit notice of ballot %v differs from its accept", request.Ballot)
 		}
+	default:
 	}
-	if request.GetType().IsRepair() && target.Group != sender.identity.Group {
-		c.reportViolation(errRepairLeftSite, "message type %d from %v to %v", request.GetType(), sender.identity, target)
+	if x.messageType.IsRepair() && x.target.Group != x.caller.identity.Group {
+		c.reportViolation(errRepairLeftSite, "message type %d from %v to %v", x.messageType, x.caller.identity, x.target)
 	}
 }
 

@@ -1,18 +1,17 @@
 package sim
 
 import (
+	"context"
 	"time"
 
+	vault "sharevault/client"
 	"sharevault/internal/history"
+	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
 )
 
-// The constants and the retry loop of this file follow package client.
-const (
-	defaultTimeout = 5 * time.Second
-	fenceMargin    = 1_000_000
-)
+const defaultTimeout = vault.DefaultTimeout
 
 // client runs one operation at a time.
 type client struct {
@@ -23,7 +22,7 @@ type client struct {
 
 // startClient starts a process on host that issues operations until the faults end.
 func (w *world) startClient(host hostIndex) {
-	c := &client{endpoint: w.newEndpoint(host)}
+	c := &client{endpoint: w.newClientEndpoint(host)}
 	c.beforeSend = func() {
 		if c.deathCountdown--; c.deathCountdown == 0 {
 			w.logEvent("client %d dies", host)
@@ -78,7 +77,7 @@ func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Du
 	}
 	if kind == history.Get {
 		operation.Outcome = history.Refused
-		c.readPath(path, operation, timeout, finish)
+		c.startTask(func() { finish(c.readPath(path, operation, timeout)) })
 		return
 	}
 	command := register.Command{Kind: register.CommandPut}
@@ -90,31 +89,68 @@ func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Du
 	if kind == history.CheckAndSet {
 		command.HasCondition, command.ExpectedVersion, operation.ExpectedVersion = true, path.knownVersion, path.knownVersion
 	}
-	c.attemptWrite(path, command, operation.Value, 0, w.now+timeout, finish)
+	c.startTask(func() { finish(c.writePath(path, command, operation.Value, timeout)) })
 }
 
-func (c *client) readPath(path *pathRecord, operation *history.Operation, timeout time.Duration, finish func(history.Outcome, uint64)) {
-	w, execution := c.world, c.newExecution()
-	reader := register.NewReader(execution, c.liveMap.Get(), path.name, w.drawEvent(w.contentionHintRate))
-	execution.runOperation(reader, timeout, func() {
-		switch result := reader.GetResult(); {
-		case !result.IsAnswered:
-			finish(history.Refused, 0)
-		case result.Value.IsReadable():
-			operation.Value = w.checker.checkSecret(path, result)
-			finish(history.Succeeded, result.Value.Version)
-		case result.Value.Version == 0:
-			finish(history.Succeeded, 0)
-		default:
-			finish(history.Deleted, result.Value.Version)
-		}
-	})
-}
-
-func (c *client) attemptWrite(path *pathRecord, command register.Command, value uint64, fence register.Timestamp, deadline time.Duration, finish func(history.Outcome, uint64)) {
+func (c *client) readPath(path *pathRecord, operation *history.Operation, timeout time.Duration) (history.Outcome, uint64) {
 	w := c.world
-	command.IssuedAt, command.Birth = register.Timestamp(c.getWallClock().Microseconds()), c.newTimestamp(fence)
-	_, _ = w.entropy.Read(command.WriteID[:]) // ChaCha8 never fails.
+	ctx, cancel := c.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	switch result := c.coordinator.Read(ctx, path.name, w.drawEvent(w.contentionHintRate)); {
+	case !result.IsAnswered:
+		return history.Refused, 0
+	case result.Value.IsReadable():
+		operation.Value = w.checker.checkSecret(path, result)
+		return history.Succeeded, result.Value.Version
+	case result.Value.Version == 0:
+		return history.Succeeded, 0
+	default:
+		return history.Deleted, result.Value.Version
+	}
+}
+
+// writePath settles half of the indeterminate writes.
+func (c *client) writePath(path *pathRecord, command register.Command, value uint64, timeout time.Duration) (history.Outcome, uint64) {
+	w := c.world
+	ctx, cancel := c.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	retried, err := c.coordinator.RetryWrite(ctx, command, func(attempted register.Command) (register.WriterResult, error) {
+		_, _ = w.entropy.Read(attempted.WriteID[:]) // ChaCha8 never fails.
+		command = attempted
+		return c.attemptWrite(ctx, path, command, value), nil
+	})
+	requireNoError(err)
+	result := retried.WriterResult
+	if result.Status == register.StatusIndeterminate && w.now < faultPeriod && w.drawEvent(0.5) {
+		ctx, cancel := c.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		if settled := c.coordinator.SettleCommand(ctx, path.name, result.Command); settled.Status == register.StatusApplied || settled.Status == register.StatusConflict {
+			w.counters[counterSettledWrites]++
+			result = settled
+		}
+	}
+	switch {
+	case result.Status == register.StatusApplied && command.Kind == register.CommandUndelete:
+		return history.Succeeded, result.Version
+	case result.Status == register.StatusConflict && command.Kind == register.CommandUndelete:
+		return history.Deleted, result.Version
+	case result.Status == register.StatusApplied && command.Kind != register.CommandPut:
+		return history.Succeeded, 0
+	case result.Status == register.StatusApplied:
+		w.checker.checkDispersal(command.WriteID)
+		return history.Succeeded, result.Version
+	case result.Status == register.StatusConflict:
+		return history.Conflict, result.Version
+	case result.Status == register.StatusIndeterminate:
+		return history.Indeterminate, 0
+	default:
+		return history.Refused, 0
+	}
+}
+
+func (c *client) attemptWrite(ctx context.Context, path *pathRecord, command register.Command, value uint64) register.WriterResult {
+	w := c.world
+	w.recordTimestamp(command.Birth)
 	var split *sharing.Split
 	if command.Kind == register.CommandPut {
 		secret := make([]byte, 8+w.random.IntN(40))
@@ -125,28 +161,11 @@ func (c *client) attemptWrite(path *pathRecord, command register.Command, value 
 		w.checker.addWrite(&writeRecord{id: command.WriteID, path: path, value: value, secret: secret, split: split})
 	}
 	w.logEvent("client %d writes %x, birth %d", c.host, command.WriteID[:4], command.Birth)
-	execution := c.newExecution()
-	writer := register.NewWriter(execution, c.liveMap.Get(), path.name, command, split, w.drawEvent(w.contentionHintRate))
-	execution.runOperation(writer, deadline-w.now, func() {
-		switch result := writer.GetResult(); {
-		case result.Status == register.StatusApplied && command.Kind == register.CommandUndelete:
-			finish(history.Succeeded, result.Version)
-		case result.Status == register.StatusConflict && command.Kind == register.CommandUndelete:
-			finish(history.Deleted, result.Version)
-		case result.Status == register.StatusApplied && split == nil:
-			finish(history.Succeeded, 0)
-		case result.Status == register.StatusApplied:
-			w.checker.checkDispersal(command.WriteID)
-			finish(history.Succeeded, result.Version)
-		case result.Status == register.StatusConflict:
-			finish(history.Conflict, result.Version)
-		case result.Status == register.StatusIndeterminate:
-			finish(history.Indeterminate, 0)
-		case result.Status == register.StatusFenced && w.now < deadline:
-			w.counters[counterFencedWrites]++
-			c.attemptWrite(path, command, value, result.Fence+fenceMargin, deadline, finish)
-		default:
-			finish(history.Refused, 0)
-		}
+	result := c.coordinator.Write(ctx, path.name, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
+		return register.NewWriter(environment, clusterMap, path.name, command, split, w.drawEvent(w.contentionHintRate))
 	})
+	if result.Status == register.StatusFenced {
+		w.counters[counterFencedWrites]++
+	}
+	return result
 }

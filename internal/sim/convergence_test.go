@@ -137,7 +137,7 @@ func (w *world) findSpareCopy() error {
 // checkAvailability requires a read, a put, a refresh and another read of each path
 // to succeed at the first attempt.
 func (w *world) checkAvailability() {
-	c := &client{endpoint: w.newEndpoint(hostIndex(len(w.machines)))}
+	c := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
 	c.liveMap.Install(w.clusterMap)
 	for _, kind := range []history.Kind{history.Get, history.Put, history.Get} {
 		pendingCount := len(w.paths)

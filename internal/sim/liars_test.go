@@ -78,7 +78,11 @@ func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
 	case *register.Vote:
 		return w.falsifyVote(x, *reply)
 	case *register.ReadReply:
-		forged := w.forgeProposal(w.findPath(decodeRequest[register.ReadRequest](x).Path), reply.Floor, reply.Floor.Time+lead)
+		path := decodeRequest[register.ReadRequest](x).Path
+		if path == "" {
+			return honest // The request is a probe.
+		}
+		forged := w.forgeProposal(w.findPath(path), reply.Floor, reply.Floor.Time+lead)
 		changed := &register.ReadReply{Voter: reply.Voter, Role: reply.Role, IsReady: reply.IsReady, Floor: forged.Ballot, Shares: reply.Shares}
 		if w.drawEvent(0.5) {
 			changed.CommittedBallot, changed.Committed = forged.Ballot, forged.State.Value

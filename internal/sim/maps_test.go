@@ -7,7 +7,6 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
-	"sharevault/internal/register"
 	"sharevault/internal/store"
 )
 
@@ -90,25 +89,13 @@ func (n *node) wakeInheritance() {
 	})
 }
 
-// observeRole exchanges maps after a reply under another range version. Some clients do
-// that late, so that operations under old maps overlap with those under new ones.
-func (x *execution) observeRole(node placement.NodeID, reply codec.Message) {
-	e := x.endpoint
-	if len(e.world.maps) == 1 || e.isExchanging || !e.world.drawEvent(e.world.mapExchangeRate) {
-		return
+// exchangeMapSometimes fails in some clients, so that operations under old maps overlap with those under new ones.
+func (e *endpoint) exchangeMapSometimes(ctx context.Context, node placement.NodeID) error {
+	if e.isExchanging || !e.world.drawEvent(e.world.mapExchangeRate) {
+		return errCallFailed
 	}
-	var role register.Role
-	switch reply := reply.(type) {
-	case *register.Vote:
-		role = reply.Role
-	case *register.ReadReply:
-		role = reply.Role
-	}
-	if role.RangeVersion != 0 || e.liveMap.Get().Version != 0 {
-		e.isExchanging = true
-		e.startTask(func() {
-			e.exchangeMap(context.Background(), node)
-			e.isExchanging = false
-		})
-	}
+	e.isExchanging = true
+	e.exchangeMap(ctx, node)
+	e.isExchanging = false
+	return nil
 }

@@ -47,7 +47,7 @@ type operator struct {
 
 func (w *world) startOperator() {
 	w.mapExchangeRate = drawElement(w, []float64{0, 0.02, 1})
-	o := &operator{endpoint: w.newEndpoint(operatorHost)}
+	o := &operator{endpoint: w.newClientEndpoint(operatorHost)}
 	o.dealer = o.newDealer()
 	o.startTask(func() {
 		if o.sleepFor(w.drawDuration(2 * time.Second)); w.lostGroup != nil {
@@ -207,7 +207,7 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	if decision == nil {
 		return
 	}
-	delegation.AnnounceToGroup(w.clusterMap, reporter.Group, path.name, decision.Proposal, o.notifyNode)
+	delegation.AnnounceToGroup(w.clusterMap, reporter.Group, path.name, decision.Proposal, o.coordinator.NotifyNode)
 	if step == register.MoveByCommand && decision.Value.Locations[command.Stripe] == command.Target {
 		w.counters[counterMovedStripes]++
 	}

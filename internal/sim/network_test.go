@@ -32,6 +32,8 @@ func getHosts(group placement.GroupID, members placement.MemberSet) hostSet {
 type linkFault struct {
 	senders, receivers hostSet
 	delay              time.Duration
+	// isMeasured is true if the round trips of the transport include delay.
+	isMeasured bool
 }
 
 // connectivity holds, for each host, the hosts that it cannot send to.
@@ -60,8 +62,10 @@ type exchange struct {
 	target      placement.NodeID
 	messageType protocol.Type
 	body        []byte
+	// batchDelay is the time for which the request waits in its sender's transport.
+	batchDelay time.Duration
 	// onReply is nil for a notice or duplicate, and once the exchange has ended.
-	onReply func(body []byte, isSuccess bool)
+	onReply func(body []byte, err error)
 }
 
 func (w *world) drawLatency(sender, receiver hostIndex) time.Duration {
@@ -78,6 +82,17 @@ func (w *world) drawLatency(sender, receiver hostIndex) time.Duration {
 	return latency
 }
 
+// getRoundTrip returns what the transport of sender measures.
+func (w *world) getRoundTrip(sender, receiver hostIndex) time.Duration {
+	roundTrip := 2 * w.latencies[w.sites[sender]][w.sites[receiver]]
+	for _, fault := range w.faults {
+		if fault.isMeasured && fault.senders.containsHost(sender) && fault.receivers.containsHost(receiver) {
+			roundTrip += 2 * fault.delay
+		}
+	}
+	return roundTrip
+}
+
 func (w *world) isLost(sender, receiver hostIndex) bool {
 	return sender != receiver && (w.blocked[sender].containsHost(receiver) || w.drawEvent(w.lossRate))
 }
@@ -86,7 +101,7 @@ func (w *world) sendRequest(x *exchange) {
 	sender, receiver := x.caller.host, getHost(x.target)
 	switch {
 	case !w.suspected.isConnected(sender, receiver):
-		w.endExchange(x, 0, nil, false)
+		w.endExchange(x, 0, nil, errCallFailed)
 		return
 	case w.isLost(sender, receiver):
 		w.failExchange(x)
@@ -95,7 +110,7 @@ func (w *world) sendRequest(x *exchange) {
 		// The connection breaks, but the request is already on its way.
 		w.failExchange(x)
 	}
-	latency := w.drawLatency(sender, receiver)
+	latency := x.batchDelay + w.drawLatency(sender, receiver)
 	if s := &x.caller.stragglers; s.messageType == x.messageType && s.hosts.containsHost(receiver) {
 		latency += s.delay
 	}
@@ -151,23 +166,23 @@ func (w *world) sendReply(x *exchange, reply codec.Message) {
 	case w.isLost(sender, receiver):
 		w.failExchange(x)
 	case reply == nil:
-		w.endExchange(x, w.drawLatency(sender, receiver), nil, false)
+		w.endExchange(x, w.drawLatency(sender, receiver), nil, errCallFailed)
 	default:
 		body := codec.Encode(w.falsifyReply(x, reply))
 		w.recordMessage(sender, receiver, x.messageType, body)
-		w.endExchange(x, w.drawLatency(sender, receiver), body, true)
+		w.endExchange(x, w.drawLatency(sender, receiver), body, nil)
 	}
 }
 
 // failExchange reports a loss to the caller after a reset or a timeout.
 func (w *world) failExchange(x *exchange) {
-	w.endExchange(x, w.drawLogDuration(time.Millisecond, time.Second), nil, false)
+	w.endExchange(x, w.drawLogDuration(time.Millisecond, time.Second), nil, errCallFailed)
 }
 
-func (w *world) endExchange(x *exchange, delay time.Duration, body []byte, isSuccess bool) {
+func (w *world) endExchange(x *exchange, delay time.Duration, body []byte, err error) {
 	if onReply := x.onReply; onReply != nil {
 		x.onReply = nil
-		x.caller.scheduleEvent(delay, func() { onReply(body, isSuccess) })
+		x.caller.scheduleEvent(delay, func() { onReply(body, err) })
 	}
 }
 

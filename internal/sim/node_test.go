@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -71,8 +70,6 @@ type plaintextCipher struct{}
 func (plaintextCipher) SealPiece(_, plaintext []byte) ([]byte, error)  { return plaintext, nil }
 func (plaintextCipher) OpenPiece(_, ciphertext []byte) ([]byte, error) { return ciphertext, nil }
 
-var errCallFailed = errors.New("call failed")
-
 // startNode starts a life of m, unless it has one.
 func (m *machine) startNode(isNewCluster bool) {
 	if m.life != nil || m.isDestroyed() {
@@ -136,13 +133,13 @@ func (n *node) createServices() {
 	n.broker = delegation.NewBroker(delegation.Ticket(n.lifeID), func() time.Duration { return w.now })
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.liveMap, Self: n.identity, Replica: n.replica, Life: n.lifeID, GetView: n.getCatchUpView,
-		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, ExchangeMap: n.exchangeMap, Logger: slog.New(slog.DiscardHandler),
+		Call: n.callNode, Sync: n.syncDisk, RunAll: n.RunAll, ExchangeMap: n.exchangeMap, Logger: slog.New(slog.DiscardHandler),
 		Verifier: hashAuthenticator{}, OnFalseEvidence: w.reportFalseEvidence,
 		GetGenerationHint: func() uint64 { return uint64(n.getWallClock() / time.Second) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.liveMap, Self: n.identity, Replica: n.replica, GetView: w.bug.wrapGetView(n.getRepairView),
-		Call: n.callNode, Sync: n.syncDisk, RunAll: n.runAll, IsReachable: n.isReachable, Random: w.entropy, GetUnixSeconds: n.catchUp.GetGenerationHint,
+		Call: n.callNode, Sync: n.syncDisk, RunAll: n.RunAll, IsReachable: n.isReachable, Random: w.entropy, GetUnixSeconds: n.catchUp.GetGenerationHint,
 		Submit: func(_ context.Context, path string, command register.Command) (isApplied bool) {
 			n.awaitCallback(func(callback func()) {
 				n.broker.RequestMaintenance(n.replica, path, command, func(result bool) {
@@ -172,22 +169,6 @@ func (n *node) getRepairView() *repair.View {
 func (n *node) syncDisk(context.Context) error {
 	n.awaitCallback(n.machine.disk.OnDurable)
 	return nil
-}
-
-func (e *endpoint) callNode(_ context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
-	err := errCallFailed
-	e.awaitCallback(func(callback func()) {
-		e.sendMessage(peer, request, func(body []byte, isSuccess bool) {
-			if isSuccess {
-				err = codec.Decode(body, reply)
-			}
-			callback()
-		})
-	})
-	if served := e.scheduler.currentTask.request; served != nil && err == nil && request.GetType() == protocol.TypeContribute {
-		served.contributedAt = e.world.now
-	}
-	return err
 }
 
 // promiseEpoch withdraws the view before the promise of epoch.

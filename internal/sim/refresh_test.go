@@ -27,7 +27,7 @@ const maxDealerCount = 2
 
 // startDealer starts a process on host that refreshes paths until the faults end.
 func (w *world) startDealer(host hostIndex) {
-	e, deathCountdown := w.newEndpoint(host), 0
+	e, deathCountdown := w.newClientEndpoint(host), 0
 	e.beforeSend = func() {
 		if deathCountdown--; deathCountdown == 0 {
 			w.logEvent("dealer %d dies", host)
@@ -61,7 +61,7 @@ func (w *world) startDealer(host hostIndex) {
 func (e *endpoint) newDealer() *refresh.Dealer {
 	w := e.world
 	w.dealers = append(w.dealers, e)
-	return &refresh.Dealer{Map: e.liveMap.Get(), Call: e.callNode, RunAll: e.runAll, Submit: e.submitRefresh, NewTimestamp: e.newTimestamp, Random: w.entropy}
+	return &refresh.Dealer{Map: e.liveMap.Get(), Call: e.callNode, RunAll: e.RunAll, Submit: e.submitRefresh, NewTimestamp: e.newTimestamp, Random: w.entropy}
 }
 
 func (w *world) hasActiveDealer() bool {

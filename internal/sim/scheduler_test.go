@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sharevault/internal/eventqueue"
+	"sharevault/internal/timing"
 )
 
 type event struct {
@@ -53,6 +54,8 @@ type process struct {
 	isDead      bool
 	pausedUntil time.Duration
 	tasks       []*task
+	// signalWaiters holds the tasks that wait for each signal, in order.
+	signalWaiters map[timing.Signal][]*waiter
 }
 
 func (p *process) scheduleEvent(delay time.Duration, run func()) {
@@ -144,8 +147,8 @@ func (p *process) sleepFor(duration time.Duration) {
 	p.awaitCallback(func(callback func()) { p.scheduleEvent(duration, callback) })
 }
 
-// runAll runs count tasks concurrently and waits for them.
-func (p *process) runAll(count int, body func(index int)) {
+// RunAll runs count tasks concurrently and waits for them.
+func (p *process) RunAll(count int, body func(index int)) {
 	if count == 0 {
 		return
 	}

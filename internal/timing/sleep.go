@@ -1,4 +1,4 @@
-// Package timing provides waits that a context can interrupt.
+// Package timing provides waits that a context can interrupt, and the [Runtime] that the simulation replaces.
 package timing
 
 import (
