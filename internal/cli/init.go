@@ -19,7 +19,8 @@ func newInitCommand() *cobra.Command {
 		Use:   "init INVENTORY",
 		Short: "Write the map, keys and host bundles of a cluster from an inventory",
 		Long: "Check the inventory, and write to --dir the cluster map, the certificates and keys, the\n" +
-			"configurations, and bundles/HOST with all that one host needs. No host is contacted.\n\n" +
+			"configurations, and bundles/HOST with all that one host needs. No host is contacted.\n" +
+			"If the inventory has round_trip_ms, key ranges are placed for the lowest read latency.\n\n" +
 			"In an existing --dir it adds what is new and refreshes the bundles. It never replaces a key,\n" +
 			"and new groups receive no key ranges.",
 		Example: "  sharevault init inventory.toml --dir cluster",
@@ -55,11 +56,16 @@ func formatInitResult(directory string, result *provision.Result) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d processes, %d of them new; %d bundles written to %s\n",
 		len(result.Processes), len(result.AddedProcesses), len(result.ChangedHosts), filepath.Join(directory, provision.BundleDirectory))
+	if comparison := result.Placement; comparison != nil {
+		text.WriteString(formatQualities(namedQuality{"by distance", comparison.Target}, namedQuality{"uniform", comparison.Uniform}))
+	}
 	if result.IsNewCluster {
 		fmt.Fprintf(&text, "Install each bundle on its host, start its units, and run: sharevault bootstrap --dir %s\n", quoteShellWord(directory))
 	}
 	if len(result.AddedGroups) > 0 {
 		fmt.Fprintf(&text, "The groups %v are new. Start their nodes, and run: sharevault rebalance --dir %s\n", result.AddedGroups, quoteShellWord(directory))
+	} else if result.HasNewRoundTrips {
+		fmt.Fprintf(&text, "The round trips are new. To place key ranges by them, run: sharevault rebalance --dir %s\n", quoteShellWord(directory))
 	}
 	return text.String()
 }

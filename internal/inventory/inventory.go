@@ -32,6 +32,8 @@ type Inventory struct {
 type Site struct {
 	Name   string `toml:"name"`
 	Region string `toml:"region"`
+	// RoundTripMilliseconds is optional, and has the names of other sites as keys.
+	RoundTripMilliseconds map[string]float64 `toml:"round_trip_ms,inline,omitempty"`
 	// MapServer, Monitor and Collector are optional. See [Inventory.ListCollectors].
 	Collector Address   `toml:"collector,omitempty"`
 	MapServer Address   `toml:"map_server,omitempty"`

@@ -66,6 +66,10 @@ func (i *Inventory) Validate() error {
 		storingSiteCount += min(len(site.Groups), 1)
 		v.checkSite(entry, site)
 	}
+	if len(i.Sites) > placement.MaxSiteCount {
+		return fmt.Errorf("site: there are %d sites, expected at most %d", len(i.Sites), placement.MaxSiteCount)
+	}
+	v.checkRoundTrips(i)
 	if storingSiteCount < placement.StripeCount {
 		v.addViolation("site", "%d sites have a group, expected at least %d", storingSiteCount, placement.StripeCount)
 	}

@@ -12,10 +12,7 @@ func assignRanges(m *Map) [][StripeCount]GroupID {
 	random := rand.New(rand.NewChaCha8([SaltSize]byte(m.Salt)))
 	regionLimit := getRegionLimit(m)
 	rangeCounts := make([]int, len(m.Groups))
-	candidates := make([]GroupID, len(m.Groups))
-	for index := range candidates {
-		candidates[index] = GroupID(index)
-	}
+	candidates := m.listActiveGroups()
 	ranges := make([][StripeCount]GroupID, RangeCount)
 	for rangeIndex := range ranges {
 		random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })

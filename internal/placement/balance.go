@@ -27,14 +27,29 @@ type planner struct {
 
 // PlanMoves returns moves that take every key range from the groups that are not
 // active, and then even out the active groups as far as the site and region constraints
-// permit. The moves of one key range must be made in their order.
+// permit. With a valid target of the placement by distance, they lead to that target.
+// The moves of one key range must be made in their order.
 func (m *Map) PlanMoves() []PlannedMove {
-	p := &planner{Map: m, ranges: slices.Clone(m.Ranges), rangeCounts: m.CountRanges(), regionLimit: getRegionLimit(m)}
+	if !m.HasValidTarget() {
+		return planBalance(m).moves
+	}
+	p := newPlanner(m)
+	p.moveToTarget(m.Distance.Target)
+	return p.moves
+}
+
+func (m *Map) listActiveGroups() (active []GroupID) {
 	for index, group := range m.Groups {
 		if group.State == GroupActive {
-			p.active = append(p.active, GroupID(index))
+			active = append(active, GroupID(index))
 		}
 	}
+	return active
+}
+
+func newPlanner(m *Map) *planner {
+	p := &planner{Map: m, ranges: slices.Clone(m.Ranges), rangeCounts: m.CountRanges(), regionLimit: getRegionLimit(m)}
+	p.active = m.listActiveGroups()
 	for index := range m.Ranges {
 		p.order = append(p.order, RangeIndex(index))
 	}
@@ -43,6 +58,11 @@ func (m *Map) PlanMoves() []PlannedMove {
 	slices.SortFunc(p.order, func(a, b RangeIndex) int {
 		return cmp.Or(cmp.Compare(m.GetRangeVersion(a), m.GetRangeVersion(b)), cmp.Compare(bits.Reverse16(uint16(a)), bits.Reverse16(uint16(b))))
 	})
+	return p
+}
+
+func planBalance(m *Map) *planner {
+	p := newPlanner(m)
 	p.vacateGroups(GroupRemoved)
 	p.vacateGroups(GroupDraining)
 	for isChanged := true; isChanged; {
@@ -51,13 +71,15 @@ func (m *Map) PlanMoves() []PlannedMove {
 	for isMoved := true; isMoved; {
 		isMoved = p.moveToLeastLoaded()
 	}
-	return p.moves
+	return p
 }
 
 // CountRanges returns the number of key ranges of which each group is a primary group.
-func (m *Map) CountRanges() []int {
-	counts := make([]int, len(m.Groups))
-	for _, primaries := range m.Ranges {
+func (m *Map) CountRanges() []int { return countRanges(m.Ranges, len(m.Groups)) }
+
+func countRanges(ranges [][StripeCount]GroupID, groupCount int) []int {
+	counts := make([]int, groupCount)
+	for _, primaries := range ranges {
 		for _, group := range primaries {
 			counts[group]++
 		}

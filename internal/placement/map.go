@@ -1,12 +1,16 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 )
 
-// MapFormatVersion is the version of the serialized [Map].
-const MapFormatVersion = 1
+// Versions of the serialized [Map]. Version 2 adds [Map.Distance] and [Map.ProposedRoundTrips].
+const (
+	MapFormatVersion      = 1
+	distanceFormatVersion = 2
+)
 
 // RangeCount is the number of key ranges.
 const RangeCount = 1 << rangeBitCount
@@ -53,6 +57,10 @@ type Map struct {
 	JoinVersions [][StripeCount]uint64 `json:"join_versions,omitempty"`
 	// Moves is ordered by key range, and has at most one element for each.
 	Moves []Move `json:"moves,omitempty"`
+	// Distance is nil in a map with the uniform placement.
+	Distance *DistancePlan `json:"distance,omitempty"`
+	// ProposedRoundTrips is set in a map file whose inventory has round trips that the cluster lacks.
+	ProposedRoundTrips RoundTrips `json:"proposed_round_trip_microseconds,omitempty"`
 	// Published is set in a map file to which sites or groups were appended that the
 	// cluster does not have yet.
 	Published *Extent `json:"published,omitempty"`
@@ -90,16 +98,26 @@ func NewMap(salt []byte, sites []Site, groups []Group) (*Map, error) {
 
 // Validate returns an error that names the first inconsistency in m.
 func (m *Map) Validate() error {
-	if m.FormatVersion != MapFormatVersion {
-		return fmt.Errorf("cluster map has format version %d, expected %d", m.FormatVersion, MapFormatVersion)
+	if m.FormatVersion != m.getFormatVersion() {
+		return fmt.Errorf("cluster map has format version %d, expected %d", m.FormatVersion, m.getFormatVersion())
 	}
 	if err := m.validateTopology(); err != nil {
 		return err
 	}
-	if len(m.Ranges) != RangeCount {
-		return fmt.Errorf("cluster map has %d key ranges, expected %d", len(m.Ranges), RangeCount)
+	if err := errors.Join(m.validateRanges(m.Ranges), m.validateDistancePlan()); err != nil {
+		return err
 	}
-	for rangeIndex, primaries := range m.Ranges {
+	if p := m.Published; p != nil && (uint(p.SiteCount) > uint(len(m.Sites)) || uint(p.GroupCount) > uint(len(m.Groups))) {
+		return fmt.Errorf("cluster map has published %d sites and %d groups, expected at most %d and %d", p.SiteCount, p.GroupCount, len(m.Sites), len(m.Groups))
+	}
+	return m.validateMoves()
+}
+
+func (m *Map) validateRanges(ranges [][StripeCount]GroupID) error {
+	if len(ranges) != RangeCount {
+		return fmt.Errorf("cluster map has %d key ranges, expected %d", len(ranges), RangeCount)
+	}
+	for rangeIndex, primaries := range ranges {
 		usedSites := map[int]bool{}
 		for _, group := range primaries {
 			if !m.HasGroup(group) {
@@ -111,10 +129,7 @@ func (m *Map) Validate() error {
 			return fmt.Errorf("key range %d has two primary groups in one site", rangeIndex)
 		}
 	}
-	if p := m.Published; p != nil && (uint(p.SiteCount) > uint(len(m.Sites)) || uint(p.GroupCount) > uint(len(m.Groups))) {
-		return fmt.Errorf("cluster map has published %d sites and %d groups, expected at most %d and %d", p.SiteCount, p.GroupCount, len(m.Sites), len(m.Groups))
-	}
-	return m.validateMoves()
+	return nil
 }
 
 func (m *Map) validateTopology() error {

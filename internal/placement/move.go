@@ -106,6 +106,7 @@ func (m *Map) GetPublished() *Map {
 	}
 	published := *m
 	published.Sites, published.Groups, published.Published = m.Sites[:m.Published.SiteCount], m.Groups[:m.Published.GroupCount], nil
+	published.ProposeRoundTrips(nil)
 	return &published
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"sharevault/internal/inventory"
 	"sharevault/internal/placement"
@@ -86,12 +87,31 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 	if violations = errors.Join(violations, checkDistinctAddresses(&planned)); violations != nil {
 		return nil, violations
 	}
+	roundTrips := getRoundTrips(hosts, planned.Sites)
 	if current != nil {
+		if planned.Distance != nil && planned.Distance.RoundTrips.IsNear(roundTrips) {
+			roundTrips = nil
+		}
+		planned.ProposeRoundTrips(roundTrips)
 		return &planned, planned.Validate()
 	}
 	salt := make([]byte, placement.SaltSize)
 	rand.Read(salt)
-	return placement.NewMap(salt, planned.Sites, planned.Groups)
+	if roundTrips == nil {
+		return placement.NewMap(salt, planned.Sites, planned.Groups)
+	}
+	return placement.NewMapByDistance(salt, planned.Sites, planned.Groups, roundTrips)
+}
+
+// getRoundTrips returns nil if hosts states none. A site that hosts no longer lists has round trips of 0.
+func getRoundTrips(hosts *inventory.Inventory, sites []placement.Site) placement.RoundTrips {
+	if !hosts.HasRoundTrips() {
+		return nil
+	}
+	return placement.NewRoundTrips(len(sites), func(first, second int) time.Duration {
+		roundTrip, _ := hosts.FindRoundTrip(sites[first].Name, sites[second].Name)
+		return roundTrip
+	})
 }
 
 func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (violations error) {

@@ -52,6 +52,10 @@ type Result struct {
 	// ChangedHosts are the hosts whose bundles were created or changed.
 	ChangedHosts []string  `json:"changed_hosts"`
 	Processes    []Process `json:"processes"`
+	// Placement is set for a new cluster with round trips.
+	Placement *placement.Comparison `json:"placement,omitempty"`
+	// HasNewRoundTrips reports round trips that the next rebalancing applies.
+	HasNewRoundTrips bool `json:"has_new_round_trips,omitempty"`
 }
 
 // generator writes the files of one cluster directory.
@@ -137,6 +141,10 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		return nil, err
 	}
 	result := &Result{IsNewCluster: current == nil, Processes: listProcesses(g.Inventory, planned)}
+	result.HasNewRoundTrips = planned.ProposedRoundTrips != nil
+	if current == nil {
+		result.Placement = planned.CompareTarget()
+	}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxParallelism)
 	for _, process := range result.Processes {
@@ -161,7 +169,8 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 			result.AddedGroups = append(result.AddedGroups, group)
 		}
 	}
-	if err == nil && (current == nil || len(planned.Sites)+len(planned.Groups) > len(current.Sites)+len(current.Groups)) {
+	if err == nil && (current == nil || len(planned.Sites)+len(planned.Groups) > len(current.Sites)+len(current.Groups) ||
+		!slices.EqualFunc(planned.ProposedRoundTrips, current.ProposedRoundTrips, slices.Equal)) {
 		err = config.SaveMap(g.getPath(MapFile), planned)
 	}
 	if err == nil && g.Local == nil {
