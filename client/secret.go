@@ -2,16 +2,15 @@ package client
 
 import (
 	"fmt"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
+
+	"sharevault/internal/access"
 )
 
 // Limits on input, in bytes.
 const (
 	MaxSecretSize = 64 << 10
-	MaxPathSize   = 512
+	MaxPathSize   = access.MaxPathSize
 )
 
 // Metadata describes one version of a secret.
@@ -34,20 +33,8 @@ type Secret struct {
 // [MaxPathSize] bytes, has no control character, and consists of segments
 // separated by "/" of which none is empty, "." or "..".
 func ValidatePath(path string) error {
-	switch {
-	case path == "":
-		return fmt.Errorf("%w: path is empty", ErrInvalidPath)
-	case len(path) > MaxPathSize:
-		return fmt.Errorf("%w: path has %d bytes, the limit is %d", ErrInvalidPath, len(path), MaxPathSize)
-	case !utf8.ValidString(path):
-		return fmt.Errorf("%w: path is not valid UTF-8", ErrInvalidPath)
-	case strings.ContainsFunc(path, unicode.IsControl):
-		return fmt.Errorf("%w: path contains a control character", ErrInvalidPath)
-	}
-	for segment := range strings.SplitSeq(path, "/") {
-		if segment == "" || segment == "." || segment == ".." {
-			return fmt.Errorf("%w: path %q has the segment %q", ErrInvalidPath, path, segment)
-		}
+	if err := access.ValidatePath(path); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidPath, err)
 	}
 	return nil
 }

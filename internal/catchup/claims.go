@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
@@ -94,7 +95,8 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 			return
 		}
 		key := p.Map.HashPath(record.Path)
-		if !order.advanceTo(key) || record.GetFloor() == (register.Ballot{}) {
+		// No ballot could ever resolve the record of an invalid path.
+		if !order.advanceTo(key) || access.ValidatePath(record.Path) != nil || record.GetFloor() == (register.Ballot{}) {
 			err = errFalseRecord
 			p.OnFalseEvidence(p.donor)
 			return

@@ -22,10 +22,15 @@ const (
 	// The 18 pulls of a catch-up then fit in the store's write queue.
 	fetchReplySize    = 256 << 10
 	maxFetchReplySize = 1 << 20
+	// A pull ends after minPullSeconds, plus a second for every minRecordsPerSecond records of this
+	// node, so that a donor cannot prolong it without end. The next one fetches what still differs.
+	minPullSeconds      = 60
+	minRecordsPerSecond = 1000
 )
 
 var (
 	errDonorRestarted = errors.New("donor restarted or made no progress during the pull")
+	errDonorSlow      = errors.New("donor did not complete the pull in time")
 	errOtherMap       = errors.New("donor has another version of the cluster map")
 	errDonorDamaged   = errors.New("donor has lost a record and is about to restart")
 )
@@ -159,8 +164,12 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 		}
 	}
 	var start keyscan.Position
-	transfer := &pull{Service: s, donor: donor, scope: scope}
+	transfer, startedAt := &pull{Service: s, donor: donor, scope: scope}, s.GetGenerationHint()
 	for limit := minFetchBucketCount; len(buckets) > 0; {
+		recordCount := uint64(s.Replica.Storage.Count(replica.TableRecords))
+		if s.GetGenerationHint() > startedAt+minPullSeconds+recordCount/minRecordsPerSecond {
+			return DonorStatus{}, errDonorSlow
+		}
 		page, err := transfer.fetchBuckets(ctx, reply.Life, buckets[:min(len(buckets), limit)], start)
 		if err != nil {
 			return DonorStatus{}, err

@@ -87,10 +87,11 @@ func TestOneMemberRecoversTheVotesOfAFinishedMove(t *testing.T) {
 	}
 }
 
-func TestRecoveryFailsIfADonorRestarts(t *testing.T) {
+func TestRecoveryCountsNoDonorThatRestarts(t *testing.T) {
 	var donorLife uint64
 	_, err := recoverEmptyGroup(t, 1, func(node placement.NodeID) uint64 {
-		if node == (placement.NodeID{Group: 1}) {
+		// The 6 other members are one too few.
+		if node.Group == 1 && node.Member <= placement.SpareCount {
 			donorLife++
 			return donorLife
 		}

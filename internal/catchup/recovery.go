@@ -184,37 +184,40 @@ func (s *Service) pullOwnGroup(ctx context.Context, view *View) (groupEvidence, 
 	return classifyGroup(view.Members.Count(), completeCount), nil
 }
 
-// pullPartner merges 7 caught-up members of source, or else all that answer.
+// pullPartner merges 7 caught-up members of source with complete disks, or else all that answer.
 func (s *Service) pullPartner(ctx context.Context, source partner) groupEvidence {
-	var statuses [placement.GroupSize]DonorStatus
-	var answered placement.MemberSet
-	var readyCount, failedCount int
-	for member := range placement.AllMembers.All() {
-		if readyCount >= placement.MinActiveMemberCount || failedCount > placement.GroupSize-placement.MinActiveMemberCount {
-			break
+	const maxFailedCount = placement.GroupSize - placement.MinActiveMemberCount
+	var lives [placement.GroupSize]uint64
+	var answered, ready, complete, failed placement.MemberSet
+	getDonor := func(member placement.MemberIndex) placement.NodeID {
+		return placement.NodeID{Group: source.group, Member: member}
+	}
+	for isStable := false; !isStable; {
+		for member := range (placement.AllMembers &^ answered &^ failed).All() {
+			if (ready&complete&answered).Count() >= placement.MinActiveMemberCount || failed.Count() > maxFailedCount {
+				break
+			}
+			status, err := s.pullRecords(ctx, getDonor(member), source.ranges, replica.ScopeAll, func(DonorStatus) bool { return true })
+			if err != nil {
+				failed = failed.Add(member)
+				continue
+			}
+			answered, lives[member] = answered.Add(member), status.Life
+			if status.IsReady {
+				ready = ready.Add(member)
+			}
+			if status.IsComplete {
+				complete = complete.Add(member)
+			}
 		}
-		donor := placement.NodeID{Group: source.group, Member: member}
-		status, err := s.pullRecords(ctx, donor, source.ranges, replica.ScopeAll, func(DonorStatus) bool { return true })
-		if err != nil {
-			failedCount++
-			continue
-		}
-		answered, statuses[member] = answered.Add(member), status
-		if status.IsReady {
-			readyCount++
+		// A donor that restarted during these pulls may have lost the new generation, and caught up
+		// from members that had not received it yet. It may also be lying, so another replaces it.
+		isStable = true
+		for member := range answered.All() {
+			if status, err := s.pullStatus(ctx, getDonor(member)); err != nil || status.Life != lives[member] {
+				answered, failed, isStable = answered.Remove(member), failed.Add(member), false
+			}
 		}
 	}
-	// A donor that restarted during these pulls may have lost the new generation,
-	// and caught up from members that had not received it yet.
-	var completeCount int
-	for member := range answered.All() {
-		status, err := s.pullStatus(ctx, placement.NodeID{Group: source.group, Member: member})
-		if err != nil || status.Life != statuses[member].Life {
-			return evidenceNone
-		}
-		if statuses[member].IsComplete {
-			completeCount++
-		}
-	}
-	return classifyGroup(answered.Count(), completeCount)
+	return classifyGroup(answered.Count(), (complete & answered).Count())
 }

@@ -8,8 +8,14 @@ import (
 	"sharevault/internal/register"
 )
 
-// minFenceAge, in microseconds, is the age below which one node's word fences no write.
-const minFenceAge register.Timestamp = 10_000_000
+// These are in microseconds.
+const (
+	// minFenceAge is the age below which one node's word fences no write.
+	minFenceAge register.Timestamp = 10_000_000
+	// maxCommandAge bounds the time for which a relay can hold back a command, such as a delete
+	// whose client has given up. A client with a slower clock is its own delegate.
+	maxCommandAge register.Timestamp = 30_000_000
+)
 
 // Worker performs the tasks of nodes. It has no I/O of its own.
 type Worker struct {
@@ -33,12 +39,18 @@ func (w *Worker) RunTask(ctx context.Context, node placement.NodeID, task *Task)
 	floor := register.LimitFloor(task.Floor, w.GetWallTime())
 	if task.isMaintenance() {
 		notice.Reply = w.runMaintenance(ctx, node.Group, request, floor)
-	} else if request.VerifySignature(w.Authenticator) == nil {
+	} else if w.isRecent(request) && request.VerifySignature(w.Authenticator) == nil {
 		floor = max(floor, register.LimitFloor(request.Floor, w.GetWallTime()))
 		notice.Reply = *w.Decide(request.Path, request.Command, floor)
 		notice.Reply.Sign(w.Authenticator, request)
 	}
 	w.Notify(node, notice)
+}
+
+// isRecent is always true for the empty fence of a reader, which may not be its own delegate.
+func (w *Worker) isRecent(request *register.SubmitRequest) bool {
+	return request.Command == register.Command{Kind: register.CommandFence} ||
+		request.Nonce.Time+maxCommandAge >= w.GetWallTime()
 }
 
 func (w *Worker) runMaintenance(

@@ -54,6 +54,8 @@ type clusterOptions struct {
 	changesGroups bool
 	// lacksWorker omits the client that runs the ballots of nodes, as a gateway does.
 	lacksWorker bool
+	// hasLiars puts liarMember of each group behind a proxy.
+	hasLiars bool
 	// hasProxies puts the nodes of site 0 behind proxies.
 	hasProxies           bool
 	repairDelay          time.Duration

@@ -37,6 +37,8 @@ func (e *exchange) getEnvelope() (envelope repair.Envelope) {
 // interception holds the function that receives every exchange of every proxy.
 type interception struct {
 	handler atomic.Pointer[func(*exchange)]
+	// resultCount counts the task results that the proxies have forwarded.
+	resultCount atomic.Int64
 }
 
 // interceptReplies makes handle responsible for the delivery of replies. It runs
@@ -46,7 +48,7 @@ func (c *cluster) interceptReplies(handle func(*exchange)) { c.interception.hand
 func (c *cluster) endInterception() { c.interception.handler.Store(nil) }
 
 func (c *cluster) hasProxy(id placement.NodeID) bool {
-	return c.options.hasProxies && id.Group == 0 || c.options.capture != nil
+	return c.options.hasProxies && id.Group == 0 || c.options.hasLiars && id.Member == liarMember || c.options.capture != nil
 }
 
 // proxy answers at a node's public address, and forwards each message under a
@@ -90,6 +92,9 @@ func (p *proxy) forwardRequest(request *transport.Request) {
 	pool, recorder := p.getPool(request.Peer), p.cluster.options.capture
 	recorder.addRequest(p.id, request)
 	messageType := protocol.Type(request.Type)
+	if messageType == protocol.TypeTaskResult {
+		p.cluster.interception.resultCount.Add(1)
+	}
 	if slices.Contains(noticeTypes, messageType) {
 		pool.Notify(p.id, request.Type, request.Priority, request.Body)
 		return

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -53,8 +54,9 @@ func (l *Lister) ListEntries(ctx context.Context, scope Scope, after string, lim
 	// scan that leaves the page incomplete doubles the next one's limit.
 	groupPart := limit * placement.StripeCount / len(l.Map.Groups)
 	request := ScanRequest{Scope: scope, Start: scope.getSuccessor(after), Limit: uint32(min(groupPart+groupPart/4+minScanLimit, maxScanLimit))}
+	cutoffCounts := map[placement.NodeID]int{}
 	for {
-		candidates, end, err := l.scanNodes(ctx, request)
+		candidates, end, err := l.scanNodes(ctx, request, cutoffCounts)
 		if err != nil {
 			return nil, false, err
 		}
@@ -78,8 +80,11 @@ func (l *Lister) ListEntries(ctx context.Context, scope Scope, after string, lim
 }
 
 // scanNodes returns, in order, one candidate for each entry below end that some
-// node reported. end is empty if no node has further entries.
-func (l *Lister) scanNodes(ctx context.Context, request ScanRequest) (candidates []*candidate, end string, err error) {
+// node reported. end is empty if no node has further entries. It adds the nodes that
+// determined end to cutoffCounts.
+func (l *Lister) scanNodes(
+	ctx context.Context, request ScanRequest, cutoffCounts map[placement.NodeID]int,
+) (candidates []*candidate, end string, err error) {
 	call := quorumCall[*ScanReply]{Lister: l, callNode: func(ctx context.Context, node placement.NodeID) (*ScanReply, *RangeSet, error) {
 		reply := new(ScanReply)
 		if err := l.Call(ctx, node, &request, reply); err != nil {
@@ -87,6 +92,7 @@ func (l *Lister) scanNodes(ctx context.Context, request ScanRequest) (candidates
 		}
 		return reply, &reply.Ranges, cmp.Or(l.checkMapVersion(node, reply.MapVersion), validateScanReply(&request, reply))
 	}}
+	call.cutoffCounts = cutoffCounts
 	for index := range placement.RangeIndex(placement.RangeCount) {
 		call.ranges = append(call.ranges, index)
 	}
@@ -97,6 +103,11 @@ func (l *Lister) scanNodes(ctx context.Context, request ScanRequest) (candidates
 	for _, reply := range replies {
 		if reply.End != "" && (end == "" || reply.End < end) {
 			end = reply.End
+		}
+	}
+	for node, reply := range replies {
+		if reply.End == end {
+			cutoffCounts[node]++
 		}
 	}
 	return l.mergeReplies(request.Scope, replies, end), end, nil
@@ -119,9 +130,13 @@ func validateScanReply(request *ScanRequest, reply *ScanReply) error {
 	if reply.Ranges == (RangeSet{}) {
 		return errors.New("node is catching up")
 	}
-	if reply.End != "" && reply.End <= request.Start || slices.ContainsFunc(reply.Entries, func(entry Entry) bool {
-		return entry.Path < request.Start || !strings.HasPrefix(entry.Path, request.Prefix)
-	}) {
+	// Honest nodes would refuse a probe or a scan that names such a path.
+	isInvalid := func(entry Entry) bool {
+		return entry.Path < request.Start || !strings.HasPrefix(entry.Path, request.Prefix) ||
+			access.ValidatePath(entry.Path) != nil || request.Prefix == "" && access.IsReserved(entry.Path)
+	}
+	if reply.End != "" && reply.End <= request.Start || len(reply.End) > access.MaxPathSize ||
+		len(reply.Entries) > int(request.Limit) || slices.ContainsFunc(reply.Entries, isInvalid) {
 		return errInvalidReply
 	}
 	return nil
@@ -217,19 +232,12 @@ func (l *Lister) probeCandidates(ctx context.Context, candidates []*candidate) e
 // decidePresence takes the highest committed ballot that two members of a group report, because
 // any one may lie. isDecided is false if some node has a ballot at least as high that disagrees.
 func decidePresence(path *candidate, replies map[placement.NodeID]map[*candidate]PathState) (isPresent, isDecided bool) {
-	type report struct {
-		group     placement.GroupID
-		committed Observation
-	}
 	var highest Observation
-	counts := map[report]int{}
+	witnesses := register.Witnesses[Observation]{}
 	for node, states := range replies {
-		if state, isVoter := states[path]; isVoter {
-			reported := report{group: node.Group, committed: state.Committed}
-			counts[reported]++
-			if counts[reported] == register.WitnessCount && !highest.Ballot.IsAbove(state.Committed.Ballot) {
-				highest, isDecided = state.Committed, true
-			}
+		state, isVoter := states[path]
+		if isVoter && witnesses.AddClaim(node, state.Committed) && !highest.Ballot.IsAbove(state.Committed.Ballot) {
+			highest, isDecided = state.Committed, true
 		}
 	}
 	for _, states := range replies {

@@ -49,6 +49,9 @@ type quorumCall[Reply any] struct {
 	ranges []placement.RangeIndex
 	// callNode returns the reply of node, and the ranges for which it counts.
 	callNode func(ctx context.Context, node placement.NodeID) (Reply, *RangeSet, error)
+	// cutoffCounts, if not nil, holds how often each node has ended a scan of this page. The lowest
+	// counts are asked first, so that a lying node cannot end every scan at its start.
+	cutoffCounts map[placement.NodeID]int
 
 	states [][placement.GroupSize]callState
 	// firstMember spreads the load of successive calls over each group.
@@ -135,6 +138,7 @@ func (q *quorumCall[Reply]) planGroup(group placement.GroupID, now time.Time) (p
 			plan.candidates = append(plan.candidates, node)
 		}
 	}
+	slices.SortStableFunc(plan.candidates, func(a, b placement.NodeID) int { return q.cutoffCounts[a] - q.cutoffCounts[b] })
 	return plan
 }
 

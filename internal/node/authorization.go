@@ -223,18 +223,23 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 	return nil
 }
 
-// authorizeWriteBack permits any peer with a right to the path a proposal that a proposer signed.
+// authorizeWriteBack permits any peer with a right to the path a proposal that its signer could
+// send itself. A delegate resolves any other.
 func (n *node) authorizeWriteBack(peer *identity.Peer, request *register.AcceptRequest) error {
-	if err := validateProposal(request.Path, request.Proposal.Ballot, &request.Proposal); err != nil {
-		return err
-	}
 	if peer.GetPermissions(request.Path) == 0 {
 		return newDenial(peer, "write back a proposal for this path")
 	}
-	if err := request.Proposal.VerifySignature(n.verifier, request.Path, request.Certificate); err != nil {
+	signer, certificate, err := n.verifier.ParseSigner(request.Certificate)
+	if err == nil {
+		err = request.Proposal.VerifySignature(n.verifier, request.Path, request.Certificate)
+	}
+	if err != nil {
 		return newDenial(peer, "write back this proposal: %v", err)
 	}
-	return nil
+	if time.Now().After(certificate.NotAfter) || n.denylist.IsCertificateRevoked(*signer, certificate) {
+		return newDenial(peer, "write back a proposal of %v, whose certificate is expired or revoked", *signer)
+	}
+	return n.authorizeBallot(signer, request.Path, request.Proposal.Ballot, &request.Proposal)
 }
 
 // authorizeCommand keeps a client from posing as this node: a command without a certificate would

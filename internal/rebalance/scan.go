@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
@@ -42,7 +43,7 @@ type Entry struct {
 
 // Code implements [codec.Message].
 func (e *Entry) Code(c *codec.Codec) {
-	c.String(&e.Path)
+	access.CodePath(c, &e.Path)
 	e.Value.Code(c)
 	codec.Uint(c, &e.ItemSize)
 }

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -36,13 +37,19 @@ const minWitnessCount = 3
 type keyView struct {
 	key     placement.KeyID
 	entries map[placement.NodeID]*Entry
-	// latest is the entry with the highest ballot.
+	// latest is the entry with the highest ballot that two members of a group agree on.
 	latest *Entry
 }
 
-// groupEntries returns a view of each key that a node of inventories reported.
+// groupEntries returns a view of each key whose value two members of a group reported. One node
+// could otherwise hide a key, or the loss of its stripe.
 func groupEntries(inventories map[placement.NodeID]*Inventory) map[placement.KeyID]*keyView {
-	views := map[placement.KeyID]*keyView{}
+	type claim struct {
+		key    placement.KeyID
+		ballot register.Ballot
+		value  register.Value
+	}
+	views, witnesses := map[placement.KeyID]*keyView{}, register.Witnesses[claim]{}
 	for node, inventory := range inventories {
 		for index := range inventory.Entries {
 			entry := &inventory.Entries[index]
@@ -51,11 +58,17 @@ func groupEntries(inventories map[placement.NodeID]*Inventory) map[placement.Key
 				view = &keyView{key: entry.Key, entries: map[placement.NodeID]*Entry{}}
 				views[entry.Key] = view
 			}
-			if view.entries[node] = entry; view.latest == nil || entry.Ballot.IsAbove(view.latest.Ballot) {
+			if view.entries[node] != nil || entry.Slots.Count() > 1 {
+				continue
+			}
+			view.entries[node] = entry
+			isWitnessed := witnesses.AddClaim(node, claim{entry.Key, entry.Ballot, entry.Value})
+			if isWitnessed && (view.latest == nil || entry.Ballot.IsAbove(view.latest.Ballot)) {
 				view.latest = entry
 			}
 		}
 	}
+	maps.DeleteFunc(views, func(_ placement.KeyID, view *keyView) bool { return view.latest == nil })
 	return views
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
@@ -57,7 +58,7 @@ type Candidate struct {
 
 // Code implements [codec.Message].
 func (m *Candidate) Code(c *codec.Codec) {
-	c.String(&m.Path)
+	access.CodePath(c, &m.Path)
 	c.Array(m.WriteID[:])
 	codec.Uint(c, &m.DealtAt)
 	codec.Index(c, &m.Reasons, reasonLimit)

@@ -16,9 +16,9 @@ const itemCount = placement.StripeCount * placement.SlotsPerStripe
 // survey is what the nodes reported about the latest write of one path.
 type survey struct {
 	layout placement.Layout
-	// latest is the reply with the highest ballot.
+	// latest is the reply with the highest ballot that two members of a group agree on.
 	latest LocateReply
-	// isFresh is false if the read quorum included nodes that vote under another map, or not yet.
+	// isFresh is true if a read quorum votes under the dealer's map, and has no higher ballot.
 	isFresh bool
 	// holders holds the node that stores each slot of found.
 	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
@@ -36,7 +36,6 @@ type survey struct {
 // If the survey is fresh, its value is not older than any acknowledged one.
 func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) {
 	s := &survey{layout: d.Map.GetLayout(d.Map.HashPath(path))}
-	var answered, voters placement.VoterSet
 	var callErr error
 	for _, positionCount := range []int{placement.SlotsPerStripe, placement.GroupSize} {
 		var nodes []placement.NodeID
@@ -47,15 +46,14 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 		}
 		var replies []LocateReply
 		replies, callErr = d.callLocate(ctx, nodes, &LocateRequest{Path: path})
+		s.latest = selectLatest(nodes, replies)
+		var answered, voters placement.VoterSet
 		for index, reply := range replies {
 			if stripe := index / positionCount; reply.IsReady {
 				answered[stripe] = answered[stripe].Add(nodes[index].Member)
-				if reply.Role.IsVoterOf(&s.layout) {
+				if reply.Role.IsVoterOf(&s.layout) && !reply.Ballot.IsAbove(s.latest.Ballot) {
 					voters[stripe] = voters[stripe].Add(nodes[index].Member)
 				}
-			}
-			if !s.latest.Ballot.IsAbove(reply.Ballot) && (reply.Ballot != s.latest.Ballot || reply.IsCommitted) {
-				s.latest = reply
 			}
 		}
 		if !s.layout.IsReadQuorum(answered) {
@@ -70,6 +68,24 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 		return s, nil
 	}
 	return nil, fmt.Errorf("%w: no read quorum answered: %w", ErrUnavailable, callErr)
+}
+
+// selectLatest ignores what only one member of a group reports. A false fence would enter the
+// dealer's clock, and false locations the new write.
+func selectLatest(nodes []placement.NodeID, replies []LocateReply) (latest LocateReply) {
+	proposals, commits := register.Witnesses[LocateReply]{}, register.Witnesses[LocateReply]{}
+	for index, reply := range replies {
+		claim := LocateReply{Ballot: reply.Ballot, Value: reply.Value, Fence: reply.Fence}
+		if !reply.IsReady {
+			continue
+		}
+		isCommitted := reply.IsCommitted && commits.AddClaim(nodes[index], claim)
+		isWitnessed := proposals.AddClaim(nodes[index], claim)
+		if isWitnessed && (claim.Ballot.IsAbove(latest.Ballot) || claim.Ballot == latest.Ballot && isCommitted) {
+			latest, latest.IsCommitted = claim, isCommitted
+		}
+	}
+	return latest
 }
 
 // locateItems completes s.holders from all members of each group that holds an incomplete stripe.

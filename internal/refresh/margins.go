@@ -3,6 +3,7 @@ package refresh
 import (
 	"fmt"
 
+	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -52,7 +53,7 @@ func (m *MarginReply) Code(c *codec.Codec) {
 
 // Code implements [codec.Message].
 func (w *ListedWrite) Code(c *codec.Codec) {
-	c.String(&w.Path)
+	access.CodePath(c, &w.Path)
 	c.Array(w.WriteID[:])
 }
 

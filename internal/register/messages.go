@@ -294,4 +294,5 @@ func (m *ReadReply) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Accepted, (*Proposal).Code)
 	c.Bytes(&m.Certificate)
 	codec.List(c, &m.Shares, (*Share).Code)
+	c.Require(len(m.Shares) <= 2) // Those of the committed and the accepted proposal.
 }

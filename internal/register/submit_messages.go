@@ -3,6 +3,7 @@ package register
 import (
 	"errors"
 
+	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/protocol"
 )
@@ -26,7 +27,7 @@ func (*SubmitRequest) GetType() protocol.Type { return protocol.TypeSubmit }
 func (*SubmitRequest) NewReply() codec.Message { return new(SubmitReply) }
 
 func (m *SubmitRequest) codeUnsigned(c *codec.Codec) {
-	c.String(&m.Path)
+	access.CodePath(c, &m.Path)
 	m.Command.Code(c)
 	m.Nonce.Code(c)
 	codec.Uint(c, &m.Floor)

@@ -21,6 +21,21 @@ func isWitnessed(voters placement.VoterSet) bool {
 	return false
 }
 
+// Witnesses counts equal claims. Each node must make a claim at most once.
+type Witnesses[Claim comparable] map[groupClaim[Claim]]int
+
+type groupClaim[Claim comparable] struct {
+	group placement.GroupID
+	claim Claim
+}
+
+// AddClaim records that node makes claim, and reports whether another member of its group has.
+func (w Witnesses[Claim]) AddClaim(node placement.NodeID, claim Claim) (isWitnessed bool) {
+	key := groupClaim[Claim]{group: node.Group, claim: claim}
+	w[key]++
+	return w[key] >= WitnessCount
+}
+
 // GroupMaximum tracks the highest numbers that the members of one group have reported.
 type GroupMaximum[T ~uint64] struct {
 	// Highest is the highest report, and Witnessed the highest that two members have reached.

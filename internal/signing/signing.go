@@ -35,9 +35,10 @@ type Authenticator struct {
 }
 
 type signer struct {
-	id   register.SignerID
-	peer identity.Peer
-	key  ed25519.PublicKey
+	id          register.SignerID
+	peer        identity.Peer
+	key         ed25519.PublicKey
+	certificate *x509.Certificate
 }
 
 // NewAuthenticator returns the authenticator of the holder of credentials.
@@ -64,6 +65,15 @@ func (a *Authenticator) VerifyCertificate(certificate []byte) (register.SignerID
 		return register.SignerID{}, err
 	}
 	return verified.id, nil
+}
+
+// ParseSigner returns the identity in a trusted certificate, which may have expired.
+func (a *Authenticator) ParseSigner(certificate []byte) (*identity.Peer, *x509.Certificate, error) {
+	verified, err := a.loadSigner(certificate)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &verified.peer, verified.certificate, nil
 }
 
 // VerifySignature implements [register.Verifier].
@@ -113,5 +123,5 @@ func parseSigner(authorities *x509.CertPool, encoded []byte) (*signer, error) {
 		return nil, err
 	}
 	key, _ := certificate.PublicKey.(ed25519.PublicKey) // VerifyIssuer has checked the type.
-	return &signer{id: GetSignerID(certificate), peer: peer, key: key}, nil
+	return &signer{id: GetSignerID(certificate), peer: peer, key: key, certificate: certificate}, nil
 }

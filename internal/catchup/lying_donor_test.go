@@ -1,0 +1,79 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+// pullFromLiar pulls from a donor that claims a difference in every bucket, and sends the pages of getPage.
+func pullFromLiar(t *testing.T, service *Service, getPage func() FetchReply) error {
+	service.Call = func(_ context.Context, _ placement.NodeID, _ protocol.Request, reply codec.Message) error {
+		switch reply := reply.(type) {
+		case *CompareReply:
+			for _, index := range service.allRanges {
+				buckets := RangeBuckets{Index: index}
+				for bucket := range buckets.Digests {
+					buckets.Digests[bucket] = 1
+				}
+				reply.Ranges = append(reply.Ranges, buckets)
+			}
+		case *FetchReply:
+			*reply = getPage()
+		}
+		return nil
+	}
+	_, err := service.pullRecords(t.Context(), placement.NodeID{}, service.allRanges, replica.ScopeAll, func(DonorStatus) bool { return true })
+	return err
+}
+
+func TestSlowDonorCannotProlongAPull(t *testing.T) {
+	const secondsPerPage = 20
+	service, seconds := newTestService(t), uint64(0)
+	service.GetGenerationHint = func() uint64 { return seconds }
+	err := pullFromLiar(t, service, func() FetchReply {
+		seconds += secondsPerPage
+		return FetchReply{BucketCount: 1}
+	})
+	require.Error(t, err)
+	require.LessOrEqual(t, seconds, uint64(100))
+}
+
+func TestRecordOfAnInvalidPathIsFalseEvidence(t *testing.T) {
+	service, path, accusationCount := newTestService(t), "//", 0
+	for replica.GetBucket(service.Map.HashPath(path)) >= minFetchBucketCount {
+		path += "a"
+	}
+	service.OnFalseEvidence = func(placement.NodeID) { accusationCount++ }
+	record := &register.Record{Path: path, Promises: []register.Ballot{{Time: 1}}}
+	require.Error(t, pullFromLiar(t, service, func() FetchReply {
+		return FetchReply{BucketCount: minFetchBucketCount, Records: [][]byte{codec.Encode(record)}}
+	}))
+	require.Equal(t, 1, accusationCount)
+	require.Zero(t, service.Replica.Storage.Count(replica.TableRecords))
+}
+
+func TestLyingPartnerCannotBlockARecovery(t *testing.T) {
+	for name, falsify := range map[string]func(status *DonorStatus, callCount uint64){
+		"restart":      func(status *DonorStatus, callCount uint64) { status.Life = callCount },
+		"damaged disk": func(status *DonorStatus, _ uint64) { status.IsComplete = false },
+	} {
+		service, callCount := newTestService(t), uint64(0)
+		service.Call = func(_ context.Context, donor placement.NodeID, _ protocol.Request, reply codec.Message) error {
+			status := &reply.(*CompareReply).DonorStatus
+			status.IsReady, status.IsComplete = true, true
+			if callCount++; donor.Member == 0 {
+				falsify(status, callCount)
+			}
+			return nil
+		}
+		require.Equal(t, evidenceComplete, service.pullPartner(t.Context(), partner{group: 1}), name)
+	}
+}

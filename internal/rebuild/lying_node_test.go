@@ -1,0 +1,38 @@
+package rebuild
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+func TestLyingNodeCannotHideALostStripe(t *testing.T) {
+	for name, falsify := range map[string]func(*Entry){
+		"deletion":  func(entry *Entry) { entry.Ballot.Time, entry.Value.DeletedAt = entry.Ballot.Time+1, 1 },
+		"write":     func(entry *Entry) { entry.Ballot.Time, entry.Value.WriteID = entry.Ballot.Time+1, sharing.WriteID{1} },
+		"all slots": func(entry *Entry) { entry.Slots = sharing.AllSlots },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			w := c.writeSecret("path", 1)
+			c.removeItems(w, 0, sharing.AllSlots)
+			liar := w.layout.GetNode(1, placement.GroupSize-1)
+			if name == "all slots" {
+				liar = w.layout.GetNode(0, placement.GroupSize-1)
+			}
+			c.intercept = func(call exchange) error {
+				if inventory, isInventory := call.reply.(*Inventory); isInventory && call.receiver == liar {
+					for index := range inventory.Entries {
+						falsify(&inventory.Entries[index])
+					}
+				}
+				return nil
+			}
+			c.runPass(defaultOptions)
+			require.Equal(t, sharing.AllSlots, c.getStoredSlots(w, 0))
+		})
+	}
+}

@@ -1,0 +1,23 @@
+package register
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/access"
+	"sharevault/internal/codec"
+)
+
+// A reader compares each share with all earlier ones.
+func TestReadReplyHasAtMostTwoShares(t *testing.T) {
+	require.NoError(t, codec.Decode(codec.Encode(&ReadReply{Shares: make([]Share, 2)}), new(ReadReply)))
+	require.Error(t, codec.Decode(codec.Encode(&ReadReply{Shares: make([]Share, 3)}), new(ReadReply)))
+}
+
+func TestSubmissionHasNoOversizedPath(t *testing.T) {
+	path := strings.Repeat("a", access.MaxPathSize)
+	require.NoError(t, codec.Decode(codec.Encode(&SubmitRequest{Path: path}), new(SubmitRequest)))
+	require.Error(t, codec.Decode(codec.Encode(&SubmitRequest{Path: path + "a"}), new(SubmitRequest)))
+}
