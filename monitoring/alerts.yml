@@ -30,6 +30,15 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has stripes without a spare; the next death may not be repaired."}
+      - alert: SharevaultFalseEvidence
+        expr: max(sharevault_cluster_accused_nodes) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A node sent false evidence; the status page names it."}
+      - alert: SharevaultNoWorker
+        expr: min(sharevault_cluster_nodes_without_worker) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes reach no gateway, and so cannot clean up or return stripes."}
       - alert: SharevaultRepairCrossedSites
         expr: max by (site, group, rack) (sharevault_node_repair_between_sites_bytes_total) > 0
         labels: {severity: critical}

@@ -58,6 +58,24 @@ tests:
             exp_annotations: {summary: "Group 0 in a has stripes without a spare; the next death may not be repaired."}
   - interval: 1m
     input_series:
+      - {series: sharevault_cluster_accused_nodes, values: 0+0x9 1+0x30}
+      # The only gateway restarts, and later stops.
+      - {series: sharevault_cluster_nodes_without_worker, values: 0 40+0x2 0+0x9 40+0x30}
+    alert_rule_test:
+      - {alertname: SharevaultFalseEvidence, eval_time: 9m}
+      - alertname: SharevaultFalseEvidence
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A node sent false evidence; the status page names it."}
+      - {alertname: SharevaultNoWorker, eval_time: 3m}
+      - alertname: SharevaultNoWorker
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "40 nodes reach no gateway, and so cannot clean up or return stripes."}
+  - interval: 1m
+    input_series:
       - {series: 'sharevault_node_repair_between_sites_bytes_total{site="a",group="0",rack="3"}', values: 0+0x59 64+0x90}
     alert_rule_test:
       - {alertname: SharevaultRepairCrossedSites, eval_time: 59m}

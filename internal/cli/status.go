@@ -89,7 +89,7 @@ func formatStatus(report *status.Report) string {
 		text.WriteString(accusation.DescribeAccusation() + "\n")
 	}
 	if report.NodeWithoutWorkerCount > 0 {
-		fmt.Fprintf(&text, "%d nodes reach no gateway with all rights, so they cannot clean up or return stripes; start one\n", report.NodeWithoutWorkerCount)
+		text.WriteString(report.DescribeMissingWorkers() + "\n")
 	}
 	text.WriteString(report.DescribeShares() + "\n" + report.DescribeSpares() + "\n")
 	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",

@@ -27,6 +27,12 @@ var clusterFamilies = []family[*snapshot]{
 	{"cluster_healthy", "1 if every stripe is whole and every node writable.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsHealthy) }},
 	{"cluster_fewest_shares", "Lower bound on the shares of any secret on reachable nodes.", gauge, func(s *snapshot) float64 { return float64(s.report.MinShareCount) }},
 	{"cluster_spare_margin", "Fewest eligible spares of any stripe; NaN while unknown.", gauge, func(s *snapshot) float64 { return convertMargin(s.report.SpareMargin) }},
+	{"cluster_accused_nodes", "Nodes that another reports for false evidence.", gauge, func(s *snapshot) float64 {
+		return float64(len(s.report.Accusations))
+	}},
+	{"cluster_nodes_without_worker", "Reachable nodes for which no gateway runs ballots.", gauge, func(s *snapshot) float64 {
+		return float64(s.report.NodeWithoutWorkerCount)
+	}},
 }
 
 var estimateFamilies = []family[*snapshot]{

@@ -27,6 +27,7 @@ func newTestCluster(siteCount, groupsPerSite int) *testCluster {
 		c.clusterMap.Groups = append(c.clusterMap.Groups, placement.Group{Site: group / groupsPerSite})
 		for member := range c.nodes[group] {
 			c.nodes[group][member] = &status.Node{IsCaughtUp: true, IsScanComplete: true, Epoch: placement.Epoch{Number: 1799338697854, Nonce: 1}, Members: placement.AllMembers}
+			c.nodes[group][member].WorkerCount = 1
 		}
 	}
 	return c

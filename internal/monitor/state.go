@@ -99,7 +99,7 @@ func getGroupState(group *status.Group) state {
 }
 
 func getClusterState(report *status.Report) state {
-	hasLevel := map[string]bool{}
+	hasLevel := map[string]bool{levelCritical: len(report.Accusations) > 0, levelWarning: report.NodeWithoutWorkerCount > 0}
 	for index := range report.Groups {
 		hasLevel[getGroupState(&report.Groups[index]).Level] = true
 	}

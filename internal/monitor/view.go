@@ -71,6 +71,7 @@ func newPageView(latest *snapshot) *pageView {
 		},
 		Sites: newSiteViews(report), Racks: slices.Collect(placement.AllMembers.All()), GatewayCount: len(latest.traffic.gateways),
 	}
+	view.Problems = listTrustProblems(report)
 	for _, site := range view.Sites {
 		view.Problems = append(view.Problems, site.listProblems()...)
 	}
@@ -83,6 +84,19 @@ func newPageView(latest *snapshot) *pageView {
 		}
 	}
 	return view
+}
+
+// maxAccusationCount bounds the lines that a lying node can add to the page. Confirmed ones come first.
+const maxAccusationCount = 20
+
+func listTrustProblems(report *status.Report) (problems []problemView) {
+	for _, accusation := range report.Accusations[:min(len(report.Accusations), maxAccusationCount)] {
+		problems = append(problems, problemView{levelCritical, "False evidence", accusation.DescribeAccusation() + "."})
+	}
+	if report.NodeWithoutWorkerCount > 0 {
+		problems = append(problems, problemView{levelWarning, "No worker", report.DescribeMissingWorkers() + "."})
+	}
+	return problems
 }
 
 func newShareView(count int) shareView {

@@ -55,6 +55,12 @@ func (a *Accusation) DescribeAccusation() string {
 	return fmt.Sprintf("node %s reports that node %s sent %s; one of the two is faulty", a.Reporters[0], a.Node, a.Sent)
 }
 
+// DescribeMissingWorkers returns a sentence with the effect of NodeWithoutWorkerCount and the remedy.
+func (r *Report) DescribeMissingWorkers() string {
+	return fmt.Sprintf("%d nodes reach no gateway with all rights, so they cannot clean up or return stripes; start one",
+		r.NodeWithoutWorkerCount)
+}
+
 // collectAccusations sets Accusations and NodeWithoutWorkerCount.
 func (r *Report) collectAccusations() {
 	r.Accusations = []Accusation{}
@@ -84,6 +90,12 @@ func (r *Report) collectAccusations() {
 		}
 	}
 	slices.SortFunc(r.Accusations, func(a, b Accusation) int {
+		if a.IsConfirmed != b.IsConfirmed {
+			if a.IsConfirmed {
+				return -1
+			}
+			return 1
+		}
 		return cmp.Or(cmp.Compare(len(b.Reporters), len(a.Reporters)), cmp.Compare(a.Node, b.Node))
 	})
 }

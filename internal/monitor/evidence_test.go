@@ -1,0 +1,37 @@
+package monitor
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/status"
+)
+
+func TestPageAndMetricsShowFalseEvidenceAndMissingWorkers(t *testing.T) {
+	c := newTestCluster(4, 1)
+	verifyTexts := func(path string, texts ...string) {
+		m, token := newTestMonitor(t, c)
+		for _, text := range texts {
+			require.Contains(t, sendRequest(m, http.MethodGet, path, token).Body.String(), text)
+		}
+	}
+	verifyTexts("/metrics", "sharevault_cluster_accused_nodes 0", "sharevault_cluster_nodes_without_worker 0")
+
+	c.nodes[0][1].WorkerCount, c.nodes[3][1].WorkerCount = 0, 0
+	verifyTexts("/metrics", "sharevault_cluster_nodes_without_worker 2")
+	verifyTexts("/", ">Degraded<", "2 nodes reach no gateway")
+
+	// The liar's own accusations must not push the confirmed one off the page.
+	liar := placement.NodeID{Group: 3, Member: 9}
+	for _, reporter := range c.nodes[2][:2] {
+		reporter.FalseEvidence = []status.FalseEvidence{{Node: liar, Kind: status.EvidenceRecord}}
+	}
+	for node := range c.clusterMap.AllNodes() {
+		c.nodes[3][9].FalseEvidence = append(c.nodes[3][9].FalseEvidence, status.FalseEvidence{Node: node})
+	}
+	verifyTexts("/metrics", "sharevault_cluster_accused_nodes 40")
+	verifyTexts("/", ">Action required<", "node 3/9 sent a forged record in a catch-up, as 3 nodes report")
+}
