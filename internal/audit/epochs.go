@@ -182,11 +182,34 @@ func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, en
 		target, record.IsConcluded = a.findings, true
 		a.Groups[group].ConcludedCount++
 	}
-	if len(unlogged) >= 2 {
-		target.addOverlap(nodeClaims, endedAt,
-			"%v and %v both lack a log of epoch %v near %s, so an exchange between them could be in neither",
-			unlogged[0], unlogged[1], record.Event.Epoch, formatTime(getTime(endedAt)))
+	if len(unlogged) < 2 {
+		return
 	}
+	target.addOverlap(nodeClaims, endedAt,
+		"%v and %v both lack a log of epoch %v near %s, so an exchange between them could be in neither",
+		unlogged[0], unlogged[1], record.Event.Epoch, formatTime(getTime(endedAt)))
+	if remote, isFound := a.findRemoteLoss(group, record.InstalledAt, endedAt); isFound {
+		target.addOverlap(siteClaims, endedAt,
+			"%v lacks a log together with %v and %v near %s, so an exchange between their sites could have no witness",
+			remote, unlogged[0], unlogged[1], formatTime(getTime(endedAt)))
+	}
+}
+
+// findRemoteLoss returns a node of another site whose gap overlaps one of group between from and until.
+func (a *auditor) findRemoteLoss(group placement.GroupID, from, until uint64) (remote party, isFound bool) {
+	for _, own := range a.Gaps {
+		if !own.Subject.isNode() || own.Subject.Node.Group != group || own.From > until || own.Until+a.margin < from {
+			continue
+		}
+		for _, other := range a.Gaps {
+			isRemote := a.isClusterNode(&other.Subject) &&
+				a.options.Map.GetSite(other.Subject.Node.Group) != a.options.Map.GetSite(group)
+			if isRemote && other.From <= own.getActiveEnd()+a.margin && own.From <= other.getActiveEnd()+a.margin {
+				return other.Subject, true
+			}
+		}
+	}
+	return party{}, false
 }
 
 // closeFinishedLives closes the last epoch of each chain that ended without a loss, so that

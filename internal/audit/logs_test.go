@@ -195,6 +195,9 @@ func TestLogEvidence(t *testing.T) {
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneStripe: StatusReconstructed, ClaimOneSlotPerNode: StatusGap, ClaimRepairEpoch: StatusGap}},
 		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(1, 1), f.getNode(2, 1)) },
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusReconstructed}},
+		{"lost logs in two sites, and that of a possible witness", func(f *fixture, _ sharing.WriteID) {
+			loseLogs(f, f.getNode(1, 1), f.getNode(1, 2), f.getNode(2, 1))
+		}, statuses{ClaimSecrecy: StatusGap}},
 		{"lost logs of a rack", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(4, 1)) },
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusReconstructed}},
 		{"lost logs of a whole site", func(f *fixture, _ sharing.WriteID) {

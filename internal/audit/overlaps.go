@@ -14,9 +14,9 @@ var (
 	}
 	// spanClaims treat distinct writes and sums as independent.
 	spanClaims = allClaims[:3]
-	// nodeClaims are those that an exchange inside one site can break. It adds nothing to the
-	// site's span, which contains that of each of its groups and nodes.
-	nodeClaims = allClaims[2:]
+	// siteClaims are those that no exchange inside one site can break: it adds nothing to the
+	// site's span, which contains that of each of its groups and nodes. nodeClaims are the others.
+	siteClaims, nodeClaims = allClaims[:2], allClaims[2:]
 )
 
 // addOverlap lowers claims because two logs are lost at once, up to the time until.
@@ -64,9 +64,9 @@ func (a *auditor) concludeGap(index int) {
 		case first.Subject.isNode() != second.Subject.isNode():
 			claims = allClaims
 		case !first.Subject.isNode() || first.Subject == second.Subject:
-		case first.Subject.Node.Group != second.Subject.Node.Group:
 		case first.HasUnknownEpochs && second.HasUnknownEpochs:
-			claims = nodeClaims
+			claims = allClaims
+		case first.Subject.Node.Group != second.Subject.Node.Group: // A witness has logged their exchanges.
 		case second.From <= first.Until && a.countLostMembers(&second) >= placement.MinActiveMemberCount:
 			// They may have formed an active epoch that no surviving log names.
 			claims = nodeClaims

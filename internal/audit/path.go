@@ -44,10 +44,10 @@ var purposeDescriptions = map[msglog.Purpose]string{
 	purposeNextRefresh: "refresh",
 }
 
-func (i item) String() string { return fmt.Sprintf("stripe %d slot %d", i.stripe, i.slot) }
+func (i item) getName() string { return fmt.Sprintf("stripe %d slot %d", i.stripe, i.slot) }
 
 func (t *transfer) getEvent() Event {
-	form := t.item.String()
+	form := t.getName()
 	if t.purpose.IsContribution() {
 		form = fmt.Sprintf("%#04x * (%s) + %d masks", t.coefficient, form, len(t.masks))
 	}
@@ -71,13 +71,13 @@ func (w *write) listEvents(held *holding) (events []Event) {
 		events = append(events, sent.getEvent())
 	}
 	if held.flags.containsAll(sentByNode) {
-		events = append(events, Event{Description: fmt.Sprintf("return   %v to %v", held.item, held.holder)})
+		events = append(events, Event{Description: fmt.Sprintf("return   %v to %v", held.getName(), held.holder)})
 	}
 	if held.flags.containsAll(hasSum) {
-		events = append(events, Event{Description: fmt.Sprintf("sum      %v stored by %v", held.item, held.holder)})
+		events = append(events, Event{Description: fmt.Sprintf("sum      %v stored by %v", held.getName(), held.holder)})
 	}
 	if len(events) == 0 {
-		events = append(events, Event{Description: fmt.Sprintf("store    %v at %v", held.item, held.holder)})
+		events = append(events, Event{Description: fmt.Sprintf("store    %v at %v", held.getName(), held.holder)})
 	}
 	return events
 }
@@ -97,7 +97,7 @@ func (e *evaluator) explainWrite(worst Exposures) {
 		events = append(events, w.listEvents(&w.holdings[index])...)
 	}
 	for _, stored := range w.commits {
-		description := fmt.Sprintf("sum      %v stored by %v", stored.item, stored.target)
+		description := fmt.Sprintf("sum      %v stored by %v", stored.getName(), stored.target)
 		events = append(events, Event{getTime(stored.unixMicroseconds), description})
 	}
 	slices.SortFunc(events, func(a, b Event) int {
