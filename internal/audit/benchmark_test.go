@@ -65,8 +65,10 @@ func (l *designLoad) createDesignItem(id sharing.WriteID, index int) (p payload)
 	named := getItem(uint8(index))
 	group := int(id[8+named.stripe])%(designGroupCount/placement.StripeCount)*placement.StripeCount + int(named.stripe)
 	member := (int(id[12+named.stripe]) + int(named.slot)) % placement.GroupSize
-	p.receiver = getNodeParty(placement.NodeID{Group: placement.GroupID(group), Member: placement.MemberIndex(member)}, 1)
-	p.Key, p.WriteID, p.Stripe, p.Slot, p.Size, p.Digest = placement.KeyID(id), id, named.stripe, named.slot, 1088, msglog.Digest(id)
+	p.receiver = getNodeParty(placement.NodeID{Group: placement.GroupID(group), Member: placement.MemberIndex(member)},
+		1)
+	p.Key, p.WriteID, p.Stripe, p.Slot, p.Size, p.Digest =
+		placement.KeyID(id), id, named.stripe, named.slot, 1088, msglog.Digest(id)
 	p.Digest[0] ^= byte(index)
 	return p
 }
@@ -82,7 +84,8 @@ func (l *designLoad) saveWrites() {
 		w.key, w.storageEvents = placement.KeyID(id), w.storageEvents[:0]
 		for itemIndex := range itemCount {
 			p := l.createDesignItem(id, itemIndex)
-			w.storageEvents = append(w.storageEvents, storageEvent{erasure: erasure{p.receiver, getMicroseconds(l.report.Until)}})
+			w.storageEvents = append(w.storageEvents,
+				storageEvent{erasure: erasure{p.receiver, getMicroseconds(l.report.Until)}})
 			w.holdings = append(w.holdings, holding{
 				item: getItem(uint8(itemIndex)), holder: p.receiver, flags: receivedItem | sentByClient | hasItemDigest,
 				itemDigest: digestPrefix(p.Digest[:]),
@@ -141,7 +144,8 @@ func (l *designLoad) logRequests() {
 			id := getSavedID(rand.IntN(*savedWriteCount))
 			for index := range placement.ShareThreshold {
 				p := l.createDesignItem(id, index)
-				p.Purpose, p.IsSent, p.IsAbbreviated, p.Peer = msglog.PurposeRead, true, true, l.gateways[id[9]%designGatewayCount].getPeer()
+				p.Purpose, p.IsSent, p.IsAbbreviated, p.Peer =
+					msglog.PurposeRead, true, true, l.gateways[id[9]%designGatewayCount].getPeer()
 				require.NoError(l.t, l.writers[p.receiver].AppendMaterial(&p.Material))
 			}
 		}
@@ -165,14 +169,16 @@ func (l *designLoad) logRepairs() {
 		id := l.takeSavedID()
 		target, spec := l.createDesignItem(id, 0), template[0].Repair
 		target.receiver.Node.Member = (target.receiver.Node.Member + spareMember) % placement.GroupSize
-		spec.WriteID, spec.RepairID, spec.Target.Member, spec.Helpers = id, generateID(), target.receiver.Node.Member, slices.Clone(spec.Helpers)
+		spec.WriteID, spec.RepairID, spec.Target.Member, spec.Helpers =
+			id, generateID(), target.receiver.Node.Member, slices.Clone(spec.Helpers)
 		for helper := range spec.Helpers {
 			spec.Helpers[helper].Member = l.createDesignItem(id, int(spec.Helpers[helper].Slot)).receiver.Node.Member
 		}
 		maskIDs := [...]sharing.MaskID{generateID(), generateID(), generateID()}
 		for helper, term := range template {
 			p := l.createDesignItem(id, int(term.Slot))
-			p.sender, p.receiver, p.Purpose, p.Repair, p.Digest = p.receiver, target.receiver, msglog.PurposeRepair, spec, generateID()
+			p.sender, p.receiver, p.Purpose, p.Repair, p.Digest =
+				p.receiver, target.receiver, msglog.PurposeRepair, spec, generateID()
 			p.Coefficient, p.Masks = term.Coefficient, slices.Clone(term.Masks)
 			for position := range p.Masks {
 				p.Masks[position].ID = maskIDs[helper+int(p.Masks[position].Partner)-1]
@@ -215,7 +221,8 @@ func (l *designLoad) measureRounds() (processorSeconds float64) {
 // second of requests and for one repaired item. Run it with -benchtime 1x.
 func BenchmarkDesignLoad(b *testing.B) {
 	l := &designLoad{fixture: newFixture(b, func(f *fixture) {
-		f.groupCount, f.checkpointInterval, f.segmentAge = designGroupCount, msglog.DefaultCheckpointInterval, msglog.DefaultSegmentAge
+		f.groupCount, f.checkpointInterval, f.segmentAge =
+			designGroupCount, msglog.DefaultCheckpointInterval, msglog.DefaultSegmentAge
 	})}
 	for index := range designGatewayCount {
 		l.gateways = append(l.gateways, party{Role: identity.RoleClient, Name: fmt.Sprint("gateway-", index)})
@@ -244,7 +251,8 @@ func BenchmarkDesignLoad(b *testing.B) {
 	for _, p := range l.lateSends {
 		l.logSend(p)
 	}
-	b.ReportMetric(1e6*measurePhase(*rackItemCount/roundRepairCount, l.logRepairs)/float64(*rackItemCount), "cpu-µs/repair")
+	b.ReportMetric(1e6*measurePhase(*rackItemCount/roundRepairCount, l.logRepairs)/float64(*rackItemCount),
+		"cpu-µs/repair")
 	b.ReportMetric(1e6*l.elapsedSeconds/float64(*rackItemCount), "wall-µs/repair")
 	require.EqualValues(b, *rackItemCount, l.report.History.RepairCount)
 	_, usage := getUsage(b)

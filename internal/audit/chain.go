@@ -28,6 +28,8 @@ type chainState struct {
 	StartedAt, SignedAt, EndedAt uint64
 	// IsFinished is true once the chain is known to end at End.
 	IsFinished bool
+	// GrewAt is the time, on the auditor's clock, of the last round that found new records.
+	GrewAt uint64
 	// The saved state no longer has the checkpoints below ForgottenBlockCount.
 	ForgottenBlockCount uint64
 	Epochs              epochTracker
@@ -128,6 +130,7 @@ func (a *auditor) listChains() error {
 			continue
 		}
 		a.revocable.addViolation(ClaimLogIntegrity, "chain %v has no valid header: %v", id, cause)
+		a.revocable.extendAffectedPeriod(a.until)
 	}
 	a.sortLives()
 	for _, current := range a.chains {
@@ -254,6 +257,7 @@ func (s *scanner) scanChain(ctx context.Context, current *chain) error {
 		}
 		if s.totals.addCounts(&best.counts); best.counts.RecordCount > 0 {
 			current.readIndexes = append(current.readIndexes, copies[0].Index)
+			current.GrewAt = getMicroseconds(s.startedAt)
 		}
 		if current.hasBacklog = best.isPaused; best.isPaused {
 			return nil

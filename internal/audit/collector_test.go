@@ -38,8 +38,11 @@ func runWithCollector(t *testing.T, name string, test func(*testing.T, *collecto
 		t.Parallel()
 		synctest.Test(t, func(t *testing.T) {
 			c := &collector{
-				collectedDirectory: t.TempDir(), stateDirectory: t.TempDir(), isDelayed: map[party]bool{}, shippedSizes: map[string]int{},
-				fixture: newFixture(t, func(f *fixture) { f.checkpointInterval, f.segmentAge = stepDuration, 3*stepDuration }),
+				collectedDirectory: t.TempDir(), stateDirectory: t.TempDir(), isDelayed: map[party]bool{},
+				shippedSizes: map[string]int{},
+				fixture: newFixture(t, func(f *fixture) {
+					f.checkpointInterval, f.segmentAge = stepDuration, 3*stepDuration
+				}),
 			}
 			c.options.LogDirectories, c.options.TimeMargin = []string{c.collectedDirectory}, testMargin
 			c.reopenState()
@@ -69,7 +72,8 @@ func (c *collector) shipLogs() {
 			content, err := os.ReadFile(file)
 			require.NoError(c.t, err)
 			if len(content) > c.shippedSizes[file] {
-				require.NoError(c.t, os.WriteFile(filepath.Join(c.collectedDirectory, filepath.Base(file)), content, 0o600))
+				require.NoError(c.t, os.WriteFile(filepath.Join(c.collectedDirectory, filepath.Base(file)), content,
+					0o600))
 			}
 			if c.shippedSizes[file] = len(content); index < len(files)-1 {
 				require.NoError(c.t, os.Remove(file))
@@ -142,7 +146,8 @@ func (c *collector) startReplacement(node party) party {
 }
 
 func (c *collector) declareLoss(subject party) {
-	_, err := Declare(Declaration{Subject: subject.getPeer(), IsLoss: true, Operator: c.operator, OutputDirectory: c.collectedDirectory})
+	_, err := Declare(Declaration{Subject: subject.getPeer(), IsLoss: true, Operator: c.operator,
+		OutputDirectory: c.collectedDirectory})
 	require.NoError(c.t, err)
 }
 

@@ -35,14 +35,15 @@ type Continuous struct {
 	// noticedAt is described at [round.isPersistent].
 	noticedAt map[any]time.Time
 	// roundCount is that of the last commit.
-	roundCount uint64
+	roundCount  uint64
+	maxGapCount int
 }
 
 // OpenContinuous creates directory if it is absent, and locks it until [Continuous.Close].
 func OpenContinuous(directory string) (*Continuous, error) { return openState(directory, false) }
 
 func openState(directory string, isPreview bool) (*Continuous, error) {
-	c := &Continuous{directory: directory}
+	c := &Continuous{directory: directory, maxGapCount: retainedGapCount}
 	if err := c.openFiles(isPreview); err != nil {
 		return nil, errors.Join(fmt.Errorf("open audit state in %s: %w", directory, err), c.Close())
 	}
@@ -93,7 +94,8 @@ func (c *Continuous) Close() (err error) {
 // After an error, another round may succeed.
 func (c *Continuous) RunRound(ctx context.Context, options Options) (*Report, error) {
 	a, err := c.runRound(ctx, Options{
-		Map: options.Map, Authorities: options.Authorities, LogDirectories: options.LogDirectories, TimeMargin: options.TimeMargin,
+		Map: options.Map, Authorities: options.Authorities, LogDirectories: options.LogDirectories,
+		TimeMargin: options.TimeMargin,
 	}, nil, false)
 	if err != nil {
 		return nil, err

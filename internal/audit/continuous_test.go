@@ -26,9 +26,11 @@ func TestContinuousAuditFindsEachSeededLeak(t *testing.T) {
 	t.Parallel()
 	// The remaining leaks are only in the log of that target, or are a difference between two logs.
 	isInSendersLog := map[string]bool{
-		"unmasked repair": true, "one unmasked helper": true, "mask reused in one write": true, "mask reused in two writes": true,
-		"mask without a partner": true, "item of a second stripe without a receipt": true, "contribution in a superseded epoch": true,
-		"repair in an epoch of 6": true, "repair before the installation": true, "merge with 9 confirmations": true,
+		"unmasked repair": true, "one unmasked helper": true, "mask reused in one write": true,
+		"mask reused in two writes": true,
+		"mask without a partner":    true, "item of a second stripe without a receipt": true,
+		"contribution in a superseded epoch": true,
+		"repair in an epoch of 6":            true, "repair before the installation": true, "merge with 9 confirmations": true,
 	}
 	for _, test := range listSeededLeaks() {
 		runWithCollector(t, test.name, func(t *testing.T, c *collector) {
@@ -74,7 +76,8 @@ func TestContinuousAudit(t *testing.T) {
 			c.isDelayed[owner.getSubject()] = true
 		}
 		c.advanceClock()
-		expected, err := Run(t.Context(), Options{Map: c.options.Map, Authorities: c.options.Authorities, LogDirectories: []string{c.directory}})
+		expected, err := Run(t.Context(),
+			Options{Map: c.options.Map, Authorities: c.options.Authorities, LogDirectories: []string{c.directory}})
 		require.NoError(t, err)
 		for subject := range c.isDelayed {
 			delete(c.isDelayed, subject)
@@ -120,33 +123,53 @@ func TestContinuousAudit(t *testing.T) {
 		checkReport(t, report, proved)
 		require.Empty(t, report.Gaps)
 	})
-	runWithCollector(t, "a violation stays, with its evidence, and later periods are proved", func(t *testing.T, c *collector) {
-		id := c.storeWrite()
-		c.logPayloads(c.createItem(id, 1, 0, c.getNode(1, 1)))
-		c.runSteps(stepDuration)
-		c.eraseWrite(id)
-		c.reopenState()
-		report := c.runSteps(8 * stepDuration)
-		checkReport(t, report, statuses{ClaimOneSlotPerNode: StatusViolated})
-		checkIsCurrent(t, report)
-		require.Equal(t, 1, report.GetClaim(ClaimOneSlotPerNode).FindingCount)
-		require.Equal(t, 1, c.countKeys(prefixWrite))
-		require.Equal(t, len(c.writers)+len(report.EvidenceFiles), c.countCollectedFiles())
-		require.Contains(t, report.FormatText(), "all claims hold from")
-		evidence, err := Run(t.Context(), Options{Map: c.options.Map, Authorities: c.options.Authorities, LogDirectories: report.EvidenceFiles})
-		require.NoError(t, err)
-		require.Equal(t, StatusViolated, evidence.GetClaim(ClaimOneSlotPerNode).Status)
-
-		options := c.options
-		options.StateDirectory = c.stateDirectory
-		for since, expectedIsProved := range map[time.Time]bool{report.AffectedUntil: true, report.AffectedUntil.Add(-time.Second): false} {
-			options.Since = since
-			later, err := Run(t.Context(), options)
+	runWithCollector(t, "the segment of a client is pruned only after it has stopped growing",
+		func(t *testing.T, c *collector) {
+			c.options.TimeMargin = stepDuration / silentMarginCount
+			c.isDelayed[testClient] = true
+			c.advanceClock()
+			source := c.listFiles(testClient)[0]
+			c.closeLog(testClient)
+			content, err := os.ReadFile(source)
 			require.NoError(t, err)
-			require.Equal(t, expectedIsProved, later.IsProved)
-			require.Contains(t, later.FormatText(), "can derive 2 independent forms")
-		}
-	})
+			c.runSteps(2 * stepDuration)
+			collected := filepath.Join(c.collectedDirectory, filepath.Base(source))
+			require.NoError(t, os.WriteFile(collected, removeLastByte(content), 0o600))
+			c.runRounds()
+			require.FileExists(t, collected)
+			checkReport(t, c.runSteps(stepDuration), proved)
+			require.NoFileExists(t, collected)
+		})
+	runWithCollector(t, "a violation stays, with its evidence, and later periods are proved",
+		func(t *testing.T, c *collector) {
+			id := c.storeWrite()
+			c.logPayloads(c.createItem(id, 1, 0, c.getNode(1, 1)))
+			c.runSteps(stepDuration)
+			c.eraseWrite(id)
+			c.reopenState()
+			report := c.runSteps(8 * stepDuration)
+			checkReport(t, report, statuses{ClaimOneSlotPerNode: StatusViolated})
+			checkIsCurrent(t, report)
+			require.Equal(t, 1, report.GetClaim(ClaimOneSlotPerNode).FindingCount)
+			require.Equal(t, 1, c.countKeys(prefixWrite))
+			require.Equal(t, len(c.writers)+len(report.EvidenceFiles), c.countCollectedFiles())
+			require.Contains(t, report.FormatText(), "all claims hold from")
+			evidence, err := Run(t.Context(),
+				Options{Map: c.options.Map, Authorities: c.options.Authorities, LogDirectories: report.EvidenceFiles})
+			require.NoError(t, err)
+			require.Equal(t, StatusViolated, evidence.GetClaim(ClaimOneSlotPerNode).Status)
+
+			options := c.options
+			options.StateDirectory = c.stateDirectory
+			for since, expectedIsProved := range map[time.Time]bool{report.AffectedUntil: true,
+				report.AffectedUntil.Add(-time.Second): false} {
+				options.Since = since
+				later, err := Run(t.Context(), options)
+				require.NoError(t, err)
+				require.Equal(t, expectedIsProved, later.IsProved)
+				require.Contains(t, later.FormatText(), "can derive 2 independent forms")
+			}
+		})
 	runWithCollector(t, "a run previews the state of the running audit", func(t *testing.T, c *collector) {
 		id := c.storeWrite()
 		c.logRepair(c.createRepair(id, c.getNode(1, spareMember)))
@@ -212,27 +235,28 @@ func TestContinuousAudit(t *testing.T) {
 
 func TestStateFollowsLiveWrites(t *testing.T) {
 	t.Parallel()
-	runWithCollector(t, "an erased write is dropped, and later material of it is flagged", func(t *testing.T, c *collector) {
-		live, erased, unfinished := c.storeWrite(), c.storeWrite(), c.storeWrite()
-		c.runSteps(stepDuration)
-		c.eraseWrite(erased, c.getNode(0, 0), c.getNode(0, 1))
-		c.eraseWrite(unfinished, c.getNode(2, 1), c.getNode(2, 2), c.getNode(2, 4))
-		require.EqualValues(t, 1, c.settleAudit().History.DroppedWriteCount)
-		require.Equal(t, 2, c.countKeys(prefixWrite))
+	runWithCollector(t, "an erased write is dropped, and later material of it is flagged",
+		func(t *testing.T, c *collector) {
+			live, erased, unfinished := c.storeWrite(), c.storeWrite(), c.storeWrite()
+			c.runSteps(stepDuration)
+			c.eraseWrite(erased, c.getNode(0, 0), c.getNode(0, 1))
+			c.eraseWrite(unfinished, c.getNode(2, 1), c.getNode(2, 2), c.getNode(2, 4))
+			require.EqualValues(t, 1, c.settleAudit().History.DroppedWriteCount)
+			require.Equal(t, 2, c.countKeys(prefixWrite))
 
-		c.logRepair(c.createRepair(live, c.getNode(1, spareMember)))
-		c.logRepair(c.createRepair(unfinished, c.getNode(2, spareMember)))
-		c.eraseWrite(erased)
-		recovered := c.createItem(erased, 0, 0, c.getNode(0, 0))
-		recovered.IsRecovered = true
-		c.logReceipt(recovered)
-		checkReport(t, c.settleAudit(), proved)
+			c.logRepair(c.createRepair(live, c.getNode(1, spareMember)))
+			c.logRepair(c.createRepair(unfinished, c.getNode(2, spareMember)))
+			c.eraseWrite(erased)
+			recovered := c.createItem(erased, 0, 0, c.getNode(0, 0))
+			recovered.IsRecovered = true
+			c.logReceipt(recovered)
+			checkReport(t, c.settleAudit(), proved)
 
-		c.logRepair(c.createRepair(erased, c.getNode(1, 5)))
-		report := c.settleAudit()
-		checkReport(t, report, statuses{ClaimMatching: StatusViolated})
-		require.Contains(t, report.FormatText(), "that write was erased")
-	})
+			c.logRepair(c.createRepair(erased, c.getNode(1, 5)))
+			report := c.settleAudit()
+			checkReport(t, report, statuses{ClaimMatching: StatusViolated})
+			require.Contains(t, report.FormatText(), "that write was erased")
+		})
 	runWithCollector(t, "a write stays while a holder's log is overdue", func(t *testing.T, c *collector) {
 		c.runSteps(stepDuration)
 		id, isolated := c.storeWrite(), c.getNode(1, 1)
@@ -269,6 +293,7 @@ func TestStateFollowsLiveWrites(t *testing.T) {
 	})
 	runWithCollector(t, "nothing grows with the number of deaths", func(t *testing.T, c *collector) {
 		c.runSteps(stepDuration)
+		c.continuous.maxGapCount = 8
 		ids := make([]sharing.WriteID, 4)
 		measureState := func(deathCount int) []int {
 			for index := range deathCount {
@@ -291,8 +316,11 @@ func TestStateFollowsLiveWrites(t *testing.T) {
 			_, err := loadProgress(c.continuous.database, &saved)
 			require.NoError(t, err)
 			return []int{
-				c.countKeys(prefixWrite), c.countKeys(prefixMask), c.countKeys(prefixAwaited), c.countCollectedFiles(), len(saved.Chains),
-				len(saved.History.Incarnations), len(saved.History.Groups[0].Epochs), len(slices.Collect(splitFacts(saved.CarriedFacts))),
+				c.countKeys(prefixWrite), c.countKeys(prefixMask), c.countKeys(prefixAwaited), c.countCollectedFiles(),
+				len(saved.Chains),
+				len(saved.History.Gaps), len(saved.History.Incarnations),
+				len(saved.History.Groups[0].Epochs),
+				len(slices.Collect(splitFacts(saved.CarriedFacts))),
 			}
 		}
 		require.Equal(t, measureState(12), measureState(12))
@@ -402,6 +430,26 @@ func TestLostTail(t *testing.T) {
 		clear(c.isDelayed)
 		checkReport(t, c.settleAudit(), statuses{ClaimMatching: StatusViolated})
 	})
+	for name, isDeclaredLate := range map[string]bool{"a finding outlasts its gaps": false, "a late declaration": true} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			c.continuous.maxGapCount = 0
+			c.runSteps(stepDuration)
+			c.destroyDisk(testClient)
+			if isDeclaredLate {
+				c.runSteps(2 * testMargin)
+			}
+			node := c.getNode(1, 9)
+			c.logReceipt(c.createItem(generateID(), 0, 0, c.getNode(0, 0)))
+			c.killNode(node)
+			c.runSteps(stepDuration)
+			c.startReplacement(node)
+			c.settleAudit()
+			c.declareLoss(testClient)
+			report := c.runSteps(3 * stepDuration)
+			checkReport(t, report, statuses{ClaimSecrecy: StatusGap})
+			require.Empty(t, report.Gaps)
+		})
+	}
 	for name, test := range map[string]struct {
 		// The node dies nodeDelay before the gateway.
 		nodeDelay time.Duration
@@ -435,7 +483,8 @@ func TestStateOfFormat1IsImported(t *testing.T) {
 	require.NoError(t, os.CopyFS(directory, archive))
 	f.options.Authorities, err = identity.LoadAuthorities(filepath.Join(directory, "ca.pem"))
 	require.NoError(t, err)
-	f.options.StateDirectory, f.options.LogDirectories = filepath.Join(directory, "state"), []string{filepath.Join(directory, "logs")}
+	f.options.StateDirectory, f.options.LogDirectories =
+		filepath.Join(directory, "state"), []string{filepath.Join(directory, "logs")}
 	expected := HistoryCounts{WriteCount: 2, ItemCount: 56, ContributionCount: 6, RepairCount: 2, EpochCount: 6}
 	for _, f.options.IsPreview = range []bool{true, false, false} {
 		report := f.runAudit()

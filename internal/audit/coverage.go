@@ -193,12 +193,19 @@ func (a *auditor) decideLogs() {
 		// A client that stops without a seal may have lost its tail. That explains only the
 		// receipts around its end, once the sends of its other processes have had time to arrive.
 		for _, life := range lives {
-			if life.Seal != msglog.SealClosed && life.EndedAt <= settledUntil {
+			if a.isSilent(life, a.margin) {
 				r.logs.silentChains[subject] = append(r.logs.silentChains[subject], life)
 				addPeriod(subject, period{a.subtractMargin(life.EndedAt), min(life.EndedAt+a.margin, settledUntil)})
 			}
 		}
 	}
+}
+
+// isSilent reports whether the open chain of a client is duration behind the logs of the nodes, and
+// has not grown for that long. A client that ships a backlog is behind too.
+func (a *auditor) isSilent(life *chain, duration uint64) bool {
+	return !life.Owner.isNode() && life.Seal != msglog.SealClosed && !life.hasBacklog &&
+		life.EndedAt+duration <= a.round.NodesUntil && life.GrewAt+duration <= getMicroseconds(a.startedAt)
 }
 
 // isReplaced reports whether a later incarnation of node has a log.
@@ -217,7 +224,9 @@ func (a *auditor) listDecidedPeriods(sender party) []period {
 }
 
 func (a *auditor) isLogDecided(sender party, instant uint64) bool {
-	return slices.ContainsFunc(a.listDecidedPeriods(sender), func(p period) bool { return p.from <= instant && instant <= p.until })
+	return slices.ContainsFunc(a.listDecidedPeriods(sender), func(p period) bool {
+		return p.from <= instant && instant <= p.until
+	})
 }
 
 // addClientGap is [auditor.addGapForSend] for a client whose log is decided at receivedAt.
@@ -227,6 +236,11 @@ func (a *auditor) addClientGap(subject party, receivedAt uint64) bool {
 		if life.EndedAt <= receivedAt+a.margin && receivedAt <= life.EndedAt+a.margin {
 			lost.From, lost.SilentChain = life.EndedAt, life.id
 		}
+	}
+	if forgottenUntil := a.round.ForgottenGapsUntil; forgottenUntil != 0 && receivedAt <= forgottenUntil {
+		a.addOverlap(allClaims, receivedAt,
+			"%v lacks a log near %s, and the gaps of nodes at that time are no longer known",
+			subject, formatTime(getTime(receivedAt)))
 	}
 	a.addGap(lost)
 	return true

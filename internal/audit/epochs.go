@@ -47,7 +47,8 @@ func (h *history) getEpoch(group placement.GroupID, epoch placement.Epoch, insta
 		return nil
 	}
 	index, isFound := slices.BinarySearchFunc(*epochs, epoch, func(record *epochRecord, epoch placement.Epoch) int {
-		return cmp.Or(cmp.Compare(record.Event.Epoch.Number, epoch.Number), cmp.Compare(record.Event.Epoch.Nonce, epoch.Nonce))
+		return cmp.Or(cmp.Compare(record.Event.Epoch.Number, epoch.Number),
+			cmp.Compare(record.Event.Epoch.Nonce, epoch.Nonce))
 	})
 	if !isFound {
 		*epochs = slices.Insert(*epochs, index, &epochRecord{Event: msglog.EpochEvent{Epoch: epoch}, LoggedAt: instant})
@@ -67,7 +68,8 @@ func (a *auditor) closeEpoch(node *party, epoch placement.Epoch, instant uint64)
 func (a *auditor) addInstallation(group placement.GroupID, event *msglog.EpochEvent, instant uint64) {
 	a.updateReport(func(*Report) {
 		for member := range event.Members.All() {
-			a.addIncarnation(getNodeParty(placement.NodeID{Group: group, Member: member}, event.Incarnations[member]), instant)
+			a.addIncarnation(getNodeParty(placement.NodeID{Group: group, Member: member}, event.Incarnations[member]),
+				instant)
 		}
 		record := a.getEpoch(group, event.Epoch, instant)
 		switch {
@@ -144,7 +146,8 @@ func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochReco
 			instant = lives[index].EndedAt
 		}
 		state := a.round.getLogState(node, instant)
-		if index >= 0 && (lives[index].Seal == msglog.SealClosed || state == logComplete && !a.isTailLost(lives[index])) {
+		if index >= 0 && (lives[index].Seal == msglog.SealClosed ||
+			state == logComplete && !a.isTailLost(lives[index])) {
 			continue
 		}
 		if isFinal = isFinal && state == logComplete; state != logAwaited {

@@ -40,7 +40,8 @@ func (a *auditor) evaluateAllFacts(ctx context.Context, spilled *shardFiles) err
 func (a *auditor) evaluateShards(ctx context.Context, spilled, masks *shardFiles) error {
 	return runWorkers(ctx, shardCount, func(shards func(func(int) bool)) error {
 		e := &evaluator{
-			auditor: a, masks: factWriter{files: masks}, reader: newFactReader(a.options.maxLoadSize, spilled.directory),
+			auditor: a, masks: factWriter{files: masks},
+			reader: newFactReader(a.options.maxLoadSize, spilled.directory),
 		}
 		if a.round != nil {
 			e.output = a.round.newStateWriter()

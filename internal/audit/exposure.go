@@ -154,13 +154,18 @@ func (e *evaluator) checkSpan(level scope, holder *party, span *sharing.Span) {
 		*worst = Exposure{Rank: span.Rank, HasSecret: span.HasSecret, Holder: getName(), WriteID: fmt.Sprintf("%x", e.write.id)}
 	}
 	if span.HasSecret {
-		e.addWriteViolation(ClaimSecrecy, "%s can derive the secret of write %x, at rank %d", getName(), e.write.id, span.Rank)
+		e.addWriteViolation(ClaimSecrecy, "%s can derive the secret of write %x, at rank %d", getName(), e.write.id,
+			span.Rank)
 	}
 	if level == scopeNode && (span.Rank > 1 || span.Rank == 1 && span.Items == [placement.StripeCount]sharing.SlotSet{}) {
-		e.addWriteViolation(ClaimOneSlotPerNode, "%s can derive %d independent forms of write %x, expected at most its own item", getName(), span.Rank, e.write.id)
+		e.addWriteViolation(ClaimOneSlotPerNode,
+			"%s can derive %d independent forms of write %x, expected at most its own item",
+			getName(), span.Rank, e.write.id)
 	}
 	if level == scopeSite && !slices.Contains(span.StripeRanks[:], span.Rank) {
-		e.addWriteViolation(ClaimOneStripe, "%s can derive %d independent forms of write %x, with ranks %v in the stripes", getName(), span.Rank, e.write.id, span.StripeRanks)
+		e.addWriteViolation(ClaimOneStripe,
+			"%s can derive %d independent forms of write %x, with ranks %v in the stripes",
+			getName(), span.Rank, e.write.id, span.StripeRanks)
 	}
 }
 

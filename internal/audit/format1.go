@@ -38,7 +38,8 @@ func (c *Continuous) loadFormat1State(r *round) error {
 		return err
 	}
 	if saved.FormatVersion != 1 || saved.SaltDigest != r.SaltDigest {
-		return fmt.Errorf("%s has format version %d or another cluster map, expected version 1", format1StateFile, saved.FormatVersion)
+		return fmt.Errorf("%s has format version %d or another cluster map, expected version 1", format1StateFile,
+			saved.FormatVersion)
 	}
 	for shard, digest := range saved.ShardDigests {
 		file := getShardFile(filepath.Join(c.directory, saved.Generation), shard)

@@ -25,7 +25,8 @@ type gap struct {
 }
 
 func (g *gap) isWithin(other gap) bool {
-	return g.Subject == other.Subject && g.SilentChain == other.SilentChain && other.From <= g.From && g.Until <= other.Until
+	return g.Subject == other.Subject && g.SilentChain == other.SilentChain && other.From <= g.From &&
+		g.Until <= other.Until
 }
 
 func (g *gap) getActiveEnd() uint64 { return cmp.Or(g.ActiveUntil, g.Until) }
@@ -49,7 +50,8 @@ func (a *auditor) subtractMargin(instant uint64) uint64 { return instant - min(a
 // from until its next life.
 func (a *auditor) addDeficiency(subject party, from, existedAt uint64, format string, arguments ...any) bool {
 	lost := gap{Subject: subject, From: from, Until: a.findNextLife(subject, from)}
-	return a.resolveDeficiency(deficiency{Gap: lost, ExistedAt: existedAt, Description: fmt.Sprintf(format, arguments...)})
+	description := fmt.Sprintf(format, arguments...)
+	return a.resolveDeficiency(deficiency{Gap: lost, ExistedAt: existedAt, Description: description})
 }
 
 // resolveDeficiency records a gap if an operator declared a loss after the part existed.
@@ -119,7 +121,8 @@ func (a *auditor) addGapForSend(sender party, receivedAt uint64) (isExplained bo
 func (a *auditor) isInLastTail(sender party, instant uint64) bool {
 	lives := a.lives[sender.getSubject()]
 	index := slices.IndexFunc(lives, func(life *chain) bool { return life.Owner.Incarnation > sender.Incarnation })
-	return index > 0 && lives[index-1].Owner == sender && lives[index-1].EndedAt <= instant && a.isTailLost(lives[index-1])
+	return index > 0 && lives[index-1].Owner == sender && lives[index-1].EndedAt <= instant &&
+		a.isTailLost(lives[index-1])
 }
 
 // isTailLost reports whether a gap follows the last block of life.

@@ -191,9 +191,13 @@ func TestLogEvidence(t *testing.T) {
 			f.editLastFile(unsent.sender, removeLastByte)
 			f.declareLog(unsent.sender, true)
 		}, statuses{ClaimMatching: StatusViolated}},
-		{"two lost logs in one group", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(0, 1), f.getNode(0, 2)) },
+		{"two lost logs in one group", func(f *fixture, _ sharing.WriteID) {
+			loseLogs(f, f.getNode(0, 1), f.getNode(0, 2))
+		},
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneStripe: StatusReconstructed, ClaimOneSlotPerNode: StatusGap, ClaimRepairEpoch: StatusGap}},
-		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) { loseLogs(f, f.getNode(1, 1), f.getNode(2, 1)) },
+		{"lost logs in two sites", func(f *fixture, _ sharing.WriteID) {
+			loseLogs(f, f.getNode(1, 1), f.getNode(2, 1))
+		},
 			statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusReconstructed}},
 		{"lost logs in two sites, and that of a possible witness", func(f *fixture, _ sharing.WriteID) {
 			loseLogs(f, f.getNode(1, 1), f.getNode(1, 2), f.getNode(2, 1))

@@ -74,7 +74,8 @@ func (w *write) listEvents(held *holding) (events []Event) {
 		events = append(events, Event{Description: fmt.Sprintf("return   %v to %v", held.getName(), held.holder)})
 	}
 	if held.flags.containsAll(hasSum) {
-		events = append(events, Event{Description: fmt.Sprintf("sum      %v stored by %v", held.getName(), held.holder)})
+		events = append(events, Event{Description: fmt.Sprintf("sum      %v stored by %v", held.getName(),
+			held.holder)})
 	}
 	if len(events) == 0 {
 		events = append(events, Event{Description: fmt.Sprintf("store    %v at %v", held.getName(), held.holder)})

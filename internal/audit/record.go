@@ -185,12 +185,14 @@ func (w *write) trackStorage(transfers []transfer, commits []commit) {
 	for index := range transfers {
 		t := &transfers[index]
 		w.lastFactAt = max(w.lastFactAt, t.unixMicroseconds)
-		if t.evidence.containsAll(evidenceReceived) && t.purpose != purposeNextRefresh && t.purpose != msglog.PurposeRepair {
+		if t.evidence.containsAll(evidenceReceived) && t.purpose != purposeNextRefresh &&
+			t.purpose != msglog.PurposeRepair {
 			w.storageEvents = append(w.storageEvents, storageEvent{erasure: erasure{t.receiver, t.unixMicroseconds}})
 		}
 	}
 	for _, stored := range commits {
-		w.storageEvents = append(w.storageEvents, storageEvent{erasure: erasure{stored.target, stored.unixMicroseconds}})
+		w.storageEvents = append(w.storageEvents,
+			storageEvent{erasure: erasure{stored.target, stored.unixMicroseconds}})
 	}
 	isErasure := func(event storageEvent) bool { return event.isErasure }
 	if slices.ContainsFunc(w.storageEvents, isErasure) {
@@ -230,7 +232,8 @@ func (w *write) applyHoldings(t *transfer) {
 	}
 	for index := range w.holdings {
 		held := &w.holdings[index]
-		if held.item != t.item || held.holder.Node != t.receiver.Node || !held.flags.containsAll(getSenderFlag(&t.sender)) {
+		if held.item != t.item || held.holder.Node != t.receiver.Node ||
+			!held.flags.containsAll(getSenderFlag(&t.sender)) {
 			continue
 		}
 		if t.evidence |= evidenceSent; held.holder == t.receiver {

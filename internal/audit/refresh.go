@@ -115,7 +115,8 @@ func (a *auditor) concludeStrayDeltas() {
 			return true
 		}
 		if isSeen[suspect] = true; isUnmasker[suspect.Holder] {
-			a.addViolation(ClaimOneSlotPerNode, "%v has an item of write %x, and can derive another from a delta and a later write",
+			a.addViolation(ClaimOneSlotPerNode,
+				"%v has an item of write %x, and can derive another from a delta and a later write",
 				suspect.Holder.Node, suspect.WriteID)
 		}
 		return isUnmasker[suspect.Holder]

@@ -76,7 +76,8 @@ func (a *auditor) selectCarriedFacts() {
 	for index := range r.epochKeys {
 		key := &r.epochKeys[index]
 		if saved := a.Groups[key.group]; saved == nil || key.event.Epoch.Number > saved.ForgottenNumber {
-			r.CarriedFacts = appendFact(r.CarriedFacts, hashMessage(&epochName{key.group, key.event.Epoch}), kindEpochKey, key)
+			r.CarriedFacts = appendFact(r.CarriedFacts, hashMessage(&epochName{key.group, key.event.Epoch}),
+				kindEpochKey, key)
 		}
 	}
 	type source struct {
@@ -89,7 +90,9 @@ func (a *auditor) selectCarriedFacts() {
 		lists[key] = append(lists[key], signed)
 	}
 	for key, list := range lists {
-		slices.SortFunc(list, func(a, b checkpoint) int { return cmp.Compare(a.position.BlockCount, b.position.BlockCount) })
+		slices.SortFunc(list, func(a, b checkpoint) int {
+			return cmp.Compare(a.position.BlockCount, b.position.BlockCount)
+		})
 		if own := a.chains[key.chain]; key.isOwn && own != nil {
 			droppedCount := max(len(list)-retainedCheckpointCount, 0)
 			if own.IsFinished && own.EndedAt+a.margin <= r.ProvedUntil {
@@ -104,15 +107,15 @@ func (a *auditor) selectCarriedFacts() {
 			list = slices.Delete(list, 1, len(list)-1)
 		}
 		for index := range list {
-			r.CarriedFacts = appendFact(r.CarriedFacts, hashMessage(&list[index].position), kindCheckpoint, &list[index])
+			r.CarriedFacts = appendFact(r.CarriedFacts, hashMessage(&list[index].position), kindCheckpoint,
+				&list[index])
 		}
 	}
 }
 
 // isAbandoned reports whether current is the chain of a client that has long been silent.
 func (a *auditor) isAbandoned(current *chain) bool {
-	return !current.Owner.isNode() && !current.IsFinished && !current.hasBacklog &&
-		current.EndedAt+silentMarginCount*a.margin <= a.round.NodesUntil
+	return a.isSilent(current, silentMarginCount*a.margin)
 }
 
 // listPrunableFiles adds to the report the files that the saved state replaces, and the evidence.
@@ -133,7 +136,8 @@ func (a *auditor) listPrunableFiles() {
 		for index, copies := range current.segments {
 			// A node links its next life to the last segment of its last chain.
 			isLink := current.Owner.isNode() && current == lives[len(lives)-1] && index == len(current.segments)-1
-			addSegments(copies, !isLink && (current.IsFinished || copies[0].Index < current.NextSegment || a.isAbandoned(current)))
+			addSegments(copies, !isLink &&
+				(current.IsFinished || copies[0].Index < current.NextSegment || a.isAbandoned(current)))
 		}
 	}
 	for subject, statements := range a.statements {
@@ -148,7 +152,7 @@ func (a *auditor) listPrunableFiles() {
 }
 
 // forgetHistory removes what no later record needs.
-func (a *auditor) forgetHistory() {
+func (a *auditor) forgetHistory(maxGapCount int) {
 	r := a.round
 	for subject, lives := range a.lives {
 		if subject.isNode() {
@@ -168,10 +172,13 @@ func (a *auditor) forgetHistory() {
 	}
 	isGone := func(holder keyHolder) bool { return holder.Node.Incarnation < r.getRetirement(holder.Node).Incarnation }
 	a.Strays.Unmaskers = slices.DeleteFunc(a.Strays.Unmaskers, isGone)
-	a.Strays.Suspects = slices.DeleteFunc(a.Strays.Suspects, func(suspect strayDelta) bool { return isGone(suspect.Holder) })
-	for a.mergeGaps(); len(a.Gaps) > retainedGapCount && a.Gaps[0].Until+2*a.margin <= r.ProvedUntil; a.Gaps = a.Gaps[1:] {
+	a.Strays.Suspects = slices.DeleteFunc(a.Strays.Suspects, func(suspect strayDelta) bool {
+		return isGone(suspect.Holder)
+	})
+	a.mergeGaps()
+	for len(a.Gaps) > maxGapCount && a.Gaps[0].Until+2*a.margin <= r.ProvedUntil {
 		a.concludeGap(0)
-		r.ForgottenGapsUntil = max(r.ForgottenGapsUntil, a.Gaps[0].Until)
+		r.ForgottenGapsUntil, a.Gaps = max(r.ForgottenGapsUntil, a.Gaps[0].Until), a.Gaps[1:]
 	}
 }
 

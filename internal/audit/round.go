@@ -101,7 +101,8 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 		r.FormatVersion, r.SaltDigest, r.Claims = stateFormatVersion, saltDigest, a.report.Claims
 		err = c.loadFormat1State(r)
 	case r.FormatVersion != stateFormatVersion || r.SaltDigest != saltDigest:
-		err = fmt.Errorf("state has format version %d or another cluster map, expected version %d", r.FormatVersion, stateFormatVersion)
+		err = fmt.Errorf("state has format version %d or another cluster map, expected version %d", r.FormatVersion,
+			stateFormatVersion)
 	}
 	a.history, a.affectedUntil = r.History, r.AffectedUntil
 	a.report.Claims, a.report.History, a.report.Worst = r.Claims, r.Counts, r.Worst
@@ -112,7 +113,9 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 }
 
 // runRound returns the auditor with its report. The database has its changes, but is not flushed.
-func (c *Continuous) runRound(ctx context.Context, options Options, path *pathQuery, explainsPath bool) (*auditor, error) {
+func (c *Continuous) runRound(
+	ctx context.Context, options Options, path *pathQuery, explainsPath bool,
+) (*auditor, error) {
 	a, err := c.startRound(options)
 	if err != nil {
 		return nil, fmt.Errorf("read audit state in %s: %w", c.directory, err)
@@ -145,7 +148,7 @@ func (c *Continuous) runRound(ctx context.Context, options Options, path *pathQu
 		return nil, err
 	}
 	a.listPrunableFiles()
-	a.forgetHistory()
+	a.forgetHistory(c.maxGapCount)
 	if err := a.commitRound(); err != nil {
 		return nil, err
 	}
@@ -174,7 +177,8 @@ func (a *auditor) collectFacts(ctx context.Context, files *shardFiles) error {
 	for carried := range splitFacts(r.CarriedFacts) {
 		facts.addEncodedFact(carried, 0)
 	}
-	return errors.Join(r.addFormat1Facts(&facts), a.revisitAwaitingWrites(&facts), a.revisitPath(&facts), facts.flushFacts())
+	return errors.Join(r.addFormat1Facts(&facts), a.revisitAwaitingWrites(&facts), a.revisitPath(&facts),
+		facts.flushFacts())
 }
 
 func (a *auditor) commitRound() error {
@@ -219,9 +223,6 @@ func (a *auditor) reportRound() {
 		}
 	}
 	report.addReport(&a.revocable.report)
-	if a.revocable.hasViolation && a.revocable.affectedUntil == 0 {
-		a.revocable.affectedUntil = a.until
-	}
 	a.extendAffectedPeriod(a.revocable.affectedUntil)
 	a.concludeGaps()
 	if report.Since = a.options.Since; a.affectedUntil != 0 {

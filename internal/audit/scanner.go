@@ -80,7 +80,8 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 	}
 	t := &s.transfer
 	*t = transfer{
-		item: item{material.Stripe, material.Slot}, key: material.Key, sender: getParty(material.Peer), receiver: *owner, purpose: material.Purpose,
+		item: item{material.Stripe, material.Slot}, key: material.Key, sender: getParty(material.Peer),
+		receiver: *owner, purpose: material.Purpose,
 		evidence: evidenceReceived, digest: material.Digest, unixMicroseconds: s.state.EndedAt,
 	}
 	if material.IsSent {

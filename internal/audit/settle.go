@@ -85,7 +85,8 @@ func (e *evaluator) settleSum(specDigest factKey, target party) {
 		if t.evidence == 0 || t.specDigest != specDigest || t.receiver != target {
 			continue
 		}
-		if !t.evidence.containsAll(evidenceSent) || t.purpose == msglog.PurposeRebuild && !t.evidence.containsAll(evidenceReceived) {
+		if !t.evidence.containsAll(evidenceSent) ||
+			t.purpose == msglog.PurposeRebuild && !t.evidence.containsAll(evidenceReceived) {
 			return
 		}
 		known = append(known, knowledge{id: e.getHolderID(&target), holder: &t.receiver, item: t.item, received: t})
@@ -156,7 +157,8 @@ func (e *evaluator) checkOrigin() {
 	if dueAt := t.unixMicroseconds + e.margin; dueAt > e.round.ProvedUntil {
 		w.awaitLog(party{}, dueAt)
 	} else {
-		e.addWriteViolation(ClaimMatching, "%v sent material of write %x to %v, but that write was erased, or no client sent it",
+		e.addWriteViolation(ClaimMatching,
+			"%v sent material of write %x to %v, but that write was erased, or no client sent it",
 			t.sender, w.id, t.receiver)
 	}
 }

@@ -73,7 +73,8 @@ func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, p
 		return err
 	}
 	defer lock.Close()
-	obsolete, err := listEntries(directory, snapshotPrefix, previewPrefix, spillPrefix, format1StateFile, format1ShardPrefix)
+	obsolete, err := listEntries(directory, snapshotPrefix, previewPrefix, spillPrefix, format1StateFile,
+		format1ShardPrefix)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,8 @@ func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, p
 	if err := errors.Join(os.RemoveAll(temporary), database.Checkpoint(temporary)); err != nil {
 		return fmt.Errorf("create a snapshot of the audit state: %w", err)
 	}
-	if err := os.Rename(temporary, filepath.Join(directory, fmt.Sprintf("%s%020d", snapshotPrefix, roundCount))); err != nil {
+	snapshot := filepath.Join(directory, fmt.Sprintf("%s%020d", snapshotPrefix, roundCount))
+	if err := os.Rename(temporary, snapshot); err != nil {
 		return err
 	}
 	if err := atomicfile.SyncDirectory(directory); err != nil {

@@ -166,6 +166,7 @@ func (a *auditor) loadStatements() error {
 		}
 		if parsed, err := parseStatement(content, a.options.Authorities); err != nil {
 			a.revocable.addViolation(ClaimLogIntegrity, "statement %s is invalid: %v", file, err)
+			a.revocable.extendAffectedPeriod(a.until)
 		} else {
 			parsed.file, a.statements[parsed.subject] = file, append(a.statements[parsed.subject], parsed)
 		}

@@ -51,7 +51,8 @@ func (e *evaluator) sweepPart(part, budget int) error {
 	prefix, position := sweptPrefixes[part/rangeCount], &e.round.SweepKeys[part]
 	start := uint16(prefix)<<8 + uint16(part%rangeCount*rangeSize)
 	iterator, err := e.round.database.NewIter(&pebble.IterOptions{
-		LowerBound: binary.BigEndian.AppendUint16(nil, start), UpperBound: binary.BigEndian.AppendUint16(nil, start+rangeSize),
+		LowerBound: binary.BigEndian.AppendUint16(nil, start),
+		UpperBound: binary.BigEndian.AppendUint16(nil, start+rangeSize),
 	})
 	if err != nil {
 		return err

@@ -80,7 +80,8 @@ func (r *Report) FormatText() string {
 	case r.IsProved:
 		printLine("\nPROVED until %s", formatTime(r.Until))
 	case r.hasLaterProof():
-		printLine("\nall claims hold from %s until %s, but not before", formatTime(r.AffectedUntil), formatTime(r.Until))
+		printLine("\nall claims hold from %s until %s, but not before", formatTime(r.AffectedUntil),
+			formatTime(r.Until))
 		printLine("NOT PROVED")
 	default:
 		printLine("\nNOT PROVED")

@@ -227,7 +227,8 @@ func (e *evaluator) checkTransfer(t *transfer) {
 		e.counts.UnsentCount++
 		t.evidence |= evidenceSent
 	default:
-		e.addWriteViolation(ClaimMatching, "%v received stripe %d slot %d of write %x from %v, whose log has no equal send",
+		e.addWriteViolation(ClaimMatching,
+			"%v received stripe %d slot %d of write %x from %v, whose log has no equal send",
 			t.receiver, t.stripe, t.slot, e.write.id, t.sender)
 	}
 }
@@ -278,7 +279,8 @@ func (e *evaluator) checkCommits() {
 			}
 		}
 		if missing != 0 {
-			e.addWriteViolation(ClaimMatching, "%v stored a repair of write %x, but no log has %d of its contributions", stored.target, w.id, missing.Count())
+			e.addWriteViolation(ClaimMatching, "%v stored a repair of write %x, but no log has %d of its contributions",
+				stored.target, w.id, missing.Count())
 		}
 	}
 }

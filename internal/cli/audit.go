@@ -44,7 +44,8 @@ func (f *auditInputFlags) addFlags(command *cobra.Command) {
 
 func (f *auditInputFlags) loadInputs(directory string, options *audit.Options) (err error) {
 	if options.Map, err = config.LoadMap(cmp.Or(f.mapFile, filepath.Join(directory, "cluster.json"))); err == nil {
-		options.Authorities, err = identity.LoadAuthoritiesWithRetired(cmp.Or(f.authorityFile, filepath.Join(directory, "ca.pem")))
+		options.Authorities, err = identity.LoadAuthoritiesWithRetired(cmp.Or(f.authorityFile,
+			filepath.Join(directory, "ca.pem")))
 	}
 	return err
 }
@@ -87,7 +88,8 @@ func newAuditCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return errors.Join(printReport(command.OutOrStdout(), isJSON, report, report.FormatText()), report.GetFailure())
+			return errors.Join(printReport(command.OutOrStdout(), isJSON, report, report.FormatText()),
+				report.GetFailure())
 		},
 	}
 	addDirectoryFlag(command, &flags.directory)
@@ -96,7 +98,8 @@ func newAuditCommand() *cobra.Command {
 	inputs.addFlags(command)
 	set.StringVar(&options.Path, "path", "", "also list every payload of each write of this path")
 	addAuditTimeFlags(command, &options, " (default: now)")
-	set.StringVar(&options.StateDirectory, "state", "", "directory of the saved state (default: read that of a collector)")
+	set.StringVar(&options.StateDirectory, "state", "",
+		"directory of the saved state (default: read that of a collector)")
 	set.BoolVar(&options.ShouldPrune, "prune", false, "delete the segments that the saved state replaces")
 	set.TimeVar(&options.Since, "since", time.Time{}, []string{time.RFC3339Nano},
 		"give the verdict for the time after this, in RFC 3339; earlier findings are still listed")

@@ -120,7 +120,8 @@ func (f *evidenceFixture) readLoggedPayloads() (payloads []*loggedPayload, isWit
 		var record msglog.Record
 		for err = reader.ReadRecord(&record); err == nil; err = reader.ReadRecord(&record) {
 			switch material := record.Material; {
-			case record.Kind == msglog.KindWitnessedSend && owner.Node != record.Sender.Node && owner.Node != material.Peer.Node:
+			case record.Kind == msglog.KindWitnessedSend && owner.Node != record.Sender.Node &&
+				owner.Node != material.Peer.Node:
 				isWitnessed[material.Digest] = true
 			case record.Kind != msglog.KindMaterial || material.Purpose == msglog.PurposeRead:
 			case material.IsSent:
@@ -163,8 +164,10 @@ func (f *evidenceFixture) matchPayloads(t *testing.T) {
 		if record.data != nil && record.IsSent {
 			f.sends = append(f.sends, record)
 			purposes[record.Purpose]++
-			if record.sender.Role == identity.RoleNode && record.sender.Node.Group != record.receiver.Group && !isWitnessed[record.Digest] {
-				t.Errorf("%v sent %+v to another group, and no third node logged that", record.sender, record.getItemName())
+			if record.sender.Role == identity.RoleNode && record.sender.Node.Group != record.receiver.Group &&
+				!isWitnessed[record.Digest] {
+				t.Errorf("%v sent %+v to another group, and no third node logged that", record.sender,
+					record.getItemName())
 			}
 		}
 	}

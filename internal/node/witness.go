@@ -26,7 +26,9 @@ type witnessCaller struct {
 
 // callWitness tries the members of this group, and then those of the receiver's. The last
 // survivor of a group must still be able to help in a rebuild.
-func (c *witnessCaller) callWitness(ctx context.Context, receiver placement.NodeID, request *msglog.WitnessRequest) error {
+func (c *witnessCaller) callWitness(
+	ctx context.Context, receiver placement.NodeID, request *msglog.WitnessRequest,
+) error {
 	err, firstOffset := errors.New("no node is reachable"), max(c.lastOffset.Load(), 1)
 	for _, group := range []placement.GroupID{c.self.Node.Group, receiver.Group} {
 		for step := range uint32(placement.GroupSize) {

@@ -11,7 +11,9 @@ import (
 )
 
 // describeTerms returns the records of the terms in the reply of helper to target, one of which is this node.
-func (s *Service) describeTerms(current *session, helper, target identity.Peer, reply *Contributions) (records []msglog.Material) {
+func (s *Service) describeTerms(
+	current *session, helper, target identity.Peer, reply *Contributions,
+) (records []msglog.Material) {
 	material := msglog.Material{Purpose: msglog.PurposeRebuild, Peer: helper}
 	if material.IsSent = helper.Node == s.self.Node; material.IsSent {
 		material.Peer = target

@@ -47,5 +47,6 @@ func (s session) logCommit(commit *msglog.RepairCommit, order *Order, item *regi
 
 // logReturn returns once the record of sending item to home is durable.
 func (s session) logReturn(ctx context.Context, home placement.NodeID, item *register.Item) error {
-	return s.MessageLog.LogRemoteSends(ctx, []msglog.Material{msglog.DescribeSentItem(msglog.PurposeReturn, home, item)})
+	return s.MessageLog.LogRemoteSends(ctx,
+		[]msglog.Material{msglog.DescribeSentItem(msglog.PurposeReturn, home, item)})
 }
