@@ -19,7 +19,7 @@ const (
 	withdrawalDelay = 5 * time.Millisecond
 	// Every call waits batchDelayFactor times the congestion above congestionAllowance,
 	// which is the queueing of an unsaturated cluster, and at most maxBatchDelay.
-	congestionAllowance = time.Millisecond
+	congestionAllowance = 3 * time.Millisecond
 	batchDelayFactor    = 2
 	maxBatchDelay       = 30 * time.Millisecond
 )
@@ -64,7 +64,7 @@ func (e *execution) assignSlack(calls []outgoingMessage) {
 	}
 	for index, replyTime := range replyTimes {
 		if replyTime > 0 {
-			calls[index].slack = max(critical-replyTime, 0) / 2
+			calls[index].slack = max(critical-replyTime-voteMargin, 0) / 2
 		}
 	}
 }

@@ -78,6 +78,7 @@ func (s *Store) commitDueBatches() error {
 		}
 		current := s.queue[0]
 		current.isStarted = true
+		waiterCount := len(current.callbacks)
 		s.mutex.Unlock()
 
 		if len(current.data) > 0 {
@@ -85,7 +86,7 @@ func (s *Store) commitDueBatches() error {
 			if err := s.writeBatch(current); err != nil {
 				return err
 			}
-			s.pacer.recordSync(startedAt, time.Since(startedAt), len(current.data))
+			s.pacer.recordSync(startedAt, time.Since(startedAt), len(current.data), waiterCount)
 		}
 		s.completeBatch(current)
 	}
