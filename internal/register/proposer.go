@@ -188,7 +188,7 @@ func (p *Proposer) sendAccept() {
 	proposal.Sign(p.environment.GetAuthenticator(), p.prepare.Path)
 	p.result.Proposal = proposal
 	p.accepts = newRound(p.environment, p.layout, &AcceptRequest{Path: p.prepare.Path, Proposal: proposal})
-	p.accepts.askVoters(placement.MinActiveMemberCount)
+	p.accepts.askWithReserve()
 }
 
 // announceCommit informs all voters, and the other groups that the previous or the

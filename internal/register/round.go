@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"sharevault/internal/placement"
@@ -9,6 +10,8 @@ import (
 const (
 	// tickInterval is the period at which a write re-examines its pending calls.
 	tickInterval = 100 * time.Millisecond
+	// minReserveRoundTrip is the distance from which a further voter is cheaper than the farthest group.
+	minReserveRoundTrip = 5 * time.Millisecond
 	// minVoteTimeout is the least wait for a vote before other members are asked.
 	minVoteTimeout = 300 * time.Millisecond
 )
@@ -49,11 +52,34 @@ func (r *round) markAsked(stripe int, member placement.MemberIndex) {
 // group has memberCount votes that count or are pending. A voter whose vote is
 // from another epoch than the rest is asked again, and a late one is not relied on.
 func (r *round) askVoters(memberCount int) {
+	r.askVotersByStripe([...]int{memberCount, memberCount, memberCount, memberCount})
+}
+
+// askWithReserve asks a write quorum, and one more voter in the groups whose replies end the round:
+// the second- and third-nearest. One slow reply then delays nothing.
+func (r *round) askWithReserve() {
+	var roundTrips [placement.StripeCount]time.Duration
+	for stripe := range roundTrips {
+		roundTrips[stripe] = r.environment.GetPeerState(r.layout.GetNode(stripe, 0)).RoundTripTime
+	}
+	sorted := roundTrips
+	slices.Sort(sorted[:])
+	var memberCounts [placement.StripeCount]int
+	for stripe, roundTrip := range roundTrips {
+		memberCounts[stripe] = placement.MinActiveMemberCount
+		if roundTrip >= max(sorted[1], minReserveRoundTrip) && roundTrip <= sorted[placement.WriteGroupCount-1] {
+			memberCounts[stripe]++
+		}
+	}
+	r.askVotersByStripe(memberCounts)
+}
+
+func (r *round) askVotersByStripe(memberCounts [placement.StripeCount]int) {
 	counted := r.tally.getVoters()
 	for stripe := range r.layout.Primaries {
 		expected := counted[stripe] | r.pending[stripe]
 		excluded := expected | r.rejected[stripe] | r.failed[stripe]
-		missingCount := memberCount - expected.Count()
+		missingCount := memberCounts[stripe] - expected.Count()
 		for position := 0; position < placement.GroupSize && missingCount > 0; position++ {
 			node := r.layout.GetNode(stripe, position)
 			if excluded.Contains(node.Member) {

@@ -86,7 +86,10 @@ func (t *Tracker) CancelReply(node placement.NodeID) { t.ensureHistory(node).due
 func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration) {
 	h, delay := t.ensureHistory(node), now-expectedAt
 	isLate := delay > t.GetTolerance()
-	t.median.AddSample(delay)
+	if delay >= 0 {
+		// A call that shared an earlier packet says nothing about the usual delay.
+		t.median.AddSample(delay)
+	}
 	h.dueAt.Store(0)
 	slots := h.lateSlots.Load()
 	if time.Duration(h.repliedAt.Swap(int64(now)))/slotDuration != now/slotDuration {
