@@ -56,6 +56,9 @@ func (r *ageingRunner) collectSamples(ctx context.Context) {
 					r.options.Logger.Error("a collector has not proved the logs", "cause", collector.Failure)
 				}
 			}
+			if sample.UndecodableStripeCount > 0 && report.computePeak().UndecodableStripeCount == 0 {
+				r.options.Logger.Error("stripes are beyond local repair", "count", sample.UndecodableStripeCount)
+			}
 			report.Samples = append(report.Samples, sample)
 		})
 	}
