@@ -98,7 +98,7 @@ Acceptor acceptors[ACCEPTOR_COUNT];
 #define ACCEPTING 1
 #define WITHDRAWN 2
 byte phase[BALLOT_COUNT + 1];
-byte previous[BALLOT_COUNT + 1];   /* Proposer.previous */
+byte previous[BALLOT_COUNT + 1];   /* reportedProposals.adopted */
 byte ancestors[BALLOT_COUNT + 1];  /* the ballots whose commands a proposal includes */
 
 hidden byte i, j;
@@ -174,7 +174,7 @@ inline learn_proposal(a, b) {
 	acceptors[a].committed = MAX(acceptors[a].committed, b)
 }
 
-/* Commands: command.go, writer.go, and internal/coordinator/delegate.go.
+/* Commands: command.go, writer.go and delegate.go.
  * One put is retried by its writer and by two delegates. Any other command
  * evicts its decision, so Decisions has a capacity of 1. */
 

@@ -42,7 +42,7 @@ func TestListingSurvivesOneLyingNodeInEachGroup(t *testing.T) {
 						return errors.New("request is refused")
 					}
 					err := c.callNode(ctx, node, request, reply)
-					if !isProbe && node.Member == 0 {
+					if !isProbe && int(node.Member) == int(node.Group)%placement.GroupSize {
 						falsify(request.(*ScanRequest), reply.(*ScanReply))
 					}
 					return err
@@ -56,8 +56,8 @@ func TestListingSurvivesOneLyingNodeInEachGroup(t *testing.T) {
 				require.Zero(t, refusalCount.Load(), "requests that honest nodes refuse")
 				require.NoError(t, err)
 				require.Equal(t, []string{path}, names)
-				// A scan asks 4 members of a group, and all liars that it meets are asked last in the next.
-				require.LessOrEqual(t, c.callCount.Load(), int64(4*groupCount*placement.GroupSize))
+				// Each scan but the last exposes a liar, which later scans ask last.
+				require.LessOrEqual(t, c.callCount.Load(), int64((groupCount+1)*groupCount*placement.GroupSize))
 			}
 		})
 	}
