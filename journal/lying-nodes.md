@@ -78,3 +78,52 @@ Found by going through every field that a node sends.
   that time has come. An abort by write ID instead of a fence is unsafe: once its decision is
   evicted, the write can commit without its items. The simulation advances the workers' clocks for
   this case after 90 s without convergence.
+
+## Review
+
+A second author went through every field that a node sends, and wrote
+`TestLyingNodeCannotDeleteOrRollBack`: 24 cases on 50 real nodes, of which one in each group lies.
+23 were ported to 1dced01 (it has no expiry), without the check of `status`. 18 fail there:
+
+|Cases|On 1dced01|
+|-|-|
+|Accept; commit; commit of a handoff group; deletion and rollback in a promise; record in a catch-up; record of format 1|Honest nodes hold the tombstone or version 1|
+|Commit in a read; write-back|The read returns "deleted"|
+|Withdrawal|The promise is lost|
+|Relay|A check-and-set that conflicts is acknowledged|
+|Completion of a catch-up, and of an inheritance|A node answers with version 0|
+|Listing probe|The path is missing|
+|Generation in a vote; in a comparison|No write is decided in 30 s; other groups' generations are raised|
+|Fence and deletion in a refresh|The refresh fails, or reports no secret|
+
+The other 5 pass there, so they only guard the new code. Old nodes could not submit commands (fence
+and maintenance requests). A false floor or epoch cost seconds, until a sweep or the vote timeout.
+A silent donor met the transport's 30 s timeout, so "no timeout" above was a wrong guess.
+
+These paths were still open after b988dc6. Each has a test that fails without its fix.
+
+|Field|Effect|Now|
+|-|-|-|
+|The fence in a reply to a dealer|It entered the gateway's clock, and nodes refused all its writes. A false margin makes every gateway deal|Witnesses|
+|The value in that reply|No refresh, or one with false locations|Witnesses|
+|An entry in a rebuild's scan|A lost stripe was skipped|Witnesses, and one slot for each node|
+|An item that a spare of a handoff group returns|7 forged items on honest homes, which blocked the true ones also after the liar's replacement|Another member confirms the digests. A home can forge only its own slot, so ordinary returns pay nothing|
+|A path in a task, margin or listing|Above 256 KiB, honest nodes close the gateway's connections. A reserved one failed the listing|Limits at decoding|
+|The end of a listing's scan|No page was ever complete|That node is asked last|
+|`Life` or `IsComplete` of a donor|It blocked the recovery of *other* groups|The next member replaces it|
+|One bucket every 20 s|A pull of 15 days|60 s, plus 1 ms for each record|
+|A record with an invalid path|No ballot could resolve it|False evidence|
+|The shares of a read reply|Quadratic time in the reader|At most 2|
+|A signed delete that a relay holds|It applied at any later time|30 s|
+|A write-back (no liar needed)|A revoked or expired key, or one with only write or only delete, had any state accepted|The signer's own rights|
+
+The common cause of the first three: the rule of witnesses was applied to the register's callers,
+but refresh and rebuild read records through messages of their own.
+
+`model/liar.pml` first failed for a liar that keeps its vote but donates a forged record instead of
+it. In a promise, that costs the liar its place in the quorum; in a catch-up it still counts as a
+donor, so it is a withheld vote. With one restart, "believe one recovery" lost nothing, and was
+caught only by an assertion on the number of honest holders. The 6 `liar:` mutations of the
+simulation are caught within 171 seeds.
+
+Not fixed: gateways hold no revocation list, so a liar can pass on what a revoked client key signs.
