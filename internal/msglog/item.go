@@ -30,7 +30,11 @@ func newItemMaterial(purpose Purpose, peer identity.Peer, item *register.Item) M
 
 // AppendSentShare logs share in a reply to the client peer. The node verified
 // its digest when it stored it.
+// A nil Writer logs nothing.
 func (w *Writer) AppendSentShare(peer identity.Peer, key placement.KeyID, share *register.Share) {
+	if w == nil {
+		return
+	}
 	material := Material{Purpose: PurposeRead, IsSent: true, Peer: peer, Key: key, WriteID: share.WriteID, Stripe: share.Stripe, Slot: share.Slot}
 	material.Size, material.Digest = uint32(len(share.Data)), Digest(share.Digest[:])
 	// An operator may read only the token table, so the audit needs its whole key.

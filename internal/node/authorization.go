@@ -236,7 +236,7 @@ func (n *node) authorizeWriteBack(peer *identity.Peer, request *register.AcceptR
 	if err != nil {
 		return newDenial(peer, "write back this proposal: %v", err)
 	}
-	if time.Now().After(certificate.NotAfter) || n.denylist.IsCertificateRevoked(*signer, certificate) {
+	if n.runtime.GetWallTime().After(certificate.NotAfter) || n.denylist.IsCertificateRevoked(*signer, certificate) {
 		return newDenial(peer, "write back a proposal of %v, whose certificate is expired or revoked", *signer)
 	}
 	return n.authorizeBallot(signer, request.Path, request.Proposal.Ballot, &request.Proposal)

@@ -10,6 +10,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/timing"
 )
 
 const testPath = "accounts/customer-123456/key"
@@ -24,7 +25,7 @@ func newTestNode(t testing.TB) *node {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &node{clusterMap: placement.NewLiveMap(clusterMap)}
+	return &node{runtime: timing.System, clusterMap: placement.NewLiveMap(clusterMap)}
 }
 
 func TestNoNodeProposes(t *testing.T) {

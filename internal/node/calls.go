@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
@@ -10,25 +9,24 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/repair"
 	"sharevault/internal/rpc"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
 // newRebuildSlots bounds the batches that a node rebuilds at once. All 9 owners send
 // theirs to a replacement. Unbounded, they would fill the queues of its store and
 // its message log, which would then refuse writes.
-func newRebuildSlots() chan struct{} {
+func newRebuildSlots(processorCount int) timing.Signal {
 	const maxRebuildCount = 16
-	return make(chan struct{}, min(2+2*runtime.GOMAXPROCS(0), maxRebuildCount))
+	return timing.NewSemaphore(min(2+2*processorCount, maxRebuildCount))
 }
 
 func (n *node) serveEnvelope(ctx context.Context, peer *identity.Peer, envelope *repair.Envelope) (*repair.Envelope, error) {
 	if envelope.Type == protocol.TypeRebuild && !envelope.IsUrgent {
-		select {
-		case n.rebuildSlots <- struct{}{}:
-			defer func() { <-n.rebuildSlots }()
-		case <-ctx.Done():
+		if !n.runtime.WaitForSignal(ctx, n.rebuildSlots, timing.NoTimeout) {
 			return nil, ctx.Err()
 		}
+		defer n.runtime.SendSignal(n.rebuildSlots)
 	}
 	return n.agent.HandleEnvelope(ctx, peer.Node.Member, peer.Incarnation, envelope)
 }
@@ -52,5 +50,5 @@ func (n *node) callNode(ctx context.Context, peer placement.NodeID, request prot
 	if envelope, isRepair := request.(*repair.Envelope); isRepair && envelope.IsUrgent {
 		priority = transport.PriorityClient
 	}
-	return rpc.CallNode(ctx, n.pool, peer, priority, request, reply)
+	return rpc.CallNode(ctx, n.caller, peer, priority, request, reply)
 }

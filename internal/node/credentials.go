@@ -54,7 +54,7 @@ func (n *node) startCredentialTasks() error {
 		}
 	})
 	n.pool.StartPeriodicTask(remotePullInterval, func(ctx context.Context) {
-		donor := chooseCounterpart(n.clusterMap.Get(), n.self.Node)
+		donor := chooseCounterpart(n.clusterMap.Get(), n.self.Node, rand.New(n.runtime))
 		n.logFailure("pull revocations", n.revocations.PullFromNode(ctx, n.pool, donor, transport.PriorityBackground))
 		n.pullRevokedKeys(ctx, donor, transport.PriorityBackground)
 	})
@@ -73,9 +73,9 @@ func (n *node) pullRevokedKeys(ctx context.Context, donor placement.NodeID, prio
 // a node that was down or wiped never serves a key whose revocation its group has confirmed.
 func (n *node) callDonor(ctx context.Context, donor placement.NodeID, request protocol.Request, reply codec.Message) error {
 	// A lying donor may answer pings, and nothing else.
-	ctx, cancel := context.WithTimeout(ctx, taskTimeout+time.Second)
+	ctx, cancel := n.runtime.WithTimeout(ctx, taskTimeout+time.Second)
 	defer cancel()
-	if request.GetType() == protocol.TypeCompareRanges && !n.replica.IsReady() {
+	if request.GetType() == protocol.TypeCompareRanges && !n.replica.IsReady() && n.denylist != nil {
 		// An order that this node cannot verify or save must not keep it from catching up.
 		if err := n.denylist.ExchangeWithNode(ctx, n.pool, donor, transport.PriorityBackground, nil); err != nil && !errors.Is(err, revocation.ErrNotAdded) {
 			return err

@@ -8,6 +8,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/signing"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -37,12 +38,11 @@ func (n *node) serveDelegation(request *transport.Request) {
 
 // submitCommand asks a worker for the maintenance command, and reports whether a ballot applied it.
 func (n *node) submitCommand(ctx context.Context, path string, command register.Command) bool {
-	isApplied := make(chan bool, 1)
-	n.broker.RequestMaintenance(n.replica, path, command, func(result bool) { isApplied <- result })
-	select {
-	case result := <-isApplied:
-		return result
-	case <-ctx.Done():
-		return false
-	}
+	var isApplied bool
+	answered := timing.NewSignal()
+	n.broker.RequestMaintenance(n.replica, path, command, func(result bool) {
+		isApplied = result
+		n.runtime.SendSignal(answered)
+	})
+	return n.runtime.WaitForSignal(ctx, answered, timing.NoTimeout) && isApplied
 }

@@ -29,6 +29,9 @@ func (n *node) reportFalseEvidence(sender placement.NodeID, kind status.Evidence
 		n.evidence.findings = map[placement.NodeID]evidenceFinding{}
 	}
 	n.evidence.findings[sender] = evidenceFinding{kind: kind, incarnation: n.revocations.GetIncarnation(sender)}
+	if n.hooks.OnFalseEvidence != nil {
+		n.hooks.OnFalseEvidence(sender)
+	}
 	n.logger.Error("a node sent false evidence", "node", sender, "kind", kind)
 }
 

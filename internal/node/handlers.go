@@ -17,6 +17,7 @@ import (
 	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
 	"sharevault/internal/status"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -130,7 +131,7 @@ func (n *node) handleRequest(request *transport.Request) {
 		serveTask(n, request, func(_ context.Context, offer *mapsync.Offer) (codec.Message, error) { return n.maps.HandleOffer(offer) })
 	case protocol.TypeScanMoves:
 		serveTask(n, request, func(_ context.Context, message *rebalance.ScanRequest) (codec.Message, error) {
-			reply, err := rebalance.HandleScan(n.replica, n.store.Count(replica.TableItems), message)
+			reply, err := rebalance.HandleScan(n.replica, n.storage.Count(replica.TableItems), message)
 			if err == nil {
 				reply.MergedBucketCount = uint32(n.catchUp.CountMergedBuckets())
 			}
@@ -209,15 +210,13 @@ func serveTask[T any, P messagePointer[T]](n *node, request *transport.Request, 
 
 // startTask answers request with the result of handle, on a goroutine of its own.
 func (n *node) startTask(request *transport.Request, handle func(context.Context) (codec.Message, error)) {
-	select {
-	case n.taskSlots <- struct{}{}:
-	default:
+	if !n.taskSlots.TryReceive() {
 		request.Fail(fmt.Sprintf("node is serving %d background requests", maxTaskCount))
 		return
 	}
-	go func() {
-		defer func() { <-n.taskSlots }()
-		ctx, cancel := context.WithTimeout(n.ctx, taskTimeout)
+	n.runtime.StartTask(func() {
+		defer n.runtime.SendSignal(n.taskSlots)
+		ctx, cancel := n.runtime.WithTimeout(n.ctx, taskTimeout)
 		defer cancel()
 		reply, err := handle(ctx)
 		if err != nil {
@@ -228,7 +227,7 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 		if envelope, isRepair := reply.(*repair.Envelope); isRepair {
 			envelope.ReleaseBuffer()
 		}
-	}()
+	})
 }
 
 // serveRead answers a read. One that waits for the disk gets a goroutine of its own, so
@@ -238,11 +237,11 @@ func (n *node) serveRead(request *transport.Request, message *register.ReadReque
 		n.completeRead(request, message, reply)
 		return
 	}
-	n.diskReadSlots <- struct{}{}
-	go func() {
-		defer func() { <-n.diskReadSlots }()
+	n.runtime.WaitForSignal(context.Background(), n.diskReadSlots, timing.NoTimeout)
+	n.runtime.StartTask(func() {
+		defer n.runtime.SendSignal(n.diskReadSlots)
 		n.completeRead(request, message, n.replica.HandleRead(message))
-	}()
+	})
 }
 
 // completeRead sends reply. If the node should hold the share and lacks it, it rebuilds

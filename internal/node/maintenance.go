@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"sharevault/internal/msglog"
 	"sharevault/internal/replica"
 	"sharevault/internal/store"
+	"sharevault/internal/timing"
 )
 
 const (
@@ -36,15 +36,18 @@ type maintenanceProgress struct {
 	overdueKeyCount atomic.Uint64
 }
 
-func (n *node) startLoops(loops *sync.WaitGroup) {
-	loops.Go(func() { n.scheduler.Run(n.ctx) })
-	loops.Go(n.runSweeps)
-	loops.Go(n.runMapExchanges)
-	loops.Go(n.runInheritance)
-	loops.Go(func() {
+// runLoops returns after the life has ended.
+func (n *node) runLoops() {
+	loops := timing.NewTaskGroup(n.runtime)
+	defer loops.WaitForTasks()
+	loops.StartTask(func() { n.scheduler.Run(n.ctx) })
+	loops.StartTask(n.runSweeps)
+	loops.StartTask(n.runMapExchanges)
+	loops.StartTask(n.runInheritance)
+	loops.StartTask(func() {
 		n.repeatAttempts("recover the group", nil, func() (bool, error) { return false, n.catchUp.AttemptGroupRecovery(n.ctx) })
 	})
-	loops.Go(func() {
+	loops.StartTask(func() {
 		n.repeatAttempts("catch up", n.viewChanged, func() (bool, error) {
 			if n.replica.IsReady() {
 				return n.epochs.GetView() != nil, nil
@@ -55,10 +58,15 @@ func (n *node) startLoops(loops *sync.WaitGroup) {
 		if n.ctx.Err() != nil {
 			return
 		}
-		n.logger.Info("caught up", "records", n.store.Count(replica.TableRecords), "items", n.store.Count(replica.TableItems))
-		loops.Go(func() { n.runSynchronization(memberSyncInterval, n.catchUp.SynchronizeMember) })
-		loops.Go(func() { n.runSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner) })
-		loops.Go(n.runPathIndex)
+		n.logger.Info("caught up", "records", n.storage.Count(replica.TableRecords), "items", n.storage.Count(replica.TableItems))
+		loops.StartTask(func() { n.runSynchronization(memberSyncInterval, n.catchUp.SynchronizeMember) })
+		loops.StartTask(func() { n.runSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner) })
+		if n.listing != nil {
+			loops.StartTask(n.runPathIndex)
+		}
+		if n.hooks.OnCatchUp != nil {
+			n.hooks.OnCatchUp()
+		}
 		n.scanItems()
 		for delay := firstScrubDelay; n.waitForWakeup(delay, nil); delay = scrubInterval {
 			n.scrubStore()
@@ -67,23 +75,18 @@ func (n *node) startLoops(loops *sync.WaitGroup) {
 }
 
 // waitForWakeup waits for duration or wakeup, and reports whether the node still runs.
-func (n *node) waitForWakeup(duration time.Duration, wakeup <-chan struct{}) bool {
-	select {
-	case <-n.ctx.Done():
-		return false
-	case <-time.After(duration):
-	case <-wakeup:
-	}
-	return true
+func (n *node) waitForWakeup(duration time.Duration, wakeup timing.Signal) bool {
+	n.runtime.WaitForSignal(n.ctx, wakeup, duration)
+	return n.ctx.Err() == nil
 }
 
-func (n *node) repeatAttempts(action string, wakeup <-chan struct{}, attempt func() (isDone bool, err error)) {
-	loggedAt := time.Now()
+func (n *node) repeatAttempts(action string, wakeup timing.Signal, attempt func() (isDone bool, err error)) {
+	loggedAt := n.runtime.GetTime()
 	for {
 		isDone, err := attempt()
-		if err != nil && n.ctx.Err() == nil && time.Since(loggedAt) > failureLogInterval {
+		if err != nil && n.ctx.Err() == nil && n.runtime.GetTimeSince(loggedAt) > failureLogInterval {
 			n.logger.Warn("action failed; retrying", "action", action, "error", err)
-			loggedAt = time.Now()
+			loggedAt = n.runtime.GetTime()
 		}
 		if isDone || !n.waitForWakeup(catchUpInterval, wakeup) {
 			return
@@ -92,8 +95,8 @@ func (n *node) repeatAttempts(action string, wakeup <-chan struct{}, attempt fun
 }
 
 func (n *node) runSynchronization(meanInterval time.Duration, synchronize func(context.Context, *rand.Rand) error) {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	for n.waitForWakeup(meanInterval/2+rand.N(meanInterval), nil) {
+	random := rand.New(n.runtime)
+	for n.waitForWakeup(meanInterval/2+timing.DrawDuration(n.runtime, meanInterval), nil) {
 		n.logFailure("synchronize records", synchronize(n.ctx, random))
 	}
 }
@@ -128,7 +131,7 @@ func (n *node) scanItems() {
 }
 
 func (n *node) scrubStore() {
-	n.logFailure("scrub", n.store.Scrub(n.ctx, scrubBytesPerSecond, func(table store.Table, _ store.ID) {
+	n.logFailure("scrub", n.storage.Scrub(n.ctx, scrubBytesPerSecond, func(table store.Table, _ store.ID) {
 		n.logger.Warn("scrub found a damaged record", "table", table)
 		if table == msglog.ReceiptTable {
 			return // It is a copy of a record that the log has, and holds no vote.

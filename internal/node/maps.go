@@ -47,7 +47,6 @@ func (n *node) loadSavedMap() error {
 }
 
 func (n *node) createExchanger(credentials *identity.Credentials, settings *config.Node) {
-	n.mapChanged = make(chan struct{}, 1)
 	n.maps = &mapsync.Exchanger{
 		Map: n.clusterMap, Credentials: credentials, Pool: n.pool, IsRevoked: n.denylist.IsCertificateRevoked,
 		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
@@ -62,10 +61,7 @@ func (n *node) createExchanger(credentials *identity.Credentials, settings *conf
 		},
 		OnInstall: func(installed *placement.Map) {
 			n.logger.Info("installed a cluster map", "version", installed.Version, "moves", len(installed.Moves))
-			select {
-			case n.mapChanged <- struct{}{}:
-			default:
-			}
+			n.runtime.SendSignal(n.mapChanged)
 		},
 	}
 }
@@ -80,7 +76,7 @@ func (n *node) runMapExchanges() {
 	for n.waitForWakeup(mapsync.Interval/2, nil) {
 		n.logFailure("exchange cluster maps", n.maps.ExchangeWithRandomNode(n.ctx))
 		if n.waitForWakeup(mapsync.Interval/2, nil) {
-			n.exchangeMap(n.ctx, chooseCounterpart(n.clusterMap.Get(), n.self.Node))
+			n.exchangeMap(n.ctx, chooseCounterpart(n.clusterMap.Get(), n.self.Node, rand.New(n.runtime)))
 		}
 	}
 }
@@ -93,12 +89,12 @@ func listCounterparts(clusterMap *placement.Map, self placement.NodeID) []placem
 }
 
 // chooseCounterpart returns a random element of [listCounterparts].
-func chooseCounterpart(clusterMap *placement.Map, self placement.NodeID) placement.NodeID {
+func chooseCounterpart(clusterMap *placement.Map, self placement.NodeID, random *rand.Rand) placement.NodeID {
 	counterparts := listCounterparts(clusterMap, self)
 	if len(counterparts) == 0 {
 		return self
 	}
-	return counterparts[rand.N(len(counterparts))]
+	return counterparts[random.IntN(len(counterparts))]
 }
 
 // runInheritance makes the node a voter of each key range that its group joins.
@@ -107,14 +103,17 @@ func (n *node) runInheritance() {
 		if !n.catchUp.NeedsInheritance() {
 			continue
 		}
-		startedAt := time.Now()
+		startedAt := n.runtime.GetTime()
 		n.repeatAttempts("inherit key ranges", nil, func() (bool, error) {
 			rank := 0
 			if view := n.getCatchUpView(); view != nil {
 				rank = view.GetSourceRank(n.self.Node.Member)
 			}
-			err := n.catchUp.AttemptInheritance(n.ctx, time.Since(startedAt) >= time.Duration(rank)*inheritanceStagger)
+			err := n.catchUp.AttemptInheritance(n.ctx, n.runtime.GetTimeSince(startedAt) >= time.Duration(rank)*inheritanceStagger)
 			return !n.catchUp.NeedsInheritance(), err
 		})
+		if n.hooks.OnInheritance != nil {
+			n.hooks.OnInheritance()
+		}
 	}
 }

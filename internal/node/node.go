@@ -4,11 +4,12 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,6 @@ import (
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
-	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/rebuild"
@@ -29,6 +29,7 @@ import (
 	"sharevault/internal/revocation"
 	"sharevault/internal/signing"
 	"sharevault/internal/store"
+	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -40,16 +41,22 @@ type node struct {
 	clusterMap *placement.LiveMap
 	self       identity.Peer
 	logger     *slog.Logger
+	runtime    timing.Runtime
+	random     io.Reader
+	hooks      Hooks
 	// ctx ends with the life, and stop ends it with a cause.
 	ctx  context.Context
 	stop context.CancelCauseFunc
 	// started is closed once the fields below are set.
 	started chan struct{}
 
+	// Code that the simulation runs uses storage and caller in place of store and pool.
+	storage     Storage
+	caller      transport.Caller
 	store       *store.Store
 	pool        *transport.Pool
 	server      *transport.Server
-	epochs      *epochs.Service
+	epochs      Epochs
 	replica     *replica.Replica
 	catchUp     *catchup.Service
 	agent       *repair.Agent
@@ -58,14 +65,15 @@ type node struct {
 	listing     *listingServer
 	holder      *refresh.Holder
 	broker      *delegation.Broker
-	verifier    *signing.Authenticator
+	verifier    Verifier
 	revocations *revocation.List
-	denylist    *revocation.Denylist
-	maps        *mapsync.Exchanger
+	// denylist and listing are nil in a [Member].
+	denylist *revocation.Denylist
+	maps     MapExchanger
 
 	messageLog *msglog.Writer
 	shippedLog *logship.Log
-	receipts   *msglog.Receipts
+	receipts   interface{ AddReceipt(*msglog.Material) error }
 
 	parked    parkedRequests
 	drain     drainState
@@ -75,15 +83,15 @@ type node struct {
 	resources resourceReader
 	// gate runs repair and catch-up below the priority of requests.
 	gate         *background.Gate
-	rebuildSlots chan struct{}
+	rebuildSlots timing.Signal
 	// taskSlots bounds the goroutines that serve repair and catch-up requests.
-	taskSlots chan struct{}
+	taskSlots timing.Signal
 	// diskReadSlots bounds the goroutines of reads that missed the page cache.
-	diskReadSlots chan struct{}
+	diskReadSlots timing.Signal
 	// viewChanged wakes the catch-up loop.
-	viewChanged chan struct{}
+	viewChanged timing.Signal
 	// mapChanged wakes the inheritance loop.
-	mapChanged chan struct{}
+	mapChanged timing.Signal
 	// repairView caches the result of getRepairView.
 	repairView atomic.Pointer[repair.View]
 	// onRepairView may be nil.
@@ -114,6 +122,15 @@ func Run(ctx context.Context, settings *config.Node, options Options, logger *sl
 	}
 }
 
+func newNode(clusterMap *placement.LiveMap, self identity.Peer, logger *slog.Logger, tasks timing.Runtime, processorCount int) *node {
+	return &node{
+		clusterMap: clusterMap, self: self, logger: logger, runtime: tasks, started: make(chan struct{}),
+		parked: parkedRequests{runtime: tasks}, viewChanged: timing.NewSignal(), mapChanged: timing.NewSignal(),
+		diskReadSlots: timing.NewSemaphore(maxDiskReadCount), taskSlots: timing.NewSemaphore(maxTaskCount),
+		rebuildSlots: newRebuildSlots(processorCount),
+	}
+}
+
 func runLife(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
 	clusterMap, err := config.LoadMapWithAdditions(settings.MapFile)
 	if err != nil {
@@ -134,11 +151,8 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if err != nil {
 		return err
 	}
-	n := &node{
-		clusterMap: placement.NewLiveMap(clusterMap), self: self, logger: logger, started: make(chan struct{}),
-		diskReadSlots: make(chan struct{}, maxDiskReadCount),
-		taskSlots:     make(chan struct{}, maxTaskCount), viewChanged: make(chan struct{}, 1), onRepairView: options.OnRepairView,
-	}
+	n := newNode(placement.NewLiveMap(clusterMap), self, logger, timing.System, runtime.GOMAXPROCS(0))
+	n.random, n.onRepairView = rand.Reader, options.OnRepairView
 	n.resources = resourceReader{startedAt: time.Now(), dataDirectory: settings.DataDirectory}
 	n.createLifeContext(ctx, options.ShouldDrain)
 	defer n.stop(nil)
@@ -146,7 +160,6 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	defer n.gate.Close()
-	n.rebuildSlots = newRebuildSlots()
 
 	n.store, err = store.Open(store.Options{
 		Directory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous, FS: options.FS, OnFatal: n.stop, Logger: logger,
@@ -168,6 +181,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	}
 	defer n.closeMessageLog()
 	observer := n.messageLog.ObserveAll(getMessageEpoch)
+	n.storage = erasureLoggingStore{n.store, n.messageLog}
 	if err := n.openReplica(); err != nil {
 		return err
 	}
@@ -180,6 +194,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
 	})
 	defer n.pool.Close()
+	n.caller, n.verifier = n.pool, signing.NewAuthenticator(n.pool.GetCredentials())
 	n.createExchanger(credentials, settings)
 	if err := n.startCredentialTasks(); err != nil {
 		return err
@@ -189,7 +204,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	defer n.server.Close()
-	n.epochs, err = epochs.Start(epochs.Options{
+	service, err := epochs.Start(epochs.Options{
 		Credentials: credentials, DataDirectory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous,
 		Send: n.sendMembership, OnChange: n.handleViewChange, OnFatal: n.stop, MessageLog: n.messageLog, Logger: logger,
 	})
@@ -197,11 +212,11 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		n.stop(err) // Releases the handlers that wait for started.
 		return err
 	}
-	defer n.epochs.Close()
-	n.replica.Pieces = n.epochs
+	defer service.Close()
+	n.epochs = service
 	n.createServices(settings)
 	n.createRebuildService(credentials)
-	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots, DiskCreatedAt: refresh.LoadDiskCreationTime(n.store, time.Now())}
+	n.holder.DiskCreatedAt = refresh.LoadDiskCreationTime(n.store, time.Now())
 	if err := consumeNewClusterMarker(settings.DataDirectory, func() error { return n.skipCatchUp(n.ctx) }); err != nil {
 		n.stop(err)
 		return err
@@ -209,9 +224,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	close(n.started)
 	logger.Info("node started", "node", self, "address", n.server.GetAddress())
 
-	var loops sync.WaitGroup
-	n.startLoops(&loops)
-	loops.Wait()
+	n.runLoops()
 	n.delayExitIfReplaced()
 	return context.Cause(n.ctx)
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"sync"
 	"time"
+
+	"sharevault/internal/timing"
 )
 
 const (
@@ -14,9 +16,10 @@ const (
 
 // parkedRequests delays votes, in order, while the node is between epochs.
 type parkedRequests struct {
+	runtime  timing.Runtime
 	mutex    sync.Mutex
 	requests []func()
-	timer    *time.Timer
+	timer    timing.Timer
 	// isExpired is true from a timeout until the next epoch, so that a long
 	// outage causes quick refusals.
 	isExpired bool
@@ -36,7 +39,7 @@ func (p *parkedRequests) serveOrPark(canServe func() bool, serve func()) {
 		return
 	}
 	if p.requests = append(p.requests, serve); len(p.requests) == 1 {
-		p.timer = time.AfterFunc(maxParkingTime, func() { p.serveRequests(true) })
+		p.timer = p.runtime.StartTimer(maxParkingTime, func() { p.serveRequests(true) })
 	}
 	p.mutex.Unlock()
 }

@@ -6,12 +6,14 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/timing"
 )
 
 func TestFullParkingQueueKeepsTheOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = maxParkedCount + 2
-		var parked parkedRequests
+		parked := parkedRequests{runtime: timing.System}
 		var served []int
 		for index := range requestCount {
 			parked.serveOrPark(func() bool { return false }, func() { served = append(served, index) })

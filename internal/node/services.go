@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -11,22 +10,21 @@ import (
 	"sharevault/internal/delegation"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
-	"sharevault/internal/rpc"
-	"sharevault/internal/signing"
 	"sharevault/internal/status"
 	"sharevault/internal/transport"
 )
 
 func (n *node) openReplica() error {
-	startedAt := time.Now()
+	startedAt := n.runtime.GetTime()
 	var err error
 	n.replica, err = replica.Open(replica.Options{
-		Map: n.clusterMap, Self: n.self.Node, Storage: erasureLoggingStore{n.store, n.messageLog},
-		GetTime:     func() time.Duration { return time.Since(startedAt) },
-		GetWallTime: func() register.Timestamp { return register.Timestamp(time.Now().UnixMicro()) },
+		Map: n.clusterMap, Self: n.self.Node, Storage: n.storage,
+		GetTime:     func() time.Duration { return n.runtime.GetTimeSince(startedAt) },
+		GetWallTime: func() register.Timestamp { return register.Timestamp(n.runtime.GetWallTime().UnixMicro()) },
 		GetEpoch: func() (placement.Epoch, bool) {
 			if view := n.epochs.GetView(); view != nil {
 				return view.Epoch, view.IsActive
@@ -40,30 +38,34 @@ func (n *node) openReplica() error {
 		OnItemLoss:     func(key placement.KeyID) { n.scheduler.AddKey(key) },
 		OnRecordLoss:   func(cause error) { n.stop(fmt.Errorf("%w: %w", errRecordLoss, cause)) },
 	})
-	if err == nil && n.store.GetStatistics().DamagedRecordCount > 0 {
+	if err == nil && n.storage.GetStatistics().DamagedRecordCount > 0 {
 		err = n.replica.SetComplete(false)
 	}
 	return err
 }
 
 func (n *node) createServices(settings *config.Node) {
-	startedAt := time.Now()
-	n.verifier = signing.NewAuthenticator(n.pool.GetCredentials())
-	n.broker = delegation.NewBroker(delegation.Ticket(n.epochs.GetLifeID()), func() time.Duration { return time.Since(startedAt) })
+	startedAt := n.runtime.GetTime()
+	n.replica.Pieces = n.epochs
+	n.broker = delegation.NewBroker(delegation.Ticket(n.epochs.GetLifeID()), func() time.Duration { return n.runtime.GetTimeSince(startedAt) })
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
-		Call: n.callDonor, Sync: n.store.Sync, RunAll: rpc.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
+		Call: n.callDonor, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
 		Verifier: n.verifier, OnFalseEvidence: func(donor placement.NodeID) { n.reportFalseEvidence(donor, status.EvidenceRecord) },
-		GetGenerationHint: func() uint64 { return uint64(time.Now().Unix()) },
+		GetGenerationHint: func() uint64 { return uint64(n.runtime.GetWallTime().Unix()) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
-		Call: n.callMember, Sync: n.store.Sync, RunAll: rpc.RunAll, Submit: n.submitCommand, Random: rand.Reader, MessageLog: n.messageLog,
+		Call: n.callMember, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Submit: n.submitCommand, Random: n.random, MessageLog: n.messageLog,
 		GetUnixSeconds: n.catchUp.GetGenerationHint, SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
-		IsReachable: func(peer placement.NodeID) bool { return peer == n.self.Node || n.pool.GetPeerState(peer).IsReachable },
+		Runtime: n.runtime,
+		IsReachable: func(peer placement.NodeID) bool {
+			return peer == n.self.Node || n.caller.GetPeerState(peer).IsReachable
+		},
 	})
+	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots}
 	getBudget := func() repair.Budget {
-		return repair.GetDefaultBudget(n.store.Count(replica.TableRecords), n.store.GetStatistics().LiveBytes)
+		return repair.GetDefaultBudget(n.storage.Count(replica.TableRecords), n.storage.GetStatistics().LiveBytes)
 	}
 	if settings.RepairBytesPerSecond > 0 {
 		groupCount := max(n.clusterMap.Get().CountActiveGroups(n.clusterMap.GetSite(n.self.Node.Group)), 1)
@@ -71,7 +73,7 @@ func (n *node) createServices(settings *config.Node) {
 		getBudget = func() repair.Budget { return repair.Budget{Pace: bytesPerSecond, Limit: bytesPerSecond} }
 	}
 	n.scheduler = repair.NewScheduler(n.agent, getBudget, func(members placement.MemberSet) time.Duration {
-		return cmp.Or(settings.RepairDelay, repair.GetDefaultDelay(members, n.store.Count(replica.TableRecords)))
+		return cmp.Or(settings.RepairDelay, repair.GetDefaultDelay(members, n.storage.Count(replica.TableRecords)))
 	})
 }
 
@@ -86,12 +88,9 @@ func (n *node) handleDisconnect(peer placement.NodeID) {
 }
 
 func (n *node) handleViewChange() {
-	select {
-	case n.viewChanged <- struct{}{}:
-	default:
-	}
+	n.runtime.SendSignal(n.viewChanged)
 	if n.hasStarted() && n.epochs.GetView() != nil {
-		go n.parked.releaseRequests()
+		n.runtime.StartTask(n.parked.releaseRequests)
 	}
 }
 

@@ -134,6 +134,15 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 	}
 }
 
+// GetSubmitStatus returns the status for [Dealer.Submit]. A fenced command that may have applied
+// before its fence counts as fenced: the register is available, and another refresh is harmless.
+func GetSubmitStatus(result *register.WriterResult) register.Status {
+	if result.Status == register.StatusIndeterminate && result.Decision != nil {
+		return register.StatusFenced
+	}
+	return result.Status
+}
+
 // storeItems returns nil once the 28 items of command's write are durable.
 func (d *Dealer) storeItems(ctx context.Context, path string, s *survey, command *register.Command) error {
 	deltas, err := sharing.SplitZero(d.Random, command.WriteID, s.itemSize)

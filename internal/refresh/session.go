@@ -79,5 +79,5 @@ func (s *Session) callNode(ctx context.Context, node placement.NodeID, request p
 func (s *Session) submitCommand(ctx context.Context, path string, command register.Command) register.Status {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return s.coordinator.SubmitCommand(ctx, path, command, 0).Status
+	return GetSubmitStatus(new(s.coordinator.SubmitCommand(ctx, path, command, 0)))
 }

@@ -66,7 +66,7 @@ func (p *plannedAbsences) updateMembers(members placement.MemberSet, maxMissingC
 
 // HandleDrainNotice holds off the repair of member's items if it leaves the epoch soon.
 func (s *Scheduler) HandleDrainNotice(member placement.MemberIndex) {
-	s.absences.addNotice(member, time.Now())
+	s.absences.addNotice(member, s.runtime.GetTime())
 }
 
 // applyHoldOff returns the time from which spares may take slots in view: resumeAt, or the later
@@ -81,10 +81,10 @@ func (s *Scheduler) applyHoldOff(view *View, resumeAt time.Time) time.Time {
 			}
 		}
 	}
-	if holdUntil := s.absences.updateMembers(view.Members, maxMissingCount, time.Now()); holdUntil.After(resumeAt) {
+	if holdUntil := s.absences.updateMembers(view.Members, maxMissingCount, s.runtime.GetTime()); holdUntil.After(resumeAt) {
 		resumeAt = holdUntil
 	}
-	s.isDelayed.Store(time.Now().Before(resumeAt))
+	s.isDelayed.Store(s.runtime.GetTime().Before(resumeAt))
 	return resumeAt
 }
 

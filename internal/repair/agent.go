@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
+	"sharevault/internal/timing"
 )
 
 // EpochKeys are the keys of one epoch.
@@ -47,6 +49,8 @@ type Options struct {
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
 	RunAll func(count int, task func(index int))
+	// Runtime defaults to [timing.System].
+	Runtime timing.Runtime
 	// Gate runs all work for which no read waits. It may be nil.
 	Gate *background.Gate
 	// Submit applies command to the register of path and reports success.
@@ -85,11 +89,15 @@ type Agent struct {
 
 // NewAgent returns the agent of one life of a node.
 func NewAgent(options Options) *Agent {
+	options.Runtime = cmp.Or(options.Runtime, timing.System)
 	return &Agent{Options: options, getOwnKey: sync.OnceValues(func() (key [32]byte, err error) {
 		_, err = io.ReadFull(options.Random, key[:])
 		return key, err
 	})}
 }
+
+// countBuckets returns the number of buckets in the key ranges of the map.
+func (a *Agent) countBuckets() int { return len(a.Map.Get().Ranges) * replica.BucketsPerRange }
 
 // ErrEpochMismatch reports a message from outside the receiver's active epoch.
 var ErrEpochMismatch = errors.New("repair message is not from the active epoch")

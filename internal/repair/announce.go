@@ -7,7 +7,6 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
-	"sharevault/internal/timing"
 )
 
 // announcementBatchSize bounds the concurrent ballots of the announcements.
@@ -24,7 +23,7 @@ type announcement struct {
 // never report the stripes that it lost. Every such loss raises the group's
 // recovery generation.
 func (s *Scheduler) runAnnouncements(ctx context.Context) {
-	for ; ctx.Err() == nil; _ = timing.SleepFor(ctx, idleInterval) {
+	for ; ctx.Err() == nil; _ = s.runtime.SleepFor(ctx, idleInterval) {
 		view, generations := s.agent.GetView(), s.agent.Replica.GetGenerations()
 		if view == nil || !s.agent.Replica.IsReady() || s.hasAnnounced(generations) {
 			continue
@@ -36,7 +35,7 @@ func (s *Scheduler) runAnnouncements(ctx context.Context) {
 				failed = append(failed, s.sendAnnouncements(ctx, batch)...)
 			}
 			if pending = failed; len(pending) > 0 {
-				_ = timing.SleepFor(ctx, minRetryDelay<<maxRetryShift)
+				_ = s.runtime.SleepFor(ctx, minRetryDelay<<maxRetryShift)
 			}
 		}
 		s.announcedGenerations.Store(&generations)
@@ -60,7 +59,7 @@ func (s *Scheduler) hasAnnounced(generations []uint64) bool {
 // stripe announces it.
 func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (announcements []announcement) {
 	announced := *s.announcedGenerations.Load()
-	for bucket := range replica.BucketCount {
+	for bucket := range s.agent.countBuckets() {
 		for _, key := range s.agent.ListOwnedKeys(view, replica.Bucket(bucket)) {
 			record, err := s.agent.Replica.GetRecord(key)
 			value := &record.Committed.State.Value

@@ -48,16 +48,16 @@ func GetDefaultBudget(recordCount int, storedBytes int64) Budget {
 }
 
 // waitForBytes takes byteCount tokens from limiter, and waits until it has covered them.
-func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int, maxDelay time.Duration) {
+func waitForBytes(ctx context.Context, runtime timing.Runtime, limiter *rate.Limiter, byteCount int, maxDelay time.Duration) {
 	var delay time.Duration
-	for now := time.Now(); byteCount > 0 && delay < maxDelay; byteCount -= budgetBurstBytes {
+	for now := runtime.GetTime(); byteCount > 0 && delay < maxDelay; byteCount -= budgetBurstBytes {
 		reservation := limiter.ReserveN(now, min(byteCount, budgetBurstBytes))
 		if delay = reservation.DelayFrom(now); delay > maxDelay {
 			reservation.CancelAt(now)
 		}
 	}
 	if delay > 0 {
-		_ = timing.SleepFor(ctx, min(delay, maxDelay))
+		_ = runtime.SleepFor(ctx, min(delay, maxDelay))
 	}
 }
 
@@ -65,6 +65,7 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int, max
 // helpers send, so the number of concurrent steps does not affect the peak rate. It is safe for
 // concurrent use.
 type ownerBudget struct {
+	runtime timing.Runtime
 	limiter *rate.Limiter
 	// deficit is the bytes that finished steps moved beyond their estimates. It may be negative.
 	deficit atomic.Int64
@@ -79,7 +80,7 @@ func (b *ownerBudget) getStepBytes() int {
 func (b *ownerBudget) reserveEstimate(ctx context.Context, estimate int) {
 	// The bound keeps failed steps from accumulating credit for a burst.
 	deficit := max(int(b.deficit.Swap(0)), -estimate/4)
-	waitForBytes(ctx, b.limiter, deficit+estimate, rate.InfDuration)
+	waitForBytes(ctx, b.runtime, b.limiter, deficit+estimate, rate.InfDuration)
 }
 
 // addDeficit records byteCount bytes that have moved without a reservation. A small deficit is reserved with
@@ -94,20 +95,21 @@ func (b *ownerBudget) addDeficit(ctx context.Context, byteCount int) {
 // to a replacement, which would otherwise fetch them in a burst after each stall.
 // A nil intakePacer never waits.
 type intakePacer struct {
+	runtime timing.Runtime
 	limiter *rate.Limiter
 	// bytesPerOrder is a moving average.
 	bytesPerOrder atomic.Int64
 }
 
-func newIntakePacer(groupBytesPerSecond float64) *intakePacer {
+func newIntakePacer(runtime timing.Runtime, groupBytesPerSecond float64) *intakePacer {
 	// The burst covers the lateness of a timer.
 	burstBytes := max(budgetBurstBytes, min(groupBytesPerSecond/50, 1<<30))
-	return &intakePacer{limiter: rate.NewLimiter(rate.Limit(groupBytesPerSecond*intakeFraction), int(burstBytes))}
+	return &intakePacer{runtime: runtime, limiter: rate.NewLimiter(rate.Limit(groupBytesPerSecond*intakeFraction), int(burstBytes))}
 }
 
 func (p *intakePacer) waitForOrders(ctx context.Context, orderCount int) {
 	if p != nil {
-		waitForBytes(ctx, p.limiter, orderCount*int(p.bytesPerOrder.Load()), maxIntakeDelay)
+		waitForBytes(ctx, p.runtime, p.limiter, orderCount*int(p.bytesPerOrder.Load()), maxIntakeDelay)
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 // each helper's disk, and the owners need the same pages at about the same time.
 // It is safe for concurrent use.
 type keyCursor struct {
+	bucketCount   int
 	gate          *background.Gate
 	listKeys      func(replica.Bucket) []placement.KeyID
 	locateRecords func(table store.Table, ids []store.ID, positions []store.Position)
@@ -46,7 +47,7 @@ func (c *keyCursor) takeKeys(limit int) []placement.KeyID {
 	c.listingMutex.Lock()
 	defer c.listingMutex.Unlock()
 	keys := make([]placement.KeyID, 0, limit)
-	for len(keys) < limit && (len(c.regions) > 0 || c.nextBucket < replica.BucketCount) {
+	for len(keys) < limit && (len(c.regions) > 0 || c.nextBucket < c.bucketCount) {
 		if len(c.regions) == 0 {
 			c.listWindow()
 			continue
@@ -67,7 +68,7 @@ func (c *keyCursor) listWindow() {
 	regions, keyCount := map[store.Position][]placement.KeyID{}, 0
 	var ids []store.ID
 	var positions []store.Position
-	for ; c.nextBucket < replica.BucketCount && keyCount < maxWindowKeyCount; c.nextBucket += replica.BucketsPerRange {
+	for ; c.nextBucket < c.bucketCount && keyCount < maxWindowKeyCount; c.nextBucket += replica.BucketsPerRange {
 		c.gate.RunEach(replica.BucketsPerRange, func(index int) {
 			keys := c.listKeys(replica.Bucket(c.nextBucket + index))
 			ids, positions = ids[:0], slices.Grow(positions[:0], len(keys))[:len(keys)]
@@ -98,5 +99,5 @@ func (c *keyCursor) extrapolateCount(count int) int {
 	if c.takenCount == 0 {
 		return 0
 	}
-	return count * (c.listedCount*replica.BucketCount/c.listedBucketCount - c.takenCount) / c.takenCount
+	return count * (c.listedCount*c.bucketCount/c.listedBucketCount - c.takenCount) / c.takenCount
 }

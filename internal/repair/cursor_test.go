@@ -14,7 +14,7 @@ import (
 // newTestCursor has keysPerBucket keys in each bucket. The third byte of a key is its segment.
 func newTestCursor(keysPerBucket int, startFraction uint16) *keyCursor {
 	return &keyCursor{
-		startFraction: startFraction,
+		bucketCount: replica.BucketCount, startFraction: startFraction,
 		listKeys: func(bucket replica.Bucket) []placement.KeyID {
 			keys := make([]placement.KeyID, keysPerBucket)
 			for index := range keys {

@@ -26,7 +26,7 @@ func TestSurveyAndScanAtTheDensityOf400MillionSecrets(t *testing.T) {
 	require.Len(t, replies[0].sections, replica.SectionsPerRange)
 	require.Less(t, surveyBatchSize*len(codec.Encode(&replies[0])), transport.MaxBodySize/4)
 
-	cursor := &keyCursor{listKeys: records.ListKeys, locateRecords: records.Storage.LocateRecords}
+	cursor := &keyCursor{bucketCount: replica.BucketCount, listKeys: records.ListKeys, locateRecords: records.Storage.LocateRecords}
 	isReturned, keyCount := map[placement.KeyID]bool{}, 0
 	for keys := cursor.takeKeys(maxBatchSize); len(keys) > 0; keys = cursor.takeKeys(maxBatchSize) {
 		for _, key := range keys {

@@ -94,7 +94,7 @@ func (a *Agent) confirmCopies(
 			q.names, q.results = append(q.names, task.WriteName), append(q.results, &task.copy[position])
 		}
 	}
-	callContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	callContext, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	a.RunAll(len(nodes), func(index int) {
 		q := queries[nodes[index]]
@@ -115,7 +115,7 @@ func (a *Agent) confirmCopies(
 // the synchronization of the primary groups, so after a lost commit notice or a
 // rollback only a ballot tells it that a stripe it cannot return is obsolete.
 func (a *Agent) learnStates(ctx context.Context, keys []placement.KeyID) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	a.RunAll(len(keys), func(index int) {
 		if record, err := a.Replica.GetRecord(keys[index]); err == nil {

@@ -65,7 +65,7 @@ func callMembersUntil[Reply any, ReplyPointer element[Reply], Request any, Reque
 	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
 	isSufficient func([]Reply) bool,
 ) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := s.Runtime.WithCancel(ctx)
 	defer cancel()
 	var targets []placement.MemberIndex
 	for member := range (members & s.view.Members).All() {

@@ -9,6 +9,7 @@ import (
 	"sharevault/internal/catchup"
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
+	"sharevault/internal/timing"
 )
 
 // A member grants claims only under a lease, whose number it first records in other sites. Once
@@ -32,7 +33,7 @@ type lease struct {
 	userCount int
 	isUsed    bool
 	// turn, if set, has capacity 1, so that concurrent requests wait for one exchange with the witnesses.
-	turn chan struct{}
+	turn timing.Signal
 }
 
 // ListWitnessGroups returns the groups that record the leases of self. They are of distinct other
@@ -76,7 +77,7 @@ func (a *Agent) listReachableWitnesses() (nodes []placement.NodeID) {
 // exchangeLeases merges the known leases with those of witnesses, in both directions. It returns
 // the number of groups, up to witnessQuorum, in which 7 caught-up members hold them durably.
 func (a *Agent) exchangeLeases(ctx context.Context, witnesses []placement.NodeID) (groupCount int) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := a.Runtime.WithCancel(ctx)
 	defer cancel()
 	// A comparison of no key range carries the leases.
 	request := &catchup.CompareRequest{Scope: replica.ScopeAll, Leases: a.Replica.GetLeases()}
@@ -105,12 +106,10 @@ func (s session) acquireLease(ctx context.Context, spare placement.MemberIndex) 
 	s.lease.userCount++
 	s.lease.mutex.Unlock()
 	if s.lease.turn != nil {
-		select {
-		case s.lease.turn <- struct{}{}:
-			defer func() { <-s.lease.turn }()
-		case <-ctx.Done():
+		if !s.Runtime.WaitForSignal(ctx, s.lease.turn, timing.NoTimeout) {
 			return ctx.Err()
 		}
+		defer s.Runtime.SendSignal(s.lease.turn)
 	}
 	witnesses, isRecorded, err := s.prepareLease(spare)
 	if isRecorded || err != nil {

@@ -9,7 +9,6 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
-	"sharevault/internal/timing"
 )
 
 // maxChangedKeyCount bounds the keys that await their evaluation to 4 MiB. Beyond it, a scan replaces them.
@@ -61,7 +60,7 @@ func (s *Scheduler) hasMargins(view *View) bool {
 // runMarginUpdates starts each scan after that of repair, which is more urgent, and which gives
 // this member the bindings that it lacked.
 func (s *Scheduler) runMarginUpdates(ctx context.Context) {
-	for timing.SleepFor(ctx, idleInterval/2) == nil {
+	for s.runtime.SleepFor(ctx, idleInterval/2) == nil {
 		view := s.agent.GetView()
 		if s.hasMargins(view) && s.evaluateChangedKeys(ctx, view) {
 			continue
@@ -76,7 +75,7 @@ func (s *Scheduler) runMarginUpdates(ctx context.Context) {
 
 func (s *Scheduler) scanMargins(ctx context.Context, view *View) {
 	basis := &marginBasis{epoch: view.Epoch, generations: s.agent.Replica.GetGenerations()}
-	cursor := keyCursor{gate: s.agent.Gate, locateRecords: s.agent.Replica.Storage.LocateRecords}
+	cursor := keyCursor{bucketCount: s.agent.countBuckets(), gate: s.agent.Gate, locateRecords: s.agent.Replica.Storage.LocateRecords}
 	cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListOwnedKeys(view, bucket) }
 	s.margins.index.removeAllKeys()
 	for ctx.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && s.evaluateChangedKeys(ctx, view) {

@@ -276,7 +276,7 @@ func (s session) listWrites() (writes []sharing.WriteName, err error) {
 		return s.recovery.writes, nil
 	}
 	writes = make([]sharing.WriteName, 0, s.Replica.Storage.Count(replica.TableRecords))
-	s.runEach(replica.BucketCount, func(bucket int) {
+	s.runEach(s.countBuckets(), func(bucket int) {
 		if err == nil {
 			writes, err = s.Replica.AppendWrites(writes, replica.Bucket(bucket))
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
-	"sharevault/internal/timing"
 )
 
 // A return costs the cluster as much as a write, and a site that comes back is
@@ -24,11 +23,11 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 		view := s.agent.GetView()
 		keys := s.takeReturnableKeys(view, groups)
 		if len(keys) == 0 {
-			_ = timing.SleepFor(ctx, idleInterval)
+			_ = s.runtime.SleepFor(ctx, idleInterval)
 			continue
 		}
-		startedAt := time.Now()
-		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		startedAt := s.runtime.GetTime()
+		stepContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 		s.agent.RunAll(len(keys), func(index int) {
 			if !s.agent.CanReturn(keys[index]) {
 				s.agent.AddReturnSpares(stepContext, keys[index])
@@ -42,9 +41,9 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 				s.queue.addKey(finding)
 				finding.IsComplete = true
 			}
-			s.returns.finishStep(finding, time.Now())
+			s.returns.finishStep(finding, s.runtime.GetTime())
 		}
-		_ = timing.SleepFor(ctx, returnIdleFactor*time.Since(startedAt))
+		_ = s.runtime.SleepFor(ctx, returnIdleFactor*s.runtime.GetTimeSince(startedAt))
 		s.budget.addDeficit(ctx, byteCount)
 	}
 }
@@ -54,7 +53,7 @@ func (s *Scheduler) takeReturnableKeys(
 	view *View,
 	groups map[placement.GroupID]groupReachability,
 ) (keys []placement.KeyID) {
-	now := time.Now()
+	now := s.runtime.GetTime()
 	for view != nil && len(keys) < returnBatchSize {
 		taken := s.returns.takeKeys(now, returnBatchSize-len(keys))
 		if len(taken) == 0 {

@@ -7,7 +7,6 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/replica"
-	"sharevault/internal/timing"
 )
 
 const (
@@ -47,7 +46,10 @@ type scan struct {
 // whether it finished before the epoch ended.
 func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time, isExhaustive bool) (isFinished bool) {
 	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
-	pass.cursor = keyCursor{gate: s.agent.Gate, locateRecords: s.agent.Replica.Storage.LocateRecords, startFraction: uint16(view.Epoch.Nonce)}
+	pass.cursor = keyCursor{
+		bucketCount: s.agent.countBuckets(), gate: s.agent.Gate,
+		locateRecords: s.agent.Replica.Storage.LocateRecords, startFraction: uint16(view.Epoch.Nonce),
+	}
 	pass.cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID {
 		return s.agent.ListKeysToInspect(view, pass.survey, bucket)
 	}
@@ -66,16 +68,16 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 	if view.Members == placement.AllMembers {
 		timeout = fullGroupReadinessTimeout
 	}
-	readinessContext, cancel := context.WithTimeout(ctx, timeout)
+	readinessContext, cancel := s.runtime.WithTimeout(ctx, timeout)
 	for readinessContext.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && !s.agent.IsGroupReady(readinessContext, view) {
-		_ = timing.SleepFor(readinessContext, idleInterval)
+		_ = s.runtime.SleepFor(readinessContext, idleInterval)
 	}
 	cancel()
-	synchronizationContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	synchronizationContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	s.agent.SynchronizeMembers(synchronizationContext)
 	cancel()
 	if !isExhaustive {
-		surveyContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		surveyContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 		var byteCount int
 		pass.survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
 		cancel()
@@ -98,9 +100,9 @@ func (s *scan) estimateRemainingItems() int {
 // scanBatch takes the next keys, and reports whether more may remain.
 func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
 	// A queued key needs a second inventory, so before resumeAt the scan takes only a sample.
-	if delay := time.Until(s.resumeAt); delay > 0 && delay < maxSampleWait &&
+	if delay := -s.runtime.GetTimeSince(s.resumeAt); delay > 0 && delay < maxSampleWait &&
 		s.awaitingCount.Load() >= maxSampleItemCount && !s.hasMultiLossStripes.Load() {
-		_ = timing.SleepFor(ctx, min(delay, idleInterval))
+		_ = s.runtime.SleepFor(ctx, min(delay, idleInterval))
 		return true
 	}
 	size := int(s.inspectionSize.Load())
@@ -114,7 +116,7 @@ func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
 // inspectKeys repairs from its own inventory if it may, which saves the queue and a
 // second inventory. It queues what remains.
 func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
-	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	stepContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	inspection := s.agent.InspectStripes(stepContext, s.view, s.survey, keys)
 	cancel()
 	step, findings, tasks := inspection.step, inspection.Findings, inspection.tasks
@@ -129,7 +131,7 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 		s.hasMultiLossStripes.Store(true)
 	}
 	s.budget.addDeficit(ctx, int(step.wireBytes.Swap(0)))
-	deadline, nextSize := time.Now().Add(maxPlanAge), 2*len(keys)
+	deadline, nextSize := s.runtime.GetTime().Add(maxPlanAge), 2*len(keys)
 	if len(tasks) > 0 && s.mayRepair(deadline) {
 		nextSize = min(nextSize, s.getBatchSize()*len(keys)/len(tasks))
 	}
@@ -143,7 +145,7 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 	}
 	for index := range findings {
 		switch finding := &findings[index]; {
-		case finding.IsUndecodable && time.Until(s.resumeAt) < maxSampleWait:
+		case finding.IsUndecodable && -s.runtime.GetTimeSince(s.resumeAt) < maxSampleWait:
 			// The items of a superseded write are gone too, and this member may have yet to
 			// learn the commit. A step after the scan decides.
 			s.queue.addKey(&Finding{Key: finding.Key, IsUnverified: true})
@@ -166,6 +168,6 @@ func (s *scan) executeTasks(ctx context.Context, step session, tasks []*stripeTa
 }
 
 func (s *scan) mayRepair(deadline time.Time) bool {
-	now := time.Now()
+	now := s.runtime.GetTime()
 	return now.After(s.resumeAt) && now.Before(deadline) && !s.hasMultiLossStripes.Load()
 }

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +21,8 @@ const (
 	// idleInterval is the period at which an idle scheduler looks for work. It
 	// also gathers the keys of single commits into batches.
 	idleInterval = 200 * time.Millisecond
-	// rescanInterval is the period of the scans that do not rely on summaries.
-	rescanInterval = 30 * time.Minute
+	// RescanInterval is the period of the scans that do not rely on summaries.
+	RescanInterval = 30 * time.Minute
 	// readinessTimeout bounds the wait of a scan for members that are catching up. A scan
 	// without their answers inspects and queues every key, so it waits for up to
 	// fullGroupReadinessTimeout if no member is absent.
@@ -58,6 +57,7 @@ func GetDefaultDelay(members placement.MemberSet, recordCount int) time.Duration
 // unthrottled steps for reads.
 type Scheduler struct {
 	agent     *Agent
+	runtime   timing.Runtime
 	getBudget func() Budget
 	getDelay  func(members placement.MemberSet) time.Duration
 	budget    ownerBudget
@@ -81,12 +81,13 @@ type Scheduler struct {
 // NewScheduler returns a scheduler that moves at most the current budget for the
 // whole group, and waits for getDelay of the remaining members after one leaves the epoch.
 func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members placement.MemberSet) time.Duration) *Scheduler {
-	s := &Scheduler{agent: agent, getBudget: getBudget, getDelay: getDelay, sizer: newStepSizer()}
+	s := &Scheduler{agent: agent, runtime: agent.Runtime, getBudget: getBudget, getDelay: getDelay, sizer: newStepSizer()}
+	s.budget.runtime = s.runtime
 	s.budget.limiter = rate.NewLimiter(rate.Limit(getBudget().Pace/placement.GroupSize), budgetBurstBytes)
-	agent.intake = newIntakePacer(getBudget().Limit)
-	agent.lease.turn = make(chan struct{}, 1)
+	agent.intake = newIntakePacer(s.runtime, getBudget().Limit)
+	agent.lease.turn = timing.NewSemaphore(1)
 	agent.onUrgentItem = s.urgent.passItem
-	s.urgent.wakeup = make(chan struct{}, 1)
+	s.urgent.wakeup = timing.NewSignal()
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
 	return s
 }
@@ -145,23 +146,23 @@ func (s *Scheduler) GetStatistics() Statistics {
 
 // Run works until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
+	workers := timing.NewTaskGroup(s.runtime)
+	defer workers.WaitForTasks()
 	for range urgentWorkerCount {
-		workers.Go(func() { s.runUrgentSteps(ctx) })
+		workers.StartTask(func() { s.runUrgentSteps(ctx) })
 	}
-	workers.Go(func() { s.runAnnouncements(ctx) })
-	workers.Go(func() { s.runReturns(ctx) })
-	workers.Go(func() { s.runDepartures(ctx) })
-	workers.Go(func() { s.runBindingMaintenance(ctx) })
-	workers.Go(func() { s.runMarginUpdates(ctx) })
+	workers.StartTask(func() { s.runAnnouncements(ctx) })
+	workers.StartTask(func() { s.runReturns(ctx) })
+	workers.StartTask(func() { s.runDepartures(ctx) })
+	workers.StartTask(func() { s.runBindingMaintenance(ctx) })
+	workers.StartTask(func() { s.runMarginUpdates(ctx) })
 	var members placement.MemberSet
 	var resumeAt time.Time
-	exhaustiveAt := time.Now().Add(rescanInterval)
+	exhaustiveAt := s.runtime.GetTime().Add(RescanInterval)
 	for ctx.Err() == nil {
 		view := s.agent.GetView()
 		if view == nil || !s.agent.Replica.IsReady() {
-			_ = timing.SleepFor(ctx, idleInterval)
+			_ = s.runtime.SleepFor(ctx, idleInterval)
 			continue
 		}
 		switch {
@@ -169,27 +170,27 @@ func (s *Scheduler) Run(ctx context.Context) {
 			resumeAt = time.Time{} // No repair needs a spare.
 		case members == 0:
 			// This node has just started, so the absent members are probably starting too.
-			resumeAt = time.Now().Add(s.getDelay(placement.AllMembers))
+			resumeAt = s.runtime.GetTime().Add(s.getDelay(placement.AllMembers))
 		case members&^view.Members != 0:
-			resumeAt = time.Now().Add(s.getDelay(view.Members))
+			resumeAt = s.runtime.GetTime().Add(s.getDelay(view.Members))
 		}
 		members = view.Members
 		bindAt := s.applyHoldOff(view, resumeAt)
 		if last := s.agent.lastView.Swap(view); last != nil && last.Epoch != view.Epoch {
 			s.queue.expireUndecodableStripes()
 		}
-		s.budget.limiter.SetLimit(rate.Limit(budgetFraction * s.getBudget().Pace / float64(min(members.Count(), maxOwnerCount))))
-		isExhaustive := time.Now().After(exhaustiveAt)
+		s.budget.limiter.SetLimitAt(s.runtime.GetTime(), rate.Limit(budgetFraction*s.getBudget().Pace/float64(min(members.Count(), maxOwnerCount))))
+		isExhaustive := s.runtime.GetTime().After(exhaustiveAt)
 		if !s.hasScanned(view) || s.isScanRequested.Load() || isExhaustive {
 			if s.scanKeys(ctx, view, bindAt, isExhaustive) && isExhaustive {
-				exhaustiveAt = time.Now().Add(rescanInterval)
+				exhaustiveAt = s.runtime.GetTime().Add(RescanInterval)
 			}
 			continue
 		}
-		if !time.Now().Before(bindAt) && s.runStep(ctx, view) {
+		if !s.runtime.GetTime().Before(bindAt) && s.runStep(ctx, view) {
 			s.runFullSteps(ctx, view)
 		}
-		_ = timing.SleepFor(ctx, idleInterval)
+		_ = s.runtime.SleepFor(ctx, idleInterval)
 	}
 }
 
@@ -223,17 +224,17 @@ func (s *Scheduler) getBatchSize() int {
 // runPacedStep calls execute with step, whose orders then wait for the budget. execute returns
 // the bytes that it moved, and the number of keys that progressed.
 func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func(context.Context, session) (byteCount, progressCount int)) {
-	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	stepContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	var cost stepCost
-	estimate, startedAt := 0, time.Now()
+	estimate, startedAt := 0, s.runtime.GetTime()
 	step.waitForBudget = func(keyCount int) {
 		cost.orderedCount, estimate = keyCount, min(s.sizer.estimateBytes(keyCount), s.budget.getStepBytes())
 		s.budget.reserveEstimate(stepContext, estimate)
-		startedAt = time.Now()
+		startedAt = s.runtime.GetTime()
 	}
 	cost.byteCount, cost.progressCount = execute(stepContext, step)
-	cost.duration = time.Since(startedAt)
+	cost.duration = s.runtime.GetTimeSince(startedAt)
 	s.sizer.recordStep(cost)
 	s.budget.addDeficit(ctx, cost.byteCount-estimate)
 }
@@ -241,7 +242,7 @@ func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func
 // runStep repairs one batch of the queue, and reports whether the batch was full.
 func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 	batchSize := s.getBatchSize()
-	keys := s.queue.takeKeys(time.Now(), batchSize)
+	keys := s.queue.takeKeys(s.runtime.GetTime(), batchSize)
 	s.runPacedStep(ctx, session{Agent: s.agent, view: view}, func(ctx context.Context, step session) (byteCount, progressCount int) {
 		findings, byteCount := step.repairStripes(ctx, keys, false)
 		for index := range findings {
@@ -260,5 +261,5 @@ func (s *Scheduler) finishQueuedStep(finding *Finding) {
 		s.returns.addKey(&Finding{Key: finding.Key})
 		finding.IsComplete = isWhole
 	}
-	s.queue.finishStep(finding, time.Now())
+	s.queue.finishStep(finding, s.runtime.GetTime())
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"sharevault/internal/rpc"
+	"sharevault/internal/timing"
 )
 
 func TestStepSizeFollowsTheBudgetAndTheSlowestTarget(t *testing.T) {
@@ -30,7 +31,7 @@ func TestStepSizeFollowsTheBudgetAndTheSlowestTarget(t *testing.T) {
 func TestConcurrentStepsStayWithinTheBudgetInEachSecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerSecond, secondCount = 10_000_000, 10
-		budget, startedAt := &ownerBudget{limiter: rate.NewLimiter(bytesPerSecond, budgetBurstBytes)}, time.Now()
+		budget, startedAt := &ownerBudget{runtime: timing.System, limiter: rate.NewLimiter(bytesPerSecond, budgetBurstBytes)}, time.Now()
 		var sentBytes [maxWorkerCount][secondCount + 2]int
 		rpc.RunAll(maxWorkerCount, func(worker int) {
 			for stepBytes := budget.getStepBytes(); time.Since(startedAt) < secondCount*time.Second; {

@@ -33,7 +33,7 @@ type urgentQueue struct {
 	// waiters has an entry for each key that is queued or in a step.
 	waiters map[placement.KeyID][]Waiter
 	demands []Demand
-	wakeup  chan struct{}
+	wakeup  timing.Signal
 }
 
 // RepairNow rebuilds the share of demand outside the budget, and then calls onDone,
@@ -54,10 +54,7 @@ func (s *Scheduler) RepairNow(demand Demand, onDone Waiter) {
 		q.demands = append(q.demands, demand)
 	}
 	q.mutex.Unlock()
-	select {
-	case q.wakeup <- struct{}{}:
-	default:
-	}
+	s.runtime.SendSignal(q.wakeup)
 }
 
 func (q *urgentQueue) takeDemands() []Demand {
@@ -93,12 +90,7 @@ func (q *urgentQueue) releaseWaiters(key placement.KeyID) {
 }
 
 func (s *Scheduler) runUrgentSteps(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.urgent.wakeup:
-		}
+	for s.runtime.WaitForSignal(ctx, s.urgent.wakeup, timing.NoTimeout) {
 		for demands := s.urgent.takeDemands(); len(demands) > 0; demands = s.urgent.takeDemands() {
 			s.serveDemands(ctx, demands)
 		}
@@ -107,7 +99,7 @@ func (s *Scheduler) runUrgentSteps(ctx context.Context) {
 
 // serveDemands tries a direct rebuild, and then a step with an inventory.
 func (s *Scheduler) serveDemands(ctx context.Context, demands []Demand) {
-	ctx, cancel := context.WithTimeout(ctx, urgentStepTimeout)
+	ctx, cancel := s.runtime.WithTimeout(ctx, urgentStepTimeout)
 	defer cancel()
 	isStored := make([]bool, len(demands))
 	if view := s.waitForView(ctx); view != nil {
@@ -142,8 +134,8 @@ func (s *Scheduler) serveDemands(ctx context.Context, demands []Demand) {
 // waitForView returns the active epoch, or nil if there is none within maxRekeyWait.
 func (s *Scheduler) waitForView(ctx context.Context) *View {
 	view := s.agent.GetView()
-	for deadline := time.Now().Add(maxRekeyWait); view == nil && ctx.Err() == nil && time.Now().Before(deadline); view = s.agent.GetView() {
-		_ = timing.SleepFor(ctx, rekeyPollInterval)
+	for deadline := s.runtime.GetTime().Add(maxRekeyWait); view == nil && ctx.Err() == nil && s.runtime.GetTime().Before(deadline); view = s.agent.GetView() {
+		_ = s.runtime.SleepFor(ctx, rekeyPollInterval)
 	}
 	return view
 }

@@ -64,7 +64,7 @@ func (r *Replica) appendExpiries(resolutions []Resolution, limit int) []Resoluti
 		return resolutions
 	}
 	now := r.GetWallTime()
-	for index := 0; index < len(r.ranges) && len(resolutions) < limit; index++ {
+	for index := 0; index < len(r.Map.Get().Ranges) && len(resolutions) < limit; index++ {
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		if len(keys.expiries.dueAt) > 0 && r.IsVoter(placement.RangeIndex(index)) {

@@ -38,7 +38,7 @@ type Resolution struct {
 func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) {
 	now := r.GetTime()
 	r.eraseRetiredItems(now)
-	for index := range r.ranges {
+	for index := range r.Map.Get().Ranges {
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		var due []*keyState

@@ -97,8 +97,9 @@ func OpenDenylist(credentials *identity.Credentials, file string) (*Denylist, er
 }
 
 // IsRevoked reports whether the holder of role and key is refused. It takes no lock.
+// A nil Denylist revokes nothing.
 func (d *Denylist) IsRevoked(role identity.Role, key []byte) bool {
-	return IsRevocable(role) && len(key) == len(PublicKey{}) && (*d.subjects.Load())[PublicKey(key)]
+	return d != nil && IsRevocable(role) && len(key) == len(PublicKey{}) && (*d.subjects.Load())[PublicKey(key)]
 }
 
 // IsCertificateRevoked is [Denylist.IsRevoked] for the certificate that names peer.

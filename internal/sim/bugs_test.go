@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	production "sharevault/internal/node"
 	"sharevault/internal/repair"
-	"sharevault/internal/replica"
 )
 
 // bug is a defect that the simulation injects through the dependencies that it
@@ -24,7 +24,7 @@ type unsyncedStorage struct{ *disk }
 
 func (unsyncedStorage) OnDurable(callback func()) { callback() }
 
-func (b bug) wrapStorage(d *disk) replica.Storage {
+func (b bug) wrapStorage(d *disk) production.Storage {
 	if b == bugAcknowledgeBeforeSync {
 		return unsyncedStorage{d}
 	}

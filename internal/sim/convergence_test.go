@@ -7,6 +7,7 @@ import (
 
 	"sharevault/internal/history"
 	"sharevault/internal/placement"
+	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
@@ -14,7 +15,7 @@ import (
 const (
 	// convergenceTimeout is far below the period of the repair scheduler's rescan.
 	convergenceTimeout = 3 * time.Minute
-	// rescanDelay stands for that period. It exceeds the delay of every message.
+	// rescanDelay passes before the nodes' clocks skip that period. It exceeds the delay of every message.
 	rescanDelay = 30 * time.Second
 )
 
@@ -39,7 +40,7 @@ func (w *world) waitForConvergence(findDivergence func() error) {
 // homes, and no other item remains.
 func (w *world) findDivergence() error {
 	for _, m := range w.listSurvivingMachines() {
-		if n := m.life; n == nil || !n.replica.IsReady() || n.view == nil || n.view.repair.Members != placement.AllMembers {
+		if n := m.life; n == nil || !n.replica.IsReady() || n.view == nil || n.view.Members != placement.AllMembers {
 			return fmt.Errorf("node %v is not caught up in an epoch of all members", m.id)
 		}
 	}
@@ -113,8 +114,7 @@ func (w *world) checkSpareRelease() {
 	w.counters[counterRescans]++
 	w.runFor(rescanDelay)
 	for _, m := range w.listSurvivingMachines() {
-		m.life.scannedEpoch = placement.Epoch{}
-		m.life.wakeRepair()
+		m.life.skippedTime += repair.RescanInterval
 	}
 	w.waitForConvergence(func() error { return cmp.Or(w.findSpareCopy(), w.findDivergence()) })
 }

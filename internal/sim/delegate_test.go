@@ -6,9 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"sharevault/internal/codec"
 	"sharevault/internal/delegation"
-	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 )
 
@@ -71,23 +69,6 @@ func (w *world) startWorker(host hostIndex) {
 	delegation.StartWorker(e.coordinator)
 	if w.getScenario() >= firstMoveSeed {
 		e.scheduleMapExchange()
-	}
-}
-
-func (n *node) serveDelegation(x *exchange) {
-	w := n.world
-	switch x.messageType {
-	case protocol.TypeSubmit:
-		request := decodeRequest[register.SubmitRequest](x)
-		n.broker.SubmitTask(request, n.replica.GetFloorHint(request.Path), func(reply *register.SubmitReply) { w.sendReply(x, reply) })
-		w.replaySubmission(n, request)
-	case protocol.TypePollTasks:
-		reply := func(reply *delegation.PollReply) { w.sendReply(x, reply) }
-		requireNoError(n.broker.HandlePoll(hashAuthenticator{}, decodeRequest[delegation.PollRequest](x), reply))
-	default:
-		notice := new(delegation.ResultNotice)
-		requireNoError(codec.Decode(x.body, notice))
-		n.broker.HandleResult(hashAuthenticator{}, notice)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"sharevault/internal/replica"
 	"sharevault/internal/store"
+	"sharevault/internal/timing"
 )
 
 // tableEpochState holds the membership state, which a real node keeps in a file
@@ -52,16 +53,27 @@ func (t *tables) listIDs(table store.Table) []store.ID {
 	return ids
 }
 
-// disk implements [replica.Storage] as a log whose prefix is durable.
+// disk implements the storage of a node as a log whose prefix is durable.
 type disk struct {
 	machine      *machine
 	log          []diskWrite
 	durableCount int
 	tables       tables
+	// usedPrefixes spares most scans of a bucket the iteration of a table.
+	usedPrefixes [len(tables{})]prefixFilter
 	isFull       bool
 
 	waiters                        []syncWaiter
 	isSyncing, isLazySyncScheduled bool
+}
+
+// prefixFilter is a set of ID prefixes with false positives.
+type prefixFilter [64]uint64
+
+func (f *prefixFilter) addPrefix(prefix uint16) { f[prefix/64%64] |= 1 << (prefix % 64) }
+
+func (f *prefixFilter) containsPrefix(prefix uint16) bool {
+	return f[prefix/64%64]&(1<<(prefix%64)) != 0
 }
 
 type syncWaiter struct {
@@ -121,7 +133,7 @@ func (d *disk) Delete(table store.Table, id store.ID) error {
 }
 
 func (d *disk) ListIDs(table store.Table, prefix uint16) []store.ID {
-	if table == replica.TableRecords && (prefix >= rangeCount*replica.BucketsPerRange || len(d.tables[table]) == 0) {
+	if !d.usedPrefixes[table].containsPrefix(prefix) {
 		return nil
 	}
 	return slices.DeleteFunc(d.tables.listIDs(table), func(id store.ID) bool { return binary.BigEndian.Uint16(id[:]) != prefix })
@@ -145,9 +157,25 @@ func (d *disk) OnDurable(callback func()) {
 	d.startSync()
 }
 
+func (d *disk) Sync(ctx context.Context) error {
+	if d.durableCount == len(d.log) {
+		return nil
+	}
+	if !d.machine.life.waitForWakeup(ctx, timing.NoTimeout, func(w *waiter) { d.OnDurable(func() { w.resumeTask(true) }) }) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (d *disk) GetStatistics() store.Statistics { return store.Statistics{} }
+
+// Scrub finds nothing, because the simulated disk damages no record.
+func (d *disk) Scrub(context.Context, int64, func(store.Table, store.ID)) error { return nil }
+
 func (d *disk) appendWrite(write diskWrite) {
 	d.log = append(d.log, write)
 	d.tables.applyWrite(write)
+	d.usedPrefixes[write.table].addPrefix(binary.BigEndian.Uint16(write.id[:]))
 	if !d.isLazySyncScheduled {
 		d.isLazySyncScheduled = true
 		d.machine.life.scheduleEvent(time.Second, func() {

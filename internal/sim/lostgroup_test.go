@@ -101,11 +101,6 @@ func (w *world) destroyLostGroup() {
 	}
 }
 
-// isRefused reports whether n has learned that the group of sender is removed.
-func (n *node) isRefused(sender *endpoint) bool {
-	return sender.incarnation != 0 && n.liveMap.Get().IsRemoved(sender.identity.Group)
-}
-
 // recordSkippedStripe permits a refresh to omit the stripe that a removed group holds.
 func (c *checker) recordSkippedStripe(state *register.State) {
 	write := c.writes[state.WriteID]

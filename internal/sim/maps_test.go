@@ -4,13 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 
-	"sharevault/internal/codec"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/store"
 )
 
-// This file follows package mapsync and the map's loops in package node. An offer
+// This file follows package mapsync. An offer
 // carries only a version, which stands for the signed map in world.maps.
 
 const tableMap store.Table = 6
@@ -38,7 +37,7 @@ func (e *endpoint) installMap(version uint64) {
 	}
 	if e.awaitCallback(m.disk.OnDurable); e.liveMap.Install(e.world.maps[version]) {
 		e.world.logEvent("map %d on %v", version, e.identity)
-		m.life.wakeInheritance()
+		m.life.server.HandleMapChange()
 	}
 }
 
@@ -49,11 +48,20 @@ func (e *endpoint) exchangeMap(ctx context.Context, node placement.NodeID) {
 	}
 }
 
-func (n *node) serveMapExchange(x *exchange) {
-	n.serveTask(x, func() (codec.Message, error) {
-		n.installMap(decodeRequest[mapsync.Offer](x).Version)
-		return &mapsync.Offer{Version: n.liveMap.Get().Version}, nil
-	})
+func (n *node) HandleOffer(offer *mapsync.Offer) (*mapsync.Offer, error) {
+	n.installMap(offer.Version)
+	return &mapsync.Offer{Version: n.liveMap.Get().Version}, nil
+}
+
+func (n *node) ExchangeMap(ctx context.Context, peer placement.NodeID) error {
+	if n.world.drawEvent(n.world.mapExchangeRate) {
+		n.exchangeMap(ctx, peer)
+	}
+	return nil
+}
+
+func (n *node) ExchangeWithRandomNode(ctx context.Context) error {
+	return n.ExchangeMap(ctx, drawElement(n.world, n.world.machines).id)
 }
 
 func (e *endpoint) scheduleMapExchange() {
@@ -63,28 +71,6 @@ func (e *endpoint) scheduleMapExchange() {
 				e.exchangeMap(context.Background(), drawElement(e.world, e.world.machines).id)
 			}
 			e.scheduleMapExchange()
-		})
-	})
-}
-
-func (n *node) wakeInheritance() {
-	if n.isInheriting || !n.catchUp.NeedsInheritance() {
-		return
-	}
-	n.isInheriting = true
-	n.scheduleEvent(0, func() {
-		n.startTask(func() {
-			for ; n.catchUp.NeedsInheritance(); n.sleepFor(catchUpInterval) {
-				if err := n.catchUp.AttemptInheritance(context.Background(), n.world.drawEvent(0.3)); err != nil {
-					n.world.logEvent("inheritance on %v: %v", n.identity, err)
-					n.wakeGroupRecovery()
-				}
-			}
-			n.world.counters[counterInheritances]++
-			n.isInheriting = false
-			for _, path := range n.world.paths {
-				n.world.checker.checkQuorums(path)
-			}
 		})
 	})
 }

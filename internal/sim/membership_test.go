@@ -10,7 +10,6 @@ import (
 	"sharevault/internal/membership"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/repair"
 	"sharevault/internal/store"
 )
 
@@ -81,7 +80,7 @@ func (d *memberDriver) stepMachine() {
 	}
 	if output.View == nil {
 		n.view = nil
-	} else if n.view == nil || n.view.repair.Epoch != output.View.Epoch {
+	} else if n.view == nil || n.view.Epoch != output.View.Epoch {
 		d.publishView(epochs.NewView(output.View))
 	}
 	for _, message := range output.Messages {
@@ -108,13 +107,8 @@ func (d *memberDriver) saveState(state *membership.State) {
 
 func (d *memberDriver) publishView(installed *epochs.View) {
 	n := d.node
-	view := &installedView{repair: repair.View{Epoch: installed.Epoch, Members: installed.Members, Incarnations: installed.Incarnations, Keys: installed}}
-	view.catchUp.Members = installed.Members
-	for member, life := range installed.Lives {
-		view.catchUp.Lives[member] = uint64(life)
-	}
 	n.world.checker.checkFingerprint(n.identity, installed.Epoch, installed.KeyFingerprint)
-	n.installView(view)
+	n.installView(installed)
 	n.world.replayEnvelopes(n.identity.Group)
 }
 

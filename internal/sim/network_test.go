@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 )
@@ -158,17 +157,16 @@ func (w *world) deliverRequest(x *exchange) {
 	n.handleRequest(x)
 }
 
-// sendReply answers x with reply, or with an error if reply is nil.
-func (w *world) sendReply(x *exchange, reply codec.Message) {
+// sendReply answers x with body, or with err if that is not nil.
+func (w *world) sendReply(x *exchange, body []byte, err error) {
 	sender, receiver := getHost(x.target), x.caller.host
 	switch {
 	case x.onReply == nil:
 	case w.isLost(sender, receiver):
 		w.failExchange(x)
-	case reply == nil:
+	case err != nil:
 		w.endExchange(x, w.drawLatency(sender, receiver), nil, errCallFailed)
 	default:
-		body := codec.Encode(w.falsifyReply(x, reply))
 		w.recordMessage(sender, receiver, x.messageType, body)
 		w.endExchange(x, w.drawLatency(sender, receiver), body, nil)
 	}

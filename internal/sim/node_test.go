@@ -3,17 +3,25 @@ package sim
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/x509"
 	"log/slog"
 	"time"
 
+	"sharevault/internal/access"
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
+	"sharevault/internal/config"
 	"sharevault/internal/delegation"
+	"sharevault/internal/epochs"
+	"sharevault/internal/identity"
+	production "sharevault/internal/node"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
+	"sharevault/internal/transport"
 )
 
 // machine is one member index of one group: a disk, and a process unless life is nil.
@@ -30,45 +38,39 @@ type machine struct {
 
 func (m *machine) isRunning() bool { return m.life != nil && m.life.pausedUntil <= m.world.now }
 
-// installedView is an epoch in the forms that its users need.
-type installedView struct {
-	repair  repair.View
-	catchUp catchup.View
-}
-
-func (v *installedView) isActive() bool {
-	return v.repair.Members.Count() >= placement.MinActiveMemberCount
-}
-
-// node is one life of a machine. It connects the production state machines as
-// package node does.
+// node is one life of a machine. It runs a production member, for which it implements [production.Epochs].
 type node struct {
 	*endpoint
 	machine *machine
 	lifeID  uint64
 	// view is nil between epochs, and promised is the latest epoch promised.
-	view     *installedView
+	view     *epochs.View
 	promised placement.Epoch
 	member   *memberDriver
 
+	server  *production.Member
 	replica *replica.Replica
 	catchUp *catchup.Service
 	agent   *repair.Agent
 	broker  *delegation.Broker
 
 	// exchanges includes every call that this life has yet to answer.
-	exchanges        []*exchange
-	parked           []func()
-	isParkingExpired bool
-	maintenanceState
-	repairState
+	exchanges []*exchange
 }
 
-// plaintextCipher leaves pieces readable, so that the checker can compare them.
-type plaintextCipher struct{}
+// SealPiece leaves pieces readable, so that the checker can compare them.
+func (*node) SealPiece(_, plaintext []byte) ([]byte, error)  { return plaintext, nil }
+func (*node) OpenPiece(_, ciphertext []byte) ([]byte, error) { return ciphertext, nil }
 
-func (plaintextCipher) SealPiece(_, plaintext []byte) ([]byte, error)  { return plaintext, nil }
-func (plaintextCipher) OpenPiece(_, ciphertext []byte) ([]byte, error) { return ciphertext, nil }
+func (n *node) GetView() *epochs.View    { return n.view }
+func (n *node) GetLifeID() epochs.LifeID { return epochs.LifeID(n.lifeID) }
+
+// IsSuperseded lets the late messages of a replaced node arrive.
+func (*node) IsSuperseded(identity.Peer) bool { return false }
+
+// Deliver and ReportDisconnect are unused, because memberDriver has its own transport.
+func (*node) Deliver(identity.Peer, ed25519.PublicKey, []byte) {}
+func (*node) ReportDisconnect(placement.MemberIndex)           {}
 
 // startNode starts a life of m, unless it has one.
 func (m *machine) startNode(isNewCluster bool) {
@@ -81,8 +83,12 @@ func (m *machine) startNode(isNewCluster bool) {
 	w.logEvent("start %v", m.id)
 	w.epochs.handleStart(n)
 	n.createServices()
-	n.startRepairMaintenance(isNewCluster)
-	n.startMaintenance(isNewCluster || w.bug == bugSkipCatchUp)
+	n.startTask(func() {
+		for (isNewCluster || w.bug == bugSkipCatchUp) && n.server.SkipCatchUp() != nil {
+			n.sleepFor(time.Second) // The disk is full.
+		}
+		n.server.RunLoops()
+	})
 	w.handleTopologyChange()
 }
 
@@ -111,65 +117,63 @@ func (n *node) createServices() {
 	w, startedAt := n.world, n.world.now
 	var err error
 	n.liveMap = placement.NewLiveMap(n.machine.loadMap())
-	n.replica, err = replica.Open(replica.Options{
-		Map: n.liveMap, Self: n.identity, Storage: w.bug.wrapStorage(&n.machine.disk), Pieces: plaintextCipher{},
-		GetTime:     func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) },
-		GetWallTime: func() register.Timestamp { return register.Timestamp(n.getWallClock().Microseconds()) },
-		GetEpoch: func() (placement.Epoch, bool) {
-			if n.view == nil {
-				return placement.Epoch{}, false
-			}
-			return n.view.repair.Epoch, n.view.isActive()
-		},
-		OnCommit: func(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
-			if n.agent.ClassifyCommit(key, stripe, isNotice) != repair.CommitRegular {
-				n.queueKey(&repair.Finding{Key: key})
-			}
-		},
-		OnItemLoss:   func(key placement.KeyID) { n.queueKey(&repair.Finding{Key: key}) },
-		OnRecordLoss: requireNoError,
+	n.server, err = production.NewMember(production.Dependencies{
+		Map: n.liveMap, Self: n.getPeer(), Settings: &config.Node{RepairDelay: w.repairDelay}, Logger: n.newLogger(),
+		Runtime: n.endpoint, Random: w.entropy, Caller: n.endpoint, Storage: w.bug.wrapStorage(&n.machine.disk),
+		Epochs: n, Maps: n, Verifier: hashAuthenticator{}, OnFatal: requireNoError,
+		Hooks: production.Hooks{OnCatchUp: n.handleReadiness, OnInheritance: n.handleInheritance, OnFalseEvidence: w.reportFalseEvidence},
 	})
 	requireNoError(err)
-	n.broker = delegation.NewBroker(delegation.Ticket(n.lifeID), func() time.Duration { return w.now })
-	n.catchUp = catchup.New(catchup.Options{
-		Map: n.liveMap, Self: n.identity, Replica: n.replica, Life: n.lifeID, GetView: n.getCatchUpView,
-		Call: n.callNode, Sync: n.syncDisk, RunAll: n.RunAll, ExchangeMap: n.exchangeMap, Logger: slog.New(slog.DiscardHandler),
-		Verifier: hashAuthenticator{}, OnFalseEvidence: w.reportFalseEvidence,
-		GetGenerationHint: func() uint64 { return uint64(n.getWallClock() / time.Second) },
-	})
-	n.agent = repair.NewAgent(repair.Options{
-		Map: n.liveMap, Self: n.identity, Replica: n.replica, GetView: w.bug.wrapGetView(n.getRepairView),
-		Call: n.callNode, Sync: n.syncDisk, RunAll: n.RunAll, IsReachable: n.isReachable, Random: w.entropy, GetUnixSeconds: n.catchUp.GetGenerationHint,
-		Submit: func(_ context.Context, path string, command register.Command) (isApplied bool) {
-			n.awaitCallback(func(callback func()) {
-				n.broker.RequestMaintenance(n.replica, path, command, func(result bool) {
-					isApplied = result
-					n.scheduleEvent(0, callback)
-				})
-			})
-			return isApplied
-		},
-	})
-}
-
-func (n *node) getCatchUpView() *catchup.View {
-	if n.view == nil {
-		return nil
+	n.replica, n.catchUp, n.agent, n.broker = n.server.Replica, n.server.CatchUp, n.server.Agent, n.server.Broker
+	n.replica.GetTime = func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) }
+	n.catchUp.ExchangeMap = n.exchangeMap // Only the periodic exchanges fail at random.
+	n.agent.GetView = w.bug.wrapGetView(n.agent.GetView)
+	callMember := n.agent.Call
+	n.agent.Call = func(ctx context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
+		// A node serves its own orders in the calling task.
+		if t := w.currentTask; peer == n.identity && request.GetType() == protocol.TypeRebuild {
+			defer func(outer *repairRequest) { t.request = outer }(t.request)
+			t.request = n.beginRebuild(request.(*repair.Envelope))
+		}
+		return callMember(ctx, peer, request, reply)
 	}
-	return &n.view.catchUp
 }
 
-func (n *node) getRepairView() *repair.View {
-	if n.view == nil || !n.view.isActive() {
-		return nil
+// newLogger returns a logger that writes to the event log.
+func (n *node) newLogger() *slog.Logger {
+	if n.world.eventLog == nil {
+		return slog.New(slog.DiscardHandler)
 	}
-	return &n.view.repair
+	useVirtualTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, n.world.now)
+		}
+		return attribute
+	}
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime}
+	return slog.New(slog.NewTextHandler(n.world.eventLog, options)).With("self", n.identity)
 }
 
-func (n *node) syncDisk(context.Context) error {
-	n.awaitCallback(n.machine.disk.OnDurable)
-	return nil
+func (n *node) handleReadiness() {
+	n.world.counters[counterCatchUps]++
+	if n.machine.hasLostData {
+		n.machine.hasLostData = false
+		n.world.checkAllQuorums()
+	}
 }
+
+func (n *node) handleInheritance() {
+	n.world.counters[counterInheritances]++
+	n.world.checkAllQuorums()
+}
+
+func (w *world) checkAllQuorums() {
+	for _, path := range w.paths {
+		w.checker.checkQuorums(path)
+	}
+}
+
+func (n *node) getRepairView() *repair.View { return n.agent.GetView() }
 
 // promiseEpoch withdraws the view before the promise of epoch.
 func (n *node) promiseEpoch(epoch placement.Epoch) {
@@ -177,90 +181,105 @@ func (n *node) promiseEpoch(epoch placement.Epoch) {
 	n.world.checker.recordPromise(n.identity, epoch)
 }
 
-func (n *node) installView(view *installedView) {
+func (n *node) installView(view *epochs.View) {
 	n.view = view
-	n.world.logEvent("install %v: epoch %v, members %010b", n.identity, view.repair.Epoch, view.repair.Members)
-	n.world.checker.recordInstallation(n.identity.Group, &view.repair)
-	n.scheduleEvent(0, func() { n.serveParked(false) })
-	n.wakeCatchUp(0)
-	n.wakeRepair()
+	n.world.logEvent("install %v: epoch %v, members %010b", n.identity, view.Epoch, view.Members)
+	n.world.checker.recordInstallation(n.identity.Group, &repair.View{Epoch: view.Epoch, Members: view.Members, Incarnations: view.Incarnations})
+	n.server.HandleViewChange()
+}
+
+// peerCertificate is the certificate of every client, as hashAuthenticator knows it.
+var peerCertificate = &x509.Certificate{Raw: []byte(clientCertificate), Signature: []byte{1}, NotAfter: time.Unix(1<<40, 0)}
+
+var fullRights = access.GetFullRights()
+
+func (a hashAuthenticator) ParseSigner(certificate []byte) (*identity.Peer, *x509.Certificate, error) {
+	_, err := a.VerifyCertificate(certificate)
+	return &identity.Peer{Role: identity.RoleClient, Rights: fullRights}, peerCertificate, err
+}
+
+func (e *endpoint) getPeer() identity.Peer {
+	if e.incarnation == 0 {
+		return identity.Peer{Role: identity.RoleClient, Rights: fullRights}
+	}
+	return identity.Peer{Role: identity.RoleNode, Node: e.identity, Incarnation: e.incarnation}
 }
 
 func (n *node) handleRequest(x *exchange) {
 	w := n.world
-	if x.messageType != protocol.TypeExchangeMap && n.isRefused(x.caller) {
-		w.sendReply(x, nil)
+	switch x.messageType {
+	case protocol.TypeRebuild:
+		w.deliveredRequest = n.beginRebuild(decodeRequest[repair.Envelope](x))
+	case protocol.TypeSubmit:
+		w.replaySubmission(n, decodeRequest[register.SubmitRequest](x))
+	case protocol.TypeRecoverGroup:
+		w.counters[counterGroupRecoveries]++
+	case protocol.TypeTaskResult:
+		w.counters[counterDelegatedTasks]++
+	default:
+	}
+	request := transport.NewLocalRequest(func(body []byte, isSuccess bool) { n.handleResult(x, body, isSuccess) })
+	// The handler may overwrite the body, and a replay needs the original.
+	request.Peer, request.Certificate, request.Type, request.Body = x.caller.getPeer(), peerCertificate, uint8(x.messageType), bytes.Clone(x.body)
+	n.server.HandleRequest(request)
+	w.deliveredRequest = nil
+}
+
+func (n *node) beginRebuild(envelope *repair.Envelope) *repairRequest {
+	n.world.interruptRepair(n.machine)
+	return &repairRequest{epoch: envelope.Epoch}
+}
+
+// newReply returns the reply to a request of messageType, or nil if no fault inspects it.
+func newReply(messageType protocol.Type) codec.Message {
+	switch messageType {
+	case protocol.TypeStore, protocol.TypePrepare, protocol.TypeAccept:
+		return new(register.Vote)
+	case protocol.TypeRead:
+		return new(register.ReadReply)
+	case protocol.TypeSubmit:
+		return new(register.SubmitReply)
+	case protocol.TypeCompareRanges:
+		return new(catchup.CompareReply)
+	case protocol.TypeFetchRecords:
+		return new(catchup.FetchReply)
+	case protocol.TypeConfirmRecords:
+		return new(catchup.ConfirmReply)
+	default:
+		return nil
+	}
+}
+
+// handleResult sends the answer to x, after the faults of n have changed it.
+func (n *node) handleResult(x *exchange, body []byte, isSuccess bool) {
+	w := n.world
+	if !isSuccess {
+		w.logEvent("%v refuses message type %d of host %d: %s", n.identity, x.messageType, x.caller.host, body)
+		w.sendReply(x, nil, errCallFailed)
 		return
 	}
-	switch x.messageType {
-	case protocol.TypeRead:
-		n.serveRead(x, decodeRequest[register.ReadRequest](x))
-	case protocol.TypeStore:
-		if x.caller.incarnation != 0 && !n.replica.AwaitsItem(&decodeRequest[register.StoreRequest](x).Item.ItemHeader, x.caller.identity.Group) {
-			w.sendReply(x, nil)
-			return
-		}
-		serveVote(n, x, n.replica.HandleStore)
-	case protocol.TypePrepare:
-		serveVote(n, x, n.replica.HandlePrepare)
-	case protocol.TypeAccept:
-		if !isAuthentic(decodeRequest[register.AcceptRequest](x)) {
-			w.sendReply(x, nil)
-			return
-		}
-		n.addSigner()
-		serveVote(n, x, n.replica.HandleAccept)
-	case protocol.TypeCommit:
-		n.addSigner()
-		_ = n.replica.HandleCommit(decodeRequest[register.CommitNotice](x))
-	case protocol.TypeWithdraw:
-		n.serveOrPark(func() { _ = n.replica.HandleWithdraw(decodeRequest[register.WithdrawNotice](x)) })
-	case protocol.TypeSubmit, protocol.TypePollTasks, protocol.TypeTaskResult:
-		n.serveDelegation(x)
-	case protocol.TypeFalseEvidence:
-		w.reportFalseEvidence(placement.NodeID{Group: n.identity.Group, Member: decodeRequest[register.FalseEvidenceNotice](x).Member})
-	case protocol.TypeConfirmRecords:
-		n.serveTask(x, func() (codec.Message, error) {
-			return n.catchUp.HandleConfirm(decodeRequest[catchup.ConfirmRequest](x))
-		})
-	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal:
-		n.serveRefresh(x)
-	case protocol.TypeCompareRanges:
-		n.serveTask(x, func() (codec.Message, error) {
-			return n.catchUp.HandleCompare(context.Background(), x.caller.identity, decodeRequest[catchup.CompareRequest](x))
-		})
-	case protocol.TypeFetchRecords:
-		n.serveTask(x, func() (codec.Message, error) { return n.catchUp.HandleFetch(decodeRequest[catchup.FetchRequest](x)) })
-	case protocol.TypeDescribeItems:
-		n.serveTask(x, func() (codec.Message, error) {
-			return n.agent.HandleDescribe(context.Background(), decodeRequest[repair.DescribeRequest](x))
-		})
-	case protocol.TypeExchangeMap:
-		n.serveMapExchange(x)
-	case protocol.TypeRecoverGroup:
-		n.catchUp.HandleRecover()
-		n.wakeGroupRecovery()
-		w.sendReply(x, new(protocol.Empty))
-	default:
-		n.serveTask(x, func() (codec.Message, error) {
-			envelope := decodeRequest[repair.Envelope](x)
-			envelope.Type, envelope.Sealed = x.messageType, bytes.Clone(envelope.Sealed) // A replay needs the original.
-			if x.messageType == protocol.TypeRebuild {
-				w.currentTask.request = &repairRequest{epoch: envelope.Epoch}
-				w.interruptRepair(n.machine)
+	body = bytes.Clone(body)
+	reply := newReply(x.messageType)
+	_, isVote := reply.(*register.Vote)
+	if isFaulty := w.corruptingMachine == n.machine || w.liars.containsHost(n.host); reply != nil && (isFaulty || isVote) {
+		decodeMessage(body, reply)
+		if read, isRead := reply.(*register.ReadReply); isRead && w.corruptingMachine == n.machine {
+			for _, share := range read.Shares {
+				share.Data[w.random.IntN(len(share.Data))]++
 			}
-			return n.agent.HandleEnvelope(context.Background(), x.caller.identity.Member, x.caller.incarnation, envelope)
-		})
+		}
+		if isFaulty && x.onReply != nil {
+			body = codec.Encode(w.falsifyReply(x, reply))
+		}
+	}
+	if w.sendReply(x, body, nil); isVote && reply.(*register.Vote).IsGranted {
+		w.interruptVoter(n.machine, x)
 	}
 }
 
 // isAuthentic reports whether request comes from its proposer, or is a write-back with a valid signature.
 func isAuthentic(request *register.AcceptRequest) bool {
 	return len(request.Certificate) == 0 || request.Proposal.VerifySignature(hashAuthenticator{}, request.Path, request.Certificate) == nil
-}
-
-func (n *node) addSigner() {
-	_ = n.replica.AddSigner(register.SignerID{1}, []byte(clientCertificate)) // A full disk also refuses the vote.
 }
 
 type messagePointer[T any] interface {
@@ -272,65 +291,4 @@ func decodeRequest[T any, P messagePointer[T]](x *exchange) P {
 	message := P(new(T))
 	decodeMessage(x.body, message)
 	return message
-}
-
-func serveVote[T any, P messagePointer[T]](n *node, x *exchange, handle func(P, func(*register.Vote))) {
-	n.serveOrPark(func() {
-		handle(decodeRequest[T, P](x), func(vote *register.Vote) {
-			n.world.sendReply(x, vote)
-			if vote.IsGranted {
-				n.world.interruptVoter(n.machine, x)
-			}
-		})
-	})
-}
-
-func (n *node) serveTask(x *exchange, handle func() (codec.Message, error)) {
-	n.startTask(func() {
-		reply, err := handle()
-		if err != nil {
-			reply = nil
-		}
-		n.world.sendReply(x, reply)
-	})
-}
-
-func (n *node) serveRead(x *exchange, request *register.ReadRequest) {
-	sendReply := func(reply *register.ReadReply) {
-		for _, share := range reply.Shares {
-			if n.world.corruptingMachine == n.machine {
-				share.Data[n.world.random.IntN(len(share.Data))]++
-			}
-		}
-		n.world.sendReply(x, reply)
-	}
-	reply := n.replica.HandleRead(request)
-	if reply.IsReady && len(reply.Shares) == 0 {
-		if demand, isFound := n.agent.FindDemand(request.Key, request.MissingSlots); isFound {
-			n.repairNow(demand, func() { sendReply(n.replica.HandleRead(request)) })
-			return
-		}
-	}
-	sendReply(reply)
-}
-
-// maxParkingTime is how long a vote waits for the next epoch.
-const maxParkingTime = 500 * time.Millisecond
-
-func (n *node) serveOrPark(serve func()) {
-	if len(n.parked) == 0 && (n.view != nil || !n.replica.IsReady()) || n.isParkingExpired {
-		serve()
-		return
-	}
-	if n.parked = append(n.parked, serve); len(n.parked) == 1 {
-		n.scheduleEvent(maxParkingTime, func() { n.serveParked(n.view == nil) })
-	}
-}
-
-func (n *node) serveParked(isExpired bool) {
-	parked := n.parked
-	n.parked, n.isParkingExpired = nil, isExpired && len(parked) > 0
-	for _, serve := range parked {
-		serve()
-	}
 }

@@ -32,12 +32,10 @@ type oracle struct {
 }
 
 type oracleRound struct {
-	view                installedView
+	view                membership.View
 	nodes               []*node
 	promised, confirmed placement.MemberSet
 	secret              [32]byte
-	// sealer is created at the first repair message.
-	sealer *epochs.View
 }
 
 func (o *oracle) handleStart(n *node) { o.scheduleReview(n.identity.Group) }
@@ -100,13 +98,13 @@ func (o *oracle) startRound(nodes []*node) {
 	for _, n := range nodes {
 		member := n.identity.Member
 		o.rounds[n] = round
-		round.view.repair.Members = round.view.repair.Members.Add(member)
-		round.view.repair.Incarnations[member], round.view.catchUp.Lives[member] = n.incarnation, n.lifeID
+		round.view.Members = round.view.Members.Add(member)
+		round.view.Incarnations[member], round.view.Lives[member] = n.incarnation, n.GetLifeID()
 	}
-	round.view.repair.Epoch, round.view.catchUp.Members = epoch, round.view.repair.Members
+	round.view.Epoch, round.view.Keys.Repair = epoch, round.secret
 	o.runPhase(round, func(n *node) {
 		n.promiseEpoch(epoch)
-		if round.promised = round.promised.Add(n.identity.Member); round.promised == round.view.repair.Members {
+		if round.promised = round.promised.Add(n.identity.Member); round.promised == round.view.Members {
 			o.runConfirmation(round)
 		}
 	})
@@ -116,15 +114,18 @@ func (o *oracle) runConfirmation(round *oracleRound) {
 	w, group := o.world, round.nodes[0].identity.Group
 	install := func(n *node) {
 		view := round.view
-		view.repair.Keys = oracleKeys{round: round, self: n.identity.Member}
-		n.installView(&view)
+		for member := range view.Members.All() {
+			self := n.identity.Member
+			view.Keys.Pairwise[member] = sha256.Sum256(append(round.secret[:], byte(min(self, member)), byte(max(self, member))))
+		}
+		n.installView(epochs.NewView(&view))
 	}
 	o.runPhase(round, func(n *node) {
 		if w.bug == bugResumeBeforeConfirmation {
 			install(n)
 		}
-		w.checker.recordConfirmation(n.identity, round.view.repair.Epoch)
-		if round.confirmed = round.confirmed.Add(n.identity.Member); round.confirmed == round.view.repair.Members {
+		w.checker.recordConfirmation(n.identity, round.view.Epoch)
+		if round.confirmed = round.confirmed.Add(n.identity.Member); round.confirmed == round.view.Members {
 			o.runPhase(round, install)
 			w.replayEnvelopes(group)
 		}
@@ -144,36 +145,9 @@ func (o *oracle) runPhase(round *oracleRound, step func(*node)) {
 			delay += w.drawDuration(time.Second)
 		}
 		n.scheduleEvent(delay, func() {
-			if n.promised.Number <= round.view.repair.Epoch.Number {
+			if n.promised.Number <= round.view.Epoch.Number {
 				step(n)
 			}
 		})
 	}
-}
-
-// oracleKeys implements repair.EpochKeys with the production cipher.
-type oracleKeys struct {
-	round *oracleRound
-	self  placement.MemberIndex
-}
-
-func (k oracleKeys) getSealer() *epochs.View {
-	if k.round.sealer == nil {
-		var installed membership.View
-		installed.Keys.Repair = k.round.secret
-		k.round.sealer = epochs.NewView(&installed)
-	}
-	return k.round.sealer
-}
-
-func (k oracleKeys) AppendSealedRepair(output, associatedData, plaintext []byte) []byte {
-	return k.getSealer().AppendSealedRepair(output, associatedData, plaintext)
-}
-
-func (k oracleKeys) OpenRepairInPlace(associatedData, ciphertext []byte) ([]byte, error) {
-	return k.getSealer().OpenRepairInPlace(associatedData, ciphertext)
-}
-
-func (k oracleKeys) GetPairwiseKey(member placement.MemberIndex) [32]byte {
-	return sha256.Sum256(append(k.round.secret[:], byte(min(k.self, member)), byte(max(k.self, member))))
 }

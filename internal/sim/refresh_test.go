@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"sharevault/internal/codec"
-	"sharevault/internal/protocol"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
@@ -85,16 +83,7 @@ func (w *world) checkRefreshAvailability(e *endpoint) {
 }
 
 func (e *endpoint) submitRefresh(_ context.Context, path string, command register.Command) register.Status {
-	return e.submitCommand(path, command, 0, 10*time.Second).Status
-}
-
-func (n *node) serveRefresh(x *exchange) {
-	holder, reply := &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots}, func(message codec.Message) { n.world.sendReply(x, message) }
-	if x.messageType == protocol.TypeRefreshLocate {
-		reply(holder.HandleLocate(decodeRequest[refresh.LocateRequest](x)))
-	} else {
-		holder.HandleDeal(decodeRequest[refresh.DealRequest](x), func(added *refresh.DealReply) { reply(added) })
-	}
+	return refresh.GetSubmitStatus(new(e.submitCommand(path, command, 0, 10*time.Second)))
 }
 
 // checkDelta derives the item that m must store for request, and counts it as received.

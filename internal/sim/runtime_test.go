@@ -13,11 +13,19 @@ import (
 
 var monotonicOrigin = time.Unix(0, int64(startOfTime))
 
-func (p *process) GetTime() time.Time { return monotonicOrigin.Add(p.scheduler.now) }
+func (p *process) GetTime() time.Time { return monotonicOrigin.Add(p.scheduler.now + p.skippedTime) }
 
 func (p *process) GetTimeSince(start time.Time) time.Duration { return p.GetTime().Sub(start) }
 
-func (p *process) StartTask(body func()) { p.scheduleEvent(0, func() { p.startTask(body) }) }
+func (p *process) StartTask(body func()) {
+	request := p.scheduler.deliveredRequest
+	p.scheduleEvent(0, func() {
+		p.startTask(func() {
+			p.scheduler.currentTask.request = request
+			body()
+		})
+	})
+}
 
 type timer struct {
 	owner    *process
@@ -74,6 +82,9 @@ func (w *waiter) scheduleWakeup(isSuccess bool) {
 // waitForWakeup passes a waiter to begin, and blocks until it is woken. It returns false if ctx
 // ends or timeout passes first.
 func (p *process) waitForWakeup(ctx context.Context, timeout time.Duration, begin func(*waiter)) bool {
+	if p.isKilled {
+		panic(taskKilled{}) // A deferred call waits.
+	}
 	w := &waiter{task: p.scheduler.currentTask}
 	if begin != nil {
 		begin(w)
@@ -125,6 +136,8 @@ func (p *process) WaitForSignal(ctx context.Context, signal timing.Signal, timeo
 		return true
 	case ctx.Err() != nil:
 		return false
+	case signal == nil:
+		return p.waitForWakeup(ctx, timeout, nil)
 	case p.signalWaiters == nil:
 		p.signalWaiters = map[timing.Signal][]*waiter{}
 	}

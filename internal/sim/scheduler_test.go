@@ -22,6 +22,8 @@ type scheduler struct {
 	// currentTask is nil while an event runs outside a coroutine.
 	currentTask *task
 	idleTasks   []*task
+	// deliveredRequest is set during the delivery of a repair request, for the task that will serve it.
+	deliveredRequest *repairRequest
 }
 
 func (s *scheduler) addEvent(at time.Duration, owner *process, run func()) {
@@ -50,9 +52,12 @@ func (s *scheduler) runUntil(timeout time.Duration, isDone func() bool) {
 
 // process owns events and tasks, which end when it dies and wait while it is paused.
 type process struct {
-	scheduler   *scheduler
-	isDead      bool
-	pausedUntil time.Duration
+	scheduler *scheduler
+	// isDead ends the events of the process, and isKilled also unwinds its tasks.
+	isDead, isKilled bool
+	pausedUntil      time.Duration
+	// skippedTime is added to the monotonic clock.
+	skippedTime time.Duration
 	tasks       []*task
 	// signalWaiters holds the tasks that wait for each signal, in order.
 	signalWaiters map[timing.Signal][]*waiter
@@ -64,7 +69,7 @@ func (p *process) scheduleEvent(delay time.Duration, run func()) {
 
 // killProcess must not be called from a task of p.
 func (p *process) killProcess() {
-	p.isDead = true
+	p.isDead, p.isKilled = true, true
 	for _, t := range p.tasks {
 		t.stop()
 	}

@@ -41,10 +41,10 @@ const (
 	counterClientDeaths    counter = "client deaths"
 	counterEpochs          counter = "epochs"
 	counterCatchUps        counter = "catch-ups"
-	counterGroupRecoveries counter = "group recovery attempts"
+	counterGroupRecoveries counter = "group recovery requests"
 	counterRebuiltItems    counter = "rebuilt items"
 	counterReplays         counter = "replayed repair requests"
-	counterResolutions     counter = "resolutions"
+	counterDelegatedTasks  counter = "delegated tasks"
 	counterExecutions      counter = "coordinator executions"
 	counterSlowMembers     counter = "slow-member faults"
 	counterSlowSites       counter = "slow-site faults"
@@ -76,7 +76,7 @@ type parameters struct {
 	// also expire during live writes.
 	clockRate                                                   int64
 	thinkTime, syncTime, congestion                             time.Duration
-	repairDelay, sweepInterval                                  time.Duration
+	repairDelay                                                 time.Duration
 	readRate, contentionHintRate, shortTimeoutRate, deathRate   float64
 	misjudgmentRate, slowSyncRate, slowPhaseRate                float64
 	mapExchangeRate                                             float64
@@ -237,8 +237,8 @@ func (w *world) drawParameters() {
 		clientCount: 2 + w.random.IntN(5), clockRate: drawElement(w, []int64{1, 4, 4, 8, 8, 8}),
 		thinkTime: w.drawLogDuration(50*time.Millisecond, 2*time.Second), syncTime: w.drawLogDuration(time.Millisecond, 30*time.Millisecond),
 		congestion:  drawElement(w, []time.Duration{0, 0, w.drawLogDuration(time.Millisecond, 30*time.Millisecond)}),
-		repairDelay: drawElement(w, []time.Duration{0, 0, repair.DefaultDelay}), sweepInterval: sweepInterval + w.drawDuration(2*sweepInterval),
-		readRate: drawRate(0.3, 0.5, 0.8), contentionHintRate: drawRate(0, 0.1, 0.6), shortTimeoutRate: drawRate(0, 0.05, 0.3), deathRate: drawRate(0, 0.1, 0.5),
+		repairDelay: drawElement(w, []time.Duration{time.Nanosecond, time.Nanosecond, repair.DefaultDelay}),
+		readRate:    drawRate(0.3, 0.5, 0.8), contentionHintRate: drawRate(0, 0.1, 0.6), shortTimeoutRate: drawRate(0, 0.05, 0.3), deathRate: drawRate(0, 0.1, 0.5),
 		misjudgmentRate: drawRate(0, 0.1, 0.6), slowSyncRate: drawRate(0, 0, 0.02), slowPhaseRate: drawRate(0, 0.005, 0.03),
 		stragglerRate: drawRate(0, 0.1, 0.4), voteInterruptionRate: drawRate(0, 0, 0.002, 0.01), repairInterruptionRate: drawRate(0, 0.1, 0.5),
 	}

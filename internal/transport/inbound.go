@@ -29,6 +29,14 @@ type Request struct {
 	Body []byte
 	// session is nil for a notification and after the reply.
 	session *inboundSession
+	// onResult replaces session in a request from [NewLocalRequest].
+	onResult func(body []byte, isSuccess bool)
+}
+
+// NewLocalRequest returns a request that came over no connection. onResult receives its first reply
+// or failure, and must not retain body.
+func NewLocalRequest(onResult func(body []byte, isSuccess bool)) *Request {
+	return &Request{onResult: onResult}
 }
 
 // Reply answers the call. Any goroutine may call it, and it never blocks. It
@@ -50,6 +58,10 @@ func (r *Request) Fail(message string) {
 // sendResult returns an error if the session is open but refuses the frame.
 func (r *Request) sendResult(kind frameKind, body []byte) error {
 	if r.session == nil {
+		if onResult := r.onResult; onResult != nil {
+			r.onResult = nil
+			onResult(body, kind == kindReply)
+		}
 		return nil
 	}
 	err := r.session.sendFrame(frame{kind: kind, messageType: r.Type, priority: r.Priority, callID: r.callID, body: body})
