@@ -134,6 +134,10 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 	}
 	var reply CompareReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
+		if scope == replica.ScopeAll && len(s.Map.Get().Moves) > 0 {
+			// A donor denies the key ranges that its earlier map does not give to this group.
+			s.ExchangeMap(ctx, donor)
+		}
 		return DonorStatus{}, err
 	}
 	if reply.MapVersion != mapVersion && scope == replica.ScopeAll {
