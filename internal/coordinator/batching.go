@@ -47,14 +47,18 @@ func (e *execution) assignSlack(calls []outgoingMessage) {
 	}
 	// A group takes as long as its fastest member, because a write avoids the slow ones.
 	groupTimes := make([]time.Duration, 0, placement.StripeCount)
-	replyTimes := make([]time.Duration, 0, placement.StripeCount*placement.GroupSize)
+	roundTrips := make([]time.Duration, 0, placement.StripeCount*placement.GroupSize)
 	for index := range calls {
 		state := e.GetPeerState(calls[index].node)
 		if index == 0 || calls[index].node.Group != calls[index-1].node.Group {
 			groupTimes = append(groupTimes, math.MaxInt64)
 		}
 		groupTimes[len(groupTimes)-1] = min(groupTimes[len(groupTimes)-1], state.RoundTripTime+state.Typical)
-		replyTimes = append(replyTimes, state.RoundTripTime+state.Tail)
+		// The call to a late node leaves at once, which also measures its delay exactly.
+		if state.IsLate() {
+			state.RoundTripTime = 0
+		}
+		roundTrips = append(roundTrips, state.RoundTripTime)
 	}
 	slices.Sort(groupTimes)
 	messageType, critical := calls[0].request.GetType(), groupTimes[len(groupTimes)-1]
@@ -62,9 +66,9 @@ func (e *execution) assignSlack(calls []outgoingMessage) {
 	if isVote && len(groupTimes) > placement.WriteGroupCount {
 		critical = groupTimes[placement.WriteGroupCount-1]
 	}
-	for index, replyTime := range replyTimes {
-		if replyTime > 0 {
-			calls[index].slack = max(critical-replyTime-voteMargin, 0) / 2
+	for index, roundTrip := range roundTrips {
+		if roundTrip > 0 {
+			calls[index].slack = max(critical-roundTrip-voteMargin, 0) / 2
 		}
 	}
 }

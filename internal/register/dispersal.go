@@ -51,26 +51,27 @@ func (d *dispersal) startStores() {
 			d.timeLimit = max(d.timeLimit, paces[stripe].roundTrip+d.environment.GetTolerance())
 		}
 	}
-	slowStripe, hasSlowGroup := d.findSlowStripe(&paces)
 	for stripe, attempt := range d.attempts[:placement.StripeCount] {
-		if hasSlowGroup && stripe == slowStripe && d.handOffWithin(attempt, paces[stripe].getStripeTime()-minHandoffGain) {
-			continue
+		if !d.isSlowGroup(&paces, stripe) || !d.handOffWithin(attempt, paces[stripe].getStripeTime()-minHandoffGain) {
+			d.startAttempt(attempt, paces[stripe])
 		}
-		d.startAttempt(attempt, paces[stripe])
 	}
 }
 
-// findSlowStripe returns the stripe whose group is slow as a whole, while the others are prompt.
-// If several are slow, the cause is probably this client, or overload.
-func (d *dispersal) findSlowStripe(paces *[placement.StripeCount]*groupPace) (slowStripe int, isFound bool) {
-	slowCount := 0
-	for stripe, pace := range paces {
-		if pace.getPromptMembers(d.timeLimit).Count() < placement.SlotsPerStripe {
-			slowStripe, slowCount = stripe, slowCount+1
+// isSlowGroup reports whether the group of stripe delays the write as a whole, and far more than two
+// other groups. If they are slow too, the cause is probably this client, or overload.
+func (d *dispersal) isSlowGroup(paces *[placement.StripeCount]*groupPace, stripe int) bool {
+	slow := paces[stripe]
+	if slow.getPromptMembers(d.timeLimit+minHandoffGain).Count() >= placement.SlotsPerStripe || !slow.canHoldStripe() {
+		return false
+	}
+	fasterCount := 0
+	for _, pace := range paces {
+		if pace.canHoldStripe() && minSlownessRatio*pace.getStripeDelay() < slow.getStripeDelay() {
+			fasterCount++
 		}
 	}
-	slow := paces[slowStripe]
-	return slowStripe, slowCount == 1 && slow.canHoldStripe() && slow.getStripeTime() > d.timeLimit+minHandoffGain
+	return fasterCount >= placement.StripeCount/2
 }
 
 func (d *dispersal) startAttempt(attempt *stripeAttempt, pace *groupPace) {

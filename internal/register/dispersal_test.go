@@ -94,7 +94,7 @@ func (c slowGroupCluster) GetPeerState(node placement.NodeID) PeerState {
 	return PeerState{IsAvailable: true, RoundTripTime: 20 * time.Millisecond, Estimate: replytime.Estimate{Typical: delay, Tail: delay}}
 }
 
-func TestWriteHandsOffOnlyASingleSlowGroup(t *testing.T) {
+func TestWriteHandsOffOnlyAGroupThatIsSlowerThanOthers(t *testing.T) {
 	const slow, fifthStripe = 200 * time.Millisecond, placement.StripeCount
 	for name, testCase := range map[string]struct {
 		delaysByStripe    map[int]time.Duration
@@ -102,7 +102,8 @@ func TestWriteHandsOffOnlyASingleSlowGroup(t *testing.T) {
 	}{
 		"one slow group":       {map[int]time.Duration{0: slow}, true},
 		"a small gain":         {map[int]time.Duration{0: minHandoffGain}, false},
-		"two slow groups":      {map[int]time.Duration{0: slow, 1: slow}, false},
+		"two slow groups":      {map[int]time.Duration{0: slow, 1: slow}, true},
+		"three slow groups":    {map[int]time.Duration{0: slow, 1: slow, 2: slow}, false},
 		"a slow handoff group": {map[int]time.Duration{0: slow, fifthStripe: slow}, false},
 	} {
 		scripted := newScriptedCluster(t)

@@ -12,6 +12,8 @@ const (
 	// minHandoffGain is the time that a write must save to hand off the stripe of a group that is
 	// slow but available. The stripe is later copied once more.
 	minHandoffGain = 50 * time.Millisecond
+	// minSlownessRatio is the factor by which the delay of such a group exceeds that of others.
+	minSlownessRatio = 3
 	// minResendDelay, beyond a round trip, is the wait for a store before a spare gets its slot too.
 	minResendDelay = 100 * time.Millisecond
 )
@@ -71,12 +73,17 @@ func (p *groupPace) getStalledMembers() (members placement.MemberSet) {
 
 // getStripeTime returns the time in which the fastest members store a stripe. Enough must be available.
 func (p *groupPace) getStripeTime() time.Duration {
+	return cmp.Or(p.roundTrip, unknownRoundTripTime) + p.getStripeDelay()
+}
+
+// getStripeDelay returns the part of that time beyond the round trip.
+func (p *groupPace) getStripeDelay() time.Duration {
 	tails := make([]time.Duration, 0, placement.GroupSize)
 	for member := range p.available.All() {
 		tails = append(tails, p.states[member].Tail)
 	}
 	slices.Sort(tails)
-	return cmp.Or(p.roundTrip, unknownRoundTripTime) + tails[placement.SlotsPerStripe-1]
+	return tails[placement.SlotsPerStripe-1]
 }
 
 func (p *groupPace) canHoldStripe() bool { return p.available.Count() >= placement.SlotsPerStripe }

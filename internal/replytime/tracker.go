@@ -32,7 +32,7 @@ var medianOptions = quantile.Options{Min: 100 * time.Microsecond, Max: time.Seco
 type Estimate struct {
 	// Typical is the delay of its next reply, as far as is known.
 	Typical time.Duration
-	// Tail is the delay of its late replies, if they are frequent. It is at least Typical.
+	// Tail is the delay of its slowest replies, if they are frequent. It is at least Typical.
 	Tail time.Duration
 }
 
@@ -48,10 +48,11 @@ type history struct {
 	// dueAt is nonzero from a call until the node's next reply to any call.
 	dueAt, repliedAt atomic.Int64
 	lateSlots        atomic.Uint32
-	// lateReplyCount counts the consecutive late replies, and lateDelay is the mean of recent ones.
-	lateReplyCount atomic.Uint32
-	lateDelay      atomic.Int64
-	isSlow         atomic.Bool
+	// lateReplyCount counts the consecutive late replies. meanDelay is the mean of recent late
+	// ones, and peakDelay follows the slowest of them.
+	lateReplyCount       atomic.Uint32
+	meanDelay, peakDelay atomic.Int64
+	isSlow               atomic.Bool
 }
 
 // NewTracker returns a tracker whose tolerance is at least margin.
@@ -96,12 +97,8 @@ func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration)
 		slots <<= 1
 	}
 	if isLate {
-		mean := time.Duration(h.lateDelay.Load())
-		if slots == 0 {
-			mean = delay
-		}
+		h.addLateDelay(delay, slots == 0)
 		slots |= 1
-		h.lateDelay.Store(int64(mean + (delay-mean)/4))
 		h.lateReplyCount.Store(min(h.lateReplyCount.Load()+1, persistentReplyCount))
 	} else if h.lateReplyCount.Load() != 0 {
 		h.lateReplyCount.Store(0)
@@ -112,6 +109,20 @@ func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration)
 	}
 }
 
+func (h *history) addLateDelay(delay time.Duration, isFirst bool) {
+	mean, peak := time.Duration(h.meanDelay.Load()), time.Duration(h.peakDelay.Load())
+	switch {
+	case isFirst:
+		mean, peak = delay, delay
+	case delay > peak:
+		peak += (delay - peak) / 2
+	default:
+		peak += (delay - peak) / 16
+	}
+	h.meanDelay.Store(int64(mean + (delay-mean)/4))
+	h.peakDelay.Store(int64(peak))
+}
+
 // GetEstimate returns the estimate for node at now.
 func (t *Tracker) GetEstimate(node placement.NodeID, now time.Duration) (estimate Estimate) {
 	group := t.groups[node.Group].Load()
@@ -120,13 +131,13 @@ func (t *Tracker) GetEstimate(node placement.NodeID, now time.Duration) (estimat
 	}
 	h := &group[node.Member]
 	if h.lateReplyCount.Load() == persistentReplyCount {
-		estimate.Typical = time.Duration(h.lateDelay.Load())
+		estimate.Typical = time.Duration(h.meanDelay.Load())
 	}
 	if dueAt := time.Duration(h.dueAt.Load()); dueAt != 0 && dueAt < now {
 		estimate.Typical = max(estimate.Typical, now-dueAt+t.GetTolerance())
 	}
 	if h.isSlow.Load() {
-		estimate.Tail = time.Duration(h.lateDelay.Load())
+		estimate.Tail = time.Duration(h.peakDelay.Load())
 	}
 	estimate.Tail = max(estimate.Tail, estimate.Typical)
 	return estimate
