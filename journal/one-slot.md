@@ -66,9 +66,8 @@ Anyone's bindings are merged, in a bind, an inventory or from a donor. Adopting 
 members report would stop that, but a lying owner can withhold the same repair and a lying member
 can stall the epoch. The damage ends with a refresh, which renewal runs, and homes need no binding.
 
-The 6 answers for a dealer or a rebuild are given outside a lease. A binding that a liar only copied
-to members, never claimed, is thus forgotten in a rollback of the site. With a delta or a rebuild
-term from before that rollback, the liar could then claim another slot. Not closed.
+A dealer or a rebuild counts the members that know a binding. At first a copied binding needed no
+lease, so a liar could have had one counted and then forgotten in a rollback. A copy now needs one.
 
 ## Erasure
 
@@ -97,7 +96,7 @@ with 2 or 3 dead homes, one liar could make the stripe undecodable. The register
 | Secrets | CPU for each survivor before, s | After, s | Repair traffic, MB |
 |-|-|-|-|
 | 300,000, before concurrent claims shared one exchange with the witnesses | 6.5, 6.5, 6.8 | 7.0, 7.8, 7.7 | 1,253 and 1,235 |
-| 600,000 | 15.1, 14.8 | 18.0, 15.0 | 2,514 and 2,490 |
+| 600,000 | 15.1, 14.8, 13.2 | 18.0, 15.0 | 2,514 and 2,490 |
 
 In the first series the p99 of reads of lost shares rose from 38–96 ms to 194–233 ms. The likely
 cause is the first lease, for which 9 members dial 30 witnesses each. The copy of all bindings to a

@@ -36,8 +36,9 @@ func (l *lyingMember) createHeldStripe(t *testing.T) *testStripe {
 // waitUntilGranting waits until every other member has complete bindings.
 func (l *lyingMember) waitUntilGranting(prefix string) {
 	l.waitForEpoch()
-	probe := l.createStripe(prefix+"/probe", firstSpare)
 	waitUntil(l.t, "all members grant a claim", func() error {
+		// A member may yet mark the spares of an earlier write as used.
+		probe := l.createStripe(prefix+"/probe", firstSpare)
 		if granted := l.claimSlot(probe, 0, placement.AllMembers).members; granted != l.view.Members.Remove(
 			l.id.Member,
 		) {
@@ -63,6 +64,7 @@ func TestLyingNodeReceivesOneSlot(t *testing.T) {
 		{"erased_bindings_of_an_old_write", verifyErasedBindings},
 		{"false_bindings_of_other_spares", verifyFalseBindings},
 		{"false_donor_in_rollbacks", verifyFalseDonor},
+		{"copied_binding_in_a_site_rollback", verifyCopiedBinding},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			l.waitForEpoch()
@@ -227,6 +229,18 @@ func verifyErasedBindings(t *testing.T, l *lyingMember) {
 		return nil
 	})
 	require.Zero(t, l.claimSlot(s, 1, placement.AllMembers).members, "grants of a second slot")
+}
+
+// A dealer counts the members that know a binding, so a rollback must not drop a copied one unnoticed.
+func verifyCopiedBinding(t *testing.T, l *lyingMember) {
+	s, site := l.createStripe(t.Name(), firstSpare), listSiteNodes(int(l.id.Group))
+	waitUntil(t, "the leases are closed", func() error { return l.checkClosedLeases(site) })
+	rollBackDisks := l.copyDisks(site...)
+	l.sendBindings(s, placement.AllMembers, bindFirstSpare(1, 0))
+	rollBackDisks()
+	l.startNodes(site...)
+	l.waitUntilGranting(t.Name())
+	require.False(t, l.claimAndObtainSlot(s, 1), "a second slot")
 }
 
 // False bindings use up the spares of one write, but not those of its refresh.

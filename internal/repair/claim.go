@@ -112,8 +112,11 @@ func encodeGrant(isGranted bool) byte {
 
 // serveClaims binds requester, under its incarnation in the epoch, to the slots of claims.
 func (s session) serveClaims(ctx context.Context, requester placement.MemberIndex, claims []claim) (claimReply, error) {
-	mayGrant := requester != s.Self.Member && s.HasCompleteBindings()
+	mayGrant := requester != s.Self.Member
 	if mayGrant {
+		if !s.HasCompleteBindings() {
+			return claimReply{}, errNotReady
+		}
 		defer s.releaseLease()
 		if err := s.acquireLease(ctx, requester); err != nil {
 			return claimReply{}, err

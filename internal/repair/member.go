@@ -47,8 +47,22 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 	return holdings, nil
 }
 
-// serveBind copies bindings to a member that missed them. It permits no contribution.
+// serveBind copies bindings to a member that missed them. It permits no contribution, but dealers
+// and rebuilds count the members that know a binding, so a new one needs a lease too.
 func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]result, error) {
+	if !s.HasCompleteBindings() {
+		return nil, errNotReady
+	}
+	hasNewBinding := false
+	s.runEach(len(requests), func(index int) {
+		hasNewBinding = hasNewBinding || !s.Replica.GetBindings(requests[index].WriteID).Covers(requests[index].bindings)
+	})
+	if hasNewBinding {
+		defer s.releaseLease()
+		if err := s.acquireLease(ctx, s.Self.Member); err != nil {
+			return nil, err
+		}
+	}
 	results := make([]result, len(requests))
 	s.runEachWrite(len(requests), func(index int) sharing.WriteName { return requests[index].WriteName }, holdingTables, func(index int) {
 		request := &requests[index]
