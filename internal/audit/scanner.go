@@ -100,6 +100,9 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 		}
 		s.addViolation(ClaimSecrecy, "%v sent material of write %x to %v; expected nodes of the cluster map, or a client's read", t.sender, material.WriteID, t.receiver)
 		return
+	case t.purpose == msglog.PurposeReadTerm:
+		s.checkReadTerm(material)
+		return
 	case t.purpose == msglog.PurposeRepair:
 		s.checkRepairContribution(material)
 	case t.purpose == msglog.PurposeRefresh:

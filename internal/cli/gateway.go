@@ -126,7 +126,7 @@ func instrumentGateway(
 ) http.Handler {
 	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
 		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), GetReadinessProblem: readiness.getProblem,
-		GetLogBacklogBytes: readiness.coordinator.GetLogBacklogBytes,
+		GetLogBacklogBytes: readiness.coordinator.GetLogBacklogBytes, GetReadCounts: readiness.coordinator.GetReadCounts,
 		GetCertificateExpiry: func() time.Time {
 			_ = credentials.ReloadFiles() // After an error, the previous certificate is still in use.
 			expiresAt := credentials.GetSnapshot().Certificate.NotAfter

@@ -4,6 +4,8 @@ package coordinator
 
 import (
 	"context"
+	"crypto/rand"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +26,8 @@ import (
 const (
 	// refusalBackoff is how long a node that refused a vote is avoided.
 	refusalBackoff = 250 * time.Millisecond
+	// lackingItemsPeriod is how long reads distrust a node that lacked an item.
+	lackingItemsPeriod = 2 * time.Second
 	// These are the least delays beyond the round trip after which a read, and a call that waits
 	// for a disk, are late.
 	readMargin = 4 * time.Millisecond
@@ -44,6 +48,7 @@ type Coordinator struct {
 	runtime       timing.Runtime
 	authenticator register.Authenticator
 	delegate      *delegate
+	random        io.Reader
 	// messageLog is nil unless the coordinator is from [Open].
 	messageLog *msglog.Writer
 	shippedLog *logship.Log
@@ -58,11 +63,12 @@ type Coordinator struct {
 	lastTimestamp         atomic.Uint64
 	readDelay, writeDelay quantile.Tracker
 	readTimes, voteTimes  *replytime.Tracker
+	readBudget            register.ReadBudget
 }
 
 // nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
 type nodeHint struct {
-	refusesVotesUntil atomic.Int64
+	refusesVotesUntil, lacksItemsUntil atomic.Int64
 	// nextProbeAt is nonzero while the node is known to be catching up.
 	nextProbeAt atomic.Int64
 	// baseRoundTrip was measured at baseAt.
@@ -71,6 +77,8 @@ type nodeHint struct {
 
 // Options are the dependencies of a [Coordinator].
 type Options struct {
+	// Random must be cryptographically secure and never fail.
+	Random        io.Reader
 	Map           *placement.LiveMap
 	Pool          transport.Caller
 	Runtime       timing.Runtime
@@ -82,7 +90,8 @@ type Options struct {
 // New returns a coordinator that sends through pool and logs no item.
 func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
 	c := NewWithOptions(Options{
-		Map: clusterMap, Pool: pool, Runtime: timing.System, Authenticator: signing.NewAuthenticator(pool.GetCredentials()),
+		Random: rand.Reader,
+		Map:    clusterMap, Pool: pool, Runtime: timing.System, Authenticator: signing.NewAuthenticator(pool.GetCredentials()),
 	})
 	c.connections = pool
 	return c
@@ -91,6 +100,7 @@ func New(clusterMap *placement.LiveMap, pool *transport.Pool) *Coordinator {
 // NewWithOptions returns a coordinator that owns no connection and logs no item.
 func NewWithOptions(options Options) *Coordinator {
 	c := &Coordinator{
+		random:     options.Random,
 		clusterMap: options.Map, pool: options.Pool, runtime: options.Runtime, startedAt: options.Runtime.GetTime(),
 		authenticator: options.Authenticator, exchangeMap: options.ExchangeMap,
 		readDelay: quantile.Tracker{Options: queueingDelayOptions}, writeDelay: quantile.Tracker{Options: queueingDelayOptions},
@@ -123,6 +133,9 @@ func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *
 		}
 	}
 }
+
+// GetReadCounts returns how often reads have met slow or absent nodes.
+func (c *Coordinator) GetReadCounts() register.ReadCounts { return c.readBudget.GetCounts() }
 
 // Write runs the [register.Writer] that newWriter returns for path, until it finishes or ctx ends.
 func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
@@ -162,6 +175,8 @@ func (c *Coordinator) recordRefusal(node placement.NodeID, reply codec.Message) 
 	case *register.ReadReply:
 		if !reply.IsReady {
 			hint.nextProbeAt.Store(c.getUptime() + int64(probeInterval))
+		} else if reply.LacksItem {
+			hint.lacksItemsUntil.Store(c.getUptime() + int64(lackingItemsPeriod))
 		}
 	case *register.Vote:
 		if !reply.IsReady {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"io"
 	"sync"
 	"time"
 
@@ -170,7 +171,7 @@ func (e *execution) selectTracker(call register.Call) *replytime.Tracker {
 	case *register.SubmitRequest:
 		return nil
 	case *register.ReadRequest:
-		if call.MissingSlots != 0 {
+		if call.DependsOnOtherNodes() {
 			return nil
 		}
 		return e.coordinator.readTimes
@@ -220,7 +221,18 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	if e.isRead && estimate.Tail > 0 && state.IsReachable && e.coordinator.readTimes.NeedsProbe(node, now) {
 		e.coordinator.probeReadTime(node, roundTrip)
 	}
-	return register.PeerState{IsAvailable: state.IsReachable && !isRefusing, Estimate: estimate, RoundTripTime: roundTrip}
+	return register.PeerState{
+		IsAvailable: state.IsReachable && !isRefusing, Estimate: estimate, RoundTripTime: roundTrip,
+		MayLackItems: int64(now) < e.coordinator.nodes[node.Group][node.Member].lacksItemsUntil.Load(),
+	}
+}
+
+func (e *execution) GetReadBudget() *register.ReadBudget { return &e.coordinator.readBudget }
+
+func (e *execution) FillRandom(buffer []byte) {
+	if _, err := io.ReadFull(e.coordinator.random, buffer); err != nil {
+		panic("coordinator: the random source failed: " + err.Error())
+	}
 }
 
 func (e *execution) GetTolerance() time.Duration { return e.getTracker().GetTolerance() + e.batchDelay }

@@ -85,7 +85,7 @@ func (p *proxy) getPool(peer identity.Peer) *transport.Pool {
 // noticeTypes are the types of message that have no reply.
 var noticeTypes = []protocol.Type{
 	protocol.TypeReplicateCheckpoint, protocol.TypeCommit, protocol.TypeWithdraw, protocol.TypeMembership,
-	protocol.TypeTaskResult, protocol.TypeFalseEvidence,
+	protocol.TypeTaskResult, protocol.TypeFalseEvidence, protocol.TypeReadTerms,
 }
 
 func (p *proxy) forwardRequest(request *transport.Request) {

@@ -61,6 +61,10 @@ func TestReadRefusesWithSevenShares(t *testing.T) {
 	c.verifySecrets(c.client, secrets)
 
 	c.destroyNodes(layout.GetNode(2, 0))
+	// Until then, a degraded read supplies the eighth share.
+	c.waitForReport("the group has no active epoch", func(report *status.Report) bool {
+		return report.Groups[layout.Primaries[2]].Nodes[layout.Positions[2][1]].Members.Count() < placement.MinActiveMemberCount
+	})
 	c.verifyRefusal(c.client, path)
 
 	c.setPartitions()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"sharevault/internal/register"
+
 	"sharevault/internal/gateway"
 )
 
@@ -73,6 +75,8 @@ type GatewayOptions struct {
 	GetCertificateExpiry func() time.Time
 	// GetLogBacklogBytes returns the size of the message log that a collector lacks.
 	GetLogBacklogBytes func() int64
+	// GetReadCounts returns how often reads have met slow or absent nodes.
+	GetReadCounts func() register.ReadCounts
 }
 
 type gatewayHandler struct {
@@ -105,8 +109,9 @@ func InstrumentGateway(api http.Handler, options GatewayOptions) http.Handler {
 	backlog := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sharevault_gateway_log_backlog_bytes", Help: "Size of the message log that a collector lacks.",
 	}, func() float64 { return float64(options.GetLogBacklogBytes()) })
+	collectors := append(newReadCounters(options.GetReadCounts), durations, counts, readiness, expiry, backlog)
 	return &gatewayHandler{
-		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(durations, counts, readiness, expiry, backlog)),
+		api: api, scrape: options.Tokens.RequireToken(NewScrapeHandler(collectors...)),
 
 		getReadinessProblem: options.GetReadinessProblem,
 		reads:               resolveSeries(OperationRead), writes: resolveSeries(OperationWrite), deletes: resolveSeries(operationDelete), others: resolveSeries(operationOther),

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sharevault/internal/gateway"
+	"sharevault/internal/register"
 )
 
 const firstToken, secondToken = "AAAAAAAAAAAAAAAAAAAAAAAAAA", "BBBBBBBBBBBBBBBBBBBBBBBBBB"
@@ -32,6 +33,7 @@ func newTestGateway(tokens TokenFile, readinessProblem string) http.Handler {
 	return InstrumentGateway(api, GatewayOptions{
 		Tokens: tokens, GetReadinessProblem: func() string { return readinessProblem }, GetCertificateExpiry: time.Now,
 		GetLogBacklogBytes: func() int64 { return 0 },
+		GetReadCounts:      func() register.ReadCounts { return register.ReadCounts{DegradedCount: 7} },
 	})
 }
 
@@ -98,4 +100,11 @@ func BenchmarkMeasureRequest(b *testing.B) {
 			handler.ServeHTTP(response, request)
 		}
 	})
+}
+
+func TestScrapeHasTheReadCounts(t *testing.T) {
+	body := sendRequest(newTestGateway(createTokenFile(t, firstToken), ""), http.MethodGet, MetricsPath, firstToken).Body.String()
+	if expected := "sharevault_gateway_degraded_reads_total 7"; !strings.Contains(body, expected) {
+		t.Errorf("scrape lacks %q", expected)
+	}
 }

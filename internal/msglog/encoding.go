@@ -69,12 +69,19 @@ type contributionDetails Material
 
 func (m *contributionDetails) Code(c *codec.Codec) {
 	m.Form.Code(c)
-	if m.Purpose == PurposeRepair {
+	switch m.Purpose {
+	case PurposeReadTerm:
+		c.Array(m.Pad[:])
+		codec.Uint(c, &m.ReaderRole)
 		m.Repair.Code(c)
-	} else {
+	case PurposeRepair:
+		m.Repair.Code(c)
+	default:
 		m.Rebuild.Code(c)
 	}
 }
+
+func (p Purpose) hasDetails() bool { return p.IsContribution() || p == PurposeReadTerm }
 
 type replicatedCheckpoint struct {
 	owner      *identity.Peer
@@ -151,7 +158,7 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 	if material.Purpose == PurposeRefresh {
 		data = append(data, material.PreviousWriteID[:]...)
 	}
-	if e.data = data; material.Purpose.IsContribution() {
+	if e.data = data; material.Purpose.hasDetails() {
 		e.details = contributionDetails(*material)
 		e.appendBody(&e.details)
 	}
@@ -287,7 +294,7 @@ func (d *blockDecoder) readMaterial(tag byte, material *Material) {
 	if material.Purpose == PurposeRefresh {
 		copy(material.PreviousWriteID[:], d.readBytes(len(material.PreviousWriteID)))
 	}
-	if material.Key, material.WriteID = d.key, d.writeID; material.Purpose.IsContribution() {
+	if material.Key, material.WriteID = d.key, d.writeID; material.Purpose.hasDetails() {
 		d.readBody((*contributionDetails)(material))
 	}
 }

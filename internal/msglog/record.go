@@ -27,8 +27,8 @@ const (
 	// KindReplicatedCheckpoint came from Record.CheckpointOwner, and is not verified.
 	KindReplicatedCheckpoint // Record.Checkpoint
 	// KindOmission counts the records, just before it, that a full or stalled disk
-	// forced the writer to drop. They are messages, replicated checkpoints and shares
-	// sent to clients, and never material addressed to a node.
+	// forced the writer to drop. They are messages, replicated checkpoints, shares
+	// sent to clients and padded terms, and never material that a node can read.
 	KindOmission // Record.OmittedCount
 	// kindPeer defines a peer reference. The Reader does not return it.
 	kindPeer
@@ -86,6 +86,8 @@ const (
 	// PurposeRefresh is a delta from a dealer to a holder: the item of
 	// Material.PreviousWriteID plus that of Material.WriteID.
 	PurposeRefresh
+	// PurposeReadTerm is a padded term for the combiner of a degraded read. Only the sender logs it.
+	PurposeReadTerm
 	purposeCount
 )
 
@@ -121,9 +123,12 @@ type Material struct {
 	// Form has coefficient 1 and no masks unless the purpose is a contribution. A
 	// helper logs what it computed, and a target logs what the helper declared.
 	sharing.Form
-	// Repair is valid for PurposeRepair, and Rebuild for PurposeRebuild.
+	// Repair is valid for PurposeRepair and PurposeReadTerm, and Rebuild for PurposeRebuild.
 	Repair  sharing.RepairSpec
 	Rebuild sharing.RebuildSpec
+	// Pad and ReaderRole are valid for PurposeReadTerm. Only the sender and the reader know the pad.
+	Pad        sharing.MaskID
+	ReaderRole identity.Role
 	// PreviousWriteID is valid for PurposeRefresh.
 	PreviousWriteID sharing.WriteID
 	// Size is the length of the payload in bytes.

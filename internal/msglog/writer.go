@@ -169,7 +169,7 @@ func (w *Writer) AppendMaterialIf(material *Material, isCurrent func() bool) err
 	if isCurrent != nil && !isCurrent() {
 		return errNotCurrent
 	}
-	if material.Purpose == PurposeRead {
+	if material.Purpose == PurposeRead || material.Purpose == PurposeReadTerm {
 		if !w.admitOptionalRecordLocked() {
 			return nil
 		}

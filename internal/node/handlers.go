@@ -7,6 +7,7 @@ import (
 
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
+	"sharevault/internal/degraded"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -17,7 +18,6 @@ import (
 	"sharevault/internal/replica"
 	"sharevault/internal/revocation"
 	"sharevault/internal/status"
-	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
 
@@ -50,6 +50,8 @@ func (n *node) handleRequest(request *transport.Request) {
 	switch messageType {
 	case protocol.TypeRead:
 		decodeRequest(n, request, func(message *register.ReadRequest) { n.serveRead(request, message) })
+	case protocol.TypeReadTerms:
+		decodeRequest(n, request, func(notice *degraded.TermNotice) { n.degraded.HandleTerms(request.Peer.Node.Member, notice) })
 	case protocol.TypeStore:
 		// The node has seen the item even if it denies the request.
 		if message := new(register.StoreRequest); decodeBody(request, message) && n.logReceipt(request, &message.Item) && n.admitMessage(request, message) {
@@ -228,42 +230,4 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 			envelope.ReleaseBuffer()
 		}
 	})
-}
-
-// serveRead answers a read. One that waits for the disk gets a goroutine of its own, so
-// that the later requests of its connection need not wait too.
-func (n *node) serveRead(request *transport.Request, message *register.ReadRequest) {
-	if reply, isCached := n.replica.HandleCachedRead(message); isCached {
-		n.completeRead(request, message, reply)
-		return
-	}
-	n.runtime.WaitForSignal(context.Background(), n.diskReadSlots, timing.NoTimeout)
-	n.runtime.StartTask(func() {
-		defer n.runtime.SendSignal(n.diskReadSlots)
-		n.completeRead(request, message, n.replica.HandleRead(message))
-	})
-}
-
-// completeRead sends reply. If the node should hold the share and lacks it, it rebuilds
-// the share first, which is faster than the client's trip to a third site.
-func (n *node) completeRead(request *transport.Request, message *register.ReadRequest, reply *register.ReadReply) {
-	if reply.IsReady && len(reply.Shares) == 0 {
-		if demand, isFound := n.agent.FindDemand(message.Key, message.MissingSlots); isFound {
-			n.scheduler.RepairNow(demand, func(item *register.Item) {
-				n.sendReadReply(request, message.Key, n.replica.HandleReadWithItem(message, item))
-			})
-			return
-		}
-	}
-	n.sendReadReply(request, message.Key, reply)
-}
-
-func (n *node) sendReadReply(request *transport.Request, key placement.KeyID, reply *register.ReadReply) {
-	for index := range reply.Shares {
-		n.messageLog.AppendSentShare(request.Peer, key, &reply.Shares[index])
-	}
-	codec.UseEncoding(reply, request.Reply)
-	for _, share := range reply.Shares {
-		clear(share.Data)
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/background"
 	"sharevault/internal/catchup"
 	"sharevault/internal/config"
+	"sharevault/internal/degraded"
 	"sharevault/internal/delegation"
 	"sharevault/internal/epochs"
 	"sharevault/internal/identity"
@@ -61,6 +62,7 @@ type node struct {
 	catchUp     *catchup.Service
 	agent       *repair.Agent
 	scheduler   *repair.Scheduler
+	degraded    *degraded.Service
 	rebuild     *rebuild.Service
 	listing     *listingServer
 	holder      *refresh.Holder

@@ -64,6 +64,7 @@ func (n *node) createServices(settings *config.Node) {
 		},
 	})
 	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots}
+	n.degraded = n.newDegradedService()
 	getBudget := func() repair.Budget {
 		return repair.GetDefaultBudget(n.storage.Count(replica.TableRecords), n.storage.GetStatistics().LiveBytes)
 	}

@@ -46,6 +46,8 @@ const (
 	TypeFalseEvidence  Type = 122
 	TypeConfirmRecords Type = 123
 
+	TypeReadTerms Type = 130
+
 	TypeReplicateCheckpoint Type = 52
 	TypeWitnessSends        Type = 53
 

@@ -15,6 +15,8 @@ type PeerState struct {
 	IsAvailable bool
 	// Estimate is the node's delay in recent operations of the same kind, read or write.
 	replytime.Estimate
+	// MayLackItems is true if the node lacked its item in a recent read.
+	MayLackItems bool
 	// RoundTripTime is zero if unknown.
 	RoundTripTime time.Duration
 }
@@ -45,6 +47,15 @@ type Environment interface {
 	Notify(node placement.NodeID, notice protocol.Request)
 	// SetTimer causes one HandleTimer after delay, and cancels the previous timer.
 	SetTimer(delay time.Duration)
+}
+
+// ReadEnvironment is the [Environment] of a [Reader].
+type ReadEnvironment interface {
+	Environment
+	// GetReadBudget returns the budget that the reads of the process share.
+	GetReadBudget() *ReadBudget
+	// FillRandom overwrites buffer with cryptographically secure random bytes.
+	FillRandom(buffer []byte)
 }
 
 // Operation is a client-side state machine. Calls must not be concurrent, and

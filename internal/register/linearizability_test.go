@@ -28,6 +28,7 @@ type scriptedCluster struct {
 	clock    Timestamp
 	// wallTimes holds the wall clock of each group.
 	wallTimes [placement.StripeCount]Timestamp
+	budget    ReadBudget
 }
 
 type scriptedMessage struct {
@@ -53,6 +54,9 @@ func (c *scriptedCluster) GetTolerance() time.Duration           { return 0 }
 func (c *scriptedCluster) GetElapsedTime() time.Duration         { return c.now }
 func (c *scriptedCluster) SetTimer(time.Duration)                {}
 func (c *scriptedCluster) Send(node placement.NodeID, call Call) { c.Notify(node, call) }
+
+func (c *scriptedCluster) GetReadBudget() *ReadBudget { return &c.budget }
+func (c *scriptedCluster) FillRandom(buffer []byte)   { buffer[0] = 1 }
 
 func (c *scriptedCluster) GetAuthenticator() Authenticator { return lengthAuthenticator{} }
 func (c *scriptedCluster) SubmitLocally(LocalSubmission)   {}
@@ -201,44 +205,4 @@ func TestReadWithoutEstimatesNeedsOnlyTheFastestGroups(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestReadDoesNotWaitForARebuildOrALateHome(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	cluster.writeSecret(t, makePut(1, 1), "value")
-	layout := cluster.clusterMap.GetLayout(cluster.clusterMap.HashPath(scenarioPath))
-	home := layout.GetNode(0, 0)
-	isHome := func(node placement.NodeID) bool { return node == home }
-	cluster.isLost = func(node placement.NodeID, request protocol.Request) bool {
-		return isHome(node) || request.(*ReadRequest).MissingSlots != 0
-	}
-	for _, isLate := range []bool{false, true} {
-		cluster.isCutOff = isHome
-		if isLate {
-			cluster.isCutOff = nil
-		}
-		startedAt, reader := cluster.now, NewReader(measuredCluster{cluster, home, isLate}, cluster.clusterMap, scenarioPath, false)
-		if cluster.runOperation(reader); string(reader.GetResult().Secret) != "value" || cluster.now != startedAt {
-			t.Errorf("late home: %t; read returned %+v after %v, expected the secret before any timer", isLate, reader.GetResult(), cluster.now-startedAt)
-		}
-	}
-}
-
-// measuredCluster has round trips, of which that to the group of home is the shortest.
-type measuredCluster struct {
-	*scriptedCluster
-	home       placement.NodeID
-	isHomeLate bool
-}
-
-func (c measuredCluster) GetPeerState(node placement.NodeID) PeerState {
-	state := c.scriptedCluster.GetPeerState(node)
-	state.RoundTripTime = 30 * time.Millisecond
-	if c.isHomeLate && node == c.home {
-		state.Tail = time.Second
-	}
-	if node.Group == c.home.Group {
-		state.RoundTripTime = time.Millisecond
-	}
-	return state
 }

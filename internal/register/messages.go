@@ -195,9 +195,10 @@ type ReadRequest struct {
 	// WriteID selects the share to return. If it is zero, the node returns its
 	// shares of the committed and the accepted proposal.
 	WriteID sharing.WriteID
-	// MissingSlots names share slots whose home is unavailable. The spare that
-	// is responsible for one of them rebuilds it before it replies.
-	MissingSlots sharing.SlotSet
+	// Degraded is nil unless the node is to help compute the share of another home.
+	Degraded *DegradedOrder
+	// combination is the reader's state, in its request to a combiner. It is not sent.
+	combination *degradedRead
 	// NeedsState asks for the whole state of the accepted proposal.
 	NeedsState bool
 }
@@ -213,7 +214,7 @@ func (m *ReadRequest) Code(c *codec.Codec) {
 	m.Key.Code(c)
 	c.String(&m.Path)
 	c.Array(m.WriteID[:])
-	codec.Index(c, &m.MissingSlots, 1<<placement.SharesPerStripe)
+	codec.Optional(c, &m.Degraded, (*DegradedOrder).Code)
 	c.Bool(&m.NeedsState)
 }
 
@@ -250,6 +251,12 @@ type ReadReply struct {
 	// Certificate is that of the signer of Accepted, if the request needs the state.
 	Certificate []byte
 	Shares      []Share
+	// Sums is the result of a degraded read, from its combiner.
+	Sums []PaddedShare
+	// LacksItem is true if the node is the home of an item that the request needs, and lacks it.
+	LacksItem bool
+	// HelperItems holds the node's items for a degraded read. It is not sent.
+	HelperItems []*Item
 }
 
 // NewReadReply returns the reply of record to request, without shares. voter
@@ -287,7 +294,9 @@ func (m *ReadReply) ListWriteIDs(request *ReadRequest) []sharing.WriteID {
 func (m *ReadReply) Code(c *codec.Codec) {
 	m.Voter.Code(c)
 	m.Role.Code(c)
-	c.Bool(&m.IsReady)
+	c.Flags(&m.IsReady, &m.LacksItem)
+	codec.List(c, &m.Sums, (*PaddedShare).Code)
+	c.Require(len(m.Sums) <= 2) // One for each write that the reply lists.
 	m.Floor.Code(c)
 	m.CommittedBallot.Code(c)
 	m.Committed.Code(c)

@@ -30,10 +30,11 @@ func listSampleMessages() []codec.Message {
 		&WithdrawNotice{Path: "a/b", Ballot: ballot},
 		&SubmitRequest{Path: "a/b", Command: command, Nonce: ballot, Floor: 38, Attestation: attestation},
 		&SubmitReply{Outcome: Outcome{Status: StatusFenced, Version: 25}, Ballot: ballot, Value: value, Fence: 26, HasNoDelegate: true, Proposal: &proposal, Attestation: attestation},
-		&ReadRequest{Key: key, WriteID: writeID, MissingSlots: 15, NeedsState: true},
+		&ReadRequest{Key: key, WriteID: writeID, Degraded: &DegradedOrder{sharing.ReadSpec{ID: [16]byte{40}, Target: 3, Combiner: 6, Helpers: 0b1000011}, sharing.PadSeed{41}}, NeedsState: true},
 		&ReadReply{Role: Role{RangeVersion: 27, IsJoining: true},
 			Voter: voter, IsReady: true, Floor: ballot, CommittedBallot: Ballot{Time: 27, Proposer: 28}, Committed: value, Accepted: &proposal, Certificate: []byte{39},
 			Shares: []Share{{WriteID: writeID, Stripe: 3, Slot: 3, Data: []byte{29}}},
+			Sums:   []PaddedShare{{Share{WriteID: writeID, Data: []byte{42}}, []sharing.PadNonce{{43}}}}, LacksItem: true,
 		},
 		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, IsInherited: true, Promises: []Ballot{ballot}, PinnedPromise: ballot},
 	}
@@ -69,7 +70,7 @@ func TestIndexesOutOfRangeAreRejected(t *testing.T) {
 		&ItemHeader{Stripe: placement.StripeCount}, &ItemHeader{Slot: placement.SlotsPerStripe},
 		&Share{Stripe: placement.StripeCount}, &Share{Slot: placement.SharesPerStripe},
 		&Command{Kind: commandKindCount}, &Command{Stripe: placement.StripeCount},
-		&SubmitReply{Outcome: Outcome{Status: statusCount}}, &ReadRequest{MissingSlots: 1 << placement.SharesPerStripe},
+		&SubmitReply{Outcome: Outcome{Status: statusCount}}, &ReadRequest{Degraded: &DegradedOrder{ReadSpec: sharing.ReadSpec{Combiner: 1, Helpers: 0b10110}}},
 		&SpareSlots{1 << placement.SlotsPerStripe},
 	} {
 		if codec.Decode(codec.Encode(message), newZeroMessage(message)) == nil {

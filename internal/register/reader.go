@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// minHedgeDelay is the least wait beyond the round trip before a read asks more nodes.
-	minHedgeDelay = 8 * time.Millisecond
+	// minEscalationDelay is the least wait beyond the tolerance before a read asks more nodes without budget.
+	minEscalationDelay = 8 * time.Millisecond
 	// pollInterval is the least time between polls of every node.
 	pollInterval = 50 * time.Millisecond
 	// maxPollInterval bounds the backoff of those polls.
@@ -26,7 +26,7 @@ const (
 // Reader performs one linearizable read. Without faults or concurrent writes it
 // takes one round trip to the 8 nearest share holders.
 type Reader struct {
-	environment Environment
+	environment ReadEnvironment
 	path        string
 	layout      placement.Layout
 	evidence    evidence
@@ -38,10 +38,11 @@ type Reader struct {
 	failedShareCount int
 
 	recheck recheck
-	// hedgeAt is the elapsed time of the next escalation, and quorumDueAt the time
-	// at which the replies of a write quorum are expected.
-	hedgeAt, quorumDueAt time.Duration
+	// escalateAt is the elapsed time of the next escalation, quorumDueAt the time at which
+	// the replies of a write quorum are expected, and timerAt that of the timer, or 0.
+	escalateAt, quorumDueAt, timerAt time.Duration
 
+	isHedgeRefused                  bool
 	hasAskedWriteQuorum             bool
 	quickPollCount, escalationCount int
 	resolution                      *submission
@@ -62,7 +63,7 @@ type ReaderResult struct {
 
 // NewReader returns a reader of path. isContended is a hint that a write is in
 // progress, which makes it ask a write quorum at once.
-func NewReader(environment Environment, clusterMap *placement.Map, path string, isContended bool) *Reader {
+func NewReader(environment ReadEnvironment, clusterMap *placement.Map, path string, isContended bool) *Reader {
 	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
 	r.evidence.layout, r.sources.path = &r.layout, path
@@ -87,6 +88,7 @@ func (r *Reader) Abort() {
 
 // Start implements [Operation].
 func (r *Reader) Start() {
+	r.environment.GetReadBudget().addRead()
 	r.sources.askShareHolders(nil, nil)
 	r.sources.askUnmeasuredGroups()
 	if r.expectsContendedKey {
@@ -97,27 +99,36 @@ func (r *Reader) Start() {
 
 // resetTimer schedules the next escalation for when all replies are overdue.
 func (r *Reader) resetTimer() {
-	delay := r.sources.takeLongestRoundTrip() + minHedgeDelay + r.environment.GetQueueingDelay()
+	dueAt := max(r.environment.GetElapsedTime()+r.sources.takeLongestReplyTime(), r.sources.finishAt)
+	delay := minEscalationDelay + max(r.environment.GetQueueingDelay(), r.sources.tolerance)
 	if r.escalationCount > 0 {
 		delay += min(pollInterval<<min(r.escalationCount-1, 8), maxPollInterval)
 	}
-	r.hedgeAt = r.environment.GetElapsedTime() + delay
+	r.escalateAt = dueAt + delay
 	r.setTimer()
 }
 
-// setTimer selects the next step of the recheck, which precedes any escalation.
+// setTimer selects the next deadline of a group or step of the recheck. The latter precedes any escalation.
 func (r *Reader) setTimer() {
-	expiry := r.hedgeAt
+	expiry := r.escalateAt
 	if len(r.recheck.steps) > 0 {
 		expiry = r.recheck.steps[0].sendAt
 	}
-	r.environment.SetTimer(max(expiry-r.environment.GetElapsedTime(), 0))
+	if r.mayHedge() {
+		expiry = r.sources.limitToDeadlines(expiry)
+	}
+	if expiry = max(expiry, 1); expiry != r.timerAt {
+		r.timerAt = expiry
+		r.environment.SetTimer(max(expiry-r.environment.GetElapsedTime(), 0))
+	}
 }
+
+func (r *Reader) mayHedge() bool { return r.escalationCount == 0 && !r.isHedgeRefused }
 
 func (r *Reader) askWriteQuorum() {
 	r.hasAskedWriteQuorum = true
 	r.sources.askWriteQuorum(r.evidence.answered)
-	r.quorumDueAt = max(r.quorumDueAt, r.environment.GetElapsedTime()+r.sources.longestRoundTrip)
+	r.quorumDueAt = max(r.quorumDueAt, r.environment.GetElapsedTime()+r.sources.longestReplyTime)
 }
 
 // handlePromise reacts to a promise above every known proposal, which may have been
@@ -126,9 +137,8 @@ func (r *Reader) handlePromise() {
 	if !r.hasAskedWriteQuorum {
 		r.askWriteQuorum()
 	}
-	if r.recheck.request == nil && r.escalationCount == 0 {
+	if !r.recheck.isScheduled && r.escalationCount == 0 {
 		r.recheck.scheduleSteps(&r.sources, r.quorumDueAt)
-		r.setTimer()
 	}
 }
 
@@ -137,16 +147,18 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	hasFailed := false
 	switch request := call.(type) {
 	case *ReadRequest:
-		if request == r.recheck.request {
-			r.recheck.pendingCount--
-		} else {
-			r.sources.endCall(node)
-		}
+		r.sources.endCall(node)
 		answer, _ := reply.(*ReadReply)
-		if hasFailed = answer == nil || !answer.IsReady; hasFailed {
+		if request.combination != nil {
+			r.addShares(node, request.OpenSums(answer))
+			hasFailed = request.combination.hasFailed
+		}
+		if answer == nil || !answer.IsReady {
+			hasFailed = true
 			r.sources.handleFailure(node)
 			break
 		}
+		hasFailed = hasFailed || answer.LacksItem
 		r.sources.handleReply(node, request, answer)
 		r.evidence.addReply(node, request, answer)
 		r.addShares(node, answer.Shares)
@@ -174,8 +186,9 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	r.advanceRead(hasFailed)
 }
 
-// addShares keeps one share of a write from each node. A node that could supply 8
-// could forge a whole payload, with a matching HMAC.
+// addShares keeps one share of a write from each node. A node that could supply 8 could forge a
+// whole payload, with a matching HMAC. The sum of a degraded read is the share of its combiner:
+// another helper can only add an offset to a value that it does not know.
 func (r *Reader) addShares(node placement.NodeID, shares []Share) {
 	for _, share := range shares {
 		isRepeated := false
@@ -203,7 +216,7 @@ func (r *Reader) advanceRead(hasFailed bool) {
 	case hasFailed:
 		r.sources.askShareHolders(nil, r.shares)
 	}
-	if target == nil && !r.sources.hasPendingCall() && !r.recheck.isActive() {
+	if target == nil && !r.sources.awaitsVote() && len(r.recheck.steps) == 0 {
 		if !r.hasAskedWriteQuorum {
 			r.askWriteQuorum()
 		}
@@ -214,6 +227,8 @@ func (r *Reader) advanceRead(hasFailed bool) {
 	}
 	if r.sources.hasNewCall() {
 		r.resetTimer()
+	} else {
+		r.setTimer()
 	}
 }
 
@@ -258,14 +273,25 @@ func (r *Reader) combineShares(value *Value) bool {
 	return err == nil
 }
 
-// HandleTimer implements [Operation]. The first escalation hedges to one more group.
-// Later ones poll every node and help an unfinished ballot.
+// HandleTimer implements [Operation]. A group's deadline causes a hedge. The first escalation asks
+// one more group. Later ones poll every node and help an unfinished ballot.
 func (r *Reader) HandleTimer() {
-	if len(r.recheck.steps) > 0 {
-		r.recheck.sendNextStep(r.environment)
-		r.setTimer()
-		return
+	now := max(r.timerAt, r.environment.GetElapsedTime())
+	r.timerAt = 0
+	switch {
+	case len(r.recheck.steps) > 0 && r.recheck.steps[0].sendAt <= now:
+		r.recheck.sendNextStep(&r.sources)
+		r.resetTimer()
+	case r.mayHedge() && r.sources.limitToDeadlines(now+1) <= now:
+		if r.hedgeOverdueCalls(now); !r.isDone {
+			r.setTimer()
+		}
+	default:
+		r.escalateRead(now)
 	}
+}
+
+func (r *Reader) escalateRead(now time.Duration) {
 	r.escalationCount++
 	r.failedShareCount = 0
 	target := r.finishOrFindTarget()
@@ -277,6 +303,7 @@ func (r *Reader) HandleTimer() {
 		value = &target.value
 	}
 	if r.escalationCount == 1 {
+		r.sources.markOverdueMembers(now)
 		r.sources.addStripe()
 		r.sources.askShareHolders(value, r.shares)
 		if target == nil && r.hasAskedWriteQuorum {

@@ -1,6 +1,8 @@
 package register
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"sharevault/internal/placement"
@@ -14,11 +16,9 @@ const minRecheckGain = 2 * time.Millisecond
 // proposal which the first replies lacked, the read then has the votes and shares
 // for it without another round trip. See journal/contended-reads.md.
 type recheck struct {
-	// request is nil until the recheck is scheduled. It identifies the replies.
-	request *ReadRequest
+	isScheduled bool
 	// steps holds the groups that are yet to be asked, earliest first.
-	steps        []recheckStep
-	pendingCount int
+	steps []recheckStep
 }
 
 type recheckStep struct {
@@ -28,23 +28,18 @@ type recheckStep struct {
 
 // scheduleSteps plans calls whose replies arrive at the elapsed time dueAt.
 func (r *recheck) scheduleSteps(sources *shareSources, dueAt time.Duration) {
-	r.request = sources.newRequest(nil)
-	groups := sources.listGroups(nil)
-	for _, source := range [...]*sourceGroup{groups[1], groups[0]} {
+	r.isScheduled = true
+	groups := sources.listVoterGroups(placement.VoterSet{})
+	for _, source := range groups[:2] {
 		if groups[2].roundTrip-source.roundTrip >= minRecheckGain {
 			r.steps = append(r.steps, recheckStep{source: source, sendAt: dueAt - source.roundTrip})
 		}
 	}
+	slices.SortFunc(r.steps, func(a, b recheckStep) int { return cmp.Compare(a.sendAt, b.sendAt) })
 }
 
 // sendNextStep must not be called while steps is empty.
-func (r *recheck) sendNextStep(environment Environment) {
-	source := r.steps[0].source
+func (r *recheck) sendNextStep(sources *shareSources) {
+	sources.askStripe(r.steps[0].source)
 	r.steps = r.steps[1:]
-	for member := range (source.positions.GetShareMembers() & source.getUsableVoters()).All() {
-		r.pendingCount++
-		environment.Send(placement.NodeID{Group: source.group, Member: member}, r.request)
-	}
 }
-
-func (r *recheck) isActive() bool { return len(r.steps) > 0 || r.pendingCount > 0 }

@@ -9,21 +9,39 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// unknownRoundTripTime is assumed for a group that has not been measured.
-const unknownRoundTripTime = 100 * time.Millisecond
+const (
+	// unknownRoundTripTime is assumed for a group that has not been measured.
+	unknownRoundTripTime = 100 * time.Millisecond
+	// Round trips are compared in steps of distanceStep. Ties depend on the key, which spreads
+	// the load over groups at equal distance.
+	distanceStep = 2 * time.Millisecond
+	// maxCommonDelay bounds the delay that a read attributes to its own process or link.
+	maxCommonDelay = 50 * time.Millisecond
+	// overdueDelay is assumed for a member that has missed a deadline of this read.
+	overdueDelay = time.Second
+)
 
-// shareSources chooses the nodes that one read asks, nearest group first.
+// shareSources holds what one read knows of its nodes, and sends its calls. shareplan.go chooses
+// the sources of shares, voterplan.go further voters, and hedge.go the deadlines.
 type shareSources struct {
 	path        string
-	environment Environment
+	environment ReadEnvironment
 	clusterMap  *placement.Map
 	layout      *placement.Layout
 	primaries   [placement.StripeCount]sourceGroup
 	handoffs    []*sourceGroup
 	// neededCount is the number of shares to have received or pending.
 	neededCount int
-	// longestRoundTrip covers the calls since takeLongestRoundTrip; 0 if none.
-	longestRoundTrip time.Duration
+	// commonDelay is the delay of most members of both nearest groups. Farther groups would
+	// have it too, so it is no reason to prefer them.
+	commonDelay time.Duration
+	tolerance   time.Duration
+	// longestReplyTime covers the calls since takeLongestReplyTime; 0 if none.
+	longestReplyTime time.Duration
+	// finishAt is the elapsed time at which the last awaited reply is expected.
+	finishAt          time.Duration
+	callCount         int
+	hasAskedThirdSite bool
 }
 
 // sourceGroup is a read's state for one group that may hold a stripe.
@@ -37,35 +55,73 @@ type sourceGroup struct {
 	isMeasured         bool
 	// failed members are not asked again until the next poll of all nodes.
 	available, pending, failed placement.MemberSet
-	// late members are asked, but their shares are not relied on.
-	late placement.MemberSet
-	// abstained members are likewise not asked for a vote.
+	pendingCounts              [placement.GroupSize]uint8
+	// late members have a nonzero entry in delays. The persistent ones delay every reply, and
+	// the overdue ones have missed a deadline of this read.
+	late, persistent, overdue placement.MemberSet
+	// delays is nil until a member is late.
+	delays *[placement.GroupSize]time.Duration
+	// doubtful members lacked an item in a recent read, and lacking members do in this one.
+	doubtful, lacking placement.MemberSet
+	// abstained members are not asked for a vote until the next poll of all nodes.
 	abstained placement.MemberSet
-	// answered holds the members that replied to a call without a write ID.
+	// answered holds the members that have replied since the last poll.
 	answered placement.MemberSet
+	// awaited holds the pending members on which the read relies. They are expected at dueAt.
+	awaited placement.MemberSet
+	dueAt   time.Duration
 	// searched holds the writes for which each member has sent all that it has.
 	searched [placement.GroupSize][2]sharing.WriteID
-	// missingSlots holds the slots that the spares were asked to supply.
-	missingSlots sharing.SlotSet
+	// degradedReads holds the latest degraded read of each share slot, or nil.
+	degradedReads [placement.SharesPerStripe]*degradedRead
 }
 
-func (s *shareSources) initializeSources(environment Environment, clusterMap *placement.Map, layout *placement.Layout) {
+func (s *shareSources) initializeSources(environment ReadEnvironment, clusterMap *placement.Map, layout *placement.Layout) {
 	s.environment, s.clusterMap, s.layout, s.neededCount = environment, clusterMap, layout, placement.ShareThreshold
+	s.tolerance = environment.GetTolerance()
+	var late placement.MemberSet
 	for stripe, group := range layout.Primaries {
 		s.primaries[stripe] = sourceGroup{stripe: stripe, group: group, positions: layout.Positions[stripe]}
 		s.measureGroup(&s.primaries[stripe])
+		late |= s.primaries[stripe].late
+	}
+	if late.Count() <= placement.GroupSize/2 {
+		return
+	}
+	groups := s.listGroups(nil)
+	const majorityRank = placement.GroupSize/2 - 1
+	s.commonDelay = min(groups[0].getRankedDelay(placement.AllMembers, majorityRank),
+		groups[1].getRankedDelay(placement.AllMembers, majorityRank), maxCommonDelay)
+	for _, source := range groups {
+		for member := range source.late.All() {
+			source.setDelay(member, s.discountDelay(source.delays[member]))
+		}
 	}
 }
 
+func (s *shareSources) discountDelay(delay time.Duration) time.Duration {
+	if delay <= 2*s.commonDelay {
+		return 0
+	}
+	return delay - s.commonDelay
+}
+
 func (s *shareSources) measureGroup(source *sourceGroup) {
-	source.available, source.late, source.roundTrip = 0, 0, 0
+	source.available, source.late, source.persistent, source.overdue, source.doubtful = 0, 0, 0, 0, 0
+	source.roundTrip, source.delays = 0, nil
 	for member := range placement.AllMembers.All() {
 		state := s.environment.GetPeerState(placement.NodeID{Group: source.group, Member: member})
 		if state.IsAvailable {
 			source.available = source.available.Add(member)
 		}
 		if state.IsLate() {
-			source.late = source.late.Add(member)
+			source.setDelay(member, s.discountDelay(state.Tail))
+		}
+		if state.Typical > 0 {
+			source.persistent = source.persistent.Add(member)
+		}
+		if state.MayLackItems {
+			source.doubtful = source.doubtful.Add(member)
 		}
 		if state.RoundTripTime > 0 && (source.roundTrip == 0 || state.RoundTripTime < source.roundTrip) {
 			source.roundTrip = state.RoundTripTime
@@ -75,18 +131,61 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 	source.roundTrip = cmp.Or(source.roundTrip, unknownRoundTripTime)
 }
 
+func (g *sourceGroup) setDelay(member placement.MemberIndex, delay time.Duration) {
+	if g.delays == nil {
+		g.delays = new([placement.GroupSize]time.Duration)
+	}
+	if g.delays[member], g.late = delay, g.late.Remove(member); delay > 0 {
+		g.late = g.late.Add(member)
+	}
+}
+
+func (g *sourceGroup) getDelay(member placement.MemberIndex) time.Duration {
+	if !g.late.Contains(member) {
+		return 0
+	}
+	return g.delays[member]
+}
+
+// getRankedDelay returns the delay at index rank among those of members, from the shortest.
+func (g *sourceGroup) getRankedDelay(members placement.MemberSet, rank int) time.Duration {
+	if (members &^ g.late).Count() > rank {
+		return 0
+	}
+	delays := make([]time.Duration, 0, placement.GroupSize)
+	for member := range members.All() {
+		delays = append(delays, g.getDelay(member))
+	}
+	slices.Sort(delays)
+	return delays[rank]
+}
+
+func (g *sourceGroup) getDistance() time.Duration { return g.roundTrip.Truncate(distanceStep) }
+
 func (g *sourceGroup) getUsableMembers() placement.MemberSet { return g.available &^ g.failed }
 
 func (g *sourceGroup) getUsableVoters() placement.MemberSet {
 	return g.getUsableMembers() &^ g.abstained
 }
 
-// compareGroups orders groups by round trip in steps of 2 ms. Ties depend on the key,
-// which spreads the load over groups at equal distance.
+func (g *sourceGroup) getHomes(slots sharing.SlotSet) (homes placement.MemberSet) {
+	for slot := range slots.All() {
+		homes = homes.Add(g.positions[slot])
+	}
+	return homes
+}
+
+// hasSearched reports whether member has sent all that it has of writeID, or of any write if that is zero.
+func (g *sourceGroup) hasSearched(member placement.MemberIndex, writeID sharing.WriteID) bool {
+	if writeID == (sharing.WriteID{}) {
+		return g.answered.Contains(member)
+	}
+	return slices.Contains(g.searched[member][:], writeID)
+}
+
 func (s *shareSources) compareGroups(a, b *sourceGroup) int {
-	const step = 2 * time.Millisecond
 	rotation := int(s.layout.Key[3])
-	return cmp.Or(cmp.Compare(a.roundTrip/step, b.roundTrip/step),
+	return cmp.Or(cmp.Compare(a.getDistance(), b.getDistance()),
 		cmp.Compare((a.stripe+rotation)%placement.StripeCount, (b.stripe+rotation)%placement.StripeCount))
 }
 
@@ -124,10 +223,13 @@ func (s *shareSources) findGroup(group placement.GroupID) *sourceGroup {
 	return nil
 }
 
+// askMembers sends request to members without relying on their replies.
 func (s *shareSources) askMembers(source *sourceGroup, members placement.MemberSet, request *ReadRequest) {
 	for member := range members.All() {
 		source.pending = source.pending.Add(member)
-		s.longestRoundTrip = max(s.longestRoundTrip, source.roundTrip)
+		source.pendingCounts[member]++
+		s.callCount++
+		s.longestReplyTime = max(s.longestReplyTime, source.roundTrip)
 		s.environment.Send(placement.NodeID{Group: source.group, Member: member}, request)
 	}
 }
@@ -140,123 +242,6 @@ func (s *shareSources) newRequest(target *Value) *ReadRequest {
 	return request
 }
 
-// askShareHolders asks nodes until neededCount shares of target are received or
-// pending. With a nil target, any write counts.
-func (s *shareSources) askShareHolders(target *Value, received []Share) {
-	request, missingCount := s.newRequest(target), s.neededCount
-	var receivedSlots [placement.StripeCount]sharing.SlotSet
-	for _, share := range received {
-		if (target == nil || share.WriteID == target.WriteID) && !receivedSlots[share.Stripe].Contains(share.Slot) {
-			receivedSlots[share.Stripe] = receivedSlots[share.Stripe].Add(share.Slot)
-			missingCount--
-		}
-	}
-	for _, source := range s.listGroups(target) {
-		if missingCount > 0 {
-			missingCount -= s.askStripe(source, request, receivedSlots[source.heldStripe], missingCount)
-		}
-	}
-}
-
-// askUnmeasuredGroups asks the share holders of each primary group without a round
-// trip estimate, because it may be among the nearest. See journal/interfaces.md.
-func (s *shareSources) askUnmeasuredGroups() {
-	for stripe := range s.primaries {
-		if source := &s.primaries[stripe]; !source.isMeasured && source.pending == 0 {
-			s.askStripe(source, s.newRequest(nil), 0, placement.SharesPerStripe)
-		}
-	}
-}
-
-// askStripe asks for up to limit slots outside receivedSlots, and returns how
-// many are pending at a responsive home. A slot whose home cannot supply it is asked of
-// the spares. They may have to rebuild it first, so the caller also asks a farther
-// group, and the faster answer ends the read.
-func (s *shareSources) askStripe(source *sourceGroup, request *ReadRequest, receivedSlots sharing.SlotSet, limit int) (responsiveCount int) {
-	usable := source.getUsableMembers()
-	unsearched := usable &^ source.getSearchedMembers(request.WriteID)
-	spares := placement.MemberSet(0)
-	for _, member := range source.positions[placement.SlotsPerStripe:] {
-		spares = spares.Add(member)
-	}
-	var homes placement.MemberSet
-	pendingCount := 0
-	var missingSlots sharing.SlotSet
-	for slot := sharing.Slot(0); slot < placement.SharesPerStripe && pendingCount < limit; slot++ {
-		switch home := source.positions[slot]; {
-		case receivedSlots.Contains(slot):
-			continue
-		case unsearched.Contains(home):
-			if homes = homes.Add(home); !source.late.Contains(home) {
-				responsiveCount++
-			}
-		case usable.Contains(home) && request.WriteID == sharing.WriteID{}:
-			responsiveCount++ // The home answered, and the path may have no secret.
-		case usable.Count() >= placement.MinActiveMemberCount && !source.missingSlots.Contains(slot):
-			missingSlots = missingSlots.Add(slot)
-		case source.pending&spares == 0 || !source.missingSlots.Contains(slot):
-			continue
-		}
-		pendingCount++
-	}
-	s.askMembers(source, homes&^source.pending, request)
-	if missingSlots != 0 {
-		source.missingSlots |= missingSlots
-		s.askMembers(source, spares&usable, &ReadRequest{Key: request.Key, Path: s.path, WriteID: request.WriteID, MissingSlots: missingSlots})
-	}
-	return responsiveCount
-}
-
-func (g *sourceGroup) getSearchedMembers(writeID sharing.WriteID) placement.MemberSet {
-	if writeID == (sharing.WriteID{}) {
-		return g.answered
-	}
-	var members placement.MemberSet
-	for member := range placement.AllMembers.All() {
-		if slices.Contains(g.searched[member][:], writeID) {
-			members = members.Add(member)
-		}
-	}
-	return members
-}
-
-// askShareHoldersAgain repeats the first step of a read.
-func (s *shareSources) askShareHoldersAgain() {
-	for stripe := range s.primaries {
-		s.primaries[stripe].answered, s.primaries[stripe].missingSlots = 0, 0
-	}
-	s.askShareHolders(nil, nil)
-}
-
-// askWriteQuorum asks voters, nearest group first, until those that answered or
-// are pending form a write quorum.
-func (s *shareSources) askWriteQuorum(answered placement.VoterSet) {
-	request := s.newRequest(nil)
-	var expected placement.VoterSet
-	for _, source := range s.listGroups(nil) {
-		members := answered[source.stripe] | source.pending
-		if s.layout.IsWriteQuorum(expected) || (members|source.getUsableVoters()).Count() < placement.MinActiveMemberCount {
-			continue
-		}
-		for position, member := range source.positions {
-			isNeeded := position < placement.SharesPerStripe || members.Count() < placement.MinActiveMemberCount
-			if isNeeded && source.getUsableVoters().Contains(member) {
-				members = members.Add(member)
-			}
-		}
-		s.askMembers(source, members&^answered[source.stripe]&^source.pending, request)
-		expected[source.stripe] = members
-	}
-}
-
-// askRemainingVoters asks every usable voter that has not answered and is not pending.
-func (s *shareSources) askRemainingVoters(answered placement.VoterSet) {
-	request := s.newRequest(nil)
-	for _, source := range s.listGroups(nil) {
-		s.askMembers(source, source.getUsableVoters()&^answered[source.stripe]&^source.pending, request)
-	}
-}
-
 // askAllNodes asks every available node that may hold state or a share of
 // target and has no call pending.
 func (s *shareSources) askAllNodes(target *Value) {
@@ -265,8 +250,10 @@ func (s *shareSources) askAllNodes(target *Value) {
 	primaries, holders := s.listGroups(nil), s.listGroups(target)
 	for _, source := range append(primaries[:], holders[:]...) {
 		s.measureGroup(source)
-		source.failed, source.abstained, source.missingSlots = 0, 0, 0
+		source.failed, source.abstained = 0, 0
+		source.supersedeDegradedReads()
 		s.askMembers(source, source.available&^source.pending, request)
+		source.awaited = source.pending
 	}
 }
 
@@ -275,7 +262,13 @@ func (s *shareSources) addStripe() { s.neededCount += placement.SharesPerStripe 
 
 func (s *shareSources) endCall(node placement.NodeID) {
 	source := s.findGroup(node.Group)
-	source.pending = source.pending.Remove(node.Member)
+	if source.pendingCounts[node.Member]--; source.pendingCounts[node.Member] == 0 {
+		source.pending, source.awaited = source.pending.Remove(node.Member), source.awaited.Remove(node.Member)
+	}
+	if source.overdue.Contains(node.Member) {
+		source.overdue = source.overdue.Remove(node.Member)
+		source.setDelay(node.Member, s.tolerance)
+	}
 }
 
 func (s *shareSources) handleFailure(node placement.NodeID) {
@@ -292,22 +285,26 @@ func (s *shareSources) handleAbstention(node placement.NodeID) {
 func (s *shareSources) handleReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {
 	source := s.findGroup(node.Group)
 	source.answered = source.answered.Add(node.Member)
+	if reply.LacksItem {
+		source.lacking = source.lacking.Add(node.Member)
+	}
 	copy(source.searched[node.Member][:], reply.ListWriteIDs(request))
 }
 
-func (s *shareSources) hasPendingCall() bool {
+// awaitsVote reports whether the read relies on a pending call to a voter.
+func (s *shareSources) awaitsVote() bool {
 	for stripe := range s.primaries {
-		if s.primaries[stripe].pending != 0 {
+		if s.primaries[stripe].awaited != 0 {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *shareSources) hasNewCall() bool { return s.longestRoundTrip != 0 }
+func (s *shareSources) hasNewCall() bool { return s.longestReplyTime != 0 }
 
-func (s *shareSources) takeLongestRoundTrip() time.Duration {
-	roundTrip := s.longestRoundTrip
-	s.longestRoundTrip = 0
-	return roundTrip
+func (s *shareSources) takeLongestReplyTime() time.Duration {
+	replyTime := s.longestReplyTime
+	s.longestReplyTime = 0
+	return replyTime
 }

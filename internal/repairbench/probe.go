@@ -3,6 +3,7 @@ package repairbench
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/rpc"
 	"sharevault/internal/sharing"
 	"sharevault/internal/transport"
 	"sharevault/internal/workload"
@@ -78,36 +80,20 @@ func (p *prober) isUnreachable(member placement.MemberIndex) bool {
 	return !p.pool.GetPeerState(getNodeID(member)).IsReachable
 }
 
-// probeRead fetches the 4 shares of a stripe as a client does: from the homes, and
-// from the spares for a home that is down. It fails if the client would need a third site.
+// probeRead fetches the 4 shares of a stripe as a client does: from the homes, and by a degraded
+// read for one home that is down or lacks its share. It fails if the client would need a third site.
 func (p *prober) probeRead(ctx context.Context, s *secret, scheduledAt time.Time) {
 	var shares [placement.SharesPerStripe][]byte
-	var missingSlots sharing.SlotSet
-	askMembers := func(members []placement.MemberIndex) {
-		request := codec.Encode(&register.ReadRequest{Key: s.key, Path: s.path, MissingSlots: missingSlots})
-		for _, reply := range callMembers[register.ReadReply](ctx, p.pool, members, protocol.TypeRead, request) {
-			for _, share := range reply.Shares {
-				shares[share.Slot%placement.SharesPerStripe] = share.Data
-			}
+	var reachable sharing.SlotSet
+	for slot := range sharing.AllSlots.All() {
+		if !p.isUnreachable(s.positions[slot]) {
+			reachable = reachable.Add(slot)
 		}
 	}
-	markMissing := func(isMissing func(slot sharing.Slot) bool) (isChanged bool) {
-		previous := missingSlots
-		for slot := range sharing.Slot(placement.SharesPerStripe) {
-			if isMissing(slot) {
-				missingSlots = missingSlots.Add(slot)
-			}
-		}
-		return missingSlots != previous
-	}
-	homes, spares := s.positions[:placement.SharesPerStripe], s.positions[placement.SlotsPerStripe:]
-	if markMissing(func(slot sharing.Slot) bool { return p.isUnreachable(homes[slot]) }) {
-		askMembers(slices.DeleteFunc(slices.Concat(homes, spares), p.isUnreachable))
-	} else {
-		askMembers(homes)
-	}
-	if markMissing(func(slot sharing.Slot) bool { return shares[slot] == nil }) {
-		askMembers(spares)
+	homes := s.positions[:placement.SharesPerStripe]
+	p.fetchShares(ctx, s, reachable, &shares)
+	if slot := slices.IndexFunc(shares[:], func(data []byte) bool { return data == nil }); slot >= 0 {
+		p.fetchShares(ctx, s, reachable.Remove(sharing.Slot(slot)), &shares)
 	}
 	latency, isComplete := time.Since(scheduledAt), !slices.ContainsFunc(shares[:], func(data []byte) bool { return data == nil })
 	split, err := s.computeSplit()
@@ -121,6 +107,35 @@ func (p *prober) probeRead(ctx context.Context, s *secret, scheduledAt time.Time
 	}
 	if p.reads.addSample(latency, isComplete); slices.Contains(homes, failingMember) {
 		p.lostReads.addSample(latency, isComplete)
+	}
+}
+
+// fetchShares asks the homes of the available slots for the nil entries of shares.
+func (p *prober) fetchShares(ctx context.Context, s *secret, available sharing.SlotSet, shares *[placement.SharesPerStripe][]byte) {
+	request := &register.ReadRequest{Key: s.key, Path: s.path}
+	var calls [placement.SlotsPerStripe]*register.ReadRequest
+	for slot := range sharing.Slot(placement.SharesPerStripe) {
+		helpers, canDecode := sharing.ChooseHelpers(s.stripe, slot, available, 0)
+		if shares[slot] == nil && !available.Contains(slot) && canDecode {
+			spec := sharing.ReadSpec{Target: slot, Helpers: helpers, Combiner: slices.Max(slices.Collect(helpers.All()))}
+			calls = register.NewDegradedCalls(request, spec, func(buffer []byte) { _, _ = cryptorand.Read(buffer) })
+		}
+	}
+	var received [placement.SlotsPerStripe][]register.Share
+	rpc.RunAll(len(calls), func(index int) {
+		call, slot, reply := calls[index], sharing.Slot(index), new(register.ReadReply)
+		if call == nil && slot.IsShare() && shares[slot] == nil && available.Contains(slot) {
+			call = request
+		}
+		if call == nil || rpc.CallNode(ctx, p.pool, getNodeID(s.positions[slot]), transport.PriorityClient, call, reply) != nil {
+			return
+		}
+		if received[slot] = reply.Shares; call.DependsOnOtherNodes() {
+			received[slot] = call.OpenSums(reply)
+		}
+	})
+	for _, share := range slices.Concat(received[:]...) {
+		shares[share.Slot] = share.Data
 	}
 }
 

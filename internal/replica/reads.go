@@ -2,29 +2,16 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 	"sharevault/internal/store"
 )
 
 // HandleRead returns the record and shares that request asks for.
 func (r *Replica) HandleRead(request *register.ReadRequest) *register.ReadReply {
 	reply, _ := r.answerRead(request, false)
-	return reply
-}
-
-// HandleReadWithItem is [Replica.HandleRead] as if the node stored item, which is a verified
-// share of the key, or nil.
-func (r *Replica) HandleReadWithItem(request *register.ReadRequest, item *register.Item) *register.ReadReply {
-	reply := r.HandleRead(request)
-	if item != nil && reply.IsReady && slices.Contains(reply.ListWriteIDs(request), item.WriteID) &&
-		!slices.ContainsFunc(reply.Shares, func(share register.Share) bool { return share.WriteID == item.WriteID }) {
-		share := getShare(item)
-		share.Data = slices.Clone(share.Data)
-		reply.Shares = append(reply.Shares, share)
-	}
 	return reply
 }
 
@@ -42,22 +29,38 @@ func (r *Replica) answerRead(request *register.ReadRequest, isCachedOnly bool) (
 		return reply, isAnswered
 	}
 	position := placement.GetPositions(request.Key, r.Self.Group).FindPosition(r.Self.Member)
-	if position >= placement.SharesPerStripe && position < placement.SlotsPerStripe {
+	isHome := position < placement.SlotsPerStripe
+	isHelper := isHome && request.Degraded != nil && request.Degraded.Helpers.Contains(sharing.Slot(position))
+	if isHome && position >= placement.SharesPerStripe && !isHelper {
 		return reply, true
 	}
 	for _, writeID := range reply.ListWriteIDs(request) {
 		item, err := r.readItem(request.Key, writeID, store.ReadOptions{IsCachedOnly: isCachedOnly})
-		if errors.Is(err, store.ErrNotCached) {
-			for _, share := range reply.Shares {
-				clear(share.Data)
-			}
+		switch {
+		case errors.Is(err, store.ErrNotCached):
+			reply.ClearItems()
 			return nil, false
-		}
-		if err == nil && item.Key == request.Key && item.IsShare() {
+		case err != nil || item.Key != request.Key:
+			reply.LacksItem = reply.LacksItem || isHome && r.holdsStripe(reply, writeID)
+			continue
+		case item.IsShare():
 			reply.Shares = append(reply.Shares, getShare(item))
+		}
+		if isHelper {
+			reply.HelperItems = append(reply.HelperItems, item)
 		}
 	}
 	return reply, true
+}
+
+// holdsStripe reports whether this group holds a stripe of writeID by the values in reply.
+func (r *Replica) holdsStripe(reply *register.ReadReply, writeID sharing.WriteID) bool {
+	value := &reply.Committed
+	if value.WriteID != writeID && reply.Accepted != nil {
+		value = &reply.Accepted.State.Value
+	}
+	stripe, isHeld := r.findStripe(value)
+	return isHeld && stripe.WriteID == writeID
 }
 
 func (r *Replica) readRecord(request *register.ReadRequest, isCachedOnly bool) (reply *register.ReadReply, isAnswered bool) {

@@ -109,12 +109,22 @@ func NewContributor(self placement.MemberIndex, getPairwiseKey func(placement.Me
 // spec. On error, output is zero. The caller must check that item is at the helper's slot in
 // spec, and that placement assigns spec.TargetSlot to spec.Target.
 func (c *Contributor) WriteContribution(spec *RepairSpec, item, output []byte) (Form, error) {
+	return c.writeTerm(repairLabel, spec, item, output)
+}
+
+// WriteReadTerm is [Contributor.WriteContribution] for a degraded read, with masks that no repair
+// has. The target of spec is the absent home. The caller must add a [Pad] before it sends output.
+func (c *Contributor) WriteReadTerm(spec *RepairSpec, item, output []byte) (Form, error) {
+	return c.writeTerm(readMaskLabel, spec, item, output)
+}
+
+func (c *Contributor) writeTerm(label string, spec *RepairSpec, item, output []byte) (Form, error) {
 	clear(output)
 	equation, err := spec.findEquation()
 	if err != nil {
 		return Form{}, err
 	}
-	sum := maskedSum{label: repairLabel, spec: spec, coefficients: c.coefficients[:len(spec.Helpers)]}
+	sum := maskedSum{label: label, spec: spec, coefficients: c.coefficients[:len(spec.Helpers)]}
 	for index, helper := range spec.Helpers {
 		sum.coefficients[index] = equation.coefficients[helper.Slot]
 	}

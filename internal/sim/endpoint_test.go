@@ -64,7 +64,8 @@ func (w *world) newClientEndpoint(host hostIndex) *endpoint {
 		e.measured, e.dialed = 0, 0
 	}
 	e.coordinator = coordinator.NewWithOptions(coordinator.Options{
-		Map: e.liveMap, Pool: e, Runtime: e, Authenticator: hashAuthenticator{}, ExchangeMap: e.exchangeMapSometimes,
+		Random: w.entropy,
+		Map:    e.liveMap, Pool: e, Runtime: e, Authenticator: hashAuthenticator{}, ExchangeMap: e.exchangeMapSometimes,
 	})
 	return e
 }

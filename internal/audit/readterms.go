@@ -1,0 +1,31 @@
+package audit
+
+import (
+	"sharevault/internal/msglog"
+	"sharevault/internal/sharing"
+)
+
+// checkReadTerm checks a term of a degraded read. A pad that only its sender and a permitted reader
+// know, and that is in no other payload, makes it independent of all else that any node receives.
+// The term then adds nothing to a span.
+func (s *scanner) checkReadTerm(material *msglog.Material) {
+	t := &s.transfer
+	if !material.IsSent || !s.isInGroup(&material.Peer) {
+		s.addViolation(ClaimRepairLocality, "%v sent a read term of write %x to %v", t.sender, material.WriteID, t.receiver)
+	}
+	// The target of the spec is the absent home, which receives nothing.
+	participants := material.Repair
+	participants.Target = sharing.Participant{Member: t.receiver.Node.Member, Incarnation: t.receiver.Incarnation}
+	s.checkRepairEpoch(&participants, "contributed a read term to")
+	if material.Pad == (sharing.MaskID{}) {
+		s.addViolation(ClaimOneSlotPerNode, "%v sent a read term of write %x to %v without a pad",
+			t.sender, material.WriteID, t.receiver)
+		return
+	}
+	if !s.isPermittedReader(&party{Role: material.ReaderRole}, material.Key) {
+		s.addViolation(ClaimSecrecy, "%v sent a read term of write %x with a pad from role %v, expected a client",
+			t.sender, material.WriteID, material.ReaderRole)
+	}
+	t.specDigest, t.masks = hashMessage(&material.Repair), []mask{{id: material.Pad, partner: t.sender}}
+	s.addMaskFacts(material.WriteID, t)
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/degraded"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/timing"
+	"sharevault/internal/transport"
+)
+
+func (n *node) newDegradedService() *degraded.Service {
+	return degraded.NewService(degraded.Options{
+		Self: n.self.Node, GetView: n.getRepairView, Random: n.random, MessageLog: n.messageLog,
+		Notify: func(member placement.MemberIndex, notice *degraded.TermNotice) {
+			combiner := placement.NodeID{Group: n.self.Node.Group, Member: member}
+			n.caller.Notify(combiner, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))
+		},
+		StartTimer: func(delay time.Duration, expire func()) { n.runtime.StartTimer(delay, expire) },
+	})
+}
+
+// serveRead answers a read. One that waits for the disk gets a goroutine of its own, so
+// that the later requests of its connection need not wait too.
+func (n *node) serveRead(request *transport.Request, message *register.ReadRequest) {
+	if reply, isCached := n.replica.HandleCachedRead(message); isCached {
+		n.completeRead(request, message, reply)
+		return
+	}
+	n.runtime.WaitForSignal(context.Background(), n.diskReadSlots, timing.NoTimeout)
+	n.runtime.StartTask(func() {
+		defer n.runtime.SendSignal(n.diskReadSlots)
+		n.completeRead(request, message, n.replica.HandleRead(message))
+	})
+}
+
+func (n *node) completeRead(request *transport.Request, message *register.ReadRequest, reply *register.ReadReply) {
+	if message.Degraded == nil {
+		n.sendReadReply(request, message.Key, reply)
+		return
+	}
+	n.degraded.CompleteRead(request.Peer.Role, message, reply, func(reply *register.ReadReply) {
+		n.sendReadReply(request, message.Key, reply)
+	})
+}
+
+func (n *node) sendReadReply(request *transport.Request, key placement.KeyID, reply *register.ReadReply) {
+	for index := range reply.Shares {
+		n.messageLog.AppendSentShare(request.Peer, key, &reply.Shares[index])
+	}
+	for index := range reply.Sums {
+		n.messageLog.AppendSentShare(request.Peer, key, &reply.Sums[index].Share)
+	}
+	codec.UseEncoding(reply, request.Reply)
+	reply.ClearItems()
+}

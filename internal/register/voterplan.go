@@ -1,0 +1,76 @@
+package register
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sharevault/internal/placement"
+)
+
+// getQuorumDelay returns the delay of the slowest of the 7 fastest voters, given that answered have replied.
+func (g *sourceGroup) getQuorumDelay(answered placement.MemberSet) (delay time.Duration, hasQuorum bool) {
+	missingCount, voters := placement.MinActiveMemberCount-answered.Count(), g.getUsableVoters()&^answered
+	switch {
+	case missingCount <= 0:
+		return 0, true
+	case voters.Count() < missingCount:
+		return overdueDelay, false
+	default:
+		return g.getRankedDelay(voters, missingCount-1), true
+	}
+}
+
+// listVoterGroups returns the primary groups in the order in which 7 of their voters would reply.
+func (s *shareSources) listVoterGroups(answered placement.VoterSet) [placement.StripeCount]*sourceGroup {
+	var replyTimes [placement.StripeCount]time.Duration
+	groups := s.listGroups(nil)
+	for _, source := range groups {
+		delay, _ := source.getQuorumDelay(answered[source.stripe])
+		replyTimes[source.stripe] = source.getDistance() + delay
+	}
+	slices.SortStableFunc(groups[:], func(a, b *sourceGroup) int {
+		return cmp.Compare(replyTimes[a.stripe], replyTimes[b.stripe])
+	})
+	return groups
+}
+
+// askWriteQuorum asks the fastest voters until those that answered or are awaited form a write
+// quorum. It asks the late ones too if the others do not suffice.
+func (s *shareSources) askWriteQuorum(answered placement.VoterSet) {
+	request, groups := s.newRequest(nil), s.listVoterGroups(answered)
+	var expected placement.VoterSet
+	for _, source := range groups {
+		delay, hasQuorum := source.getQuorumDelay(answered[source.stripe])
+		if !hasQuorum || s.layout.IsWriteQuorum(expected) {
+			continue
+		}
+		members := answered[source.stripe] | source.awaited
+		for position, member := range source.positions {
+			isNeeded := position < placement.SharesPerStripe || members.Count() < placement.MinActiveMemberCount
+			if isNeeded && source.getUsableVoters().Contains(member) && source.getDelay(member) <= delay {
+				members = members.Add(member)
+			}
+		}
+		asked := members &^ answered[source.stripe] &^ source.pending
+		s.askMembers(source, asked, request)
+		s.awaitMembers(source, asked)
+		expected[source.stripe] = members
+	}
+	for _, source := range groups {
+		if members := expected[source.stripe]; members != 0 && !s.layout.IsWriteQuorum(expected) {
+			expected[source.stripe] |= source.positions.GetShareMembers() & source.getUsableVoters()
+			asked := expected[source.stripe] &^ members &^ source.pending
+			s.askMembers(source, asked, request)
+			s.awaitMembers(source, asked)
+		}
+	}
+}
+
+// askRemainingVoters asks every usable voter that has not answered and is not pending.
+func (s *shareSources) askRemainingVoters(answered placement.VoterSet) {
+	request := s.newRequest(nil)
+	for _, source := range s.listGroups(nil) {
+		s.askMembers(source, source.getUsableVoters()&^answered[source.stripe]&^source.pending, request)
+	}
+}
