@@ -34,8 +34,15 @@ type shareOption struct {
 func (s *shareSources) appendOptions(options []shareOption, source *sourceGroup, slots sharing.SlotSet,
 	writeID sharing.WriteID,
 ) (_ []shareOption, unsupplied sharing.SlotSet) {
+	var combiners sharing.SlotSet
 	for slot := range slots.All() {
 		option, isFound := source.findHomeOption(slot, writeID)
+		if !isFound || option.replyTime > source.getDistance() {
+			degraded, canDegrade := source.findDegradedOption(slot, writeID, combiners)
+			if canDegrade && (!isFound || degraded.replyTime < option.replyTime) {
+				option, isFound, combiners = degraded, true, combiners.Add(degraded.combiner)
+			}
+		}
 		if isFound {
 			options = append(options, option)
 		} else {

@@ -261,11 +261,15 @@ func (n *node) handleResult(x *exchange, body []byte, isSuccess bool) {
 	body = bytes.Clone(body)
 	reply := newReply(x.messageType)
 	_, isVote := reply.(*register.Vote)
+	w.countDegradedShares(x, body)
 	if isFaulty := w.corruptingMachine == n.machine || w.liars.containsHost(n.host); reply != nil && (isFaulty || isVote) {
 		decodeMessage(body, reply)
 		if read, isRead := reply.(*register.ReadReply); isRead && w.corruptingMachine == n.machine {
 			for _, share := range read.Shares {
 				share.Data[w.random.IntN(len(share.Data))]++
+			}
+			for _, sum := range read.Sums {
+				sum.Data[w.random.IntN(len(sum.Data))]++
 			}
 		}
 		if isFaulty && x.onReply != nil {
