@@ -97,7 +97,7 @@ func (d *dispersal) sendSlot(attempt *stripeAttempt, slot sharing.Slot, member p
 
 // sendToSpare prefers a prompt spare.
 func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot, pace *groupPace) {
-	for _, candidates := range [...]placement.MemberSet{pace.getPromptMembers(d.timeLimit), pace.available} {
+	for _, candidates := range [...]placement.MemberSet{pace.getPreferredMembers(d.timeLimit), pace.available} {
 		for spare, member := range attempt.positions[placement.SlotsPerStripe:] {
 			if attempt.spares[spare] == 0 && candidates.Contains(member) {
 				attempt.spares[spare] = attempt.spares[spare].Add(slot)

@@ -125,3 +125,25 @@ func TestWriteHandsOffOnlyAGroupThatIsSlowerThanOthers(t *testing.T) {
 		require.Equal(t, testCase.expectedHandedOff, writer.GetResult().Command.Locations[0].IsHandedOff, name)
 	}
 }
+
+func TestPreferredMembersOmitTheSlowest(t *testing.T) {
+	const limit = 100 * time.Millisecond
+	rare := replytime.Estimate{Tail: 30 * time.Millisecond}
+	frequent := replytime.Estimate{Tail: 30 * time.Millisecond, IsFrequent: true}
+	stalled := replytime.Estimate{Tail: time.Second}
+	for name, testCase := range map[string]struct {
+		estimates []replytime.Estimate
+		expected  placement.MemberSet
+	}{
+		"rare delays":              {[]replytime.Estimate{rare, rare}, 0},
+		"frequent delays":          {[]replytime.Estimate{rare, frequent}, 0b10},
+		"one stalled among many":   {[]replytime.Estimate{stalled, frequent, frequent, frequent, frequent}, 0b1},
+		"more stalled than spares": {[]replytime.Estimate{stalled, stalled, stalled, stalled}, 0},
+	} {
+		pace := groupPace{available: placement.AllMembers, roundTrip: 90 * time.Millisecond}
+		for member, estimate := range testCase.estimates {
+			pace.states[member].Estimate = estimate
+		}
+		require.Equal(t, testCase.expected, placement.AllMembers&^pace.getPreferredMembers(limit), name)
+	}
+}

@@ -14,6 +14,8 @@ const (
 	minHandoffGain = 50 * time.Millisecond
 	// minSlownessRatio is the factor by which the delay of such a group exceeds that of others.
 	minSlownessRatio = 3
+	// maxRareDelay is the delay that a write accepts from a member that is seldom late, to save a spare.
+	maxRareDelay = 50 * time.Millisecond
 	// minResendDelay, beyond a round trip, is the wait for a store before a spare gets its slot too.
 	minResendDelay = 100 * time.Millisecond
 )
@@ -40,24 +42,26 @@ func measurePace(environment Environment, group placement.GroupID) *groupPace {
 	return pace
 }
 
-// getPromptMembers returns the available members whose late replies still arrive within limit.
+// getPromptMembers returns the available members whose late replies still arrive within limit, or
+// are rare and not much later.
 func (p *groupPace) getPromptMembers(limit time.Duration) placement.MemberSet {
 	members := p.available
 	for member := range p.available.All() {
-		if state := &p.states[member]; state.IsLate() && p.roundTrip+state.Tail > limit {
+		state, excess := &p.states[member], p.roundTrip+p.states[member].Tail-limit
+		if state.IsLate() && (excess > maxRareDelay || excess > 0 && state.IsFrequent) {
 			members = members.Remove(member)
 		}
 	}
 	return members
 }
 
-// getPreferredMembers returns the prompt members, or all available ones if the prompt ones cannot
-// hold a stripe. So many late members have a common cause, such as overload.
+// getPreferredMembers returns the prompt members. If they cannot hold a stripe, it omits only
+// those that are far slower than the members that can.
 func (p *groupPace) getPreferredMembers(limit time.Duration) placement.MemberSet {
-	if prompt := p.getPromptMembers(limit); prompt.Count() >= placement.SlotsPerStripe {
+	if prompt := p.getPromptMembers(limit); prompt.Count() >= placement.SlotsPerStripe || !p.canHoldStripe() {
 		return prompt
 	}
-	return p.available
+	return p.getPromptMembers(p.getStripeTime() + maxRareDelay)
 }
 
 // getStalledMembers returns the members whose replies are overdue by more than it would take to

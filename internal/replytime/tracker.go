@@ -19,6 +19,10 @@ const (
 	// stays slow until its 32 last slots are on time.
 	minLateSlotCount = 3
 	entrySlotCount   = 24
+	// frequentSlotCount of the 32 last slots are late on a node whose delays are frequent.
+	frequentSlotCount = 7
+	// Only one in slowSampleStride replies of a node with a typical delay enters the median.
+	slowSampleStride = 8
 	// persistentReplyCount consecutive late replies show a delay that the next will have too.
 	persistentReplyCount = 3
 	// toleranceFactor multiplies the median delay of all nodes, which slow ones cannot move.
@@ -27,13 +31,15 @@ const (
 
 var medianOptions = quantile.Options{Min: 100 * time.Microsecond, Max: time.Second, UpwardDivisor: 200, DownwardDivisor: 201}
 
-// Estimate is the time by which a node's replies exceed its round trip. Both fields are 0 for a
+// Estimate is the time by which a node's replies exceed its round trip. It is zero for a
 // node that answers within the tolerance.
 type Estimate struct {
 	// Typical is the delay of its next reply, as far as is known.
 	Typical time.Duration
-	// Tail is the delay of its slowest replies, if they are frequent. It is at least Typical.
+	// Tail is the delay of its slowest replies, if they recur. It is at least Typical.
 	Tail time.Duration
+	// IsFrequent is true if the next reply is likely to be late.
+	IsFrequent bool
 }
 
 // Tracker observes one class of calls. It is safe for concurrent use, but concurrent samples
@@ -87,8 +93,9 @@ func (t *Tracker) CancelReply(node placement.NodeID) { t.ensureHistory(node).due
 func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration) {
 	h, delay := t.ensureHistory(node), now-expectedAt
 	isLate := delay > t.GetTolerance()
-	if delay >= 0 {
-		// A call that shared an earlier packet says nothing about the usual delay.
+	// A call that shared an earlier packet says nothing about the usual delay. A slow site must
+	// barely move the median, and overload of all nodes must still raise it.
+	if count := h.lateReplyCount.Load(); delay >= 0 && (count < persistentReplyCount || count%slowSampleStride == 0) {
 		t.median.AddSample(delay)
 	}
 	h.dueAt.Store(0)
@@ -99,7 +106,7 @@ func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration)
 	if isLate {
 		h.addLateDelay(delay, slots == 0)
 		slots |= 1
-		h.lateReplyCount.Store(min(h.lateReplyCount.Load()+1, persistentReplyCount))
+		h.lateReplyCount.Add(1)
 	} else if h.lateReplyCount.Load() != 0 {
 		h.lateReplyCount.Store(0)
 	}
@@ -130,7 +137,7 @@ func (t *Tracker) GetEstimate(node placement.NodeID, now time.Duration) (estimat
 		return estimate
 	}
 	h := &group[node.Member]
-	if h.lateReplyCount.Load() == persistentReplyCount {
+	if h.lateReplyCount.Load() >= persistentReplyCount {
 		estimate.Typical = time.Duration(h.meanDelay.Load())
 	}
 	if dueAt := time.Duration(h.dueAt.Load()); dueAt != 0 && dueAt < now {
@@ -138,7 +145,9 @@ func (t *Tracker) GetEstimate(node placement.NodeID, now time.Duration) (estimat
 	}
 	if h.isSlow.Load() {
 		estimate.Tail = time.Duration(h.peakDelay.Load())
+		estimate.IsFrequent = bits.OnesCount32(h.lateSlots.Load()) >= frequentSlotCount
 	}
+	estimate.IsFrequent = estimate.IsFrequent || estimate.Typical > 0
 	estimate.Tail = max(estimate.Tail, estimate.Typical)
 	return estimate
 }

@@ -59,10 +59,10 @@ func TestConstantDelayIsFoundAndForgotten(t *testing.T) {
 	const delay = 200 * time.Millisecond
 	c := &testClient{Tracker: NewTracker(4 * time.Millisecond)}
 	c.runCalls(persistentReplyCount*callInterval, func() time.Duration { return delay })
-	require.Equal(t, Estimate{Typical: delay, Tail: delay}, c.GetEstimate(placement.NodeID{}, c.now))
+	require.Equal(t, Estimate{Typical: delay, Tail: delay, IsFrequent: true}, c.GetEstimate(placement.NodeID{}, c.now))
 	c.runCalls(time.Second, func() time.Duration { return delay })
 	c.runCalls(callInterval, func() time.Duration { return healthyDelay })
-	require.Equal(t, Estimate{Tail: delay}, c.GetEstimate(placement.NodeID{}, c.now))
+	require.Equal(t, Estimate{Tail: delay, IsFrequent: true}, c.GetEstimate(placement.NodeID{}, c.now))
 	c.runCalls(33*slotDuration, func() time.Duration { return healthyDelay })
 	require.Zero(t, c.GetEstimate(placement.NodeID{}, c.now))
 }
