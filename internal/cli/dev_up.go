@@ -49,6 +49,8 @@ exited are started, paused ones continue, and partitions heal.`,
 	flags.IntVar(&options.GroupsPerSite, "groups-per-site", 0, "number of 10-node repair groups in each site (default 1)")
 	flags.StringVar(&topologyFile, "topology", "",
 		"JSON `FILE` with the sites and their round-trip times (default with --netns: the reference topology)")
+	flags.StringVar((*string)(&options.Placement), "placement", "",
+		"assignment of key ranges, distance or uniform (default: distance with --topology or --netns)")
 	flags.BoolVar(&options.UseNamespaces, "netns", false, "give each site a network namespace, with the delays of the topology; needs root")
 	flags.Float64Var(&options.LinkMegabitsPerSecond, "link-mbit", 0, "with --netns, cap the traffic that leaves each site, in Mbit/s")
 	flags.DurationVar(&timeout, "timeout", defaultStartTimeout, "maximum time to wait until the cluster serves")
@@ -64,7 +66,7 @@ func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.D
 		return err
 	}
 	if options.Topology != nil && cluster.GetTopology() == nil {
-		command.PrintErrln("Without --netns, --topology sets only the names and regions of the sites, and adds no delay.")
+		command.PrintErrln("Without --netns, --topology sets only the sites and the placement, and adds no delay.")
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
 		"%d nodes in %d sites are serving after %.1f s. Logs are in %s.\nFor Vault clients, run: eval \"$(sharevault dev env --dir %s)\"\n"+

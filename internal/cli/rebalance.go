@@ -56,7 +56,8 @@ func newRebalanceCommand() *cobra.Command {
 		Use:   "rebalance",
 		Short: "Move key ranges to new groups, or away from drained and lost ones",
 		Long: "Publish the groups that `sharevault init` has added, and move key ranges until the active groups\n" +
-			"have them all, evenly. Reads and writes continue. Run it again, without flags, to resume.\n\n" +
+			"have them all, evenly. Reads and writes continue. Run it again, without flags, to resume.\n" +
+			"With round trips from the inventory or --measure, it also places them for the lowest read latency.\n\n" +
 			"A drained group is removed once it is empty. A lost group is removed at once and permanently, and\n" +
 			"its stripes are rebuilt in the other sites.",
 		Example: "  sharevault rebalance --dry-run\n  sharevault rebalance --drain-group 7\n  sharevault rebalance --lost-site frankfurt",
@@ -81,6 +82,8 @@ func newRebalanceCommand() *cobra.Command {
 	kept.addFlags(command, "keep", "stop draining %s")
 	lost.addFlags(command, "lost", "remove %s, whose data is gone")
 	command.Flags().BoolVar(&options.IsForced, "force", false, "remove a lost group even if it is serving")
+	command.Flags().BoolVar(&options.MeasuresRoundTrips, "measure", false,
+		"let the nodes measure the round trips between the sites, and place key ranges by them")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "print the plan and change nothing")
 	command.Flags().Int64Var(&options.BytesPerSecond, "bytes-per-second", rebalance.DefaultBytesPerSecond, "budget for copied items, and for the contributions to lost ones")
@@ -107,6 +110,17 @@ func (p *progressLog) printRebalanceProgress(report *rebalance.Report) {
 }
 
 func formatRebalanceReport(report *rebalance.Report) string {
+	if report.Groups == nil {
+		return ""
+	}
+	if comparison := report.Placement; comparison != nil {
+		return formatQualities(namedQuality{"before", comparison.Present}, namedQuality{"after", comparison.Target},
+			namedQuality{"uniform", comparison.Uniform}) + formatMoves(report)
+	}
+	return formatMoves(report)
+}
+
+func formatMoves(report *rebalance.Report) string {
 	var text strings.Builder
 	fmt.Fprintln(&text, "GROUP\tSITE\tSTATE\tRANGES BEFORE\tRANGES AFTER")
 	for _, group := range report.Groups {

@@ -59,6 +59,8 @@ type settings struct {
 	LinkMegabitsPerSecond float64       `json:"link_megabits_per_second"`
 	Block                 sitenet.Block `json:"address_block"`
 	Executable            string        `json:"executable"`
+	// Placement is that with which the cluster was created. It is empty if uniform was the only one.
+	Placement Placement `json:"placement,omitempty"`
 }
 
 // Cluster controls the local cluster in one directory. It is safe for

@@ -22,6 +22,15 @@ const DefaultSiteCount = 5
 // minLinkMegabitsPerSecond keeps the serialization time of a packet below 1 s.
 const minLinkMegabitsPerSecond = 1
 
+// Placement selects how a new cluster assigns its key ranges.
+type Placement string
+
+// The placements.
+const (
+	PlacementDistance Placement = "distance"
+	PlacementUniform  Placement = "uniform"
+)
+
 // Options configures [Up]. A zero field selects the default for a new cluster
 // and the recorded value for an existing one. Any other value must equal the
 // recorded one, except for Executable.
@@ -36,6 +45,9 @@ type Options struct {
 	// Topology names the sites. With UseNamespaces it also sets their delays,
 	// and it defaults to the reference topology.
 	Topology *topology.Topology
+	// Placement defaults to [PlacementDistance] with a topology. [PlacementUniform] has a higher read
+	// floor, and lets two sites share fewer secrets; use it for comparison. See journal/placement.md.
+	Placement Placement
 	// UseNamespaces gives each site a network namespace. It needs root.
 	UseNamespaces bool
 	// LinkMegabitsPerSecond caps the traffic that leaves each site. It needs
@@ -52,7 +64,14 @@ func (o Options) getInitialSettings() (settings, *topology.Topology, error) {
 	} else if o.UseNamespaces {
 		sites = topology.GetReference()
 	}
+	defaultPlacement := PlacementUniform
+	if sites != nil {
+		defaultPlacement = PlacementDistance
+	} else if o.Placement == PlacementDistance {
+		return settings{}, nil, fmt.Errorf("--placement %s needs --topology or --netns", o.Placement)
+	}
 	initial := settings{
+		Placement:             cmp.Or(o.Placement, defaultPlacement),
 		FormatVersion:         settingsFormatVersion,
 		SiteCount:             cmp.Or(o.SiteCount, defaultSiteCount),
 		GroupsPerSite:         cmp.Or(o.GroupsPerSite, 1),
@@ -87,6 +106,8 @@ func (s settings) validateSettings() error {
 		return fmt.Errorf("--sites is %d, expected %d to %d", s.SiteCount, placement.StripeCount, sitenet.MaxSiteCount)
 	case s.GroupsPerSite < 1 || s.GroupsPerSite > sitenet.MaxGroupsPerSite:
 		return fmt.Errorf("--groups-per-site is %d, expected 1 to %d", s.GroupsPerSite, sitenet.MaxGroupsPerSite)
+	case !slices.Contains([]Placement{"", PlacementDistance, PlacementUniform}, s.Placement):
+		return fmt.Errorf("--placement is %q, expected %s or %s", s.Placement, PlacementDistance, PlacementUniform)
 	case linkCap != 0 && (linkCap < minLinkMegabitsPerSecond || math.IsNaN(linkCap) || math.IsInf(linkCap, 0)):
 		return fmt.Errorf("--link-mbit is %g, expected a finite value of at least %d", linkCap, minLinkMegabitsPerSecond)
 	case linkCap != 0 && !s.UseNamespaces:
@@ -103,6 +124,7 @@ func (c *Cluster) checkOptions(options Options) error {
 		checkOption("--groups-per-site", options.GroupsPerSite, c.settings.GroupsPerSite),
 		checkOption("--netns", options.UseNamespaces, c.settings.UseNamespaces),
 		checkOption("--link-mbit", options.LinkMegabitsPerSecond, c.settings.LinkMegabitsPerSecond),
+		checkOption("--placement", options.Placement, cmp.Or(c.settings.Placement, PlacementUniform)),
 		c.checkTopology(options.Topology),
 	)
 	if err != nil {

@@ -35,6 +35,9 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 		}
 	}
 	options := c.newProvisionOptions(sites.Sites, c.ListNodes())
+	if c.settings.Placement == PlacementDistance {
+		addRoundTrips(options.Inventory, sites)
+	}
 	if _, err := provision.WriteFiles(options); err != nil {
 		return err
 	}
@@ -58,6 +61,15 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 	return runForNodes(c.listAllServers(), func(s server) error {
 		return errors.Join(os.MkdirAll(c.GetDataDirectory(s.Node), 0o700), initializeDataDirectory(c.GetDataDirectory(s.Node)))
 	})
+}
+
+func addRoundTrips(hosts *inventory.Inventory, sites *topology.Topology) {
+	for index, row := range sites.RoundTripMilliseconds {
+		hosts.Sites[index].RoundTripMilliseconds = map[string]float64{}
+		for earlier, milliseconds := range row[:index] {
+			hosts.Sites[index].RoundTripMilliseconds[sites.Sites[earlier].Name] = milliseconds
+		}
+	}
 }
 
 func (c *Cluster) saveSiteClientConfigs(options provision.Options) (err error) {

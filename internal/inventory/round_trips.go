@@ -37,9 +37,9 @@ func (v *validator) checkRoundTrips(i *Inventory) {
 			switch value := site.RoundTripMilliseconds[name]; {
 			case name == site.Name || !slices.ContainsFunc(i.Sites, func(other Site) bool { return other.Name == name }):
 				v.addViolation(entry, "names %q, expected another site of the inventory", name)
-			case value > 0 && value <= maxMilliseconds:
+			case value >= 0 && value <= maxMilliseconds:
 			default:
-				v.addViolation(entry, "%q is %g, expected more than 0 and at most %g", name, value, maxMilliseconds)
+				v.addViolation(entry, "%q is %g, expected 0 to %g", name, value, maxMilliseconds)
 			}
 		}
 		for _, earlier := range i.Sites[:index] {

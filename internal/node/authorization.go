@@ -73,7 +73,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return isNode
 	case protocol.TypeDescribeItems:
 		return true // The request must name a write ID, which is random.
-	case protocol.TypeScanMoves:
+	case protocol.TypeScanMoves, protocol.TypeMeasureRoundTrips:
 		return peer.Role == identity.RoleOperator
 	case protocol.TypeRevocationOrders:
 		return isNode || peer.Role == identity.RoleOperator

@@ -139,6 +139,10 @@ func (n *node) handleRequest(request *transport.Request) {
 			}
 			return reply, err
 		})
+	case protocol.TypeMeasureRoundTrips:
+		serveTask(n, request, func(ctx context.Context, message *rebalance.MeasureRequest) (codec.Message, error) {
+			return rebalance.HandleMeasure(ctx, n.runtime, n.caller, n.clusterMap.Get(), message), nil
+		})
 	case protocol.TypeStatus:
 		request.Reply(status.EncodeReply(n.getStatus(), request.Body))
 	default:

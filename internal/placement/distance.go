@@ -76,9 +76,6 @@ func (m *Map) PlaceByDistance(roundTrips RoundTrips) {
 	m.setDistancePlan(&DistancePlan{RoundTrips: roundTrips, Target: findNearestTarget(m, optimum)})
 }
 
-// PlaceUniformly removes the plan of a modifiable map. The key ranges stay where they are.
-func (m *Map) PlaceUniformly() { m.setDistancePlan(nil) }
-
 // ProposeRoundTrips records in a modifiable map file the round trips for the next rebalancing.
 func (m *Map) ProposeRoundTrips(roundTrips RoundTrips) {
 	m.ProposedRoundTrips = roundTrips

@@ -20,11 +20,13 @@ const tailPermille = 5
 // tolerancePercent is the distance from the optimum that is not worth moves.
 const tolerancePercent = 3
 
-// Length and initial temperatures of the annealing runs.
+// Length, initial temperatures and weights of the annealing runs.
 const (
 	stepCount           = 1 << 20
 	latencyTemperature  = violationCost / 4
 	movementTemperature = violationCost / 8
+	minViolationWeight  = 4
+	maxViolationWeight  = 512
 )
 
 // optimum is the best assignment that the search finds without regard to moves, and the limits that it meets.
@@ -83,16 +85,11 @@ func (o *optimum) lowerLimit(index int, candidates latencies) {
 }
 
 // getTolerantLimits returns limits that the optimum meets, and so does each assignment nearly as good.
-// A latency of start that is within the tolerance stays acceptable.
-func (o optimum) getTolerantLimits(start [][StripeCount]GroupID) limits {
-	bounds, best, actual := o.limits, o.collectSamples(o.ranges, noSite), o.collectSamples(start, noSite)
+func (o optimum) getTolerantLimits() limits {
+	bounds, best := o.limits, o.collectSamples(o.ranges, noSite)
 	bounds.latencies[limitReadMedian].microseconds = best.reads.getPercentile(50)
-	for index, values := range [latencyLimitCount]latencies{actual.reads, actual.reads, actual.writes, actual.writes} {
-		limit := &bounds.latencies[index]
-		value := values[len(values)-int(limit.sampleCount)-1]
-		if index <= limitReadMedian && int64(value)*100 <= int64(limit.microseconds)*(100+tolerancePercent) {
-			limit.microseconds = max(limit.microseconds, value)
-		}
+	for _, index := range []int{limitReadTail, limitReadMedian} {
+		bounds.latencies[index].microseconds += bounds.latencies[index].microseconds * tolerancePercent / 100
 	}
 	total := newSearch(o.geometry, bounds, o.ranges, nil).total
 	// The median stays as far from its next value as that of the optimum, up to 2% of the samples.
@@ -105,19 +102,29 @@ func (o optimum) getTolerantLimits(start [][StripeCount]GroupID) limits {
 // findNearestTarget returns a balanced assignment that is nearly as good as best, with few moves from m.Ranges.
 func findNearestTarget(m *Map, best optimum) [][StripeCount]GroupID {
 	balanced := planBalance(m).ranges
-	bounds := best.getTolerantLimits(balanced)
+	bounds := best.getTolerantLimits()
 	s := newSearch(best.geometry, bounds, balanced, m.Ranges)
 	if s.getViolation() == 0 {
 		return balanced
 	}
-	if s.runAnnealing(minimizeMoves, 8*stepCount, movementTemperature) || s.runAnnealing(minimizeNothing, stepCount, 0) {
+	if s.reduceMoves() {
 		return s.ranges
 	}
 	matched := matchRanges(m.Ranges, best.ranges)
-	if s = newSearch(best.geometry, bounds, matched, m.Ranges); s.runAnnealing(minimizeMoves, 4*stepCount, 0) {
+	if s = newSearch(best.geometry, bounds, matched, m.Ranges); s.reduceMoves() {
 		return s.ranges
 	}
 	return matched
+}
+
+// reduceMoves raises the cost of a violation until the limits are met, so the most useful moves come first.
+func (s *search) reduceMoves() (isFeasible bool) {
+	for s.violationWeight = minViolationWeight; s.violationWeight <= maxViolationWeight; s.violationWeight *= 2 {
+		if s.runAnnealing(minimizeMoves, stepCount, movementTemperature) {
+			return true
+		}
+	}
+	return false
 }
 
 // matchRanges orders sets so that many of them have groups in common with the element of ranges at their index.

@@ -60,12 +60,17 @@ func (m *Map) CompareTarget() *Comparison {
 	return &Comparison{Uniform: evaluateRanges(getUniformRanges(m)), Present: evaluateRanges(m.Ranges), Target: evaluateRanges(m.Distance.Target)}
 }
 
+// IsSiteInUse reports whether site has an active group, or only runs clients.
+func (m *Map) IsSiteInUse(site int) bool {
+	return m.CountActiveGroups(site) > 0 || len(m.ListSiteGroups(site)) == 0
+}
+
 const noSite = -1
 
 // geometry holds what the cost of a set of primary groups depends on.
 type geometry struct {
 	roundTrips RoundTrips
-	// clientSites are the sites with an active group, and those that only run clients.
+	// clientSites are the sites in use.
 	clientSites []int
 	// groupSites is indexed by group. siteRegions holds the first site of each site's region.
 	groupSites, siteRegions []int
@@ -76,7 +81,7 @@ func newGeometry(m *Map, roundTrips RoundTrips) *geometry {
 	g := &geometry{roundTrips: roundTrips, regionLimit: getRegionLimit(m)}
 	for index, site := range m.Sites {
 		g.siteRegions = append(g.siteRegions, slices.IndexFunc(m.Sites, func(other Site) bool { return other.Region == site.Region }))
-		if m.CountActiveGroups(index) > 0 || len(m.ListSiteGroups(index)) == 0 {
+		if m.IsSiteInUse(index) {
 			g.clientSites = append(g.clientSites, index)
 		}
 	}

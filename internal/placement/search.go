@@ -75,6 +75,8 @@ type search struct {
 	moveCount    int
 	// sampleCost is the read cost that counts as much as one sample beyond a limit.
 	sampleCost int64
+	// violationWeight is the number of moves that count as much as one sample of each client beyond a limit.
+	violationWeight int64
 }
 
 func newSearch(g *geometry, bounds limits, start, original [][StripeCount]GroupID) *search {
@@ -143,7 +145,7 @@ func (s *search) getEnergy() int64 {
 	case minimizeReadCost:
 		return 4*s.getViolation() + s.total.readCost*violationCost/s.sampleCost
 	case minimizeMoves:
-		return 4*s.getViolation() + int64(s.moveCount)*violationCost
+		return s.violationWeight*s.getViolation()/int64(len(s.clientSites)) + int64(s.moveCount)*violationCost
 	default:
 		return s.getViolation()
 	}
@@ -207,7 +209,7 @@ func (s *search) trySwap(random *rand.Rand, tolerance int64) {
 // runAnnealing lowers the temperature linearly to 0, and reports whether the result meets the limits.
 func (s *search) runAnnealing(goal objective, stepCount int, temperature int64) (isFeasible bool) {
 	s.objective = goal
-	random := rand.New(rand.NewPCG(uint64(goal), 0))
+	random := rand.New(rand.NewPCG(uint64(goal), uint64(s.violationWeight)))
 	for step := stepCount; step > 0 && (goal != minimizeNothing || s.getViolation() > 0); step-- {
 		// The number of trailing zeros is geometric, which gives the Metropolis rule in base 2.
 		halvingCount := int64(bits.TrailingZeros64(random.Uint64()))

@@ -64,7 +64,8 @@ const (
 	TypeBootstrap   Type = 96
 	TypeExchangeMap Type = 80
 	// Type 81 is retired.
-	TypeScanMoves Type = 82
+	TypeScanMoves         Type = 82
+	TypeMeasureRoundTrips Type = 83
 
 	TypeScanPaths  Type = 64
 	TypeProbePaths Type = 65

@@ -87,7 +87,10 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 	if violations = errors.Join(violations, checkDistinctAddresses(&planned)); violations != nil {
 		return nil, violations
 	}
-	roundTrips := getRoundTrips(hosts, planned.Sites)
+	roundTrips, err := getRoundTrips(hosts, &planned)
+	if err != nil {
+		return nil, err
+	}
 	if current != nil {
 		if planned.Distance != nil && planned.Distance.RoundTrips.IsNear(roundTrips) {
 			roundTrips = nil
@@ -103,15 +106,20 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 	return placement.NewMapByDistance(salt, planned.Sites, planned.Groups, roundTrips)
 }
 
-// getRoundTrips returns nil if hosts states none. A site that hosts no longer lists has round trips of 0.
-func getRoundTrips(hosts *inventory.Inventory, sites []placement.Site) placement.RoundTrips {
+// getRoundTrips returns nil if hosts states none. A site that has left the cluster needs none.
+func getRoundTrips(hosts *inventory.Inventory, planned *placement.Map) (roundTrips placement.RoundTrips, err error) {
 	if !hosts.HasRoundTrips() {
-		return nil
+		return nil, nil
 	}
-	return placement.NewRoundTrips(len(sites), func(first, second int) time.Duration {
-		roundTrip, _ := hosts.FindRoundTrip(sites[first].Name, sites[second].Name)
+	roundTrips = placement.NewRoundTrips(len(planned.Sites), func(first, second int) time.Duration {
+		firstName, secondName := planned.Sites[first].Name, planned.Sites[second].Name
+		roundTrip, isFound := hosts.FindRoundTrip(firstName, secondName)
+		if !isFound && planned.IsSiteInUse(first) && planned.IsSiteInUse(second) {
+			err = fmt.Errorf("round_trip_ms lacks the sites %q and %q, which the cluster map has", secondName, firstName)
+		}
 		return roundTrip
 	})
+	return roundTrips, err
 }
 
 func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (violations error) {

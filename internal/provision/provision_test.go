@@ -20,6 +20,9 @@ import (
 func createExample(t *testing.T) Options {
 	hosts, err := inventory.Load("../../deploy/inventory.example.toml")
 	require.NoError(t, err)
+	for index := range hosts.Sites {
+		hosts.Sites[index].RoundTripMilliseconds = nil
+	}
 	options := Options{Directory: t.TempDir(), Inventory: hosts}
 	_, err = WriteFiles(options)
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ type Phase string
 // The phases are part of the JSON report.
 const (
 	PhasePlanning   Phase = "planning"
+	PhaseMeasuring  Phase = "measuring_round_trips"
 	PhaseWaiting    Phase = "waiting_for_groups"
 	PhaseInheriting Phase = "inheriting_votes"
 	PhaseMoving     Phase = "moving_secrets"
@@ -34,6 +35,8 @@ type Report struct {
 	Phase      Phase       `json:"phase"`
 	MapVersion uint64      `json:"map_version"`
 	Groups     []GroupPlan `json:"groups"`
+	// Placement is set if the cluster places key ranges by distance.
+	Placement *placement.Comparison `json:"placement,omitempty"`
 	// A move gives one of the 4 stripes of one key range to another group.
 	FinishedMoveCount  int `json:"finished_moves"`
 	RemainingMoveCount int `json:"remaining_moves"`

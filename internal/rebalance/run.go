@@ -40,6 +40,8 @@ type Options struct {
 	// BatchRangeCount bounds the key ranges that move at once. Those of lost groups all do.
 	BatchRangeCount int
 	StallTimeout    time.Duration
+	// MeasuresRoundTrips selects the placement by distance, with round trips that the nodes measure.
+	MeasuresRoundTrips bool
 	// IsDryRun only reports the plan.
 	IsDryRun bool
 	// OnProgress, if not nil, receives the report after each change. It must not retain it.
@@ -78,8 +80,10 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	r.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), refreshItemCount*sharing.MaxItemSize)
-	plan := next.PlanMoves()
-	r.report = Report{Phase: PhasePlanning, MapVersion: s.current.Version, Groups: describeGroups(next, plan), RemainingMoveCount: len(plan) + len(next.Moves)}
+	if err := r.updatePlacement(ctx, next); err != nil {
+		return &r.report, err
+	}
+	r.describePlan(next)
 	if options.IsDryRun {
 		return &r.report, nil
 	}
@@ -98,7 +102,10 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 // replacement of a node at a new address does.
 func (r *runner) convergeMap(ctx context.Context) error {
 	for {
-		err := r.moveRanges(ctx)
+		err := r.publishPlacement(ctx)
+		if err == nil {
+			err = r.moveRanges(ctx)
+		}
 		if err == nil {
 			err = r.removeDrainedGroups(ctx)
 		}
@@ -130,11 +137,11 @@ func (r *runner) recordFailure(ctx context.Context, err error) {
 	}
 }
 
-// publishChange publishes next if it has other groups, or if the map's signature is from
+// publishChange publishes next if it has other groups or another plan, or if the map's signature is from
 // an authority that is no longer trusted. Otherwise it completes an interrupted distribution.
 func (r *runner) publishChange(ctx context.Context, next *placement.Map) error {
 	current := r.current
-	if !slices.Equal(next.Groups, current.Groups) || !slices.Equal(next.Sites, current.Sites) ||
+	if !slices.Equal(next.Groups, current.Groups) || !slices.Equal(next.Sites, current.Sites) || next.Distance != current.Distance ||
 		current.Version > 0 && mapsync.VerifyMap(r.maps.Credentials.GetAuthorities(), current) != nil {
 		return r.Publish(ctx, next)
 	}
