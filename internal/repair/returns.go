@@ -63,7 +63,9 @@ func (s *Scheduler) takeReturnableKeys(
 			if s.agent.CanReturn(key) || s.mayUseSpares(key, groups, now) {
 				keys = append(keys, key)
 			} else {
-				s.returns.finishStep(&Finding{Key: key}, now)
+				// Any member that inspects a stripe queues it. Only its owner keeps it, and so counts it.
+				owner := GetOwner(new(placement.GetPositions(key, s.agent.Self.Group)), view.Members)
+				s.returns.finishStep(&Finding{Key: key, IsComplete: owner != s.agent.Self.Member}, now)
 			}
 		}
 	}
