@@ -156,6 +156,18 @@ func (c *cluster) endHandoff(path string, value *register.Value, stripe int, hol
 func TestHandoffReturnsToSparesOfDeadHomes(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true})
 	secrets := c.createHandedOffSecrets()
+	// A writer that has yet to notice the outage uses up the spares of the primary group.
+	waitUntil(t, "no write has used a spare of site 0", func() (err error) {
+		for path, value := range c.readValues(secrets) {
+			stripe, _ := c.getLayout(path).FindStripe(0)
+			if spares := value.Locations[stripe].PrimarySpares; spares != (register.SpareSlots{}) {
+				err = fmt.Errorf("%s has used the spares %v", path, spares)
+				t.Log(err)
+				c.writeSecrets(c.client, secretSet{path: secrets[path]})
+			}
+		}
+		return err
+	})
 	c.startNodes(listSiteNodes(0)[2:]...)
 	c.waitForReport(
 		"no stripe is handed off",
