@@ -99,6 +99,9 @@ with 2 or 3 dead homes, one liar could make the stripe undecodable. The register
 | 600,000 | 15.1, 14.8, 13.2 | 18.0, 15.0 | 2,514 and 2,490 |
 | 300,000, with `--processors 1` and no probes | 4.1, 3.9, 4.1 | 4.5, 4.7, 4.8 | |
 
-Repair onto spares thus costs about 15% more CPU. In the first series the p99 of reads of lost shares rose from 38–96 ms to 194–233 ms. The likely
+Repair onto spares thus costs about 15% more CPU. In a profile of a whole run, serving claims is 11%:
+7.7% in `BindSpare`, which includes the record reads of the members without an item. Granting
+without those members on the first attempt would save their reads, and is not built.
+In the first series the p99 of reads of lost shares rose from 38–96 ms to 194–233 ms. The likely
 cause is the first lease, for which 9 members dial 30 witnesses each. The copy of all bindings to a
 replaced full node has not been measured.
