@@ -19,15 +19,9 @@ import (
 )
 
 // replaceValue makes content the committed value of path, as any number of nodes could without
-// a writer key: one returns 28 items of a write that no client made, and all hold a state that
-// names this write.
+// a writer key: they hold 28 items of a write that no client made, and a state that names it.
 func (c *cluster) replaceValue(path string, writeID sharing.WriteID, content []byte) {
-	layout := c.getLayout(path)
-	group := c.clusterMap.ListHandoffGroups(layout.Key)[0]
-	spare := placement.NodeID{Group: group, Member: placement.GetPositions(layout.Key, group)[placement.SlotsPerStripe]}
-	pool := c.openPeerPool(getNodePeer(spare))
-	c.announceHandoff(path, writeID, group)
-	c.storeItems(pool, path, writeID, newBallot().Time, content)
+	c.storeItems(c.getCoordinator().GetPool(), path, writeID, newBallot().Time, content)
 	c.announceValue(path, register.Value{Version: 2, WriteID: writeID, Locations: c.getHomeLocations(path)})
 }
 

@@ -55,10 +55,7 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeStore:
 		// The node has seen the item even if it denies the request.
 		if message := new(register.StoreRequest); decodeBody(request, message) && n.logReceipt(request, &message.Item) && n.admitMessage(request, message) {
-			castVote(n, request, message, func(message *register.StoreRequest, reply func(*register.Vote)) {
-				n.replica.HandleStore(message, reply)
-				clear(message.Item.Data)
-			})
+			n.serveStore(request, message)
 		}
 	case protocol.TypePrepare:
 		serveVote(n, request, n.replica.HandlePrepare)
@@ -228,6 +225,9 @@ func (n *node) startTask(request *transport.Request, handle func(context.Context
 		if err != nil {
 			request.Fail(err.Error())
 			return
+		}
+		if reply == nil {
+			return // handle has passed the request on.
 		}
 		codec.UseEncoding(reply, request.Reply)
 		if envelope, isRepair := reply.(*repair.Envelope); isRepair {

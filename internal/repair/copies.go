@@ -55,11 +55,31 @@ func (a *Agent) describeItem(name sharing.WriteName, itemBuffer []byte) (descrip
 		return ItemDescription{}, 0
 	}
 	clear(item.Data)
-	input := binary.BigEndian.AppendUint64(append(itemBuffer[:0], item.Stripe), uint64(item.Birth))
+	return ItemDescription{IsPresent: true, Slot: item.Slot, Fingerprint: computeFingerprint(item, itemBuffer)}, item.Stripe
+}
+
+func computeFingerprint(item *register.Item, buffer []byte) [sha256.Size]byte {
+	input := binary.BigEndian.AppendUint64(append(buffer[:0], item.Stripe), uint64(item.Birth))
 	for _, digest := range item.Digests {
 		input = append(input, digest[:]...)
 	}
-	return ItemDescription{IsPresent: true, Slot: item.Slot, Fingerprint: sha256.Sum256(input)}, item.Stripe
+	return sha256.Sum256(input)
+}
+
+// ConfirmReturnedItem reports whether another member of the group of sender holds an item with the
+// digests of item.
+func (a *Agent) ConfirmReturnedItem(ctx context.Context, sender placement.NodeID, item *register.Item) bool {
+	names, fingerprint := []sharing.WriteName{{Key: item.Key, WriteID: item.WriteID}}, computeFingerprint(item, nil)
+	for _, member := range placement.GetPositions(item.Key, sender.Group) {
+		witness := placement.NodeID{Group: sender.Group, Member: member}
+		if witness == sender || !a.IsReachable(witness) {
+			continue
+		}
+		if items := callDescribe(ctx, a.Call, witness, names); items != nil && items[0].Fingerprint == fingerprint {
+			return true
+		}
+	}
+	return false
 }
 
 // HandleDescribe answers request.
