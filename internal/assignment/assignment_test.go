@@ -114,3 +114,9 @@ func TestRegistryRefusesWorkersAboveItsLimit(t *testing.T) {
 		require.Equal(t, worker == maxWorkerCount, err != nil, "worker %d", worker)
 	}
 }
+
+// Each decision of ownership hashes every worker of a reply.
+func TestHeartbeatReplyIsBounded(t *testing.T) {
+	require.NoError(t, codec.Decode(codec.Encode(&HeartbeatReply{Workers: make([]WorkerID, maxWorkerCount)}), new(HeartbeatReply)))
+	require.Error(t, codec.Decode(codec.Encode(&HeartbeatReply{Workers: make([]WorkerID, maxWorkerCount+1)}), new(HeartbeatReply)))
+}

@@ -36,6 +36,7 @@ type HeartbeatReply struct{ Workers []WorkerID }
 // Code implements [codec.Message].
 func (m *HeartbeatReply) Code(c *codec.Codec) {
 	codec.List(c, &m.Workers, func(worker *WorkerID, c *codec.Codec) { codec.Uint(c, worker) })
+	c.Require(len(m.Workers) <= maxWorkerCount)
 }
 
 // Registry is a node's list of live workers. The zero value is empty. It is safe for concurrent use.
