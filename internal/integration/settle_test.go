@@ -4,23 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sharevault/client"
+	"sharevault/internal/codec"
 	"sharevault/internal/gateway"
-	"sharevault/internal/identity"
 	"sharevault/internal/protocol"
+	"sharevault/internal/register"
 )
 
 // loseVotes runs write with a context that ends when the client's first accept is
-// answered. No vote on an accept reaches the client, so write cannot learn its outcome.
+// answered. No vote on that ballot reaches the client, so write cannot learn its outcome.
 func (c *cluster) loseVotes(write func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
+	var lostBallot atomic.Pointer[register.Ballot]
+	startTime := newBallot().Time // Late accepts of earlier writes have lower ballots.
 	c.interceptReplies(func(e *exchange) {
-		if e.getType() == protocol.TypeAccept && e.request.Peer.Role == identity.RoleClient {
+		var accept register.AcceptRequest
+		isAccept := e.getType() == protocol.TypeAccept && codec.Decode(e.request.Body, &accept) == nil &&
+			accept.Proposal.Ballot.Time >= startTime
+		if isAccept {
+			lostBallot.CompareAndSwap(nil, &accept.Proposal.Ballot)
+		}
+		if isAccept && *lostBallot.Load() == accept.Proposal.Ballot {
 			cancel()
 		} else {
 			e.deliverReply()
@@ -68,6 +78,10 @@ func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
 		_, err := store.CheckAndSet(ctx, "gateway", []byte("other"), 0)
 		return err
 	})
+	// A ballot in which the command conflicts cannot apply it, so the loss of its votes is a refusal.
+	if errors.Is(err, client.ErrUnavailable) {
+		_, err = store.CheckAndSet(ctx, "gateway", []byte("other"), 0)
+	}
 	if conflict, isConflict := errors.AsType[*client.ConflictError](err); metadata.Version != 1 || !isConflict || conflict.CurrentVersion != 1 {
 		t.Fatalf("the put returned version %d and the check-and-set %v, expected version 1 and a conflict", metadata.Version, err)
 	}
