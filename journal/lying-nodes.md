@@ -113,7 +113,7 @@ These paths were still open after b988dc6. Each has a test that fails without it
 |`Life` or `IsComplete` of a donor|It blocked the recovery of *other* groups|The next member replaces it|
 |One bucket every 20 s|A pull of 15 days|60 s, plus 1 ms for each record|
 |A record with an invalid path|No ballot could resolve it|False evidence|
-|The shares of a read reply|Quadratic time in the reader|At most 2|
+|The shares of a read reply; the workers of a heartbeat reply|Unbounded CPU time in a gateway|At most 2; 1,024|
 |A signed delete that a relay holds|It applied at any later time|30 s|
 |A write-back (no liar needed)|A revoked or expired key, or one with only write or only delete, had any state accepted|The signer's own rights|
 

@@ -30,7 +30,13 @@ func pullFromLiar(t *testing.T, service *Service, getPage func() FetchReply) err
 		}
 		return nil
 	}
-	_, err := service.pullRecords(t.Context(), placement.NodeID{}, service.allRanges, replica.ScopeAll, func(DonorStatus) bool { return true })
+	_, err := service.pullRecords(
+		t.Context(),
+		placement.NodeID{},
+		service.allRanges,
+		replica.ScopeAll,
+		func(DonorStatus) bool { return true },
+	)
 	return err
 }
 

@@ -38,7 +38,11 @@ func (b *testBroker) startPoll(id WorkerID, prefix string, roundTrip time.Durati
 }
 
 func (b *testBroker) submitPath(path string) {
-	b.SubmitTask(&register.SubmitRequest{Path: path}, 0, func(reply *register.SubmitReply) { b.replies = append(b.replies, *reply) })
+	b.SubmitTask(
+		&register.SubmitRequest{Path: path},
+		0,
+		func(reply *register.SubmitReply) { b.replies = append(b.replies, *reply) },
+	)
 }
 
 func (b *testBroker) advanceTime(duration time.Duration) {
@@ -82,7 +86,11 @@ func TestOnlyADeliveredTaskOfALostWorkerIsIndeterminate(t *testing.T) {
 	b.advanceTime(workerTimeout)
 	require.Empty(t, b.replies)
 	b.advanceTime(1)
-	require.Equal(t, []register.SubmitReply{{}, {Outcome: register.Outcome{Status: register.StatusIndeterminate}}}, b.replies)
+	require.Equal(
+		t,
+		[]register.SubmitReply{{}, {Outcome: register.Outcome{Status: register.StatusIndeterminate}}},
+		b.replies,
+	)
 	require.Zero(t, b.CountWorkers())
 	require.Empty(t, b.paths)
 }

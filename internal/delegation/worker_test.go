@@ -38,8 +38,9 @@ func newTestWorker(t *testing.T) *testWorker {
 	w.authority, err = identity.NewAuthority()
 	require.NoError(t, err)
 	w.Worker = Worker{
-		Map: placement.NewLiveMap(clusterMap), Authenticator: w.issueSigner("read+write+delete:*"),
-		GetWallTime: func() register.Timestamp { return testTime },
+		Map:           placement.NewLiveMap(clusterMap),
+		Authenticator: w.issueSigner("read+write+delete:*"),
+		GetWallTime:   func() register.Timestamp { return testTime },
 		Decide: func(_ string, command register.Command, floor register.Timestamp) *register.SubmitReply {
 			w.commands, w.floor = append(w.commands, command), floor
 			return new(register.SubmitReply)
@@ -77,7 +78,11 @@ func (w *testWorker) runTask(request register.SubmitRequest) []register.Command 
 	return w.commands
 }
 
-func (w *testWorker) signRequest(grants string, kind register.CommandKind, age register.Timestamp) register.SubmitRequest {
+func (w *testWorker) signRequest(
+	grants string,
+	kind register.CommandKind,
+	age register.Timestamp,
+) register.SubmitRequest {
 	request := register.SubmitRequest{Path: testPath, Command: register.Command{Kind: kind}}
 	request.Nonce.Time = testTime - age
 	request.Sign(w.issueSigner(grants))
@@ -88,7 +93,12 @@ func TestWorkerRunsOnlyRecentSignedCommands(t *testing.T) {
 	w := newTestWorker(t)
 	request := w.signRequest("delete:app", register.CommandDelete, maxCommandAge)
 	require.Equal(t, []register.Command{request.Command}, w.runTask(request))
-	require.Len(t, w.runTask(w.signRequest("read:app", register.CommandFence, testTime)), 1, "resolution of a reader with a wrong clock")
+	require.Len(
+		t,
+		w.runTask(w.signRequest("read:app", register.CommandFence, testTime)),
+		1,
+		"resolution of a reader with a wrong clock",
+	)
 
 	altered, redirected := request, request
 	altered.Command.Deletion, redirected.Path = register.DeletionPurged, "app/b"
@@ -111,21 +121,32 @@ func TestWorkerRunsOnlyHarmlessMaintenance(t *testing.T) {
 	runCommand := func(command register.Command) []register.Command {
 		return w.runTask(register.SubmitRequest{Path: testPath, Command: command})
 	}
-	move := register.Command{Kind: register.CommandMove, Locations: value.Locations, Target: register.StripeLocation{PrimaryGroup: 99}}
+	move := register.Command{
+		Kind:      register.CommandMove,
+		Locations: value.Locations,
+		Target:    register.StripeLocation{PrimaryGroup: 99},
+	}
 	for _, refused := range []register.Command{
 		{Kind: register.CommandPut}, {Kind: register.CommandDelete}, {Kind: register.CommandUndelete}, {Kind: register.CommandRefresh},
 		value.NewHandoffEnd(0), move,
 	} {
 		require.Empty(t, runCommand(refused), "kind %d", refused.Kind)
 	}
-	require.Equal(t, testTime-minFenceAge, runCommand(register.Command{Kind: register.CommandFence, IssuedAt: math.MaxInt64})[0].IssuedAt)
+	require.Equal(
+		t,
+		testTime-minFenceAge,
+		runCommand(register.Command{Kind: register.CommandFence, IssuedAt: math.MaxInt64})[0].IssuedAt,
+	)
 	require.Equal(t, testTime, runCommand(value.NewExpiry(math.MaxInt64))[0].IssuedAt)
 
 	w.CheckReturn = func(context.Context, placement.KeyID, *register.Value, uint8) bool { return true }
 	require.Len(t, runCommand(value.NewHandoffEnd(0)), 1)
 	require.Empty(t, runCommand(value.NewHandoffEnd(1)), "end of a stripe that is not handed off")
 
-	home := placement.NodeID{Group: value.Locations[0].PrimaryGroup, Member: placement.GetPositions(key, value.Locations[0].PrimaryGroup)[0]}
+	home := placement.NodeID{
+		Group:  value.Locations[0].PrimaryGroup,
+		Member: placement.GetPositions(key, value.Locations[0].PrimaryGroup)[0],
+	}
 	w.IsReachable = func(node placement.NodeID) bool { return node != home }
 	expected := value.Locations[0]
 	expected.PrimarySpares[0] = 1

@@ -78,7 +78,8 @@ func (s *targetSecret) waitUntilCommitted() {
 	waitUntil(s.t, "the voters have committed the write", func() error {
 		for _, voter := range s.listVoters() {
 			reply := s.readRecord(voter, s.path)
-			if reply.Committed.Version != s.latest.State.Version || !reply.Committed.IsReadable() || reply.Accepted != nil {
+			if reply.Committed.Version != s.latest.State.Version || !reply.Committed.IsReadable() ||
+				reply.Accepted != nil {
 				return fmt.Errorf("node %v has the value %+v", voter, reply.Committed)
 			}
 			s.latest.Ballot, s.latest.State.Value = reply.CommittedBallot, reply.Committed
@@ -135,7 +136,7 @@ func (s *targetSecret) sendAsLiar(group placement.GroupID, request protocol.Requ
 	pool := s.openPool(getNodePeer(getLiar(group)))
 	for _, voter := range s.listHonestVoters() {
 		pool.Notify(voter, uint8(request.GetType()), transport.PriorityClient, codec.Encode(request))
-		s.callNode(pool, voter, protocol.TypeStatus, nil) // Its refusal follows the request.
+		s.verifyFailure(pool, voter, new(register.ReadRequest), denialMessage) // This refusal follows the request.
 	}
 }
 
@@ -217,7 +218,14 @@ func (s *targetSecret) verifyFirstAnswers(node placement.NodeID, values map[stri
 	}
 	for path, value := range values {
 		if _, isVoter := s.getLayout(path).FindStripe(node.Group); isVoter {
-			require.Equal(s.t, value.Version, s.readRecord(node, path).Committed.Version, "version of %s on node %v", path, node)
+			require.Equal(
+				s.t,
+				value.Version,
+				s.readRecord(node, path).Committed.Version,
+				"version of %s on node %v",
+				path,
+				node,
+			)
 		}
 	}
 }

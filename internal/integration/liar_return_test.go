@@ -33,7 +33,12 @@ func TestSpareCannotReturnAForgedItem(t *testing.T) {
 	}
 	genuine, forged := createRequests(), createRequests()
 	var vote register.Vote
-	c.callForReply(c.getCoordinator().GetPool(), getHolder(placement.SlotsPerStripe-1), genuine[placement.SlotsPerStripe-1], &vote)
+	c.callForReply(
+		c.getCoordinator().GetPool(),
+		getHolder(placement.SlotsPerStripe-1),
+		genuine[placement.SlotsPerStripe-1],
+		&vote,
+	)
 	require.True(t, vote.IsReady)
 	c.announceHandoff(path, writeID, group)
 

@@ -55,7 +55,12 @@ func (s *targetSecret) requestMaintenance(path string, commands ...register.Comm
 		}
 	}, protocol.TypePollTasks)
 	// A true task ends the pending poll.
-	s.callForReply(s.clientPool, liar, newSubmission(s.clientPool, s.path, register.Command{}), new(register.SubmitReply))
+	s.callForReply(
+		s.clientPool,
+		liar,
+		newSubmission(s.clientPool, s.path, register.Command{}),
+		new(register.SubmitReply),
+	)
 	waitUntil(s.t, "the worker has answered each task", func() error {
 		if count := s.interception.resultCount.Load(); count < expectedCount {
 			return fmt.Errorf("%d results are missing", expectedCount-count)

@@ -79,7 +79,10 @@ func TestLyingNodeCannotDeleteOrRollBack(t *testing.T) {
 
 func forgeDecision(s *targetSecret) {
 	falsifyReplies(s, func(_ *exchange, reply *register.SubmitReply) {
-		reply.Outcome, reply.Value = register.Outcome{Status: register.StatusApplied, Version: 3}, s.forgeDeletion().State.Value
+		reply.Outcome, reply.Value = register.Outcome{
+			Status:  register.StatusApplied,
+			Version: 3,
+		}, s.forgeDeletion().State.Value
 	}, protocol.TypeSubmit)
 	s.abandonPromise()
 	_, err := s.client.CheckAndSet(s.t.Context(), s.path, s.content, 99)
@@ -164,7 +167,12 @@ func requestFutureFence(s *targetSecret) {
 	future := newBallot().Time + 100*year - year/365/24/3600
 	s.requestMaintenance(s.path, register.Command{Kind: register.CommandFence, Birth: future, IssuedAt: future})
 	var vote register.Vote
-	s.callForReply(s.clientPool, s.layout.GetNode(0, placement.GroupSize-1), &register.PrepareRequest{Path: s.path, Ballot: newBallot()}, &vote)
+	s.callForReply(
+		s.clientPool,
+		s.layout.GetNode(0, placement.GroupSize-1),
+		&register.PrepareRequest{Path: s.path, Ballot: newBallot()},
+		&vote,
+	)
 	require.True(s.t, vote.IsGranted)
 	require.Less(s.t, vote.Latest.State.Fence, newBallot().Time)
 }
@@ -173,11 +181,27 @@ func requestFutureFence(s *targetSecret) {
 func requestChanges(s *targetSecret) {
 	value, birth := &s.latest.State.Value, newBallot().Time
 	target := register.StripeLocation{PrimaryGroup: s.clusterMap.ListHandoffGroups(s.layout.Key)[0]}
-	s.requestMaintenance(s.path,
-		register.Command{Kind: register.CommandMove, WriteID: value.WriteID, Locations: value.Locations, Target: target},
+	s.requestMaintenance(
+		s.path,
+		register.Command{
+			Kind:      register.CommandMove,
+			WriteID:   value.WriteID,
+			Locations: value.Locations,
+			Target:    target,
+		},
 		register.Command{Kind: register.CommandDelete, WriteID: sharing.WriteID{1}, Birth: birth},
-		register.Command{Kind: register.CommandPut, WriteID: sharing.WriteID{2}, Birth: birth, Locations: value.Locations},
-		register.Command{Kind: register.CommandRefresh, WriteID: sharing.WriteID{3}, Birth: birth, PreviousWriteID: value.WriteID},
+		register.Command{
+			Kind:      register.CommandPut,
+			WriteID:   sharing.WriteID{2},
+			Birth:     birth,
+			Locations: value.Locations,
+		},
+		register.Command{
+			Kind:            register.CommandRefresh,
+			WriteID:         sharing.WriteID{3},
+			Birth:           birth,
+			PreviousWriteID: value.WriteID,
+		},
 	)
 	require.Equal(s.t, *value, s.readValues(secretSet{s.path: nil})[s.path])
 }
@@ -197,7 +221,8 @@ func (s *targetSecret) refreshThroughGateway(falsify func(*refresh.LocateReply))
 		falsify(reply)
 	}, protocol.TypeRefreshLocate)
 	// A gateway deals with the coordinator, and so with the clock, of its writes.
-	outcome, err := refresh.NewSession(s.client.GetCoordinator()).RefreshPath(s.t.Context(), refresh.Target{Path: s.path})
+	outcome, err := refresh.NewSession(s.client.GetCoordinator()).
+		RefreshPath(s.t.Context(), refresh.Target{Path: s.path})
 	require.NoError(s.t, err)
 	require.Equal(s.t, refresh.OutcomeRefreshed, outcome)
 }
@@ -267,7 +292,8 @@ func withholdDonations(s *targetSecret) {
 	var isPrefetched atomic.Bool
 	s.interceptReplies(func(e *exchange) {
 		// Only the first pull of the restarted member hangs, which keeps the case to one timeout.
-		if e.getType() == protocol.TypeCompareRanges && e.request.Peer.Node == (placement.NodeID{Group: s.layout.Primaries[0]}) &&
+		if e.getType() == protocol.TypeCompareRanges &&
+			e.request.Peer.Node == (placement.NodeID{Group: s.layout.Primaries[0]}) &&
 			!isPrefetched.Swap(true) {
 			s.lieCount.Add(1)
 		} else {

@@ -20,7 +20,10 @@ import (
 func TestListingSurvivesOneLyingNodeInEachGroup(t *testing.T) {
 	const path, groupCount = "z", 12
 	c := newTestCluster(t, groupCount, groupCount)
-	committed := register.Proposal{Ballot: register.Ballot{Time: 1}, State: register.State{Value: register.Value{Version: 1}}}
+	committed := register.Proposal{
+		Ballot: register.Ballot{Time: 1},
+		State:  register.State{Value: register.Value{Version: 1}},
+	}
 	for node := range c.clusterMap.AllNodes() {
 		c.setRecord(node, register.Record{Path: path, Committed: committed})
 	}
@@ -34,7 +37,8 @@ func TestListingSurvivesOneLyingNodeInEachGroup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var refusalCount atomic.Int64
 			lister := Lister{
-				Map: c.clusterMap, GetPeerState: func(placement.NodeID) register.PeerState { return register.PeerState{IsAvailable: true} },
+				Map:          c.clusterMap,
+				GetPeerState: func(placement.NodeID) register.PeerState { return register.PeerState{IsAvailable: true} },
 				Call: func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 					probe, isProbe := request.(*ProbeRequest)
 					if len(codec.Encode(request)) > 256<<10 || isProbe && access.IsReserved(probe.Paths[0]) {

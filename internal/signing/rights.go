@@ -15,7 +15,7 @@ type Rights struct{ *identity.Peer }
 // GetProposalPermissions returns the changes that the holder's proposals for path may make. A
 // node has none. Operators, and clients with every right, run the ballots of others on all paths.
 func (r Rights) GetProposalPermissions(path string) access.Permission {
-	if r.Role == identity.RoleOperator || r.Role == identity.RoleClient && r.Peer.Rights.AllowsEverywhere(access.AllPermissions) {
+	if r.Role == identity.RoleOperator || r.Role == identity.RoleClient && r.Rights.AllowsEverywhere(access.AllPermissions) {
 		return ChangePermissions
 	}
 	return r.GetPermissions(path) & ChangePermissions
@@ -34,7 +34,7 @@ func (r Rights) MayDecide(path string) bool {
 // Gateways renew the spares of the token table too, whose signature binds its version.
 func (r Rights) MayRefresh(path string) bool {
 	return r.Role == identity.RoleOperator || r.Role == identity.RoleClient &&
-		(r.GetPermissions(path)&access.Write != 0 || r.Peer.Rights.AllowsEverywhere(access.Read|access.Write))
+		(r.GetPermissions(path)&access.Write != 0 || r.Rights.AllowsEverywhere(access.Read|access.Write))
 }
 
 // MaySubmit implements [register.Rights]. Any right to path permits the command that changes

@@ -76,7 +76,14 @@ func TestRightsToSubmitCommands(t *testing.T) {
 		"100101111": {Role: identity.RoleOperator},
 	} {
 		for index := range commands {
-			require.Equal(t, expected[index] == '1', Rights{&peer}.MaySubmit("app/a", &commands[index]), "%v, command %d", peer, index)
+			require.Equal(
+				t,
+				expected[index] == '1',
+				Rights{&peer}.MaySubmit("app/a", &commands[index]),
+				"%v, command %d",
+				peer,
+				index,
+			)
 			if peer.Role == identity.RoleClient {
 				require.False(t, Rights{&peer}.MaySubmit("other", &commands[index]), "%v, command %d", peer, index)
 			}

@@ -31,7 +31,12 @@ func TestAccusationNeedsTwoReportersOfOneGroup(t *testing.T) {
 		report.collectAccusations()
 		require.Len(t, report.Accusations, 1, name)
 		require.Equal(t, test.isConfirmed, report.Accusations[0].IsConfirmed, name)
-		require.Contains(t, report.Accusations[0].DescribeAccusation(), "node "+accused.String()+" sent a forged record", name)
+		require.Contains(
+			t,
+			report.Accusations[0].DescribeAccusation(),
+			"node "+accused.String()+" sent a forged record",
+			name,
+		)
 		require.Equal(t, 1, report.NodeWithoutWorkerCount, name)
 	}
 }
