@@ -61,7 +61,7 @@ func (l *lyingMember) waitForEpoch() {
 // sealBatch returns an envelope with a batch of the one element.
 func (l *lyingMember) sealBatch(associatedData []byte, element codeFunc) []byte {
 	sealed := l.view.AppendSealedRepair(nil, associatedData, codec.Append([]byte{1}, element))
-	return codec.Encode(&repair.Envelope{Epoch: l.view.Epoch, IsUrgent: true, Sealed: sealed})
+	return codec.Encode(&repair.Envelope{Epoch: l.view.Epoch, Sealed: sealed})
 }
 
 // callMember returns the encoding of the one element of the reply, or nil after a refusal.

@@ -139,7 +139,7 @@ func verifyForgedGrants(t *testing.T, l *lyingMember) {
 	t.Fatal("no two slots have disjoint helpers")
 }
 
-// The liar orders the on-demand repair of one slot after another on an honest spare.
+// The liar orders the repair of one slot after another on an honest spare.
 func verifyLyingOwner(t *testing.T, l *lyingMember) {
 	s := l.createStripe(t.Name(), firstSpare+1)
 	l.sendBindings(s, placement.AllMembers, bindFirstSpare(1, 0))

@@ -258,7 +258,7 @@ func TestRepairBudgetHoldsAtSources(t *testing.T) {
 	var violation error
 	c.interceptReplies(func(e *exchange) {
 		// A repair for a waiting read is exempt from the budget.
-		if e.getType() == protocol.TypeContribute && !e.getEnvelope().IsUrgent {
+		if e.getType() == protocol.TypeContribute {
 			mutex.Lock()
 			if startTime.IsZero() {
 				startTime = time.Now()

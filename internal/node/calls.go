@@ -22,7 +22,7 @@ func newRebuildSlots(processorCount int) timing.Signal {
 }
 
 func (n *node) serveEnvelope(ctx context.Context, peer *identity.Peer, envelope *repair.Envelope) (*repair.Envelope, error) {
-	if envelope.Type == protocol.TypeRebuild && !envelope.IsUrgent {
+	if envelope.Type == protocol.TypeRebuild {
 		if !n.runtime.WaitForSignal(ctx, n.rebuildSlots, timing.NoTimeout) {
 			return nil, ctx.Err()
 		}
@@ -44,11 +44,7 @@ func (n *node) callMember(ctx context.Context, peer placement.NodeID, request pr
 	return codec.Decode(codec.Encode(answer), reply)
 }
 
-// callNode performs one background exchange, or an urgent one for a waiting read.
+// callNode performs one background exchange.
 func (n *node) callNode(ctx context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
-	priority := transport.PriorityBackground
-	if envelope, isRepair := request.(*repair.Envelope); isRepair && envelope.IsUrgent {
-		priority = transport.PriorityClient
-	}
-	return rpc.CallNode(ctx, n.caller, peer, priority, request, reply)
+	return rpc.CallNode(ctx, n.caller, peer, transport.PriorityBackground, request, reply)
 }

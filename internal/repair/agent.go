@@ -51,7 +51,7 @@ type Options struct {
 	RunAll func(count int, task func(index int))
 	// Runtime defaults to [timing.System].
 	Runtime timing.Runtime
-	// Gate runs all work for which no read waits. It may be nil.
+	// Gate runs all work at background priority. It may be nil.
 	Gate *background.Gate
 	// Submit applies command to the register of path and reports success.
 	Submit func(ctx context.Context, path string, command register.Command) bool
@@ -75,14 +75,10 @@ type Agent struct {
 	rebuiltCounts [placement.SharesPerStripe + 1]atomic.Uint64
 	// digestMismatchCount counts the sums that failed the writer's digest.
 	digestMismatchCount atomic.Uint64
-	// lastView is the latest active epoch that the scheduler saw.
-	lastView atomic.Pointer[View]
-	// intake and onUrgentItem are nil without a scheduler. onUrgentItem receives each share
-	// that was rebuilt for a read, before it is stored, and must not retain it.
-	intake       *intakePacer
-	onUrgentItem func(*register.Item)
-	lease        lease
-	recovery     bindingRecovery
+	// intake is nil without a scheduler.
+	intake   *intakePacer
+	lease    lease
+	recovery bindingRecovery
 	// getOwnKey returns the key of the attestations that this member gives to itself as a helper.
 	getOwnKey func() (key [32]byte, err error)
 }
@@ -106,7 +102,7 @@ var errNotReady = errors.New("member is catching up")
 
 // HandleEnvelope serves one request of a member of this group. It overwrites envelope.Sealed.
 func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIndex, incarnation placement.Incarnation, envelope *Envelope) (*Envelope, error) {
-	s := session{Agent: a, view: a.GetView(), isUrgent: envelope.IsUrgent}
+	s := session{Agent: a, view: a.GetView()}
 	if s.view == nil || !s.view.Members.Contains(requester) || s.view.Incarnations[requester] != incarnation {
 		return nil, ErrEpochMismatch
 	}
@@ -127,10 +123,8 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeRebuild:
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, requester, orders) })
 	case protocol.TypeContribute:
-		if !s.isUrgent {
-			s.contributions = acquireBatchBuffer()
-			defer s.contributions.releaseBuffer()
-		}
+		s.contributions = acquireBatchBuffer()
+		defer s.contributions.releaseBuffer()
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(ctx, requester, orders) })
 	case protocol.TypeConfirm:
 		return serveBatch(s, requester, envelope, func([]result) ([]result, error) { return nil, nil })

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"hash"
 	"slices"
-	"sync/atomic"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -156,9 +155,6 @@ func (s session) serveClaims(ctx context.Context, requester placement.MemberInde
 // readAheadRecords covers the claims for which [replica.Replica.BindSpare] reads the record
 // because this member has no item.
 func (s session) readAheadRecords(ctx context.Context, claims []claim) {
-	if s.isUrgent {
-		return
-	}
 	var names []sharing.WriteName
 	s.runEachWrite(
 		len(claims),
@@ -209,15 +205,12 @@ type claimResults struct {
 // claimSlots claims the slot of each requested order for which this member is a spare. It sets
 // the grants of those orders, and clears isRequested of each that has too few.
 func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []bool) *claimResults {
-	results, isDirect := &claimResults{helpers: make([]placement.MemberSet, len(orders))}, true
+	results := &claimResults{helpers: make([]placement.MemberSet, len(orders))}
 	var request claimRequest
 	var orderIndexes []int
 	s.runEach(len(orders), func(index int) {
 		if order := &orders[index]; isRequested[index] && s.getPosition(order.Key) >= placement.SlotsPerStripe {
-			if results.helpers[index] = order.getHelperMembers(); order.isDirect {
-				results.helpers[index] = placement.AllMembers
-			}
-			order.isClaimed, order.grants, isDirect = true, 0, isDirect && order.isDirect
+			results.helpers[index], order.isClaimed, order.grants = order.getHelperMembers(), true, 0
 			request.claims = append(
 				request.claims,
 				claim{WriteName: order.getWriteName(), slot: order.Target.Slot, helpers: results.helpers[index]},
@@ -228,14 +221,8 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 	if len(orderIndexes) == 0 {
 		return results
 	}
-	// A direct rebuild does not wait for the slowest disks. If one of the first tags is false,
-	// the step that follows it waits for all.
-	var grantCount atomic.Int32
-	isSufficient := func(replies []claimReply) bool {
-		return isDirect && !slices.Contains(replies[0].isGranted, false) && grantCount.Add(1) == replica.GrantQuorum
-	}
 	getRequest := func(placement.MemberIndex) []claimRequest { return []claimRequest{request} }
-	replies, answered := callMembersUntil(ctx, s, protocol.TypeClaim, s.view.Members, getRequest, isSufficient)
+	replies, answered := callMembers[claimReply](ctx, s, protocol.TypeClaim, s.view.Members, getRequest)
 	for attester := range answered.All() {
 		reply := &replies[attester][0]
 		for helper := range results.tags {
@@ -248,10 +235,7 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 		}
 	}
 	for _, index := range orderIndexes {
-		order := &orders[index]
-		if isRequested[index] = order.grants.Count() >= replica.GrantQuorum; order.isDirect {
-			s.preferGrantingHelpers(order, order.grants)
-		}
+		isRequested[index] = orders[index].grants.Count() >= replica.GrantQuorum
 	}
 	return results
 }

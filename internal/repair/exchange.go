@@ -10,7 +10,7 @@ import (
 )
 
 // exchangeOverheadBytes is the size of two frame headers and two envelopes without payload.
-const exchangeOverheadBytes = 2 * (11 + 19)
+const exchangeOverheadBytes = 2 * (11 + 18)
 
 func getAssociatedData(messageType protocol.Type, requester, responder placement.MemberIndex, isReply bool) []byte {
 	data := []byte{byte(messageType), byte(requester), byte(responder), 0}
@@ -21,7 +21,7 @@ func getAssociatedData(messageType protocol.Type, requester, responder placement
 }
 
 func (s session) sealMessage(messageType protocol.Type, associatedData []byte, message codec.Message) *Envelope {
-	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch, IsUrgent: s.isUrgent}
+	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch}
 	if s.contributions == nil {
 		codec.UseEncoding(message, func(plaintext []byte) {
 			s.processBytes(len(plaintext), func() { envelope.Sealed = s.view.Keys.AppendSealedRepair(nil, associatedData, plaintext) })
@@ -56,17 +56,6 @@ func (s session) openMessage(envelope *Envelope, associatedData []byte, message 
 func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
 	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
 ) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
-	return callMembersUntil[Reply, ReplyPointer, Request, RequestPointer](ctx, s, messageType, members, getBatch, func([]Reply) bool { return false })
-}
-
-// callMembersUntil is like callMembers, but stops waiting once isSufficient returns
-// true for a reply. The calls of isSufficient may be concurrent.
-func callMembersUntil[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
-	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
-	isSufficient func([]Reply) bool,
-) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
-	ctx, cancel := s.Runtime.WithCancel(ctx)
-	defer cancel()
 	var targets []placement.MemberIndex
 	for member := range (members & s.view.Members).All() {
 		if s.isCurrent() && s.IsReachable(placement.NodeID{Group: s.Self.Group, Member: member}) {
@@ -84,9 +73,6 @@ func callMembersUntil[Reply any, ReplyPointer element[Reply], Request any, Reque
 			s.openMessage(&envelope, getAssociatedData(messageType, s.Self.Member, member, true), &reply) == nil &&
 			len(reply.elements) == len(request.elements) {
 			replies[member], hasAnswered[member] = reply.elements, true
-			if isSufficient(reply.elements) {
-				cancel()
-			}
 		}
 		if s.wireBytes != nil && member != s.Self.Member {
 			s.wireBytes.Add(int64(len(sealed.Sealed) + len(envelope.Sealed) + exchangeOverheadBytes))

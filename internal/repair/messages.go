@@ -12,11 +12,9 @@ import (
 // Envelope carries a request or reply sealed under the key of Epoch.
 type Envelope struct {
 	// Type is the transport's message type, and is not part of the encoding.
-	Type  protocol.Type
-	Epoch placement.Epoch
-	// IsUrgent gives the exchange the priority of the read that waits for it.
-	IsUrgent bool
-	Sealed   []byte
+	Type   protocol.Type
+	Epoch  placement.Epoch
+	Sealed []byte
 	// buffer, if set, holds Sealed.
 	buffer *batchBuffer
 }
@@ -33,7 +31,6 @@ func (m *Envelope) GetType() protocol.Type { return m.Type }
 // Code implements [codec.Message].
 func (m *Envelope) Code(c *codec.Codec) {
 	m.Epoch.Code(c)
-	c.Bool(&m.IsUrgent)
 	c.Bytes(&m.Sealed)
 }
 
@@ -109,8 +106,6 @@ type Order struct {
 	Stripe   uint8
 	Target   Holder
 	Helpers  []Holder
-	// isDirect lets a spare replace Helpers by the first homes that grant its claim.
-	isDirect bool
 	// isClaimed is true in a request to a helper if the target claimed the slot for that helper.
 	// grants then holds the members that granted the claim.
 	isClaimed bool
@@ -138,7 +133,7 @@ func (o *Order) Code(c *codec.Codec) {
 	codec.Index(c, &o.Stripe, placement.StripeCount)
 	o.Target.Code(c)
 	codec.List(c, &o.Helpers, (*Holder).Code)
-	if c.Flags(&o.isDirect, &o.isClaimed); o.isClaimed {
+	if c.Bool(&o.isClaimed); o.isClaimed {
 		codec.Index(c, &o.grants, placement.AllMembers+1)
 		codec.Optional(c, &o.attestations, (*attestations).Code)
 	}

@@ -131,10 +131,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	if answered.Count() < placement.MinActiveMemberCount || s.survey != nil && !answered.Contains(s.Self.Member) {
 		return findings, nil
 	}
-	status := &StripeStatus{Incarnations: s.view.Incarnations, Answered: answered, IsUrgent: s.isUrgent}
-	if !s.isUrgent {
-		status.Awaited = s.view.Members &^ answered
-	}
+	status := &StripeStatus{Incarnations: s.view.Incarnations, Answered: answered, Awaited: s.view.Members &^ answered}
 	s.runEach(len(held), func(index int) {
 		task := &held[index]
 		task.status.Answered = answered
@@ -165,9 +162,9 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 }
 
 // RepairStripes performs one step for each of keys. It returns their findings,
-// and the number of bytes that it moved between nodes. isUrgent means that a read is waiting.
-func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.KeyID, isUrgent bool) (findings []Finding, byteCount int) {
-	return session{Agent: a, view: view, isUrgent: isUrgent}.repairStripes(ctx, keys, !isUrgent)
+// and the number of bytes that it moved between nodes.
+func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.KeyID) (findings []Finding, byteCount int) {
+	return session{Agent: a, view: view}.repairStripes(ctx, keys, true)
 }
 
 // repairStripes also returns whole handoff stripes if mayReturn is true.
@@ -245,7 +242,7 @@ func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSi
 }
 
 // copyBindings sends the bindings of tasks to all members if one lacks them. No order depends
-// on the result, and a waiting read does not wait for it.
+// on the result.
 func (s session) copyBindings(ctx context.Context, tasks []*stripeTask) {
 	var requests []bindRequest
 	var findings []*Finding
@@ -254,7 +251,7 @@ func (s session) copyBindings(ctx context.Context, tasks []*stripeTask) {
 			requests, findings = append(requests, bindRequest{task.getWriteName(), task.plan.Bindings}), append(findings, task.finding)
 		}
 	}
-	if len(requests) == 0 || s.isUrgent {
+	if len(requests) == 0 {
 		return
 	}
 	results, answered := callMembers[result](ctx, s, protocol.TypeBind, tasks[0].status.Answered, func(placement.MemberIndex) []bindRequest { return requests })

@@ -29,8 +29,6 @@ type StripeStatus struct {
 	// Their slots do not move to spares.
 	Awaited  placement.MemberSet
 	Holdings [placement.GroupSize]Holding
-	// IsUrgent is true if a read waits for the step, which then awaits no member.
-	IsUrgent bool
 }
 
 // Plan is the next step for one stripe.
@@ -148,7 +146,7 @@ func (p *Plan) addOrder(key placement.KeyID, stripe *replica.Stripe, target Hold
 func (p *Plan) deferFourHelperOrders(status *StripeStatus) {
 	hasFourHelpers := func(order Order) bool { return len(order.Helpers) == placement.SharesPerStripe }
 	hasThreeHelpers := func(order Order) bool { return !hasFourHelpers(order) }
-	if slices.ContainsFunc(p.Orders, hasFourHelpers) && (status.IsUrgent || status.Awaited != 0 || slices.ContainsFunc(p.Orders, hasThreeHelpers)) {
+	if slices.ContainsFunc(p.Orders, hasFourHelpers) && (status.Awaited != 0 || slices.ContainsFunc(p.Orders, hasThreeHelpers)) {
 		p.Orders, p.IsFinal = slices.DeleteFunc(p.Orders, hasFourHelpers), false
 	}
 }

@@ -33,7 +33,7 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 				s.agent.AddReturnSpares(stepContext, keys[index])
 			}
 		})
-		findings, byteCount := s.agent.RepairStripes(stepContext, view, keys, false)
+		findings, byteCount := s.agent.RepairStripes(stepContext, view, keys)
 		cancel()
 		for index := range findings {
 			finding := &findings[index]

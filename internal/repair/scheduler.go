@@ -64,7 +64,6 @@ type Scheduler struct {
 	sizer     *stepSizer
 	// returns holds the whole stripes that await the move to their primary group.
 	queue, returns queue
-	urgent         urgentQueue
 	// scannedEpoch is the epoch of the last complete scan.
 	scannedEpoch    atomic.Pointer[placement.Epoch]
 	isScanRequested atomic.Bool
@@ -86,8 +85,6 @@ func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members p
 	s.budget.limiter = rate.NewLimiter(rate.Limit(getBudget().Pace/placement.GroupSize), budgetBurstBytes)
 	agent.intake = newIntakePacer(s.runtime, getBudget().Limit)
 	agent.lease.turn = timing.NewSemaphore(1)
-	agent.onUrgentItem = s.urgent.passItem
-	s.urgent.wakeup = timing.NewSignal()
 	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
 	return s
 }
@@ -148,9 +145,6 @@ func (s *Scheduler) GetStatistics() Statistics {
 func (s *Scheduler) Run(ctx context.Context) {
 	workers := timing.NewTaskGroup(s.runtime)
 	defer workers.WaitForTasks()
-	for range urgentWorkerCount {
-		workers.StartTask(func() { s.runUrgentSteps(ctx) })
-	}
 	workers.StartTask(func() { s.runAnnouncements(ctx) })
 	workers.StartTask(func() { s.runReturns(ctx) })
 	workers.StartTask(func() { s.runDepartures(ctx) })
@@ -158,6 +152,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	workers.StartTask(func() { s.runMarginUpdates(ctx) })
 	var members placement.MemberSet
 	var resumeAt time.Time
+	var lastEpoch placement.Epoch
 	exhaustiveAt := s.runtime.GetTime().Add(RescanInterval)
 	for ctx.Err() == nil {
 		view := s.agent.GetView()
@@ -176,9 +171,10 @@ func (s *Scheduler) Run(ctx context.Context) {
 		}
 		members = view.Members
 		bindAt := s.applyHoldOff(view, resumeAt)
-		if last := s.agent.lastView.Swap(view); last != nil && last.Epoch != view.Epoch {
+		if !lastEpoch.IsZero() && lastEpoch != view.Epoch {
 			s.queue.expireUndecodableStripes()
 		}
+		lastEpoch = view.Epoch
 		s.budget.limiter.SetLimitAt(s.runtime.GetTime(), rate.Limit(budgetFraction*s.getBudget().Pace/float64(min(members.Count(), maxOwnerCount))))
 		isExhaustive := s.runtime.GetTime().After(exhaustiveAt)
 		if !s.hasScanned(view) || s.isScanRequested.Load() || isExhaustive {

@@ -13,8 +13,7 @@ import (
 // session is the context of the exchanges of one step.
 type session struct {
 	*Agent
-	view     *View
-	isUrgent bool
+	view *View
 	// survey, if set, limits the inventories to its suspects.
 	survey *Survey
 	// wireBytes, if set, accumulates the size of the exchanges with other members.
@@ -25,19 +24,13 @@ type session struct {
 	contributions *batchBuffer
 }
 
-// runEach calls task for each index below count, at the priority of the session.
-func (s session) runEach(count int, task func(index int)) {
-	gate := s.Gate
-	if s.isUrgent {
-		gate = nil
-	}
-	gate.RunEach(count, task)
-}
+// runEach calls task for each index below count, at background priority.
+func (s session) runEach(count int, task func(index int)) { s.Gate.RunEach(count, task) }
 
 // readAhead loads the records that table has for the writes of getName into the page cache.
 // One blocking read after another would leave both the disk and the processor idle.
 func (s session) readAhead(ctx context.Context, table store.Table, count int, getName func(index int) sharing.WriteName) {
-	if s.isUrgent || count == 0 {
+	if count == 0 {
 		return
 	}
 	ids := make([]store.ID, count)

@@ -35,13 +35,9 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	s.wireBytes = new(atomic.Int64)
 	claims := s.claimSlots(ctx, orders, isRequested)
 	requests, batchIndexes := claims.createRequests(orders, isRequested)
-	intake := s.intake
-	if s.isUrgent {
-		intake = nil
-	}
-	intake.waitForOrders(ctx, requestedCount)
+	s.intake.waitForOrders(ctx, requestedCount)
 	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
-	intake.recordOrders(requestedCount, int(s.wireBytes.Load()))
+	s.intake.recordOrders(requestedCount, int(s.wireBytes.Load()))
 	if err := s.logReplies(requests, &replies); err != nil {
 		return nil, err
 	}
@@ -66,11 +62,6 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		}
 		return s.commitSum(commit, buffer, &orders[index], terms, confirmed)
 	}
-	if s.isUrgent && s.onUrgentItem != nil {
-		items := s.answerReads(len(orders), computeItem)
-		defer clearItems(items)
-		computeItem = func(index int, _ []byte) *register.Item { return items[index] }
-	}
 	if err := waitForLog(ctx); err != nil {
 		return nil, err
 	}
@@ -89,32 +80,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	if len(results) > 0 {
 		results[0].byteCount = uint32(s.wireBytes.Load())
 	}
-	if s.isUrgent {
-		// A read is waiting, and the item can be rebuilt again if it is lost.
-		return results, nil
-	}
 	return results, s.Sync(ctx)
-}
-
-// answerReads computes count items, each of which may be nil, and passes them to the waiting
-// reads. Only storing an item must wait until this member's log is durable: the helpers' records
-// already are, and the record of each share that it sends follows those of the contributions.
-func (s session) answerReads(count int, computeItem func(index int, buffer []byte) *register.Item) []*register.Item {
-	items := make([]*register.Item, count)
-	for index := range items {
-		if items[index] = computeItem(index, nil); items[index] != nil && items[index].IsShare() && s.isCurrent() {
-			s.onUrgentItem(items[index])
-		}
-	}
-	return items
-}
-
-func clearItems(items []*register.Item) {
-	for _, item := range items {
-		if item != nil {
-			clear(item.Data)
-		}
-	}
 }
 
 // logReplies logs the contributions that this member received for requests.

@@ -50,7 +50,7 @@ func (s forgetfulStorage) Put(table store.Table, _ store.ID, value []byte) error
 	return nil
 }
 
-// scheduleFalseDemand has liar, throughout the faults, run the real on-demand repair for any slot
+// scheduleFalseDemand has liar, throughout the faults, run the real repair for any slot
 // of which it is a spare. It forgets each result, and claims the slot at members of its choice.
 func (w *world) scheduleFalseDemand(liar *machine) {
 	w.scheduleEvent(w.drawDuration(time.Second), func() {
@@ -69,12 +69,40 @@ func (w *world) scheduleFalseDemand(liar *machine) {
 				n.getRepairView()
 			w.counters[counterFalseDemands]++
 			n.startTask(func() {
-				n.newLyingAgent(omitted).
-					RebuildDirectly(context.Background(), view, []repair.Demand{{Key: key, Slot: slot}})
+				n.demandSlot(view, key, slot, omitted)
 			})
 		}
 	})
 }
+
+// demandSlot has n order the repair of slot on itself, from homes outside omitted.
+func (n *node) demandSlot(view *repair.View, key placement.KeyID, slot sharing.Slot, omitted placement.MemberSet) {
+	positions, self := placement.GetPositions(key, n.identity.Group), n.identity.Member
+	var available sharing.SlotSet
+	for other := range sharing.AllSlots.All() {
+		if (view.Members &^ omitted).Contains(positions[other]) {
+			available = available.Add(other)
+		}
+	}
+	stripe, isHeld := n.replica.GetStripe(key)
+	helpers, canDecode := sharing.ChooseHelpers(int(stripe.Index), slot, available, n.world.random.Uint32())
+	if !isHeld || !canDecode {
+		return
+	}
+	order := repair.Order{Key: key, WriteID: stripe.WriteID, Stripe: stripe.Index, Target: repair.Holder{Member: self, Slot: slot}}
+	for helper := range helpers.All() {
+		order.Helpers = append(order.Helpers, repair.Holder{Member: positions[helper], Slot: helper})
+	}
+	associatedData := []byte{byte(protocol.TypeRebuild), byte(self), byte(self), 0}
+	sealed := view.Keys.AppendSealedRepair(nil, associatedData, codec.Encode(&orderBatch{order}))
+	envelope := &repair.Envelope{Type: protocol.TypeRebuild, Epoch: view.Epoch, Sealed: sealed}
+	_, _ = n.newLyingAgent(omitted).HandleEnvelope(context.Background(), self, n.incarnation, envelope) // The checker sees the result.
+}
+
+// orderBatch has the layout of a request of protocol.TypeRebuild.
+type orderBatch []repair.Order
+
+func (b *orderBatch) Code(c *codec.Codec) { codec.List(c, (*[]repair.Order)(b), (*repair.Order).Code) }
 
 func (n *node) newLyingAgent(omitted placement.MemberSet) (agent *repair.Agent) {
 	replicaOptions, options := n.replica.Options, n.agent.Options
