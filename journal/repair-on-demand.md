@@ -1,5 +1,7 @@
 # On-demand repair
 
+Superseded by `degraded-reads.md`. The last commit with this code in use is `79f35f3`.
+
 ## Problem
 
 Read p99 during a rack's repair missed 1.1 times the quiet p99 in two runs of three

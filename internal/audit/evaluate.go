@@ -72,6 +72,10 @@ func (e *evaluator) evaluateGroup(group []fact) error {
 		if err := evaluateFacts(group, &e.maskUses, e.evaluateMask); err != nil || e.output == nil {
 			return err
 		}
+		// No epoch determines a pad, so a saved record of one would never expire.
+		if e.maskUses[0].isPad() {
+			return nil
+		}
 		return e.updateMaskRecord(group[0].getKey(), e.maskUses)
 	case kindEpochKey:
 		return evaluateFacts(group, new([]epochKey), e.evaluateEpoch)

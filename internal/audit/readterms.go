@@ -29,3 +29,6 @@ func (s *scanner) checkReadTerm(material *msglog.Material) {
 	t.specDigest, t.masks = hashMessage(&material.Repair), []mask{{id: material.Pad, partner: t.sender}}
 	s.addMaskFacts(material.WriteID, t)
 }
+
+// isPad reports whether no other node knows the keystream of u.
+func (u *maskUse) isPad() bool { return u.partner == u.sender }

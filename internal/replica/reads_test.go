@@ -45,10 +45,12 @@ func TestPageCacheMissIsNeitherAnAnswerNorALoss(t *testing.T) {
 	item.Digests[0] = sharing.HashItem(item.WriteID, 0, 0, item.Data)
 	value := register.Value{Version: 1, WriteID: item.WriteID}
 	require.NoError(t, opened.MergeRecord(&register.Record{Path: "path", Committed: register.Proposal{Ballot: register.Ballot{Time: 1}, State: register.State{Value: value}}}))
-	require.NoError(t, opened.AddRebuiltItem(item))
 	opened.MarkReady()
-
 	request := &register.ReadRequest{Key: key}
+	require.True(t, opened.HandleRead(request).LacksItem)
+	require.NoError(t, opened.AddRebuiltItem(item))
+	require.False(t, opened.HandleRead(request).LacksItem)
+
 	for _, storage.evictedTable = range []store.Table{replica.TableRecords, replica.TableItems, replica.TableBindings} {
 		expected := opened.HandleRead(request)
 		require.Len(t, expected.Shares, 1)
