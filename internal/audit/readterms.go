@@ -11,7 +11,13 @@ import (
 func (s *scanner) checkReadTerm(material *msglog.Material) {
 	t := &s.transfer
 	if !material.IsSent || !s.isInGroup(&material.Peer) {
-		s.addViolation(ClaimRepairLocality, "%v sent a read term of write %x to %v", t.sender, material.WriteID, t.receiver)
+		s.addViolation(
+			ClaimRepairLocality,
+			"%v sent a read term of write %x to %v",
+			t.sender,
+			material.WriteID,
+			t.receiver,
+		)
 	}
 	// The target of the spec is the absent home, which receives nothing.
 	participants := material.Repair

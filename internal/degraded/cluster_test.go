@@ -27,7 +27,12 @@ const (
 )
 
 // roundTrips is indexed by group.
-var roundTrips = [placement.StripeCount]time.Duration{12 * millisecond, 38 * millisecond, 70 * millisecond, 90 * millisecond}
+var roundTrips = [placement.StripeCount]time.Duration{
+	12 * millisecond,
+	38 * millisecond,
+	70 * millisecond,
+	90 * millisecond,
+}
 
 // cluster runs real readers and services against 4 groups in virtual time.
 type cluster struct {
@@ -82,7 +87,11 @@ func newCluster(t *testing.T) *cluster {
 	}
 	for id := range clusterMap.AllNodes() {
 		n := c.getNode(id)
-		n.view = &repair.View{Epoch: placement.Epoch{Number: 1}, Members: placement.AllMembers, Keys: testKeys{self: id.Member}}
+		n.view = &repair.View{
+			Epoch:   placement.Epoch{Number: 1},
+			Members: placement.AllMembers,
+			Keys:    testKeys{self: id.Member},
+		}
 		n.getDelay = func() time.Duration { return 0 }
 		n.service = NewService(Options{
 			Self: id, Random: c.random, GetView: func() *repair.View { return n.view }, StartTimer: c.scheduleEvent,
@@ -91,7 +100,10 @@ func newCluster(t *testing.T) *cluster {
 				if c.copyMessage(notice, received); c.onNotice != nil {
 					c.onNotice(id, combiner, received)
 				}
-				c.scheduleEvent(hopTime+n.getDelay(), func() { c.getNode(combiner).service.HandleTerms(id.Member, received) })
+				c.scheduleEvent(
+					hopTime+n.getDelay(),
+					func() { c.getNode(combiner).service.HandleTerms(id.Member, received) },
+				)
 			},
 		})
 	}
@@ -131,11 +143,18 @@ func (c *cluster) addSecret() *testSecret {
 }
 
 func (c *cluster) newProposal(s *testSecret, version uint64) *register.Proposal {
-	value := register.Value{Version: version, WriteID: sharing.WriteID{byte(version)}, Locations: register.GetHomeLocations(s.layout.Primaries)}
+	value := register.Value{
+		Version:   version,
+		WriteID:   sharing.WriteID{byte(version)},
+		Locations: register.GetHomeLocations(s.layout.Primaries),
+	}
 	split, err := sharing.SplitSecret(c.random, s.path, value.WriteID, fmt.Append(nil, s.path, version))
 	require.NoError(c.t, err)
 	s.splits[value.WriteID] = split
-	return &register.Proposal{Ballot: register.Ballot{Time: register.Timestamp(version)}, State: register.State{Value: value}}
+	return &register.Proposal{
+		Ballot: register.Ballot{Time: register.Timestamp(version)},
+		State:  register.State{Value: value},
+	}
 }
 
 func (s *testSecret) getHome(group placement.GroupID, position int) placement.NodeID {
@@ -163,7 +182,10 @@ func (c *cluster) answerRead(id placement.NodeID, request *register.ReadRequest)
 			Data:       slices.Clone(s.splits[writeID].Items[stripe][slot]),
 		}
 		if reply.HelperItems = append(reply.HelperItems, item); slot.IsShare() {
-			reply.Shares = append(reply.Shares, register.Share{WriteID: writeID, Stripe: item.Stripe, Slot: slot, Data: item.Data})
+			reply.Shares = append(
+				reply.Shares,
+				register.Share{WriteID: writeID, Stripe: item.Stripe, Slot: slot, Data: item.Data},
+			)
 		}
 	}
 	return reply

@@ -55,7 +55,11 @@ func (s *Service) startSum(read *register.ReadRequest, positions *placement.Posi
 	for _, item := range reply.HelperItems {
 		if data := s.computeTerm(view, order, positions, item, new(msglog.Material)); data != nil {
 			share := register.Share{
-				WriteID: item.WriteID, Stripe: item.Stripe, Slot: order.Target, Data: data, Digest: &item.Digests[order.Target],
+				WriteID: item.WriteID,
+				Stripe:  item.Stripe,
+				Slot:    order.Target,
+				Data:    data,
+				Digest:  &item.Digests[order.Target],
 			}
 			request.epoch, request.sums = view.Epoch, append(request.sums, register.PaddedShare{Share: share})
 			size += 2 * len(data)
@@ -66,7 +70,8 @@ func (s *Service) startSum(read *register.ReadRequest, positions *placement.Posi
 		request.senders = append(request.senders, positions[slot])
 	}
 	name := sumName{read.Key, order.ID}
-	if len(request.sums) == 0 || !s.addPart(name, s.Self.Member, size, func(sum *pendingSum) { sum.request = request }) {
+	if len(request.sums) == 0 ||
+		!s.addPart(name, s.Self.Member, size, func(sum *pendingSum) { sum.request = request }) {
 		request.finishSum(nil)
 	}
 }
@@ -78,13 +83,23 @@ func (s *Service) HandleTerms(sender placement.MemberIndex, notice *TermNotice) 
 		size += len(term.Data)
 	}
 	if sender != s.Self.Member {
-		s.addPart(sumName{notice.Key, notice.ReadID}, sender, size, func(sum *pendingSum) { sum.notices[sender] = notice })
+		s.addPart(
+			sumName{notice.Key, notice.ReadID},
+			sender,
+			size,
+			func(sum *pendingSum) { sum.notices[sender] = notice },
+		)
 	}
 }
 
 // addPart calls store for the first part of a sum from member, unless that member is at its limit.
 // It finishes the sum if no more parts are needed.
-func (s *Service) addPart(name sumName, member placement.MemberIndex, size int, store func(*pendingSum)) (isAdded bool) {
+func (s *Service) addPart(
+	name sumName,
+	member placement.MemberIndex,
+	size int,
+	store func(*pendingSum),
+) (isAdded bool) {
 	s.mutex.Lock()
 	sum := s.sums[name]
 	if s.heldBytes[member]+size > maxHeldBytes || sum != nil && sum.heldBytes[member] > 0 {

@@ -155,7 +155,12 @@ func (s *Service) computeTerm(view *repair.View, order *register.DegradedOrder, 
 		return nil
 	}
 	*material = msglog.Material{
-		Purpose: msglog.PurposeReadTerm, IsSent: true, Key: item.Key, WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot,
+		Purpose: msglog.PurposeReadTerm,
+		IsSent:  true,
+		Key:     item.Key,
+		WriteID: item.WriteID,
+		Stripe:  item.Stripe,
+		Slot:    item.Slot,
 		Repair: sharing.RepairSpec{
 			Epoch: view.Epoch, RepairID: order.ID, WriteID: item.WriteID, Stripe: int(item.Stripe),
 			TargetSlot: order.Target, Target: sharing.Participant{Member: positions[order.Target]},
@@ -170,7 +175,8 @@ func (s *Service) computeTerm(view *repair.View, order *register.DegradedOrder, 
 		material.Repair.Helpers = append(material.Repair.Helpers, sharing.Helper{Participant: helper, Slot: slot})
 	}
 	data := make([]byte, len(item.Data))
-	form, err := sharing.NewContributor(s.Self.Member, view.Keys.GetPairwiseKey).WriteReadTerm(&material.Repair, item.Data, data)
+	form, err := sharing.NewContributor(s.Self.Member, view.Keys.GetPairwiseKey).
+		WriteReadTerm(&material.Repair, item.Data, data)
 	if err != nil {
 		return nil
 	}

@@ -162,7 +162,14 @@ func TestContendedReadAvoidsSlowMembersAndGroups(t *testing.T) {
 			r := c.startRead(s, true)
 			c.runFor(time.Second)
 			r.requireVersion(2)
-			require.LessOrEqual(t, r.latency, expectedLatency+hopTime, "position %d, slow group %d", position, slowGroup)
+			require.LessOrEqual(
+				t,
+				r.latency,
+				expectedLatency+hopTime,
+				"position %d, slow group %d",
+				position,
+				slowGroup,
+			)
 			require.Zero(t, r.asked[slowGroup])
 		}
 	}
@@ -214,7 +221,13 @@ func TestSlowNodesStayOutOfTheP99(t *testing.T) {
 		c, secrets := newLoadedCluster(t)
 		setFaults(c)
 		reads := c.runLoad(secrets, 8*time.Second)
-		t.Logf("%s: p99 %v, %.1f messages a read, %+v", name, getP99(reads), float64(c.messageCount)/float64(len(reads)), c.budget.GetCounts())
+		t.Logf(
+			"%s: p99 %v, %.1f messages a read, %+v",
+			name,
+			getP99(reads),
+			float64(c.messageCount)/float64(len(reads)),
+			c.budget.GetCounts(),
+		)
 		require.LessOrEqual(t, getP99(reads), oneRoundTrip, name)
 	}
 }

@@ -44,7 +44,11 @@ func listSpecs(stripe int) (specs []sharing.ReadSpec) {
 }
 
 // runDegradedRead reads from group 0, and returns the shares from the combiner and the calls.
-func (c *cluster) runDegradedRead(s *testSecret, spec sharing.ReadSpec, fillRandom func([]byte)) (shares []register.Share, calls [placement.SlotsPerStripe]*register.ReadRequest) {
+func (c *cluster) runDegradedRead(
+	s *testSecret,
+	spec sharing.ReadSpec,
+	fillRandom func([]byte),
+) (shares []register.Share, calls [placement.SlotsPerStripe]*register.ReadRequest) {
 	calls = register.NewDegradedCalls(&register.ReadRequest{Key: s.layout.Key, Path: s.path}, spec, fillRandom)
 	hasVote := false
 	for slot := range spec.Helpers.All() {
@@ -103,7 +107,13 @@ func TestPadDependsOnTheSeedAndTheNonce(t *testing.T) {
 	var pads [][]byte
 	for index := range byte(4) {
 		pads = append(pads, make([]byte, 64))
-		sharing.Pad{Spec: new(sharing.ReadSpec), Nonce: sharing.PadNonce{index / 2}}.AddKeystream(&sharing.PadSeed{index % 2}, pads[index])
+		sharing.Pad{
+			Spec:  new(sharing.ReadSpec),
+			Nonce: sharing.PadNonce{index / 2},
+		}.AddKeystream(
+			&sharing.PadSeed{index % 2},
+			pads[index],
+		)
 	}
 	require.Equal(t, len(pads), computeRank(pads))
 }
@@ -169,7 +179,14 @@ func TestLyingMemberCostsOnlyTime(t *testing.T) {
 					notice.Terms[0].Data[0]++
 				}
 			}
-			require.LessOrEqual(t, c.readSecret(s, 1).latency, roundTrips[1]+roundTrips[2], "%s at position %d", name, position)
+			require.LessOrEqual(
+				t,
+				c.readSecret(s, 1).latency,
+				roundTrips[1]+roundTrips[2],
+				"%s at position %d",
+				name,
+				position,
+			)
 		}
 	}
 }

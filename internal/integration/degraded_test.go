@@ -25,7 +25,8 @@ func TestDegradedReadsStoreNothingAndAreLogged(t *testing.T) {
 	dead := []placement.NodeID{{Group: 0, Member: 0}, {Group: 1, Member: 0}, {Group: 1, Member: 1}}
 	c.killNodes(slices.Concat(dead, listSiteNodes(2), listSiteNodes(3))...)
 	c.waitForReport("both groups have a new epoch", func(report *status.Report) bool {
-		return len(report.Groups[0].Members) == placement.GroupSize-1 && len(report.Groups[1].Members) == placement.GroupSize-2
+		return len(report.Groups[0].Members) == placement.GroupSize-1 &&
+			len(report.Groups[1].Members) == placement.GroupSize-2
 	})
 	stored := c.readDisks(c.listRunningNodes()...)
 	earlierCount := len(recorder.listMessages(t))

@@ -79,7 +79,11 @@ func (g *sourceGroup) findDegradedOption(slot sharing.Slot, writeID sharing.Writ
 }
 
 // startDegradedRead sends request with an order to each helper of option, and returns them.
-func (s *shareSources) startDegradedRead(source *sourceGroup, option *shareOption, request *ReadRequest) placement.MemberSet {
+func (s *shareSources) startDegradedRead(
+	source *sourceGroup,
+	option *shareOption,
+	request *ReadRequest,
+) placement.MemberSet {
 	spec := sharing.ReadSpec{Target: option.slot, Combiner: option.combiner, Helpers: option.helpers}
 	calls := NewDegradedCalls(request, spec, s.environment.FillRandom)
 	for slot := range option.helpers.All() {
@@ -123,7 +127,15 @@ func (m *ReadRequest) OpenSums(reply *ReadReply) (shares []Share) {
 		}
 		nonces := sum.Nonces
 		for sender := range r.spec.GetSenders().All() {
-			sharing.Pad{Spec: &r.spec, WriteID: sum.WriteID, Sender: sender, Nonce: nonces[0]}.AddKeystream(&r.seeds[sender], sum.Data)
+			sharing.Pad{
+				Spec:    &r.spec,
+				WriteID: sum.WriteID,
+				Sender:  sender,
+				Nonce:   nonces[0],
+			}.AddKeystream(
+				&r.seeds[sender],
+				sum.Data,
+			)
 			nonces = nonces[1:]
 		}
 		shares = append(shares, Share{WriteID: sum.WriteID, Stripe: sum.Stripe, Slot: r.spec.Target, Data: sum.Data})

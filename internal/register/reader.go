@@ -68,7 +68,15 @@ func NewReader(environment ReadEnvironment, clusterMap *placement.Map, path stri
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
 	r.evidence.layout, r.sources.path = &r.layout, path
 	r.sources.initializeSources(environment, clusterMap, &r.layout)
-	r.shares, r.senders = make([]Share, 0, placement.ShareThreshold), make([]placement.NodeID, 0, placement.ShareThreshold)
+	r.shares, r.senders = make(
+		[]Share,
+		0,
+		placement.ShareThreshold,
+	), make(
+		[]placement.NodeID,
+		0,
+		placement.ShareThreshold,
+	)
 	return r
 }
 
@@ -172,7 +180,11 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 		}
 	case *AcceptRequest:
 		if vote, _ := reply.(*Vote); vote != nil && vote.IsGranted && vote.Role.IsVoterOf(&r.layout) {
-			r.evidence.addVote(r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value), node, &vote.Voter)
+			r.evidence.addVote(
+				r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value),
+				node,
+				&vote.Voter,
+			)
 		}
 	default:
 		r.resolution.handleReply(node, call, reply)

@@ -38,9 +38,20 @@ func BenchmarkQuietRead(b *testing.B) {
 		for _, message := range e.messages {
 			stripe, _ := layout.FindStripe(message.node.Group)
 			slot := layout.Positions[stripe].FindPosition(message.node.Member)
-			share := Share{WriteID: value.WriteID, Stripe: uint8(stripe), Slot: sharing.Slot(slot), Data: slices.Clone(split.Items[stripe][slot])}
+			share := Share{
+				WriteID: value.WriteID,
+				Stripe:  uint8(stripe),
+				Slot:    sharing.Slot(slot),
+				Data:    slices.Clone(split.Items[stripe][slot]),
+			}
 			ballot := Ballot{Time: 1}
-			reply := &ReadReply{IsReady: true, Floor: ballot, CommittedBallot: ballot, Committed: value, Shares: []Share{share}}
+			reply := &ReadReply{
+				IsReady:         true,
+				Floor:           ballot,
+				CommittedBallot: ballot,
+				Committed:       value,
+				Shares:          []Share{share},
+			}
 			reader.HandleReply(message.node, message.request.(Call), reply)
 		}
 		if e.messages = e.messages[:0]; !reader.IsDone() {

@@ -98,7 +98,12 @@ func (s *shareSources) askShareHolders(target *Value, received []Share) {
 	groups, options := s.listGroups(target), make([]shareOption, 0, placement.StripeCount*placement.SharesPerStripe)
 	var voters placement.VoterSet
 	for index, source := range groups {
-		options, unsupplied[index] = s.appendOptions(options, source, shareSlots&^receivedSlots[source.heldStripe], request.WriteID)
+		options, unsupplied[index] = s.appendOptions(
+			options,
+			source,
+			shareSlots&^receivedSlots[source.heldStripe],
+			request.WriteID,
+		)
 		voters[source.stripe] = source.answered
 	}
 	slices.SortStableFunc(options, func(a, b shareOption) int { return cmp.Compare(a.replyTime, b.replyTime) })
@@ -167,7 +172,12 @@ func (s *shareSources) askSpares(source *sourceGroup, request *ReadRequest) {
 func (s *shareSources) askStripe(source *sourceGroup) {
 	source.forgetAnswers()
 	source.heldStripe = source.stripe
-	options, _ := s.appendOptions(make([]shareOption, 0, placement.SharesPerStripe), source, shareSlots, sharing.WriteID{})
+	options, _ := s.appendOptions(
+		make([]shareOption, 0, placement.SharesPerStripe),
+		source,
+		shareSlots,
+		sharing.WriteID{},
+	)
 	for index := range options {
 		options[index].needsCall = true
 	}

@@ -76,7 +76,11 @@ type sourceGroup struct {
 	degradedReads [placement.SharesPerStripe]*degradedRead
 }
 
-func (s *shareSources) initializeSources(environment ReadEnvironment, clusterMap *placement.Map, layout *placement.Layout) {
+func (s *shareSources) initializeSources(
+	environment ReadEnvironment,
+	clusterMap *placement.Map,
+	layout *placement.Layout,
+) {
 	s.environment, s.clusterMap, s.layout, s.neededCount = environment, clusterMap, layout, placement.ShareThreshold
 	s.tolerance = environment.GetTolerance()
 	var late placement.MemberSet
@@ -198,9 +202,14 @@ func (s *shareSources) listGroups(target *Value) (groups [placement.StripeCount]
 			groups[stripe].heldStripe = stripe
 			continue
 		}
-		if holder := target.Locations[stripe].GetHolder(); holder != groups[stripe].group && s.clusterMap.HasGroup(holder) {
+		if holder := target.Locations[stripe].GetHolder(); holder != groups[stripe].group &&
+			s.clusterMap.HasGroup(holder) {
 			if groups[stripe] = s.findGroup(holder); groups[stripe] == nil {
-				groups[stripe] = &sourceGroup{stripe: stripe, group: holder, positions: placement.GetPositions(s.layout.Key, holder)}
+				groups[stripe] = &sourceGroup{
+					stripe:    stripe,
+					group:     holder,
+					positions: placement.GetPositions(s.layout.Key, holder),
+				}
 				s.measureGroup(groups[stripe])
 				s.handoffs = append(s.handoffs, groups[stripe])
 			}

@@ -67,7 +67,14 @@ func callMembers[Reply any, Pointer interface {
 	for index, member := range members {
 		calls.Go(func() {
 			var reply Reply
-			if data, err := pool.Call(ctx, getNodeID(member), uint8(messageType), transport.PriorityClient, body); err == nil && codec.Decode(data, Pointer(&reply)) == nil {
+			if data, err := pool.Call(
+				ctx,
+				getNodeID(member),
+				uint8(messageType),
+				transport.PriorityClient,
+				body,
+			); err == nil &&
+				codec.Decode(data, Pointer(&reply)) == nil {
 				replies[index] = reply
 			}
 		})
@@ -95,7 +102,12 @@ func (p *prober) probeRead(ctx context.Context, s *secret, scheduledAt time.Time
 	if slot := slices.IndexFunc(shares[:], func(data []byte) bool { return data == nil }); slot >= 0 {
 		p.fetchShares(ctx, s, reachable.Remove(sharing.Slot(slot)), &shares)
 	}
-	latency, isComplete := time.Since(scheduledAt), !slices.ContainsFunc(shares[:], func(data []byte) bool { return data == nil })
+	latency, isComplete := time.Since(
+		scheduledAt,
+	), !slices.ContainsFunc(
+		shares[:],
+		func(data []byte) bool { return data == nil },
+	)
 	split, err := s.computeSplit()
 
 	p.mutex.Lock()
@@ -111,13 +123,22 @@ func (p *prober) probeRead(ctx context.Context, s *secret, scheduledAt time.Time
 }
 
 // fetchShares asks the homes of the available slots for the nil entries of shares.
-func (p *prober) fetchShares(ctx context.Context, s *secret, available sharing.SlotSet, shares *[placement.SharesPerStripe][]byte) {
+func (p *prober) fetchShares(
+	ctx context.Context,
+	s *secret,
+	available sharing.SlotSet,
+	shares *[placement.SharesPerStripe][]byte,
+) {
 	request := &register.ReadRequest{Key: s.key, Path: s.path}
 	var calls [placement.SlotsPerStripe]*register.ReadRequest
 	for slot := range sharing.Slot(placement.SharesPerStripe) {
 		helpers, canDecode := sharing.ChooseHelpers(s.stripe, slot, available, 0)
 		if shares[slot] == nil && !available.Contains(slot) && canDecode {
-			spec := sharing.ReadSpec{Target: slot, Helpers: helpers, Combiner: slices.Max(slices.Collect(helpers.All()))}
+			spec := sharing.ReadSpec{
+				Target:   slot,
+				Helpers:  helpers,
+				Combiner: slices.Max(slices.Collect(helpers.All())),
+			}
 			calls = register.NewDegradedCalls(request, spec, func(buffer []byte) { _, _ = cryptorand.Read(buffer) })
 		}
 	}
@@ -127,7 +148,8 @@ func (p *prober) fetchShares(ctx context.Context, s *secret, available sharing.S
 		if call == nil && slot.IsShare() && shares[slot] == nil && available.Contains(slot) {
 			call = request
 		}
-		if call == nil || rpc.CallNode(ctx, p.pool, getNodeID(s.positions[slot]), transport.PriorityClient, call, reply) != nil {
+		if call == nil ||
+			rpc.CallNode(ctx, p.pool, getNodeID(s.positions[slot]), transport.PriorityClient, call, reply) != nil {
 			return
 		}
 		if received[slot] = reply.Shares; call.DependsOnOtherNodes() {
@@ -144,7 +166,13 @@ func (p *prober) fetchShares(ctx context.Context, s *secret, available sharing.S
 func (p *prober) probeWrite(ctx context.Context, s *secret, scheduledAt time.Time) {
 	ballot := register.Ballot{Time: register.Timestamp(scheduledAt.UnixMicro()), Proposer: rand.Uint64()}
 	members := slices.DeleteFunc(s.positions[:], func(member placement.MemberIndex) bool { return member == failingMember })[:placement.SlotsPerStripe]
-	votes := callMembers[register.Vote](ctx, p.pool, members, protocol.TypePrepare, codec.Encode(&register.PrepareRequest{Path: s.path, Ballot: ballot}))
+	votes := callMembers[register.Vote](
+		ctx,
+		p.pool,
+		members,
+		protocol.TypePrepare,
+		codec.Encode(&register.PrepareRequest{Path: s.path, Ballot: ballot}),
+	)
 	latency, withdrawal := time.Since(scheduledAt), codec.Encode(&register.WithdrawNotice{Path: s.path, Ballot: ballot})
 	for _, member := range members {
 		p.pool.Notify(getNodeID(member), uint8(protocol.TypeWithdraw), transport.PriorityClient, withdrawal)
@@ -168,5 +196,11 @@ func (s *latencySamples) summarizeLatencies() Latencies {
 	}
 	slices.Sort(s.latencies)
 	getPercentile := func(percent int) float64 { return s.latencies[(len(s.latencies)-1)*percent/100].Seconds() * 1000 }
-	return Latencies{Count: len(s.latencies), FailureCount: s.failureCount, P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	return Latencies{
+		Count:        len(s.latencies),
+		FailureCount: s.failureCount,
+		P50:          getPercentile(50),
+		P99:          getPercentile(99),
+		Max:          getPercentile(100),
+	}
 }

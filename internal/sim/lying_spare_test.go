@@ -89,14 +89,21 @@ func (n *node) demandSlot(view *repair.View, key placement.KeyID, slot sharing.S
 	if !isHeld || !canDecode {
 		return
 	}
-	order := repair.Order{Key: key, WriteID: stripe.WriteID, Stripe: stripe.Index, Target: repair.Holder{Member: self, Slot: slot}}
+	order := repair.Order{
+		Key:     key,
+		WriteID: stripe.WriteID,
+		Stripe:  stripe.Index,
+		Target:  repair.Holder{Member: self, Slot: slot},
+	}
 	for helper := range helpers.All() {
 		order.Helpers = append(order.Helpers, repair.Holder{Member: positions[helper], Slot: helper})
 	}
 	associatedData := []byte{byte(protocol.TypeRebuild), byte(self), byte(self), 0}
 	sealed := view.Keys.AppendSealedRepair(nil, associatedData, codec.Encode(&orderBatch{order}))
 	envelope := &repair.Envelope{Type: protocol.TypeRebuild, Epoch: view.Epoch, Sealed: sealed}
-	_, _ = n.newLyingAgent(omitted).HandleEnvelope(context.Background(), self, n.incarnation, envelope) // The checker sees the result.
+	_, _ = n.newLyingAgent(omitted).
+		HandleEnvelope(context.Background(), self, n.incarnation, envelope)
+	// The checker sees the result.
 }
 
 // orderBatch has the layout of a request of protocol.TypeRebuild.
