@@ -214,7 +214,7 @@ func (s *testStripe) codeOrder(
 		for slot := range helpers.All() {
 			c.Array([]byte{byte(s.positions[slot]), byte(slot)})
 		}
-		if c.Flags(new(false), new(presented != nil)); presented != nil {
+		if c.Bool(new(presented != nil)); presented != nil {
 			codec.Uint(c, &presented.members)
 			c.Bool(new(true))
 			for attester := range presented.tags {
