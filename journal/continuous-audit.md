@@ -41,6 +41,7 @@ A dead node stops holding the proof when 7 others install an epoch without it. T
 
 - A round that stopped at its read limit first suspended every judgement about that node. Such rounds recur, so the grace period of a missing segment restarted forever. Only what follows the unread blocks is suspended now.
 - An installation first closed the previous epoch. It is not synced at once, so the log of an idle node would have seemed to lack an epoch that it had left. The promise closes it now.
+- A client that was an hour behind the nodes counted as dead, and its open segment was pruned. One that ships a backlog is behind too, so it must also have stopped growing.
 - A send without a receipt was assigned to an incarnation by its time. If the replacement's log is late, that blames the dead machine, so the assignment waits until the proof has passed that time.
 
 ## Measurements
@@ -55,4 +56,6 @@ A dead node stops holding the proof when 7 others install an epoch without it. T
 
 In the last run, rounds took 0.34 s of wall-clock time for each second of load, and 29 µs for each repair. At those rates a rack repair of 100 s would put the proof about 310 s behind; by CPU time on 16 free cores it is under 140 s. In the second run, lookups took 17% of the audit's CPU, compaction 16% and the sweep 14%. The sweep was serial at first, and 14% of the work.
 
-On a local cluster of 50 nodes at 300 requests a second, 36 nodes died in pairs from different sites within 200 s, with their disks. The audit was PROVED. The state directory stayed between 11 and 16 MB after the first minute, and the collected logs between 25 and 60 MB. A campaign with moves, a rebuild and a rollback had no violation, and gaps only where two members of a group were wiped together.
+Those runs used one `Get` for each lookup. With one iterator for each worker, the second row became 1.43 s and 124 µs, and 23 µs of wall-clock time for a repair at a load average of 90 or more. That run had its files in memory, so the gain is not the iterator's alone. Two repetitions at 40 million writes exceeded their timeouts at load averages above 150, so the manual has the earlier figures.
+
+On a local cluster of 50 nodes at 300 requests a second, 36 nodes died in pairs from different sites within 200 s, with their disks. The audit was PROVED. The state directory stayed between 11 and 16 MB after the first minute, and the collected logs between 25 and 60 MB. It was also PROVED after 26 replacements, each followed by a SIGKILL of the collector. A campaign with moves, a rebuild and a rollback had no violation, and gaps only where two members of a group were wiped together.
