@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"sharevault/internal/disklimit"
 )
 
 // Write durably creates or replaces file with mode 0600. It creates missing
@@ -64,6 +66,7 @@ func publishFile(file string, write func(io.Writer) error, assignName func(oldNa
 	if err != nil {
 		return err
 	}
+	disklimit.Process.WaitForSync(0)
 	if err = errors.Join(write(temporary), temporary.Sync(), temporary.Close()); err == nil {
 		err = assignName(temporary.Name(), file)
 	}
@@ -84,6 +87,7 @@ func SyncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
+	disklimit.Process.WaitForSync(0)
 	return errors.Join(handle.Sync(), handle.Close())
 }
 

@@ -70,6 +70,8 @@ type Options struct {
 	SampleFile string `json:"-"`
 	// Fault, if set, is injected during the load.
 	Fault *Fault `json:"-"`
+	// Slowdown, if set, is injected during the load.
+	Slowdown *Slowdown `json:"-"`
 	// ProgressOutput, if set, receives progress bars.
 	ProgressOutput io.Writer `json:"-"`
 	// LogOutput, if set, receives a line at each checkpoint of a preload or a read of all.
@@ -93,7 +95,9 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("warmup is %v, duration %v and timeout %v; expected none negative and a positive timeout", o.Warmup, o.Duration, o.Timeout)
 	case o.Shard.Count > 0 && o.SecretCount == 0:
 		return errors.New("a shard needs the secret count of the whole data set")
-	case o.Fault != nil && o.ReadAll:
+	case o.Slowdown != nil && (o.Slowdown.After < 0 || o.Slowdown.After >= o.Duration):
+		return fmt.Errorf("slowdown is scheduled at %v, expected a time within the duration %v", o.Slowdown.After, o.Duration)
+	case (o.Fault != nil || o.Slowdown != nil) && o.ReadAll:
 		return errors.New("a fault needs a timed load, not a read of all secrets")
 	case o.Fault != nil && (o.Fault.After < 0 || o.Fault.After >= o.Duration):
 		return fmt.Errorf("fault is scheduled at %v, expected a time within the duration %v", o.Fault.After, o.Duration)

@@ -19,11 +19,12 @@ type Report struct {
 	PreloadSeconds float64 `json:"preload_seconds"`
 	Total          Window  `json:"total"`
 	// WrongAnswerCount includes the preload and the warmup.
-	WrongAnswerCount    int          `json:"wrong_answers"`
-	WrongAnswerExamples []string     `json:"wrong_answer_examples,omitempty"`
-	ErrorExamples       []string     `json:"error_examples,omitempty"`
-	UnreadableCount     int          `json:"unreadable_secrets"`
-	Fault               *FaultReport `json:"fault,omitempty"`
+	WrongAnswerCount    int             `json:"wrong_answers"`
+	WrongAnswerExamples []string        `json:"wrong_answer_examples,omitempty"`
+	ErrorExamples       []string        `json:"error_examples,omitempty"`
+	UnreadableCount     int             `json:"unreadable_secrets"`
+	Fault               *FaultReport    `json:"fault,omitempty"`
+	Slowdown            *SlowdownReport `json:"slowdown,omitempty"`
 	// Windows holds selections of the requests, after a fault or from [Merge].
 	Windows []NamedWindow `json:"windows,omitempty"`
 	// Timeline has one window per second.
@@ -76,6 +77,9 @@ func (r *Report) FormatText(includeTimeline bool) string {
 		fmt.Fprintf(&text, "\nbefore %s:\n%s\nduring repair:\n%s", fault.Description, formatWindow(fault.Before), formatWindow(fault.DuringRepair))
 		fmt.Fprintf(&text, "repaired: %t after %.1f s; %d items rebuilt, at most %d awaiting repair\n",
 			fault.IsRepaired, fault.RepairSeconds, fault.RebuiltItemCount, fault.MaxAwaitingRepairCount)
+	}
+	if r.Slowdown != nil {
+		text.WriteString(r.Slowdown.formatText())
 	}
 	for _, window := range r.Windows {
 		fmt.Fprintf(&text, "\n%s, from %.1f to %.1f s:\n%s", window.Name, window.StartSeconds, window.EndSeconds, formatWindow(window.Window))

@@ -115,6 +115,10 @@ func (r *runner) measureLoad(ctx context.Context, samples *recorder, report *Rep
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.generateLoad(loadContext, keys, samples) })
 	tasks.Go(func() { r.showElapsedTime(loadContext) })
+	slowdown, injected := r.options.Slowdown, injection{}
+	if slowdown != nil {
+		tasks.Go(func() { injected = slowdown.injectOnTime(loadContext, samples.startedAt) })
+	}
 	var err error
 	duration := r.options.Duration
 	if r.options.Fault != nil {
@@ -127,10 +131,16 @@ func (r *runner) measureLoad(ctx context.Context, samples *recorder, report *Rep
 	}
 	stopLoad()
 	tasks.Wait()
+	if err = cmp.Or(err, injected.err); injected.isAttempted {
+		err = errors.Join(err, slowdown.Revert())
+	}
 	if err != nil {
 		return err
 	}
 	report.addSamples(samples, duration)
+	if slowdown != nil {
+		report.Slowdown = slowdown.createReport(samples, injected, duration)
+	}
 	if report.Fault != nil {
 		report.addFaultWindows(samples, r.options.Fault.Groups)
 	}

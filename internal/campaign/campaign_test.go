@@ -69,6 +69,12 @@ func (c fakeCluster) Partition(targets ...devcluster.Target) error {
 	return Fault{Targets: targets}.visitTargets(func(target devcluster.Target) error { return c.beginFault(target, Partition) })
 }
 
+func (c fakeCluster) Slow(target devcluster.Target, limits devcluster.Limits) error {
+	return errors.Join(limits.Validate(), c.beginFault(target, CPU))
+}
+
+func (c fakeCluster) EndSlowdown(target devcluster.Target) error { return c.endFault(target, CPU) }
+
 func (c fakeCluster) Heal() error {
 	maps.DeleteFunc(c, func(_ devcluster.Target, kind FaultKind) bool { return kind == Partition })
 	return nil
@@ -271,6 +277,7 @@ func TestHasQuorum(t *testing.T) {
 		{"one site and 3 racks", failRacks(3), true, true},
 		{"one site and 4 racks", failRacks(4), true, false},
 		{"three sites", []Fault{failSite(Kill, 0), failSite(Kill, 1), failSite(Kill, 2)}, false, false},
+		{"three slow sites", []Fault{failSite(Delay, 0), failSite(CPU, 1), failSite(Disk, 2)}, true, true},
 		{"client's site is killed", []Fault{failSite(Kill, 3)}, true, true},
 		{"client's site is isolated", []Fault{failSite(Partition, 3)}, false, false},
 	}

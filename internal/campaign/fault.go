@@ -32,7 +32,7 @@ const (
 )
 
 // AllFaultKinds lists every kind.
-var AllFaultKinds = []FaultKind{Kill, Restart, Pause, Partition, Wipe, Replace, Rollback, Corrupt}
+var AllFaultKinds = []FaultKind{Kill, Restart, Pause, Partition, Wipe, Replace, Rollback, Corrupt, Delay, Loss, CPU, Stall, Disk}
 
 func (k FaultKind) isDestructive() bool {
 	return k == Wipe || k == Replace || k == Rollback || k == Corrupt
@@ -46,11 +46,17 @@ type Fault struct {
 	Targets []devcluster.Target
 	// node is the target of a [Rollback] or [Corrupt].
 	node   devcluster.Node
+	limits devcluster.Limits
 	isSite bool
 	nodes  []placement.NodeID
 }
 
-func (f Fault) String() string { return fmt.Sprintf("%s %v", f.Kind, f.Targets) }
+func (f Fault) String() string {
+	if f.Kind.isSlowdown() {
+		return fmt.Sprintf("slow %v %v", f.Targets, f.limits)
+	}
+	return fmt.Sprintf("%s %v", f.Kind, f.Targets)
+}
 
 // MarshalText implements [encoding.TextMarshaler].
 func (f Fault) MarshalText() ([]byte, error) { return []byte(f.String()), nil }

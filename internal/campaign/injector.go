@@ -23,6 +23,8 @@ type Cluster interface {
 	Resume(target devcluster.Target) error
 	Partition(targets ...devcluster.Target) error
 	Heal() error
+	Slow(target devcluster.Target, limits devcluster.Limits) error
+	EndSlowdown(target devcluster.Target) error
 	SnapshotData(node devcluster.Node, name string) error
 	RollBackData(node devcluster.Node, name string) error
 	CorruptData(node devcluster.Node, byteCount int, random *rand.Rand) ([]devcluster.Corruption, error)
@@ -55,6 +57,8 @@ func (i *injector) injectFault(fault Fault) error {
 		return fault.visitTargets(i.cluster.Pause)
 	case Partition:
 		return i.cluster.Partition(fault.Targets...)
+	case Delay, Loss, CPU, Stall, Disk:
+		return fault.visitTargets(func(target devcluster.Target) error { return i.cluster.Slow(target, fault.limits) })
 	case Rollback:
 		return i.cluster.SnapshotData(fault.node, snapshotName)
 	case Corrupt:
@@ -73,6 +77,8 @@ func (i *injector) revertFault(fault Fault) error {
 		return fault.visitTargets(i.cluster.Replace)
 	case Pause:
 		return fault.visitTargets(i.cluster.Resume)
+	case Delay, Loss, CPU, Stall, Disk:
+		return fault.visitTargets(i.cluster.EndSlowdown)
 	case Rollback:
 		return errors.Join(i.cluster.RollBackData(fault.node, snapshotName), fault.visitTargets(i.cluster.Restart))
 	default:

@@ -56,6 +56,9 @@ func (p *planner) drawRound() round {
 		if slices.ContainsFunc(fault.nodes, func(node placement.NodeID) bool { return affected[node.Group].Contains(node.Member) }) {
 			continue
 		}
+		if fault.Kind.isSlowdown() {
+			fault.limits = p.drawLimits(fault.Kind)
+		}
 		if fault.Kind.isDestructive() {
 			if p.destroyed.getMaxCountWith(fault.nodes) > maxDestroyedMemberCount {
 				next.requiresHealth, p.destroyed = true, maps.Clone(destroyedInRound)

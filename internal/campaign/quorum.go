@@ -33,7 +33,7 @@ func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 	unavailable := memberSets{}
 	for _, fault := range faults {
 		// These nodes run until the end of the round.
-		if fault.Kind != Rollback && fault.Kind != Corrupt {
+		if fault.Kind != Rollback && fault.Kind != Corrupt && !fault.Kind.isSlowdown() {
 			unavailable.addNodes(fault.nodes)
 		}
 		if fault.Kind == Partition && fault.isSite {

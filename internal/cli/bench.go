@@ -26,6 +26,8 @@ type benchFlags struct {
 	options             bench.Options
 	fault               bench.Fault
 	killTarget          string
+	slowdown            bench.Slowdown
+	slowTargets         []string
 	wipe, isRangeOrder  bool
 	isJSON, hasTimeline bool
 }
@@ -41,6 +43,7 @@ func newBenchCommand() *cobra.Command {
 			"The exit code is 1 after a wrong answer, an unreadable secret or an unfinished repair.",
 		Example: "  sharevault bench --secrets 10000 --rate 2000 --duration 30s\n" +
 			"  sharevault bench --rate 2000 --kill rack:0/3 --wipe --kill-after 5s\n" +
+			"  sharevault bench --rate 2000 --duration 20s --slow node:0/0/3,cpu=25,iops=50\n" +
 			"  sharevault bench --read-all\n" +
 			"  sharevault bench --config client.toml --secrets 40000000 --shard 3/12 --duration 0",
 		Args: cobra.NoArgs,
@@ -71,10 +74,14 @@ func newBenchCommand() *cobra.Command {
 	set.BoolVar(&flags.wipe, "wipe", false, "with --kill, also destroy the disks")
 	set.DurationVar(&flags.fault.After, "kill-after", 5*time.Second, "time of --kill in the measurement")
 	set.DurationVar(&flags.fault.RepairTimeout, "repair-timeout", 5*time.Minute, "longest wait for the repair after --kill")
+	set.StringArrayVar(&flags.slowTargets, "slow", nil, "`TARGET,LIMIT=VALUE,...` with the limits of dev slow, until the end of the load; repeatable")
+	set.DurationVar(&flags.slowdown.After, "slow-after", 5*time.Second, "time of --slow in the measurement")
 	set.BoolVar(&flags.hasTimeline, "timeline", false, "print one row per second")
 	set.BoolVar(&flags.isJSON, "json", false, "print the report, with the timeline, as JSON")
 	command.MarkFlagsMutuallyExclusive("kill", "address")
 	command.MarkFlagsMutuallyExclusive("kill", "config")
+	command.MarkFlagsMutuallyExclusive("slow", "address")
+	command.MarkFlagsMutuallyExclusive("slow", "config")
 	command.AddCommand(newBenchMergeCommand(), newBenchWatchCommand())
 	return command
 }
@@ -95,6 +102,11 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 		defer collector.Close()
 	} else if f.wipe {
 		return errors.New("--wipe needs --kill")
+	}
+	if len(f.slowTargets) > 0 {
+		if err := f.configureSlowdown(); err != nil {
+			return err
+		}
 	}
 	if err := f.options.Validate(); err != nil {
 		return err

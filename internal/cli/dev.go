@@ -11,7 +11,7 @@ import (
 
 const targetHelp = `TARGET is site:S, rack:S/R or node:S/G/M (site, group in the site, member),
 all counted from 0. Rack R holds member R of each group. A site includes its gateway.
-TARGET may also be collector, which is in no site.`
+TARGET may also be gateway:S, or collector, which is in no site.`
 
 // devFlags holds the flags that all dev commands share.
 type devFlags struct {
@@ -31,7 +31,11 @@ func newDevCommand() *cobra.Command {
 		func(command *cobra.Command, cluster *devcluster.Cluster) error {
 			return cluster.RunRouter(command.Context())
 		})
-	router.Hidden = true
+	throttler := flags.newClusterCommand("throttler", "Apply CPU limits and pauses; started by `dev slow`",
+		func(command *cobra.Command, cluster *devcluster.Cluster) error {
+			return cluster.RunThrottler(command.Context())
+		})
+	router.Hidden, throttler.Hidden = true, true
 	command.AddCommand(
 		newDevUpCommand(&flags),
 		newDevEnvironmentCommand(&flags),
@@ -42,8 +46,14 @@ func newDevCommand() *cobra.Command {
 		flags.newTargetCommand("replace", "Replace the nodes of TARGET with new, empty ones", (*devcluster.Cluster).Replace),
 		flags.newTargetCommand("partition", "Isolate TARGET from everything else until `dev heal`",
 			func(cluster *devcluster.Cluster, target devcluster.Target) error { return cluster.Partition(target) }),
-		flags.newClusterCommand("heal", "End all partitions",
-			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Heal() }),
+		newDevSlowCommand(&flags),
+		flags.newClusterCommand("heal", "End all partitions, and all limits of `dev slow`",
+			func(_ *cobra.Command, cluster *devcluster.Cluster) error {
+				if err := cluster.Heal(); err != nil {
+					return err
+				}
+				return cluster.EndAllSlowdowns()
+			}),
 		newDevAddGroupCommand(&flags),
 		newDevTrafficCommand(&flags),
 		newDevCampaignCommand(&flags.directory),
@@ -51,6 +61,7 @@ func newDevCommand() *cobra.Command {
 		flags.newClusterCommand("down", "Stop all processes and remove the network; keep the data",
 			func(_ *cobra.Command, cluster *devcluster.Cluster) error { return cluster.Down() }),
 		router,
+		throttler,
 	)
 	return command
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +37,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 				options.ChangeKinds = append(options.ChangeKinds, campaign.ChangeKind(name))
 			}
 			completeLoadOptions(command, *directory, &options.LoadOptions)
-			report, err := runCampaign(command.Context(), *directory, options)
+			report, err := runCampaign(command.Context(), *directory, options, !command.Flags().Changed("faults"))
 			if err != nil {
 				return err
 			}
@@ -48,14 +49,14 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 	addLoadFlags(command, &options.LoadOptions)
 	set.DurationVar(&options.Duration, "duration", time.Minute, "length of the load")
 	set.Float64Var(&options.RefreshRate, "refresh-rate", 25, "share refreshes per second, on the paths of the load; 0 for none")
-	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault")
+	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault; delay and loss need --netns, and are otherwise left out of the default")
 	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain)}, "operator tasks that run beside the faults, of grow, rebuild, drain and lose; empty for none")
 	set.DurationVar(&options.RoundInterval, "interval", 6*time.Second, "mean time between rounds of one or two faults")
 	set.BoolVar(&isJSON, "json", false, "print the report, with every fault, as JSON")
 	return command
 }
 
-func runCampaign(ctx context.Context, directory string, options campaign.Options) (*campaign.Report, error) {
+func runCampaign(ctx context.Context, directory string, options campaign.Options, hasDefaultKinds bool) (*campaign.Report, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -64,6 +65,12 @@ func runCampaign(ctx context.Context, directory string, options campaign.Options
 		return nil, err
 	}
 	defer cluster.closeClients()
+	if cluster.GetTopology() == nil && slices.ContainsFunc(options.FaultKinds, campaign.FaultKind.NeedsNamespaces) {
+		if !hasDefaultKinds {
+			return nil, errors.New("--faults delay and loss need a cluster created with --netns")
+		}
+		options.FaultKinds = slices.DeleteFunc(options.FaultKinds, campaign.FaultKind.NeedsNamespaces)
+	}
 	options.CheckHealth = cluster.checkFullHealth
 	settings, err := config.LoadClient(cluster.GetOperatorConfigFile())
 	if err != nil {

@@ -25,7 +25,7 @@ func newDevUpCommand(shared *devFlags) *cobra.Command {
 		Long: `Start a local cluster and wait until it serves.
 
 If --dir holds a cluster, it keeps its data and settings: processes that have
-exited are started, paused ones continue, and partitions heal.`,
+exited are started, paused ones continue, and partitions and limits end.`,
 		Example: "  sharevault dev up\n  sudo sharevault dev up --netns --sites 12",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

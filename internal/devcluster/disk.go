@@ -60,7 +60,7 @@ func (c *Cluster) runWhilePaused(node Node, operation func() error) error {
 	if _, err := c.listServers(NewNodeTarget(node)); err != nil {
 		return err
 	}
-	return provision.RunLocked(c.directory, func() error {
+	pauseAndRun := func() error {
 		handle := c.getProcess(newNode(node))
 		state, _, err := handle.GetState()
 		if err != nil {
@@ -73,7 +73,8 @@ func (c *Cluster) runWhilePaused(node Node, operation func() error) error {
 			err = operation()
 		}
 		return errors.Join(err, handle.Resume())
-	})
+	}
+	return provision.RunLocked(c.directory, func() error { return c.runWithoutThrottler(pauseAndRun) })
 }
 
 // replaceDirectory makes destination a private copy of source.

@@ -92,5 +92,7 @@ func (c *Cluster) runForTarget(target Target, operation func(server) error) erro
 	if err != nil {
 		return err
 	}
-	return c.runWhileUp(func() error { return runInParallel(servers, operation) })
+	return c.runWhileUp(func() error {
+		return c.runWithoutThrottler(func() error { return runInParallel(servers, operation) })
+	})
 }

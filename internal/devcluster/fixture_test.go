@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,6 +34,8 @@ const (
 	typeEcho uint8 = iota
 	// typeRelay makes the node call the node whose identifier is in the body.
 	typeRelay
+	// typeSync makes the node sync a file before it replies.
+	typeSync
 )
 
 // TestMain lets the test binary act as the processes of a cluster, with an echo
@@ -52,7 +56,10 @@ func TestMain(m *testing.M) {
 		err = runIdleCollector(argument)
 	case "dev":
 		var c *Cluster
-		if c, err = Open(argument); err == nil {
+		if c, err = Open(argument); err == nil && os.Args[2] == throttlerName {
+			ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+			err = c.RunThrottler(ctx)
+		} else if err == nil {
 			err = c.RunRouter(context.Background())
 		}
 	default:
@@ -75,6 +82,10 @@ func runEchoNode(configFile string) error {
 	_, err = transport.Listen(node.ListenAddress, credentials, func(request *transport.Request) {
 		if request.Type == typeEcho {
 			request.Reply(request.Body)
+			return
+		}
+		if request.Type == typeSync {
+			request.Reply(fmt.Append(nil, syncFile(configFile)))
 			return
 		}
 		go func() {

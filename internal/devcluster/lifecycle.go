@@ -120,7 +120,7 @@ func (c *Cluster) startAll(ctx context.Context, executable string, product servi
 	if err := c.startNetwork(); err != nil {
 		return err
 	}
-	if err := c.applyPartitions(nil); err != nil {
+	if err := errors.Join(c.applyPartitions(nil), c.clearSlowdowns()); err != nil {
 		return err
 	}
 	servers := c.listAllServers()
@@ -211,7 +211,8 @@ func (c *Cluster) Down() error { return provision.RunLocked(c.directory, c.stopA
 func (c *Cluster) stopAll() error {
 	terminate := func(s server) error { return c.getProcess(s).Terminate(terminationTimeout) }
 	servers := c.listServersWith(listGroupNodes(c.listGroups(), true))
+	err := c.clearSlowdowns()
 	// The collector stops last, so that it receives the seals.
-	err := runInParallel(slices.DeleteFunc(servers, func(s server) bool { return s.isCollector }), terminate)
+	err = errors.Join(err, runInParallel(slices.DeleteFunc(servers, func(s server) bool { return s.isCollector }), terminate))
 	return errors.Join(err, terminate(collectorServer), c.stopNetwork(), os.RemoveAll(c.getPath(partitionFile)))
 }

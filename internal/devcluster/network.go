@@ -59,7 +59,7 @@ func (c *Cluster) stopNetwork() error {
 	if !c.settings.UseNamespaces {
 		return nil
 	}
-	if err := c.getHandle(routerName).Kill(); err != nil {
+	if err := errors.Join(c.getHandle(routerName).Kill(), os.RemoveAll(c.getPath(impairmentFile))); err != nil {
 		return err
 	}
 	// After a `down`, the block and its namespace names may belong to another cluster.
@@ -74,11 +74,13 @@ func (c *Cluster) RunRouter(ctx context.Context) error {
 	if !c.settings.UseNamespaces {
 		return errors.New("only a cluster created with --netns has a router")
 	}
+	process.RaisePriority()
 	return sitenet.RunRouter(ctx, sitenet.RouterOptions{
 		Block:                 c.settings.Block,
 		Topology:              c.topology,
 		LinkMegabitsPerSecond: c.settings.LinkMegabitsPerSecond,
 		CounterFile:           c.getPath(counterFile),
+		ImpairmentFile:        c.getPath(impairmentFile),
 	})
 }
 

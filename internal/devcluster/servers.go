@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/internal/devcluster/process"
+	"sharevault/internal/disklimit"
 	"sharevault/internal/placement"
 	"sharevault/internal/timing"
 )
@@ -74,7 +75,8 @@ func (c *Cluster) startServer(s server) error {
 	}
 	role, processorCount, scheduling := c.getLaunchSettings(s)
 	command := c.newCommand(role, "--config", c.getConfigFile(s))
-	command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount))
+	command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", processorCount),
+		disklimit.FileVariable+"="+c.getDiskLimitFile(s.getName()))
 	result := make(chan error)
 	go func() {
 		result <- c.runInNetwork(s, func() error {

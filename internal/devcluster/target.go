@@ -13,14 +13,18 @@ import (
 // the index of the node's rack.
 type Node struct{ Site, Group, Member int }
 
-// Target is a site, a rack, a node or the collector. A site includes its gateway and map server.
+// Target is a site, a rack, a node, a gateway or the collector. A site includes its gateway and map server.
 type Target struct {
 	site int
 	// group and member are anyIndex if the target spans all of them.
 	group, member int
 }
 
-const anyIndex = -1
+const (
+	anyIndex = -1
+	// gatewayIndex is the group and the member of a gateway.
+	gatewayIndex = -2
+)
 
 // collectorName is the target of the collector, which belongs to no site.
 const collectorName = "collector"
@@ -37,12 +41,15 @@ func NewRackTarget(site, rack int) Target { return Target{site, anyIndex, rack} 
 // NewNodeTarget returns the target node:S/G/M.
 func NewNodeTarget(node Node) Target { return Target{node.Site, node.Group, node.Member} }
 
-// ParseTarget parses site:S, rack:S/R, node:S/G/M or collector.
+// NewGatewayTarget returns the target gateway:S.
+func NewGatewayTarget(site int) Target { return Target{site, gatewayIndex, gatewayIndex} }
+
+// ParseTarget parses site:S, rack:S/R, node:S/G/M, gateway:S or collector.
 func ParseTarget(text string) (Target, error) {
 	if text == collectorName {
 		return CollectorTarget, nil
 	}
-	syntaxErr := fmt.Errorf("target is %q, expected site:S, rack:S/R or node:S/G/M with indexes from 0, or collector", text)
+	syntaxErr := fmt.Errorf("target is %q, expected site:S, rack:S/R or node:S/G/M with indexes from 0, gateway:S or collector", text)
 	kind, list, _ := strings.Cut(text, ":")
 	var indexes []int
 	for field := range strings.SplitSeq(list, "/") {
@@ -55,6 +62,8 @@ func ParseTarget(text string) (Target, error) {
 	switch {
 	case kind == "site" && len(indexes) == 1:
 		return NewSiteTarget(indexes[0]), nil
+	case kind == "gateway" && len(indexes) == 1:
+		return NewGatewayTarget(indexes[0]), nil
 	case kind == "rack" && len(indexes) == 2:
 		return NewRackTarget(indexes[0], indexes[1]), nil
 	case kind == "node" && len(indexes) == 3:
@@ -70,6 +79,8 @@ func (t Target) String() string {
 		return collectorName
 	case t.isSite():
 		return fmt.Sprintf("site:%d", t.site)
+	case t.group == gatewayIndex:
+		return fmt.Sprintf("gateway:%d", t.site)
 	case t.group == anyIndex:
 		return fmt.Sprintf("rack:%d/%d", t.site, t.member)
 	default:
@@ -117,7 +128,8 @@ func (c *Cluster) listServers(target Target) ([]server, error) {
 	for _, candidate := range c.listAllServers() {
 		isSelectedNode := candidate.isNode() &&
 			(target.group == anyIndex || target.group == candidate.Group) && target.member == candidate.Member
-		if !candidate.isCollector && candidate.Site == target.site && (target.isSite() || isSelectedNode) {
+		isSelectedGateway := candidate.isGateway && target.group == gatewayIndex
+		if !candidate.isCollector && candidate.Site == target.site && (target.isSite() || isSelectedNode || isSelectedGateway) {
 			servers = append(servers, candidate)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"sharevault/internal/disklimit"
 )
 
 // maxCachedReadSize bounds the time for which a read is not preemptible.
@@ -31,6 +33,7 @@ type File struct {
 	descriptor int
 	// lacksCachedReads is true once the file system has rejected RWF_NOWAIT.
 	lacksCachedReads atomic.Bool
+	limit            limitState
 }
 
 // OpenFile is [os.OpenFile] for a file that only its owner may access. Its reads do not
@@ -58,6 +61,7 @@ func (f *File) Close() error {
 // in the page cache.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, _ := f.readCached(buffer, offset)
+	f.limit.waitForLoads()
 	return f.readRemainder(buffer, offset, count)
 }
 
@@ -96,6 +100,7 @@ func (f *File) readCached(buffer []byte, offset int64) (count int, isMiss bool) 
 	case 0:
 		return int(result), int(result) < len(buffer)
 	case unix.EAGAIN:
+		f.limit.queueLoad(int64(len(buffer)))
 		return 0, true
 	default:
 		f.lacksCachedReads.Store(true)
@@ -106,6 +111,7 @@ func (f *File) readCached(buffer []byte, offset int64) (count int, isMiss bool) 
 // Sync makes the content and size durable, like fdatasync. It omits timestamps,
 // so an overwrite needs no file system journal commit.
 func (f *File) Sync() error {
+	disklimit.Process.WaitForSync(f.limit.unsyncedBytes.Swap(0))
 	if queue := acquireSyncQueue(); queue != nil {
 		defer releaseSyncQueue(queue)
 		if f.RunSystemCall("io_submit", queue.submitSync) == nil {

@@ -15,6 +15,7 @@ func (f *File) IsCached(offset int64) bool {
 
 // ReadAhead starts to load size bytes at offset into the page cache.
 func (f *File) ReadAhead(offset, size int64) error {
+	f.limit.queueLoad(size)
 	return f.RunSystemCall("fadvise", func(descriptor int) error {
 		return unix.Fadvise(descriptor, offset, size, unix.FADV_WILLNEED)
 	})

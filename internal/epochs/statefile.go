@@ -13,6 +13,7 @@ import (
 
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/codec"
+	"sharevault/internal/disklimit"
 	"sharevault/internal/membership"
 	"sharevault/internal/tgdh"
 )
@@ -165,6 +166,7 @@ func (f *stateFile) writeUnusedSlot(content []byte) error {
 	if _, err := f.file.WriteAt(slot, int64(1-f.currentSlot)*slotSize); err != nil {
 		return err
 	}
+	disklimit.Process.WaitForSync(slotSize)
 	return f.file.Sync()
 }
 

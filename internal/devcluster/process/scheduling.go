@@ -1,6 +1,8 @@
 package process
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 	"time"
 
@@ -14,6 +16,18 @@ type Scheduling struct {
 	// IsPinned restricts the process to the allowed CPU with CPUIndex, modulo their count.
 	IsPinned bool
 	CPUIndex int
+}
+
+// timedNiceness is the priority of a process whose timers model hardware.
+const timedNiceness = -15
+
+// RaisePriority reduces the timing error of the calling process, which leads its process group, on a busy
+// machine. It needs root, and the process works without it, so errors are ignored.
+func RaisePriority() {
+	// Where autogroups are enabled, the kernel schedules sessions before threads.
+	_ = os.WriteFile("/proc/self/autogroup", fmt.Append(nil, timedNiceness), 0)
+	// New threads inherit the priority.
+	_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), timedNiceness)
 }
 
 // ApplyToThread locks the calling goroutine to its thread and changes that thread.

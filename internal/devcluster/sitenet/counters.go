@@ -1,13 +1,6 @@
 package sitenet
 
-import (
-	"fmt"
-	"os"
-	"sync/atomic"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
-)
+import "sync/atomic"
 
 const countersFormatVersion = 1
 
@@ -20,41 +13,16 @@ type Traffic struct {
 	ClientBytes [][]uint64 `json:"client_bytes"`
 }
 
-// counters is the layout of the counter file, which the router and its readers
+// counters is the content of the counter file, which the router and its readers
 // map into memory.
 type counters struct {
-	formatVersion atomic.Uint64
-	nodeBytes     [subnetsPerBlock][subnetsPerBlock]atomic.Uint64
-	clientBytes   [subnetsPerBlock][subnetsPerBlock]atomic.Uint64
-}
-
-// mapCounters maps file, which it creates if necessary, until unmap is called.
-func mapCounters(file string) (mapped *counters, unmap func() error, err error) {
-	const size = int(unsafe.Sizeof(counters{}))
-	opened, err := os.OpenFile(file, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer opened.Close()
-	if err := opened.Truncate(int64(size)); err != nil {
-		return nil, nil, err
-	}
-	memory, err := unix.Mmap(int(opened.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return nil, nil, fmt.Errorf("map %s: %w", file, err)
-	}
-	mapped = (*counters)(unsafe.Pointer(&memory[0]))
-	mapped.formatVersion.CompareAndSwap(0, countersFormatVersion)
-	if version := mapped.formatVersion.Load(); version != countersFormatVersion {
-		_ = unix.Munmap(memory)
-		return nil, nil, fmt.Errorf("%s has format version %d, expected %d", file, version, countersFormatVersion)
-	}
-	return mapped, func() error { return unix.Munmap(memory) }, nil
+	nodeBytes   [subnetsPerBlock][subnetsPerBlock]atomic.Uint64
+	clientBytes [subnetsPerBlock][subnetsPerBlock]atomic.Uint64
 }
 
 // ReadTraffic returns the current values in the counter file of a router.
 func ReadTraffic(file string, siteCount int) (*Traffic, error) {
-	mapped, unmap, err := mapCounters(file)
+	mapped, unmap, err := mapFile[counters](file, countersFormatVersion)
 	if err != nil {
 		return nil, err
 	}

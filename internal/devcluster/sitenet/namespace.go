@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/netip"
+	"net"
 	"os"
 	"runtime"
 
@@ -141,10 +141,10 @@ func (n Network) CreateDevices() (queues []*os.File, err error) {
 			CloseQueues(queues)
 		}
 	}()
-	queues, err = n.createDevice(hostSubnet, n.Block.getShellAddress(), n.SiteCount)
+	queues, err = n.createDevice(hostSubnet, n.SiteCount)
 	for site := 0; site < n.SiteCount && err == nil; site++ {
 		err = n.RunInSite(site, func() error {
-			siteQueues, err := n.createDevice(site, n.Block.GetGatewayAddress(site), 1)
+			siteQueues, err := n.createDevice(site, 1)
 			queues = append(queues, siteQueues...)
 			return err
 		})
@@ -163,7 +163,7 @@ func CloseQueues(queues []*os.File) {
 }
 
 // createDevice routes all subnets other than localSubnet into a new device.
-func (n Network) createDevice(localSubnet int, defaultSource netip.Addr, queueCount int) ([]*os.File, error) {
+func (n Network) createDevice(localSubnet, queueCount int) ([]*os.File, error) {
 	name := n.Block.getDeviceName()
 	device := &netlink.Tuntap{
 		LinkAttrs:  netlink.LinkAttrs{Name: name},
@@ -185,14 +185,19 @@ func (n Network) createDevice(localSubnet int, defaultSource netip.Addr, queueCo
 		if subnet == localSubnet || (subnet >= n.SiteCount && subnet != hostSubnet) {
 			continue
 		}
-		// Only a longer prefix in the local table overrides its 127.0.0.0/8 route.
-		err = netlink.RouteAdd(&netlink.Route{
-			LinkIndex: device.Index,
-			Table:     unix.RT_TABLE_LOCAL,
-			Scope:     netlink.SCOPE_LINK,
-			Dst:       n.Block.getSubnet(subnet),
-			Src:       defaultSource.AsSlice(),
-		})
+		err = netlink.RouteAdd(n.newRoute(device.Index, localSubnet, n.Block.getSubnet(subnet)))
 	}
 	return device.Fds, err
+}
+
+// newRoute returns a route from localSubnet into its device. Only a longer prefix in the
+// local table overrides that table's 127.0.0.0/8 route.
+func (n Network) newRoute(deviceIndex, localSubnet int, destination *net.IPNet) *netlink.Route {
+	defaultSource := n.Block.getShellAddress()
+	if localSubnet != hostSubnet {
+		defaultSource = n.Block.GetGatewayAddress(localSubnet)
+	}
+	return &netlink.Route{
+		LinkIndex: deviceIndex, Table: unix.RT_TABLE_LOCAL, Scope: netlink.SCOPE_LINK, Dst: destination, Src: defaultSource.AsSlice(),
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"time"
 	"unsafe"
@@ -18,8 +17,7 @@ const (
 	// firstInheritedDescriptor is the descriptor of exec.Cmd.ExtraFiles[0].
 	firstInheritedDescriptor = 3
 	// maxReadBatch bounds the time for which reading postpones due packets.
-	maxReadBatch   = 128
-	routerNiceness = -15
+	maxReadBatch = 128
 	// A worker wakes at most once per tick, which adds about that much delay in each
 	// direction and saves a wake-up for most packets. See journal/local-scheduling.md.
 	tick = 400 * time.Microsecond
@@ -33,6 +31,8 @@ type RouterOptions struct {
 	LinkMegabitsPerSecond float64
 	// CounterFile receives the counters that [ReadTraffic] returns.
 	CounterFile string
+	// ImpairmentFile is the file of [Network.ApplyImpairments].
+	ImpairmentFile string
 }
 
 // RunRouter forwards packets between the sites with the delays of the topology
@@ -48,17 +48,20 @@ func RunRouter(ctx context.Context, options RouterOptions) error {
 			return err
 		}
 	}
-	mapped, _, err := mapCounters(options.CounterFile)
+	mapped, _, err := mapFile[counters](options.CounterFile, countersFormatVersion)
 	if err != nil {
 		return err
 	}
-	shared := &scheduler{block: options.Block, topology: options.Topology, counters: mapped}
+	impairments, _, err := mapFile[impairmentTable](options.ImpairmentFile, impairmentsFormatVersion)
+	if err != nil {
+		return err
+	}
+	shared := &scheduler{block: options.Block, topology: options.Topology, counters: mapped, impairments: impairments}
 	if options.LinkMegabitsPerSecond > 0 {
 		shared.nanosecondsPerByte = 8e3 / options.LinkMegabitsPerSecond
 	}
 	// Each worker occupies a processor, also while it waits.
 	runtime.GOMAXPROCS(siteCount + 2)
-	raisePriority()
 
 	startTime := time.Now()
 	failures := make(chan error, siteCount)
@@ -76,15 +79,6 @@ func RunRouter(ctx context.Context, options RouterOptions) error {
 	case err := <-failures:
 		return err
 	}
-}
-
-// raisePriority reduces the delay error on a busy machine. The router works
-// without it, so errors are ignored.
-func raisePriority() {
-	// Where autogroups are enabled, the kernel schedules sessions before threads.
-	_ = os.WriteFile("/proc/self/autogroup", fmt.Append(nil, routerNiceness), 0)
-	// The router leads its process group, and new threads inherit the priority.
-	_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), routerNiceness)
 }
 
 // routerWorker forwards the packets that leave one site, and those of one queue

@@ -18,9 +18,10 @@ const (
 // scheduler decides where and when the router delivers each packet. It is safe
 // for concurrent use. Times are offsets on one monotonic clock.
 type scheduler struct {
-	block    Block
-	topology *topology.Topology
-	counters *counters
+	block       Block
+	topology    *topology.Topology
+	counters    *counters
+	impairments *impairmentTable
 	// nanosecondsPerByte is the serialization time on a link; 0 means no cap.
 	nanosecondsPerByte float64
 	uplinks            [MaxSiteCount]uplink
@@ -33,10 +34,12 @@ type uplink struct {
 }
 
 type endpoint struct {
-	subnet int
-	site   int
-	isNode bool
+	subnet, offset int
+	site           int
+	isNode         bool
 }
+
+func (e endpoint) isGateway() bool { return e.subnet != hostSubnet && e.offset == gatewayOffset }
 
 func (s *scheduler) parseEndpoint(octets [4]byte) (result endpoint, ok bool) {
 	subnet, offset := int(octets[2])%subnetsPerBlock, int(octets[3])
@@ -45,11 +48,11 @@ func (s *scheduler) parseEndpoint(octets [4]byte) (result endpoint, ok bool) {
 	case !s.block.containsOctets(octets):
 		return endpoint{}, false
 	case subnet != hostSubnet:
-		return endpoint{subnet: subnet, site: subnet, isNode: offset >= firstNodeOffset}, subnet < siteCount
+		return endpoint{subnet: subnet, offset: offset, site: subnet, isNode: offset >= firstNodeOffset}, subnet < siteCount
 	case offset >= 1 && offset <= siteCount:
-		return endpoint{subnet: subnet, site: offset - 1}, true
+		return endpoint{subnet: subnet, offset: offset, site: offset - 1}, true
 	default:
-		return endpoint{subnet: subnet, site: noSite}, true
+		return endpoint{subnet: subnet, offset: offset, site: noSite}, true
 	}
 }
 
@@ -64,8 +67,12 @@ func (s *scheduler) schedulePacket(packet []byte, now time.Duration) (subnet int
 	if !isSourceValid || !isDestinationValid {
 		return 0, 0, false
 	}
+	addedDelay, isLost := s.impairments.impairPacket(source, destination)
+	if isLost {
+		return 0, 0, false
+	}
 	if source.site == noSite || destination.site == noSite || source.site == destination.site {
-		return destination.subnet, now, true
+		return destination.subnet, now + addedDelay, true
 	}
 	departureTime, ok := s.reserveUplink(source.site, len(packet), now)
 	if !ok {
@@ -76,7 +83,7 @@ func (s *scheduler) schedulePacket(packet []byte, now time.Duration) (subnet int
 		matrix = &s.counters.nodeBytes
 	}
 	matrix[source.site][destination.site].Add(uint64(len(packet)))
-	return destination.subnet, departureTime + s.topology.GetRoundTripTime(source.site, destination.site)/2, true
+	return destination.subnet, departureTime + addedDelay + s.topology.GetRoundTripTime(source.site, destination.site)/2, true
 }
 
 func (s *scheduler) reserveUplink(site, byteCount int, now time.Duration) (departureTime time.Duration, ok bool) {

@@ -13,7 +13,7 @@ import (
 const testBlock = Block(100)
 
 func newTestScheduler() *scheduler {
-	return &scheduler{block: testBlock, topology: topology.GetReference(), counters: new(counters)}
+	return &scheduler{block: testBlock, topology: topology.GetReference(), counters: new(counters), impairments: new(impairmentTable)}
 }
 
 func newPacket(source, destination netip.Addr, size int) []byte {
