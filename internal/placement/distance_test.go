@@ -104,7 +104,7 @@ func requirePromises(t *testing.T, m *placement.Map) placement.Quality {
 	t.Logf("uniform %v, by distance %v", uniform, actual)
 	require.LessOrEqual(t, actual.Write.P50, uniform.Write.P50)
 	require.LessOrEqual(t, actual.Write.P99, uniform.Write.P99)
-	require.LessOrEqual(t, actual.PairFraction, 2*uniform.PairFraction)
+	require.LessOrEqual(t, actual.PairFraction, 1.25*uniform.PairFraction)
 	require.LessOrEqual(t, actual.RegionFraction, 1.25*uniform.RegionFraction)
 	return actual
 }
@@ -164,6 +164,9 @@ func TestPlacementByDistanceIsDeterministic(t *testing.T) {
 	actual, err := referenceScenario.createMap()
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+	write := actual.CompareTarget().Present.Write
+	require.LessOrEqual(t, write.P50, 100*time.Millisecond)
+	require.LessOrEqual(t, write.P99, 156*time.Millisecond)
 }
 
 func TestChangesKeepThePlacementWithFewMoves(t *testing.T) {
@@ -181,9 +184,9 @@ func TestChangesKeepThePlacementWithFewMoves(t *testing.T) {
 		"adoption": {func(m *placement.Map) {
 			uniform, _ := placement.NewMap(testSalt, m.Sites, m.Groups)
 			*m = *uniform
-		}, 720},
-		"added group":   {func(m *placement.Map) { m.Groups = append(m.Groups, placement.Group{Site: 2}) }, 100},
-		"drained group": {func(m *placement.Map) { m.Groups[7].State = placement.GroupDraining }, 100},
+		}, 560},
+		"added group":   {func(m *placement.Map) { m.Groups = append(m.Groups, placement.Group{Site: 2}) }, 130},
+		"drained group": {func(m *placement.Map) { m.Groups[7].State = placement.GroupDraining }, 130},
 		"lost site":     {setSiteState(placement.GroupRemoved), 650},
 	} {
 		t.Run(name, func(t *testing.T) {

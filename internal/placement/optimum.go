@@ -6,16 +6,14 @@ import (
 	"sort"
 )
 
-// Bounds on the exposure of a placement by distance, relative to that of the uniform placement
-// of the same groups. The threat model states them.
-const (
-	maxPairPercent   = 200
-	maxRegionPercent = 125
-)
+// maxExposurePercent bounds the key ranges of which a pair of sites, or a region, has 8 shares, relative
+// to the largest such count in the uniform placement of the same groups. The threat model states it.
+const maxExposurePercent = 125
 
 // tailPermille is the part of the reads that may exceed the tail limit. It is half of the 1% that
 // the 99th percentile ignores, so that uneven traffic does not tip that percentile over the limit.
-const tailPermille = 5
+// A target with few moves may use more: a search seldom meets a limit that the optimum only just meets.
+const tailPermille, tolerantTailPermille = 5, 8
 
 // tolerancePercent is the distance from the optimum that is not worth moves.
 const tolerancePercent = 3
@@ -58,10 +56,14 @@ func findOptimum(m *Map, roundTrips RoundTrips) optimum {
 			limitWriteMedian: {uniform.writes.getPercentile(50), sampleCount / 2},
 		},
 		readCost:    math.MaxInt64,
-		pairCount:   slices.Max(counts.pairCounts[:]) * maxPairPercent / 100,
-		regionCount: slices.Max(counts.regionCounts[:]) * maxRegionPercent / 100,
+		pairCount:   slices.Max(counts.pairCounts[:]) * maxExposurePercent / 100,
+		regionCount: slices.Max(counts.regionCounts[:]) * maxExposurePercent / 100,
 	}
 	best.lowerLimit(limitReadTail, slices.Compact(uniform.reads))
+	// The uniform assignment is a random sample, whose median can be one value above that of all sets.
+	if position, _ := slices.BinarySearch(uniform.writes, uniform.writes.getPercentile(50)); position > len(uniform.writes)*49/100 {
+		best.lowerLimit(limitWriteMedian, uniform.writes[position-1:position])
+	}
 	s := newSearch(best.geometry, best.limits, best.ranges, nil)
 	if s.runAnnealing(minimizeReadCost, 2*stepCount, latencyTemperature) || s.runAnnealing(minimizeNothing, stepCount, 0) {
 		best.ranges = s.ranges
@@ -91,6 +93,7 @@ func (o optimum) getTolerantLimits() limits {
 	for _, index := range []int{limitReadTail, limitReadMedian} {
 		bounds.latencies[index].microseconds += bounds.latencies[index].microseconds * tolerancePercent / 100
 	}
+	bounds.latencies[limitReadTail].sampleCount = int32(len(best.reads) * tolerantTailPermille / 1000)
 	total := newSearch(o.geometry, bounds, o.ranges, nil).total
 	// The median stays as far from its next value as that of the optimum, up to 2% of the samples.
 	median := &bounds.latencies[limitReadMedian]
