@@ -60,7 +60,12 @@ func (s *Slowdown) createReport(samples *recorder, injected injection, duration 
 }
 
 func (r *SlowdownReport) formatText() string {
-	text := fmt.Sprintf("\nbefore the slowdown %s:\n%s\nduring it:\n%s", r.Description, formatWindow(r.Before), formatWindow(r.During))
+	text := fmt.Sprintf(
+		"\nbefore the slowdown %s:\n%s\nduring it:\n%s",
+		r.Description,
+		formatWindow(r.Before),
+		formatWindow(r.During),
+	)
 	if r.Adapted != nil {
 		text += fmt.Sprintf("\nduring it, after %v:\n%s", adaptationTime, formatWindow(*r.Adapted))
 	}

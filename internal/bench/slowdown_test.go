@@ -28,7 +28,11 @@ func TestSlowdownReportHasTheWindowsBeforeAndDuringIt(t *testing.T) {
 		report := runBenchmark(t, store, options)
 		expectFailure(t, report, "")
 		before, during, adapted := report.Slowdown.Before, report.Slowdown.During, report.Slowdown.Adapted
-		require.Equal(t, []float64{2, 3, 6, 8}, []float64{before.EndSeconds, during.StartSeconds, adapted.StartSeconds, adapted.EndSeconds})
+		require.Equal(
+			t,
+			[]float64{2, 3, 6, 8},
+			[]float64{before.EndSeconds, during.StartSeconds, adapted.StartSeconds, adapted.EndSeconds},
+		)
 		require.Equal(t, []float64{10, 40}, []float64{before.Reads.Latency.P50, during.Reads.Latency.P50})
 		require.Zero(t, store.extraDelay.Load())
 

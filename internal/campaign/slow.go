@@ -31,7 +31,10 @@ func (k FaultKind) NeedsNamespaces() bool { return k == Delay || k == Loss }
 // drawLimits returns the limit of kind, and in a third of the calls that of a second selected kind.
 func (p *planner) drawLimits(kind FaultKind) (limits devcluster.Limits) {
 	kinds := []FaultKind{kind}
-	others := slices.DeleteFunc(slices.Clone(p.kinds), func(other FaultKind) bool { return other == kind || !other.isSlowdown() })
+	others := slices.DeleteFunc(
+		slices.Clone(p.kinds),
+		func(other FaultKind) bool { return other == kind || !other.isSlowdown() },
+	)
 	if len(others) > 0 && p.random.IntN(3) == 0 {
 		kinds = append(kinds, others[p.random.IntN(len(others))])
 	}

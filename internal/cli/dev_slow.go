@@ -13,7 +13,12 @@ import (
 
 func addLimitFlags(set *pflag.FlagSet, limits *devcluster.Limits) {
 	set.DurationVar(&limits.Delay, "delay", 0, "delay of each packet that the target sends; needs --netns")
-	set.Float64Var(&limits.LossPercent, "loss", 0, "`percent` of its packets that are dropped, in each direction; needs --netns")
+	set.Float64Var(
+		&limits.LossPercent,
+		"loss",
+		0,
+		"`percent` of its packets that are dropped, in each direction; needs --netns",
+	)
 	set.Float64Var(&limits.CPUPercent, "cpu", 0, "`percent` of the time in which each process can run")
 	set.DurationVar(&limits.Pause, "pause", 0, "stop each process for this long in each --pause-interval")
 	set.DurationVar(&limits.PauseInterval, "pause-interval", 0,

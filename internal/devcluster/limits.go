@@ -50,7 +50,12 @@ func (l Limits) Validate() error {
 	case l.CPUPercent != 0 && !(l.CPUPercent >= minCPUPercent && l.CPUPercent < 100):
 		return fmt.Errorf("cpu is %g, expected at least %d and less than 100 percent", l.CPUPercent, minCPUPercent)
 	case (l.Pause != 0 || l.PauseInterval != 0) && (l.Pause < minPause || l.Pause >= l.getPauseInterval()):
-		return fmt.Errorf("pause is %v, expected at least %v and less than the pause interval %v", l.Pause, minPause, l.getPauseInterval())
+		return fmt.Errorf(
+			"pause is %v, expected at least %v and less than the pause interval %v",
+			l.Pause,
+			minPause,
+			l.getPauseInterval(),
+		)
 	case l.DiskIOPS < 0:
 		return fmt.Errorf("iops is %d, expected a positive number", l.DiskIOPS)
 	default:
@@ -91,7 +96,10 @@ func (l Limits) addToImpairment(previous sitenet.Impairment) sitenet.Impairment 
 
 func (l Limits) listCycles() (cycles []process.Cycle) {
 	if l.CPUPercent > 0 {
-		cycles = append(cycles, process.Cycle{Period: cpuPeriod, StopTime: time.Duration(float64(cpuPeriod) * (1 - l.CPUPercent/100))})
+		cycles = append(
+			cycles,
+			process.Cycle{Period: cpuPeriod, StopTime: time.Duration(float64(cpuPeriod) * (1 - l.CPUPercent/100))},
+		)
 	}
 	if l.Pause > 0 {
 		cycles = append(cycles, process.Cycle{Period: l.getPauseInterval(), StopTime: l.Pause})

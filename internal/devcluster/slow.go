@@ -42,7 +42,9 @@ func (c *Cluster) CheckLimits(target Target, limits Limits) error {
 		return err
 	}
 	if !c.settings.UseNamespaces {
-		return errors.New("delay and loss act on real packets, and need a cluster created with `sudo sharevault dev up --netns`")
+		return errors.New(
+			"delay and loss act on real packets, and need a cluster created with `sudo sharevault dev up --netns`",
+		)
 	}
 	return sitenet.CheckPrivileges()
 }
@@ -106,7 +108,12 @@ func (c *Cluster) loadSlowdowns() (slowdowns, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s: %w", c.getPath(slowdownFile), err)
 	case document.FormatVersion != slowdownFormatVersion:
-		return nil, fmt.Errorf("%s has format version %d, expected %d", c.getPath(slowdownFile), document.FormatVersion, slowdownFormatVersion)
+		return nil, fmt.Errorf(
+			"%s has format version %d, expected %d",
+			c.getPath(slowdownFile),
+			document.FormatVersion,
+			slowdownFormatVersion,
+		)
 	case document.Targets == nil:
 		return slowdowns{}, nil
 	default:
@@ -138,7 +145,10 @@ func (c *Cluster) applyImpairments(active slowdowns) error {
 	if state, _, err := c.getHandle(routerName).GetState(); state == process.Exited {
 		return err
 	}
-	impairments := sitenet.Impairments{Addresses: map[netip.Addr]sitenet.Impairment{}, Sites: map[int]sitenet.Impairment{}}
+	impairments := sitenet.Impairments{
+		Addresses: map[netip.Addr]sitenet.Impairment{},
+		Sites:     map[int]sitenet.Impairment{},
+	}
 	c.visitSlowdowns(active, func(target Target, servers []server, limits Limits) {
 		switch {
 		case !limits.NeedsNamespaces():

@@ -75,7 +75,10 @@ func TestCPULimitsAndPauses(t *testing.T) {
 	c.checkReachability(c.GetClientConfigFile(), node, true)
 	require.Greater(t, c.sampleStoppedFraction(newNode(node)), 0.3)
 
-	require.NoError(t, c.Slow(NewGatewayTarget(1), Limits{Pause: 80 * time.Millisecond, PauseInterval: 100 * time.Millisecond}))
+	require.NoError(
+		t,
+		c.Slow(NewGatewayTarget(1), Limits{Pause: 80 * time.Millisecond, PauseInterval: 100 * time.Millisecond}),
+	)
 	require.NoError(t, c.EndSlowdown(target))
 	require.Zero(t, c.sampleStoppedFraction(newNode(node)))
 	require.Greater(t, c.sampleStoppedFraction(newGateway(1)), 0.3)
@@ -106,7 +109,13 @@ func TestDelayAndLoss(t *testing.T) {
 	const delay = 300 * time.Millisecond
 	c := startTestCluster(t, Options{UseNamespaces: true})
 	shell, node, neighbor := c.GetClientConfigFile(), Node{0, 0, 3}, Node{0, 0, 4}
-	shellPool, localPool, remotePool := c.openPool(shell), c.openPool(c.GetSiteClientConfigFile(0)), c.openPool(c.GetSiteClientConfigFile(1))
+	shellPool, localPool, remotePool := c.openPool(
+		shell,
+	), c.openPool(
+		c.GetSiteClientConfigFile(0),
+	), c.openPool(
+		c.GetSiteClientConfigFile(1),
+	)
 	newEcho := func(pool *transport.Pool, node Node) func() time.Duration {
 		return func() time.Duration { return c.measureCall(pool, node, typeEcho, make([]byte, 100_000)) }
 	}
@@ -127,7 +136,15 @@ func TestDelayAndLoss(t *testing.T) {
 	require.NoError(t, c.Slow(NewNodeTarget(node), Limits{LossPercent: 2}))
 	newEcho(c.openPool(shell), node)()
 	c.checkRelay(shell, neighbor, node, true)
-	require.Equal(t, []int{1500, 1500, 0}, []int{c.getRouteMTU(neighbor, node), c.getRouteMTU(node, Node{Site: 1}), c.getRouteMTU(neighbor, Node{Site: 1})})
+	require.Equal(
+		t,
+		[]int{1500, 1500, 0},
+		[]int{
+			c.getRouteMTU(neighbor, node),
+			c.getRouteMTU(node, Node{Site: 1}),
+			c.getRouteMTU(neighbor, Node{Site: 1}),
+		},
+	)
 	require.NoError(t, c.EndSlowdown(NewNodeTarget(node)))
 	c.requireFastCall(delay, measureRelay)
 	require.Zero(t, c.getRouteMTU(Node{Site: 1}, node))
@@ -146,7 +163,10 @@ func TestDelayAndLoss(t *testing.T) {
 func (c testCluster) getRouteMTU(source, destination Node) (mtu int) {
 	getAddress := func(node Node) net.IP { return c.getListenAddress(newNode(node)).Addr().AsSlice() }
 	require.NoError(c.t, c.runInNetwork(newNode(source), func() error {
-		routes, err := netlink.RouteGetWithOptions(getAddress(destination), &netlink.RouteGetOptions{SrcAddr: getAddress(source)})
+		routes, err := netlink.RouteGetWithOptions(
+			getAddress(destination),
+			&netlink.RouteGetOptions{SrcAddr: getAddress(source)},
+		)
 		if err == nil {
 			mtu = routes[0].MTU
 		}

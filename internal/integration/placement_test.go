@@ -27,9 +27,9 @@ func TestClusterAdoptsAndKeepsThePlacementByDistance(t *testing.T) {
 	operator.runUntil(rebalance.Change{}, nil)
 
 	// Three clusters of two sites on a line. A set that omits one end is far from its clients.
-	positions, noise := []time.Duration{0, 5, 30, 35, 60, 65}, time.Duration(0)
+	positions, noise := []int{0, 5, 30, 35, 60, 65}, time.Duration(0)
 	getTime := func(first, second int) time.Duration {
-		return (positions[first]-positions[second])*time.Millisecond + noise
+		return time.Duration(positions[first]-positions[second])*time.Millisecond + noise
 	}
 	operator.proposeRoundTrips(getTime)
 	operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool { return report.MovedStripeCount > 0 })
@@ -61,7 +61,10 @@ func TestNodesMeasureTheRoundTripsOfANewSite(t *testing.T) {
 	operator.runUntil(rebalance.Change{}, nil)
 
 	operator.addGroup(placement.StripeCount)
-	operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool { return report.Phase == rebalance.PhaseInheriting })
+	operator.runUntil(
+		rebalance.Change{},
+		func(report *rebalance.Report) bool { return report.Phase == rebalance.PhaseInheriting },
+	)
 	require.True(t, c.clusterMap.HasValidTarget())
 	roundTrips := c.clusterMap.Distance.RoundTrips
 	require.Equal(t, statedTime, roundTrips.Get(0, 1))

@@ -44,7 +44,11 @@ func (v *validator) checkRoundTrips(i *Inventory) {
 		}
 		for _, earlier := range i.Sites[:index] {
 			if _, isFound := i.FindRoundTrip(site.Name, earlier.Name); !isFound {
-				v.addViolation(entry, "lacks %q, expected the round trip of each pair of sites in one of the two", earlier.Name)
+				v.addViolation(
+					entry,
+					"lacks %q, expected the round trip of each pair of sites in one of the two",
+					earlier.Name,
+				)
 			}
 		}
 	}

@@ -44,13 +44,23 @@ func (r RoundTrips) IsNear(other RoundTrips) bool {
 
 func (r RoundTrips) validateMatrix(siteCount int) error {
 	if len(r) > siteCount || slices.ContainsFunc(r, func(row []int32) bool { return len(row) != len(r) }) {
-		return fmt.Errorf("cluster map has %d rows of round trips, expected a square matrix of at most %d", len(r), siteCount)
+		return fmt.Errorf(
+			"cluster map has %d rows of round trips, expected a square matrix of at most %d",
+			len(r),
+			siteCount,
+		)
 	}
 	for first, row := range r {
 		for second, value := range row {
-			if value < 0 || r.Get(first, second) > MaxRoundTrip || value != r[second][first] || first == second && value != 0 {
-				return fmt.Errorf("round trip [%d][%d] is %d microseconds, expected a symmetric matrix of 0 to %v with a zero diagonal",
-					first, second, value, MaxRoundTrip)
+			if value < 0 || r.Get(first, second) > MaxRoundTrip || value != r[second][first] ||
+				first == second && value != 0 {
+				return fmt.Errorf(
+					"round trip [%d][%d] is %d microseconds, expected a symmetric matrix of 0 to %v with a zero diagonal",
+					first,
+					second,
+					value,
+					MaxRoundTrip,
+				)
 			}
 		}
 	}

@@ -23,7 +23,11 @@ type scenario struct {
 	roundTrips placement.RoundTrips
 }
 
-func newScenario(sites []placement.Site, getGroupCount func(site int) int, getTime func(int, int) time.Duration) scenario {
+func newScenario(
+	sites []placement.Site,
+	getGroupCount func(site int) int,
+	getTime func(int, int) time.Duration,
+) scenario {
 	s := scenario{sites: sites, roundTrips: placement.NewRoundTrips(len(sites), getTime)}
 	for site := range sites {
 		s.groups = append(s.groups, slices.Repeat([]placement.Group{{Site: site}}, getGroupCount(site))...)
@@ -131,8 +135,8 @@ func applyPlacement(t *testing.T, m *placement.Map, roundTrips placement.RoundTr
 	return moveCount
 }
 
-func newQuantiles(p50, p99 time.Duration) placement.Quantiles {
-	return placement.Quantiles{P50: p50 * time.Millisecond, P99: p99 * time.Millisecond}
+func newQuantiles(p50, p99 int) placement.Quantiles {
+	return placement.Quantiles{P50: time.Duration(p50) * time.Millisecond, P99: time.Duration(p99) * time.Millisecond}
 }
 
 func TestPlacementByDistanceLowersTheReadFloor(t *testing.T) {
@@ -224,11 +228,11 @@ func TestMeasurementNoiseCausesNoMove(t *testing.T) {
 
 func TestEvaluateRanges(t *testing.T) {
 	// Sites on a line, at 0, 1, 10, 30 and 100 ms. The last one only has clients.
-	positions := []time.Duration{0, 1, 10, 30, 100}
+	positions := []int{0, 1, 10, 30, 100}
 	sites := []placement.Site{{Region: "a"}, {Region: "a"}, {Region: "b"}, {Region: "c"}, {Region: "d"}}
 	s := newScenario(sites, func(site int) int { return 1 - site/4 },
 		func(first, second int) time.Duration {
-			return (positions[first] - positions[second]) * time.Millisecond
+			return time.Duration(positions[first]-positions[second]) * time.Millisecond
 		})
 	m, err := placement.NewMap(testSalt, s.sites, s.groups)
 	require.NoError(t, err)

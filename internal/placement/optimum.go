@@ -61,11 +61,14 @@ func findOptimum(m *Map, roundTrips RoundTrips) optimum {
 	}
 	best.lowerLimit(limitReadTail, slices.Compact(uniform.reads))
 	// The uniform assignment is a random sample, whose median can be one value above that of all sets.
-	if position, _ := slices.BinarySearch(uniform.writes, uniform.writes.getPercentile(50)); position > len(uniform.writes)*49/100 {
+	if position, _ := slices.BinarySearch(uniform.writes, uniform.writes.getPercentile(50)); position > len(
+		uniform.writes,
+	)*49/100 {
 		best.lowerLimit(limitWriteMedian, uniform.writes[position-1:position])
 	}
 	s := newSearch(best.geometry, best.limits, best.ranges, nil)
-	if s.runAnnealing(minimizeReadCost, 2*stepCount, latencyTemperature) || s.runAnnealing(minimizeNothing, stepCount, 0) {
+	if s.runAnnealing(minimizeReadCost, 2*stepCount, latencyTemperature) ||
+		s.runAnnealing(minimizeNothing, stepCount, 0) {
 		best.ranges = s.ranges
 	}
 	return best

@@ -57,7 +57,11 @@ func (m *Map) CompareTarget() *Comparison {
 		return nil
 	}
 	evaluateRanges := func(ranges [][StripeCount]GroupID) Quality { return m.EvaluateRanges(ranges, m.Distance.RoundTrips) }
-	return &Comparison{Uniform: evaluateRanges(getUniformRanges(m)), Present: evaluateRanges(m.Ranges), Target: evaluateRanges(m.Distance.Target)}
+	return &Comparison{
+		Uniform: evaluateRanges(getUniformRanges(m)),
+		Present: evaluateRanges(m.Ranges),
+		Target:  evaluateRanges(m.Distance.Target),
+	}
 }
 
 // IsSiteInUse reports whether site has an active group, or only runs clients.
@@ -80,7 +84,10 @@ type geometry struct {
 func newGeometry(m *Map, roundTrips RoundTrips) *geometry {
 	g := &geometry{roundTrips: roundTrips, regionLimit: getRegionLimit(m)}
 	for index, site := range m.Sites {
-		g.siteRegions = append(g.siteRegions, slices.IndexFunc(m.Sites, func(other Site) bool { return other.Region == site.Region }))
+		g.siteRegions = append(
+			g.siteRegions,
+			slices.IndexFunc(m.Sites, func(other Site) bool { return other.Region == site.Region }),
+		)
 		if m.IsSiteInUse(index) {
 			g.clientSites = append(g.clientSites, index)
 		}
@@ -117,7 +124,10 @@ type latencies []int32
 func (l latencies) getPercentile(percent int) int32 { return l[(len(l)*percent+99)/100-1] }
 
 func (l latencies) getQuantiles() Quantiles {
-	return Quantiles{time.Duration(l.getPercentile(50)) * time.Microsecond, time.Duration(l.getPercentile(99)) * time.Microsecond}
+	return Quantiles{
+		time.Duration(l.getPercentile(50)) * time.Microsecond,
+		time.Duration(l.getPercentile(99)) * time.Microsecond,
+	}
 }
 
 type samples struct{ reads, fallbacks, writes latencies }
@@ -129,7 +139,16 @@ func (g *geometry) collectSamples(ranges [][StripeCount]GroupID, deadSite int) (
 		for _, client := range g.clientSites {
 			switch times := g.sortRoundTrips(client, sites); {
 			case deadSite == noSite:
-				s.reads, s.fallbacks, s.writes = append(s.reads, times[1]), append(s.fallbacks, times[2]), append(s.writes, times[2]+times[3])
+				s.reads, s.fallbacks, s.writes = append(
+					s.reads,
+					times[1],
+				), append(
+					s.fallbacks,
+					times[2],
+				), append(
+					s.writes,
+					times[2]+times[3],
+				)
 			case client == deadSite:
 			case slices.Contains(sites[:], deadSite) && g.roundTrips[client][deadSite] <= times[1]:
 				s.reads = append(s.reads, times[2])

@@ -54,7 +54,11 @@ func HandleMeasure(ctx context.Context, runtime timing.Runtime, caller transport
 ) *MeasureReply {
 	ctx, cancel := runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	offer, reply := &mapsync.Offer{Version: clusterMap.Version}, &MeasureReply{Microseconds: make([]uint32, len(request.Targets))}
+	offer, reply := &mapsync.Offer{
+		Version: clusterMap.Version,
+	}, &MeasureReply{
+		Microseconds: make([]uint32, len(request.Targets)),
+	}
 	runtime.RunAll(len(request.Targets), func(index int) {
 		target, fastest := request.Targets[index], probeTimeout
 		if !clusterMap.HasGroup(target.Group) {
@@ -123,16 +127,23 @@ func (r *runner) measureRoundTrips(ctx context.Context) map[sitePair]time.Durati
 
 // mergeRoundTrips returns the matrix of the sites of next. A pair that known has keeps its value, unless
 // prefersMeasured is set. problem names a pair of sites in use that has no value.
-func mergeRoundTrips(next *placement.Map, known placement.RoundTrips, measured map[sitePair]time.Duration, prefersMeasured bool,
+func mergeRoundTrips(
+	next *placement.Map,
+	known placement.RoundTrips,
+	measured map[sitePair]time.Duration,
+	prefersMeasured bool,
 ) (merged placement.RoundTrips, problem error) {
 	merged = placement.NewRoundTrips(len(next.Sites), func(first, second int) time.Duration {
 		value, isMeasured := measured[sitePair{first, second}]
 		switch {
-		case first < len(known) && !(isMeasured && prefersMeasured):
+		case first < len(known) && (!isMeasured || !prefersMeasured):
 			return known.Get(first, second)
 		case !isMeasured && next.IsSiteInUse(first) && next.IsSiteInUse(second):
-			problem = fmt.Errorf("no nodes of the sites %q and %q answer each other; start them, or give round_trip_ms in the inventory",
-				next.Sites[second].Name, next.Sites[first].Name)
+			problem = fmt.Errorf(
+				"no nodes of the sites %q and %q answer each other; start them, or give round_trip_ms in the inventory",
+				next.Sites[second].Name,
+				next.Sites[first].Name,
+			)
 		}
 		return value
 	})

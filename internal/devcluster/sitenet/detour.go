@@ -52,7 +52,10 @@ func (n Network) listLossyPrefixes(localSubnet int, impairments Impairments) (pr
 		}
 		// Two halves take precedence over the subnet's route, and leave it in place.
 		for _, offset := range []int{0, addressesPerSubnet / 2} {
-			prefixes = append(prefixes, &net.IPNet{IP: n.Block.getAddress(site, offset).AsSlice(), Mask: net.CIDRMask(25, 32)})
+			prefixes = append(
+				prefixes,
+				&net.IPNet{IP: n.Block.getAddress(site, offset).AsSlice(), Mask: net.CIDRMask(25, 32)},
+			)
 		}
 		if localSubnet != hostSubnet {
 			prefixes = append(prefixes, newHostPrefix(n.Block.GetSiteClientAddress(site)))
@@ -133,11 +136,16 @@ func (n Network) prepareDetours(site int, rules []netlink.Rule) error {
 	}
 	err = os.WriteFile("/proc/sys/net/ipv4/conf/"+device.Attrs().Name+"/accept_local", []byte("1"), 0)
 	for table, mtu := range map[int]int{detourTable: deviceMTU, lossyDetourTable: lossyMTU} {
-		route := n.newRoute(device.Attrs().Index, site, &net.IPNet{IP: net.IPv4(127, 0, 0, 0), Mask: net.CIDRMask(8, 32)})
+		route := n.newRoute(
+			device.Attrs().Index,
+			site,
+			&net.IPNet{IP: net.IPv4(127, 0, 0, 0), Mask: net.CIDRMask(8, 32)},
+		)
 		route.Table, route.MTU = table, mtu
 		err = errors.Join(err, netlink.RouteReplace(route))
 	}
-	if err != nil || slices.ContainsFunc(rules, func(rule netlink.Rule) bool { return rule.Priority == localPriority }) {
+	if err != nil ||
+		slices.ContainsFunc(rules, func(rule netlink.Rule) bool { return rule.Priority == localPriority }) {
 		return err
 	}
 	if err := netlink.RuleAdd(newRule(localPriority, unix.RT_TABLE_LOCAL)); err != nil {

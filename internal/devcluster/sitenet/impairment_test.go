@@ -9,7 +9,19 @@ import (
 )
 
 func TestImpairmentsDelayAndDropPackets(t *testing.T) {
-	node, neighbor, remote := testBlock.GetNodeAddress(0, 0, 0), testBlock.GetNodeAddress(0, 0, 1), testBlock.GetNodeAddress(1, 0, 0)
+	node, neighbor, remote := testBlock.GetNodeAddress(
+		0,
+		0,
+		0,
+	), testBlock.GetNodeAddress(
+		0,
+		0,
+		1,
+	), testBlock.GetNodeAddress(
+		1,
+		0,
+		0,
+	)
 	s := newTestScheduler()
 	s.impairments.storeValues(testBlock, Impairments{
 		Addresses: map[netip.Addr]Impairment{node: {Delay: 40 * time.Millisecond, LossPercent: 5}},
@@ -17,7 +29,7 @@ func TestImpairmentsDelayAndDropPackets(t *testing.T) {
 	})
 	for name, testCase := range map[string]struct {
 		source, destination netip.Addr
-		delayMilliseconds   time.Duration
+		delayMilliseconds   int
 		lossFraction        float64
 	}{
 		"from the node, in its site": {node, neighbor, 40, 0.05},
@@ -35,7 +47,7 @@ func TestImpairmentsDelayAndDropPackets(t *testing.T) {
 			_, delay, isDelivered := s.schedulePacket(packet, 0)
 			if !isDelivered {
 				lostCount++
-			} else if delay != testCase.delayMilliseconds*time.Millisecond {
+			} else if delay != time.Duration(testCase.delayMilliseconds)*time.Millisecond {
 				t.Fatalf("%s: delay is %v, expected %d ms", name, delay, testCase.delayMilliseconds)
 			}
 		}
