@@ -39,5 +39,6 @@ func formatQualities(rows ...namedQuality) string {
 		)
 	}
 	return formatTable(text.String()) +
-		"Floors are p50/p99 in ms. The percentages are the most secrets of which a region, or a pair of sites, has 8 shares.\n"
+		"Floors are p50/p99 in ms. The percentages are the most secrets of which a region, " +
+		"or a pair of sites, has 8 shares.\n"
 }

@@ -53,7 +53,8 @@ func (c *Cluster) stopThrottler() error {
 	return errors.Join(c.getHandle(throttlerName).Terminate(listenTimeout), os.RemoveAll(c.getPath(throttlerReadyFile)))
 }
 
-// runWithoutThrottler calls operation, which may change the limits or pause processes, and then starts the throttler anew.
+// runWithoutThrottler calls operation, which may change the limits or pause processes, and then
+// starts the throttler anew.
 func (c *Cluster) runWithoutThrottler(operation func() error) error {
 	if err := c.stopThrottler(); err != nil {
 		return err

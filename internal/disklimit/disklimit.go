@@ -47,7 +47,8 @@ func NewDisk(file string) *Disk {
 	return &Disk{file: file}
 }
 
-// QueueTransfer adds the operations for byteCount bytes, and returns when they end. Without a limit that is the zero time.
+// QueueTransfer adds the operations for byteCount bytes, and returns when they end.
+// Without a limit that is the zero time.
 func (d *Disk) QueueTransfer(byteCount int64) time.Time {
 	return d.queueOperations(countOperations(byteCount))
 }

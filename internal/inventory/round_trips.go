@@ -35,7 +35,8 @@ func (v *validator) checkRoundTrips(i *Inventory) {
 		entry := fmt.Sprintf("site %q, round_trip_ms", site.Name)
 		for _, name := range slices.Sorted(maps.Keys(site.RoundTripMilliseconds)) {
 			switch value := site.RoundTripMilliseconds[name]; {
-			case name == site.Name || !slices.ContainsFunc(i.Sites, func(other Site) bool { return other.Name == name }):
+			case name == site.Name,
+				!slices.ContainsFunc(i.Sites, func(other Site) bool { return other.Name == name }):
 				v.addViolation(entry, "names %q, expected another site of the inventory", name)
 			case value >= 0 && value <= maxMilliseconds:
 			default:

@@ -55,7 +55,8 @@ func (r RoundTrips) validateMatrix(siteCount int) error {
 			if value < 0 || r.Get(first, second) > MaxRoundTrip || value != r[second][first] ||
 				first == second && value != 0 {
 				return fmt.Errorf(
-					"round trip [%d][%d] is %d microseconds, expected a symmetric matrix of 0 to %v with a zero diagonal",
+					"round trip [%d][%d] is %d microseconds, "+
+						"expected a symmetric matrix of 0 to %v with a zero diagonal",
 					first,
 					second,
 					value,

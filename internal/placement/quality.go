@@ -32,7 +32,8 @@ func (m *Map) EvaluateRanges(ranges [][StripeCount]GroupID, roundTrips RoundTrip
 	g := newGeometry(m, roundTrips)
 	samples, exposure := g.collectSamples(ranges, noSite), g.countExposure(ranges)
 	quality := Quality{
-		Read: samples.reads.getQuantiles(), FallbackRead: samples.fallbacks.getQuantiles(), Write: samples.writes.getQuantiles(),
+		Read: samples.reads.getQuantiles(), FallbackRead: samples.fallbacks.getQuantiles(),
+		Write:          samples.writes.getQuantiles(),
 		RegionFraction: float64(slices.Max(exposure.regionCounts[:])) / RangeCount,
 		PairFraction:   float64(slices.Max(exposure.pairCounts[:])) / RangeCount,
 	}
@@ -56,7 +57,9 @@ func (m *Map) CompareTarget() *Comparison {
 	if !m.HasValidTarget() || len(m.Distance.RoundTrips) < len(m.Sites) {
 		return nil
 	}
-	evaluateRanges := func(ranges [][StripeCount]GroupID) Quality { return m.EvaluateRanges(ranges, m.Distance.RoundTrips) }
+	evaluateRanges := func(ranges [][StripeCount]GroupID) Quality {
+		return m.EvaluateRanges(ranges, m.Distance.RoundTrips)
+	}
 	return &Comparison{
 		Uniform: evaluateRanges(getUniformRanges(m)),
 		Present: evaluateRanges(m.Ranges),

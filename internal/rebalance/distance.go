@@ -41,7 +41,8 @@ func (r *runner) updatePlacement(ctx context.Context, next *placement.Map) error
 	var roundTrips placement.RoundTrips
 	err = r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
 		var problem error
-		if roundTrips, problem = mergeRoundTrips(next, known, r.measureRoundTrips(ctx), r.MeasuresRoundTrips); problem == nil {
+		roundTrips, problem = mergeRoundTrips(next, known, r.measureRoundTrips(ctx), r.MeasuresRoundTrips)
+		if problem == nil {
 			return 0, nil
 		}
 		r.recordFailure(ctx, problem)
