@@ -161,27 +161,6 @@ func (w *world) delayLinks() {
 	w.addLinkFaults(w.drawFaultDuration(), fault)
 }
 
-// drawSlowDuration returns a duration in which a coordinator sees enough late replies to avoid their sender.
-func (w *world) drawSlowDuration() time.Duration {
-	return max(w.drawFaultDuration(), w.drawDuration(faultPeriod+time.Second-w.now))
-}
-
-// slowMembers delays the replies of some members of a group. Their round trips stay as they are, as with a slow disk.
-func (w *world) slowMembers() {
-	hosts := getHosts(w.drawGroup(), w.drawMembers(1+w.random.IntN(3)))
-	w.counters[counterSlowMembers]++
-	w.addLinkFaults(w.drawSlowDuration(), &linkFault{senders: hosts, receivers: ^hosts, delay: w.drawLogDuration(10*time.Millisecond, 400*time.Millisecond)})
-}
-
-// slowSite lengthens the routes between one site and all others.
-func (w *world) slowSite() {
-	hosts, delay := w.getSiteHosts(w.drawGroup()), w.drawLogDuration(20*time.Millisecond, 200*time.Millisecond)
-	w.counters[counterSlowSites]++
-	w.addLinkFaults(w.drawSlowDuration(),
-		&linkFault{senders: hosts, receivers: ^hosts, delay: delay, isMeasured: true},
-		&linkFault{senders: ^hosts, receivers: hosts, delay: delay, isMeasured: true})
-}
-
 func (w *world) jumpClock() {
 	hosts, offset := w.drawHosts(), w.drawLogDuration(10*time.Millisecond, 24*time.Hour)
 	if w.drawEvent(0.5) {

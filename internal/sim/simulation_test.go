@@ -103,7 +103,7 @@ func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedCounters ...c
 func TestSeedReplaysIdentically(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}
-	for _, seed := range []uint64{1, 2, 3, 4, 5, membershipPeriod - 1} {
+	for _, seed := range []uint64{1, 2, 3, firstLossSeed, firstLiarSeed + firstMoveSeed, membershipPeriod - 1} {
 		var logs [2]strings.Builder
 		first := runSeed(runOptions{seed: seed, hashesPayloads: true, eventLog: &logs[0]})
 		second := runSeed(runOptions{seed: seed, hashesPayloads: true, eventLog: &logs[1]})

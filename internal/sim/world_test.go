@@ -46,8 +46,6 @@ const (
 	counterReplays         counter = "replayed repair requests"
 	counterDelegatedTasks  counter = "delegated tasks"
 	counterExecutions      counter = "coordinator executions"
-	counterSlowMembers     counter = "slow-member faults"
-	counterSlowSites       counter = "slow-site faults"
 	counterSettledWrites   counter = "settled writes"
 	counterRescans         counter = "seeds that needed the periodic rescan"
 	counterFencedWrites    counter = "fenced writes"
@@ -152,16 +150,7 @@ func runSeed(options runOptions) (result runResult) {
 		result = runResult{violation: w.checker.violation, traceDigest: w.traceDigest, counters: w.counters}
 		w.stopTasks()
 	}()
-	for _, m := range w.machines {
-		m.startNode(true)
-	}
-	// The cluster exists once its disks are initialized.
-	w.runUntil(faultPeriod, func() bool {
-		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
-	})
-	for index := range hostIndex(workerCount) {
-		w.startWorker(firstWorkerHost + index)
-	}
+	w.startCluster()
 	w.selectLiars()
 	for index := range w.clientCount {
 		w.startClient(hostIndex(len(w.machines) + index))
@@ -189,6 +178,19 @@ func runSeed(options runOptions) (result runResult) {
 		w.checker.checkHistory(path)
 	}
 	return result
+}
+
+func (w *world) startCluster() {
+	for _, m := range w.machines {
+		m.startNode(true)
+	}
+	// The cluster exists once its disks are initialized.
+	w.runUntil(faultPeriod, func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
+	})
+	for index := range hostIndex(workerCount) {
+		w.startWorker(firstWorkerHost + index)
+	}
 }
 
 func describePanic(value any) string { return fmt.Sprintf("%v\n%s", value, debug.Stack()) }
