@@ -23,6 +23,7 @@ type client struct {
 // startClient starts a process on host that issues operations until the faults end.
 func (w *world) startClient(host hostIndex) {
 	c := &client{endpoint: w.newClientEndpoint(host)}
+	w.clients = append(w.clients, c.endpoint)
 	c.beforeSend = func() {
 		if c.deathCountdown--; c.deathCountdown == 0 {
 			w.logEvent("client %d dies", host)

@@ -2,10 +2,9 @@
 // only, so none of it, and none of its seeded bugs, can be part of a binary.
 //
 // One seed selects a cluster of 4 or 5 sites, a workload and a fault schedule, and
-// runs the production register, replica, catch-up, repair, refresh and membership
-// state machines on one thread under virtual time. The simulation supplies the network,
-// disks and clocks, and its own versions of the code that needs goroutines: the
-// node's loops, the repair scheduler, the delegate's queue and the client's retry loop.
+// runs the production coordinator, workers, request handlers, maintenance loops and
+// repair scheduler, with the protocols beneath them, on one thread under virtual time.
+// The simulation supplies the network, the disks, and a timing.Runtime for each process.
 //
 //	go test ./internal/sim                                          # the fixed batch
 //	go test ./internal/sim -run TestSeeds -seeds 0:100000 -timeout 0

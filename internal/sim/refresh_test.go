@@ -62,8 +62,10 @@ func (e *endpoint) newDealer() *refresh.Dealer {
 	return &refresh.Dealer{Map: e.liveMap.Get(), Call: e.callNode, RunAll: e.RunAll, Submit: e.submitRefresh, NewTimestamp: e.newTimestamp, Random: w.entropy}
 }
 
-func (w *world) hasActiveDealer() bool {
-	return slices.ContainsFunc(w.dealers, func(e *endpoint) bool { return !e.isDead && len(e.tasks) > 0 })
+// hasActiveOperation reports whether a refresh or a client's operation is in progress.
+func (w *world) hasActiveOperation() bool {
+	isActive := func(e *endpoint) bool { return !e.isDead && len(e.tasks) > 0 }
+	return slices.ContainsFunc(w.dealers, isActive) || slices.ContainsFunc(w.clients, isActive)
 }
 
 // checkRefreshAvailability requires a refresh of each path to succeed. All must have a whole secret.

@@ -96,6 +96,7 @@ type world struct {
 	lostGroup  *lostGroup
 	machines   []*machine
 	dealers    []*endpoint
+	clients    []*endpoint
 	endpoints  []*endpoint
 	liars      hostSet
 	paths      []*pathRecord
@@ -165,9 +166,9 @@ func runSeed(options runOptions) (result runResult) {
 	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
-	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 && !w.hasActiveDealer() })
-	if w.hasActiveDealer() {
-		w.checker.reportViolation(errUnavailable, "a refresh from the fault period did not return")
+	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 && !w.hasActiveOperation() })
+	if w.hasActiveOperation() {
+		w.checker.reportViolation(errUnavailable, "an operation from the fault period did not return")
 	}
 	w.waitForConvergence(w.findDivergence)
 	w.checkSpareRelease()
