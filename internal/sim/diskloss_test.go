@@ -36,6 +36,21 @@ func (w *world) loseDisksInEveryGroup() {
 	}
 }
 
+// loseDisksInRounds replaces the votes of 9 members of each group within a second, so that a
+// proposal without a commit survives only through catch-up.
+func (w *world) loseDisksInRounds() {
+	w.logEvent("lose disks in rounds")
+	interval := 300*time.Millisecond + w.drawDuration(200*time.Millisecond)
+	for group := range placement.GroupID(len(w.clusterMap.Groups)) {
+		machines := w.listMachines(group, placement.AllMembers)
+		w.random.Shuffle(len(machines), func(a, b int) { machines[a], machines[b] = machines[b], machines[a] })
+		for round := range placement.GroupSize / maxLostDiskCount {
+			lost := machines[round*maxLostDiskCount:][:maxLostDiskCount]
+			w.scheduleEvent(time.Duration(round)*interval, func() { w.loseDisks(lost, 0) })
+		}
+	}
+}
+
 // loseSiteAfterOutage isolates one site, so that it misses writes, and then
 // destroys the disks of another as the first returns.
 func (w *world) loseSiteAfterOutage() {

@@ -12,7 +12,7 @@ import (
 var faultKinds = []func(*world){
 	(*world).crashMembers, (*world).crashSite, (*world).crashCluster, (*world).pauseMembers,
 	(*world).loseMemberDisks, (*world).loseDisksInEveryGroup, (*world).loseSiteDisks, (*world).loseSiteAfterOutage,
-	(*world).fillDisks,
+	(*world).fillDisks, (*world).holdNextCommit,
 	(*world).partitionGroup, (*world).partitionSites, (*world).blockOneWay, (*world).delayLinks,
 	(*world).slowMembers, (*world).slowSite,
 	(*world).jumpClock, (*world).rekeyGroup, (*world).corruptShares,
@@ -201,12 +201,19 @@ func (w *world) interruptVoter(m *machine, request *exchange) {
 
 // interruptCommit may destroy votes of a ballot whose commit notices are delayed.
 func (w *world) interruptCommit(proposer *endpoint) {
-	s := &proposer.stragglers
-	if s.messageType == protocol.TypeCommit && !s.hasCommitted && w.drawEvent(50*w.voteInterruptionRate) {
+	switch s := &proposer.stragglers; {
+	case s.hasCommitted:
+	case w.holdsNextCommit && w.now < faultPeriod:
+		w.holdsNextCommit = false
+		*s = stragglers{messageType: protocol.TypeCommit, hosts: ^hostSet(0), delay: 3 * time.Second}
+		w.loseDisksInRounds()
+	case s.messageType == protocol.TypeCommit && w.drawEvent(50*w.voteInterruptionRate):
 		w.scheduleEvent(0, w.loseDisksInEveryGroup)
 	}
-	s.hasCommitted = true
+	proposer.stragglers.hasCommitted = true
 }
+
+func (w *world) holdNextCommit() { w.holdsNextCommit = true }
 
 // interruptRepair may end the epoch in which target has just begun a rebuild.
 func (w *world) interruptRepair(target *machine) {

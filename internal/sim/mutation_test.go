@@ -35,7 +35,7 @@ var mutations = []struct {
 	{"read an unchosen proposal", []replacement{
 		{"register/evidence.go", "c.isChosen = e.layout.IsAcceptQuorum(voters)", "c.isChosen = true"},
 	}, errStaleQuorum},
-	{"catch up without accepted proposals", []replacement{{"register/record.go", "if donor.Accepted != nil &&", "if false &&"}}, errStaleQuorum},
+	{"catch up without accepted proposals", []replacement{{"catchup/claims.go", "proved.Accepted = proposal", ""}}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{
 		{"catchup/recovery.go", "evidence[partners[index].group] = s.pullPartner(ctx, partners[index])", "evidence[partners[index].group] = evidenceComplete"},
 	}, errStaleQuorum},

@@ -108,6 +108,7 @@ type world struct {
 	corruptingMachine    *machine
 	destroyedGroups      []placement.GroupID
 	isDetectionScheduled bool
+	holdsNextCommit      bool
 	operationCount       int
 	traceDigest          uint64
 	counters             map[counter]int
