@@ -55,7 +55,11 @@ func (o *operator) loseGroup() {
 	if w.drawEvent(0.5) {
 		o.runBatch(o.drawMoves())
 	}
-	o.sleepFor(w.drawDuration(max(faultPeriod-w.now, 0) / 2))
+	if w.now < faultPeriod/2 && w.drawEvent(0.3) {
+		o.leaveOnlyAStaleDonor()
+	} else {
+		o.sleepFor(w.drawDuration(max(faultPeriod-w.now, 0) / 2))
+	}
 	if w.drawEvent(0.5) {
 		w.counters[counterDestroyedLosses]++
 		w.destroyLostGroup()
@@ -69,6 +73,20 @@ func (o *operator) loseGroup() {
 		o.sleepFor(w.drawLogDuration(50*time.Millisecond, time.Second))
 		o.moveSecrets()
 	}
+}
+
+// leaveOnlyAStaleDonor lets a primary group of one path miss writes. The group that will replace the
+// lost one then reaches no other, for the start of its inheritance.
+func (o *operator) leaveOnlyAStaleDonor() {
+	const phaseTime = 2 * time.Second
+	w, key := o.world, o.world.paths[0].key
+	primaries := w.clusterMap.GetPrimaries(key)
+	stale := getHosts(drawElement(w, primaries[:]), placement.AllMembers)
+	w.addLinkFaults(phaseTime, &linkFault{senders: stale, receivers: ^stale}, &linkFault{senders: ^stale, receivers: stale})
+	o.sleepFor(phaseTime)
+	side := stale | getHosts(w.clusterMap.ListHandoffGroups(key)[0], placement.AllMembers)
+	others := ^side &^ (1 << operatorHost)
+	w.addLinkFaults(phaseTime, &linkFault{senders: side, receivers: others}, &linkFault{senders: others, receivers: side})
 }
 
 // planLoss gives each key range of the lost group to the one group that does not have it.
