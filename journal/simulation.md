@@ -13,11 +13,9 @@ a subset of 16 fault kinds, 6 s of workload on 1 to 4 keys, and then waits for c
 
 - **Epochs.** One seed in 128 runs the real membership machine. The others use an oracle with
   separate promise, confirm and install steps.
-- **Copied logic.** The node's loops, the repair scheduler, the delegate and the client's retry loop
-  use goroutines and real time, so the simulation has its own versions. A bug in the originals is
-  invisible to it. The store, the transport, bit rot and the handoff announcements are not simulated.
-- **Cost.** The cluster map lists 8 key ranges. A seed costs 0.14 CPU-s; 40% of that is
-  `replica.Open` and `Sweep` walking empty buckets and ranges.
+- **No copied logic.** See [Deleting the copies](#deleting-the-copies). The store, the transport and bit rot
+  are not simulated.
+- **Cost.** The cluster map lists 8 key ranges. A seed cost 0.14 CPU-s at first, and 0.46 now.
 - **Disk losses** pass a gate: at most one group has more than 3 members that lost data and have not
   caught up, and at most two groups ever lose a stripe beyond local repair. Such a stripe need not
   become whole; everything else is still checked.
@@ -114,6 +112,40 @@ The first version of that wait had three flaws. It ended at once if no node answ
 An independent review of that change found two things. The later run could hide a write that the earlier passes had missed, so it now moves only writes chosen after them. And a drain had a related hole: a draining group refused the items of a stale writer, but not those that a handoff group with a stale map returned. Such a return after the last item count would have left the only copy of a stripe in a removed group. The group now refuses both (`TestLeavingGroupTakesNoReturn`).
 
 The delegate's ballot loop used to be a copy in the simulation. Both now call `register.DecideBatch`.
+
+## Deleting the copies
+
+The simulation had its own coordinator, delegate queue, retry loop, polling, handlers, parking, loops and repair scheduler, because the originals used goroutines and real time. They had drifted: the copies had almost no authorization, and no refusal retries, batching, reply-time tracking, announcements, paced returns or budget.
+
+|Option|Verdict|
+|-|-|
+|`testing/synctest`|Not tried. It has virtual time, but the Go scheduler still chooses the order of goroutines and of `select`, so a seed would not replay|
+|Rewrite the loops as state machines|Not tried. It would replace readable blocking code, and the coroutines already exist|
+|One interface, `timing.Runtime`, beside `transport.Caller`|Chosen|
+
+The only waits are a sleep, `RunAll` and `WaitForSignal`. A signal is a buffered channel, so production keeps the same `select`, and a full signal is a semaphore. In the simulation every wakeup and task start is an event of its own, because its cause often holds a mutex. `node.Member` is a node without files and sockets. Two things still differ: reachability comes from a delayed oracle instead of pings, and the faults of an operation are drawn when the coordinator asks for the congestion.
+
+Statement coverage by seeds `0:40`, `1000000:1000010` and `200000000:200000010`:
+
+|Files|Before|After|
+|-|-|-|
+|`coordinator`: execution, delegate, batching, retries, maps|0%|91%|
+|`delegation/polling.go`|0%|87%|
+|`replytime`|0%|100%|
+|`node`: handlers, authorization, parking, loops, services|0%|77%|
+|`repair`: scheduler, queue, scan, announcements, returns|0%|91%|
+
+**Cost.** Seeds `0:80`, run side by side on shared cores, took 25 CPU-s before and 37 after. The profile is flat: the polling loops of 50 nodes, and a scan by every member in each epoch. Scans and sweeps now stop at the last key range of the map, and the disk filters empty buckets. A GC target of 200% instead of 800% took 40 CPU-s. In production, a put allocated 320 objects in the client before and 317 to 319 after; the counts of reads and of nodes varied by 10 to 25% with the hedges on a loaded machine.
+
+|Seed at the time|Finding|Fix|
+|-|-|-|
+|2000000, and 5 more of the first 10|A donor with an old map denied the new key ranges before it could report its version, so an heir never offered it the map. Inheritance depended on the periodic exchanges. The copy had no authorization|`catchup` offers the map after a failed comparison during a move|
+|1000021|A refresh ended as indeterminate, and the dealer gave up although the register was available. The events suggest that two relays passed it to dead workers until it was fenced; the seeds moved before the fix could be tried on this one|`refresh.GetSubmitStatus` retries it|
+|200000100|The final checks began while a client's destroy was in progress. This was a flaw of the simulation|It waits for every operation, and requires each to return|
+
+A node still holds the poll of a dead worker for up to 10 s, and a command that it relays in that time loses 1.2 s.
+
+**Mutations became harder to catch.** "Catch up without accepted proposals" survived 1,500 seeds, and "count the lost group as a donor" a search of 9 minutes. Both had been caught late, at seeds 796 and 666. The first also ended some seeds in a panic, since catch-up had come to call the mutated function twice. A rare variant of an existing fault did not help. Two directed faults did: three rounds of disk losses while a commit is held (seed 128), and an heir that reaches only a stale donor (seed 2000024). The seeded bug "resume repair before confirmation" was hidden once repair on demand was gone, because a scan waits for every member; it now installs the view on all of them. All 27 mutations are caught. The slowest are the reconfirmation (seed 592) and the donors with the old map (1000407).
 
 ## What did not work
 

@@ -105,7 +105,7 @@ func (n *node) authorizeMessage(peer *identity.Peer, message codec.Message) erro
 	case *register.CommitNotice:
 		return n.authorizeBallot(peer, m.Path, m.Ballot, m.Proposal)
 	case *register.SubmitRequest:
-		return authorizeCommand(peer, m)
+		return n.authorizeCommand(peer, m)
 	case *catchup.ConfirmRequest:
 		for _, claim := range m.Claims {
 			if !n.sharesRange(peer, claim.Key.GetRange()) {
@@ -149,8 +149,8 @@ func (n *node) authorizeRead(peer *identity.Peer, request *register.ReadRequest)
 	return nil
 }
 
-func validateChange(path string, highestTime register.Timestamp) error {
-	if limit := register.Timestamp(time.Now().UnixMicro() + maxClockLead.Microseconds()); highestTime > limit {
+func (n *node) validateChange(path string, highestTime register.Timestamp) error {
+	if limit := register.Timestamp(n.runtime.GetWallTime().UnixMicro() + maxClockLead.Microseconds()); highestTime > limit {
 		return fmt.Errorf("timestamp is %d, expected at most %d", highestTime, limit)
 	}
 	if client.ValidatePath(path) != nil {
@@ -163,7 +163,7 @@ func validateChange(path string, highestTime register.Timestamp) error {
 // slot's home or a spare in a handoff group, to the slot's home or recorded spare in the primary group.
 func (n *node) authorizeStore(peer *identity.Peer, request *register.StoreRequest) error {
 	item := &request.Item
-	if err := validateChange(request.Path, max(request.Ballot.Time, item.Birth)); err != nil {
+	if err := n.validateChange(request.Path, max(request.Ballot.Time, item.Birth)); err != nil {
 		return err
 	}
 	if len(item.Data) > sharing.MaxItemSize {
@@ -195,16 +195,16 @@ func (n *node) checkGroupState(key placement.KeyID) error {
 	return nil
 }
 
-func validateProposal(path string, ballot register.Ballot, proposal *register.Proposal) error {
+func (n *node) validateProposal(path string, ballot register.Ballot, proposal *register.Proposal) error {
 	if proposal == nil {
-		return validateChange(path, ballot.Time)
+		return n.validateChange(path, ballot.Time)
 	}
-	return validateChange(path, max(ballot.Time, proposal.State.GetHighestBirth()))
+	return n.validateChange(path, max(ballot.Time, proposal.State.GetHighestBirth()))
 }
 
 // authorizeBallot checks a message of a proposer. proposal is nil if it carries none.
 func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register.Ballot, proposal *register.Proposal) error {
-	if err := validateProposal(path, ballot, proposal); err != nil {
+	if err := n.validateProposal(path, ballot, proposal); err != nil {
 		return err
 	}
 	granted := signing.Rights{Peer: peer}.GetProposalPermissions(path)
@@ -244,8 +244,8 @@ func (n *node) authorizeWriteBack(peer *identity.Peer, request *register.AcceptR
 
 // authorizeCommand keeps a client from posing as this node: a command without a certificate would
 // pass for the node's own.
-func authorizeCommand(peer *identity.Peer, request *register.SubmitRequest) error {
-	if err := validateChange(request.Path, request.Command.Birth); err != nil {
+func (n *node) authorizeCommand(peer *identity.Peer, request *register.SubmitRequest) error {
+	if err := n.validateChange(request.Path, request.Command.Birth); err != nil {
 		return err
 	}
 	if !(signing.Rights{Peer: peer}).MaySubmit(request.Path, &request.Command) || len(request.Certificate) == 0 {

@@ -23,8 +23,8 @@ func admitRestoration(request *transport.Request, path string) bool {
 }
 
 // admitRefresh fails request and returns false unless its sender may refresh path.
-func admitRefresh(request *transport.Request, path string, birth register.Timestamp) bool {
-	err := validateChange(path, birth)
+func (n *node) admitRefresh(request *transport.Request, path string, birth register.Timestamp) bool {
+	err := n.validateChange(path, birth)
 	if err == nil && !(signing.Rights{Peer: &request.Peer}).MayRefresh(path) {
 		err = newDenial(&request.Peer, "refresh this path")
 	}
@@ -38,7 +38,7 @@ func admitRefresh(request *transport.Request, path string, birth register.Timest
 func (n *node) serveRefresh(request *transport.Request) {
 	switch protocol.Type(request.Type) {
 	case protocol.TypeRefreshLocate:
-		if message := new(refresh.LocateRequest); decodeBody(request, message) && admitRefresh(request, message.Path, 0) {
+		if message := new(refresh.LocateRequest); decodeBody(request, message) && n.admitRefresh(request, message.Path, 0) {
 			codec.UseEncoding(n.holder.HandleLocate(message), request.Reply)
 		}
 	case protocol.TypeRefreshDeal:
@@ -47,7 +47,7 @@ func (n *node) serveRefresh(request *transport.Request) {
 			clear(message.Delta)
 		}
 	case protocol.TypeRefreshFetch:
-		if message := new(refresh.FetchRequest); decodeBody(request, message) && admitRefresh(request, message.Path, 0) && admitRestoration(request, message.Path) {
+		if message := new(refresh.FetchRequest); decodeBody(request, message) && n.admitRefresh(request, message.Path, 0) && admitRestoration(request, message.Path) {
 			n.serveFetch(request, message)
 		}
 	default:
@@ -90,7 +90,7 @@ func (n *node) serveDeal(request *transport.Request, message *refresh.DealReques
 	material := message.DescribeDelta(request.Peer)
 	if err := n.receipts.AddReceipt(&material); err != nil {
 		request.Fail(err.Error())
-	} else if admitRefresh(request, message.Path, message.Header.Birth) && (!message.IsRestored() || admitRestoration(request, message.Path)) {
+	} else if n.admitRefresh(request, message.Path, message.Header.Birth) && (!message.IsRestored() || admitRestoration(request, message.Path)) {
 		n.holder.HandleDeal(message, func(reply *refresh.DealReply) { codec.UseEncoding(reply, request.Reply) })
 	}
 }
