@@ -87,8 +87,13 @@ func SyncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
+	return errors.Join(SyncOpenDirectory(handle), handle.Close())
+}
+
+// SyncOpenDirectory is [SyncDirectory] without the need for another descriptor.
+func SyncOpenDirectory(directory *os.File) error {
 	disklimit.Process.WaitForSync(0)
-	return errors.Join(handle.Sync(), handle.Close())
+	return directory.Sync()
 }
 
 // Replace is like [Write] for an existing file, and keeps its owner, group and

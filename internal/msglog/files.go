@@ -259,6 +259,13 @@ func createSegmentFile(directory, name string, header []byte) (segmentFile, erro
 	if err := CreateDirectory(directory); err != nil {
 		return nil, err
 	}
+	// Both descriptors precede the rename. A segment that is visible may be shipped, and the
+	// next attempt would give it another header.
+	parent, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer parent.Close()
 	temporary := filepath.Join(directory, "."+name)
 	file, err := diskio.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
@@ -268,8 +275,8 @@ func createSegmentFile(directory, name string, header []byte) (segmentFile, erro
 	if err = errors.Join(err, lockFile(file, syscall.LOCK_EX), file.Sync()); err == nil {
 		err = os.Rename(temporary, filepath.Join(directory, name))
 	}
-	if err = cmp.Or(err, atomicfile.SyncDirectory(directory)); err != nil {
-		_ = os.Remove(temporary) // It is absent after the rename.
+	if err = cmp.Or(err, atomicfile.SyncOpenDirectory(parent)); err != nil {
+		_, _ = os.Remove(temporary), os.Remove(filepath.Join(directory, name)) // Only one of them exists.
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
