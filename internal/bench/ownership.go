@@ -9,8 +9,8 @@ import (
 	"sharevault/internal/workload"
 )
 
-// ownershipSampleSize is the number of first secrets, and of evenly spaced later
-// ones, that are read before a load that writes.
+// ownershipSampleSize is the number of first secrets, of last ones, and of evenly spaced
+// ones between them, that are read before a load that writes.
 const ownershipSampleSize = 1000
 
 // erasedError reports a path whose secret is deleted for good, so that a preload may use it.
@@ -45,12 +45,18 @@ func (r *runner) checkOwnership(ctx context.Context, index int) error {
 }
 
 // checkDataSet applies checkOwnership to a sample of the secrets below index count.
-// The writes of the load are unconditional, as those of the reference workload are.
+// The writes of the load are unconditional, as those of the reference workload are. A shard reads
+// no manifest, so only the last secrets show that the preload has reached count.
 func (r *runner) checkDataSet(ctx context.Context, count int) error {
 	var indexes []int
-	for index := 0; index < count; index++ {
-		if indexes = append(indexes, index); index >= ownershipSampleSize {
-			index += (count - ownershipSampleSize - 1) / ownershipSampleSize
+	tailStart := count - ownershipSampleSize
+	stride := max((tailStart-1)/ownershipSampleSize, 1)
+	for index := 0; index < count; {
+		indexes = append(indexes, index)
+		if index >= ownershipSampleSize && index < tailStart {
+			index = min(index+stride, tailStart)
+		} else {
+			index++
 		}
 	}
 	return r.visitIndexes(ctx, indexes, r.checkOwnership, func(int) {})

@@ -63,3 +63,14 @@ func TestPreloadReusesADestroyedPath(t *testing.T) {
 	options.ReadAll = true
 	expectFailure(t, runBenchmark(t, store, options), "")
 }
+
+func TestShardWritesNothingBeyondThePreload(t *testing.T) {
+	store, options := new(clienttest.MemoryStore), newTestOptions()
+	options.SecretCount, options.Duration = 10*ownershipSampleSize-1, 0
+	runBenchmark(t, store, options)
+	_, err := store.Put(t.Context(), "bench/9999", []byte("a secret of an application"))
+	require.NoError(t, err)
+	options.SecretCount, options.Duration, options.Shard = options.SecretCount+1, time.Second, Shard{0, 2}
+	_, err = Run(t.Context(), []Endpoint{{Store: store}}, options)
+	require.ErrorContains(t, err, "bench/9999 is left unchanged")
+}
