@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
+	"sharevault/internal/provision"
 	"sharevault/internal/timing"
 )
 
@@ -88,8 +91,11 @@ func newAuditCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return errors.Join(printReport(command.OutOrStdout(), isJSON, report, report.FormatText()),
-				report.GetFailure())
+			failure := report.GetFailure()
+			if failure != nil && options.StateDirectory == "" {
+				failure = errors.Join(failure, describeShippedLogs(flags.directory))
+			}
+			return errors.Join(printReport(command.OutOrStdout(), isJSON, report, report.FormatText()), failure)
 		},
 	}
 	addDirectoryFlag(command, &flags.directory)
@@ -106,6 +112,17 @@ func newAuditCommand() *cobra.Command {
 	set.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.AddCommand(newAuditDeclareCommand(&flags), newAuditExtractCommand(&flags), newAuditEvaluateCommand(&flags), newAuditConcludeCommand(&flags))
 	return command
+}
+
+// describeShippedLogs returns where to audit the cluster in directory, or nil if it has no collector.
+func describeShippedLogs(directory string) error {
+	settings, err := config.LoadClient(filepath.Join(directory, provision.OperatorFile))
+	if err != nil || len(settings.CollectorAddresses) == 0 {
+		return nil //nolint:nilerr // An audit needs no operator configuration.
+	}
+	return fmt.Errorf("no collector's state was found, and the cluster ships its logs to %s: "+
+		"status shows their verdicts, and audit --dir DATA_DIRECTORY on their hosts the findings",
+		strings.Join(settings.CollectorAddresses, ", "))
 }
 
 // findCollectorState returns the state directory of a collector that has, or is in, one of

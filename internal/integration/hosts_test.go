@@ -135,5 +135,6 @@ func (d *deployment) bootstrapAndStartLoad() *load {
 
 // runAudit reads only what the collector has.
 func (d *deployment) runAudit() {
+	require.Contains(d.t, d.runCommand(nil, "audit").stderr.String(), "the cluster ships its logs to")
 	d.expectExitCode(exitSuccess, "audit", "--logs", filepath.Join(d.getHostDirectory("collector-0"), "state", "collector-0"))
 }
