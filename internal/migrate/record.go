@@ -8,15 +8,11 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/access"
+	"sharevault/internal/accesslog"
 )
 
 // Store is the part of [client.Client] that import and export use.
-type Store interface {
-	Get(ctx context.Context, path string) (client.Secret, error)
-	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
-	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
-	List(ctx context.Context, options client.ListOptions) (client.Page, error)
-}
+type Store = accesslog.Store
 
 // Record is one secret of a source, or the reason why an entry is not one.
 type Record struct {
