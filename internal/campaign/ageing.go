@@ -46,6 +46,9 @@ type AgeingOptions struct {
 	DeathInterval time.Duration
 	// RebootCount is the number of rolling reboots.
 	RebootCount int
+	// IsClosedLoop delays each death, replacement and reboot until its group is whole. The run then
+	// suits any machine and any amount of data, but does not show that repair keeps up.
+	IsClosedLoop bool
 }
 
 // Validate returns an error that names the first invalid option.
@@ -101,6 +104,9 @@ func RunAgeing(
 	var lostRacks []devcluster.Target
 	clusterError := r.runSchedule(ctx, newSchedule(clusterMap, &options))
 	report.AgeingSeconds = time.Since(r.startedAt).Seconds()
+	if clusterError == nil && options.IsClosedLoop {
+		clusterError = options.waitUntilHealthy(ctx)
+	}
 	if clusterError == nil {
 		lostRacks, clusterError = r.loseRacks(ctx)
 	}
@@ -133,13 +139,22 @@ func (r *ageingRunner) runSchedule(ctx context.Context, groups schedule) error {
 	return tasks.Wait()
 }
 
-// runEvents brings back the absent members at once if ctx ends.
+// runEvents brings back the absent members at once if ctx ends or a wait for the group times out.
 func (r *ageingRunner) runEvents(ctx context.Context, events []event) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var absent placement.MemberSet
+	origin := r.startedAt
 	for _, next := range events {
-		member, dueAt := placement.MemberIndex(next.node.Member), r.startedAt.Add(next.offset)
-		_ = timing.SleepFor(ctx, time.Until(dueAt))
-		switch {
+		_ = timing.SleepFor(ctx, time.Until(origin.Add(next.offset)))
+		// A group does not repair the items of a member that reboots.
+		if r.options.IsClosedLoop && next.action != actionStart && ctx.Err() == nil {
+			if err := r.waitUntilWhole(ctx, next.group); err != nil {
+				cancel(err)
+			}
+			origin = time.Now().Add(-next.offset)
+		}
+		switch member := placement.MemberIndex(next.node.Member); {
 		case absent.Contains(member):
 			absent &^= placement.MemberSet(0).Add(member)
 		case ctx.Err() != nil:
@@ -151,10 +166,14 @@ func (r *ageingRunner) runEvents(ctx context.Context, events []event) error {
 			return fmt.Errorf("%s %v: %w", next.action, devcluster.NewNodeTarget(next.node), err)
 		}
 		r.updateReport(func(report *AgeingReport) {
-			report.addEvent(next.action, absent.Count(), time.Since(dueAt))
+			report.addEvent(next.action, absent.Count(), time.Since(r.startedAt)-next.offset)
 		})
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
+}
+
+func (r *ageingRunner) waitUntilWhole(ctx context.Context, id placement.GroupID) error {
+	return r.options.waitUntil(ctx, "repaired", func(ctx context.Context) error { return r.checkGroup(ctx, id) })
 }
 
 func (r *ageingRunner) applyEvent(ctx context.Context, next event) error {
@@ -168,24 +187,25 @@ func (r *ageingRunner) applyEvent(ctx context.Context, next event) error {
 	case actionStart:
 		return r.cluster.Restart(target)
 	default:
-		if r.isGroupWhole(ctx, next.group) {
+		if r.checkGroup(ctx, next.group) == nil {
 			r.updateReport(func(report *AgeingReport) { report.RepairedDeathCount++ })
 		}
 		return r.cluster.Replace(target)
 	}
 }
 
-func (r *ageingRunner) isGroupWhole(ctx context.Context, id placement.GroupID) bool {
+// checkGroup returns nil if every stripe of the group id is whole.
+func (r *ageingRunner) checkGroup(ctx context.Context, id placement.GroupID) error {
 	report, err := r.cluster.CollectStatus(ctx)
 	if err != nil {
-		return false
+		return err
 	}
 	for _, group := range report.Groups {
-		if group.ID == id {
-			return group.Problem == ""
+		if group.ID == id && group.Problem != "" {
+			return fmt.Errorf("group %d: %s", id, group.Problem)
 		}
 	}
-	return false
+	return nil
 }
 
 func (r *ageingRunner) updateReport(update func(*AgeingReport)) {

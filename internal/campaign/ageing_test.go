@@ -176,6 +176,21 @@ func TestAgeingPassesAndLeavesMostSecretsUnchanged(t *testing.T) {
 	})
 }
 
+func TestOnlyAClosedLoopWaitsForRepair(t *testing.T) {
+	for isClosedLoop, isComplete := range map[bool]bool{false: true, true: false} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &fakeAgeingCluster{bug: "no spare", startedAt: time.Now(), absent: fakeCluster{}}
+			options := newAgeingOptions(t)
+			options.CheckHealth, options.IsClosedLoop = cluster.checkHealth, isClosedLoop
+			report, err := RunAgeing(t.Context(), cluster, newTestMap(t, 5, 1), slices.Repeat([]Store{cluster}, 5), options)
+			require.NoError(t, err)
+			require.ErrorContains(t, report.GetFailure(), "7 items have no eligible spare")
+			require.Equal(t, isComplete, report.DeathCount == 300)
+			require.Empty(t, cluster.absent)
+		})
+	}
+}
+
 func TestInterruptedAgeingLeavesNoNodeDown(t *testing.T) {
 	// These fall into deaths, a reboot and the loss of the racks.
 	for _, timeout := range []time.Duration{20 * time.Second, 320 * time.Second, 1070 * time.Second} {

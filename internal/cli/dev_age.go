@@ -23,7 +23,7 @@ func newDevAgeCommand(directory *string) *cobra.Command {
 		Long: "Kill, wipe, replace and reboot the nodes of the running local cluster on a fixed schedule, while clients\n" +
 			"read all of --keys new secrets and rewrite a tenth. Then destroy a rack in each site, and check its repair,\n" +
 			"every history, the audit, and the growth of disk and memory. The cluster stays up, aged and healthy.",
-		Example: "  sharevault dev age\n  sharevault dev age --deaths 10 --reboots 0 --interval 1m --json",
+		Example: "  sharevault dev age\n  sharevault dev age --deaths 10 --reboots 0 --closed-loop --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			completeLoadOptions(command, *directory, &options.LoadOptions)
@@ -40,6 +40,8 @@ func newDevAgeCommand(directory *string) *cobra.Command {
 	set.IntVar(&options.DeathCount, "deaths", 60, "number of deaths in each group")
 	set.DurationVar(&options.DeathInterval, "interval", 15*time.Second, "mean time between two deaths in one group")
 	set.IntVar(&options.RebootCount, "reboots", 2, "number of rolling reboots")
+	set.BoolVar(&options.IsClosedLoop, "closed-loop", false,
+		"delay each death, replacement and reboot until its group is whole; for a large or slow cluster")
 	set.BoolVar(&isJSON, "json", false, "print the report, with every sample, as JSON")
 	return command
 }

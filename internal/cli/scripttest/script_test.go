@@ -22,7 +22,7 @@ func TestMain(m *testing.M) {
 
 func TestScripts(t *testing.T) { runScripts(t, "testdata") }
 
-// TestAgeing does not wait for its cluster, so it shares the processors with no other script.
+// TestAgeing is separate so that it can be selected or skipped: it takes 2 minutes.
 func TestAgeing(t *testing.T) { runScripts(t, "testdata/ageing") }
 
 func runScripts(t *testing.T, scriptDirectory string) {
