@@ -16,7 +16,7 @@ func isInMinority(w window, o operation) bool {
 // mustBeAnswered tells whether the documentation promises an answer to o in w. With two sites down
 // it does not for a path whose writer was interrupted, so only static paths count.
 func mustBeAnswered(w window, o operation) bool {
-	if w.Fault == faultTwoSitesDown {
+	if w.Fault == faultTwoSitesDown || w.Fault == faultDeadHomes {
 		return o.Kind == kindGet && o.isInDirectory(staticDirectory)
 	}
 	return o.ShortTimeout == 0 && !isInMinority(w, o)

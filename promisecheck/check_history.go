@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 )
 
 func countOperations(r *record, matches func(operation) bool) (count int) {
@@ -113,11 +115,37 @@ func checkFinalReads(r *record, v *verdict) {
 		case !slices.ContainsFunc(history, operation.isWrite):
 		case !read.isAnswered():
 			v.addViolation("the final read of %s has no answer: %s", path, read.Message)
+		case slices.ContainsFunc(history, func(o operation) bool { return o.Kind == kindUndelete }):
+			// The result of an undelete depends on earlier writes, so only a linearization explains the read.
+			if searchLinearization(history) != porcupine.Ok {
+				v.addViolation("no linearization explains %v", read)
+			}
 		case !slices.ContainsFunc(findLatestWrites(history, read.Start, math.MaxInt64), hasSameValue):
 			v.addViolation("no latest write explains %v", read)
 		}
 	}
 	v.addEvidence(len(reads), "paths read after the last fault")
+}
+
+// checkSoftDeletion requires the secrets that were deleted during all faults to be restored. The check
+// of linearizability covers each result of a delete, an undelete and a destroy.
+func checkSoftDeletion(r *record, v *verdict) {
+	restoredCount := 0
+	for _, read := range indexFinalReads(r) {
+		if !read.isInDirectory(hiddenDirectory) {
+			continue
+		}
+		restoredCount++
+		if !read.hasReturnedValue() {
+			v.addViolation("the undelete did not restore %v", read)
+		}
+	}
+	v.addEvidence(restoredCount, "secrets deleted before the first fault and restored after the last")
+	for _, kind := range []operationKind{kindDelete, kindUndelete, kindDestroy} {
+		isAnswered := func(o operation) bool { return o.Kind == kind && o.isAnswered() }
+		v.addEvidence(countOperations(r, isAnswered), "answers to "+string(kind))
+	}
+	checkProbes(topicExpiry)(r, v)
 }
 
 func checkListings(r *record, v *verdict) {

@@ -14,9 +14,9 @@ const (
 	endOfHistory  = math.MaxInt64 - 2
 )
 
-// A registerState is the state of one path. A delete keeps the version, and clears valueID.
+// A registerState is the state of one path. A delete keeps the version, and moves valueID to hiddenValueID.
 type registerState struct {
-	version, valueID int
+	version, valueID, hiddenValueID int
 	// isClosed is set after all answered operations. An undecided write then has no effect.
 	isClosed bool
 }
@@ -30,8 +30,8 @@ func applyOperation(state registerState, o operation, knownVersions map[int]bool
 	switch {
 	case state.isClosed:
 		return true, state
-	case o.Kind == kindDelete:
-		return o.Outcome == outcomeSuccess || o.isUndecidedWrite() && state.valueID != 0, registerState{version: state.version}
+	case o.isWrite() && !o.hasValueToWrite():
+		return applyDeletion(state, o)
 	case o.isUndecidedWrite():
 		return meetsCondition && !knownVersions[written.version], written
 	case o.isAcknowledgedPut():
@@ -39,9 +39,32 @@ func applyOperation(state registerState, o operation, knownVersions map[int]bool
 	case o.Outcome == outcomeConflict:
 		return !meetsCondition && isCurrentVersion, state
 	case o.Outcome == outcomeNotFound:
-		return o.Kind == kindGet && state.valueID == 0 && isCurrentVersion, state
+		hasSameDeletion := o.IsDestroyed == nil || *o.IsDestroyed == (state.hiddenValueID == 0)
+		return o.Kind == kindGet && state.valueID == 0 && isCurrentVersion && hasSameDeletion, state
 	default:
 		return o.ValueID == state.valueID && o.Version == state.version, state
+	}
+}
+
+// applyDeletion specifies a delete, an undelete and a destroy. An undecided one that would change
+// nothing follows the end of the history instead.
+func applyDeletion(state registerState, o operation) (bool, registerState) {
+	next, storedValueID := registerState{version: state.version}, max(state.valueID, state.hiddenValueID)
+	switch {
+	case o.Kind == kindDelete:
+		next.hiddenValueID = storedValueID
+	case !o.UsesCLI && o.ExpectedVersion != state.version:
+		next = state
+	case o.Kind == kindUndelete:
+		next.valueID = storedValueID
+	}
+	switch {
+	case o.isUndecidedWrite():
+		return next != state, next
+	case o.Kind == kindUndelete && o.UsesCLI && storedValueID == 0:
+		return o.Outcome == outcomeNotFound, next
+	default:
+		return o.Outcome == outcomeSuccess, next
 	}
 }
 

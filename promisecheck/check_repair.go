@@ -16,11 +16,11 @@ func checkConvergence(r *record, v *verdict) {
 	v.addEvidence(recoveryCount, "observed returns to health")
 }
 
-// listLabelledGroups returns the group of repairSite in each sample with label.
-func listLabelledGroups(r *record, label statusLabel) (groups []groupStatus) {
+// listLabelledGroups returns the group of site in each sample with label.
+func listLabelledGroups(r *record, site int, label statusLabel) (groups []groupStatus) {
 	for _, sample := range r.Statuses {
 		if sample.Label == label {
-			groups = append(groups, sample.Groups[repairSite])
+			groups = append(groups, sample.Groups[site])
 		}
 	}
 	return groups
@@ -34,7 +34,7 @@ func checkLocalRepair(r *record, v *verdict) {
 		}
 	}
 	rebuiltCount := 0
-	for _, group := range listLabelledGroups(r, labelRackRepaired) {
+	for _, group := range listLabelledGroups(r, repairSite, labelRackRepaired) {
 		rebuiltCount += group.RebuiltFrom3Count
 		if group.RebuiltFrom3Count != group.RebuiltCount {
 			v.addViolation("only %d of %d items of one rack had 3 helpers", group.RebuiltFrom3Count, group.RebuiltCount)
@@ -46,7 +46,7 @@ func checkLocalRepair(r *record, v *verdict) {
 }
 
 func checkRepairEpochs(r *record, v *verdict) {
-	groups := listLabelledGroups(r, labelMinority)
+	groups := listLabelledGroups(r, repairSite, labelMinority)
 	for _, group := range groups {
 		if group.IsServing || group.RebuiltCount != groups[0].RebuiltCount {
 			v.addViolation("a group of %d members has serving=%t and rebuilt %d items",
@@ -56,6 +56,40 @@ func checkRepairEpochs(r *record, v *verdict) {
 	v.addEvidence(max(len(groups)-1, 0), "period with 6 members")
 	v.addEvidence(r.Audit.History.Repairs, "audited repairs")
 	requireClaims(r, v, "repair_epoch")
+}
+
+// checkDegradedReads requires answers while a secret has only 8 share positions, of which some are
+// dead and not repaired.
+func checkDegradedReads(r *record, v *verdict) {
+	checkAvailability(faultDeadHomes)(r, v)
+	groups := listLabelledGroups(r, degradedSite, labelDeadHomes)
+	for _, group := range groups {
+		if group.RebuiltCount != groups[0].RebuiltCount {
+			v.addViolation("the group rebuilt %d items for reads", group.RebuiltCount-groups[0].RebuiltCount)
+		}
+	}
+	v.addEvidence(max(len(groups)-1, 0), "period without a rebuilt item")
+}
+
+func checkSpareRenewal(r *record, v *verdict) {
+	groups := listLabelledGroups(r, renewalSite, labelRenewed)
+	for index, group := range groups {
+		if group.UnplacedCount > 0 || group.SpareMargin < 1 {
+			v.addViolation("after death %d, %d items have no spare and the spare margin is %d",
+				index+1, group.UnplacedCount, group.SpareMargin)
+		}
+	}
+	v.addEvidence(len(groups), "deaths in one group, each repaired onto spares with one to spare")
+	checkAvailability(faultDeaths)(r, v)
+}
+
+func checkAccusations(r *record, v *verdict) {
+	for index, sample := range r.Statuses {
+		if len(sample.Accusations) > 0 {
+			v.addViolation("status %d accuses %v", index, sample.Accusations)
+		}
+	}
+	v.addEvidence(len(r.Statuses), "status samples")
 }
 
 func checkMerges(r *record, v *verdict) {
@@ -75,7 +109,7 @@ func checkMerges(r *record, v *verdict) {
 		}
 	}
 	midRepairCount := 0
-	for _, group := range listLabelledGroups(r, labelMerged) {
+	for _, group := range listLabelledGroups(r, repairSite, labelMerged) {
 		if group.AwaitingCount > 0 {
 			midRepairCount++
 		}

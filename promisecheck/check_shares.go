@@ -22,7 +22,7 @@ func checkDurability(r *record, v *verdict) {
 	crashIndex := slices.IndexFunc(r.Recoveries, func(result recovery) bool { return !result.IsFinal })
 	durableCount, rejectedCount := 0, 0
 	for _, o := range r.Operations {
-		if _, hasThreeSites := findWindow(r, o, faultTwoSitesDown); hasThreeSites && o.hasValueToWrite() {
+		if _, hasThreeSites := findWindow(r, o, faultTwoSitesDown, faultDeadHomes); hasThreeSites && o.hasValueToWrite() {
 			rejectedCount++
 			if o.isAcknowledgedPut() {
 				v.addViolation("3 sites acknowledged %v", o)
@@ -59,26 +59,6 @@ func checkAnyEightShares(r *record, v *verdict) {
 	}
 	v.addEvidence(secretCount, "secrets on 16 nodes, recovered from 6 pairs of sites")
 	checkProbes(topicAnyEight)(r, v)
-}
-
-func (a *auditReport) hasStatus(name string, statuses ...string) bool {
-	return slices.ContainsFunc(a.Claims, func(claim auditClaim) bool {
-		return claim.Name == name && slices.Contains(statuses, claim.Status)
-	})
-}
-
-// requireClaims permits one gap: no log shows the last exchanges between members of one group
-// that lose their disks together. Those add nothing to what their site knows.
-func requireClaims(r *record, v *verdict, names ...string) {
-	for _, name := range names {
-		if !r.EarlyAudit.hasStatus(name, "proved", "reconstructed") {
-			v.addViolation("the audit does not prove %s while each group has lost at most one disk", name)
-		}
-		isPermittedGap := name != "secrecy" && name != "one_stripe_per_site" && r.Audit.hasStatus(name, "gap")
-		if !r.Audit.hasStatus(name, "proved", "reconstructed") && !isPermittedGap {
-			v.addViolation("the audit does not prove %s", name)
-		}
-	}
 }
 
 func checkSecrecy(r *record, v *verdict) {

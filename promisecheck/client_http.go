@@ -40,6 +40,7 @@ type secretFields struct {
 	Value       []byte `json:"value_base64,omitempty"`
 	Version     int    `json:"version,omitempty"`
 	CreatedTime string `json:"created_time,omitempty"`
+	IsDestroyed *bool  `json:"destroyed,omitempty"`
 }
 
 // newGatewayClient takes the output of `sharevault dev env`.
@@ -100,6 +101,10 @@ func (g *gatewayClient) executeOperation(o *operation) {
 		method, body = http.MethodPost, fields
 	case kindDelete:
 		method = http.MethodDelete
+	case kindUndelete, kindDestroy:
+		o.ExpectedVersion = max(o.ExpectedVersion, 1)
+		method, resource = http.MethodPost, string(o.Kind)+"/"+o.Path
+		body = map[string][]int{"versions": {o.ExpectedVersion}}
 	case kindList:
 		method, resource = "LIST", "metadata/"+o.Path
 	}
@@ -158,6 +163,8 @@ func decodeResponse(o *operation, response gatewayResponse) error {
 		o.Version, o.CreatedTime = body.Data.Metadata.Version, body.Data.Metadata.CreatedTime
 		if o.hasReturnedValue() {
 			o.ValueID = identifyValue(o.Path, body.Data.Data.Value)
+		} else {
+			o.IsDestroyed = body.Data.Metadata.IsDestroyed
 		}
 	case o.Kind == kindList:
 		for _, key := range body.Data.Keys {

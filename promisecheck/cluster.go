@@ -101,14 +101,18 @@ func formatNodeTarget(site, member int) string { return fmt.Sprintf("node:%d/0/%
 
 func formatNodeName(site, member int) string { return fmt.Sprintf("node-%d-0-%d", site, member) }
 
-// limitRepair restarts site with a repair budget of bytesPerSecond.
-func (c *cluster) limitRepair(site, bytesPerSecond int) {
+// copyConfiguration writes setting, a line of TOML, and the content of sourceFile to destinationFile.
+func (c *cluster) copyConfiguration(sourceFile, destinationFile, setting string) {
+	content, err := os.ReadFile(sourceFile)
+	c.requireNoError(err)
+	c.requireNoError(os.WriteFile(destinationFile, fmt.Appendf(nil, "%s\n%s", setting, content), 0o600))
+}
+
+// configureNodes restarts site with setting in the configuration of each node.
+func (c *cluster) configureNodes(site int, setting string) {
 	for member := range memberCount {
 		name := c.joinPath("config", formatNodeName(site, member)+".toml")
-		content, err := os.ReadFile(name)
-		c.requireNoError(err)
-		content = fmt.Appendf(nil, "repair_bytes_per_second = %d\n%s", bytesPerSecond, content)
-		c.requireNoError(os.WriteFile(name, content, 0o600))
+		c.copyConfiguration(name, name, setting)
 	}
 	c.requireCommand("dev", "restart", formatSiteTarget(site))
 }

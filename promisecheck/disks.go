@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"time"
 )
 
 // corruptionStride is the distance between the bytes that corruptDisk inverts.
@@ -17,11 +19,25 @@ func (c *cluster) snapshotDisk(site, member int) {
 	c.requireCommand("dev", "resume", formatNodeTarget(site, member))
 }
 
+// recordDiskLoss records that the command with arguments destroys the disks of members in site.
+func (s *scenario) recordDiskLoss(site int, members []int, arguments ...string) {
+	startTime := time.Now()
+	s.requireCommand(arguments...)
+	for _, member := range members {
+		loss := diskLoss{fmt.Sprintf("node %d/%d", site, member), startTime, time.Now()}
+		s.record.DiskLosses = append(s.record.DiskLosses, loss)
+	}
+}
+
+func (s *scenario) wipeDisk(site, member int) {
+	s.recordDiskLoss(site, []int{member}, "dev", "kill", "--wipe", formatNodeTarget(site, member))
+}
+
 // rollBackDisk kills a node, wipes its disk, and restores the copy from snapshotDisk.
-func (c *cluster) rollBackDisk(site, member int) {
+func (s *scenario) rollBackDisk(site, member int) {
 	name := formatNodeName(site, member)
-	c.requireCommand("dev", "kill", "--wipe", formatNodeTarget(site, member))
-	c.requireNoError(os.Rename(c.joinPath("..", "snapshots", name), c.joinPath("data", name)))
+	s.wipeDisk(site, member)
+	s.requireNoError(os.Rename(s.joinPath("..", "snapshots", name), s.joinPath("data", name)))
 }
 
 // corruptDisk kills a node, and inverts nonzero bytes throughout the segments of its store.

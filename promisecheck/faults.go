@@ -14,8 +14,12 @@ const (
 	replacedSite    = 2
 	isolatedSite    = 3
 	rolledBackSite  = 4
+	renewalSite     = 3 // Loses more nodes in turn than it has spares.
+	degradedSite    = 4 // Starts no repair onto spares during a run.
+	deathCount      = 4
 	oldNodeCount    = 2 // Local repair restores any 2 items of a stripe, but not any 3.
 	lostRack        = "rack:0/3"
+	lostRackIndex   = 3
 	minActiveCount  = 7
 	faultDuration   = 4 * time.Second
 	splitRoundCount = 3
@@ -43,7 +47,7 @@ func (s *scenario) snapshotDisks() {
 
 func (s *scenario) loseRack() {
 	s.recordWindow(window{Name: "rack wiped and repaired", Fault: faultRackLost}, func() {
-		s.requireCommand("dev", "kill", "--wipe", lostRack)
+		s.recordDiskLoss(repairSite, []int{lostRackIndex}, "dev", "kill", "--wipe", lostRack)
 		s.waitForStatus("the rack is repaired onto spares", labelRackRepaired, func(sample statusSample) bool {
 			return sample.IsHealthy && len(sample.Groups[repairSite].Members) == memberCount-1
 		})
@@ -79,6 +83,55 @@ func (s *scenario) splitGroup() {
 			s.waitForStatus("the group has merged", labelMerged, isRepairing)
 		}
 		s.waitUntilHealthy()
+	})
+}
+
+// exhaustSpares wipes members one at a time. Each returns empty once its items are on spares.
+func (s *scenario) exhaustSpares() {
+	s.recordWindow(window{Name: "members of one group wiped in turn", Fault: faultDeaths}, func() {
+		for member := range deathCount {
+			s.wipeDisk(renewalSite, member)
+			s.waitForStatus("every stripe is whole and has a spare", labelRenewed, func(sample statusSample) bool {
+				group := sample.Groups[renewalSite]
+				return sample.IsHealthy && len(group.Members) == memberCount-1 && group.SpareMargin > 0
+			})
+			s.requireCommand("dev", "restart", formatNodeTarget(renewalSite, member))
+			s.waitForMemberCount(renewalSite, memberCount, "")
+			s.waitUntilHealthy()
+		}
+	})
+}
+
+func (s *scenario) slowNodes() {
+	s.recordWindow(window{Name: "one slow node in each group", Fault: faultSlowNodes}, func() {
+		for site, limit := range [siteCount]string{"--cpu=5", "--pause=300ms", "--iops=20", "--cpu=25", "--pause=100ms"} {
+			s.requireCommand("dev", "slow", formatNodeTarget(site, site), limit)
+		}
+		s.holdFault()
+	})
+	s.requireCommand("dev", "heal")
+	s.recorder.setDisabledSites(replacedSite)
+	s.recordWindow(window{Name: "one slow site", Fault: faultSlowNodes}, func() {
+		s.requireCommand("dev", "slow", formatSiteTarget(replacedSite), "--pause=200ms")
+		s.holdFault()
+	})
+	s.restoreCluster()
+}
+
+// interruptCollector waits until the restarted collector has audited the time of its outage.
+func (s *scenario) interruptCollector() {
+	s.recordWindow(window{Name: "collector killed", Fault: faultNoCollector}, func() {
+		s.requireCommand("dev", "kill", "collector")
+		s.holdFault()
+	})
+	s.requireCommand("dev", "restart", "collector")
+	s.waitForCollector(labelAudited)
+}
+
+func (s *scenario) waitForCollector(label statusLabel) {
+	startTime := time.Now()
+	s.waitForStatus("the collector has audited the present", label, func(sample statusSample) bool {
+		return len(sample.Collectors) == 1 && sample.Collectors[0].AuditedUntil.After(startTime)
 	})
 }
 
@@ -120,6 +173,13 @@ func (s *scenario) killSites() {
 		s.recorder.executeForPaths(operation{Kind: kindGet}, listPaths(staticDirectory, staticPathCount))
 		s.holdFault()
 	})
+	s.recordWindow(window{Name: "two sites and one home killed, and one paused", Fault: faultDeadHomes}, func() {
+		s.requireCommand("dev", "kill", formatNodeTarget(degradedSite, 0))
+		s.requireCommand("dev", "pause", formatNodeTarget(degradedSite, 1))
+		s.waitForMemberCount(degradedSite, memberCount-2, labelDeadHomes)
+		s.recorder.executeForPaths(operation{Kind: kindGet}, listPaths(staticDirectory, staticPathCount))
+		s.waitForMemberCount(degradedSite, memberCount-2, labelDeadHomes)
+	})
 	s.restoreCluster()
 }
 
@@ -160,7 +220,11 @@ func (s *scenario) crashCluster() {
 
 func (s *scenario) replaceSite() {
 	s.recorder.setDisabledSites(replacedSite)
-	s.requireCommand("dev", "replace", formatSiteTarget(replacedSite))
+	var members []int
+	for member := range memberCount {
+		members = append(members, member)
+	}
+	s.recordDiskLoss(replacedSite, members, "dev", "replace", formatSiteTarget(replacedSite))
 	s.recordWindow(window{Name: "site replaced and rebuilt", Fault: faultSiteDown}, func() {
 		s.requireCommand("rebuild")
 		s.waitUntilHealthy()

@@ -10,6 +10,8 @@ const (
 	testStaticPath = staticDirectory + "/0"
 	testHotPath    = hotDirectory + "/0"
 	testChurnPath  = churnDirectory + "/0"
+	testUndoPath   = undoDirectory + "/0"
+	testHiddenPath = hiddenDirectory + "/0"
 )
 
 // A fixture is a small record that satisfies every promise. Tests address its operations by name.
@@ -57,6 +59,11 @@ func newFixture() *fixture {
 	f.appendOperation("minority get", faultSiteIsolated, kindGet, testChurnPath, outcomeRefused, unknownVersion, 0)
 	f.appendOperation("get from 3 sites", faultTwoSitesDown, kindGet, testStaticPath, outcomeSuccess, 1, 1)
 	f.appendOperation("put to 3 sites", faultTwoSitesDown, kindPut, testHotPath, outcomeRefused, unknownVersion, 7)
+	f.appendOperation("degraded get", faultDeadHomes, kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	f.appendOperation("slow get", faultSlowNodes, kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	f.appendOperation("get during deaths", faultDeaths, kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	f.appendOperation("get without collector", faultNoCollector, kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	f.addDeletions()
 	f.appendOperation("list after put", "", kindList, churnDirectory, outcomeSuccess, unknownVersion, 0)
 	f.appendOperation("delete", faultMaintenance, kindDelete, testChurnPath, outcomeSuccess, unknownVersion, 0)
 	f.appendOperation("list after delete", "", kindList, churnDirectory, outcomeNotFound, unknownVersion, 0)
@@ -68,7 +75,7 @@ func newFixture() *fixture {
 	f.getOperation("check-and-set").ExpectedVersion = 3
 	f.getOperation("minority get").Site = isolatedSite
 	f.getOperation("list after put").Paths = []string{testChurnPath}
-	for _, name := range []string{"final static", "final hot", "final churn"} {
+	for _, name := range []string{"final static", "final hot", "final churn", "final hidden", "final undo"} {
 		f.getOperation(name).IsFinal = true
 	}
 	f.addStatuses()
@@ -80,23 +87,53 @@ func newFixture() *fixture {
 	} {
 		f.Audit.Claims = append(f.Audit.Claims, auditClaim{name, "proved"})
 	}
-	f.EarlyAudit.Claims = slices.Clone(f.Audit.Claims)
+	f.FirstAudit.Claims, f.EarlyAudit.Claims = slices.Clone(f.Audit.Claims), slices.Clone(f.Audit.Claims)
+	f.DiskLosses = []diskLoss{{"node 0/3", time.Unix(100, 0), time.Unix(101, 0)}}
+	f.Audit.Gaps = []auditGap{{"node 0/3", time.Unix(99, 0), time.Unix(101, 0)}}
 	f.Audit.Worst = map[string]struct{ Rank int }{"node": {1}, "group": {4}, "site": {4}}
-	f.Audit.History.Writes, f.Audit.History.Repairs, f.Audit.History.Merges = 7, 9, 1
-	for _, topic := range []probeTopic{topicInput, topicTokens, topicCertificates, topicBackup, topicPlaintext, topicAudit, topicAnyEight} {
+	f.Audit.History.Writes, f.Audit.History.Repairs, f.Audit.History.Merges = 9, 9, 1
+	for _, topic := range []probeTopic{
+		topicInput, topicTokens, topicCertificates, topicBackup, topicPlaintext, topicAudit, topicAnyEight,
+		topicExpiry, topicShipping,
+	} {
 		f.Probes = append(f.Probes, probe{topic, "probe", "0", "0"})
 	}
 	return f
 }
 
+func (f *fixture) addDeletions() {
+	appendAction := func(name string, kind operationKind, path string) {
+		f.appendOperation(name, "", kind, path, outcomeSuccess, unknownVersion, 0)
+		f.getOperation(name).ExpectedVersion = 1
+	}
+	f.appendOperation("hidden put", "", kindPut, testHiddenPath, outcomeSuccess, 1, 20)
+	appendAction("soft delete", kindDelete, testHiddenPath)
+	f.appendOperation("get of deleted", "", kindGet, testHiddenPath, outcomeNotFound, 1, 0)
+	f.getOperation("get of deleted").IsDestroyed = new(false)
+	appendAction("undelete", kindUndelete, testHiddenPath)
+	f.appendOperation("final hidden", "", kindGet, testHiddenPath, outcomeSuccess, 1, 20)
+
+	f.appendOperation("undo put", "", kindPut, testUndoPath, outcomeSuccess, 1, 21)
+	appendAction("destroy", kindDestroy, testUndoPath)
+	appendAction("undelete of destroyed", kindUndelete, testUndoPath)
+	f.appendOperation("final undo", "", kindGet, testUndoPath, outcomeNotFound, 1, 0)
+}
+
 func (f *fixture) addStatuses() {
+	listGroups := func(group groupStatus) []groupStatus { return slices.Repeat([]groupStatus{group}, siteCount) }
+	listCollectors := func(logBytes int) []collectorStatus {
+		return []collectorStatus{{AuditedUntil: time.Unix(1, 0), IsProved: true, LogBytes: logBytes}}
+	}
 	minority := groupStatus{Epoch: "2", KeyFingerprint: "b", RebuiltCount: 5}
 	f.Statuses = []statusSample{
 		{Label: labelRackRepaired, Groups: []groupStatus{{Epoch: "1", KeyFingerprint: "a", RebuiltCount: 9, RebuiltFrom3Count: 9}}},
 		{Label: labelMinority, Groups: []groupStatus{minority}},
 		{Label: labelMinority, Groups: []groupStatus{minority}},
 		{Label: labelMerged, Groups: []groupStatus{{Epoch: "3", KeyFingerprint: "c", AwaitingCount: 4}}},
-		{IsHealthy: true},
+		{Label: labelDeadHomes, Groups: listGroups(groupStatus{}), Collectors: listCollectors(2)},
+		{Label: labelDeadHomes, Groups: listGroups(groupStatus{})},
+		{Label: labelRenewed, Groups: listGroups(groupStatus{SpareMargin: 1})},
+		{Label: labelAudited, IsHealthy: true, Collectors: listCollectors(1)},
 	}
 }
 
@@ -108,10 +145,11 @@ func (f *fixture) addDisks() {
 			f.Recoveries = append(f.Recoveries, recovery{isFinal, f.getEndTime(), sites, map[string]recoveredSecret{
 				testStaticPath: {1, fmt.Sprint("refreshed=", isFinal)},
 				testHotPath:    {8, "hot"},
+				testHiddenPath: {20, "hidden"},
 			}})
 		}
 	}
-	f.ShareCounts = map[string]map[string]int{testStaticPath: {}, testHotPath: {}}
+	f.ShareCounts = map[string]map[string]int{testStaticPath: {}, testHotPath: {}, testHiddenPath: {}}
 	for _, counts := range f.ShareCounts {
 		for index := range shareCount {
 			counts[formatNodeName(index/4, index%4)] = 1

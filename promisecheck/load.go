@@ -14,8 +14,12 @@ const (
 	hotPathCount    = 4
 	warmPathCount   = 1000
 	churnPathCount  = 12
+	undoPathCount   = 12
+	hiddenPathCount = 200
 	staticPathCount = 1000
 	burstPathCount  = 400
+	// undoPercentage is the load of undoDirectory, relative to that of all other directories.
+	undoPercentage = 15
 )
 
 func formatPath(directory string, index int) string { return fmt.Sprintf("%s/%d", directory, index) }
@@ -41,7 +45,11 @@ func (g *generator) drawKind(kinds ...operationKind) operationKind {
 
 func (g *generator) drawOperation() *operation {
 	o := &operation{}
-	switch percentile := g.random.IntN(100); {
+	switch percentile := g.random.IntN(100 + undoPercentage); {
+	case percentile >= 100:
+		o.Path = formatPath(undoDirectory, g.random.IntN(undoPathCount))
+		o.Kind = g.drawKind(
+			kindGet, kindGet, kindGet, kindPut, kindDelete, kindDelete, kindUndelete, kindUndelete, kindDestroy)
 	case percentile < 25:
 		o.Path = formatPath(hotDirectory, g.random.IntN(hotPathCount))
 		o.Kind = g.drawKind(kindGet, kindGet, kindGet, kindPut, kindCheckAndSet)

@@ -21,7 +21,7 @@ import (
 
 func main() {
 	binary := flag.String("binary", "", "sharevault binary to check; a relative path is relative to promisecheck/")
-	rate := flag.Float64("rate", 200, "operations per second")
+	rate := flag.Float64("rate", 230, "operations per second")
 	seed := flag.Uint64("seed", 1, "seed of the load")
 	flag.Parse()
 	if *binary == "" || *rate <= 0 || flag.NArg() > 0 {

@@ -118,7 +118,7 @@ func (s *scenario) probeAnyEightShares(seed uint64) {
 
 // probePlaintext searches the files of the cluster. Only access logs may name paths.
 func (s *scenario) probePlaintext() {
-	for _, directory := range []string{"data", "message-logs", "logs"} {
+	for _, directory := range []string{"data", "message-logs", "logs", "run"} {
 		patterns := []string{valueMarker, s.recorder.gateways.token, rootDirectory + "/"}
 		var matchingFiles []string
 		s.requireNoError(filepath.WalkDir(s.joinPath(directory), func(name string, entry fs.DirEntry, err error) error {
@@ -145,8 +145,13 @@ func (s *scenario) recordAudit(report *auditReport) {
 	}
 }
 
+// probeAuditSinceDiskLoss audits the time since the last disk was destroyed, which includes its repair.
 func (s *scenario) probeAuditSinceDiskLoss(name string, expectedExitCode int) {
-	result := s.runCommand(nil, "audit", "--since", s.disksLostAt.Format(time.RFC3339Nano))
+	lostAt := s.record.DiskLosses[len(s.record.DiskLosses)-1].End
+	result := s.runCommand(nil, "audit", "--since", lostAt.Format(time.RFC3339Nano))
+	if result.exitCode != expectedExitCode {
+		name += fmt.Sprintf(" (%s%s)", result.stdout, result.stderr)
+	}
 	s.addProbe(topicAudit, name, expectedExitCode, result.exitCode)
 }
 

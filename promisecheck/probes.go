@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 )
 
-const maxRevocationDelay = 30 * time.Second
+const (
+	maxRevocationDelay = 30 * time.Second
+	expiringPath       = "probes/expiring"
+	// retentionSeconds ends during the faults.
+	retentionSeconds = 60
+)
 
 func (s *scenario) addProbe(topic probeTopic, name string, expected, actual any) {
 	s.record.Probes = append(s.record.Probes, probe{topic, name, fmt.Sprint(expected), fmt.Sprint(actual)})
@@ -68,6 +74,35 @@ func (s *scenario) probeBackup() {
 	s.addProbe(topicBackup, "deleted secrets restored without --restore-deleted", 0, countRestored())
 	s.requireCommand("import", backup, "--identity", key, "--restore-deleted")
 	s.addProbe(topicBackup, "secrets restored from the whole backup", len(paths), countRestored())
+}
+
+func (s *scenario) probeDeletionState(name string, isDestroyed bool) {
+	read := operation{Kind: kindGet, Path: expiringPath}
+	s.recorder.gateways.executeOperation(&read)
+	s.addProbe(topicExpiry, name, true, read.IsDestroyed != nil && *read.IsDestroyed == isDestroyed)
+}
+
+func (s *scenario) deleteExpiringSecret() {
+	configFile := s.joinPath("retention.toml")
+	s.copyConfiguration(s.joinPath("client.toml"), configFile, fmt.Sprint("delete_retention_seconds = ", retentionSeconds))
+	s.runCommand(encodeValue(expiringPath, 1), "put", expiringPath)
+	s.requireCommand("delete", expiringPath, "--config", configFile)
+	s.probeDeletionState("the secret is restorable within its retention time", false)
+}
+
+func (s *scenario) probeExpiry() {
+	s.probeDeletionState("the secret is destroyed after its retention time", true)
+	s.addProbe(topicExpiry, "CLI undelete after the retention time", 2, s.runCommand(nil, "undelete", expiringPath).exitCode)
+}
+
+// probeLocalSegments requires that each node keeps at most its open segment and the one before.
+func (s *scenario) probeLocalSegments() {
+	s.waitForCollector("")
+	for _, directory := range s.findFiles("data/node-*") {
+		node := filepath.Base(directory)
+		segments := s.findFiles("data/" + node + "/message-log/*.msglog")
+		s.addProbe(topicShipping, fmt.Sprintf("%s keeps at most 2 segments, and has %d", node, len(segments)), true, len(segments) <= 2)
+	}
 }
 
 // createProbedToken creates a token and probes its rights. The returned function revokes it, calls

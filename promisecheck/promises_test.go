@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,17 +17,22 @@ func refuseOperation(name string) func(*fixture) {
 // violationsByPromise has, for each promise, changes of the fixture that its check must reject.
 var violationsByPromise = map[string]mutations{
 	"linearizable": {
-		"stale read":                        func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 1, 2) },
-		"old value under the new version":   func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 2, 2) },
-		"read of a later write":             func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 3, 5) },
-		"existing secret not found":         func(f *fixture) { f.setResult("get after rewrite", outcomeNotFound, unknownVersion, 0) },
-		"check-and-set on an old version":   func(f *fixture) { f.getOperation("check-and-set").ExpectedVersion = 2 },
-		"conflict on the current version":   func(f *fixture) { f.getOperation("conflict").ExpectedVersion = 2 },
-		"conflict names an old version":     func(f *fixture) { f.getOperation("conflict").Version = 1 },
-		"deleted secret returns":            func(f *fixture) { f.setResult("final churn", outcomeSuccess, 1, 6) },
-		"refused delete applies":            refuseOperation("delete"),
-		"version without a write":           func(f *fixture) { f.appendOperation("", "", kindPut, testHotPath, outcomeSuccess, 6, 9) },
-		"indeterminate write applies twice": func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 5) },
+		"stale read":                          func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 1, 2) },
+		"old value under the new version":     func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 2, 2) },
+		"read of a later write":               func(f *fixture) { f.setResult("get after rewrite", outcomeSuccess, 3, 5) },
+		"existing secret not found":           func(f *fixture) { f.setResult("get after rewrite", outcomeNotFound, unknownVersion, 0) },
+		"check-and-set on an old version":     func(f *fixture) { f.getOperation("check-and-set").ExpectedVersion = 2 },
+		"conflict on the current version":     func(f *fixture) { f.getOperation("conflict").ExpectedVersion = 2 },
+		"conflict names an old version":       func(f *fixture) { f.getOperation("conflict").Version = 1 },
+		"deleted secret returns":              func(f *fixture) { f.setResult("final churn", outcomeSuccess, 1, 6) },
+		"destroyed secret is restored":        func(f *fixture) { f.setResult("final undo", outcomeSuccess, 1, 21) },
+		"refused undelete applies":            refuseOperation("undelete"),
+		"undelete of another version applies": func(f *fixture) { f.getOperation("undelete").ExpectedVersion = 2 },
+		"delete destroys":                     func(f *fixture) { f.getOperation("get of deleted").IsDestroyed = new(true) },
+		"CLI restores a destroyed secret":     func(f *fixture) { f.getOperation("undelete of destroyed").UsesCLI = true },
+		"refused delete applies":              refuseOperation("delete"),
+		"version without a write":             func(f *fixture) { f.appendOperation("", "", kindPut, testHotPath, outcomeSuccess, 6, 9) },
+		"indeterminate write applies twice":   func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 5) },
 	},
 	"values": {
 		"mixed bytes":           func(f *fixture) { f.getOperation("final hot").ValueID = corruptValueID },
@@ -40,6 +46,7 @@ var violationsByPromise = map[string]mutations{
 	"no-loss": {
 		"lost rewrite":           func(f *fixture) { f.setResult("final hot", outcomeSuccess, 2, 3) },
 		"lost secret":            func(f *fixture) { f.setResult("final static", outcomeNotFound, 0, 0) },
+		"lost undelete":          func(f *fixture) { f.setResult("final hidden", outcomeNotFound, 1, 0) },
 		"unreadable secret":      refuseOperation("final static"),
 		"deleted secret returns": func(f *fixture) { f.setResult("final churn", outcomeSuccess, 1, 6) },
 	},
@@ -59,6 +66,31 @@ var violationsByPromise = map[string]mutations{
 		"repeated path": func(f *fixture) { f.getOperation("list after put").Paths = []string{testChurnPath, testChurnPath} },
 		"unknown path":  func(f *fixture) { f.getOperation("list after delete").Paths = []string{churnDirectory + "/9"} },
 	},
+	"soft-delete": {
+		"not restored": func(f *fixture) { f.setResult("final hidden", outcomeNotFound, 1, 0) },
+		"no expiry":    func(f *fixture) { f.failProbe(topicExpiry) },
+	},
+	"degraded-reads": {
+		"refused get":       refuseOperation("degraded get"),
+		"repair for a read": func(f *fixture) { f.Statuses[5].Groups[degradedSite].RebuiltCount++ },
+	},
+	"spares": {
+		"item without a spare": func(f *fixture) { f.Statuses[6].Groups[renewalSite].UnplacedCount++ },
+		"refused get":          refuseOperation("get during deaths"),
+	},
+	"collector": {
+		"not proved":             func(f *fixture) { f.Statuses[7].Collectors[0].IsProved = false },
+		"refused get":            refuseOperation("get without collector"),
+		"segments stay on nodes": func(f *fixture) { f.failProbe(topicShipping) },
+	},
+	"lost-logs": {
+		"gap of another node":   func(f *fixture) { f.Audit.Gaps[0].Subject = "node 0/4" },
+		"gap outlasts the loss": func(f *fixture) { f.Audit.Gaps[0].Until = time.Unix(102, 0) },
+		"gap from the start":    func(f *fixture) { f.Audit.Gaps[0].From = time.Time{} },
+		"proof does not resume": func(f *fixture) { f.failProbe(topicAudit) },
+	},
+	"accusations":    {"honest node": func(f *fixture) { f.Statuses[0].Accusations = make([]struct{ Node, Sent string }, 1) }},
+	"slow-nodes":     {"refused get": refuseOperation("slow get")},
 	"minority":       {"answer": func(f *fixture) { f.setResult("minority get", outcomeSuccess, 1, 6) }},
 	"rack-loss":      {"indeterminate write": func(f *fixture) { f.getOperation("rewrite").Outcome = outcomeIndeterminate }},
 	"one-site-down":  {"refused put": refuseOperation("majority put")},
@@ -85,13 +117,14 @@ var violationsByPromise = map[string]mutations{
 		"violated claim":        func(f *fixture) { f.setClaimStatus("key_confirmation", "violated") },
 	},
 	"secrecy": {
-		"gap in the logs":             func(f *fixture) { f.setClaimStatus("secrecy", "gap") },
-		"gap after a single loss":     func(f *fixture) { f.EarlyAudit.Claims[1].Status = "gap" },
-		"site with rank 5":            func(f *fixture) { f.Audit.Worst["site"] = struct{ Rank int }{5} },
-		"writes missing in the audit": func(f *fixture) { f.Audit.History.Writes = 1 },
-		"two shares on a node":        func(f *fixture) { f.ShareCounts[testHotPath][formatNodeName(0, 0)] = 2 },
-		"one site recovers":           func(f *fixture) { f.Recoveries[0].Secrets[testHotPath] = recoveredSecret{ValueID: 8} },
-		"audit ignores a missing log": func(f *fixture) { f.failProbe(topicAudit) },
+		"gap in the logs":              func(f *fixture) { f.setClaimStatus("secrecy", "gap") },
+		"reconstructed without a loss": func(f *fixture) { f.FirstAudit.Claims[0].Status = "reconstructed" },
+		"gap after a single loss":      func(f *fixture) { f.EarlyAudit.Claims[1].Status = "gap" },
+		"site with rank 5":             func(f *fixture) { f.Audit.Worst["site"] = struct{ Rank int }{5} },
+		"writes missing in the audit":  func(f *fixture) { f.Audit.History.Writes = 1 },
+		"two shares on a node":         func(f *fixture) { f.ShareCounts[testHotPath][formatNodeName(0, 0)] = 2 },
+		"one site recovers":            func(f *fixture) { f.Recoveries[0].Secrets[testHotPath] = recoveredSecret{ValueID: 8} },
+		"audit ignores a missing log":  func(f *fixture) { f.failProbe(topicAudit) },
 	},
 	"refresh": {
 		"changed creation time": func(f *fixture) { f.getOperation("final static").CreatedTime = "later" },
@@ -152,7 +185,8 @@ func TestPermittedHistoriesAreLinearizable(t *testing.T) {
 			f.getOperation("put to 3 sites").Outcome = outcomeIndeterminate
 			f.setResult("final hot", outcomeSuccess, 5, 7)
 		},
-		"indeterminate delete applies": func(f *fixture) { f.getOperation("delete").Outcome = outcomeIndeterminate },
+		"indeterminate undelete applies": func(f *fixture) { f.getOperation("undelete").Outcome = outcomeIndeterminate },
+		"indeterminate delete applies":   func(f *fixture) { f.getOperation("delete").Outcome = outcomeIndeterminate },
 	}) {
 		f := newFixture()
 		mutate(f)

@@ -12,6 +12,8 @@ const (
 	hotDirectory    = rootDirectory + "/hot"    // Contended by all clients.
 	warmDirectory   = rootDirectory + "/warm"   // Rewritten with a Zipf distribution.
 	churnDirectory  = rootDirectory + "/churn"  // Deleted and created in turn.
+	undoDirectory   = rootDirectory + "/undo"   // Deleted, restored, destroyed and created in turn.
+	hiddenDirectory = rootDirectory + "/hidden" // Deleted before the first fault, and restored after the last.
 	staticDirectory = rootDirectory + "/static" // Written before the first fault.
 	freshDirectory  = rootDirectory + "/fresh"  // Written throughout the run.
 	burstDirectory  = rootDirectory + "/burst"  // Written in a closed loop as the cluster crashes.
@@ -24,8 +26,10 @@ type record struct {
 	Statuses   []statusSample
 	Probes     []probe
 	Recoveries []recovery
-	// Audit covers the whole run, and EarlyAudit the time before members of one group lose their disks together.
-	Audit, EarlyAudit auditReport
+	// Audit covers the whole run, FirstAudit the time before any disk is lost, and EarlyAudit the
+	// time before members of one group lose their disks together.
+	Audit, FirstAudit, EarlyAudit auditReport
+	DiskLosses                    []diskLoss
 	// ShareCounts maps a path and a node to the shares of the latest version on its final disk.
 	ShareCounts map[string]map[string]int
 	// AbortReason is empty if the scenario ran to its end.
@@ -39,6 +43,8 @@ const (
 	kindPut         operationKind = "put"
 	kindCheckAndSet operationKind = "check-and-set"
 	kindDelete      operationKind = "delete"
+	kindUndelete    operationKind = "undelete"
+	kindDestroy     operationKind = "destroy"
 	kindList        operationKind = "list"
 )
 
@@ -63,7 +69,7 @@ type operation struct {
 	Site            int
 	UsesCLI         bool
 	ShortTimeout    time.Duration // If not 0, the CLI gives up after it, usually in mid-protocol.
-	ExpectedVersion int           // The condition of kindCheckAndSet.
+	ExpectedVersion int           // The condition of kindCheckAndSet, and through HTTP of kindUndelete and kindDestroy.
 	IsFinal         bool          // A get after the last write and the last fault.
 
 	Start, End  time.Duration
@@ -71,13 +77,14 @@ type operation struct {
 	ValueID     int // The value that was sent or returned.
 	Version     int // The version that was written or read, or that a conflict or deletion names.
 	CreatedTime string
+	IsDestroyed *bool    // What an HTTP get says about a deleted version.
 	Paths       []string // The result of kindList.
 	Message     string
 }
 
 func (o operation) hasValueToWrite() bool { return o.Kind == kindPut || o.Kind == kindCheckAndSet }
 
-func (o operation) isWrite() bool { return o.hasValueToWrite() || o.Kind == kindDelete }
+func (o operation) isWrite() bool { return o.Kind != kindGet && o.Kind != kindList }
 
 func (o operation) isAnswered() bool {
 	return o.Outcome == outcomeSuccess || o.Outcome == outcomeNotFound || o.Outcome == outcomeConflict
@@ -113,6 +120,10 @@ const (
 	faultSiteIsolated faultKind = "site isolated"
 	faultTwoSitesDown faultKind = "two sites down"
 	faultMaintenance  faultKind = "maintenance"
+	faultDeadHomes    faultKind = "two sites down and dead homes"
+	faultSlowNodes    faultKind = "slow nodes"
+	faultDeaths       faultKind = "successive deaths"
+	faultNoCollector  faultKind = "collector down"
 )
 
 // A window is a period of one fault. The fault lasts until each operation that started in the
@@ -131,10 +142,19 @@ func (w window) containsOperation(o operation) bool { return w.Start <= o.Start 
 // A statusSample is one output of `sharevault status --json`.
 type statusSample struct {
 	Label            statusLabel
-	IsHealthy        bool          `json:"is_healthy"`
-	DigestMismatches int           `json:"digest_mismatches"`
-	CrossSiteBytes   int           `json:"repair_bytes_between_sites"`
-	Groups           []groupStatus `json:"groups"`
+	IsHealthy        bool                          `json:"is_healthy"`
+	DigestMismatches int                           `json:"digest_mismatches"`
+	CrossSiteBytes   int                           `json:"repair_bytes_between_sites"`
+	Groups           []groupStatus                 `json:"groups"`
+	Accusations      []struct{ Node, Sent string } `json:"false_evidence"`
+	Collectors       []collectorStatus             `json:"collectors"`
+}
+
+type collectorStatus struct {
+	AuditedUntil time.Time `json:"audited_until"`
+	IsProved     bool      `json:"is_proved"`
+	Failure      string    `json:"failure"`
+	LogBytes     int       `json:"log_bytes"`
 }
 
 type groupStatus struct {
@@ -145,15 +165,20 @@ type groupStatus struct {
 	AwaitingCount     int    `json:"items_awaiting_repair"`
 	RebuiltCount      int    `json:"rebuilt_items"`
 	RebuiltFrom3Count int    `json:"rebuilt_from_3_helpers"`
+	UnplacedCount     int    `json:"items_awaiting_replacement"`
+	SpareMargin       int    `json:"spare_margin"`
 }
 
-// A statusLabel marks a sample that shows group repairSite in a known state.
+// A statusLabel marks a sample that shows a group, by default that of repairSite, in a known state.
 type statusLabel string
 
 const (
 	labelRackRepaired statusLabel = "rack repaired"
 	labelMinority     statusLabel = "6 members"
 	labelMerged       statusLabel = "merged"
+	labelDeadHomes    statusLabel = "dead homes"     // In degradedSite.
+	labelRenewed      statusLabel = "spares renewed" // In renewalSite.
+	labelAudited      statusLabel = "collector has caught up"
 )
 
 // A probe compares one observation with its documented value.
@@ -172,6 +197,8 @@ const (
 	topicBackup       probeTopic = "backup"
 	topicPlaintext    probeTopic = "plaintext"
 	topicAudit        probeTopic = "audit"
+	topicExpiry       probeTopic = "expiry"
+	topicShipping     probeTopic = "log shipping"
 	topicAnyEight     probeTopic = "any 8 shares"
 )
 
@@ -194,6 +221,19 @@ type auditReport struct {
 	// Worst maps "node", "group" and "site" to the holder with the highest rank.
 	Worst   map[string]struct{ Rank int }
 	History struct{ Writes, Repairs, Merges int }
+	Gaps    []auditGap
+}
+
+// An auditGap is a period for which the log of Subject is lost.
+type auditGap struct {
+	Subject     string
+	From, Until time.Time
+}
+
+// A diskLoss is a wipe, rollback or replacement of one node, which happened between Start and End.
+type diskLoss struct {
+	Subject    string
+	Start, End time.Time
 }
 
 type auditClaim struct{ Name, Status string }

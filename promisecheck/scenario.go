@@ -17,8 +17,6 @@ type scenario struct {
 	*cluster
 	recorder *recorder
 	record   record
-	// disksLostAt is after the last time that members of one group lost their logs together.
-	disksLostAt time.Time
 }
 
 // recordScenario runs a cluster in directory through all faults, and leaves it stopped.
@@ -35,21 +33,29 @@ func recordScenario(parent context.Context, binary, directory string, rate float
 	s.runSteps(
 		step{"probe input limits, backups and certificates", func() { s.probeInput(); s.probeBackup(); s.probeCertificate() }},
 		step{"copy disks", s.snapshotDisks},
+		step{"slow nodes and a site", s.slowNodes},
+		step{"kill the collector", s.interruptCollector},
+		step{"audit before any disk is lost", func() { s.recordAudit(&s.record.FirstAudit) }},
 		step{"lose a rack", s.loseRack},
 		step{"split and merge a group in mid-repair", s.splitGroup},
+		step{"use up the spares of a group", s.exhaustSpares},
 		step{"audit the running cluster", func() { s.recordAudit(&s.record.EarlyAudit) }},
-		step{"roll two disks back, and corrupt one", func() { s.damageDisks(); s.disksLostAt = time.Now() }},
+		step{"roll two disks back, and corrupt one", s.damageDisks},
 		step{"pause a site", s.pauseSite},
 		step{"isolate a site, and revoke a token", s.isolateSite},
 		step{"kill one site, then two", s.killSites},
 		step{"audit the time since the rollback", func() { s.probeAuditSinceDiskLoss("exit code after the rollback", 0) }},
 		step{"kill everything, and restart with one site rolled back", s.crashCluster},
-		step{"replace and rebuild a site", func() { s.replaceSite(); s.disksLostAt = time.Now() }},
+		step{"audit the time since then", func() { s.probeAuditSinceDiskLoss("exit code after the crash", 0) }},
+		step{"replace and rebuild a site", s.replaceSite},
 		step{"restart drained nodes, refresh, and add a group", s.maintainCluster},
 	)
 	stopLoad()
 	s.runSteps(step{"read every path", func() {
+		s.recorder.executeForPaths(operation{Kind: kindUndelete}, listPaths(hiddenDirectory, hiddenPathCount))
+		s.probeExpiry()
 		s.waitUntilHealthy()
+		s.probeLocalSegments()
 		// The end of each log then exists only on its node, where auditLogs can remove it.
 		s.requireCommand("dev", "kill", "collector")
 		s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
@@ -83,13 +89,18 @@ func (s *scenario) runSteps(steps ...step) {
 
 func (s *scenario) startCluster() {
 	s.requireCommand("dev", "up", "--sites", strconv.Itoa(siteCount))
-	s.limitRepair(repairSite, repairBytesPerSecond)
+	s.configureNodes(repairSite, fmt.Sprint("repair_bytes_per_second = ", repairBytesPerSecond))
+	s.configureNodes(degradedSite, `repair_delay = "1h"`)
 	gateways, err := newGatewayClient(string(s.requireCommand("dev", "env")))
 	s.requireNoError(err)
 	s.recorder.gateways = gateways
 	s.restoreCluster()
 	s.recorder.executeForPaths(operation{Kind: kindPut}, listPaths(staticDirectory, staticPathCount))
 	s.recorder.executeForPaths(operation{Kind: kindPut}, listPaths(warmDirectory, warmPathCount))
+	for _, kind := range []operationKind{kindPut, kindDelete, kindGet} {
+		s.recorder.executeForPaths(operation{Kind: kind}, listPaths(hiddenDirectory, hiddenPathCount))
+	}
+	s.deleteExpiringSecret()
 	s.waitUntilHealthy()
 }
 
