@@ -88,17 +88,26 @@ func TestOneMemberRecoversTheVotesOfAFinishedMove(t *testing.T) {
 }
 
 func TestRecoveryCountsNoDonorThatRestarts(t *testing.T) {
-	var donorLife uint64
-	_, err := recoverEmptyGroup(t, 1, func(node placement.NodeID) uint64 {
-		// The 6 other members are one too few.
-		if node.Group == 1 && node.Member <= placement.SpareCount {
-			donorLife++
-			return donorLife
+	for restartingCount := range placement.SpareCount + 2 {
+		var donorLife uint64
+		var stableDonors placement.MemberSet
+		_, err := recoverEmptyGroup(t, 1, func(node placement.NodeID) uint64 {
+			if node.Group == 1 && int(node.Member) < restartingCount {
+				donorLife++
+				return donorLife
+			}
+			if node.Group == 1 {
+				stableDonors = stableDonors.Add(node.Member)
+			}
+			return 1
+		})
+		if restartingCount > placement.SpareCount {
+			require.Error(t, err, "the recovery counted a donor that restarted after its pull")
+			continue
 		}
-		return 1
-	})
-	if err == nil {
-		t.Error("the recovery counted a donor that restarted after its pull")
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, stableDonors.Count(), placement.MinActiveMemberCount,
+			"%d restarting donors need replacements", restartingCount)
 	}
 }
 

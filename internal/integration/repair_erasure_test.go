@@ -153,14 +153,37 @@ func (c *cluster) endHandoff(path string, value *register.Value, stripe int, hol
 	}
 }
 
+// hasSpareForEachDeadHome reports whether each dead home has a live spare that was sent its slot or none.
+func hasSpareForEachDeadHome(positions placement.Positions, spares register.SpareSlots, dead placement.MemberSet) bool {
+	var unplaced sharing.SlotSet
+	for slot := range sharing.AllSlots.All() {
+		if dead.Contains(positions[slot]) {
+			unplaced = unplaced.Add(slot)
+		}
+	}
+	unusedCount := 0
+	for index, slots := range spares {
+		switch {
+		case dead.Contains(positions[placement.SlotsPerStripe+index]):
+		case slots == 0:
+			unusedCount++
+		case slots.Count() == 1:
+			unplaced &^= slots
+		}
+	}
+	return unplaced.Count() <= unusedCount
+}
+
 func TestHandoffReturnsToSparesOfDeadHomes(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true})
 	secrets := c.createHandedOffSecrets()
-	// A writer that has yet to notice the outage uses up the spares of the primary group.
-	waitUntil(t, "no write has used a spare of site 0", func() (err error) {
+	// A writer that has yet to notice the outage can use up the spares of the primary group.
+	deadMembers := placement.MemberSet(0).Add(0).Add(1)
+	waitUntil(t, "every write has spares left in site 0", func() (err error) {
 		for path, value := range c.readValues(secrets) {
 			stripe, _ := c.getLayout(path).FindStripe(0)
-			if spares := value.Locations[stripe].PrimarySpares; spares != (register.SpareSlots{}) {
+			spares := value.Locations[stripe].PrimarySpares
+			if !hasSpareForEachDeadHome(c.getLayout(path).Positions[stripe], spares, deadMembers) {
 				err = fmt.Errorf("%s has used the spares %v", path, spares)
 				t.Log(err)
 				c.writeSecrets(c.client, secretSet{path: secrets[path]})

@@ -257,7 +257,6 @@ func TestRepairBudgetHoldsAtSources(t *testing.T) {
 	var sentBytes int
 	var violation error
 	c.interceptReplies(func(e *exchange) {
-		// A repair for a waiting read is exempt from the budget.
 		if e.getType() == protocol.TypeContribute {
 			mutex.Lock()
 			if startTime.IsZero() {

@@ -86,6 +86,13 @@ func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
 		t.Fatalf("the put returned version %d and the check-and-set %v, expected version 1 and a conflict", metadata.Version, err)
 	}
 	c.verifySecrets(c.client, secretSet{"gateway": []byte("value")})
+	// A check-and-set that has applied must not be settled as a conflict with its own version.
+	require.NoError(t, c.loseVotes(func(ctx context.Context) (err error) {
+		metadata, err = store.CheckAndSet(ctx, "gateway", []byte("next"), 1)
+		return err
+	}))
+	require.EqualValues(t, 2, metadata.Version)
+	c.verifySecrets(c.client, secretSet{"gateway": []byte("next")})
 	require.NoError(t, c.loseVotes(func(ctx context.Context) error {
 		_, err := store.ApplyAction(ctx, "gateway", client.ActionDelete, 0)
 		return err

@@ -7,9 +7,11 @@ import (
 
 	"sharevault/internal/history"
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
+	"sharevault/internal/store"
 )
 
 const (
@@ -96,12 +98,26 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
-		// A former holder keeps its item if the present one has lost the stripe.
-		if !state.IsCurrent(write.id) || !state.Locations.NamesGroup(m.id.Group) && !write.isStripeBeyondRepair(int(write.groups[m.id.Group].stripe)) {
+		if !state.IsCurrent(write.id) || !state.Locations.NamesGroup(m.id.Group) && !w.isSlotLost(write, m.getItem(id)) {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
 		}
 	}
 	return nil
+}
+
+func (m *machine) getItem(id store.ID) *register.Item {
+	item := new(register.Item)
+	decodeMessage(m.disk.tables[replica.TableItems][id], item)
+	return item
+}
+
+// isSlotLost reports whether faults have put the stripe of item beyond repair, and the slot's
+// present home lacks it. Only then may a former holder keep item.
+func (w *world) isSlotLost(write *writeRecord, item *register.Item) bool {
+	group := write.path.chosen.State.Locations[item.Stripe].GetHolder()
+	home := w.getMachine(placement.NodeID{Group: group, Member: placement.GetPositions(write.path.key, group)[item.Slot]})
+	return write.isStripeBeyondRepair(int(item.Stripe)) &&
+		(w.clusterMap.IsRemoved(group) || !home.disk.Has(replica.TableItems, store.ID(write.id)))
 }
 
 // checkSpareRelease requires that spares give up their copies of whole stripes. A

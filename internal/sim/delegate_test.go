@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"sharevault/internal/delegation"
+	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
+	"sharevault/internal/store"
 )
 
 const (
@@ -72,10 +76,34 @@ func (w *world) startWorker(host hostIndex) {
 	}
 }
 
-// advanceWorkerClocks stands for waiting until the highest timestamp of a fast clock has passed.
-// A worker does not fence an item from the future on the word of a single member.
+// advanceWorkerClocks stands for waiting until the births of abandoned items have passed, where
+// a worker may not fence them earlier: no 2 honest voters of one group hold them.
 func (w *world) advanceWorkerClocks() {
-	for host := hostIndex(firstWorkerHost); host < firstWorkerHost+workerCount; host++ {
-		w.clockOffsets[host] = max(w.clockOffsets[host], time.Duration(w.highestTimestamp)*time.Microsecond-startOfTime-w.now)
+	var birth register.Timestamp
+	for _, m := range w.listSurvivingMachines() {
+		for _, id := range m.disk.tables.listIDs(replica.TableItems) {
+			write := w.checker.writes[sharing.WriteID(id)]
+			if !write.path.chosen.State.IsCurrent(write.id) && !w.hasWitnesses(write) {
+				birth = max(birth, m.getItem(id).Birth)
+			}
+		}
 	}
+	for host := hostIndex(firstWorkerHost); host < firstWorkerHost+workerCount && birth != 0; host++ {
+		w.clockOffsets[host] = max(w.clockOffsets[host], time.Duration(birth)*time.Microsecond-startOfTime-w.now)
+	}
+}
+
+func (w *world) hasWitnesses(write *writeRecord) bool {
+	for _, group := range w.clusterMap.GetLayout(write.path.key).Primaries {
+		holderCount := 0
+		for _, m := range w.listMachines(group, placement.AllMembers) {
+			if !w.liars.containsHost(m.host) && m.disk.Has(replica.TableItems, store.ID(write.id)) {
+				holderCount++
+			}
+		}
+		if holderCount >= register.WitnessCount {
+			return true
+		}
+	}
+	return false
 }
