@@ -31,3 +31,15 @@ func TestOnlyTheOwnerCountsAStripeThatCannotReturn(t *testing.T) {
 	}
 	require.Equal(t, 1, returnCount)
 }
+
+func TestOnlyTheOwnerRepeatsBallotsForAnUndecodableHandoff(t *testing.T) {
+	g := newSurveyGroup(t)
+	for isOwned, expectedCount := range map[bool]int{false: 0, true: 1} {
+		scheduler := NewScheduler(g.agents[0], func() Budget { return Budget{Pace: 1, Limit: 1} },
+			func(placement.MemberSet) time.Duration { return DefaultDelay })
+		finding := &Finding{Key: g.names[0].Key, IsHandoff: true, IsUndecodable: true, IsOwned: isOwned}
+		scheduler.queue.addKey(finding)
+		scheduler.finishQueuedStep(finding)
+		require.Len(t, scheduler.returns.takeKeys(time.Now(), 1), expectedCount, "owned: %t", isOwned)
+	}
+}

@@ -252,8 +252,10 @@ func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 }
 
 func (s *Scheduler) finishQueuedStep(finding *Finding) {
-	// Both cases need a ballot, which runReturns paces.
-	if isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0; isWhole || finding.IsHandoff && finding.IsUndecodable {
+	// Both cases need a ballot, which runReturns paces. That of an undecodable stripe repeats until a
+	// rebuild, so only the owner asks for it.
+	isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0
+	if isWhole || finding.IsHandoff && finding.IsUndecodable && finding.IsOwned {
 		s.returns.addKey(&Finding{Key: finding.Key})
 		finding.IsComplete = isWhole
 	}

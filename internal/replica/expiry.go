@@ -36,6 +36,10 @@ func (r *Replica) scheduleExpiry(keys *keyRange, key placement.KeyID, value *reg
 		schedule.dueAt = map[placement.KeyID]register.Timestamp{}
 	}
 	dueAt := addDuration(value.RetainedUntil, r.getResolverDelay(key))
+	// The commit of an expiry that too few clocks confirmed must not cancel the wait for the next attempt.
+	if retryAt, isScheduled := schedule.dueAt[key]; isScheduled && r.GetWallTime != nil {
+		dueAt = max(dueAt, min(retryAt, addDuration(r.GetWallTime(), resolveInterval)))
+	}
 	schedule.dueAt[key], schedule.earliest = dueAt, min(schedule.earliest, dueAt)
 }
 

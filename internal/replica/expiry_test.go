@@ -43,6 +43,8 @@ func TestSweepReportsExpiryAndErasesOnlyAfterItsCommit(t *testing.T) {
 	require.Empty(t, sweepAt(time.Hour-time.Second))
 	require.Len(t, sweepAt(2*time.Hour), 1)
 	require.Empty(t, sweepAt(2*time.Hour+time.Second))
+	f.commitCommand("expired", register.Command{Kind: register.CommandExpire})
+	require.Empty(t, sweepAt(2*time.Hour+2*time.Second), "a ballot without effect must not cause another at once")
 	resolutions := sweepAt(3 * time.Hour)
 	require.Len(t, resolutions, 1)
 	require.True(t, f.HasItem(getTestWriteID("expired", 1)), "the local clock alone must erase nothing")
