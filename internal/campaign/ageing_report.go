@@ -94,7 +94,8 @@ func (r *AgeingReport) FormatText() string {
 	fmt.Fprintf(&text, "secrets never rewritten: %d of %d; most stripes without a spare: %d\n",
 		r.KeyCount-r.MutableKeyCount, r.KeyCount, peak.NoSpareStripeCount)
 	if r.IsRackLossRepaired {
-		fmt.Fprintf(&text, "loss of %d racks: repaired without a replacement in %.1f s\n", r.LostRackCount, r.RackRepairSeconds)
+		fmt.Fprintf(&text, "loss of %d racks: repaired without a replacement in %.1f s\n",
+			r.LostRackCount, r.RackRepairSeconds)
 	}
 	text.WriteString(r.formatLoad())
 	if r.AuditFailure == "" {
