@@ -24,6 +24,15 @@ type PeerState struct {
 // IsLate reports whether an operation should not rely on a prompt reply of the node.
 func (s *PeerState) IsLate() bool { return s.Tail > 0 }
 
+// getReadDelay returns the delay by which a read ranks the node. A farther source costs its
+// distance in every read, so a delay that only some replies have counts for less.
+func (s *PeerState) getReadDelay() time.Duration {
+	if s.IsFrequent {
+		return max(s.Typical, s.Tail/2)
+	}
+	return max(0, s.Tail-maxRareDelay)
+}
+
 // Environment is the network, clock and random source of one [Operation]. Its
 // methods never call back into the operation.
 type Environment interface {

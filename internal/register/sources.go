@@ -118,8 +118,8 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 		if state.IsAvailable {
 			source.available = source.available.Add(member)
 		}
-		if state.IsLate() {
-			source.setDelay(member, s.discountDelay(state.Tail))
+		if delay := state.getReadDelay(); delay > 0 {
+			source.setDelay(member, s.discountDelay(delay))
 		}
 		if state.Typical > 0 {
 			source.persistent = source.persistent.Add(member)
