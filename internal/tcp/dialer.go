@@ -30,7 +30,14 @@ func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, erro
 			return nil, fmt.Errorf("invalid source address: %w", err)
 		}
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(ip, 0))
-		dialer.Control = func(_, _ string, conn syscall.RawConn) error { return conn.Control(deferPortSelection) }
+	}
+	dialer.Control = func(_, _ string, conn syscall.RawConn) error {
+		return conn.Control(func(descriptor uintptr) {
+			replaceBBR(descriptor)
+			if d.SourceAddress != "" {
+				deferPortSelection(descriptor)
+			}
+		})
 	}
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,8 @@ type Listener struct{ listener *net.TCPListener }
 // Listen listens on address, a host:port.
 func Listen(address string) (*Listener, error) {
 	config := net.ListenConfig{KeepAliveConfig: keepAliveConfig}
+	// Accepted sockets inherit the algorithm.
+	config.Control = func(_, _ string, conn syscall.RawConn) error { return conn.Control(replaceBBR) }
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {

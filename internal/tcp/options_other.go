@@ -3,3 +3,5 @@
 package tcp
 
 func deferPortSelection(uintptr) {}
+
+func replaceBBR(uintptr) {}
