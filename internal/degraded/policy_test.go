@@ -248,6 +248,29 @@ func TestSlowSiteIsDroppedAndReturns(t *testing.T) {
 	}
 }
 
+// The members of a group that repairs are all late at times, so no degraded read avoids them.
+func TestReserveShareCoversAnyOneLateReplyOfABusyGroup(t *testing.T) {
+	for slot := range placement.SharesPerStripe {
+		c := newCluster(t)
+		s := c.addSecret()
+		for member := range c.nodes[1] {
+			c.nodes[1][member].estimate = replytime.Estimate{Tail: 50 * millisecond, IsFrequent: true}
+		}
+		c.getNode(s.getHome(1, slot)).getDelay = func() time.Duration { return 50 * millisecond }
+		r := c.readSecret(s, 1)
+		require.Equal(t, roundTrips[2], r.latency, "slot %d", slot)
+		require.Equal(t, shareHomes, r.asked[1]&shareHomes, "slot %d", slot)
+	}
+}
+
+func TestRareDelaysSendNoReadToAFartherGroup(t *testing.T) {
+	c := newCluster(t)
+	for member := range c.nodes[1] {
+		c.nodes[1][member].estimate.Tail = 45 * millisecond
+	}
+	require.Equal(t, [4]int{shareHomes, shareHomes}, c.readSecret(c.addSecret(), 1).asked)
+}
+
 func TestNoisyClientKeepsItsNearGroups(t *testing.T) {
 	c := newCluster(t)
 	for group := range 2 {
@@ -268,7 +291,7 @@ func TestBudgetLimitsHedgesButNotDegradedReadsOfDeadHomes(t *testing.T) {
 	for _, r := range reads {
 		callCount += r.callCount
 	}
-	require.Less(t, float64(callCount), 1.065*8*float64(len(reads)))
+	require.Less(t, float64(callCount), 1.115*8*float64(len(reads)))
 	require.NotZero(t, c.budget.GetCounts().RefusalCount)
 
 	for member := range c.nodes[1] {

@@ -3,8 +3,8 @@ package register
 import "sync/atomic"
 
 const (
-	// Each read earns readCredit toward optional calls, which cost callCost: 5% of its 8 calls.
-	readCredit = 2
+	// Each read earns readCredit toward optional calls, which cost callCost: 10% of its 8 calls.
+	readCredit = 4
 	callCost   = 5
 	// maxDebt permits a burst of 400 calls, such as the hedges after one pause of a node.
 	maxDebt = 400 * callCost

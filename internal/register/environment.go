@@ -28,9 +28,9 @@ func (s *PeerState) IsLate() bool { return s.Tail > 0 }
 // distance in every read, so a delay that only some replies have counts for less.
 func (s *PeerState) getReadDelay() time.Duration {
 	if s.IsFrequent {
-		return max(s.Typical, s.Tail/2)
+		return max(s.Typical, s.Tail/occasionalDelayDivisor)
 	}
-	return max(0, s.Tail-maxRareDelay)
+	return max(s.Typical, s.Tail/rareDelayDivisor, s.Tail-maxRareDelay)
 }
 
 // Environment is the network, clock and random source of one [Operation]. Its

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"sharevault/internal/placement"
@@ -21,6 +22,36 @@ func (s *shareSources) awaitMembers(source *sourceGroup, members placement.Membe
 	source.awaited |= members
 	source.dueAt = max(source.dueAt, s.environment.GetElapsedTime()+replyTime)
 	s.finishAt, s.longestReplyTime = max(s.finishAt, source.dueAt), max(s.longestReplyTime, replyTime)
+}
+
+// askReserve asks for one more share and one more vote, if a home in chosen is often later than
+// the first home in unchosen would be. The read then ends without any one of its replies, while a
+// hedge would need a second round trip. All members of a group that repairs are such homes.
+func (s *shareSources) askReserve(chosen, unchosen []shareOption, request *ReadRequest) {
+	var exposed *sourceGroup
+	var lateReplyTime time.Duration
+	for index := range chosen {
+		option := &chosen[index]
+		source, home := option.source, option.source.positions[option.slot]
+		replyTime := source.getDistance() + occasionalDelayDivisor*source.getDelay(home)
+		if option.helpers == 0 && (source.late &^ source.persistent).Contains(home) && replyTime > lateReplyTime {
+			exposed, lateReplyTime = source, replyTime
+		}
+	}
+	index := slices.IndexFunc(unchosen, func(option shareOption) bool { return option.helpers == 0 })
+	budget := s.environment.GetReadBudget()
+	if index < 0 || unchosen[index].replyTime+distanceStep >= lateReplyTime || !budget.admitDuplicate() {
+		return
+	}
+	reserve, callCount := &unchosen[index], s.callCount
+	s.askMembers(reserve.source, reserve.getVoters()&^reserve.source.pending, request)
+	if exposed.pending.Count() <= placement.SharesPerStripe {
+		for voter := range (exposed.getUsableVoters() &^ exposed.pending &^ exposed.persistent).All() {
+			s.askMembers(exposed, placement.MemberSet(0).Add(voter), request)
+			break
+		}
+	}
+	budget.chargeCalls(s.callCount - callCount)
 }
 
 // getDeadline returns the elapsed time at which the awaited members of source are overdue. A near

@@ -39,7 +39,8 @@ func (s *shareSources) appendOptions(options []shareOption, source *sourceGroup,
 		option, isFound := source.findHomeOption(slot, writeID)
 		if !isFound || option.replyTime > source.getDistance() {
 			degraded, canDegrade := source.findDegradedOption(slot, writeID, combiners)
-			if canDegrade && (!isFound || degraded.replyTime < option.replyTime) {
+			// Three helpers have more chances to be late than one home, so they must halve its delay.
+			if canDegrade && (!isFound || 2*degraded.replyTime-source.getDistance() < option.replyTime) {
 				option, isFound, combiners = degraded, true, combiners.Add(degraded.combiner)
 			}
 		}
@@ -87,7 +88,7 @@ func (o *shareOption) getVoters() placement.MemberSet {
 // askShareHolders asks the fastest sources until neededCount shares of target are received or
 // awaited. With a nil target, any write counts, and the sources must also form a read quorum.
 func (s *shareSources) askShareHolders(target *Value, received []Share) {
-	request, missingCount := s.newRequest(target), s.neededCount
+	request, missingCount, isFirstStep := s.newRequest(target), s.neededCount, s.callCount == 0
 	var receivedSlots, unsupplied [placement.StripeCount]sharing.SlotSet
 	for _, share := range received {
 		if (target == nil || share.WriteID == target.WriteID) && !receivedSlots[share.Stripe].Contains(share.Slot) {
@@ -121,6 +122,9 @@ func (s *shareSources) askShareHolders(target *Value, received []Share) {
 		if unsupplied[index] != 0 && isNearer {
 			s.askSpares(source, request)
 		}
+	}
+	if isFirstStep {
+		s.askReserve(options[:count], options[count:], request)
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	distanceStep = 2 * time.Millisecond
 	// maxCommonDelay bounds the delay that a read attributes to its own process or link.
 	maxCommonDelay = 50 * time.Millisecond
+	// The divisors reduce a delay that many replies of a member have, and one that few have.
+	occasionalDelayDivisor = 2
+	rareDelayDivisor       = 8
 	// overdueDelay is assumed for a member that has missed a deadline of this read.
 	overdueDelay = time.Second
 )
