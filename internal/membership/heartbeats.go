@@ -20,7 +20,7 @@ type heartbeatSchedule struct {
 func (m *Machine) receiveHeartbeat(packet Packet) {
 	var h heartbeat
 	if !m.isFromPeer(packet, formatHeartbeat) || codec.Decode(packet.Payload[1:], &h) != nil ||
-		!m.recordHeartbeat(packet.Sender, packet.Incarnation, &h) {
+		h.promised.Number > m.epochNumberLimit || !m.recordHeartbeat(packet.Sender, packet.Incarnation, &h) {
 		return
 	}
 	if h.isProbe {

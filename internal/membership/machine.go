@@ -39,7 +39,7 @@ type State struct {
 	Installed placement.Epoch
 	WrapKey   tgdh.Key
 	// Floors are the highest incarnations known to have been proposed for an
-	// active epoch. Lower incarnations are ignored.
+	// active epoch. Lower incarnations are ignored permanently, so one peer cannot raise a floor.
 	Floors Incarnations
 }
 
@@ -119,6 +119,8 @@ type Machine struct {
 
 	hasStepped           bool
 	lastStepAt, deadline time.Duration // on the caller's clock
+	// epochNumberLimit is the highest epoch number that this step takes from a peer.
+	epochNumberLimit uint64
 
 	state         State
 	savedSequence uint64
@@ -156,6 +158,7 @@ func (m *Machine) GetLifeID() LifeID { return m.life }
 func (m *Machine) Step(input Input) (Output, error) {
 	m.output = Output{}
 	m.advanceClock(input.Now)
+	m.epochNumberLimit = maxEpochLead + uint64(max(input.UnixMilliseconds, 0))
 	if input.SavedSequence > m.savedSequence {
 		m.savedSequence, m.saveStartedAt = input.SavedSequence, m.now
 	}

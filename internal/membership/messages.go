@@ -19,6 +19,10 @@ const (
 // maxEpochNumber leaves room for increments after any accepted number.
 const maxEpochNumber = math.MaxInt64
 
+// maxEpochLead is how far the epoch number of a peer may exceed the wall clock in milliseconds.
+// The bound grows with time, so a number above that of a lying member always becomes valid.
+const maxEpochLead = maxEpochNumber / 2
+
 // LifeID names one process start of a member. It is random and nonzero.
 type LifeID uint64
 

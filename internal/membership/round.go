@@ -25,7 +25,8 @@ type round struct {
 	startedAt time.Duration
 	agreement *tgdh.Agreement // nil once confirmed or failed
 	hasFailed bool
-	floors    Incarnations // the highest that any member sent
+	// reportedFloors holds the floors that each other member sent.
+	reportedFloors [placement.GroupSize]Incarnations
 	// view is set once all members have confirmed the key.
 	view *View
 	// The state sequence numbers that make the promise and the view durable.
@@ -102,11 +103,14 @@ func (m *Machine) proposeEpoch(unixMilliseconds int64) error {
 
 func (m *Machine) canPromise(proposal *Proposal) bool {
 	for member := range proposal.Members.All() {
-		if proposal.Incarnations[member] < m.state.Floors[member] {
+		// The promise raises the floors, so the member itself must have shown the incarnation.
+		incarnation := proposal.Incarnations[member]
+		if incarnation < m.state.Floors[member] || member != m.self && incarnation > m.peers[member].incarnation {
 			return false
 		}
 	}
-	return proposal.Epoch.Number > m.state.Promised.Number && proposal.Members == m.component &&
+	return proposal.Epoch.Number > m.state.Promised.Number && proposal.Epoch.Number <= m.epochNumberLimit &&
+		proposal.Members == m.component &&
 		proposal.Lives[m.self] == m.life && proposal.Incarnations[m.self] == m.config.Incarnation
 }
 
@@ -156,7 +160,7 @@ func (m *Machine) receiveRoundMessage(packet Packet) error {
 	}
 	if message.contribution != nil {
 		m.round.agreement.Receive(packet.Sender, message.contribution)
-		m.round.floors.raiseTo(&message.floors)
+		m.round.reportedFloors[packet.Sender].raiseTo(&message.floors)
 	}
 	return nil
 }
@@ -188,11 +192,23 @@ func (m *Machine) advanceRound() {
 	}
 }
 
+// getWitnessedFloors returns the floors that two members have reached, of which at most one lies.
+func (r *round) getWitnessedFloors() *Incarnations {
+	var highest, witnessed Incarnations
+	for _, reported := range r.reportedFloors {
+		for member, floor := range reported {
+			witnessed[member] = max(witnessed[member], min(floor, highest[member]))
+		}
+		highest.raiseTo(&reported)
+	}
+	return &witnessed
+}
+
 func (m *Machine) installEpoch(result *tgdh.Result) {
 	r := m.round
 	r.agreement, r.view, m.tree = nil, &View{Proposal: r.proposal, Keys: result.Keys}, result.State
 	m.state.Installed, m.state.WrapKey = r.proposal.Epoch, result.Keys.Wrap
-	m.state.Floors.raiseTo(&r.floors)
+	m.state.Floors.raiseTo(r.getWitnessedFloors())
 	r.installSequence = m.saveState()
 	for member := range r.proposal.Members.Remove(m.self).All() {
 		m.reportEvent(EventConfirmation, member, result.Keys.Fingerprint)
