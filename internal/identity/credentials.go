@@ -1,9 +1,13 @@
 package identity
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -40,12 +44,30 @@ func (s *Snapshot) VerifyPeer(certificate *x509.Certificate, usage x509.ExtKeyUs
 func (s *Snapshot) String() string { return "credentials of " + s.Peer.String() }
 
 // VerifyIssuer returns the identity in certificate if one of authorities signed
-// it. The certificate may have expired.
+// it. The certificate may have expired, and may come from a peer other than its holder.
 func VerifyIssuer(authorities *x509.CertPool, certificate *x509.Certificate) (Peer, error) {
-	if err := verifyChain(authorities, certificate); err != nil {
+	if err := cmp.Or(verifyChain(authorities, certificate), checkEncoding(certificate)); err != nil {
 		return Peer{}, err
 	}
 	return ParsePeer(certificate)
+}
+
+// checkEncoding returns an error unless certificate has the one encoding that its authority produced.
+// [x509.ParseCertificate] ignores data after the signature and realigns a padded signature, so anyone
+// can derive further valid encodings of any size.
+func checkEncoding(certificate *x509.Certificate) error {
+	var fields struct {
+		Signed, Algorithm asn1.RawValue
+		Signature         asn1.BitString
+	}
+	if _, err := asn1.Unmarshal(certificate.Raw, &fields); err != nil {
+		return err
+	}
+	fields.Signature = asn1.BitString{Bytes: certificate.Signature, BitLength: 8 * len(certificate.Signature)}
+	if expected, err := asn1.Marshal(fields); err != nil || !bytes.Equal(certificate.Raw, expected) {
+		return errors.New("certificate has padding outside its signed part")
+	}
+	return nil
 }
 
 // verifyChain ignores the usages and the expiry of certificate.

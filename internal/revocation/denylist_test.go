@@ -1,8 +1,10 @@
 package revocation
 
 import (
+	"encoding/asn1"
 	"encoding/binary"
 	"os"
+	"slices"
 	"testing"
 
 	"sharevault/internal/codec"
@@ -47,6 +49,22 @@ func TestDenylistAcceptsOnlyOrdersOfItsOperators(t *testing.T) {
 		if actual := restarted.IsRevoked(role, subject[:]); actual != expected {
 			t.Errorf("IsRevoked(%v) is %t, expected %t", role, actual, expected)
 		}
+	}
+}
+
+// Each encoding of a signer would be another order, so one node could fill the list from one order.
+func TestDenylistRefusesOtherEncodingsOfASigner(t *testing.T) {
+	f := newFixture(t)
+	denylist, order := f.openDenylist(f.file), f.signOrder(identity.RoleOperator, PublicKey{1})
+	f.checkError(denylist.AddOrders(order))
+	var sequence asn1.RawValue
+	_, err := asn1.Unmarshal(order.Signer, &sequence)
+	f.checkError(err)
+	sequence.FullBytes, sequence.Bytes = nil, slices.Concat(sequence.Bytes, asn1.NullBytes)
+	order.Signer, err = asn1.Marshal(sequence)
+	f.checkError(err)
+	if err := denylist.AddOrders(order); err == nil || len(denylist.ListOrders()) != 1 {
+		t.Errorf("error is %v with %d orders, expected a refusal and 1", err, len(denylist.ListOrders()))
 	}
 }
 
