@@ -8,11 +8,16 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
+	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 )
 
 // maxWitnessedCount keeps a request far below the size limit of a frame.
 const maxWitnessedCount = 4096
+
+// maxWitnessedPeerCount is the size of the peer table from which a witness omits the incarnation of an
+// unknown receiver. Every segment repeats that table, and a lying sender can name any receiver.
+const maxWitnessedPeerCount = 16384
 
 // WitnessRequest asks a node to log the material that its caller is about to send to another group.
 type WitnessRequest struct{ Sends []Material }
@@ -32,7 +37,8 @@ func (r *WitnessRequest) Code(c *codec.Codec) {
 			var err error
 			*material, err = decodeReceipt(encoding)
 			isRemote := material.Purpose == PurposeReturn || material.Purpose == PurposeRebuild
-			c.Require(err == nil && material.IsSent && isRemote)
+			c.Require(err == nil && material.IsSent && isRemote && material.Peer.Role == identity.RoleNode)
+			c.Require(len(material.Rebuild.Helpers) <= placement.ShareThreshold)
 		}
 	})
 	c.Require(len(r.Sends) <= maxWitnessedCount)
@@ -66,9 +72,18 @@ func (w *Writer) AppendWitnessedSends(sender identity.Peer, request *WitnessRequ
 	for index := range request.Sends {
 		material := &request.Sends[index]
 		// A new reference appends the definition of its peer.
-		from, to := w.referencePeerLocked(&sender), w.referencePeerLocked(&material.Peer)
+		from, to := w.referencePeerLocked(&sender), w.referenceReceiverLocked(&material.Peer)
 		w.block.data = binary.AppendUvarint(append(w.block.data, byte(KindWitnessedSend)), uint64(from))
 		w.block.appendMaterial(to, material)
 	}
 	return nil
+}
+
+// referenceReceiverLocked omits the name of receiver, which does not identify a node.
+func (w *Writer) referenceReceiverLocked(receiver *identity.Peer) PeerReference {
+	node := identity.Peer{Role: identity.RoleNode, Node: receiver.Node, Incarnation: receiver.Incarnation}
+	if _, isDefined := w.peerIndexes[node]; !isDefined && len(w.peers) >= maxWitnessedPeerCount {
+		return ReferenceNode(node.Node)
+	}
+	return w.referencePeerLocked(&node)
 }

@@ -3,12 +3,14 @@ package msglog
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
 )
 
 func TestRemoteSendsNeedAWitness(t *testing.T) {
@@ -38,4 +40,24 @@ func TestRemoteSendsNeedAWitness(t *testing.T) {
 	require.NoError(t, err)
 	records := readRemainingRecords(t, reader)
 	require.Equal(t, []Record{{Kind: KindWitnessedSend, Material: send, Sender: testNode}}, records[:len(records)-1])
+}
+
+// Each segment repeats the peer table in one block, which readers refuse above maxBlockSize.
+func TestWitnessedSendsCannotInflateTheLog(t *testing.T) {
+	witness, send := openWriter(t, newOptions(t)), listSampleRecords()[7].Material
+	send.IsSent = true
+	for index := range 3 * maxWitnessedPeerCount {
+		send.Peer.Incarnation, send.Peer.Name = placement.Incarnation(index+1), strings.Repeat("a", 1000)
+		require.NoError(t, witness.AppendWitnessedSends(testNode, &WitnessRequest{Sends: []Material{send}}))
+	}
+	require.NoError(t, witness.Close())
+	require.Len(t, witness.peers, maxWitnessedPeerCount)
+	require.Empty(t, witness.peers[len(witness.peers)-1].Name)
+
+	toClient, withHelpers := send, send
+	toClient.Peer = testClient
+	withHelpers.Purpose, withHelpers.Rebuild.Helpers = PurposeRebuild, make([]sharing.Holder, 9)
+	for _, refused := range []Material{toClient, withHelpers} {
+		require.Error(t, codec.Decode(codec.Encode(&WitnessRequest{Sends: []Material{refused}}), new(WitnessRequest)))
+	}
 }
