@@ -1,18 +1,20 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/logship"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/register"
 	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
@@ -49,31 +51,50 @@ func (c *Collector) GetPool() *transport.Pool { return c.pool }
 // Close closes the collector's connections.
 func (c *Collector) Close() { c.pool.Close() }
 
-// Collect asks every node once. It fails only if a node refuses the request.
+// Collect asks every node once. It fails only if the nodes refuse the request; see [selectRefusal].
 func (c *Collector) Collect(ctx context.Context) (*Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	clusterMap := c.clusterMap.Get()
 	nodes := make([][placement.GroupSize]*Node, len(clusterMap.Groups))
-	var calls errgroup.Group
+	refusals := make([][placement.GroupSize]error, len(clusterMap.Groups))
+	var calls sync.WaitGroup
 	for id := range clusterMap.AllNodes() {
-		calls.Go(func() error {
+		calls.Go(func() {
 			body, err := c.pool.Call(ctx, id, uint8(protocol.TypeStatus), transport.PriorityClient, []byte{replyVersion})
 			if _, isRefused := errors.AsType[*transport.RemoteError](err); isRefused {
-				return fmt.Errorf("status of node %v: %w", id, err)
-			}
-			if err == nil {
+				refusals[id.Group][id.Member] = fmt.Errorf("status of node %v: %w", id, err)
+			} else if err == nil {
 				nodes[id.Group][id.Member] = decodeReply(body)
 			}
-			return nil
 		})
 	}
-	if err := calls.Wait(); err != nil {
+	calls.Wait()
+	if err := selectRefusal(nodes, refusals); err != nil {
 		return nil, err
 	}
 	report := NewReport(clusterMap, nodes)
 	c.history.RefineReport(report)
 	return report, nil
+}
+
+// selectRefusal returns a refusal if two members of a group have refused, or no node has replied. Any
+// other node that refuses counts as unreachable: it may be the liar that the report would name.
+func selectRefusal(nodes [][placement.GroupSize]*Node, refusals [][placement.GroupSize]error) (refusal error) {
+	witnesses := register.Witnesses[struct{}]{}
+	for group := range refusals {
+		for _, err := range refusals[group] {
+			if err != nil && witnesses.AddClaim(placement.NodeID{Group: placement.GroupID(group)}, struct{}{}) {
+				return err
+			}
+			refusal = cmp.Or(refusal, err)
+		}
+	}
+	hasReply := func(group [placement.GroupSize]*Node) bool { return group != [placement.GroupSize]*Node{} }
+	if slices.ContainsFunc(nodes, hasReply) {
+		return nil
+	}
+	return refusal
 }
 
 // WaitUntil collects reports until one satisfies isDone or timeout has passed,

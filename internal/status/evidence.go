@@ -32,7 +32,7 @@ type FalseEvidence struct {
 
 // Code implements [codec.Message].
 func (e *FalseEvidence) Code(c *codec.Codec) {
-	codec.Uint(c, &e.Node.Group)
+	codec.Index(c, &e.Node.Group, placement.MaxGroupCount)
 	codec.Index(c, &e.Node.Member, placement.GroupSize)
 	codec.Index(c, &e.Kind, evidenceKindCount)
 }
