@@ -53,7 +53,9 @@ func (c *cluster) announceHandoff(path string, writeID sharing.WriteID, group pl
 // announceValue tells the voters of path that value is chosen.
 func (c *cluster) announceValue(path string, value register.Value) {
 	layout := c.getLayout(path)
-	pool, notice := c.getCoordinator().GetPool(), newCommitNotice(path, newBallot(), register.State{Value: value})
+	ballot := newBallot()
+	state := register.State{Value: value, Decisions: []register.Decision{{Birth: ballot.Time, Version: value.Version}}}
+	pool, notice := c.getCoordinator().GetPool(), newCommitNotice(path, ballot, state)
 	for _, primary := range layout.Primaries {
 		for _, voter := range listSiteNodes(int(primary)) {
 			pool.Notify(voter, uint8(notice.GetType()), transport.PriorityClient, codec.Encode(notice))

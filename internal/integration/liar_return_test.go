@@ -46,6 +46,10 @@ func TestSpareCannotReturnAForgedItem(t *testing.T) {
 	for slot, request := range forged {
 		c.verifyFailure(spare, layout.GetNode(0, slot), request, denialMessage)
 	}
+	// The home that stored this item could later confirm a fence at its birth.
+	future := *genuine[1]
+	future.Item.Birth += 99 * year
+	c.verifyFailure(c.openPool(getNodePeer(getHolder(1))), layout.GetNode(0, 1), &future, denialMessage)
 	c.callForReply(spare, layout.GetNode(0, 0), genuine[0], &vote)
 	require.True(t, vote.IsReady)
 	require.Equal(t, sharing.SlotSet(0).Add(0), c.getStoredSlots(layout.Primaries[0], writeID))

@@ -115,13 +115,16 @@ func (r *Replica) belongsToOtherStripe(state *keyState, item *register.Item) boo
 }
 
 // AwaitsItem reports whether, by the committed state, sender holds the stripe of header
-// for this group, and this node may receive its slot.
+// for this group, and this node may receive its slot. The birth must be that of an applied command:
+// once the write is superseded, this node would confirm a later one as the time of a fence.
 func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.GroupID) bool {
 	record, err := r.GetRecord(header.Key)
 	value := &record.Committed.State.Value
 	location := &value.Locations[header.Stripe]
 	_, isReceiver := location.PrimarySpares.FindReceiver(header.Key, r.Self.Group, header.Slot, func(node placement.NodeID) bool { return node == r.Self })
-	return err == nil && isReceiver && value.IsCurrent(header.WriteID) && location.PrimaryGroup == r.Self.Group && location.IsHandedOff && location.HandoffGroup == sender
+	return err == nil && isReceiver && value.IsCurrent(header.WriteID) &&
+		header.Birth <= record.Committed.State.GetHighestBirth() &&
+		location.PrimaryGroup == r.Self.Group && location.IsHandedOff && location.HandoffGroup == sender
 }
 
 // classifyItem retires item if it is obsolete, and tracks it if it is undecided.
