@@ -236,6 +236,10 @@ func (s *Share) Code(c *codec.Codec) {
 	c.Bytes(&s.Data)
 }
 
+// maxCertificateSize exceeds a certificate with the longest rights, and keeps a write-back below the
+// request size at which nodes close the reader's connection.
+const maxCertificateSize = 32 << 10
+
 // ReadReply is a node's record and shares.
 type ReadReply struct {
 	// Voter has a nonzero epoch only if Accepted is the node's own durable vote.
@@ -302,6 +306,7 @@ func (m *ReadReply) Code(c *codec.Codec) {
 	m.Committed.Code(c)
 	codec.Optional(c, &m.Accepted, (*Proposal).Code)
 	c.Bytes(&m.Certificate)
+	c.Require(len(m.Certificate) <= maxCertificateSize)
 	codec.List(c, &m.Shares, (*Share).Code)
 	c.Require(len(m.Shares) <= 2) // Those of the committed and the accepted proposal.
 }
