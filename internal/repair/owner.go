@@ -17,6 +17,9 @@ const (
 	maxBatchSize = 512
 	// maxElementCount bounds the elements of one request.
 	maxElementCount = maxBatchSize * placement.SlotsPerStripe
+	// maxReportedByteCount bounds what one member's results charge to the owner's budget. A target
+	// receives at most that from its helpers, and a false count would suspend repair for hours.
+	maxReportedByteCount = placement.GroupSize * maxContributionBytes
 )
 
 // Finding is the state of one key's stripe after a step.
@@ -226,9 +229,10 @@ func (s session) sendOrders(ctx context.Context, tasks []*stripeTask) (byteCount
 // sum of their byte counts.
 func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSize][]result, answered placement.MemberSet, onSuccess func(*Finding)) (byteCount int) {
 	for member := range tasks.members.All() {
+		reportedByteCount := 0
 		for index, task := range tasks.batches[member] {
 			if answered.Contains(member) {
-				byteCount += int(results[member][index].byteCount)
+				reportedByteCount += int(results[member][index].byteCount)
 			}
 			if answered.Contains(member) && results[member][index].isSuccess {
 				task.finding.HasProgressed = true
@@ -237,6 +241,7 @@ func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSi
 				task.finding.IsComplete = false
 			}
 		}
+		byteCount += min(reportedByteCount, maxReportedByteCount)
 	}
 	return byteCount
 }
