@@ -126,4 +126,38 @@ donor, so it is a withheld vote. With one restart, "believe one recovery" lost n
 caught only by an assertion on the number of honest holders. The 6 `liar:` mutations of the
 simulation are caught within 171 seeds.
 
-Not fixed: gateways hold no revocation list, so a liar can pass on what a revoked client key signs.
+## Second review
+
+A third author, a model like the others, read the senders and handlers of every wire type, the
+collector's and the map service's endpoints, and the first review's fixes. Of the audit it read only
+the scanner, and it did not read the monitor or the transport's handshake.
+
+It found no way to erase, roll back or obtain a second slot: not in the degraded read, claims, leases,
+releases, returns, refresh, rebuild or map exchange. It found 9 violations of the third requirement.
+Each test fails without its fix.
+
+|Field|Effect|Now|Test|
+|-|-|-|-|
+|`floors` in a round message|Honest members durably ignored each other. The group was lost, also after the liar's replacement|Two members|`TestGroupRecoversOnceALyingMemberIsReplaced`|
+|Another member's incarnation in a proposal|The same for that member|Only an incarnation that the promiser has heard|The same|
+|An epoch number of 2^63 - 1|No successor could be decoded|At most 2^62 above the clock|The same|
+|Bytes after a certificate's signature, which Go's parser ignores|Each variant of a revocation order was a new one; 4,096 block all revocations. Maps and stored signers could be padded too|One encoding|`TestDenylistRefusesOtherEncodingsOfASigner`|
+|The receiver in a witnessed send|Any node could grow another's peer table, which each segment repeats, past the 64 MiB that readers accept|No name; 16,384 entries|`TestWitnessedSendsCannotInflateTheLog`|
+|A refusal of the status request|No report at all, so no liar was named|Unreachable, unless two members refuse|`TestLyingNodeCannotSuppressTheStatus`|
+|The birth of a returned item|Once the write was superseded, its home could witness a fence 99 years ahead|At most the state's highest birth|`TestSpareCannotReturnAForgedItem`|
+|The certificate in a read reply|The write-back exceeded 256 KiB, which closes the reader's connections|32 KiB|`TestReadReplyHasNoOversizedCertificate`|
+|`byteCount` in a repair result|2 TB of debt in an owner's budget|40 MiB for each reply|`TestTrafficThatAMemberReportsIsBounded`|
+
+The first six were missed because "a liar can stall its group" and "rates are not limited" seemed to
+cover them. The question to ask is whether an effect outlasts the liar. The last three tests check the
+bound, not the whole chain of effects.
+
+The threat model overstated several limits, and now states them. The most important: liars in two
+groups make a read quorum with 3 spares each, which normally learn of a write only from its commit
+notice, so a stale read needs no partition. A reader asks those spares only after other faults.
+
+A revoked client key in a liar's hands is outside the requirement, which grants only a node's
+certificate. A list in workers would not end it: the key also signs proposals in promises and
+catch-ups, and decisions, so every client would need the list. Not built.
+
+A last pass over the changed code found no further path. The fixes have had no reader but their author.
