@@ -29,7 +29,7 @@ var (
 	errSecondStripe     = errors.New("site received two stripes of one write")
 	errRepairLeftSite   = errors.New("repair message left its site")
 	errSupersededEpoch  = errors.New("repair committed in a superseded epoch")
-	errUnconfirmedEpoch = errors.New("repair committed in an unconfirmed epoch")
+	errUnconfirmedEpoch = errors.New("an unconfirmed epoch was installed or used for repair")
 	errDivergentKey     = errors.New("members of one epoch hold different keys")
 	errNotConverged     = errors.New("cluster did not converge after the faults ended")
 	errUnavailable      = errors.New("operation failed after the faults ended")

@@ -57,9 +57,14 @@ func (c *checker) recordConfirmation(node placement.NodeID, epoch placement.Epoc
 }
 
 func (c *checker) recordInstallation(group placement.GroupID, view *repair.View) {
-	if record := c.getEpoch(group, view.Epoch); record.members == 0 {
+	record := c.getEpoch(group, view.Epoch)
+	if record.members == 0 {
 		record.members, record.installedAt = view.Members, c.world.now
 		c.world.counters[counterEpochs]++
+	}
+	if view.Members&^record.confirmed != 0 {
+		c.reportViolation(errUnconfirmedEpoch, "group %d installed epoch %v with members %010b, confirmed %010b",
+			group, view.Epoch, view.Members, record.confirmed)
 	}
 }
 

@@ -120,10 +120,10 @@ func (o *oracle) runConfirmation(round *oracleRound) {
 		}
 		n.installView(epochs.NewView(&view))
 	}
-	if w.bug == bugResumeBeforeConfirmation {
-		o.runPhase(round, install)
-	}
 	o.runPhase(round, func(n *node) {
+		if w.bug == bugResumeBeforeConfirmation {
+			install(n)
+		}
 		w.checker.recordConfirmation(n.identity, round.view.Epoch)
 		if round.confirmed = round.confirmed.Add(n.identity.Member); round.confirmed == round.view.Members {
 			o.runPhase(round, install)
