@@ -5,9 +5,8 @@ import (
 	"time"
 )
 
-// maxLostLogDuration bounds the start of a gap. An idle log has a block every 5 s, and the nodes of a
-// rolled-back site are down for some time before they lose their disks.
-const maxLostLogDuration = time.Minute
+// maxLostLogDuration bounds the start of a gap. A node ships each second, and signs an idle log every 5 s.
+const maxLostLogDuration = 10 * time.Second
 
 func (a *auditReport) hasStatus(name string, statuses ...string) bool {
 	return slices.ContainsFunc(a.Claims, func(claim auditClaim) bool {

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// auditTimeMargin is the default of `audit --time-margin`.
+const auditTimeMargin = time.Minute
+
 // corruptionStride is the distance between the bytes that corruptDisk inverts.
 const corruptionStride = 100_000
 
@@ -33,10 +36,17 @@ func (s *scenario) wipeDisk(site, member int) {
 	s.recordDiskLoss(site, []int{member}, "dev", "kill", "--wipe", formatNodeTarget(site, member))
 }
 
-// rollBackDisk kills a node, wipes its disk, and restores the copy from snapshotDisk.
-func (s *scenario) rollBackDisk(site, member int) {
+// waitForTimeMargin separates the next disk loss from the last one. The audit counts losses within
+// its margin as simultaneous, and then cannot prove secrecy for two members and a node of another site.
+func (s *scenario) waitForTimeMargin() {
+	if count := len(s.record.DiskLosses); count > 0 {
+		s.sleepFor(time.Until(s.record.DiskLosses[count-1].End.Add(auditTimeMargin + faultDuration)))
+	}
+}
+
+// restoreDisk gives a wiped node the copy from snapshotDisk.
+func (s *scenario) restoreDisk(site, member int) {
 	name := formatNodeName(site, member)
-	s.wipeDisk(site, member)
 	s.requireNoError(os.Rename(s.joinPath("..", "snapshots", name), s.joinPath("data", name)))
 }
 

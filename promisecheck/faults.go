@@ -136,12 +136,15 @@ func (s *scenario) waitForCollector(label statusLabel) {
 }
 
 func (s *scenario) damageDisks() {
+	s.waitForTimeMargin()
 	s.recordWindow(window{Name: "two disks rolled back and one corrupted", Fault: faultBadDisks}, func() {
 		for member := range oldNodeCount {
-			s.rollBackDisk(oldNodesSite, member)
+			s.wipeDisk(oldNodesSite, member)
+			s.restoreDisk(oldNodesSite, member)
 		}
 		s.corruptDisk(isolatedSite, 0)
 		s.restoreCluster()
+		s.gapEndedAt = time.Now()
 	})
 }
 
@@ -196,7 +199,9 @@ func (s *scenario) crashCluster() {
 	burst.Wait()
 	s.recoverFromSites(false)
 	for member := range memberCount {
-		s.rollBackDisk(rolledBackSite, member)
+		// The kill has shipped the whole log, so this loss explains no gap.
+		s.requireCommand("dev", "kill", "--wipe", formatNodeTarget(rolledBackSite, member))
+		s.restoreDisk(rolledBackSite, member)
 	}
 	s.recorder.setDisabledSites(rolledBackSite)
 	for site := range rolledBackSite {
@@ -219,6 +224,7 @@ func (s *scenario) crashCluster() {
 }
 
 func (s *scenario) replaceSite() {
+	s.waitForTimeMargin()
 	s.recorder.setDisabledSites(replacedSite)
 	var members []int
 	for member := range memberCount {
@@ -226,6 +232,8 @@ func (s *scenario) replaceSite() {
 	}
 	s.recordDiskLoss(replacedSite, members, "dev", "replace", formatSiteTarget(replacedSite))
 	s.recordWindow(window{Name: "site replaced and rebuilt", Fault: faultSiteDown}, func() {
+		s.waitForMemberCount(replacedSite, memberCount, "")
+		s.gapEndedAt = time.Now()
 		s.requireCommand("rebuild")
 		s.waitUntilHealthy()
 	})

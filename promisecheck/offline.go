@@ -145,12 +145,11 @@ func (s *scenario) recordAudit(report *auditReport) {
 	}
 }
 
-// probeAuditSinceDiskLoss audits the time since the last disk was destroyed, which includes its repair.
+// probeAuditSinceDiskLoss audits the time since s.gapEndedAt.
 func (s *scenario) probeAuditSinceDiskLoss(name string, expectedExitCode int) {
-	lostAt := s.record.DiskLosses[len(s.record.DiskLosses)-1].End
-	result := s.runCommand(nil, "audit", "--since", lostAt.Format(time.RFC3339Nano))
+	result := s.runCommand(nil, "audit", "--since", s.gapEndedAt.Format(time.RFC3339Nano))
 	if result.exitCode != expectedExitCode {
-		name += fmt.Sprintf(" (%s%s)", result.stdout, result.stderr)
+		name += fmt.Sprintf(" (%s)", result.stderr)
 	}
 	s.addProbe(topicAudit, name, expectedExitCode, result.exitCode)
 }

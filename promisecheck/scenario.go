@@ -17,6 +17,8 @@ type scenario struct {
 	*cluster
 	recorder *recorder
 	record   record
+	// gapEndedAt follows the first epoch after members of one group last lost their logs together.
+	gapEndedAt time.Time
 }
 
 // recordScenario runs a cluster in directory through all faults, and leaves it stopped.
@@ -36,17 +38,16 @@ func recordScenario(parent context.Context, binary, directory string, rate float
 		step{"slow nodes and a site", s.slowNodes},
 		step{"kill the collector", s.interruptCollector},
 		step{"audit before any disk is lost", func() { s.recordAudit(&s.record.FirstAudit) }},
+		step{"use up the spares of a group", s.exhaustSpares},
 		step{"lose a rack", s.loseRack},
 		step{"split and merge a group in mid-repair", s.splitGroup},
-		step{"use up the spares of a group", s.exhaustSpares},
 		step{"audit the running cluster", func() { s.recordAudit(&s.record.EarlyAudit) }},
 		step{"roll two disks back, and corrupt one", s.damageDisks},
 		step{"pause a site", s.pauseSite},
 		step{"isolate a site, and revoke a token", s.isolateSite},
 		step{"kill one site, then two", s.killSites},
-		step{"audit the time since the rollback", func() { s.probeAuditSinceDiskLoss("exit code after the rollback", 0) }},
 		step{"kill everything, and restart with one site rolled back", s.crashCluster},
-		step{"audit the time since then", func() { s.probeAuditSinceDiskLoss("exit code after the crash", 0) }},
+		step{"audit the time since the two rollbacks", func() { s.probeAuditSinceDiskLoss("exit code after the crash", 0) }},
 		step{"replace and rebuild a site", s.replaceSite},
 		step{"restart drained nodes, refresh, and add a group", s.maintainCluster},
 	)
