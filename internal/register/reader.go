@@ -304,6 +304,7 @@ func (r *Reader) HandleTimer() {
 }
 
 func (r *Reader) escalateRead(now time.Duration) {
+	r.evidence.hasPollExpired = r.escalationCount > 1 // The second escalation is the first poll.
 	r.escalationCount++
 	r.failedShareCount = 0
 	target := r.finishOrFindTarget()

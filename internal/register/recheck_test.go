@@ -16,6 +16,8 @@ type delayedCluster struct {
 	roundTrips [placement.StripeCount]time.Duration
 	events     eventqueue.Queue[func()]
 	timerCount int
+	// getExtraDelay, if set, returns a delay of each direction that GetPeerState does not report.
+	getExtraDelay func(node placement.NodeID) time.Duration
 }
 
 func (c *delayedCluster) GetPeerState(node placement.NodeID) PeerState {
@@ -24,6 +26,9 @@ func (c *delayedCluster) GetPeerState(node placement.NodeID) PeerState {
 
 func (c *delayedCluster) Send(node placement.NodeID, call Call) {
 	delay := c.roundTrips[node.Group] / 2
+	if c.getExtraDelay != nil {
+		delay += c.getExtraDelay(node)
+	}
 	c.events.AddEvent(c.now+delay, func() {
 		reply := c.serveRequest(node, call)
 		c.events.AddEvent(c.now+delay, func() { c.operation.HandleReply(node, call, reply) })
