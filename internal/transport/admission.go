@@ -1,5 +1,16 @@
 package transport
 
+import (
+	"net"
+	"slices"
+
+	"sharevault/internal/identity"
+)
+
+// maxNodeConnectionCount bounds the connections, and thus the buffers, of one node's certificate.
+// A node's pool needs 2.
+const maxNodeConnectionCount = 8
+
 // Shares of a server's connection limit. Neither one host without a certificate
 // nor one certificate can occupy all connections.
 const (
@@ -29,5 +40,25 @@ func (q quota[Key]) acquireUnit(key Key) bool {
 func (q quota[Key]) releaseUnit(key Key) {
 	if q.counts[key]--; q.counts[key] == 0 {
 		delete(q.counts, key)
+	}
+}
+
+// addNodeConnectionLocked closes the oldest connection of a node that exceeds maxNodeConnectionCount.
+// A refusal of the newest would exclude an honest node while its earlier connections are half-open.
+func (s *Server) addNodeConnectionLocked(node identity.Peer, conn *net.TCPConn) {
+	conns := s.nodeConns[node]
+	if len(conns) == maxNodeConnectionCount {
+		s.conns[conns[0]].closeQueues()
+		_ = conns[0].Close()
+		conns = slices.Delete(conns, 0, 1)
+	}
+	s.nodeConns[node] = append(conns, conn)
+}
+
+// removeNodeConnectionLocked has no effect for a connection that is not in s.nodeConns.
+func (s *Server) removeNodeConnectionLocked(peer identity.Peer, conn *net.TCPConn) {
+	s.nodeConns[peer] = slices.DeleteFunc(s.nodeConns[peer], func(other *net.TCPConn) bool { return other == conn })
+	if len(s.nodeConns[peer]) == 0 {
+		delete(s.nodeConns, peer)
 	}
 }

@@ -46,6 +46,8 @@ type Server struct {
 	// handshakes counts by source address, and sessions by identity.
 	handshakes quota[netip.Addr]
 	sessions   quota[identity.Peer]
+	// nodeConns holds the connections of each node, oldest first.
+	nodeConns map[identity.Peer][]*net.TCPConn
 }
 
 // Listen serves address until [Server.Close]. handler runs on the reader
@@ -63,6 +65,7 @@ func Listen(address string, credentials *identity.Credentials, handler func(*Req
 		handshakes: newQuota[netip.Addr](options.maxConnectionCount / handshakeShareDivisor),
 		sessions:   newQuota[identity.Peer](options.maxConnectionCount / peerShareDivisor),
 		conns:      map[*net.TCPConn]*inboundSession{},
+		nodeConns:  map[identity.Peer][]*net.TCPConn{},
 	}
 	s.goroutines.Go(s.acceptConnections)
 	var ctx context.Context
@@ -127,6 +130,7 @@ func (s *Server) removeSession(conn *net.TCPConn, peer identity.Peer) {
 	defer s.mutex.Unlock()
 	delete(s.conns, conn)
 	s.sessions.releaseUnit(peer)
+	s.removeNodeConnectionLocked(peer, conn)
 }
 
 func (s *Server) startSession(conn *net.TCPConn) {
@@ -145,6 +149,9 @@ func (s *Server) startSession(conn *net.TCPConn) {
 	}
 	session := newInboundSession(secure, s.flusher, s.options.Observer.bindPeer(peer))
 	s.conns[conn] = session
+	if peer.Role == identity.RoleNode {
+		s.addNodeConnectionLocked(peer, conn)
+	}
 	// The reader is a new goroutine, because the handshake has grown this one's stack.
 	s.goroutines.Go(func() {
 		session.serveFrames(s.credentials, maxBodySize, s.handler)
