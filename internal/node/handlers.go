@@ -23,6 +23,8 @@ import (
 
 const (
 	maxTaskCount = 1024
+	// maxTaskByteCount bounds the bodies of those requests, each of which can have 8 MiB.
+	maxTaskByteCount = 256 << 20
 	// maxDiskReadCount bounds the threads that wait for the disk on behalf of reads.
 	maxDiskReadCount = 32
 	taskTimeout      = 20 * time.Second
@@ -213,11 +215,15 @@ func serveTask[T any, P messagePointer[T]](n *node, request *transport.Request, 
 
 // startTask answers request with the result of handle, on a goroutine of its own.
 func (n *node) startTask(request *transport.Request, handle func(context.Context) (codec.Message, error)) {
-	if !n.taskSlots.TryReceive() {
-		request.Fail(fmt.Sprintf("node is serving %d background requests", maxTaskCount))
+	bodySize := int64(len(request.Body))
+	byteCount := n.taskByteCount.Add(bodySize)
+	if byteCount > maxTaskByteCount || !n.taskSlots.TryReceive() {
+		n.taskByteCount.Add(-bodySize)
+		request.Fail(fmt.Sprintf("node is serving %d background requests, or %d bytes", maxTaskCount, maxTaskByteCount))
 		return
 	}
 	n.runtime.StartTask(func() {
+		defer n.taskByteCount.Add(-bodySize)
 		defer n.runtime.SendSignal(n.taskSlots)
 		ctx, cancel := n.runtime.WithTimeout(n.ctx, taskTimeout)
 		defer cancel()

@@ -88,6 +88,8 @@ type node struct {
 	rebuildSlots timing.Signal
 	// taskSlots bounds the goroutines that serve repair and catch-up requests.
 	taskSlots timing.Signal
+	// taskByteCount is the size of the bodies of those requests.
+	taskByteCount atomic.Int64
 	// diskReadSlots bounds the goroutines of reads that missed the page cache.
 	diskReadSlots timing.Signal
 	// viewChanged wakes the catch-up loop.
