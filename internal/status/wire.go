@@ -1,6 +1,13 @@
 package status
 
-import "sharevault/internal/codec"
+import (
+	"strings"
+
+	"sharevault/internal/codec"
+)
+
+// maxTextSize bounds each string of a reply, in bytes.
+const maxTextSize = 128
 
 // replyVersion is the latest layout of a status reply. The body of a request is the latest
 // version that its sender decodes, or is empty for version 1. A node that knows only version 1
@@ -32,11 +39,23 @@ func EncodeReply(node *Node, requestBody []byte) []byte {
 
 // decodeReply accepts each version. It returns nil if body is malformed.
 func decodeReply(body []byte) *Node {
-	if node := new(Node); codec.Decode(body, version2Reply{node}) == nil {
-		return node
+	node := new(Node)
+	if codec.Decode(body, version2Reply{node}) != nil {
+		if node = new(Node); codec.Decode(body, node) != nil {
+			return nil
+		}
 	}
-	if node := new(Node); codec.Decode(body, node) == nil {
-		return node
-	}
-	return nil
+	node.Version, node.StorageProblem = sanitizeText(node.Version), sanitizeText(node.StorageProblem)
+	return node
+}
+
+// sanitizeText truncates text and replaces all but printable ASCII. With control characters, a lying
+// node could forge or hide the lines that follow on a terminal.
+func sanitizeText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if character < ' ' || character > '~' {
+			return '?'
+		}
+		return character
+	}, text[:min(len(text), maxTextSize)])
 }
