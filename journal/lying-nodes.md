@@ -160,4 +160,33 @@ A revoked client key in a liar's hands is outside the requirement, which grants 
 certificate. A list in workers would not end it: the key also signs proposals in promises and
 catch-ups, and decisions, so every client would need the list. Not built.
 
-A last pass over the changed code found no further path. The fixes have had no reader but their author.
+A last pass over the changed code found no further path.
+
+## Third review
+
+A fourth author, also a model, read the second review's 7 commits, the transport's handshake, renewal
+and admission, `status` and most of the monitor. Of the core it read the reader, proposer, catch-up's
+claims, slot claims, releases, returns and erasure, but not leases, group recovery, refresh or rebuild.
+Of the audit it read about a third: rounds, chains, epochs and write records.
+
+The 7 commits hold, and by reading break no replacement, rollback or rekey. No erasure or second slot
+was found. **The pass was not clean.** Each test fails without its fix.
+
+|Path|Effect|Now|Test|
+|-|-|-|-|
+|Two liars report a missing item, so the reader asks spares that await the commit notice|With the other nodes 80 ms late and no partition, "not found" for an acknowledged write|Spares count beside 2 homes, or after a poll of all nodes has timed out|`TestLiarsAndUninformedSparesCannotHideAWrite`|
+|The same, while a higher chosen proposal lacks shares|The reader may return the lower one|Spares do not count then|`TestSparesDoNotCountAgainstAHigherChosenProposal`|
+|4,096 connections for each certificate|4 liars occupy all of any node's; one can hold 32 GiB of partial requests|8 for a node; the oldest is closed|`TestLyingNodesCannotOccupyAllConnections`|
+|1,024 background requests of 8 MiB|8 GiB on any node|256 MiB|`TestBackgroundRequestsHaveBoundedMemory`|
+|`StorageProblem` in a status reply|A line feed forges an accusation; an escape sequence hides the true one|128 printable bytes|`TestReplyTextIsShortAndPrintable`|
+
+Only the first and third tests show the effect; the others check the rule.
+
+Requiring 5 members in each group would close this stale read, but would add calls to each read. Requiring
+3 homes would add a round trip whenever two shares of a group are on spares. The chosen rule changes no
+read that has 2 homes in each group and no newer commit. It leaves a race if a home in each of the two
+groups missed the write, which a liar may arrange by having it excluded from the epoch.
+
+Not followed to the end: the audit believes one log's epoch installation, so invented epochs with high
+numbers may raise `ForgottenNumber` for good. That affects the verdict, not reads or writes. Decoding
+can also multiply the 256 MiB. These fixes have had no reader but their author.
