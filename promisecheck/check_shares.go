@@ -22,7 +22,8 @@ func checkDurability(r *record, v *verdict) {
 	crashIndex := slices.IndexFunc(r.Recoveries, func(result recovery) bool { return !result.IsFinal })
 	durableCount, rejectedCount := 0, 0
 	for _, o := range r.Operations {
-		if _, hasThreeSites := findWindow(r, o, faultTwoSitesDown, faultDeadHomes); hasThreeSites && o.hasValueToWrite() {
+		_, hasThreeSites := findWindow(r, o, faultTwoSitesDown, faultDeadHomes)
+		if hasThreeSites && o.hasValueToWrite() {
 			rejectedCount++
 			if o.isAcknowledgedPut() {
 				v.addViolation("3 sites acknowledged %v", o)

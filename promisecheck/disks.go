@@ -10,6 +10,9 @@ import (
 // auditTimeMargin is the default of `audit --time-margin`.
 const auditTimeMargin = time.Minute
 
+// maxLogDelay is the time within which a record is in a block, whose time the audit takes for the record's.
+const maxLogDelay = time.Second
+
 // corruptionStride is the distance between the bytes that corruptDisk inverts.
 const corruptionStride = 100_000
 

@@ -104,7 +104,8 @@ func (s *scenario) exhaustSpares() {
 
 func (s *scenario) slowNodes() {
 	s.recordWindow(window{Name: "one slow node in each group", Fault: faultSlowNodes}, func() {
-		for site, limit := range [siteCount]string{"--cpu=5", "--pause=300ms", "--iops=20", "--cpu=25", "--pause=100ms"} {
+		limits := [siteCount]string{"--cpu=5", "--pause=300ms", "--iops=20", "--cpu=25", "--pause=100ms"}
+		for site, limit := range limits {
 			s.requireCommand("dev", "slow", formatNodeTarget(site, site), limit)
 		}
 		s.holdFault()
@@ -144,7 +145,7 @@ func (s *scenario) damageDisks() {
 		}
 		s.corruptDisk(isolatedSite, 0)
 		s.restoreCluster()
-		s.gapEndedAt = time.Now()
+		s.gapEndedAt = time.Now().Add(maxLogDelay)
 	})
 }
 
@@ -179,6 +180,12 @@ func (s *scenario) killSites() {
 	s.recordWindow(window{Name: "two sites and one home killed, and one paused", Fault: faultDeadHomes}, func() {
 		s.requireCommand("dev", "kill", formatNodeTarget(degradedSite, 0))
 		s.requireCommand("dev", "pause", formatNodeTarget(degradedSite, 1))
+		// The scan of the new epoch may still rebuild items on live homes.
+		s.waitForStatus("the group has scanned its keys", "", func(sample statusSample) bool {
+			group := sample.Groups[degradedSite]
+			return len(group.Members) == memberCount-2 && group.IsScanComplete
+		})
+		s.holdFault()
 		s.waitForMemberCount(degradedSite, memberCount-2, labelDeadHomes)
 		s.recorder.executeForPaths(operation{Kind: kindGet}, listPaths(staticDirectory, staticPathCount))
 		s.waitForMemberCount(degradedSite, memberCount-2, labelDeadHomes)
@@ -233,7 +240,7 @@ func (s *scenario) replaceSite() {
 	s.recordDiskLoss(replacedSite, members, "dev", "replace", formatSiteTarget(replacedSite))
 	s.recordWindow(window{Name: "site replaced and rebuilt", Fault: faultSiteDown}, func() {
 		s.waitForMemberCount(replacedSite, memberCount, "")
-		s.gapEndedAt = time.Now()
+		s.gapEndedAt = time.Now().Add(maxLogDelay)
 		s.requireCommand("rebuild")
 		s.waitUntilHealthy()
 	})

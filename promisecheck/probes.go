@@ -84,7 +84,8 @@ func (s *scenario) probeDeletionState(name string, isDestroyed bool) {
 
 func (s *scenario) deleteExpiringSecret() {
 	configFile := s.joinPath("retention.toml")
-	s.copyConfiguration(s.joinPath("client.toml"), configFile, fmt.Sprint("delete_retention_seconds = ", retentionSeconds))
+	setting := fmt.Sprint("delete_retention_seconds = ", retentionSeconds)
+	s.copyConfiguration(s.joinPath("client.toml"), configFile, setting)
 	s.runCommand(encodeValue(expiringPath, 1), "put", expiringPath)
 	s.requireCommand("delete", expiringPath, "--config", configFile)
 	s.probeDeletionState("the secret is restorable within its retention time", false)
@@ -92,7 +93,8 @@ func (s *scenario) deleteExpiringSecret() {
 
 func (s *scenario) probeExpiry() {
 	s.probeDeletionState("the secret is destroyed after its retention time", true)
-	s.addProbe(topicExpiry, "CLI undelete after the retention time", 2, s.runCommand(nil, "undelete", expiringPath).exitCode)
+	result := s.runCommand(nil, "undelete", expiringPath)
+	s.addProbe(topicExpiry, "CLI undelete after the retention time", 2, result.exitCode)
 }
 
 // probeLocalSegments requires that each node keeps at most its open segment and the one before.
@@ -101,7 +103,8 @@ func (s *scenario) probeLocalSegments() {
 	for _, directory := range s.findFiles("data/node-*") {
 		node := filepath.Base(directory)
 		segments := s.findFiles("data/" + node + "/message-log/*.msglog")
-		s.addProbe(topicShipping, fmt.Sprintf("%s keeps at most 2 segments, and has %d", node, len(segments)), true, len(segments) <= 2)
+		name := fmt.Sprintf("%s keeps at most 2 segments, and has %d", node, len(segments))
+		s.addProbe(topicShipping, name, true, len(segments) <= 2)
 	}
 }
 

@@ -47,7 +47,7 @@ func recordScenario(parent context.Context, binary, directory string, rate float
 		step{"isolate a site, and revoke a token", s.isolateSite},
 		step{"kill one site, then two", s.killSites},
 		step{"kill everything, and restart with one site rolled back", s.crashCluster},
-		step{"audit the time since the two rollbacks", func() { s.probeAuditSinceDiskLoss("exit code after the crash", 0) }},
+		step{"audit the time since the gap", func() { s.probeAuditSinceDiskLoss("exit code after the crash", 0) }},
 		step{"replace and rebuild a site", s.replaceSite},
 		step{"restart drained nodes, refresh, and add a group", s.maintainCluster},
 	)
