@@ -119,3 +119,37 @@ mixed workload ran at 14,466, 13,691, 13,492 and 15,161 operations/s with it, an
 
 Compaction takes 15% of the nodes' time in that benchmark. More garbage in small stores would save most
 of it, but nothing at the design size, so it was not tried.
+
+## Cost of the features after 1dced01
+
+Method: an otherwise idle machine of 32 AMD EPYC vCPUs, and a fresh `dev up` of 50 nodes for each run.
+`bench --http --secrets 20000 --zipf 0` preloads, and then runs with `--rate 2000 --seed 1`, the design
+load of 40 operations/s for each node. CPU is `utime` plus `stime` of `/proc/PID/stat` over 15 s, from 6 s into
+the load, divided by the offered operations. It includes idle costs, and omits the generator. Saturation is 5 s with
+`--concurrency 1024`, with the generator on the same cores. Versions alternate. No request failed and no answer was wrong.
+
+|Commit|CPU µs for an operation, each run|Median|Nodes|Gateways|Collector|
+|-|-|-|-|-|-|
+|47cdc59|4,623, 4,408, 4,293, 4,459, 4,673|4,459|2,760|1,674|24|
+|b988dc6, [signed proposals](lying-nodes.md)|4,440, 4,337, 4,529, 4,721, 4,607|4,529|2,813|1,692|25|
+|1dced01|4,421, 3,974, 4,213, 4,205|4,209|2,624|1,586||
+|d968b12|4,743, 5,037, 5,130, 4,870|4,954|3,159|1,724|77|
+
+The first pair differs by 1.6%, which is inside the spread and below the limit of 5%. The second differs by 18%.
+Its write median fell from 16.9 to 13.6 ms, and its saturation throughput fell by 22%: from 18,294, 20,724, 20,120 and
+20,661 operations/s to 16,804, 16,324, 12,833 and 15,675.
+
+Single changes to 8f388c9 followed, on another machine and with a window of 8 s:
+
+|Variant|CPU µs|Write p50, ms|Saturation, operations/s|
+|-|-|-|-|
+|Unchanged|5,126, 5,272, 5,204|14.5|17,053, 16,030, 16,115|
+|Commits always paced, as before 5ae71ec|4,753, 4,766, 4,714|18.0|15,457, 17,288, 16,454|
+|Writes never avoid a slow member (`timeLimit` of an hour)|5,220, 5,176, 5,101|14.1|16,693, 17,595, 17,329|
+|The tolerance of writes includes 10 times the batch delay|5,229, 5,262, 5,069|14.2|16,387, 16,053, 17,100|
+
+- Half of the rise buys 3.5 ms of write latency. A node at the design load has spare CPU, so that stays.
+- A profile at saturation showed refreshes and repairs without any fault. Writes take queueing for slowness and spend
+  spares: after the preload, 1, 2 and 9% of the stripes had used one, and none without the avoidance. I guessed
+  that this explained the lost throughput, but it is at most 7%. The larger tolerance did not stop it. Not fixed.
+- The rest of the lost throughput is not attributed.
