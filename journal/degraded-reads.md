@@ -72,3 +72,11 @@ The reader alone (`BenchmarkQuietRead`, 100,000 reads, user CPU seconds on a sha
 Degraded reads cover its cases: a dead home, an empty replacement, and up to 3 missing items of a stripe where
 the rest determine the share. Both need an active epoch. What is lost: a read no longer moves its key to the front
 of the repair, and during a rekey it goes to a third site instead of waiting up to 50 ms.
+
+## On real machines
+
+`slow-members.md` has the method and the comparison of the variants. The virtual-time tests had no noise, and three rules failed on 60 machines, where a quarter of the healthy nodes have a tail of 14 to 30 ms at any time. Each figure is one run.
+
+- **Ranking by the tail** sent 14% of reads to a third site, and 39% through a degraded read, to avoid a delay that 1 or 2 replies in 100 have. A farther site costs its distance every time. A frequent delay now counts half, and a rare one an eighth, and helpers must halve the home's delay. The first form of this (`b848a97`) took the quiet read p99 from 56.4 to 54.8 ms, and the slow site's from 108 to 79. Ignoring rare delays altogether was too slow to notice a pausing node: 51 ms against 38 in virtual time.
+- **Hedges rarely win across sites.** A reply that is 20 ms late still beats a second round trip of 39 ms. All members of a repairing group are late at times, so no choice of helpers avoids them. The reader now asks at once for a ninth share from the next source, and a fifth vote, when that source is nearer than a chosen home's tail (`d1988aa`). That needs 2 calls on a third of the reads, so the budget rose from 5 to 10%. With `fc390e7`, the p99 in repair fell from 60.0 to 57.5 ms; I did not separate the two. A later deadline for hedges was tried and removed, because the first escalation then preceded it.
+- **Adding the delays of the 3 helpers**, instead of taking the largest, made a degraded read look slower than a site 24 ms farther, and 2% of two gateways' reads went there.

@@ -54,3 +54,7 @@ Commit `d767dce` has the policies. `BenchmarkManyProcesses`, two runs each. Cell
 |8 ×|3.5, 3.5; 0.6, 0.5; 13, 5|14.2, 15.2; 3.4, 2.6; 10, 9|5.1, 6.5; 6.5, 4.8; 19, 14|
 
 Flushing at once has the lowest latency until the disk saturates, which it did in one run. At 50 × 3,000 it also took 1.3 more cores in kernel workers than 8 × did. A write waits for the slowest of 28 nodes, so the tail matters more than the median. The choice is 6 ×, between the last two rows: it has about the previous policy's number of syncs under load, and one slow sync no longer causes a 10 ms pause.
+
+## No pacing at moderate load
+
+On separate machines a sync takes 0.5 to 1 ms, and at the design load about 0.4 waiters arrive during one. The fixed factor of 6 then merged few commits, but each of a write's two rounds waited for the unluckiest of 28 nodes, which is nearly the whole interval. Since `5ae71ec` the factor rises from 0 to 6 between 0.75 and 1.5 waiters per commit, and calls are batched only above 3 ms of queueing. That commit alone lowered the median excess of a write over its floor from about 22 to 12 ms (one run each, 60 machines).
