@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
@@ -49,7 +51,7 @@ func (databaseLogger) Fatalf(format string, arguments ...any) { log.Panicf(forma
 // The message logs stand in for its write-ahead log.
 func openDatabase(directory string, isPreview bool) (*pebble.DB, error) {
 	options := &pebble.Options{
-		DisableWAL: true, Logger: databaseLogger{},
+		DisableWAL: true, Logger: databaseLogger{}, FS: privateFS{vfs.Default},
 		FormatMajorVersion: pebble.FormatColumnarBlocks, CacheSize: blockCacheSize, MemTableSize: memtableSize,
 		MaxManifestFileSize: maxManifestSize, L0CompactionThreshold: 2, LBaseMaxBytes: 16 * tableSize,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
