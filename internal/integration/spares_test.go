@@ -140,6 +140,24 @@ func TestRenewalRestoresItemsThatNoSpareCanTake(t *testing.T) {
 	c.verifyNoViolation()
 }
 
+// waitForSettledMargins returns the counts of the stripes of group with 0, 1 and 2 spares, once two
+// healthy reports a second apart agree. Nodes update the counts after a commit, such as a handoff's end.
+func (c *cluster) waitForSettledMargins(group placement.GroupID) (counts [3]uint64) {
+	getCounts := func() [3]uint64 {
+		report := c.waitUntilHealthy().Groups[group]
+		return [3]uint64{report.NoSpareStripeCount, report.OneSpareStripeCount, report.TwoSpareStripeCount}
+	}
+	waitUntil(c.t, "the spare margins are settled", func() error {
+		earlier := getCounts()
+		time.Sleep(time.Second)
+		if counts = getCounts(); counts != earlier {
+			return fmt.Errorf("the counts changed from %v to %v", earlier, counts)
+		}
+		return nil
+	})
+	return counts
+}
+
 func TestPlannedRestartsUseNoSpare(t *testing.T) {
 	c := startCluster(t, clusterOptions{repairDelay: shortRepairDelay})
 	members := listSiteNodes(0)
@@ -151,7 +169,7 @@ func TestPlannedRestartsUseNoSpare(t *testing.T) {
 	c.waitUntilHealthy()
 	secrets := c.createSecrets("accounts", 40, smallSecretSize)
 	// A writer uses a spare for a home that is late, so the margin may start below 3.
-	before := c.waitUntilHealthy().Groups[0]
+	before := c.waitForSettledMargins(0)
 	for _, id := range members {
 		c.nodes[id].cancel()
 		<-c.nodes[id].exited
@@ -162,9 +180,7 @@ func TestPlannedRestartsUseNoSpare(t *testing.T) {
 		c.startNodes(id)
 		c.waitUntilHealthy()
 	}
-	after := c.waitUntilHealthy().Groups[0]
-	require.Equal(t, []uint64{before.NoSpareStripeCount, before.OneSpareStripeCount, before.TwoSpareStripeCount},
-		[]uint64{after.NoSpareStripeCount, after.OneSpareStripeCount, after.TwoSpareStripeCount})
+	require.Equal(t, before, c.waitForSettledMargins(0))
 
 	c.killNodes(members[0])
 	c.waitUntilRenewed(secrets)
