@@ -59,7 +59,7 @@ func TestLeasesOnlyGrowAndKeepASuccessor(t *testing.T) {
 	const unixSeconds = 1_800_000_000
 	f := newSummaryFixture(t)
 	number := replica.Lease{}.GetSuccessor(unixSeconds)
-	for _, lease := range []replica.Lease{{Number: number, Incarnation: 1}, {Number: 1, Incarnation: 2}, {Number: math.MaxUint64}} {
+	for _, lease := range []replica.Lease{{Number: number, Incarnation: 1}, {Number: 1, Incarnation: 2}} {
 		require.NoError(t, f.MergeLeases(replica.Leases{{lease}}, unixSeconds))
 	}
 	verifyLease := func(expectedIsClosed bool) {
@@ -74,5 +74,12 @@ func TestLeasesOnlyGrowAndKeepASuccessor(t *testing.T) {
 	require.NoError(t, f.SetClosedLease(number))
 	verifyLease(true)
 	require.NoError(t, f.SetComplete(false))
+	verifyLease(false)
+
+	require.NoError(t, f.MergeLeases(replica.Leases{{{Number: math.MaxUint64}}}, unixSeconds))
+	number = replica.Lease{}.GetSuccessor(unixSeconds + 1<<32)
+	verifyLease(false)
+	number = replica.Lease{Number: number}.GetSuccessor(unixSeconds + 1)
+	require.NoError(t, f.MergeLeases(replica.Leases{{{Number: number}}}, unixSeconds+1))
 	verifyLease(false)
 }

@@ -129,17 +129,19 @@ func (r *Replica) GetLeases() Leases {
 }
 
 // MergeLeases raises the known leases to leases. It ignores the groups that the map lacks,
-// and the numbers that are too far ahead of unixSeconds.
+// and limits the numbers that are too far ahead of unixSeconds. Such a number for this member reopens
+// its lease: a liar can raise the true number to it on witnesses whose clocks are ahead.
 func (r *Replica) MergeLeases(leases Leases, unixSeconds uint64) error {
 	maxNumber := (unixSeconds + maxLeaseLeadSeconds) << leaseTimeShift
 	leases = leases[:min(len(leases), len(r.Map.Get().Groups))]
 	return r.updateLeases(func(record *leaseRecord) {
+		if leases.GetGroup(r.Self.Group)[r.Self.Member].Number > maxNumber {
+			record.closedNumber = 0
+		}
 		record.leases = append(record.leases, make(Leases, max(0, len(leases)-len(record.leases)))...)
 		for group := range leases {
 			for member, lease := range leases[group] {
-				if lease.Number > maxNumber {
-					lease.Number = 0
-				}
+				lease.Number = min(lease.Number, maxNumber)
 				record.leases[group][member] = record.leases[group][member].Merge(lease)
 			}
 		}
