@@ -190,3 +190,25 @@ groups missed the write, which a liar may arrange by having it excluded from the
 Not followed to the end: the audit believes one log's epoch installation, so invented epochs with high
 numbers may raise `ForgottenNumber` for good. That affects the verdict, not reads or writes. Decoding
 can also multiply the 256 MiB. These fixes have had no reader but their author.
+
+## Fourth review
+
+A fifth author, also a model, read the third review's 4 commits, leases and the recovery of bindings,
+group recovery and inheritance, a refresh's dealer and holder, a rebuild's planner, helper and target,
+and the audit's epochs. It did not read refresh's renewal, margins and scans, or a rebuild's outer loop.
+
+The 4 commits hold by reading; nothing was measured. The reader only counts fewer voters, so it stays
+linearizable. With 3 dead homes of shares in a group (3% of keys after a rack's loss) it can need one
+more round trip. A restarted node's new connections evict its old ones. **The pass was not clean.**
+
+|Path|Effect|State|
+|-|-|-|
+|A lease number raised to the witnesses' limit|A member whose clock is a second behind ignored it, and so missed its own rollback. In a rolled-back site that permits a second slot|Fixed: the number is limited instead, and reopens the lease. `TestRaisedLeaseNumberCannotHideARollback` shows the missed rollback, not the second slot|
+|The digests of a stripe's only survivor, true for the 3 rebuilt slots and false for the others|3 honest homes store them. Each later rebuild ends in `wrong_contribution`, also without the liar. Reproduced on rebuild's in-memory cluster|Open, and now stated. The sums without digests would avoid it, but need 7 homes and 9 sources, and miss liars in two sites|
+|Over 16 invented epochs with high numbers|`ForgottenNumber` passes all true epochs for good. By reading only; whether that can hide a finding is not settled|Open, and now stated. Outside the three requirements. An installation should need two logs|
+|The 8 homes of shares as a read quorum|The stated bound omitted it: with 3 or 4 liars, fewer honest nodes must miss the write|Now stated|
+
+**The stale read.** During a partition it is the withheld vote that the third requirement allows. But a
+home that is 300 ms late also misses a write, and then two liars and late replies suffice. That is a
+wrong answer without a partition, which this review does not count as allowed. Quorums that meet in two
+members of a group would end it, at the price of more calls in each read.
