@@ -23,7 +23,8 @@ const (
 )
 
 // uncollectedEntries hold the logs and statements of a cluster that was created without a collector.
-var uncollectedEntries = []string{"archive", statementDirectory}
+// Those of ended clients are among them, because no later process may have the same identity and ship them.
+var uncollectedEntries = []string{"archive", config.DefaultMessageLogDirectory, statementDirectory}
 
 func (c *Cluster) getCollectedPath(name string) string {
 	return filepath.Join(c.GetCollectorDirectory(), msglog.CollectedDirectoryName, name)
