@@ -56,6 +56,17 @@ A dead node stops holding the proof when 7 others install an epoch without it. T
 
 In the last run, rounds took 0.34 s of wall-clock time for each second of load, and 29 µs for each repair. At those rates a rack repair of 100 s would put the proof about 310 s behind; by CPU time on 16 free cores it is under 140 s. In the second run, lookups took 17% of the audit's CPU, compaction 16% and the sweep 14%. The sweep was serial at first, and 14% of the work.
 
-Those runs used one `Get` for each lookup. With one iterator for each worker, the second row became 1.43 s and 124 µs, and 23 µs of wall-clock time for a repair at a load average of 90 or more. That run had its files in memory, so the gain is not the iterator's alone. Two repetitions at 40 million writes exceeded their timeouts at load averages above 150, so the manual has the earlier figures.
+Those runs used one `Get` for each lookup. With one iterator for each worker, the second row became 1.43 s and 124 µs, and 23 µs of wall-clock time for a repair at a load average of 90 or more. That run had its files in memory, so the gain is not the iterator's alone. Two repetitions at 40 million writes exceeded their timeouts at load averages above 150.
+
+Two later runs had 40 million writes, 30 s of load and 2 million repairs, on 16 vCPUs of an otherwise idle guest. Its host was contended both times, so free cores remain unmeasured.
+
+|Commit|Withheld vCPU-s|CPU s and wall s for 1 s of load|CPU µs and wall µs for a repair|Peak lag|Caught up, after the repair|
+|-|-|-|-|-|-|
+|a5799b1|701 in 403 s|2.62, 0.47|215, 37.0|291 s|551 s|
+|8f388c9|371 in 391 s|3.65, 0.53|290, 47.5|395 s|848 s|
+
+The last two columns are computed for 9.3 million repairs in 100 s. The peak lag is the wall-clock time for those repairs and 100 s of load, less 100 s. The earlier 310 s was the time to catch up. **The limit of 5 minutes is met for the load alone, and not reliably during a rack repair.** The estimate of 140 s assumed 16 busy cores; about 6 were.
+
+The phases of a round of 500,000 repairs, with 8 million writes on a loaded machine, took 0.8 s to scan, 3.9 s for writes, 1.1 s for masks, 1.1 s to commit, 2.3 s to sweep, and 0.7 s to flush and publish. Commit, flush and publication are serial, and a fifth of the time. The other phases kept 6 to 8 cores busy; whether contention or the code limits them is not known. Not tried: overlapping the serial phases with the next scan, and postponing the sweep during a backlog, which is a quarter of the time.
 
 On a local cluster of 50 nodes at 300 requests a second, 36 nodes died in pairs from different sites within 200 s, with their disks. The audit was PROVED. The state directory stayed between 11 and 16 MB after the first minute, and the collected logs between 25 and 60 MB. It was also PROVED after 26 replacements, each followed by a SIGKILL of the collector. A campaign with moves, a rebuild and a rollback had no violation, and gaps only where two members of a group were wiped together.
