@@ -1,7 +1,7 @@
 # Independent check of the promises
 
-Three models that wrote none of the system checked it in turn. Each listed the promises from the brief, the
-README and `docs/` only. The lists, and each pass or fail label, are model-labelled.
+Four models that wrote none of the system checked it in turn. The first three listed the promises from the
+brief, the README and `docs/` only. The lists, and each pass or fail label, are model-labelled.
 
 The first two used a Python program outside the repository, which is lost; their findings are
 [below](#the-two-earlier-checks). The third wrote [`promisecheck/`](../promisecheck), so that anyone can
@@ -36,9 +36,9 @@ Promised but not observed; the report prints this list too:
 - fsync and power loss, and the 12 pieces at the time of the acknowledgement;
 - wrong shares, forged values, lying nodes and modified clients;
 - full disks, clock jumps, one-way partitions, and a rollback of two sites;
-- the repair budget, erasure within an hour, certificate expiry and key rotation;
+- the repair budget, delay or loss on a link, erasure within an hour, certificate expiry and key rotation;
 - fencing of a replaced machine, and draining or removing a group;
-- the Go library, Vault's clients, `PATCH`, paged listings, monitoring, upgrades, and every figure.
+- the Go library, Vault's clients, `PATCH`, metadata deletion, paged listings, monitoring, upgrades, and every figure.
 
 `audit`, `status` and `recover` are the product's own programs, so the order of epochs, keys and repairs rests
 on its logs. `dev partition` isolates one target, so a group splits into one large side and single nodes.
@@ -83,6 +83,83 @@ interrupted on purpose after 25 s, and left no process. The time on idle cores i
 
 **Control.** A copy of the program rolled all 5 sites back by about 8 s, which is beyond the documented bound. The
 checks found 427 histories that were not linearizable, 335 wrong final reads and 3,298 wrong listing entries.
+
+## Check of the second release
+
+A fourth model, which wrote none of the changes since 1dced01, added 7 promises. It read the system's source,
+because it also reviewed changed tests. The default rate rose to 230, so that the former paths keep their load.
+
+|Promise|Name|Evidence|
+|-|-|-|
+|A deleted secret is kept until it is restored or expires|`soft-delete`|200 secrets are deleted before the first fault, restored after the last, and must then be on 16 nodes. Undelete, destroy and the `destroyed` flag are in the Porcupine model. One secret expires after 60 s|
+|A degraded read supplies the share of a dead home, and stores nothing|`degraded-reads`|Two sites are down; in a third, whose repair is delayed, one home is killed and one paused|
+|Slow machines cost only time|`slow-nodes`|CPU, pause and disk limits on one node of each group, then pauses of a whole site|
+|Spares are renewed|`spares`|4 members of one group are wiped in turn; the margin must return to 1 each time|
+|Logs are shipped, audited and pruned|`collector`|An outage of the collector under load; `status`; the segments left on each node|
+|Only a lost disk leaves a gap|`lost-logs`|Each gap names a destroyed disk, starts at most 10 s before its loss and ends with it|
+|No honest node is accused|`accusations`|Every status sample|
+
+**The audit's checks had been loosened** when wipes began to lose logs. `reconstructed` after a wipe, and a gap
+after two members of one group lose their disks, are as documented. Three things went beyond that: no audit had to
+say `proved`; a gap was accepted for any node and time before the last `--since`; and that time lay after the
+site's rebuild, so neither the rebuild nor the crash with a rolled-back site needed a proof. Now the audit before
+the first loss must be `proved`, and the crash and the rebuild must have no gap, from 1 s after the new epoch.
+
+|Commit|Seed|Operations|Result|
+|-|-|-|-|
+|d968b12|1|93,491|28 of 30. A new step wiped a node 45 s before two members of another site, which the audit documents as a gap in `secrecy`. A new probe expected a site's gap to end with the command, not with its next epoch|
+|4ebc47d|1|93,663|27 of 30. That probe began before the block that logged the epoch, 0.7 s after its installation. `degraded-reads` counted 2 rebuilt items from a baseline in mid-scan; that they went to live homes is an inference|
+|e942721|1|93,653|30 of 30|
+|061b9c9|2|130,402|**Fail**: `convergence`, see below. Interrupted after 9 minutes, so the later steps and the final audit have no evidence|
+
+The first two runs failed by errors of the new steps, and had no wrong answer and no failed request in a window. The
+corrections had no second reader. The first shows a real limit: a death in another site within a minute of a double
+loss leaves `secrecy` as a permanent gap. `refresh` has become weaker, because renewal can also change a write ID.
+
+**Open defect.** In the last run, after the crash with one site rolled back, `rebuild` exited with 0 under load. Over
+3 minutes later, `status` still showed one stripe of that site beyond local repair, and its secret had 12 shares. A
+second `rebuild` restored 14 items of 2 stripes, and the cluster became healthy. The cause is not known. An untested
+guess: a write or refresh from before the crash was decided only after the pass had read its key. The 124,943 answers
+up to then were linearizable, and no request failed in a window.
+
+The evidence of the run at e942721:
+
+|Promises|Counts|
+|-|-|
+|`linearizable`, `values`, `at-most-once`, `no-loss`, `listing`|88,128 answers on 5,353 paths; 48,670 values; 24,931 acknowledged puts and 63 indeterminate writes; 1,306 listings|
+|`durable`, `any-8`, `refresh`|2,846 puts after the crash; 4,774 secrets on 16 nodes; 1,000 refreshed|
+|`soft-delete`|200 restored; 4,439 deletes, 2,275 undeletes and 1,078 destroys|
+|`rack-loss`, `one-site-down`, `two-sites-down`, `maintenance`|All of 20,618, 6,585, 1,107 and 9,389 requests answered|
+|`degraded-reads`, `slow-nodes`, `spares`, `collector`|All of 1,590, 1,981, 7,354 and 917|
+|`minority`, `convergence`, `accusations`|166 requests unanswered; 18 returns to health; 611 samples|
+|`local-repair`, `epochs`, `merge`|1,667 items from 3 helpers; 22,396 audited repairs; 3 merges in mid-repair|
+|`secrecy`, `lost-logs`|32,180 writes with the ranks 1, 4 and 4; 17 gaps for 17 lost disks|
+|`plaintext`, `tokens`, `certificates`, `backup`, `interface`|4, 13, 4, 3 and 6 probes|
+
+### Changed tests
+
+|Change|Assessment|
+|-|-|
+|`findOrphan` lets a former holder keep items|Too wide: any group's loss of the stripe sufficed, also the former holder's own. Now the slot's present home must also lack the item|
+|`advanceWorkerClocks`|Too wide: it skipped to the highest timestamp for any divergence. Now only to the birth of an item that no 2 honest voters of a group hold|
+|The lying spare orders its own repair|As strict: it obtains slots, and the mutation with 3 grants is caught|
+|The seeded bug of an unconfirmed epoch was made more obvious|Reverted. The checker now tests each installation, and catches the former bug in seed 0|
+|The final checks wait for the clients; two directed faults|As strict; each operation must now also return|
+|`TestIndeterminateWritesAreSettledOnce` accepts a refusal|A correct result, but no check-and-set was settled any more. One that applies was added; no test settles one as a conflict|
+|4 restarting donors instead of 1|Lost the case of one. Now 0 to 3 must be replaced, and 4 must fail|
+|48da42d rewrites secrets that used a spare|Too wide. Now only those whose spares cannot take the dead homes' slots|
+|`TestReadRefusesWithSevenShares` waits for the epoch's end|As strict: until then, 8 shares are computable|
+|Tests of repair on demand are deleted|The feature is gone. `TestReadReplacesOneHomeInsideItsSite` and `TestDegradedReadsStoreNothingAndAreLogged` demand more|
+|`verifyHistories` expects soft-deleted items; the bound on optional calls follows the budget; settled spare margins|As strict. The failure behind the last is unexplained: that cluster has no handoff site|
+|`TestAgeing` has a closed loop and a timeout of 1 minute|**Weaker**, and not restored: it no longer tests that repair keeps up. Only the full ageing run does|
+
+The review ran 2,350 seeds. Three failed, also with the former checkers:
+
+- **653.** Each member that had inspected an undecodable handoff stripe asked for a ballot at every retry. Now only the owner does.
+- **200000340.** One site's clock was an hour fast. The commit of each refused expiry reset the retry time, so its
+  nodes asked again at every sweep. The retry time now survives that commit.
+- **200000262 still fails.** A put stalls for over 2 s, apparently at two lying relays, and the seed's eightfold
+  node clock fences it after 1.9 s instead of 15 s. Its second attempt then reaches the timeout as indeterminate.
 
 ## The two earlier checks
 

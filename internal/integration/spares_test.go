@@ -141,7 +141,7 @@ func TestRenewalRestoresItemsThatNoSpareCanTake(t *testing.T) {
 }
 
 // waitForSettledMargins returns the counts of the stripes of group with 0, 1 and 2 spares, once two
-// healthy reports a second apart agree. Nodes update the counts after a commit, such as a handoff's end.
+// healthy reports a second apart agree. Nodes update the counts some time after a commit.
 func (c *cluster) waitForSettledMargins(group placement.GroupID) (counts [3]uint64) {
 	getCounts := func() [3]uint64 {
 		report := c.waitUntilHealthy().Groups[group]
