@@ -116,10 +116,10 @@ The first two runs failed by errors of the new steps, and had no wrong answer an
 corrections had no second reader. The first shows a real limit: a death in another site within a minute of a double
 loss leaves `secrecy` as a permanent gap. `refresh` has become weaker, because renewal can also change a write ID.
 
-**Open defect.** In the last run, after the crash with one site rolled back, `rebuild` exited with 0 under load. Over
+**A defect.** In the last run, after the crash with one site rolled back, `rebuild` exited with 0 under load. Over
 3 minutes later, `status` still showed one stripe of that site beyond local repair, and its secret had 12 shares. A
-second `rebuild` restored 14 items of 2 stripes, and the cluster became healthy. The cause is not known. An untested
-guess: a write or refresh from before the crash was decided only after the pass had read its key. The 124,943 answers
+second `rebuild` restored 14 items of 2 stripes, and the cluster became healthy. The likely cause is a write or refresh from
+before the crash that was decided only after the pass had read its key; see `rebuild.md`. The 124,943 answers
 up to then were linearizable, and no request failed in a window.
 
 The evidence of the run at e942721:

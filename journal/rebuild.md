@@ -61,3 +61,9 @@ One run each: 4 sites on loopback, 1,001 secrets of the reference sizes, default
 The budget accounts for about 2.4 s of the first run, and the pause before the confirming pass for 0.5 s. After each rebuild, all 1,000 benchmark secrets were read with two other sites killed. Nothing was measured with wide-area delay.
 
 Five seeded bugs, applied with `go test -overlay`, each failed a test: two sums only, no digest check, no check of the current write, no witnesses for a spare, and no check of the target's group against the record.
+
+## A write that is decided after the scan
+
+The promise check saw `rebuild` exit with 0 and leave one secret with 12 shares. A scan listed only committed values. A write that stored its items before a site was lost can commit up to 35 s after a crash, when a worker resolves it, and its range was by then recorded as whole. `TestRebuildRestoresAWriteThatIsDecidedAfterItsScan` reproduces that symptom; I did not trace the secret of the check itself.
+
+Each listed entry now has the earliest birth among the key's undecided items. If two members of a group report one from before the start of the run, the range is scanned again. Waiting for every undecided write would never end on a hot key, and a fixed wait of 35 s would slow every rebuild. The rule compares the operator's clock with the writer's, so it needs the skew to be less than the time between the loss and the run.

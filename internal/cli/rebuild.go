@@ -18,6 +18,7 @@ var rebuildReasonTexts = map[rebuild.Reason]string{
 	rebuild.ReasonLocalRepair:     "await local repair",
 	rebuild.ReasonGroupDown:       "are in a group with fewer than 7 caught-up nodes",
 	rebuild.ReasonHomeDown:        "need a node that is down; restart or replace it",
+	rebuild.ReasonUndecided:       "may belong to an earlier write that no ballot has decided yet",
 	rebuild.ReasonMissingRecord:   "are in a group that lacks their current record",
 	rebuild.ReasonMisplaced:       "have a record that names a group to which the cluster map does not give them; run `sharevault rebalance`",
 	rebuild.ReasonTooFewShares:    "have fewer than 8 reachable shares",

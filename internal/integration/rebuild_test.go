@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"sharevault/internal/register"
+
 	"github.com/stretchr/testify/require"
 
 	"sharevault/client"
@@ -79,6 +81,23 @@ func TestRebuildRestoresReplacedSiteUnderLoad(t *testing.T) {
 	c.waitUntilSettled(secrets)
 	c.killNodes(append(listSiteNodes(1), listSiteNodes(2)...)...)
 	c.verifySecrets(c.client, secrets)
+}
+
+// noticelessEnvironment drops every notice, as a client that crashes after its accepts.
+type noticelessEnvironment struct{ register.Environment }
+
+func (noticelessEnvironment) Notify(placement.NodeID, protocol.Request) {}
+
+// No node learns of the commit before the worker of the rebuild runs a ballot.
+func TestRebuildRestoresAWriteThatIsDecidedAfterItsScan(t *testing.T) {
+	c := startCluster(t, clusterOptions{lacksWorker: true})
+	const path = "undecided/0"
+	c.getCoordinator()
+	c.runWriter(t.Context(), path, generateValue(smallSecretSize), time.Now(),
+		func(environment register.Environment) register.Environment { return noticelessEnvironment{environment} })
+	c.replaceNodes(listSiteNodes(0)...)
+	c.waitForReport("every group serves", func(report *status.Report) bool { return report.IsServing })
+	require.Equal(t, 1, c.runRebuild().RebuiltStripeCount)
 }
 
 func TestRebuildRestoresUndecodableTripleLoss(t *testing.T) {

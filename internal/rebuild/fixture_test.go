@@ -30,6 +30,8 @@ type memoryReplica struct {
 	records    map[placement.KeyID]register.Record
 	items      map[sharing.WriteID]register.Item
 	spareSlots register.SpareSlots
+	// undecidedBirth applies to every key.
+	undecidedBirth register.Timestamp
 }
 
 func (*memoryReplica) IsReady() bool { return true }
@@ -49,6 +51,10 @@ func (r *memoryReplica) GetRecord(key placement.KeyID) (register.Record, error) 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.records[key], nil
+}
+
+func (r *memoryReplica) GetUndecidedBirth(placement.KeyID) register.Timestamp {
+	return r.undecidedBirth
 }
 
 func (r *memoryReplica) getSpareSlots(sharing.WriteName) register.SpareSlots { return r.spareSlots }

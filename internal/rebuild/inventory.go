@@ -21,7 +21,10 @@ func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
 	inventory := &Inventory{Incarnation: s.self.Incarnation}
 	var err error
 	inventory.Next, err = keyscan.VisitPage(s.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
+		// A write that is decided between these two reads shows in the record.
+		birth := s.Replica.GetUndecidedBirth(key)
 		entry, err := s.getEntry(key)
+		entry.UndecidedBirth = birth
 		cost := keyscan.Cost{ReadCount: 1}
 		// A home stores no slot but its own, so only a spare reads its item.
 		if s.Replica.HasItem(entry.Value.WriteID) {

@@ -32,6 +32,9 @@ type Entry struct {
 	Value  register.Value
 	// Slots has at most one slot.
 	Slots sharing.SlotSet
+	// UndecidedBirth is that of the earliest write that may still replace Value. It is 0 if there
+	// is none, and in a description.
+	UndecidedBirth register.Timestamp
 	// Item and SpareSlots are nil in a list. Item is also nil if Slots is empty.
 	Item       *ItemSummary
 	SpareSlots *register.SpareSlots
@@ -44,6 +47,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	e.Value.Code(c)
 	codec.Index(c, &e.Slots, sharing.AllSlots+1)
 	c.Require(e.Slots.Count() <= 1)
+	codec.Uint(c, &e.UndecidedBirth)
 	codec.Optional(c, &e.Item, (*ItemSummary).Code)
 	codec.Optional(c, &e.SpareSlots, (*register.SpareSlots).Code)
 }

@@ -170,3 +170,28 @@ func TestLaterPassesScanOnlyIncompleteRanges(t *testing.T) {
 		require.Equal(t, len(writes)*placement.StripeCount, report.StripeCount)
 	})
 }
+
+func TestRebuildAwaitsAnEarlierWriteThatHasLostAStripe(t *testing.T) {
+	c := newMemoryCluster(t)
+	w := c.writeSecret("account", 1)
+	setUndecided := func(birth time.Time, memberCount int) {
+		for position := range memberCount {
+			c.replicas[w.layout.GetNode(1, position)].undecidedBirth = register.Timestamp(birth.UnixMicro())
+		}
+	}
+	setUndecided(time.Now().Add(time.Hour), placement.SlotsPerStripe)
+	require.Zero(t, c.runPass(defaultOptions).GetIncompleteCount(), "a write that began after the run")
+	setUndecided(time.Now().Add(-time.Second), 1)
+	require.Zero(t, c.runPass(defaultOptions).GetIncompleteCount(), "the claim of one node")
+
+	setUndecided(time.Now().Add(-time.Second), placement.SlotsPerStripe)
+	r := c.newRunner(defaultOptions)
+	r.runPass(t.Context())
+	require.Equal(t, map[Reason]int{ReasonUndecided: placement.StripeCount}, r.report.IncompleteStripeCounts)
+
+	w = c.writeSecret("account", 2)
+	c.removeItems(w, 0, sharing.AllSlots)
+	setUndecided(time.UnixMicro(0), placement.SlotsPerStripe)
+	r.runPass(t.Context())
+	require.Equal(t, sharing.AllSlots, c.getStoredSlots(w, 0))
+}

@@ -21,6 +21,7 @@ const (
 	ReasonGroupDown       Reason = "group_unavailable"
 	ReasonHomeDown        Reason = "home_unavailable"
 	ReasonMissingRecord   Reason = "awaiting_record"
+	ReasonUndecided       Reason = "awaiting_decision"
 	ReasonMisplaced       Reason = "group_not_in_map"
 	ReasonTooFewShares    Reason = "too_few_shares"
 	ReasonUnverifiable    Reason = "unverifiable"
@@ -83,6 +84,24 @@ func (v *keyView) getHolderGroup(stripe uint8) placement.GroupID {
 // isCurrent reports whether entry, which may be nil, has the latest write.
 func (v *keyView) isCurrent(entry *Entry) bool {
 	return entry != nil && entry.Value.IsCurrent(v.latest.Value.WriteID)
+}
+
+// awaitsDecision reports whether two members of a group hold an undecided write that was born
+// before startedAt. It may have lost a stripe, and commit after the scan.
+func (v *keyView) awaitsDecision(startedAt register.Timestamp) bool {
+	var witnesses register.Witnesses[struct{}]
+	for node, entry := range v.entries {
+		if entry.UndecidedBirth == 0 || entry.UndecidedBirth >= startedAt {
+			continue
+		}
+		if witnesses == nil {
+			witnesses = register.Witnesses[struct{}]{}
+		}
+		if witnesses.AddClaim(node, struct{}{}) {
+			return true
+		}
+	}
+	return false
 }
 
 // isListedWhole reports whether lists show all 28 items of the latest write.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"sharevault/internal/register"
+
 	"golang.org/x/time/rate"
 
 	"sharevault/internal/codec"
@@ -158,8 +160,11 @@ func (r *runner) waitForBudget(ctx context.Context, byteCount int) error {
 // planPage returns the tasks for the keys of lists.
 func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inventory) (tasks []*plannedTask) {
 	var suspects []*keyView
-	var keys []placement.KeyID
+	var keys, undecidedKeys []placement.KeyID
 	for key, view := range groupEntries(lists) {
+		if view.awaitsDecision(register.Timestamp(r.startTime.UnixMicro())) {
+			undecidedKeys = append(undecidedKeys, key)
+		}
 		if view.latest.Value.HasSecret() {
 			if keys = append(keys, key); !view.isListedWhole() {
 				suspects = append(suspects, view)
@@ -170,6 +175,10 @@ func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inven
 		report.StripeCount += len(keys) * placement.StripeCount
 		for _, key := range keys {
 			r.ranges[key.GetRange()].stripeCount += placement.StripeCount
+		}
+		for _, key := range undecidedKeys {
+			report.IncompleteStripeCounts[ReasonUndecided] += placement.StripeCount
+			r.ranges[key.GetRange()].isWhole = false
 		}
 	})
 	for chunk := range slices.Chunk(suspects, maxDescribeCount) {

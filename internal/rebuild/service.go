@@ -38,6 +38,7 @@ type Replica interface {
 	IsReady() bool
 	ListKeys(bucket replica.Bucket) []placement.KeyID
 	GetRecord(key placement.KeyID) (register.Record, error)
+	GetUndecidedBirth(key placement.KeyID) register.Timestamp
 	HasItem(writeID sharing.WriteID) bool
 	GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool)
 	AddRebuiltItem(item *register.Item) error

@@ -89,6 +89,25 @@ func (r *Replica) CountEarlierItems(mapVersion uint64) (itemCount int) {
 	return itemCount
 }
 
+// GetUndecidedBirth returns the earliest birth among the items of key whose writes may still
+// commit, or 0 if there is none. Until [Replica.ScanItems] has classified the items of earlier
+// lives, any birth is possible.
+func (r *Replica) GetUndecidedBirth(key placement.KeyID) (birth register.Timestamp) {
+	if !r.hasScannedItems.Load() {
+		return 1
+	}
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	if state := keys.active[key]; state != nil {
+		for _, item := range state.undecided {
+			if !state.record.Committed.State.IsCurrent(item.header.WriteID) && (birth == 0 || item.header.Birth < birth) {
+				birth = item.header.Birth
+			}
+		}
+	}
+	return birth
+}
+
 // minShrunkKeyCount is the peak size above which an active map is worth replacing.
 const minShrunkKeyCount = 32
 
