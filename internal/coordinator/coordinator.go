@@ -32,8 +32,6 @@ const (
 	// for a disk, are late.
 	readMargin = 4 * time.Millisecond
 	voteMargin = 10 * time.Millisecond
-	// baseDriftDivisor lets a base round trip rise by 1 ms a minute.
-	baseDriftDivisor = 60_000
 	// probeInterval is the least time between checks of a node that is catching up.
 	probeInterval = 100 * time.Millisecond
 )
@@ -59,6 +57,7 @@ type Coordinator struct {
 	exchangeMap func(context.Context, placement.NodeID) error
 	startedAt   time.Time
 	nodes       [][placement.GroupSize]nodeHint
+	routes      [placement.MaxGroupCount]baseRoundTrip
 	// lastTimestamp is the state of the hybrid logical clock.
 	lastTimestamp         atomic.Uint64
 	readDelay, writeDelay quantile.Tracker
@@ -71,8 +70,6 @@ type nodeHint struct {
 	refusesVotesUntil, lacksItemsUntil atomic.Int64
 	// nextProbeAt is nonzero while the node is known to be catching up.
 	nextProbeAt atomic.Int64
-	// baseRoundTrip was measured at baseAt.
-	baseRoundTrip, baseAt atomic.Int64
 }
 
 // Options are the dependencies of a [Coordinator].
@@ -209,19 +206,6 @@ func (c *Coordinator) probeNode(node placement.NodeID, hint *nodeHint) {
 			hint.nextProbeAt.Store(0)
 		}
 	})
-}
-
-// getBaseRoundTrip returns the usual round trip to node, given the present one of its connection.
-// That follows a slow route within minutes, while writes should avoid the route for hours.
-func (c *Coordinator) getBaseRoundTrip(node placement.NodeID, measured, now time.Duration) time.Duration {
-	hint := &c.nodes[node.Group][node.Member]
-	base := time.Duration(hint.baseRoundTrip.Load())
-	if measured > 0 && (base == 0 || measured < base) {
-		hint.baseAt.Store(int64(now))
-		hint.baseRoundTrip.Store(int64(measured))
-		return measured
-	}
-	return min(measured, base+max(now-time.Duration(hint.baseAt.Load()), 0)/baseDriftDivisor)
 }
 
 // probeReadTime measures a node that reads avoid.

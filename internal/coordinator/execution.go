@@ -133,7 +133,7 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
 	now := time.Duration(e.coordinator.getUptime())
-	expectedAt := now + message.slack + e.batchDelay + e.coordinator.getBaseRoundTrip(node, pool.GetPeerState(node).RoundTripTime, now)
+	expectedAt := now + message.slack + e.batchDelay + e.coordinator.routes[node.Group].limitRoundTrip(pool.GetPeerState(node).RoundTripTime, now)
 	times := e.selectTracker(call)
 	if times != nil {
 		times.ExpectReply(node, expectedAt)
@@ -216,7 +216,7 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	isRefusing := state.IsReachable && e.coordinator.isRefusing(node, e.isRead)
 	e.hasAvoidedNode = e.hasAvoidedNode || isRefusing
 	now := e.getStartUptime() + e.steppedAt
-	estimate, roundTrip := e.getTracker().GetEstimate(node, now), e.coordinator.getBaseRoundTrip(node, state.RoundTripTime, now)
+	estimate, roundTrip := e.getTracker().GetEstimate(node, now), e.coordinator.routes[node.Group].limitRoundTrip(state.RoundTripTime, now)
 	// Every write sends an accept to the late voters, but a read asks no late group.
 	if e.isRead && estimate.Tail > 0 && state.IsReachable && e.coordinator.readTimes.NeedsProbe(node, now) {
 		e.coordinator.probeReadTime(node, roundTrip)
