@@ -141,7 +141,7 @@ func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(reg
 	execution.runOperation(ctx, writer)
 	result := writer.GetResult()
 	result.HasMapChanged = result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx)
-	result.HasAvoidedNode = execution.hasAvoidedNode
+	result.HasAvoidedNode = result.HasAvoidedNode || execution.hasAvoidedNode
 	return result
 }
 

@@ -25,6 +25,8 @@ type dispersal struct {
 	attempts []*stripeAttempt
 	// completed holds, by stripe, the first attempt that stored all slots.
 	completed [placement.StripeCount]*stripeAttempt
+	// hasReplacedLateHome is true once a spare has taken the slot of an available home.
+	hasReplacedLateHome bool
 }
 
 // stripeAttempt stores one stripe in one group.
@@ -97,10 +99,13 @@ func (d *dispersal) sendSlot(attempt *stripeAttempt, slot sharing.Slot, member p
 
 // sendToSpare prefers a prompt spare.
 func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot, pace *groupPace) {
+	home := attempt.positions[slot]
+	isHomeLate := pace.available.Contains(home) && (pace.states[home].IsLate() || attempt.pending.Contains(home))
 	for _, candidates := range [...]placement.MemberSet{pace.getPreferredMembers(d.timeLimit), pace.available} {
 		for spare, member := range attempt.positions[placement.SlotsPerStripe:] {
 			if attempt.spares[spare] == 0 && candidates.Contains(member) {
 				attempt.spares[spare] = attempt.spares[spare].Add(slot)
+				d.hasReplacedLateHome = d.hasReplacedLateHome || isHomeLate
 				d.sendSlot(attempt, slot, member)
 				return
 			}

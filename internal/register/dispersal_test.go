@@ -83,6 +83,32 @@ func TestWriteAvoidsFewLateHomes(t *testing.T) {
 	}
 }
 
+// failingCluster loses the home after the late ones, once the write has started.
+type failingCluster struct{ stalledCluster }
+
+func (c failingCluster) GetPeerState(node placement.NodeID) PeerState {
+	if c.now > 0 && node == c.layout.GetNode(0, c.stalledCount) {
+		return PeerState{}
+	}
+	return c.stalledCluster.GetPeerState(node)
+}
+
+func TestWriteIsRetriedIfLateHomesTookTheSparesThatAFailureNeeded(t *testing.T) {
+	scripted := newScriptedCluster(t)
+	layout := scripted.clusterMap.GetLayout(scripted.clusterMap.HashPath(scenarioPath))
+	cluster := failingCluster{stalledCluster{scripted, layout, placement.SpareCount}}
+	scripted.isLost = func(node placement.NodeID, _ protocol.Request) bool {
+		return node == layout.GetNode(0, placement.SpareCount)
+	}
+	command := makePut(1, 1)
+	split, err := sharing.SplitSecret(rand.Reader, scenarioPath, command.WriteID, []byte("secret"))
+	require.NoError(t, err)
+	writer := NewWriter(cluster, scripted.clusterMap, scenarioPath, command, split, false)
+	scripted.runOperation(writer)
+	require.Equal(t, StatusUnavailable, writer.GetResult().Status)
+	require.True(t, writer.GetResult().HasAvoidedNode)
+}
+
 // slowGroupCluster has a fifth site. Every round trip takes 20 ms, and the members of some groups answer late.
 type slowGroupCluster struct {
 	*scriptedCluster

@@ -41,8 +41,8 @@ type WriterResult struct {
 	// HasMapChanged is set by the writer's caller if a map change may have caused a
 	// refusal, so that a new attempt may succeed.
 	HasMapChanged bool
-	// HasAvoidedNode is set by the writer's caller if a reachable node was between
-	// epochs or last seen catching up, so that a later attempt may succeed.
+	// HasAvoidedNode is true if a later attempt may succeed, because late homes took the spares that
+	// a failure then needed. The caller also sets it if a node was between epochs or catching up.
 	HasAvoidedNode bool
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
@@ -79,6 +79,7 @@ func NewCommandWriter(environment Environment, clusterMap *placement.Map, path s
 func (w *Writer) GetResult() WriterResult {
 	result := w.result
 	result.Command = w.command
+	result.HasAvoidedNode = w.dispersal != nil && w.dispersal.hasReplacedLateHome
 	return result
 }
 
