@@ -111,6 +111,7 @@ the first loss must be `proved`, and the crash and the rebuild must have no gap,
 |4ebc47d|1|93,663|27 of 30. That probe began before the block that logged the epoch, 0.7 s after its installation. `degraded-reads` counted 2 rebuilt items from a baseline in mid-scan; that they went to live homes is an inference|
 |e942721|1|93,653|30 of 30|
 |061b9c9|2|130,402|**Fail**: `convergence`, see below. Interrupted after 9 minutes, so the later steps and the final audit have no evidence|
+|8c64289|2|90,104 answered|30 of 30, after the fix of `rebuild`|
 
 The first two runs failed by errors of the new steps, and had no wrong answer and no failed request in a window. The
 corrections had no second reader. The first shows a real limit: a death in another site within a minute of a double
