@@ -112,6 +112,7 @@ the first loss must be `proved`, and the crash and the rebuild must have no gap,
 |e942721|1|93,653|30 of 30|
 |061b9c9|2|130,402|**Fail**: `convergence`, see below. Interrupted after 9 minutes, so the later steps and the final audit have no evidence|
 |8c64289|2|90,104 answered|30 of 30, after the fix of `rebuild`|
+|aa31a1b|3|100,021 answered|30 of 30|
 
 The first two runs failed by errors of the new steps, and had no wrong answer and no failed request in a window. The
 corrections had no second reader. The first shows a real limit: a death in another site within a minute of a double
