@@ -23,6 +23,7 @@ The machine had 32 cores, and other jobs on its processors and its one disk.
 |2|d963de4|350 to 800|Stopped after 10 minutes with the same damage. Still PROVED|
 |3|96cacd6|100 to 330|Failed on one condition: 5 stripes were beyond local repair for 10 s. All else passed, with 215,696 of 215,696 operations answered|
 |4|a78bb61, without cgo|50 to 150|**Passed**, with the seed of run 3. No event ended more than 0.7 s late, against 4.0 s in run 3|
+|5|2e40c69, without cgo|25 to 150|**Passed**: 215,641 of 215,641 answered, PROVED, collector lag at most 17 s, 5 racks repaired in 7.7 s|
 
 Runs 1 and 2 ran beside each other and three more of these clusters, at a CPU pressure of 88% and an I/O pressure of 97%. Repair then fell behind a death every 15 s, and third losses followed. That was a mistake in the use of the machine, and shows what the fixed schedule is for: it fails when repair does not keep up.
 
