@@ -17,6 +17,7 @@ import (
 	"sharevault/internal/access"
 	"sharevault/internal/admission"
 	"sharevault/internal/config"
+	"sharevault/internal/contention"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
@@ -35,8 +36,9 @@ type Client struct {
 	coordinator                     *coordinator.Coordinator
 	limiter                         *admission.Limiter
 	writerKeys                      *writerkey.RingFile
-	readContention, writeContention *contentionTable
+	readContention, writeContention *contention.Table
 	deleteRetention                 time.Duration
+	itemFormat                      sharing.Format
 }
 
 // Open returns a client for the cluster that the TOML file configFile describes.
@@ -64,9 +66,10 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 	})
 	return &Client{
 		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
-		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
-		readContention: newContentionTable(), writeContention: newContentionTable(),
+		limiter:        admission.NewLimiter(opened.GetPool().GetSaturationDelay),
+		readContention: contention.NewTable(), writeContention: contention.NewTable(),
 		deleteRetention: cmp.Or(time.Duration(settings.DeleteRetentionSeconds)*time.Second, DefaultDeleteRetention),
+		itemFormat:      settings.ItemFormat,
 	}, nil
 }
 
@@ -108,10 +111,10 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	if err := c.acquireSlot(ctx); err != nil {
 		return Secret{}, err
 	}
-	defer c.limiter.ReleaseSlot()
-	entry := c.readContention.getEntry(path)
-	result := c.coordinator.Read(ctx, path, entry.isContended())
-	entry.recordResult(result.IsContended)
+	defer c.limiter.ReleaseSlot(ctx)
+	entry := c.readContention.GetEntry(path)
+	result := c.coordinator.Read(ctx, path, entry.IsContended())
+	entry.RecordResult(result.IsContended)
 	metadata := Metadata{Version: result.Value.Version, CreatedAt: convertTimestamp(result.Value.CreatedAt)}
 	switch {
 	case !result.IsAnswered:
@@ -167,7 +170,7 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 	if err := c.acquireSlot(ctx); err != nil {
 		return Metadata{}, err
 	}
-	defer c.limiter.ReleaseSlot()
+	defer c.limiter.ReleaseSlot(ctx)
 	result, err := c.coordinator.RetryWrite(ctx, command, func(command register.Command) (register.WriterResult, error) {
 		return c.attemptWrite(ctx, path, command, value)
 	})
@@ -198,12 +201,12 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 		}
 		defer split.Clear()
 	}
-	entry := c.writeContention.getEntry(path)
-	isContended := entry.isContended()
+	entry := c.writeContention.GetEntry(path)
+	isContended := entry.IsContended()
 	result := c.coordinator.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
 		return register.NewWriter(environment, clusterMap, path, command, split, isContended)
 	})
-	entry.recordResult(result.IsContended)
+	entry.RecordResult(result.IsContended)
 	return result, nil
 }
 
@@ -211,9 +214,20 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 // before they start, or soon will.
 func (c *Client) IsOverloaded() bool { return c.limiter.IsOverloaded() }
 
+var errOverloaded = fmt.Errorf("%w: %w", ErrUnavailable, ErrOverloaded)
+
+// CheckCapacity returns [ErrOverloaded] if an operation would be refused with it at present, so
+// that a caller can skip the preparation of that operation.
+func (c *Client) CheckCapacity() error {
+	if c.limiter.CheckCapacity() != nil {
+		return errOverloaded
+	}
+	return nil
+}
+
 func (c *Client) acquireSlot(ctx context.Context) error {
-	if err := c.limiter.AcquireSlot(ctx); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	if c.limiter.AcquireSlot(ctx) != nil {
+		return errOverloaded
 	}
 	return nil
 }

@@ -261,3 +261,163 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Message logs accumulate on nodes or gateways."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_file_system_bytes{instance="g:8200",log="access"}', values: 100000+0x150}
+      - {series: 'sharevault_gateway_file_system_available_bytes{instance="g:8200",log="access"}', values: 90000+0x59 90000-100x90}
+      - {series: 'sharevault_gateway_file_system_bytes{instance="g:8200",log="message"}', values: 100+0x150}
+      - {series: 'sharevault_gateway_file_system_available_bytes{instance="g:8200",log="message"}', values: 16+0x59 14+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultGatewayDiskSpaceLow, eval_time: 59m}
+      - alertname: SharevaultGatewayDiskSpaceLow
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "g:8200", log: access}
+            exp_annotations: {summary: "The disk of the access log of gateway g:8200 is over 85% full, or fills within a day."}
+          - exp_labels: {severity: warning, instance: "g:8200", log: message}
+            exp_annotations: {summary: "The disk of the message log of gateway g:8200 is over 85% full, or fills within a day."}
+  - interval: 1m
+    input_series:
+      # A quiet token reads 10,000 secrets within a minute. A busy one is rotated, and doubles its rate.
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="quiet",accessor="1"}', values: 0+60x99 16000+60x50}
+      - {series: 'sharevault_gateway_token_limited_total{instance="g:8200",name="quiet",accessor="1"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="busy",accessor="2"}', values: 0+120000x79 9480000+0x70}
+      - {series: 'sharevault_gateway_token_limited_total{instance="g:8200",name="busy",accessor="2"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="busy",accessor="3"}', values: 0+0x79 240000+240000x70}
+      - {series: 'sharevault_gateway_token_limited_total{instance="g:8200",name="busy",accessor="3"}', values: 0+0x150}
+    alert_rule_test:
+      - {alertname: SharevaultTokenVolumeUnusual, eval_time: 99m}
+      - alertname: SharevaultTokenVolumeUnusual
+        eval_time: 101m
+        exp_alerts:
+          - exp_labels: {severity: critical, name: quiet}
+            exp_annotations: {summary: "Token quiet made over 3 times its last week's peak of requests in 5 minutes."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_token_limited_total{instance="g:8200",name="a",accessor="1"}', values: 0+19x59 2000+1000x90}
+    alert_rule_test:
+      - {alertname: SharevaultTokenRateLimited, eval_time: 59m}
+      - alertname: SharevaultTokenRateLimited
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {severity: warning, name: a, accessor: "1"}
+            exp_annotations: {summary: "Token a (1) exceeds its rate limit."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_token_denied_total{instance="g:8200",name="a",accessor="1"}', values: 0+1x59 100+10x90}
+    alert_rule_test:
+      - {alertname: SharevaultTokenDenied, eval_time: 59m}
+      - alertname: SharevaultTokenDenied
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {severity: warning, name: a, accessor: "1"}
+            exp_annotations: {summary: "Token a (1) has expired, or requests paths beyond its rights."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_requests_total{instance="g:8200",operation="read",outcome="denied"}', values: 0+19x59 2000+100x90}
+    alert_rule_test:
+      - {alertname: SharevaultRequestsDenied, eval_time: 59m}
+      - alertname: SharevaultRequestsDenied
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "g:8200"}
+            exp_annotations: {summary: "Gateway g:8200 denied over 100 requests in 5 minutes."}
+  - interval: 1m
+    input_series:
+      # The last fifth of a day starts at 60m.
+      - {series: 'sharevault_gateway_token_created_timestamp_seconds{instance="g:8200",name="alone",accessor="1"}', values: -65520+0x150}
+      - {series: 'sharevault_gateway_token_expiry_timestamp_seconds{instance="g:8200",name="alone",accessor="1"}', values: 20880+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="alone",accessor="1"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_created_timestamp_seconds{instance="g:8200",name="rotated",accessor="2"}', values: -65520+0x150}
+      - {series: 'sharevault_gateway_token_expiry_timestamp_seconds{instance="g:8200",name="rotated",accessor="2"}', values: 20880+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="rotated",accessor="2"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_created_timestamp_seconds{instance="g:8200",name="rotated",accessor="3"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_expiry_timestamp_seconds{instance="g:8200",name="rotated",accessor="3"}', values: 86400+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="rotated",accessor="3"}', values: 0+1x150}
+      - {series: 'sharevault_gateway_token_created_timestamp_seconds{instance="g:8200",name="undeployed",accessor="4"}', values: -65520+0x150}
+      - {series: 'sharevault_gateway_token_expiry_timestamp_seconds{instance="g:8200",name="undeployed",accessor="4"}', values: 20880+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="undeployed",accessor="4"}', values: 0+1x150}
+      - {series: 'sharevault_gateway_token_created_timestamp_seconds{instance="g:8200",name="undeployed",accessor="5"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_expiry_timestamp_seconds{instance="g:8200",name="undeployed",accessor="5"}', values: 86400+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="undeployed",accessor="5"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_created_timestamp_seconds{instance="g:8200",name="brief",accessor="6"}', values: 0+0x150}
+      - {series: 'sharevault_gateway_token_expiry_timestamp_seconds{instance="g:8200",name="brief",accessor="6"}', values: 6300+0x150}
+      - {series: 'sharevault_gateway_token_requests_total{instance="g:8200",name="brief",accessor="6"}', values: 0+1x150}
+    alert_rule_test:
+      - {alertname: SharevaultTokenExpiring, eval_time: 59m}
+      - alertname: SharevaultTokenExpiring
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, name: alone, accessor: "1"}
+            exp_annotations: {summary: "Token alone (1) expires soon."}
+          - exp_labels: {severity: warning, name: undeployed, accessor: "4"}
+            exp_annotations: {summary: "Token undeployed (4) expires soon."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_cluster_readable_fraction', values: 1+0x59 0.999+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultKeysUnreadable, eval_time: 59m}
+      - alertname: SharevaultKeysUnreadable
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Reads fail for some keys; the status page has the next step."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_cluster_writable_fraction', values: 1+0x59 0.999+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultKeysUnwritable, eval_time: 59m}
+      - alertname: SharevaultKeysUnwritable
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Puts fail for some keys; the status page has the next step."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_monitor_certificate_expiry_timestamp_seconds{instance="m:8202"}', values: 1818000+0x150}
+    alert_rule_test:
+      - {alertname: SharevaultMonitorCertificateExpiring, eval_time: 59m}
+      - alertname: SharevaultMonitorCertificateExpiring
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "m:8202"}
+            exp_annotations: {summary: "The certificate of monitor m:8202 expires within 21 days."}
+  # Site a always has a node down, but each for only 3 hours. The node of site c is new.
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_up{site="a",group="0",rack="0"}', values: 1+0x9 0+0x179 1+0x200}
+      - {series: 'sharevault_node_up{site="a",group="0",rack="1"}', values: 1+0x179 0+0x179 1+0x30}
+      - {series: 'sharevault_node_up{site="b",group="1",rack="0"}', values: 1+0x59 0+0x299 1+0x30}
+      - {series: 'sharevault_node_up{site="c",group="2",rack="0"}', values: _x200 0+0x190}
+    alert_rule_test:
+      - {alertname: SharevaultReplacementOverdue, eval_time: 297m}
+      - alertname: SharevaultReplacementOverdue
+        eval_time: 302m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "b"}
+            exp_annotations: {summary: "Nodes in b have been down for 4 hours, the deadline of a replacement."}
+      - {alertname: SharevaultReplacementOverdue, eval_time: 362m}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_node_up{site="a",group="0",rack="0"}', values: 0+0x150}
+      - {series: 'sharevault_node_up{site="a",group="0",rack="1"}', values: 0+0x150}
+      - {series: 'sharevault_node_up{site="a",group="0",rack="2"}', values: 1+0x59 0+0x90}
+      - {series: 'sharevault_node_up{site="a",group="1",rack="2"}', values: 0+0x150}
+    alert_rule_test:
+      - {alertname: SharevaultGroupAtQuorumLimit, eval_time: 59m}
+      - alertname: SharevaultGroupAtQuorumLimit
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a loses its quorum with the next death."}
+  - interval: 1m
+    input_series:
+      - series: 'sharevault_server_certificate_expiry_timestamp_seconds{role="collector",address="c:8220"}'
+        values: 1818000+0x150
+    alert_rule_test:
+      - {alertname: SharevaultServerCertificateExpiring, eval_time: 59m}
+      - alertname: SharevaultServerCertificateExpiring
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: collector, address: "c:8220"}
+            exp_annotations: {summary: "The certificate of collector c:8220 expires within 21 days."}

@@ -43,3 +43,41 @@ func checkGate(t *testing.T, processorCount int, maxRunningCount int64) {
 	}
 	runTasks()
 }
+
+func TestUrgentGateAddsTheLastProcessor(t *testing.T) {
+	for _, processorCount := range []int{1, 4} {
+		gate, err := NewGate(processorCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var started, callers sync.WaitGroup
+		released := make(chan struct{})
+		started.Add(processorCount)
+		for range processorCount {
+			callers.Go(func() {
+				gate.GetUrgentGate().RunEach(1, func(int) {
+					started.Done()
+					<-released
+				})
+			})
+		}
+		started.Wait()
+		for _, full := range []*Gate{gate, gate.GetUrgentGate()} {
+			callers.Go(func() {
+				full.RunEach(1, func(int) {
+					select {
+					case <-released:
+					default:
+						t.Errorf("a further task runs while %d tasks use all processors", processorCount)
+					}
+				})
+			})
+		}
+		time.Sleep(50 * timeSlice)
+		close(released)
+		callers.Wait()
+		if err := gate.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -28,7 +28,8 @@ const (
 type AgeingCluster interface {
 	// These are methods of [devcluster.Cluster].
 	Kill(target devcluster.Target, wipe bool) error
-	Replace(target devcluster.Target) error
+	DestroyNodes(target devcluster.Target) error
+	JoinNodes(target devcluster.Target) error
 	Stop(target devcluster.Target) error
 	Restart(target devcluster.Target) error
 	MeasureFootprint() (devcluster.Footprint, error)
@@ -122,7 +123,7 @@ func RunAgeing(
 		report.addAuditError(cluster.RunAudit(ctx))
 	}
 	for _, rack := range lostRacks {
-		report.addClusterError(cluster.Replace(rack))
+		report.addClusterError(cluster.JoinNodes(rack))
 	}
 	if err != nil {
 		return nil, err
@@ -181,7 +182,7 @@ func (r *ageingRunner) applyEvent(ctx context.Context, next event) error {
 	r.options.Logger.Info(string(next.action), "target", target.String(), "second", int(next.offset.Seconds()))
 	switch next.action {
 	case actionKill:
-		return r.cluster.Kill(target, true)
+		return r.cluster.DestroyNodes(target)
 	case actionStop:
 		return r.cluster.Stop(target)
 	case actionStart:
@@ -190,7 +191,7 @@ func (r *ageingRunner) applyEvent(ctx context.Context, next event) error {
 		if r.checkGroup(ctx, next.group) == nil {
 			r.updateReport(func(report *AgeingReport) { report.RepairedDeathCount++ })
 		}
-		return r.cluster.Replace(target)
+		return r.cluster.JoinNodes(target)
 	}
 }
 

@@ -3,7 +3,9 @@ package catchup
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -19,7 +21,7 @@ const (
 	maxFetchBucketCount = 2048
 	minFetchBucketCount = 64
 	// A reply ends with the bucket that reaches fetchReplySize, or inside one at maxFetchReplySize.
-	// The 18 pulls of a catch-up then fit in the store's write queue.
+	// The 36 pulls of a catch-up then fit in the store's write queue.
 	fetchReplySize    = 256 << 10
 	maxFetchReplySize = 1 << 20
 	// A pull ends after minPullSeconds, plus a second for every minRecordsPerSecond records of this
@@ -58,7 +60,8 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 		reply.HasRecoveredGroup = recovered.containsLife(requester.Member, request.Life)
 	}
 	for _, known := range request.Ranges {
-		if digests := s.Replica.GetBucketDigests(known.Index, request.Scope); digests.GetRangeDigest() != known.Digest {
+		digests := s.Replica.GetBucketDigests(known.Index, request.Scope, request.Salt)
+		if digests.GetRangeDigest() != known.Digest {
 			reply.Ranges = append(reply.Ranges, RangeBuckets{Index: known.Index, Digests: digests})
 		}
 	}
@@ -85,7 +88,8 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 		var keys []placement.KeyID
 		var err error
 		s.Gate.RunEach(1, func(int) {
-			keys = keyscan.SortKeys(s.Replica.ListDifferingKeys(known.Bucket, request.Scope, &known.Digests), start, keyscan.End)
+			keys = s.Replica.ListDifferingKeys(known.Bucket, request.Scope, request.Salt, &known.Digests)
+			keys = keyscan.SortKeys(keys, start, keyscan.End)
 		})
 		s.Gate.RunEach(len(keys), func(index int) {
 			if reply.Next == 0 && size > maxFetchReplySize && keyscan.IsBoundary(keys, index) {
@@ -126,11 +130,51 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
 	scope replica.Scope, isEligible func(DonorStatus) bool,
 ) (DonorStatus, error) {
+	compared, err := s.compareRanges(ctx, donor, ranges, scope, isEligible)
+	if err != nil {
+		return compared.status, err
+	}
+	buckets, transfer := compared.buckets, &pull{Service: s, donor: donor, scope: scope}
+	takeBuckets := func(count int) (taken []replica.Bucket) {
+		count = min(count, len(buckets))
+		taken, buckets = buckets[:count], buckets[count:]
+		return taken
+	}
+	if err := transfer.fetchAll(ctx, &compared, minFetchBucketCount, takeBuckets); err != nil {
+		return DonorStatus{}, err
+	}
+	return compared.status, nil
+}
+
+// difference is the result of one comparison, under this node's mapVersion.
+type difference struct {
+	status     DonorStatus
+	mapVersion uint64
+	salt       replica.Salt
+	// buckets is in ascending order.
+	buckets []replica.Bucket
+}
+
+// compareRanges lists no buckets unless isEligible accepts the donor's status.
+func (s *Service) compareRanges(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
+	scope replica.Scope, isEligible func(DonorStatus) bool,
+) (difference, error) {
 	mapVersion := s.Map.Get().Version
 	request := &CompareRequest{Life: s.Life, Scope: scope, Generations: s.Replica.GetGenerations()}
+	if scope == replica.ScopeAll {
+		if err := binary.Read(s.Random, binary.BigEndian, &request.Salt); err != nil {
+			return difference{}, fmt.Errorf("draw the salt of a comparison: %w", err)
+		}
+	}
+	// The reply is compared with these digests, which precede the donor's. In later ones, commits that a
+	// liar requests meanwhile could offset those that it has withheld.
+	known := map[placement.RangeIndex]*replica.BucketDigests{}
 	for _, index := range ranges {
-		digests := s.Replica.GetBucketDigests(index, scope)
+		digests := s.Replica.GetBucketDigests(index, scope, request.Salt)
 		request.Ranges = append(request.Ranges, RangeDigest{Index: index, Digest: digests.GetRangeDigest()})
+		if digests != (replica.BucketDigests{}) {
+			known[index] = new(digests)
+		}
 	}
 	var reply CompareReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
@@ -138,18 +182,18 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 			// A donor denies the key ranges that its earlier map does not give to this group.
 			s.ExchangeMap(ctx, donor)
 		}
-		return DonorStatus{}, err
+		return difference{}, err
 	}
 	if reply.MapVersion != mapVersion && scope == replica.ScopeAll {
 		// The donor must stop voting under an earlier map, and this node must not start to.
 		s.ExchangeMap(ctx, donor)
-		return DonorStatus{}, errOtherMap
+		return difference{}, errOtherMap
 	}
 	if err := s.Replica.MergeLeases(reply.Leases, s.GetGenerationHint()); err != nil {
-		return DonorStatus{}, err
+		return difference{}, err
 	}
 	if err := s.learnGenerations(ctx, donor, reply.Generations); err != nil || !isEligible(reply.DonorStatus) {
-		return reply.DonorStatus, err
+		return difference{status: reply.DonorStatus}, err
 	}
 	var buckets []replica.Bucket
 	for _, remote := range reply.Ranges {
@@ -157,32 +201,40 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 		offset := slices.Index(ranges, remote.Index)
 		if offset < 0 {
 			s.OnFalseEvidence(donor)
-			return DonorStatus{}, errFalseRecord
+			return difference{}, errFalseRecord
 		}
 		ranges = ranges[offset+1:]
-		local := s.Replica.GetBucketDigests(remote.Index, scope)
+		local := known[remote.Index]
 		for index, digest := range remote.Digests {
-			if digest != 0 && digest != local[index] {
+			if digest != (replica.Digest{}) && (local == nil || digest != local[index]) {
 				buckets = append(buckets, replica.Bucket(int(remote.Index)*replica.BucketsPerRange+index))
 			}
 		}
 	}
+	return difference{status: reply.DonorStatus, mapVersion: mapVersion, salt: request.Salt, buckets: buckets}, nil
+}
+
+// fetchAll merges the buckets that takeBuckets returns, until it has no more. The first request has limit of them.
+func (p *pull) fetchAll(ctx context.Context, compared *difference, limit int, takeBuckets func(int) []replica.Bucket) error {
 	var start keyscan.Position
-	transfer, startedAt := &pull{Service: s, donor: donor, scope: scope}, s.GetGenerationHint()
-	for limit := minFetchBucketCount; len(buckets) > 0; {
-		recordCount := uint64(s.Replica.Storage.Count(replica.TableRecords))
-		if s.GetGenerationHint() > startedAt+minPullSeconds+recordCount/minRecordsPerSecond {
-			return DonorStatus{}, errDonorSlow
+	var buckets []replica.Bucket
+	for startedAt := p.GetGenerationHint(); ; {
+		buckets = append(buckets, takeBuckets(max(limit-len(buckets), 0))...)
+		if len(buckets) == 0 {
+			return nil
 		}
-		page, err := transfer.fetchBuckets(ctx, reply.Life, buckets[:min(len(buckets), limit)], start)
+		recordCount := uint64(p.Replica.Storage.Count(replica.TableRecords))
+		if p.GetGenerationHint() > startedAt+minPullSeconds+recordCount/minRecordsPerSecond {
+			return errDonorSlow
+		}
+		page, err := p.fetchBuckets(ctx, compared, buckets[:min(len(buckets), limit)], start)
 		if err != nil {
-			return DonorStatus{}, err
+			return err
 		}
 		count := int(page.BucketCount)
-		s.merged.addBuckets(mapVersion, buckets[:count])
+		p.merged.addBuckets(compared.mapVersion, buckets[:count])
 		buckets, start, limit = buckets[count:], page.Next, min(2*max(count, 1), maxFetchBucketCount)
 	}
-	return reply.DonorStatus, nil
 }
 
 // pullStatus merges only the generations of donor.
@@ -207,17 +259,20 @@ func (s *Service) learnGenerations(ctx context.Context, donor placement.NodeID, 
 }
 
 // fetchBuckets merges a prefix of buckets, from start on.
-func (p *pull) fetchBuckets(ctx context.Context, donorLife uint64, buckets []replica.Bucket, start keyscan.Position) (*FetchReply, error) {
-	request := &FetchRequest{Scope: p.scope, Start: start}
+func (p *pull) fetchBuckets(
+	ctx context.Context, compared *difference, buckets []replica.Bucket, start keyscan.Position,
+) (*FetchReply, error) {
+	request := &FetchRequest{Scope: p.scope, Salt: compared.salt, Start: start}
 	for _, bucket := range buckets {
-		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: p.Replica.GetSectionDigests(bucket, p.scope)})
+		digests := p.Replica.GetSectionDigests(bucket, p.scope, compared.salt)
+		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: digests})
 	}
 	var reply FetchReply
 	if err := p.Call(ctx, p.donor, request, &reply); err != nil {
 		return nil, err
 	}
 	hasProgress := reply.BucketCount > 0 || reply.Next > start && len(reply.Records) > 0
-	if reply.Life != donorLife || !hasProgress || int(reply.BucketCount) > len(request.Buckets) {
+	if reply.Life != compared.status.Life || !hasProgress || int(reply.BucketCount) > len(request.Buckets) {
 		return nil, errDonorRestarted
 	}
 	if err := p.mergePage(ctx, request, &reply); err != nil {

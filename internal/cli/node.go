@@ -31,6 +31,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&configFile, "config", "", "node configuration file")
 	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
-	command.AddCommand(newNodeDrainCommand(), newNodeWaitCommand(), newNodeReplaceCommand())
+	command.AddCommand(newNodeDrainCommand(), newNodeWaitCommand(), newNodeReplaceCommand(),
+		newNodeJoinTokenCommand(), newNodeJoinCommand(), newNodeSyncCommand())
 	return command
 }

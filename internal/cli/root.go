@@ -14,6 +14,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/hardening"
+	"sharevault/internal/join"
 	"sharevault/internal/node"
 	"sharevault/internal/token"
 )
@@ -81,13 +82,13 @@ func getExitCode(err error) int {
 	switch {
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, token.ErrNoAccessor):
 		return exitNotFound
-	case errors.Is(err, client.ErrConflict):
+	case errors.Is(err, client.ErrConflict), errors.Is(err, join.ErrConflict):
 		return exitConflict
-	case errors.Is(err, client.ErrUnavailable):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, join.ErrUnavailable), errors.Is(err, join.ErrLimited):
 		return exitUnavailable
 	case errors.Is(err, client.ErrIndeterminate):
 		return exitIndeterminate
-	case errors.Is(err, client.ErrPermissionDenied):
+	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, join.ErrDenied):
 		return exitPermissionDenied
 	case errors.Is(err, node.ErrReplaced):
 		return exitReplaced

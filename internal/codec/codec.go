@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -177,7 +178,8 @@ func (c *Codec) consumeBytes(length uint64) []byte {
 	return consumed
 }
 
-// List codes a slice with codeElement, which must code at least one byte.
+// List codes a slice with codeElement, which must code at least one byte. Decoding uses the capacity
+// of an empty list, and replaces any other.
 func List[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
 	length := uint64(len(*list))
 	Uint(c, &length)
@@ -187,12 +189,18 @@ func List[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
 		}
 		return
 	}
+	if len(*list) > 0 {
+		*list = nil
+	}
 	// The slice grows with the decoded input, so a false length allocates little.
 	const maxInitialCapacity = 256
-	if length > 0 {
+	if length > uint64(cap(*list)) {
 		*list = make([]T, 0, min(length, maxInitialCapacity))
 	}
 	for index := uint64(0); index < length && !c.hasFailed; index++ {
+		if len(*list) == cap(*list) {
+			*list = slices.Grow(*list, int(min(length-index, 7*index+1)))
+		}
 		*list = append(*list, *new(T))
 		codeElement(&(*list)[index], c)
 	}

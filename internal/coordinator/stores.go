@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"sharevault/internal/msglog"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -15,9 +17,9 @@ func (e *execution) logStoresLocked() (hasStores bool, err error) {
 	if e.isRead || e.coordinator.messageLog == nil {
 		return false, nil
 	}
-	for index := range e.outbox {
-		if request, isStore := e.outbox[index].request.(*register.StoreRequest); isStore && err == nil {
-			material := msglog.DescribeSentItem(msglog.PurposeStore, e.outbox[index].node, &request.Item)
+	for _, message := range e.outbox.getMessages() {
+		if request, isStore := message.request.(*register.StoreRequest); isStore && err == nil {
+			material := msglog.DescribeSentItem(msglog.PurposeStore, message.node, &request.Item)
 			hasStores, err = true, e.coordinator.messageLog.AppendMaterial(&material)
 		}
 	}
@@ -29,22 +31,22 @@ func (e *execution) logStoresLocked() (hasStores bool, err error) {
 	return hasStores, err
 }
 
-// sendStores sends the stores of outbox once their records are durable. They fail
-// like calls to unreachable nodes if logErr is not nil or the sync fails.
-func (e *execution) sendStores(outbox []outgoingMessage, logErr error) {
+// sendStores sends the stores in calls once their records are durable, and releases calls. They
+// fail like calls to unreachable nodes if logErr is not nil or the sync fails.
+func (e *execution) sendStores(calls *outbox, logErr error) {
 	if logErr != nil {
-		e.releaseStores(outbox, logErr)
+		e.releaseStores(calls, logErr)
 		return
 	}
 	// A goroutine keeps the sends of a batch of writes from delaying the next sync.
 	e.coordinator.messageLog.OnDurable(func(err error) {
-		e.coordinator.runtime.StartTask(func() { e.releaseStores(outbox, err) })
+		e.coordinator.runtime.StartTask(func() { e.releaseStores(calls, err) })
 	})
 }
 
-func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
+func (e *execution) releaseStores(calls *outbox, logErr error) {
 	e.mutex.Lock()
-	isDone := e.operation.IsDone()
+	isDone := e.isDone
 	e.senderCount++
 	defer e.finishSending()
 	if e.pendingSyncCount--; e.pendingSyncCount == 0 {
@@ -54,16 +56,16 @@ func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
 		}
 	}
 	e.mutex.Unlock()
-	for _, message := range outbox {
+	defer calls.releaseMessages()
+	now := time.Duration(e.coordinator.getUptime())
+	for index := range calls.messages {
+		message := &calls.messages[index]
 		switch call, _ := message.request.(register.Call); {
-		case !message.isStore():
-		case isDone:
-			clear(message.body)
+		case !message.isStore() || isDone:
 		case logErr != nil:
-			clear(message.body)
 			e.stepOperation(func() { e.operation.HandleReply(message.node, call, nil) })
 		default:
-			e.sendMessage(message)
+			e.sendMessage(message, now)
 		}
 	}
 }

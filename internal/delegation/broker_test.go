@@ -117,3 +117,60 @@ func TestBrokerRefusesPastItsLimits(t *testing.T) {
 	}
 	require.Equal(t, []register.SubmitReply{{}}, b.replies)
 }
+
+func TestTasksOfALateWorkerPassToAnother(t *testing.T) {
+	b := newTestBroker(t)
+	b.startPoll(1, "", 0)
+	b.startPoll(2, "", 10*time.Millisecond)
+	b.submitPath("app")
+	b.submitPath("app")
+	b.advanceTime(maxPollDelay)
+	require.Empty(t, b.tasks[2])
+	b.advanceTime(1)
+	require.Len(t, b.tasks[2], 2, "tasks of the successor, delivered and queued")
+
+	// The path stays with the successor, and the result of either worker ends a task.
+	b.startPoll(1, "", 0)
+	b.startPoll(2, "", 10*time.Millisecond)
+	b.submitPath("app")
+	require.Len(t, b.tasks[1], 1)
+	require.Len(t, b.tasks[2], 3)
+	for _, task := range append(b.tasks[1], b.tasks[2]...) {
+		b.HandleResult(prefixDecider(""), &ResultNotice{Ticket: task.Ticket})
+	}
+	require.Len(t, b.replies, 3)
+	require.Empty(t, b.paths)
+}
+
+// Each dead predecessor of a restarted worker would otherwise cost one command its timeout.
+func TestPollsOfDeadWorkersTakeNoTaskAfterARestart(t *testing.T) {
+	const lastWorker = 4
+	b := newTestBroker(t)
+	for id := range WorkerID(lastWorker + 1) {
+		b.startPoll(id, "", 0)
+		b.advanceTime(time.Second)
+	}
+	for index := range lastWorker + 1 {
+		b.submitPath(strings.Repeat("a", index+1))
+		require.Len(t, b.tasks[lastWorker], index+1)
+		b.startPoll(lastWorker, "", 0)
+	}
+}
+
+func TestRelaysAgreeOnOneOfEquallyNearWorkers(t *testing.T) {
+	selectWorker := func(path string, ids ...WorkerID) WorkerID {
+		b := newTestBroker(t)
+		for _, id := range ids {
+			b.startPoll(id, "", time.Millisecond)
+		}
+		b.submitPath(path)
+		return b.paths[path].worker.id
+	}
+	selected := map[WorkerID]bool{}
+	for _, path := range strings.Split("abcdefghijklmnopqrstuvwxyz", "") {
+		id := selectWorker(path, 1, 2, 3)
+		require.Equal(t, id, selectWorker(path, 3, 1, 2), path)
+		selected[id] = true
+	}
+	require.Len(t, selected, 3, "workers that have a path")
+}

@@ -100,15 +100,26 @@ func (c *capture) listMessages(t *testing.T) (messages []capturedMessage) {
 	return messages
 }
 
-// contributionReply has the layout of a reply to protocol.TypeContribute.
-type contributionReply struct{ terms [][]byte }
+// contributionReply has the layout of the one element of a reply to protocol.TypeContribute.
+type contributionReply struct {
+	terms [][]byte
+	// digests is that of the last term that has them.
+	digests sharing.StripeDigests
+}
 
 func (r *contributionReply) Code(c *codec.Codec) {
 	codec.List(c, &r.terms, func(term *[]byte, c *codec.Codec) {
-		codec.Uint(c, new(register.Timestamp))
-		c.Array(make([]byte, len(sharing.StripeDigests{})*len(sharing.Digest{})))
+		if c.Bytes(term); len(*term) == 0 {
+			return
+		}
 		new(sharing.Form).Code(c)
-		c.Bytes(term)
+		var hasDigests bool
+		if c.Bool(&hasDigests); hasDigests {
+			codec.Uint(c, new(register.Timestamp))
+			r.digests.Code(c)
+		} else {
+			c.Array(make([]byte, 16))
+		}
 	})
 }
 
@@ -121,7 +132,7 @@ func (m *capturedMessage) listPayloads(t *testing.T) [][]byte {
 		return [][]byte{request.Item.Data}
 	case m.messageType == protocol.TypeContribute && m.isReply:
 		var reply contributionReply
-		require.NoError(t, codec.Decode(m.body, &reply))
+		require.NoError(t, codec.Decode(m.body[1:], &reply))
 		return reply.terms
 	case m.messageType == protocol.TypeRebuildContribute && m.isReply:
 		var reply rebuild.Contributions

@@ -59,9 +59,16 @@ func (g *generator) createKeys(process Process) error {
 	}
 }
 
-// saveNodeIdentity keeps the node key of an interrupted call.
+// ensureNodeKey keeps the node key of an interrupted call.
+func ensureNodeKey(root, name string) error {
+	if _, err := identity.CreateNodeKey(GetNodeKeyFile(root, name)); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
+
 func (g *generator) saveNodeIdentity(name string, credentials *identity.Credentials) error {
-	if _, err := identity.CreateNodeKey(GetNodeKeyFile(g.Directory, name)); err != nil && !errors.Is(err, os.ErrExist) {
+	if err := ensureNodeKey(g.Directory, name); err != nil {
 		return err
 	}
 	return g.saveCredentials(name, credentials)

@@ -26,8 +26,9 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	}
 	undecided := state.undecided
 	state.undecided = undecided[:0]
+	classifier := state.record.Committed.State.NewItemClassifier(len(undecided))
 	for _, item := range undecided {
-		r.classifyItem(state, item)
+		r.classifyItemBy(classifier, state, item)
 	}
 }
 
@@ -84,6 +85,7 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 			}
 		}
 	}
+	_ = r.SaveBindings() // The next sweep retries.
 }
 
 func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err error) {
@@ -94,7 +96,7 @@ func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err 
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	if mayErase && err == nil {
-		err = r.deleteBindings(keys, key, writeID)
+		r.deleteBindings(keys, sharing.WriteName{Key: key, WriteID: writeID})
 	}
 	if err == nil {
 		keys.addExceptions(key, -1)

@@ -13,6 +13,8 @@ const ItemBufferSize = 5 << 10
 // whereas a new allocation is not.
 type scratchSpace struct {
 	record register.Record
+	item   register.Item
+	result readResult
 	buffer [ItemBufferSize]byte
 }
 
@@ -26,6 +28,6 @@ func acquireScratch() *scratchSpace {
 
 // releaseScratch does not clear the buffer. A caller that read an item must.
 func releaseScratch(scratch *scratchSpace) {
-	scratch.record = register.Record{}
+	scratch.record, scratch.item.Data = register.Record{}, nil
 	scratchPool.Put(scratch)
 }

@@ -106,8 +106,12 @@ func (w *world) findOrphan(m *machine) error {
 }
 
 func (m *machine) getItem(id store.ID) *register.Item {
+	return decodeStoredItem(id, m.disk.tables[replica.TableItems][id])
+}
+
+func decodeStoredItem(id store.ID, data []byte) *register.Item {
 	item := new(register.Item)
-	decodeMessage(m.disk.tables[replica.TableItems][id], item)
+	requireNoError(item.DecodeStored(sharing.WriteID(id), data))
 	return item
 }
 

@@ -79,7 +79,7 @@ func (s *Store) compactSegments(victims []victim) error {
 
 // moveRecords makes durable copies, and then points the index at them.
 func (s *Store) moveRecords(victims []victim) error {
-	outputs, err := s.createOutputs()
+	outputs, err := s.createOutputs(victims)
 	if err != nil {
 		return err
 	}
@@ -109,11 +109,13 @@ func (s *Store) moveRecords(victims []victim) error {
 
 // copyRecords appends the needed records of source to outputs.
 func (s *Store) copyRecords(source *victim, outputs []*output) error {
-	records, err := s.listRecords(s.lifetime, source.segment)
+	buffers := acquirePassBuffers()
+	defer passBuffersPool.Put(buffers)
+	records, err := s.listRecords(s.lifetime, source.segment, buffers)
 	if err != nil {
 		return err
 	}
-	reader := segmentReader{file: source.file, size: source.size}
+	reader := segmentReader{file: source.file, size: source.size, buffer: buffers.logBytes[:0]}
 	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > source.horizon }
 	for group := range s.selectCurrentRecords(source.segment, records, isNeeded) {
 		s.options.Gate.RunEach(len(group), func(index int) {
@@ -130,7 +132,7 @@ func (s *Store) copyRecords(source *victim, outputs []*output) error {
 			return err
 		}
 	}
-	return nil
+	return records.err
 }
 
 // runStep flushes target. Unless compaction is urgent, it then pauses for as long as the step took.
@@ -151,11 +153,11 @@ func (s *Store) runStep(target *output) error {
 // isRecordCurrent reports whether the index agrees with a record of owner. The
 // caller holds mutex.
 func (s *Store) isRecordCurrent(owner *segment, candidate *record) bool {
-	current, exists := s.tables[candidate.table].findLocation(candidate.id)
-	if candidate.isTombstone {
-		return !exists
+	if !candidate.isTombstone {
+		return owner.isValueCurrent(candidate.offset)
 	}
-	return current == candidate.getLocation(owner)
+	_, exists := s.tables[candidate.table].findLocation(candidate.id)
+	return !exists
 }
 
 func (s *Store) removeSegments(segments []*segment) (err error) {

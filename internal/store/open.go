@@ -34,6 +34,7 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 	}
 	options.ErasureDelay = cmp.Or(options.ErasureDelay, DefaultErasureDelay)
 	options.minSegmentSize = cmp.Or(options.minSegmentSize, defaultMinSegmentSize)
+	options.maxPendingChangeCount = cmp.Or(options.maxPendingChangeCount, defaultMaxPendingChangeCount)
 	s := &Store{
 		options:         options,
 		isReadOnly:      isReadOnly,
@@ -69,6 +70,12 @@ func (s *Store) lockDirectory() (err error) {
 	return err
 }
 
+// loadedSummary is a summary file and its records.
+type loadedSummary struct {
+	content []byte
+	records []record
+}
+
 func (s *Store) replayLog() error {
 	segments, orphanSummaries, err := s.listSegments()
 	if err != nil {
@@ -89,28 +96,38 @@ func (s *Store) replayLog() error {
 	// The next summary is read and decrypted while this one is applied.
 	var loads sync.WaitGroup
 	defer loads.Wait()
-	startLoad := func(index int) func() ([]record, error) {
-		load := sync.OnceValues(func() ([]record, error) { return s.loadSummary(segments[index]) })
+	var buffers [2]loadedSummary
+	startLoad := func(index int) func() (*loadedSummary, error) {
+		load := sync.OnceValues(func() (*loadedSummary, error) {
+			loaded := &buffers[index%2]
+			cursor, err := s.loadSummary(segments[index], &loaded.content)
+			if err == nil {
+				loaded.records, err = cursor.collectRecords(loaded.records)
+			}
+			return loaded, err
+		})
 		if index < len(segments) {
 			loads.Go(func() { _, _ = load() }) // The next call returns the same results.
 		}
 		return load
 	}
-	nextLoad := startLoad(0)
+	builder, nextLoad := &indexBuilder{store: s}, startLoad(0)
 	for index, current := range segments {
 		load := nextLoad
 		nextLoad = startLoad(index + 1)
-		if current.number == s.lastSegmentNumber {
-			return fmt.Errorf("two files have segment number %08x", current.number)
+		// The names sort by format first, and no release writes an older format than it has found.
+		if current.number <= s.lastSegmentNumber {
+			return fmt.Errorf("segment %08x follows %08x, expected a higher number", current.number, s.lastSegmentNumber)
 		}
 		if err := s.addSegment(current); err != nil {
 			return err
 		}
 		s.lastSegmentNumber = current.number
-		if err := s.replaySegment(current, load); err != nil {
+		if err := s.replaySegment(current, load, builder); err != nil {
 			return err
 		}
 	}
+	builder.applyChanges()
 	return nil
 }
 
@@ -144,31 +161,28 @@ func (s *Store) listSegments() (segments []*segment, orphanSummaries []segmentNa
 	return segments, orphanSummaries, nil
 }
 
-func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, error)) (err error) {
+func (s *Store) replaySegment(
+	current *segment, loadSummary func() (*loadedSummary, error), builder *indexBuilder,
+) (err error) {
 	if current.file, err = s.options.FS.OpenFile(current.logPath, s.isReadOnly); err != nil {
 		return err
 	}
 	if current.fileSize, err = current.file.GetSize(); err != nil {
 		return err
 	}
-	records, err := loadSummary()
+	loaded, err := loadSummary()
 	if diskio.IsDescriptorError(err) {
 		return err
 	}
-	hasSummary := err == nil
+	records, hasSummary := loaded.records, err == nil
 	if !hasSummary {
 		if records, err = s.recoverRecords(current); err != nil {
 			return err
 		}
 	}
-	for chunk := range slices.Chunk(records, PrefetchCount) {
-		prefetchRecords(&s.tables, chunk)
-		for i := range chunk {
-			s.applyRecord(current, &chunk[i])
-		}
-	}
+	builder.addRecords(current, records)
 	if hasSummary {
-		current.summarySize, current.isSealed = getSummarySize(records), true
+		current.summarySize, current.isSealed = int64(len(loaded.content)), true
 		return nil
 	}
 	current.records = records
@@ -191,7 +205,7 @@ func (s *Store) recoverRecords(source *segment) ([]record, error) {
 			return nil, err
 		}
 	}
-	result, err := scanSegment(source.file, source.cipher, source.fileSize)
+	result, err := scanSegment(source.file, &source.cipher, source.fileSize)
 	if err != nil {
 		return nil, err
 	}
