@@ -24,7 +24,7 @@ func openWriterKeys(settings *config.Client) (*writerkey.RingFile, error) {
 func (c *Client) splitValue(path string, writeID sharing.WriteID, value []byte) (*sharing.Split, error) {
 	envelope := c.writerKeys.GetRing().SealValue(path, writeID, value)
 	defer clear(envelope)
-	return c.itemFormat.SplitSecret(rand.Reader, path, writeID, envelope)
+	return sharing.SplitSecret(rand.Reader, path, writeID, envelope)
 }
 
 // authenticateValue returns the verified envelope in combined, or zeroes combined.

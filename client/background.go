@@ -1,13 +1,7 @@
 package client
 
-import (
-	"sharevault/internal/admission"
-	"sharevault/internal/coordinator"
-)
+import "sharevault/internal/coordinator"
 
 // GetCoordinator lets the background tasks of a gateway share the client's connections and
 // message log. It is not part of the stable API.
 func (c *Client) GetCoordinator() *coordinator.Coordinator { return c.coordinator }
-
-// GetLimiter lets a gateway pace its connections by the client's load. It is not part of the stable API.
-func (c *Client) GetLimiter() *admission.Limiter { return c.limiter }

@@ -17,7 +17,6 @@ import (
 	"sharevault/internal/access"
 	"sharevault/internal/admission"
 	"sharevault/internal/config"
-	"sharevault/internal/contention"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
@@ -36,9 +35,8 @@ type Client struct {
 	coordinator                     *coordinator.Coordinator
 	limiter                         *admission.Limiter
 	writerKeys                      *writerkey.RingFile
-	readContention, writeContention *contention.Table
+	readContention, writeContention *contentionTable
 	deleteRetention                 time.Duration
-	itemFormat                      sharing.Format
 }
 
 // Open returns a client for the cluster that the TOML file configFile describes.
@@ -66,10 +64,9 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 	})
 	return &Client{
 		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
-		limiter:        admission.NewLimiter(opened.GetPool().GetSaturationDelay),
-		readContention: contention.NewTable(), writeContention: contention.NewTable(),
+		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
+		readContention: newContentionTable(), writeContention: newContentionTable(),
 		deleteRetention: cmp.Or(time.Duration(settings.DeleteRetentionSeconds)*time.Second, DefaultDeleteRetention),
-		itemFormat:      settings.ItemFormat,
 	}, nil
 }
 
@@ -111,10 +108,10 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	if err := c.acquireSlot(ctx); err != nil {
 		return Secret{}, err
 	}
-	defer c.limiter.ReleaseSlot(ctx)
-	entry := c.readContention.GetEntry(path)
-	result := c.coordinator.Read(ctx, path, entry.IsContended())
-	entry.RecordResult(result.IsContended)
+	defer c.limiter.ReleaseSlot()
+	entry := c.readContention.getEntry(path)
+	result := c.coordinator.Read(ctx, path, entry.isContended())
+	entry.recordResult(result.IsContended)
 	metadata := Metadata{Version: result.Value.Version, CreatedAt: convertTimestamp(result.Value.CreatedAt)}
 	switch {
 	case !result.IsAnswered:
@@ -170,7 +167,7 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 	if err := c.acquireSlot(ctx); err != nil {
 		return Metadata{}, err
 	}
-	defer c.limiter.ReleaseSlot(ctx)
+	defer c.limiter.ReleaseSlot()
 	result, err := c.coordinator.RetryWrite(ctx, command, func(command register.Command) (register.WriterResult, error) {
 		return c.attemptWrite(ctx, path, command, value)
 	})
@@ -201,12 +198,12 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 		}
 		defer split.Clear()
 	}
-	entry := c.writeContention.GetEntry(path)
-	isContended := entry.IsContended()
+	entry := c.writeContention.getEntry(path)
+	isContended := entry.isContended()
 	result := c.coordinator.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
 		return register.NewWriter(environment, clusterMap, path, command, split, isContended)
 	})
-	entry.RecordResult(result.IsContended)
+	entry.recordResult(result.IsContended)
 	return result, nil
 }
 
@@ -214,20 +211,9 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 // before they start, or soon will.
 func (c *Client) IsOverloaded() bool { return c.limiter.IsOverloaded() }
 
-var errOverloaded = fmt.Errorf("%w: %w", ErrUnavailable, ErrOverloaded)
-
-// CheckCapacity returns [ErrOverloaded] if an operation would be refused with it at present, so
-// that a caller can skip the preparation of that operation.
-func (c *Client) CheckCapacity() error {
-	if c.limiter.CheckCapacity() != nil {
-		return errOverloaded
-	}
-	return nil
-}
-
 func (c *Client) acquireSlot(ctx context.Context) error {
-	if c.limiter.AcquireSlot(ctx) != nil {
-		return errOverloaded
+	if err := c.limiter.AcquireSlot(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return nil
 }

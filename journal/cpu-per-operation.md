@@ -152,4 +152,4 @@ Single changes to 8f388c9 followed, on another machine and with a window of 8 s:
 - A profile at saturation showed refreshes and repairs without any fault. Writes take queueing for slowness and spend
   spares: after the preload, 1, 2 and 9% of the stripes had used one, and none without the avoidance. I guessed
   that this explained the lost throughput, but it is at most 7%. The larger tolerance did not stop it. Not fixed.
-- The rest was [later found](message-cost.md#the-lost-throughput) to have the same cause, in reads too.
+- The rest of the lost throughput is not attributed.

@@ -2,8 +2,6 @@
 
 The [run on 600 nodes](scale.md) missed three targets of a node: it wrote 7 MB/s for 0.4 MB/s of new items, restarted in 21 s, and peaked at 565 MiB. "Before" is `e9de97f`. All runs shared their cores and the disk, at load averages of 30 to 160 on 18 cores, so only CPU times and byte counts are comparable. A dependent cache miss cost 220 ns even in a quiet minute.
 
-[A smaller node](node-size.md) and [its CPU time](node-cpu.md) have the later changes.
-
 ## Write amplification
 
 The guess was the 15% garbage limit. It was one of four causes:

@@ -28,8 +28,6 @@ Each triple loss that is not local is one of `s1`, `s2`, `s3` with both pieces t
 | One parity per stripe | It survives one loss, and a parity over 4 shares needs 4 helpers. Not built. |
 | Sub-sharing each share among 3 neighbours | 16 × (1 + 3) = 64 nodes per write instead of 28, and the pieces alone determine the secret. Not built. |
 
-[Compact items](compact-items.md) later replaced the AES seed, the alignment and the mask keys that are described below.
-
 ## Masks
 
 Without masks the target would receive 3 items, and so hold 3 of the 8 dimensions. Each pair of helpers adds one keystream, keyed by its pairwise key and the whole spec. A contribution from another epoch, write or helper list then turns the sum into noise, which the digest rejects.

@@ -159,5 +159,3 @@ the log 2.0, storing 2.0, sealing 1.7.
 ## Review of two shortcuts
 
 `HasOrdinaryItem` validates an order without the record, and `MergeBindings` takes an equal section digest as proof that a write is current. A second reading found no path by which either gives a node a second slot, loses a binding or skips a repair. `replica/shortcuts_test.go` compares each with the record over random commits, moves, early and late items, sweeps and restarts. One harmless flaw remains, found by reading: bindings of a write that is retired across a restart leave a residue in the section's summary, which causes extra inspections until the next start.
-
-[The cost of each repaired item](repair-per-item.md) continues this entry with compact items.

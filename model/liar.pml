@@ -5,8 +5,6 @@
  * quorum are 2. Clients make two proposals, and the liar forges one above each. It may claim any
  * proposal in a promise, a read reply or a catch-up. Unless it WITHHOLDS, it reports no ballot below
  * its true vote, and donates that vote too. One honest member may restart with an empty disk.
- * It and the liar are the homes. A strict read quorum is both homes or any 3 members, and a write is
- * confirmed once it is acknowledged and both homes know of it (confirmation.go).
  *
  * Assertions:
  *   1. No honest member accepts or commits a forged proposal, and no client extends one.
@@ -14,8 +12,6 @@
  *      or the first is UNSIGNED, as in record format 1, that holds also if it is only chosen.
  *   3. A read returns a proposal of a client. Unless the liar WITHHOLDS, none that is acknowledged is higher.
  *   4. A catch-up leaves an acknowledged proposal on as many honest members as a write quorum has.
- *   5. Even if the liar WITHHOLDS, no read of both homes is below a confirmed write, and no read of
- *      3 members is below an acknowledged one.
  *
  * configuration: -DSIGNED
  * configuration: -DUNSIGNED
@@ -29,9 +25,7 @@
  * seeded-bug: MERGE_ONE_CLAIM a catch-up believes one donor
  * seeded-bug: MERGE_ONLY_WITNESSED a catch-up drops a signed proposal that one donor has
  * seeded-bug: BELIEVE_ONE_RECOVERY -DWITHHOLDS the liar alone completes a catch-up
- * seeded-bug: SKIP_CONFIRMATION -DWITHHOLDS a writer does not wait for a late home
- * seeded-bug: COUNT_SPARE_AS_HOME -DWITHHOLDS a reader takes any 2 members for a strict quorum
- * seeded-bug: LIMIT_OF_READS -DWITHHOLDS no bug: a withheld vote can make a read stale after a timeout
+ * seeded-bug: LIMIT_OF_READS -DWITHHOLDS no bug: a withheld vote can make a read stale
  * seeded-bug: LIMIT_OF_CHOICE -DWITHHOLDS no bug: a withheld vote can lose an unacknowledged proposal
  */
 
@@ -39,7 +33,6 @@
 #define WRITE_QUORUM 4
 #define ACCEPT_QUORUM 2
 #define READ_QUORUM 2
-#define STRICT_READ_QUORUM 3
 #define WITNESS_COUNT 2
 #define LIAR 0
 #define RESTARTED 1
@@ -57,7 +50,6 @@ byte reported[MEMBER_COUNT] = NONE;    /* the proposal in each promise */
 byte voted[MEMBER_COUNT];              /* the latest vote in the present epoch */
 byte adopted = NONE;                   /* what SECOND extends, once its accept is sent */
 byte acknowledged;                     /* the highest acknowledged proposal */
-byte confirmed;                        /* the highest confirmed proposal */
 bool is_first_chosen, is_first_acknowledged, has_restarted;
 byte first_vote_count;
 hidden byte i, j, donated, swapped;
@@ -151,21 +143,6 @@ inline restart_member(claim) {
 #endif
 #define IS_RETURNABLE(b) (IS_KNOWN_CHOSEN(b) && COUNT(HAS_LOW_FLOOR, b) >= READ_QUORUM)
 
-#ifdef COUNT_SPARE_AS_HOME
-#define IS_RETURNABLE_BY_HOMES(b) IS_RETURNABLE(b)
-#else
-#define IS_RETURNABLE_BY_HOMES(b) (IS_KNOWN_CHOSEN(b) && HAS_LOW_FLOOR(LIAR, b) && HAS_LOW_FLOOR(RESTARTED, b))
-#endif
-#define IS_RETURNABLE_BY_MEMBERS(b) (IS_KNOWN_CHOSEN(b) && COUNT(HAS_LOW_FLOOR, b) >= STRICT_READ_QUORUM)
-
-/* Writer: confirmation.go. The liar confirms anything. */
-
-#ifdef SKIP_CONFIRMATION
-#define IS_CONFIRMED true
-#else
-#define IS_CONFIRMED (FLOOR(RESTARTED) >= acknowledged)
-#endif
-
 #if (defined(WITHHOLDS) || defined(UNSIGNED)) && !defined(LIMIT_OF_CHOICE)
 #define MUST_EXTEND_FIRST is_first_acknowledged
 #else
@@ -190,11 +167,6 @@ inline check_invariants() {
 	assert(COUNT(IS_HONEST_HOLDER, acknowledged) >= WRITE_QUORUM - 1);
 	assert(!MUST_EXTEND_FIRST || adopted == NONE || adopted == FIRST);
 	for (i : 0 .. HIGHEST) { assert(!IS_RETURNABLE(i) || EXISTS(i) && i >= LOWEST_READ) }
-	confirmed = (IS_CONFIRMED -> acknowledged : confirmed);
-	for (i : 0 .. HIGHEST) {
-		assert(!IS_RETURNABLE_BY_HOMES(i) || i >= confirmed);
-		assert(!IS_RETURNABLE_BY_MEMBERS(i) || i >= acknowledged)
-	}
 	skip
 }
 

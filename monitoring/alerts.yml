@@ -3,16 +3,6 @@
 groups:
   - name: sharevault
     rules:
-      - alert: SharevaultKeysUnreadable
-        expr: max(sharevault_cluster_readable_fraction) < 1
-        for: 1m
-        labels: {severity: critical}
-        annotations: {summary: "Reads fail for some keys; the status page has the next step."}
-      - alert: SharevaultKeysUnwritable
-        expr: max(sharevault_cluster_writable_fraction) < 1
-        for: 1m
-        labels: {severity: critical}
-        annotations: {summary: "Puts fail for some keys; the status page has the next step."}
       - alert: SharevaultSharesLow
         expr: max(sharevault_cluster_fewest_shares) < 12
         for: 2m
@@ -69,19 +59,6 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Nodes in {{ $labels.site }} are unreachable or not ready."}
-      # docs/operations/daily.md derives the deadline.
-      - alert: SharevaultReplacementOverdue
-        expr: >-
-          count by (site) (max by (site, group, rack) (max_over_time(sharevault_node_up[4h])) == 0
-          and max by (site, group, rack) (sharevault_node_up)
-          and max by (site, group, rack) (last_over_time(sharevault_node_up[1d] offset 4h)))
-        labels: {severity: critical}
-        annotations: {summary: "Nodes in {{ $labels.site }} have been down for 4 hours, the deadline of a replacement."}
-      - alert: SharevaultGroupAtQuorumLimit
-        expr: count by (site, group) (max by (site, group, rack) (sharevault_node_up) == 0) == 3
-        for: 5m
-        labels: {severity: critical}
-        annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} loses its quorum with the next death."}
       - alert: SharevaultNodeRestarting
         expr: max by (site, group, rack) (changes(sharevault_node_start_timestamp_seconds[30m])) > 3
         labels: {severity: warning}
@@ -104,57 +81,6 @@ groups:
         expr: min by (instance) (sharevault_gateway_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}
         annotations: {summary: "A certificate of gateway {{ $labels.instance }} expires within 21 days."}
-      - alert: SharevaultMonitorCertificateExpiring
-        expr: min by (instance) (sharevault_monitor_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
-        labels: {severity: warning}
-        annotations: {summary: "The certificate of monitor {{ $labels.instance }} expires within 21 days."}
-      - alert: SharevaultServerCertificateExpiring
-        expr: max by (role, address) (sharevault_server_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
-        labels: {severity: warning}
-        annotations: {summary: "The certificate of {{ $labels.role }} {{ $labels.address }} expires within 21 days."}
-      - alert: SharevaultGatewayDiskSpaceLow
-        expr: >-
-          min by (instance, log) (sharevault_gateway_file_system_available_bytes / sharevault_gateway_file_system_bytes) < 0.15
-          or min by (instance, log) (predict_linear(sharevault_gateway_file_system_available_bytes[30m], 86400)) < 0
-        for: 30m
-        labels: {severity: warning}
-        annotations: {summary: "The disk of the {{ $labels.log }} log of gateway {{ $labels.instance }} is over 85% full, or fills within a day."}
-      # Tokens that share a name are rotations of one, and share their history.
-      - record: name:sharevault_gateway_token_requests:increase5m
-        expr: >-
-          sum by (name) (increase(sharevault_gateway_token_requests_total[5m]) + increase(sharevault_gateway_token_limited_total[5m]))
-      - alert: SharevaultTokenVolumeUnusual
-        expr: >-
-          name:sharevault_gateway_token_requests:increase5m > 1000
-          unless name:sharevault_gateway_token_requests:increase5m
-          <= 3 * max_over_time(name:sharevault_gateway_token_requests:increase5m[7d] offset 1h)
-        labels: {severity: critical}
-        annotations: {summary: "Token {{ $labels.name }} made over 3 times its last week's peak of requests in 5 minutes."}
-      - alert: SharevaultTokenRateLimited
-        expr: sum by (name, accessor) (increase(sharevault_gateway_token_limited_total[5m])) > 100
-        labels: {severity: warning}
-        annotations: {summary: "Token {{ $labels.name }} ({{ $labels.accessor }}) exceeds its rate limit."}
-      - alert: SharevaultTokenDenied
-        expr: sum by (name, accessor) (increase(sharevault_gateway_token_denied_total[5m])) > 10
-        labels: {severity: warning}
-        annotations: {summary: "Token {{ $labels.name }} ({{ $labels.accessor }}) has expired, or requests paths beyond its rights."}
-      - alert: SharevaultRequestsDenied
-        expr: sum by (instance) (increase(sharevault_gateway_requests_total{outcome="denied"}[5m])) > 100
-        labels: {severity: warning}
-        annotations: {summary: "Gateway {{ $labels.instance }} denied over 100 requests in 5 minutes."}
-      - alert: SharevaultTokenExpiring
-        # In the last fifth of a lifetime of a day or more, and for at most 7 days. An idle token with a successor is rotated.
-        expr: >-
-          max by (name, accessor) (
-          sharevault_gateway_token_expiry_timestamp_seconds - time() > 0
-          < clamp_max((sharevault_gateway_token_expiry_timestamp_seconds - sharevault_gateway_token_created_timestamp_seconds >= 86400) / 5, 7 * 86400))
-          unless (
-          max by (name, accessor) (sharevault_gateway_token_expiry_timestamp_seconds)
-          < on (name) group_left max by (name) (sharevault_gateway_token_expiry_timestamp_seconds)
-          and sum by (name, accessor) (increase(sharevault_gateway_token_requests_total[10m])) == 0)
-        for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "Token {{ $labels.name }} ({{ $labels.accessor }}) expires soon."}
       - alert: SharevaultGatewayDown
         expr: max by (instance) (up{job="sharevault-gateway"}) unless on (instance) sharevault_gateway_ready == 1
         for: 2m
@@ -163,7 +89,7 @@ groups:
       - alert: SharevaultRequestsFailing
         expr: >-
           sum by (instance) (rate(sharevault_gateway_requests_total{outcome=~"unavailable|indeterminate|overloaded"}[5m]))
-          / sum by (instance) (rate(sharevault_gateway_requests_total{outcome!~"denied|rate-limited|invalid|unsupported"}[5m])) > 0.01
+          / sum by (instance) (rate(sharevault_gateway_requests_total{outcome!~"denied|invalid|unsupported"}[5m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Gateway {{ $labels.instance }} fails over 1% of its requests."}

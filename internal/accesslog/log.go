@@ -3,15 +3,14 @@
 package accesslog
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -24,13 +23,33 @@ const (
 	// maxFileCount files share the size limit equally.
 	maxFileCount = 64
 
-	// A log is busy for busyInterval after a write.
-	busyInterval = 500 * time.Microsecond
-
 	fileNameFormat = "access-v1-%010d.jsonl"
 )
 
 var fileNamePattern = regexp.MustCompile(`^access-v1-(\d{10})\.jsonl$`)
+
+// Record is one line of the log.
+type Record struct {
+	Time time.Time `json:"time"`
+	// Request is equal in the two records of a write or delete.
+	Request       string `json:"request"`
+	RemoteAddress string `json:"remote_address,omitempty"`
+	// Command, User and Certificate identify the source of a record of a [Client].
+	Command     string `json:"command,omitempty"`
+	User        string `json:"user,omitempty"`
+	Certificate string `json:"certificate,omitempty"`
+	// Accessor and TokenName are empty if the token is unknown.
+	Accessor  string `json:"accessor,omitempty"`
+	TokenName string `json:"token_name,omitempty"`
+	Operation string `json:"operation"`
+	Path      string `json:"path,omitempty"`
+	Outcome   string `json:"outcome"`
+	Status    int    `json:"status,omitempty"`
+	Version   uint64 `json:"version,omitempty"`
+	// OmittedCount is the number of earlier requests without a known token that a
+	// rate limit kept out of the log.
+	OmittedCount int64 `json:"omitted_count,omitempty"`
+}
 
 // Log is safe for concurrent use. Logs without a size limit can share a directory.
 type Log struct {
@@ -40,12 +59,6 @@ type Log struct {
 	logger      *slog.Logger
 	rotations   sync.WaitGroup
 
-	// batchMutex guards openBatch, which is nil or awaits its write, and startedAt of the last batch.
-	batchMutex sync.Mutex
-	openBatch  *batch
-	startedAt  time.Time
-
-	// mutex guards the file, and is acquired before batchMutex.
 	mutex sync.Mutex
 	// file is nil after a failed rotation.
 	file     *os.File
@@ -56,17 +69,6 @@ type Log struct {
 	isFailing  bool
 	isClosed   bool
 }
-
-// A batch holds the lines that share one system call.
-type batch struct {
-	lines   *[]byte
-	written sync.WaitGroup
-	// The first writtenSize bytes of lines are in a file, and err is the result of the rest.
-	writtenSize int
-	err         error
-}
-
-var linesPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Open starts a new file in directory, which it creates if needed. Unless maxSize
 // is 0, the oldest files are removed so that all files together stay below maxSize bytes.
@@ -79,77 +81,41 @@ func Open(directory string, maxSize int64, logger *slog.Logger) (*Log, error) {
 }
 
 // Append passes record to the kernel, so that it survives a crash of the process.
-// It does not wait for the disk. The first of concurrent callers writes for all.
+// It does not wait for the disk.
 func (l *Log) Append(record *Record) error {
-	l.batchMutex.Lock()
-	current, isWriter, isBusy := l.openBatch, l.openBatch == nil, false
-	if isWriter {
-		current = new(batch)
-		current.lines, _ = linesPool.Get().(*[]byte)
-		current.written.Add(1)
-		now := time.Now()
-		l.openBatch, l.startedAt, isBusy = current, now, now.Sub(l.startedAt) < busyInterval
+	line, err := json.Marshal(record)
+	if err != nil {
+		return err
 	}
-	*current.lines = record.appendLine(*current.lines)
-	end := len(*current.lines)
-	l.batchMutex.Unlock()
-	if isBusy {
-		runtime.Gosched() // Runnable requests join the batch.
-	}
-	if isWriter {
-		l.writeOpenBatch()
-	}
-	if current.written.Wait(); end <= current.writtenSize {
-		return nil
-	}
-	return current.err
-}
-
-func (l *Log) writeOpenBatch() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.batchMutex.Lock()
-	current := l.openBatch
-	l.openBatch = nil
-	l.batchMutex.Unlock()
-	defer current.written.Done()
 	if l.isClosed {
-		current.err = os.ErrClosed
-		return
+		return os.ErrClosed
 	}
-	for lines := *current.lines; current.writtenSize < len(lines) && current.err == nil; {
-		var size int
-		size, current.err = l.writeLines(lines[current.writtenSize:])
-		current.writtenSize += size
+	err = l.writeLine(append(line, '\n'))
+	if err != nil && !l.isFailing {
+		l.logger.Error("access log is not writable; requests are refused", "error", err)
 	}
-	if current.err != nil && !l.isFailing {
-		l.logger.Error("access log is not writable; requests are refused", "error", current.err)
-	}
-	l.isFailing = current.err != nil
-	*current.lines = (*current.lines)[:0]
-	linesPool.Put(current.lines)
+	l.isFailing = err != nil
+	return err
 }
 
-// writeLines writes the first of lines, and as many others as fit into the same file.
-func (l *Log) writeLines(lines []byte) (size int, err error) {
-	firstSize := int64(bytes.IndexByte(lines, '\n') + 1)
+func (l *Log) writeLine(line []byte) error {
 	isDetached := l.file != nil && !l.isFileInPlace()
 	if isDetached {
 		l.logger.Warn("the active access log file was removed, renamed or changed; starting a new one", "file",
 			l.file.Name())
 	}
-	if isDetached || l.file == nil || l.fileSize > 0 && l.fileSize+firstSize > l.maxFileSize {
+	if isDetached || l.file == nil || l.fileSize > 0 && l.fileSize+int64(len(line)) > l.maxFileSize {
 		if err := l.startFile(); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	space := min(max(l.maxFileSize-l.fileSize, firstSize), int64(len(lines)))
-	size = bytes.LastIndexByte(lines[:space], '\n') + 1
-	if _, err := l.file.Write(lines[:size]); err != nil {
-		return 0, errors.Join(err, l.file.Truncate(l.fileSize))
+	if _, err := l.file.Write(line); err != nil {
+		return errors.Join(err, l.file.Truncate(l.fileSize))
 	}
-	l.fileSize += int64(size)
-	return size, nil
+	l.fileSize += int64(len(line))
+	return nil
 }
 
 // isFileInPlace reports whether the name of the active file still leads to it, and

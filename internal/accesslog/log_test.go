@@ -2,21 +2,16 @@ package accesslog
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 )
 
 func openLog(t testing.TB, directory string, maxSize int64) *Log {
@@ -142,41 +137,4 @@ func TestLogWithoutALimitRemovesNoFile(t *testing.T) {
 	require.NoError(t, os.Truncate(oldest, 8<<30)) // The file is sparse.
 	require.NoError(t, openLog(t, directory, 0).Close())
 	require.FileExists(t, oldest)
-}
-
-func TestLineEqualsTheJSONEncodingOfEveryField(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		record := rapid.Make[Record]().Draw(t, "record")
-		record.Time = time.Unix(1_800_000_000, rapid.Int64Range(0, 1e9).Draw(t, "nanoseconds")).UTC()
-		expected, err := json.Marshal(&record)
-		require.NoError(t, err)
-		require.Equal(t, string(expected)+"\n", string(record.appendLine(nil)))
-	})
-}
-
-func TestConcurrentRecordsAreWholeAndRespectTheFileSize(t *testing.T) {
-	const writerCount, recordCount, maxFileSize = 50, 10, 1 << 10
-	directory := t.TempDir()
-	log := openLog(t, directory, maxFileCount*maxFileSize)
-	var writers sync.WaitGroup
-	for index := range uint64(writerCount) {
-		writers.Go(func() {
-			for offset := range uint64(recordCount) {
-				assert.NoError(t, log.Append(&Record{Version: index*recordCount + offset}))
-			}
-		})
-	}
-	writers.Wait()
-	records, _ := readRecords(t, directory)
-	require.NoError(t, log.Close())
-	require.Len(t, records, writerCount*recordCount)
-	slices.SortFunc(records, func(a, b Record) int { return cmp.Compare(a.Version, b.Version) })
-	for index, record := range records {
-		require.EqualValues(t, index, record.Version)
-	}
-	for number := range log.fileNumber {
-		info, err := os.Stat(log.getFilePath(number + 1))
-		require.NoError(t, err)
-		require.LessOrEqual(t, info.Size(), int64(maxFileSize))
-	}
 }

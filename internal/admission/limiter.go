@@ -10,82 +10,69 @@ import (
 	"time"
 )
 
-// See journal/overload.md for the choice of these values.
+// A new operation is refused if the oldest waiting one has waited for
+// maxQueueingTime, or for maxLongQueueingTime while longQueueLength others wait. A
+// closed loop with few workers is thus only slowed down, and an open loop is refused
+// before it needs many connections.
 const (
-	// maxLatency is the mean time, from arrival to completion, at which the backlog is too long.
-	maxLatency = 500 * time.Millisecond
-	// recentPeriod gives a second estimate of the throughput, for the start of a load. The queue
-	// may always hold the work of that time.
-	recentPeriod = 100 * time.Millisecond
-	// A smaller backlog or saturation delay causes no refusal below the limit.
-	minOverloadDelay  = 30 * time.Millisecond
-	minRefusedBacklog = 32
-	// A first refusal needs a backlog that has grown in minGrowthCount intervals. The workers of a
-	// closed loop start sooner, and then add nothing. Each request of a server holds a connection, so
-	// a server with largeBacklog waits only for minServerGrowthCount.
-	minGrowthCount       = 8
-	minServerGrowthCount = 3
-	largeBacklog         = 768
-	// Instead of growth, minTimeoutCount timeouts suffice, with one for every completionsPerTimeout completions.
-	minTimeoutCount       = 8
-	completionsPerTimeout = 16
-	// maxQueueingTime and maxQueueLength end a queue that grows too slowly or too fast to be detected.
-	maxQueueingTime = 2 * time.Second
-	maxQueueLength  = 1 << 14
-	// holdTime is how long a refusal affects the limiter.
-	holdTime = 2 * time.Second
-	// sheddingPolicy applies once there is a refusal for every completionsPerRefusal completions.
-	completionsPerRefusal = 4
-	// Under that policy the work of minServiceTime may always run, which keeps messages in batches.
-	minServiceTime = 125 * time.Millisecond
+	maxQueueingTime     = 2 * time.Second
+	longQueueLength     = 512
+	maxLongQueueingTime = 400 * time.Millisecond
+	maxQueueLength      = 1 << 14
 )
 
-var (
-	// Longer queues in the cluster batch its messages better, so a closed loop gets more concurrency.
-	normalPolicy = limitPolicy{targetDelay: 100 * time.Millisecond, minLimit: 256, recoveryDivisor: 1}
-	// Refusals show that the load does not slow down with the cluster. Short queues keep them quick.
-	sheddingPolicy = limitPolicy{targetDelay: 20 * time.Millisecond, minLimit: 8, recoveryDivisor: 4}
+// A refusal shows that the load does not slow down with the cluster. For sheddingTime
+// after each, the limit can fall to minSheddingLimit, and the queue is no longer than
+// the limit. A slow cluster would otherwise spend all its time on operations that reach
+// their timeouts. See journal/overload.md.
+const (
+	sheddingTime     = 2 * time.Second
+	minSheddingLimit = 32
+)
+
+const (
+	minLimit = 256
+	maxLimit = 4096
+	// targetCongestion is far above the queueing of a cluster below its capacity,
+	// and far below the timeouts that send items to spares.
+	targetCongestion = 100 * time.Millisecond
+	// The limit changes at most once per adjustmentInterval. It rises more slowly than
+	// it falls, because the estimate of the congestion lags behind.
+	adjustmentInterval = 100 * time.Millisecond
+	decreaseDivisor    = 8
+	increaseDivisor    = 24
 )
 
 // ErrOverloaded reports an operation that was refused before it started.
 var ErrOverloaded = errors.New("the cluster is overloaded, and too many earlier operations are waiting")
 
-// Limiter lowers its limit while the cluster is saturated and raises it otherwise.
+// Limiter lowers its limit while the cluster is congested and raises it otherwise.
 // Operations above the limit wait in arrival order. It is safe for concurrent use.
 type Limiter struct {
-	getSaturationDelay func() time.Duration
-	// All other times are relative to createdAt.
-	createdAt time.Time
+	getCongestion func() time.Duration
 
-	mutex        sync.Mutex
-	runningCount int
-	limit        concurrencyLimit
-	history      loadHistory
-	waiters      list.List
-	isServer     bool
-	// refusingUntil is holdTime after the last refusal, and sheddingUntil ends sheddingPolicy.
-	refusingUntil, sheddingUntil time.Duration
+	mutex               sync.Mutex
+	limit, runningCount int
+	adjustedAt          time.Time
+	refusedAt           time.Time
+	waiters             list.List
 }
 
 type waiter struct {
-	queuedAt time.Duration
+	queuedAt time.Time
 	admitted chan struct{}
 }
 
-// NewLimiter returns a limiter that reads the cluster's queueing delay from getSaturationDelay.
-func NewLimiter(getSaturationDelay func() time.Duration) *Limiter {
-	return &Limiter{
-		getSaturationDelay: getSaturationDelay, createdAt: time.Now(),
-		limit: concurrencyLimit{value: maxLimit},
-	}
+// NewLimiter returns a limiter that reads the cluster's queueing delay from getCongestion.
+func NewLimiter(getCongestion func() time.Duration) *Limiter {
+	return &Limiter{getCongestion: getCongestion, limit: maxLimit}
 }
 
-// IsOverloaded reports whether operations are waiting or were refused, or the limit is falling.
+// IsOverloaded reports whether operations are waiting or the limit is falling.
 func (l *Limiter) IsOverloaded() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.waiters.Len() > 0 || time.Since(l.createdAt) < l.refusingUntil ||
-		l.getSaturationDelay() > normalPolicy.targetDelay
+	return l.waiters.Len() > 0 || l.getCongestion() > targetCongestion
 }
 
 type exemptionKey struct{}
@@ -96,28 +83,21 @@ func WithExemption(ctx context.Context) context.Context {
 	return context.WithValue(ctx, exemptionKey{}, true)
 }
 
-// CheckCapacity returns [ErrOverloaded] if [Limiter.AcquireSlot] would. It spares the caller the
-// preparation of an operation that is then refused.
-func (l *Limiter) CheckCapacity() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.checkCapacityLocked(l.updateLimitLocked())
-}
-
 // AcquireSlot returns nil once the operation may start; the caller must then call
-// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded], at once unless ctx ends.
+// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded].
 func (l *Limiter) AcquireSlot(ctx context.Context) error {
-	isExempt := ctx.Value(exemptionKey{}) != nil
 	l.mutex.Lock()
-	now := l.updateLimitLocked()
-	if !isExempt && l.checkCapacityLocked(now) != nil {
-		l.mutex.Unlock()
-		return ErrOverloaded
-	}
-	if isExempt || l.runningCount < l.limit.value {
+	oldest := l.waiters.Front()
+	if oldest == nil && l.runningCount < l.limit || ctx.Value(exemptionKey{}) != nil {
 		l.runningCount++
 		l.mutex.Unlock()
 		return nil
+	}
+	now := time.Now()
+	if oldest != nil && l.isQueueFull(now, oldest.Value.(*waiter)) {
+		l.refusedAt = now
+		l.mutex.Unlock()
+		return ErrOverloaded
 	}
 	queued := &waiter{queuedAt: now, admitted: make(chan struct{})}
 	element := l.waiters.PushBack(queued)
@@ -130,95 +110,13 @@ func (l *Limiter) AcquireSlot(ctx context.Context) error {
 	}
 }
 
-// updateLimitLocked returns the time. Afterwards no operation waits while another may run.
-func (l *Limiter) updateLimitLocked() (now time.Duration) {
-	now, policy := time.Since(l.createdAt), normalPolicy
-	l.history.advanceTime(now)
-	if now < l.sheddingUntil {
-		policy = sheddingPolicy
-		policy.minLimit += l.history.estimateWork(minServiceTime)
-	}
-	l.limit.addSample(now, l.getSaturationDelay(), l.runningCount, policy)
-	l.admitWaitersLocked()
-	return now
+func (l *Limiter) isShedding(now time.Time) bool { return now.Sub(l.refusedAt) < sheddingTime }
+
+func (l *Limiter) isQueueFull(now time.Time, oldest *waiter) bool {
+	length, longestWait := l.waiters.Len(), now.Sub(oldest.queuedAt)
+	return longestWait >= maxQueueingTime || length >= longQueueLength && longestWait >= maxLongQueueingTime ||
+		length >= maxQueueLength || l.isShedding(now) && length >= l.limit
 }
-
-func (l *Limiter) admitWaitersLocked() {
-	for ; l.runningCount < l.limit.value && l.waiters.Len() > 0; l.runningCount++ {
-		close(l.waiters.Remove(l.waiters.Front()).(*waiter).admitted)
-	}
-}
-
-func (l *Limiter) checkCapacityLocked(now time.Duration) error {
-	l.history.addBacklog(now, l.runningCount+l.waiters.Len(), l.waiters.Len() > 0)
-	if !l.isFullLocked(now) {
-		return nil
-	}
-	l.refusingUntil = now + holdTime
-	l.history.getInterval(0).refusalCount++
-	if recent := l.history.sumIntervals(recentPeriod); recent.refusalCount*completionsPerRefusal > recent.completionCount {
-		l.sheddingUntil = now + holdTime
-	}
-	return ErrOverloaded
-}
-
-func (l *Limiter) isFullLocked(now time.Duration) bool {
-	queueLength := l.waiters.Len()
-	backlog := l.runningCount + queueLength
-	switch {
-	case queueLength >= maxQueueLength, queueLength > 0 && now-l.waiters.Front().Value.(*waiter).queuedAt >= maxQueueingTime:
-		return true
-	case l.runningCount < l.limit.value && (backlog < minRefusedBacklog || !l.isSaturated()):
-		return false
-	case now >= l.refusingUntil && !l.isLoadUnbounded(backlog):
-		return false
-	case l.runningCount < l.limit.value:
-		return l.exceedsMaxLatency(backlog)
-	default:
-		return queueLength >= l.history.estimateWork(recentPeriod) &&
-			(now < l.sheddingUntil || l.exceedsMaxLatency(backlog))
-	}
-}
-
-// isLoadUnbounded reports whether a wait would fail to slow the callers down: they time out, or
-// the backlog keeps growing.
-func (l *Limiter) isLoadUnbounded(backlog int) bool {
-	if recent := l.history.sumIntervals(maxLatency); recent.timeoutCount >= max(minTimeoutCount, recent.completionCount/completionsPerTimeout) {
-		return true
-	}
-	growthCount := minGrowthCount
-	if l.isServer && backlog >= largeBacklog {
-		growthCount = minServerGrowthCount
-	}
-	// A pause lowers the throughput too, so the backlog must exceed what the cluster did before it.
-	return backlog > max(normalPolicy.minLimit, l.history.peakCompletions.value) && l.history.isBacklogGrowing(growthCount)
-}
-
-func (l *Limiter) isSaturated() bool { return l.getSaturationDelay() > minOverloadDelay }
-
-// IsRefusing reports whether the limiter has just refused an operation.
-func (l *Limiter) IsRefusing() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return time.Since(l.createdAt) < l.refusingUntil-holdTime+recentPeriod
-}
-
-// ServeConnections declares that each operation holds a connection of its caller, so that a large
-// backlog causes refusals sooner.
-func (l *Limiter) ServeConnections() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isServer = true
-}
-
-// estimateCompletionCount returns the number of operations that end in maxLatency.
-func (l *Limiter) estimateCompletionCount() int {
-	return max(l.history.sumIntervals(maxLatency).completionCount,
-		l.history.sumIntervals(recentPeriod).completionCount*int(maxLatency/recentPeriod))
-}
-
-// exceedsMaxLatency applies Little's law.
-func (l *Limiter) exceedsMaxLatency(backlog int) bool { return backlog >= l.estimateCompletionCount() }
 
 // cancelWait returns nil if the waiter was admitted in the meantime.
 func (l *Limiter) cancelWait(element *list.Element) error {
@@ -233,18 +131,24 @@ func (l *Limiter) cancelWait(element *list.Element) error {
 	}
 }
 
-// ReleaseSlot ends the operation of ctx.
-func (l *Limiter) ReleaseSlot(ctx context.Context) {
-	hasTimedOut := ctx.Err() != nil
+// ReleaseSlot ends an operation.
+func (l *Limiter) ReleaseSlot() {
+	now := time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.updateLimitLocked()
-	if counts := l.history.getInterval(0); hasTimedOut {
-		counts.timeoutCount++
-	} else {
-		counts.completionCount++
+	if now.Sub(l.adjustedAt) >= adjustmentInterval {
+		l.adjustedAt = now
+		if l.getCongestion() > targetCongestion {
+			used := min(l.limit, l.runningCount)
+			l.limit = max(used-used/decreaseDivisor, minSheddingLimit)
+		} else {
+			l.limit = min(l.limit+l.limit/increaseDivisor, maxLimit)
+		}
+		if !l.isShedding(now) {
+			l.limit = max(l.limit, minLimit)
+		}
 	}
-	l.limit.round.completionCount++
-	l.runningCount--
-	l.admitWaitersLocked()
+	for l.runningCount--; l.runningCount < l.limit && l.waiters.Len() > 0; l.runningCount++ {
+		close(l.waiters.Remove(l.waiters.Front()).(*waiter).admitted)
+	}
 }

@@ -115,8 +115,7 @@ func (a *auditor) addReplacementOrders() {
 			if life.Owner.Incarnation > previous.Owner.Incarnation && (!isNext || !a.isStopped(previous)) {
 				// The clock of the replacement can be behind.
 				existedAt := max(previous.EndedAt, a.Incarnations[getNodeParty(subject.Node, life.Owner.Incarnation-1)])
-				order := &statement{subject: subject, isLoss: true, isImplied: true}
-				order.unixMicroseconds = max(life.StartedAt, existedAt+1)
+				order := &statement{subject: subject, isLoss: true, unixMicroseconds: max(life.StartedAt, existedAt+1)}
 				a.statements[subject] = append(a.statements[subject], order)
 			}
 			previous = life
@@ -158,7 +157,7 @@ func (a *auditor) awaitLog(lacking *deficiency) bool {
 	}
 }
 
-// isOutOfService rests on the logs of two members or on the signed map, never on node itself.
+// isOutOfService rests on the logs of 7 other members or on the signed map, never on node itself.
 func (a *auditor) isOutOfService(node placement.NodeID) bool {
 	return a.isExcluded(node) || a.options.Map.HasGroup(node.Group) && a.options.Map.IsRemoved(node.Group)
 }

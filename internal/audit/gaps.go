@@ -141,7 +141,7 @@ func (a *auditor) addUnlocatedLosses() {
 		})
 		period := gap{Subject: subject}
 		for _, declared := range statements {
-			if !declared.isLoss || declared.isImplied {
+			if !declared.isLoss {
 				continue
 			}
 			period.From, period.Until = period.Until, declared.unixMicroseconds
@@ -240,9 +240,6 @@ func (a *auditor) checkAnchors() {
 // checkContinuity requires a log of every node incarnation, without a missing life
 // and with evidence for the end of each.
 func (a *auditor) checkContinuity() {
-	if a.round == nil {
-		a.addReplacementOrders() // A round has added them.
-	}
 	for node := range a.options.Map.AllNodesWithRemoved() {
 		subject := getNodeParty(node, 0)
 		lives := a.lives[subject]

@@ -51,12 +51,14 @@ func TestDamagedLogFailsUntilDeclared(t *testing.T) {
 		{"truncated by one byte", func(f *fixture, node party) { f.editLastFile(node, removeLastByte) }, "without a seal"},
 		{"deleted", (*fixture).deleteLog, "no log was found"},
 		{"truncated before a restart", func(f *fixture, node party) {
+			file := f.listFiles(node)[0]
 			f.openLog(node)
-			require.NoError(f.t, os.Truncate(f.listFiles(node)[0], 1000))
+			require.NoError(f.t, os.Truncate(file, 1000))
 		}, "as its successor names it"},
 		{"first life deleted", func(f *fixture, node party) {
+			file := f.listFiles(node)[0]
 			f.openLog(node)
-			require.NoError(f.t, os.Remove(f.listFiles(node)[0]))
+			require.NoError(f.t, os.Remove(file))
 		}, "is missing, but its successor names it"},
 		{"last life deleted", func(f *fixture, node party) {
 			f.openLog(node)
@@ -78,13 +80,10 @@ func TestDamagedLogFailsUntilDeclared(t *testing.T) {
 			f.replicateLastCheckpoint(node)
 			f.openLog(node)
 		}, "which a peer holds"},
-		{"later incarnation deleted", func(f *fixture, node party) {
-			next := f.replaceNode(node)
-			f.promiseEpoch(1, placement.AllMembers)
-			f.installEpoch(1, placement.AllMembers)
-			f.options.TimeMargin = time.Millisecond
-			f.deleteLog(next)
-		}, "incarnation 2 was in an epoch"},
+		{"earlier incarnation deleted", func(f *fixture, node party) {
+			f.deleteLog(node)
+			f.openLog(getNodeParty(node.Node, 2))
+		}, "incarnation 1 was in an epoch"},
 		{"archive deleted", func(f *fixture, node party) {
 			f.closeLog(node)
 			f.declareLog(node, false)
@@ -111,23 +110,6 @@ func TestDamagedLogFailsUntilDeclared(t *testing.T) {
 			}
 		})
 	}
-}
-
-// As for a collector, the certificate of the replacement declares the loss.
-func TestMissingLogOfAReplacedNodeIsAGap(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	repair := f.createRepair(f.storeWrite(), f.getNode(1, spareMember))
-	f.logRepair(repair)
-	helper := repair[0].sender
-	f.syncLogs()
-	f.deleteLog(helper)
-	f.openLog(getNodeParty(helper.Node, helper.Incarnation+1))
-	f.closeLogs()
-	report := f.runAudit()
-	checkReport(t, report, reconstructed)
-	require.Len(t, report.Gaps, 1)
-	require.EqualValues(t, 1, report.History.UnsentCount)
 }
 
 func TestLogEvidence(t *testing.T) {

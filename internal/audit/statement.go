@@ -27,10 +27,8 @@ const (
 // statement is an operator's account of the log of one node or client: either its
 // process has ended and the log is complete, or all of it beyond ends is lost.
 type statement struct {
-	subject party
-	isLoss  bool
-	// isImplied is true for the order that the certificate of a replacement stands for. It has no encoding.
-	isImplied        bool
+	subject          party
+	isLoss           bool
 	unixMicroseconds uint64
 	// ends holds the end of each surviving segment after a loss, or else of the last one.
 	ends []msglog.Position
@@ -123,7 +121,8 @@ func verifyCertificate(certificate *x509.Certificate, authorities *x509.CertPool
 	if instant.After(certificate.NotAfter) {
 		instant = certificate.NotAfter
 	}
-	if err := identity.VerifyCertificate(authorities, certificate, x509.ExtKeyUsageClientAuth, instant); err != nil {
+	options := x509.VerifyOptions{Roots: authorities, CurrentTime: instant, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := certificate.Verify(options); err != nil {
 		return identity.Peer{}, err
 	}
 	return identity.ParsePeer(certificate)

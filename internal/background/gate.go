@@ -16,19 +16,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeSlice is the run time after which a task on the last processor lets requests run.
+// timeSlice is the run time after which a task on the only processor lets requests run.
 const timeSlice = 200 * time.Microsecond
 
 // Gate keeps one processor free of background tasks, or shares the only one in
 // short slices. It is safe for concurrent use. A nil Gate runs each task at once.
 type Gate struct {
-	// slots has an element for each task that runs without yielding. It is nil with one processor.
+	// slots has an element for each running task.
 	slots chan struct{}
-	// slicedSlot has an element while a task shares the last processor. It is nil if no task of this gate may.
-	slicedSlot chan struct{}
-	// yielder belongs to the task in slicedSlot.
+	// yielder is nil with several processors. It belongs to the running task.
 	yielder *yielder
-	urgent  *Gate
 }
 
 // yielder passes its caller through the network poller, by means of an eventfd.
@@ -41,15 +38,14 @@ type yielder struct {
 
 // NewGate returns a gate for a process with processorCount as its GOMAXPROCS.
 func NewGate(processorCount int) (g *Gate, err error) {
+	if g = (&Gate{slots: make(chan struct{}, max(processorCount-1, 1))}); processorCount > 1 {
+		return g, nil
+	}
 	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	g = &Gate{slicedSlot: make(chan struct{}, 1), yielder: &yielder{event: os.NewFile(uintptr(descriptor), "eventfd")}}
-	if g.urgent = g; processorCount > 1 {
-		g.slots = make(chan struct{}, processorCount-1)
-		g = &Gate{slots: g.slots, yielder: g.yielder, urgent: g}
-	}
+	g.yielder = &yielder{event: os.NewFile(uintptr(descriptor), "eventfd")}
 	if g.yielder.poller, err = g.yielder.event.SyscallConn(); err != nil {
 		return nil, errors.Join(err, g.Close())
 	}
@@ -57,45 +53,26 @@ func NewGate(processorCount int) (g *Gate, err error) {
 }
 
 // Close releases the eventfd. Later tasks still run, without polling the network.
-func (g *Gate) Close() error { return g.yielder.event.Close() }
-
-// GetUrgentGate returns a gate with the slots of g, which also shares the last processor in short
-// slices. It is for work for which a whole group waits.
-func (g *Gate) GetUrgentGate() *Gate {
-	if g == nil {
+func (g *Gate) Close() error {
+	if g.yielder == nil {
 		return nil
 	}
-	return g.urgent
+	return g.yielder.event.Close()
 }
 
 // RunEach calls task for each index below count, in order, and lets requests run
 // in between. task must not wait for a peer or a sync, or call RunEach.
 func (g *Gate) RunEach(count int, task func(index int)) {
 	if g != nil && count > 0 {
-		slot := g.acquireSlot()
-		defer func() { <-slot }()
-		if slot == g.slicedSlot {
+		g.slots <- struct{}{}
+		defer func() { <-g.slots }()
+		if g.yielder != nil {
 			g.yielder.runInSlices(count, task)
 			return
 		}
 	}
 	for index := range count {
 		task(index)
-	}
-}
-
-// acquireSlot returns slicedSlot only if slots is full.
-func (g *Gate) acquireSlot() chan struct{} {
-	select {
-	case g.slots <- struct{}{}:
-		return g.slots
-	default:
-	}
-	select {
-	case g.slots <- struct{}{}:
-		return g.slots
-	case g.slicedSlot <- struct{}{}:
-		return g.slicedSlot
 	}
 }
 

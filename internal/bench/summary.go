@@ -30,16 +30,6 @@ type Summary struct {
 	StartDelay Percentiles `json:"start_delay_ms"`
 	// FailureTime is the time until a failed request was refused or given up.
 	FailureTime Percentiles `json:"failure_time_ms,omitzero"`
-	// Overload describes the refusals by admission control, which RefusedCount includes.
-	Overload OverloadSummary `json:"overload,omitzero"`
-}
-
-// OverloadSummary describes the requests that were refused as overloaded.
-type OverloadSummary struct {
-	Count int `json:"count"`
-	// FirstSeconds is the time from the start of the measurement until the first refusal arrived.
-	FirstSeconds float64     `json:"first_seconds"`
-	RefusalTime  Percentiles `json:"refusal_time_ms"`
 }
 
 // Window describes the requests scheduled in one interval of the measurement.
@@ -53,8 +43,6 @@ type Window struct {
 type summaryBuilder struct {
 	outcomeCounts                                [outcomeWrong + 1]int
 	latencies, floors, startDelays, failureTimes []time.Duration
-	refusalTimes                                 []time.Duration
-	firstRefusalAt                               time.Duration
 }
 
 func (b *summaryBuilder) addSample(result *sample) {
@@ -64,12 +52,6 @@ func (b *summaryBuilder) addSample(result *sample) {
 	b.startDelays = append(b.startDelays, result.startDelay)
 	if result.failureTime > 0 {
 		b.failureTimes = append(b.failureTimes, result.failureTime)
-	}
-	if result.isOverloaded {
-		if refusedAt := result.offset + result.failureTime; len(b.refusalTimes) == 0 || refusedAt < b.firstRefusalAt {
-			b.firstRefusalAt = refusedAt
-		}
-		b.refusalTimes = append(b.refusalTimes, result.failureTime)
 	}
 }
 
@@ -88,9 +70,6 @@ func (b *summaryBuilder) buildSummary(duration time.Duration) Summary {
 		Floor:              computePercentiles(b.floors),
 		StartDelay:         computePercentiles(b.startDelays),
 		FailureTime:        computePercentiles(b.failureTimes),
-		Overload: OverloadSummary{
-			Count: len(b.refusalTimes), FirstSeconds: b.firstRefusalAt.Seconds(), RefusalTime: computePercentiles(b.refusalTimes),
-		},
 	}
 }
 

@@ -28,8 +28,7 @@ const (
 type AgeingCluster interface {
 	// These are methods of [devcluster.Cluster].
 	Kill(target devcluster.Target, wipe bool) error
-	DestroyNodes(target devcluster.Target) error
-	JoinNodes(target devcluster.Target) error
+	Replace(target devcluster.Target) error
 	Stop(target devcluster.Target) error
 	Restart(target devcluster.Target) error
 	MeasureFootprint() (devcluster.Footprint, error)
@@ -123,7 +122,7 @@ func RunAgeing(
 		report.addAuditError(cluster.RunAudit(ctx))
 	}
 	for _, rack := range lostRacks {
-		report.addClusterError(cluster.JoinNodes(rack))
+		report.addClusterError(cluster.Replace(rack))
 	}
 	if err != nil {
 		return nil, err
@@ -182,7 +181,7 @@ func (r *ageingRunner) applyEvent(ctx context.Context, next event) error {
 	r.options.Logger.Info(string(next.action), "target", target.String(), "second", int(next.offset.Seconds()))
 	switch next.action {
 	case actionKill:
-		return r.cluster.DestroyNodes(target)
+		return r.cluster.Kill(target, true)
 	case actionStop:
 		return r.cluster.Stop(target)
 	case actionStart:
@@ -191,7 +190,7 @@ func (r *ageingRunner) applyEvent(ctx context.Context, next event) error {
 		if r.checkGroup(ctx, next.group) == nil {
 			r.updateReport(func(report *AgeingReport) { report.RepairedDeathCount++ })
 		}
-		return r.cluster.JoinNodes(target)
+		return r.cluster.Replace(target)
 	}
 }
 

@@ -47,9 +47,7 @@ func (c *fakeAgeingCluster) Kill(target devcluster.Target, wipe bool) error {
 	return c.runLocked(func() error { return c.absent.beginFault(target, Replace) })
 }
 
-func (c *fakeAgeingCluster) DestroyNodes(target devcluster.Target) error { return c.Kill(target, true) }
-
-func (c *fakeAgeingCluster) JoinNodes(target devcluster.Target) error {
+func (c *fakeAgeingCluster) Replace(target devcluster.Target) error {
 	return c.runLocked(func() error { return c.absent.endFault(target, Replace) })
 }
 

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"sharevault/internal/access"
-	"sharevault/internal/background"
 	"sharevault/internal/codec"
 	"sharevault/internal/keyscan"
 	"sharevault/internal/placement"
@@ -23,20 +21,17 @@ import (
 //   - It is accepted if that member holds it at all, or if its signature verifies.
 //   - A promise needs no proof. It can only make a proposer repeat a ballot, and dropping a true
 //     one could lose a vote.
-//   - A promise beyond [register.LimitFloor] is the exception: no worker exceeds it on one node's word,
-//     so it would never be resolved. One that a write quorum made has a witness among any 7 members.
 
 const (
 	// maxUnsettledCount bounds the records of one pull that are news and lack a confirmed commit.
 	// They stay in memory until a ballot resolves them. A later pull continues.
 	maxUnsettledCount = 16384
-	// maxPreallocatedCount exceeds the records of a usual page, and bounds the memory for a false one.
-	maxPreallocatedCount = 2560
+	// maxClockLeadSeconds bounds the promises and generations of a donor, so that higher ones remain.
+	maxClockLeadSeconds = 50 * 365 * 24 * 3600
 )
 
 var (
 	errTooManyUnsettled = fmt.Errorf("donor sent more than %d records that are not settled", maxUnsettledCount)
-	errTooManyClaims    = fmt.Errorf("donor sent a page with more than %d claims", maxClaimCount)
 	errTooFewWitnesses  = errors.New("too few members of the donor's group answered to refute its claims")
 	errFalseRecord      = errors.New("donor sent a record that was not requested")
 )
@@ -47,32 +42,19 @@ type pull struct {
 	donor          placement.NodeID
 	scope          replica.Scope
 	unsettledCount int
-	// records and claims are the memory of the previous page. Nothing that outlives a page may point into them.
-	records []register.Record
-	claims  []claim
 }
 
-// claim is a proposal of the donor that is above this node's, or a promise that needs a witness.
+// claim is a proposal of the donor that is above this node's.
 type claim struct {
 	Claim
 	recordIndex int
 	isCommitted bool
-	// encoding is that of the donor's record, if the record has nothing else.
-	encoding []byte
 	// support is the most that a witness has said.
 	support Support
 }
 
 func (c *claim) isConfirmed() bool {
 	return c.support == SupportCommitted || c.support == SupportAccepted && !c.isCommitted
-}
-
-// getMergeGate includes the last processor while this node serves no client.
-func (p *pull) getMergeGate() *background.Gate {
-	if p.Replica.IsReady() {
-		return p.Gate
-	}
-	return p.Gate.GetUrgentGate()
 }
 
 // mergePage merges what is proved of the records in page, the reply to request.
@@ -89,11 +71,8 @@ func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *Fetch
 	if err != nil {
 		return err
 	}
-	if len(claims) > maxClaimCount {
-		return errTooManyClaims
-	}
 	hasRefuters := p.askWitnesses(ctx, claims)
-	p.getMergeGate().RunEach(len(records), func(index int) {
+	p.Gate.RunEach(len(records), func(index int) {
 		count := 0
 		for count < len(claims) && claims[count].recordIndex == index {
 			count++
@@ -110,16 +89,9 @@ func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *Fetch
 // that this node has passed.
 func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []register.Record, claims []claim, err error) {
 	order := pageOrder{request: request, page: page, position: request.Start}
-	capacity := min(len(page.Records), maxPreallocatedCount)
-	p.records, p.claims = slices.Grow(p.records[:0], capacity), slices.Grow(p.claims[:0], capacity)
-	records, claims = p.records, p.claims
-	now := register.Timestamp(p.GetGenerationHint() * 1_000_000)
-	p.getMergeGate().RunEach(len(page.Records), func(index int) {
-		recordIndex, encoding := len(records), page.Records[index]
-		records = append(records, register.Record{})
-		record := &records[recordIndex]
-		records = records[:recordIndex] // Until the record proves to hold news.
-		if err = cmp.Or(err, codec.Decode(encoding, record)); err != nil {
+	p.Gate.RunEach(len(page.Records), func(index int) {
+		var record, local register.Record
+		if err = cmp.Or(err, codec.Decode(page.Records[index], &record)); err != nil {
 			return
 		}
 		key := p.Map.HashPath(record.Path)
@@ -129,57 +101,23 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 			p.OnFalseEvidence(p.donor)
 			return
 		}
-		var local register.Record
-		// A record that is missed here costs only a claim: the merge reads it under its lock.
-		if request.Buckets[order.bucketIndex].Digests != (replica.SectionDigests{}) && p.Replica.HasRecord(key) {
-			local, err = p.Replica.GetRecord(key)
-		}
-		if err != nil {
+		if local, err = p.Replica.GetRecord(key); err != nil {
 			return
 		}
-		committed := claim{recordIndex: recordIndex, isCommitted: true}
-		switch {
-		case !record.Committed.Ballot.IsAbove(local.Committed.Ballot):
-		case hasOnlyCommit(record):
-			committed.Claim, committed.encoding = newEncodedClaim(key, encoding), encoding
-			claims = append(claims, committed)
-		default:
-			committed.Claim = newClaim(key, record.Path, &record.Committed)
-			claims = append(claims, committed)
-		}
 		if p.scope == replica.ScopeCommitted {
-			*record = register.Record{Path: record.Path, Committed: record.Committed}
+			record = register.Record{Path: record.Path, Committed: record.Committed}
+		}
+		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) {
+			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true})
 		}
 		if record.Accepted != nil && record.Accepted.Ballot.IsAbove(local.GetLatest().Ballot) {
-			claims = append(claims, claim{Claim: newClaim(key, record.Path, record.Accepted), recordIndex: recordIndex})
+			claims = append(claims, claim{Claim: newClaim(key, record.Accepted), recordIndex: len(records)})
 		}
-		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) || local.Merge(record) {
-			records = records[:recordIndex+1]
-			claims = appendPromiseClaims(claims, key, record, recordIndex, now)
+		if local.Merge(&record) {
+			records = append(records, record)
 		}
 	})
 	return records, claims, err
-}
-
-// appendPromiseClaims adds a claim for each promise of record that is too far after now.
-func appendPromiseClaims(
-	claims []claim, key placement.KeyID, record *register.Record, recordIndex int, now register.Timestamp,
-) []claim {
-	for _, promises := range [][]register.Ballot{record.Promises, {record.PinnedPromise}} {
-		for _, ballot := range promises {
-			if register.LimitFloor(ballot.Time, now) != ballot.Time {
-				promise := Claim{Key: key, PromiseTime: ballot.Time}
-				claims = append(claims, claim{Claim: promise, recordIndex: recordIndex})
-			}
-		}
-	}
-	return claims
-}
-
-// hasOnlyCommit is stricter than [register.Record.IsSettled], because a donor can send any fields.
-func hasOnlyCommit(record *register.Record) bool {
-	return record.Accepted == nil && !record.IsInherited && len(record.Promises) == 0 &&
-		record.PinnedPromise == register.Ballot{}
 }
 
 // pageOrder checks that the keys of a page ascend through the part of the key space that it covers.
@@ -200,25 +138,22 @@ func (o *pageOrder) advanceTo(key placement.KeyID) bool {
 	return o.bucketIndex < int(o.page.BucketCount) || o.bucketIndex == int(o.page.BucketCount) && position < o.page.Next
 }
 
-// mergeRecord merges donated, without the proposals and promises that claims fail to establish.
+// mergeRecord merges the promises of donated, and those of its proposals that claims establish.
 func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters bool) error {
-	if len(claims) == 1 && claims[0].encoding != nil && claims[0].isConfirmed() {
-		return p.Replica.MergeSettledRecord(claims[0].Key, donated, claims[0].encoding)
+	limit := register.Timestamp((p.GetGenerationHint() + maxClockLeadSeconds) * 1_000_000)
+	proved := register.Record{Path: donated.Path}
+	proved.Promises = slices.DeleteFunc(donated.Promises, func(ballot register.Ballot) bool { return ballot.Time > limit })
+	if donated.PinnedPromise.Time <= limit {
+		proved.PinnedPromise = donated.PinnedPromise
 	}
-	proved, promiseLimit := register.Record{Path: donated.Path}, register.Timestamp(math.MaxUint64)
 	isSettled := donated.IsSettled()
 	for _, c := range claims {
 		proposal := donated.Accepted
 		if c.isCommitted {
-			proposal = new(donated.Committed) // The replica may keep it, and the next page overwrites donated.
+			proposal = &donated.Committed
 		}
 		isSettled = isSettled && c.isConfirmed()
 		switch {
-		case c.PromiseTime != 0 && c.isConfirmed():
-		case c.PromiseTime != 0 && !hasRefuters:
-			return errTooFewWitnesses
-		case c.PromiseTime != 0:
-			promiseLimit = min(promiseLimit, c.PromiseTime-1)
 		case c.isCommitted && c.isConfirmed():
 			proved.Committed = *proposal
 		case p.scope == replica.ScopeCommitted && p.Replica.IsVoter(c.Key.GetRange()):
@@ -230,11 +165,6 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 		case !hasRefuters && p.scope == replica.ScopeAll:
 			return errTooFewWitnesses
 		}
-	}
-	isRefuted := func(ballot register.Ballot) bool { return ballot.Time > promiseLimit }
-	proved.Promises = slices.DeleteFunc(donated.Promises, isRefuted)
-	if !isRefuted(donated.PinnedPromise) {
-		proved.PinnedPromise = donated.PinnedPromise
 	}
 	if !isSettled {
 		p.unsettledCount++

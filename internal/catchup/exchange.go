@@ -3,9 +3,7 @@ package catchup
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -21,7 +19,7 @@ const (
 	maxFetchBucketCount = 2048
 	minFetchBucketCount = 64
 	// A reply ends with the bucket that reaches fetchReplySize, or inside one at maxFetchReplySize.
-	// The 36 pulls of a catch-up then fit in the store's write queue.
+	// The 18 pulls of a catch-up then fit in the store's write queue.
 	fetchReplySize    = 256 << 10
 	maxFetchReplySize = 1 << 20
 	// A pull ends after minPullSeconds, plus a second for every minRecordsPerSecond records of this
@@ -60,8 +58,7 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 		reply.HasRecoveredGroup = recovered.containsLife(requester.Member, request.Life)
 	}
 	for _, known := range request.Ranges {
-		digests := s.Replica.GetBucketDigests(known.Index, request.Scope, request.Salt)
-		if digests.GetRangeDigest() != known.Digest {
+		if digests := s.Replica.GetBucketDigests(known.Index, request.Scope); digests.GetRangeDigest() != known.Digest {
 			reply.Ranges = append(reply.Ranges, RangeBuckets{Index: known.Index, Digests: digests})
 		}
 	}
@@ -88,8 +85,7 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 		var keys []placement.KeyID
 		var err error
 		s.Gate.RunEach(1, func(int) {
-			keys = s.Replica.ListDifferingKeys(known.Bucket, request.Scope, request.Salt, &known.Digests)
-			keys = keyscan.SortKeys(keys, start, keyscan.End)
+			keys = keyscan.SortKeys(s.Replica.ListDifferingKeys(known.Bucket, request.Scope, &known.Digests), start, keyscan.End)
 		})
 		s.Gate.RunEach(len(keys), func(index int) {
 			if reply.Next == 0 && size > maxFetchReplySize && keyscan.IsBoundary(keys, index) {
@@ -130,51 +126,11 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
 	scope replica.Scope, isEligible func(DonorStatus) bool,
 ) (DonorStatus, error) {
-	compared, err := s.compareRanges(ctx, donor, ranges, scope, isEligible)
-	if err != nil {
-		return compared.status, err
-	}
-	buckets, transfer := compared.buckets, &pull{Service: s, donor: donor, scope: scope}
-	takeBuckets := func(count int) (taken []replica.Bucket) {
-		count = min(count, len(buckets))
-		taken, buckets = buckets[:count], buckets[count:]
-		return taken
-	}
-	if err := transfer.fetchAll(ctx, &compared, minFetchBucketCount, takeBuckets); err != nil {
-		return DonorStatus{}, err
-	}
-	return compared.status, nil
-}
-
-// difference is the result of one comparison, under this node's mapVersion.
-type difference struct {
-	status     DonorStatus
-	mapVersion uint64
-	salt       replica.Salt
-	// buckets is in ascending order.
-	buckets []replica.Bucket
-}
-
-// compareRanges lists no buckets unless isEligible accepts the donor's status.
-func (s *Service) compareRanges(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
-	scope replica.Scope, isEligible func(DonorStatus) bool,
-) (difference, error) {
 	mapVersion := s.Map.Get().Version
 	request := &CompareRequest{Life: s.Life, Scope: scope, Generations: s.Replica.GetGenerations()}
-	if scope == replica.ScopeAll {
-		if err := binary.Read(s.Random, binary.BigEndian, &request.Salt); err != nil {
-			return difference{}, fmt.Errorf("draw the salt of a comparison: %w", err)
-		}
-	}
-	// The reply is compared with these digests, which precede the donor's. In later ones, commits that a
-	// liar requests meanwhile could offset those that it has withheld.
-	known := map[placement.RangeIndex]*replica.BucketDigests{}
 	for _, index := range ranges {
-		digests := s.Replica.GetBucketDigests(index, scope, request.Salt)
+		digests := s.Replica.GetBucketDigests(index, scope)
 		request.Ranges = append(request.Ranges, RangeDigest{Index: index, Digest: digests.GetRangeDigest()})
-		if digests != (replica.BucketDigests{}) {
-			known[index] = new(digests)
-		}
 	}
 	var reply CompareReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
@@ -182,18 +138,18 @@ func (s *Service) compareRanges(ctx context.Context, donor placement.NodeID, ran
 			// A donor denies the key ranges that its earlier map does not give to this group.
 			s.ExchangeMap(ctx, donor)
 		}
-		return difference{}, err
+		return DonorStatus{}, err
 	}
 	if reply.MapVersion != mapVersion && scope == replica.ScopeAll {
 		// The donor must stop voting under an earlier map, and this node must not start to.
 		s.ExchangeMap(ctx, donor)
-		return difference{}, errOtherMap
+		return DonorStatus{}, errOtherMap
 	}
 	if err := s.Replica.MergeLeases(reply.Leases, s.GetGenerationHint()); err != nil {
-		return difference{}, err
+		return DonorStatus{}, err
 	}
 	if err := s.learnGenerations(ctx, donor, reply.Generations); err != nil || !isEligible(reply.DonorStatus) {
-		return difference{status: reply.DonorStatus}, err
+		return reply.DonorStatus, err
 	}
 	var buckets []replica.Bucket
 	for _, remote := range reply.Ranges {
@@ -201,40 +157,32 @@ func (s *Service) compareRanges(ctx context.Context, donor placement.NodeID, ran
 		offset := slices.Index(ranges, remote.Index)
 		if offset < 0 {
 			s.OnFalseEvidence(donor)
-			return difference{}, errFalseRecord
+			return DonorStatus{}, errFalseRecord
 		}
 		ranges = ranges[offset+1:]
-		local := known[remote.Index]
+		local := s.Replica.GetBucketDigests(remote.Index, scope)
 		for index, digest := range remote.Digests {
-			if digest != (replica.Digest{}) && (local == nil || digest != local[index]) {
+			if digest != 0 && digest != local[index] {
 				buckets = append(buckets, replica.Bucket(int(remote.Index)*replica.BucketsPerRange+index))
 			}
 		}
 	}
-	return difference{status: reply.DonorStatus, mapVersion: mapVersion, salt: request.Salt, buckets: buckets}, nil
-}
-
-// fetchAll merges the buckets that takeBuckets returns, until it has no more. The first request has limit of them.
-func (p *pull) fetchAll(ctx context.Context, compared *difference, limit int, takeBuckets func(int) []replica.Bucket) error {
 	var start keyscan.Position
-	var buckets []replica.Bucket
-	for startedAt := p.GetGenerationHint(); ; {
-		buckets = append(buckets, takeBuckets(max(limit-len(buckets), 0))...)
-		if len(buckets) == 0 {
-			return nil
+	transfer, startedAt := &pull{Service: s, donor: donor, scope: scope}, s.GetGenerationHint()
+	for limit := minFetchBucketCount; len(buckets) > 0; {
+		recordCount := uint64(s.Replica.Storage.Count(replica.TableRecords))
+		if s.GetGenerationHint() > startedAt+minPullSeconds+recordCount/minRecordsPerSecond {
+			return DonorStatus{}, errDonorSlow
 		}
-		recordCount := uint64(p.Replica.Storage.Count(replica.TableRecords))
-		if p.GetGenerationHint() > startedAt+minPullSeconds+recordCount/minRecordsPerSecond {
-			return errDonorSlow
-		}
-		page, err := p.fetchBuckets(ctx, compared, buckets[:min(len(buckets), limit)], start)
+		page, err := transfer.fetchBuckets(ctx, reply.Life, buckets[:min(len(buckets), limit)], start)
 		if err != nil {
-			return err
+			return DonorStatus{}, err
 		}
 		count := int(page.BucketCount)
-		p.merged.addBuckets(compared.mapVersion, buckets[:count])
+		s.merged.addBuckets(mapVersion, buckets[:count])
 		buckets, start, limit = buckets[count:], page.Next, min(2*max(count, 1), maxFetchBucketCount)
 	}
+	return reply.DonorStatus, nil
 }
 
 // pullStatus merges only the generations of donor.
@@ -259,20 +207,17 @@ func (s *Service) learnGenerations(ctx context.Context, donor placement.NodeID, 
 }
 
 // fetchBuckets merges a prefix of buckets, from start on.
-func (p *pull) fetchBuckets(
-	ctx context.Context, compared *difference, buckets []replica.Bucket, start keyscan.Position,
-) (*FetchReply, error) {
-	request := &FetchRequest{Scope: p.scope, Salt: compared.salt, Start: start}
+func (p *pull) fetchBuckets(ctx context.Context, donorLife uint64, buckets []replica.Bucket, start keyscan.Position) (*FetchReply, error) {
+	request := &FetchRequest{Scope: p.scope, Start: start}
 	for _, bucket := range buckets {
-		digests := p.Replica.GetSectionDigests(bucket, p.scope, compared.salt)
-		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: digests})
+		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: p.Replica.GetSectionDigests(bucket, p.scope)})
 	}
 	var reply FetchReply
 	if err := p.Call(ctx, p.donor, request, &reply); err != nil {
 		return nil, err
 	}
 	hasProgress := reply.BucketCount > 0 || reply.Next > start && len(reply.Records) > 0
-	if reply.Life != compared.status.Life || !hasProgress || int(reply.BucketCount) > len(request.Buckets) {
+	if reply.Life != donorLife || !hasProgress || int(reply.BucketCount) > len(request.Buckets) {
 		return nil, errDonorRestarted
 	}
 	if err := p.mergePage(ctx, request, &reply); err != nil {

@@ -13,24 +13,18 @@ import (
 	"sharevault/internal/replica"
 )
 
-// listAllBuckets returns digests that differ from those of an empty replica in every bucket.
-func listAllBuckets(service *Service) (ranges []RangeBuckets) {
-	for _, index := range service.allRanges {
-		buckets := RangeBuckets{Index: index}
-		for bucket := range buckets.Digests {
-			buckets.Digests[bucket].Hash = 1
-		}
-		ranges = append(ranges, buckets)
-	}
-	return ranges
-}
-
 // pullFromLiar pulls from a donor that claims a difference in every bucket, and sends the pages of getPage.
 func pullFromLiar(t *testing.T, service *Service, getPage func() FetchReply) error {
 	service.Call = func(_ context.Context, _ placement.NodeID, _ protocol.Request, reply codec.Message) error {
 		switch reply := reply.(type) {
 		case *CompareReply:
-			reply.Ranges = listAllBuckets(service)
+			for _, index := range service.allRanges {
+				buckets := RangeBuckets{Index: index}
+				for bucket := range buckets.Digests {
+					buckets.Digests[bucket] = 1
+				}
+				reply.Ranges = append(reply.Ranges, buckets)
+			}
 		case *FetchReply:
 			*reply = getPage()
 		}

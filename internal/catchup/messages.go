@@ -17,7 +17,7 @@ type RangeDigest struct {
 // Code implements [codec.Message].
 func (d *RangeDigest) Code(c *codec.Codec) {
 	codec.Index(c, &d.Index, placement.RangeCount)
-	d.Digest.Code(c)
+	codec.Uint(c, &d.Digest)
 }
 
 // CompareRequest asks which of the requester's ranges differ from the donor's.
@@ -25,8 +25,6 @@ type CompareRequest struct {
 	// Life identifies the requester's process.
 	Life  uint64
 	Scope replica.Scope
-	// Salt is drawn for each pull of [replica.ScopeAll], and only its donor learns it.
-	Salt replica.Salt
 	// Generations are merged durably before the donor computes a digest.
 	Generations []uint64
 	// Leases are merged like Generations.
@@ -41,7 +39,6 @@ func (*CompareRequest) GetType() protocol.Type { return protocol.TypeCompareRang
 func (m *CompareRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Life)
 	codec.Index(c, &m.Scope, replica.ScopeCount)
-	codec.Uint(c, &m.Salt)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	m.Leases.Code(c)
 	codec.List(c, &m.Ranges, (*RangeDigest).Code)
@@ -79,7 +76,7 @@ type RangeBuckets struct {
 func (b *RangeBuckets) Code(c *codec.Codec) {
 	codec.Index(c, &b.Index, placement.RangeCount)
 	for index := range b.Digests {
-		b.Digests[index].Code(c)
+		codec.Uint(c, &b.Digests[index])
 	}
 }
 
@@ -116,14 +113,13 @@ type KnownRecords struct {
 func (k *KnownRecords) Code(c *codec.Codec) {
 	codec.Uint(c, &k.Bucket)
 	for index := range k.Digests {
-		k.Digests[index].Code(c)
+		codec.Uint(c, &k.Digests[index])
 	}
 }
 
 // FetchRequest asks for the records in the sections of Buckets that differ.
 type FetchRequest struct {
 	Scope   replica.Scope
-	Salt    replica.Salt
 	Buckets []KnownRecords
 	// Start, the Next of the previous reply, excludes the keys of the first bucket before it.
 	Start keyscan.Position
@@ -135,7 +131,6 @@ func (*FetchRequest) GetType() protocol.Type { return protocol.TypeFetchRecords 
 // Code implements [codec.Message].
 func (m *FetchRequest) Code(c *codec.Codec) {
 	codec.Index(c, &m.Scope, replica.ScopeCount)
-	codec.Uint(c, &m.Salt)
 	codec.List(c, &m.Buckets, (*KnownRecords).Code)
 	m.Start.Code(c)
 	c.Require(len(m.Buckets) <= maxFetchBucketCount)

@@ -9,10 +9,7 @@
 package catchup
 
 import (
-	"cmp"
 	"context"
-	cryptorand "crypto/rand"
-	"io"
 	"log/slog"
 	"math/bits"
 	"math/rand/v2"
@@ -79,9 +76,7 @@ type Options struct {
 	Gate *background.Gate
 	// GetGenerationHint returns the wall clock in seconds. It need only tend to grow.
 	GetGenerationHint func() uint64
-	// Random must be cryptographically secure, and defaults to that of the system.
-	Random io.Reader
-	Logger *slog.Logger
+	Logger            *slog.Logger
 }
 
 // Service has no goroutine or timer of its own. Its owner calls
@@ -109,7 +104,6 @@ type Service struct {
 
 // New returns the service of one life of a node.
 func New(options Options) *Service {
-	options.Random = cmp.Or(options.Random, cryptorand.Reader)
 	s := &Service{Options: options}
 	for index := range s.Map.Get().Ranges {
 		s.allRanges = append(s.allRanges, placement.RangeIndex(index))
@@ -167,6 +161,26 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 		return nil
 	}
 	return s.requestRecovery(ctx, view)
+}
+
+// prefetchRecords pulls a part of the ranges from each of members at once. It
+// proves nothing, but leaves little to the pulls of all ranges that follow.
+func (s *Service) prefetchRecords(ctx context.Context, members placement.MemberSet, isDonor func(DonorStatus) bool) {
+	donors := slices.Collect(members.All())
+	// With two parts each, a donor reads one batch while this node merges another.
+	parts := make([][]placement.RangeIndex, 2*len(donors))
+	rangeCount := 0
+	for _, index := range s.allRanges {
+		if slices.Contains(s.Map.Get().Ranges[index][:], s.Self.Group) {
+			parts[rangeCount%len(parts)], rangeCount = append(parts[rangeCount%len(parts)], index), rangeCount+1
+		}
+	}
+	s.RunAll(len(parts), func(index int) {
+		donor := donors[index%len(donors)]
+		if _, err := s.pullRecords(ctx, s.getMember(donor), parts[index], replica.ScopeCommitted, isDonor); err != nil {
+			s.Logger.Debug("pull from member failed", "member", donor, "error", err)
+		}
+	})
 }
 
 // CompleteCatchUp makes the merged records durable and marks the replica ready.

@@ -11,38 +11,30 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
-	"sharevault/internal/store"
 )
 
 // maxClaimCount exceeds twice the records of a page.
 const maxClaimCount = 1 << 17
 
-// Claim names one proposal, with its signature, of one key, or else one promise.
+// Claim names one proposal, with its signature, of one key.
 type Claim struct {
 	Key    placement.KeyID
 	Digest [16]byte
-	// PromiseTime is 0 for a proposal. A witness whose floor has reached it answers [SupportAccepted].
-	PromiseTime register.Timestamp
 }
 
-// newClaim names proposal by the encoding of a record in which it is committed. A requester
-// can then hash most records as they arrive.
-func newClaim(key placement.KeyID, path string, proposal *register.Proposal) (c Claim) {
-	settled := &register.Record{Path: path, Committed: *proposal}
-	codec.UseEncoding(settled, func(encoding []byte) { c = newEncodedClaim(key, encoding) })
+func newClaim(key placement.KeyID, proposal *register.Proposal) Claim {
+	c := Claim{Key: key}
+	codec.UseEncoding(proposal, func(encoding []byte) {
+		digest := sha256.Sum256(encoding)
+		copy(c.Digest[:], digest[:])
+	})
 	return c
-}
-
-func newEncodedClaim(key placement.KeyID, encoding []byte) Claim {
-	digest := sha256.Sum256(encoding)
-	return Claim{Key: key, Digest: [16]byte(digest[:])}
 }
 
 // Code implements [codec.Message].
 func (m *Claim) Code(c *codec.Codec) {
 	m.Key.Code(c)
 	c.Array(m.Digest[:])
-	codec.Uint(c, &m.PromiseTime)
 }
 
 // Support is what a witness knows of a claimed proposal.
@@ -80,21 +72,13 @@ func (m *ConfirmReply) Code(c *codec.Codec) {
 func (s *Service) HandleConfirm(request *ConfirmRequest) (*ConfirmReply, error) {
 	reply := &ConfirmReply{Supports: make([]Support, len(request.Claims))}
 	var err error
-	options := store.ReadOptions{Buffer: make([]byte, replica.ItemBufferSize)}
 	s.Gate.RunEach(len(request.Claims), func(index int) {
 		claimed := request.Claims[index]
-		// A settled record of the current layout needs no decoding.
-		stored, readError := s.Replica.Storage.Read(replica.TableRecords, store.ID(claimed.Key), options)
-		if readError == nil && newEncodedClaim(claimed.Key, stored) == claimed {
-			reply.Supports[index] = SupportCommitted
-			return
-		}
 		record, readError := s.Replica.GetRecord(claimed.Key)
 		err = cmp.Or(err, readError)
-		if newClaim(claimed.Key, record.Path, &record.Committed) == claimed {
+		if newClaim(claimed.Key, &record.Committed) == claimed {
 			reply.Supports[index] = SupportCommitted
-		} else if record.Accepted != nil && newClaim(claimed.Key, record.Path, record.Accepted) == claimed ||
-			claimed.PromiseTime != 0 && record.GetFloor().Time >= claimed.PromiseTime {
+		} else if record.Accepted != nil && newClaim(claimed.Key, record.Accepted) == claimed {
 			reply.Supports[index] = SupportAccepted
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,18 +51,18 @@ func newCertificateCommand() *cobra.Command {
 func newCertificateIssueCommand() *cobra.Command {
 	var flags certificateFlags
 	var grants []string
-	var outputDirectory, site string
+	var outputDirectory string
 	var isOperator, isMonitor, mayOverwrite bool
 	command := &cobra.Command{
-		Use:   "issue NAME (--allow PERMISSIONS:PREFIX | --operator | --monitor | --provisioner SITE)",
-		Short: "Issue a client, operator, monitor or provisioner certificate with a new key",
+		Use:   "issue NAME (--allow PERMISSIONS:PREFIX | --operator | --monitor)",
+		Short: "Issue a client, operator or monitor certificate with a new key",
 		Long: "Write NAME.pem, NAME.key and NAME.toml, a copy of the client configuration that\n" +
 			"uses them. A running process adopts overwritten files of the same NAME and role.",
 		Example: "  sharevault certificate issue billing --allow read+write:accounts --allow read:shared --ttl 720h\n" +
 			"  sharevault get accounts/1 --config billing.toml",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			peer, err := parseCertificateHolder(arguments[0], grants, isOperator, isMonitor, site != "")
+			peer, err := parseCertificateHolder(arguments[0], grants, isOperator, isMonitor)
 			if err != nil {
 				return err
 			}
@@ -79,12 +78,6 @@ func newCertificateIssueCommand() *cobra.Command {
 			settings, authority, err := flags.loadAuthority()
 			if err != nil {
 				return err
-			}
-			if site != "" {
-				if peer.Groups, err = listSiteGroups(settings.MapFile, site); err != nil {
-					return err
-				}
-				settings.WriterKeyFile = ""
 			}
 			credentials, err := authority.IssueWithLifetime(peer, flags.lifetime)
 			if err != nil {
@@ -105,27 +98,20 @@ func newCertificateIssueCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&grants, "allow", nil, "a client's rights, such as read+write+delete:app/db or read:*; repeatable")
 	command.Flags().BoolVar(&isOperator, "operator", false, "issue an operator certificate")
 	command.Flags().BoolVar(&isMonitor, "monitor", false, "issue a certificate that can only request the status of nodes")
-	command.Flags().StringVar(&site, "provisioner", "",
-		"issue a certificate that can only create join tokens for the present groups of this site")
 	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "directory of the three files")
 	command.Flags().BoolVar(&mayOverwrite, "force", false, "replace existing files")
 	return command
 }
 
-func parseCertificateHolder(
-	name string, grants []string, isOperator, isMonitor, isProvisioner bool,
-) (identity.Peer, error) {
+func parseCertificateHolder(name string, grants []string, isOperator, isMonitor bool) (identity.Peer, error) {
 	rights, err := access.ParseRights(grants...)
-	roleFlags := []bool{!rights.IsZero(), isOperator, isMonitor, isProvisioner}
 	switch {
 	case err != nil:
 		return identity.Peer{}, err
 	case !filepath.IsLocal(name) || name != filepath.Base(name) || name == ".":
 		return identity.Peer{}, fmt.Errorf("NAME is %q, expected a file name without a directory", name)
-	case len(slices.DeleteFunc(roleFlags, func(isSet bool) bool { return !isSet })) != 1:
-		return identity.Peer{}, errors.New("expected either --allow or --operator or --monitor or --provisioner")
-	case isProvisioner:
-		return identity.Peer{Role: identity.RoleProvisioner, Name: name}, nil
+	case (isOperator || isMonitor) != rights.IsZero() || isOperator && isMonitor:
+		return identity.Peer{}, errors.New("expected either --allow or --operator or --monitor")
 	case isMonitor:
 		return identity.Peer{Role: identity.RoleMonitor, Name: name}, nil
 	case isOperator:
@@ -133,19 +119,6 @@ func parseCertificateHolder(
 	default:
 		return identity.Peer{Role: identity.RoleClient, Name: name, Rights: rights}, nil
 	}
-}
-
-func listSiteGroups(mapFile, name string) (identity.GroupList, error) {
-	clusterMap, err := config.LoadMapWithAdditions(mapFile)
-	if err != nil {
-		return "", err
-	}
-	for index, site := range clusterMap.Sites {
-		if site.Name == name {
-			return identity.NewGroupList(clusterMap.ListSiteGroups(index)...), nil
-		}
-	}
-	return "", fmt.Errorf("--provisioner is %q, expected the name of a site in %s", name, mapFile)
 }
 
 func newCertificateRenewCommand() *cobra.Command {

@@ -57,8 +57,7 @@ func parseRevocationSubjects(files, publicKeys []string) (subjects []revocation.
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
 		if !revocation.IsRevocable(peer.Role) {
-			return nil, fmt.Errorf("%s names %v, expected a client, operator, monitor or provisioner; "+
-				"replace a node to end its identity", file, peer)
+			return nil, fmt.Errorf("%s names %v, expected a client, operator or monitor; replace a node to end its identity", file, peer)
 		}
 		subjects = append(subjects, revocation.GetPublicKey(certificate))
 	}

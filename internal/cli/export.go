@@ -65,7 +65,6 @@ func runExport(
 	defer func() { err = errors.Join(err, vault.Close()) }()
 	progress := newProgressLog(command.ErrOrStderr())
 	exporter := migrate.Exporter{Limits: flags.Limits, Store: vault, Prefix: flags.prefix, Recipients: recipients}
-	exporter.Concurrency = flags.selectConcurrency(command, vault, migrate.ExportRoundTripCount)
 	exporter.OnProgress = func(count int) { progress.printSecretCount(count, 0, 0) }
 	var secretCount, unreadableCount int
 	if shouldSkipUnreadable {

@@ -86,7 +86,6 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 		return err
 	}
 	defer vault.Close()
-	vault.GetLimiter().ServeConnections()
 	connectContext, cancel := context.WithTimeout(ctx, gatewayConnectTimeout)
 	defer cancel()
 	vault.Connect(connectContext)
@@ -108,8 +107,8 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens,
 	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, readiness.accessLog, maxInFlightCount)
-	routes := drainer.WrapHandler(instrumentGateway(ctx, handler, settings, readiness, credentials, getCertificate))
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.GetLimiter().IsRefusing), getCertificate, routes, logger)
+	routes := drainer.WrapHandler(instrumentGateway(handler, settings, readiness, credentials, getCertificate))
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, routes, logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.
@@ -122,16 +121,12 @@ func validateMonitoringTokens(settings *config.Gateway) error {
 }
 
 func instrumentGateway(
-	ctx context.Context, api http.Handler, settings *config.Gateway, readiness gatewayReadiness,
+	api http.Handler, settings *config.Gateway, readiness gatewayReadiness,
 	credentials *identity.Credentials, getCertificate gateway.CertificateSource,
 ) http.Handler {
-	return metrics.InstrumentGateway(ctx, api, metrics.GatewayOptions{
+	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
 		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), GetReadinessProblem: readiness.getProblem,
 		GetLogBacklogBytes: readiness.coordinator.GetLogBacklogBytes, GetReadCounts: readiness.coordinator.GetReadCounts,
-		APITokens: readiness.tokens.IterateTokens,
-		LogDirectories: map[string]string{
-			"access": settings.AccessLogDirectory, "message": settings.Client.GetMessageLogDirectory(),
-		},
 		GetCertificateExpiry: func() time.Time {
 			_ = credentials.ReloadFiles() // After an error, the previous certificate is still in use.
 			expiresAt := credentials.GetSnapshot().Certificate.NotAfter

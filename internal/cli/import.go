@@ -14,7 +14,6 @@ import (
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/config"
-	"sharevault/internal/heap"
 	"sharevault/internal/migrate"
 )
 
@@ -47,7 +46,6 @@ func newImportCommand() *cobra.Command {
 			"  sharevault import --from-vault secret",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			heap.SetGrowth(clientHeapGrowthPercent, minClientHeapGrowthBytes)
 			source, err := flags.openSource(command, arguments)
 			if err != nil {
 				return err
@@ -190,7 +188,6 @@ func (f *importFlags) writeSecrets(
 		return err
 	}
 	defer func() { err = errors.Join(err, vault.Close()) }()
-	importer.StoreConcurrency = f.selectConcurrency(command, vault, migrate.ImportRoundTripCount)
 	report := &importReport{output: command.OutOrStdout(), isJSON: f.isJSON, isDryRun: f.isDryRun}
 	if importer.OnResult = report.printResult; f.isDryRun {
 		importer.CheckDryRunWrite = func(path string) error {

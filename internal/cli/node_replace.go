@@ -23,7 +23,7 @@ func newNodeReplaceCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "replace NODE --id ID",
-		Short: "Replace a node with the authority's key, where join-token cannot",
+		Short: "Revoke a node's machine, and write the keys and bundle of its replacement",
 		Long: "Revoke the old machine, issue the node's next incarnation with new keys, and update the\n" +
 			"bundle of its host. A running old machine exits. One that does not answer needs --powered-off.\n" +
 			"Repeating the command with the same --id completes the same replacement.\n\n" + nodeSelectorHelp,
@@ -67,9 +67,6 @@ func newNodeReplaceCommand() *cobra.Command {
 func (s nodeSelection) replaceNodes(ctx context.Context, replacement maintenance.Replacement) (results []*maintenance.Result, err error) {
 	replacement.Operator = s.operator
 	err = provision.RunLocked(replacement.Files.Directory, func() error {
-		if _, _, err := maintenance.SyncJoinedNodes(ctx, s.collector, replacement.Files.Directory); err != nil {
-			return err
-		}
 		for _, replacement.Node = range s.nodes {
 			result, err := maintenance.ReplaceNode(ctx, s.collector, replacement)
 			if err != nil {

@@ -14,7 +14,6 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/hardening"
-	"sharevault/internal/join"
 	"sharevault/internal/node"
 	"sharevault/internal/token"
 )
@@ -82,13 +81,13 @@ func getExitCode(err error) int {
 	switch {
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, token.ErrNoAccessor):
 		return exitNotFound
-	case errors.Is(err, client.ErrConflict), errors.Is(err, join.ErrConflict):
+	case errors.Is(err, client.ErrConflict):
 		return exitConflict
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, join.ErrUnavailable), errors.Is(err, join.ErrLimited):
+	case errors.Is(err, client.ErrUnavailable):
 		return exitUnavailable
 	case errors.Is(err, client.ErrIndeterminate):
 		return exitIndeterminate
-	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, join.ErrDenied):
+	case errors.Is(err, client.ErrPermissionDenied):
 		return exitPermissionDenied
 	case errors.Is(err, node.ErrReplaced):
 		return exitReplaced

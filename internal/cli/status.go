@@ -2,21 +2,15 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
-	"sharevault/internal/monitor"
-	"sharevault/internal/provision"
 	"sharevault/internal/status"
 )
 
@@ -26,11 +20,10 @@ func newStatusCommand() *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show whether reads and writes work, and what to do next",
-		Long: "Show whether reads and writes work, how many more losses they tolerate, what to do next, and the\n" +
-			"state of every repair group. Without --config it also asks the gateways of monitor.toml.\n" +
-			"The exit code is 0 only if every stripe is whole and every reachable node can store items.",
-		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .writable_fraction",
+		Short: "Show members, epochs, spares and items awaiting repair",
+		Long: "Show the state of every repair group. The exit code is 0 only if every stripe is whole\n" +
+			"and every reachable node can store items.",
+		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			collector, err := openCollector(flags.getOperatorConfigFile())
@@ -42,15 +35,8 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var audit sync.WaitGroup
-			audit.Go(func() { report.LogCollectors = collector.FetchAuditStatuses(command.Context()) })
-			report.Gateways, err = fetchGatewayStatuses(command.Context(), &flags)
-			if err != nil {
-				fmt.Fprintf(command.ErrOrStderr(), "no gateway is checked: %v\n", err)
-			}
-			audit.Wait()
-			report.Summarize(time.Now())
-			err = printReport(command.OutOrStdout(), isJSON, report, formatSummary(report.Summary)+formatStatus(report))
+			report.LogCollectors = collector.FetchAuditStatuses(command.Context())
+			err = printReport(command.OutOrStdout(), isJSON, report, formatStatus(report))
 			if err == nil && !report.IsHealthy {
 				return errors.New("the cluster is not healthy")
 			}
@@ -70,39 +56,6 @@ func openCollector(configFile string) (*status.Collector, error) {
 		return nil, err
 	}
 	return status.OpenCollector(settings)
-}
-
-// fetchGatewayStatuses returns nil with --config, or if the cluster directory has no monitor configuration.
-func fetchGatewayStatuses(ctx context.Context, flags *clientFlags) ([]status.Gateway, error) {
-	if flags.configFile != "" {
-		return nil, nil
-	}
-	settings, err := config.LoadMonitor(filepath.Join(flags.directory, provision.MonitorFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	gateways, err := monitor.NewGatewayClient(settings)
-	if err != nil {
-		return nil, err
-	}
-	defer gateways.Close()
-	return gateways.FetchStatuses(ctx), nil
-}
-
-func formatSummary(summary *status.Summary) string {
-	var text strings.Builder
-	text.WriteString(summary.FormatLine() + "\n\n")
-	for _, problem := range summary.Problems {
-		fmt.Fprintf(&text, "[%s] %s\n", problem.State, problem.Text)
-		for _, line := range problem.Details {
-			fmt.Fprintf(&text, "  %s\n", line)
-		}
-		fmt.Fprintf(&text, "  %s %s\n\n", problem.Action, problem.Command)
-	}
-	return text.String()
 }
 
 func formatStatus(report *status.Report) string {
@@ -125,8 +78,18 @@ func formatStatus(report *status.Report) string {
 	if report.AwaitingReplacementCount > 0 {
 		fmt.Fprintf(&text, "%d of the items await a replacement node, because no spare is eligible\n", report.AwaitingReplacementCount)
 	}
-	if report.SecretCount != nil {
-		fmt.Fprintf(&text, "about %d secrets\n", *report.SecretCount)
+	for _, group := range report.Groups {
+		for member, node := range group.Nodes {
+			if node != nil && node.StorageProblem != "" {
+				fmt.Fprintf(&text, "node %d/%d cannot store items: %s\n", group.ID, member, node.StorageProblem)
+			}
+		}
+	}
+	for _, accusation := range report.Accusations {
+		text.WriteString(accusation.DescribeAccusation() + "\n")
+	}
+	if report.NodeWithoutWorkerCount > 0 {
+		text.WriteString(report.DescribeMissingWorkers() + "\n")
 	}
 	text.WriteString(report.DescribeShares() + "\n" + report.DescribeSpares() + "\n")
 	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",

@@ -39,8 +39,8 @@ func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.C
 }
 
 func newTokenCommand() *cobra.Command {
-	command := newCommandGroup("token", "Create, limit, revoke and list gateway tokens",
-		newTokenCreateCommand(), newTokenLimitCommand(), newTokenRevokeCommand(), newTokenListCommand())
+	command := newCommandGroup("token", "Create, revoke and list gateway tokens",
+		newTokenCreateCommand(), newTokenRevokeCommand(), newTokenListCommand())
 	command.Long = "Manage the tokens that gateways accept. Changes need an operator certificate."
 	return command
 }
@@ -49,29 +49,20 @@ func newTokenCreateCommand() *cobra.Command {
 	var flags tokenFlags
 	var grants []string
 	var lifetime time.Duration
-	var limitText string
 	command := &cobra.Command{
 		Use:   "create NAME --allow PERMISSIONS:PREFIX",
 		Short: "Create a token and print it once",
 		Long: "Create a token that every gateway accepts at once. The token goes to standard\n" +
-			"output and its accessor to standard error. NAME appears in access logs. Set\n" +
-			"--rate-limit near the program's peak rate: it bounds what a stolen token can read." + exitCodeHelp,
-		Example: "  VAULT_TOKEN=$(sharevault token create billing --allow read:accounts --ttl 24h --rate-limit 50)",
+			"output and its accessor to standard error. NAME appears in access logs." + exitCodeHelp,
+		Example: "  VAULT_TOKEN=$(sharevault token create billing --allow read+write:accounts --allow read:shared --ttl 24h)",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			rights, err := access.ParseRights(grants...)
 			if err != nil {
 				return err
 			}
-			var limit token.RateLimit
-			if command.Flags().Changed("rate-limit") {
-				limit, err = token.ParseRateLimit(limitText)
-			}
-			if err != nil {
-				return err
-			}
 			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
-				text, record, err := registry.CreateToken(ctx, arguments[0], rights, lifetime, limit)
+				text, record, err := registry.CreateToken(ctx, arguments[0], rights, lifetime)
 				if err != nil {
 					return err
 				}
@@ -81,8 +72,7 @@ func newTokenCreateCommand() *cobra.Command {
 						token.Record
 					}{text, record})
 				}
-				fmt.Fprintf(command.ErrOrStderr(), "created token %s, accessor %s, expires %s, rate limit %v\n",
-					record.Name, record.Accessor, formatTokenExpiry(record), record.RateLimit)
+				fmt.Fprintf(command.ErrOrStderr(), "created token %s, accessor %s, expires %s\n", record.Name, record.Accessor, formatTokenExpiry(record))
 				_, err = fmt.Fprintln(command.OutOrStdout(), text)
 				return err
 			})
@@ -91,38 +81,7 @@ func newTokenCreateCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().StringArrayVar(&grants, "allow", nil, `grant, such as read+write+delete:app/db; the prefix "*" covers all paths; repeatable`)
 	command.Flags().DurationVar(&lifetime, "ttl", defaultTokenLifetime, "time until the token expires; 0 means never")
-	command.Flags().StringVar(&limitText, "rate-limit", "", fmt.Sprintf(
-		`requests per second at each gateway, or "unlimited" (default: that of the latest token NAME, or else %v)`,
-		token.DefaultRateLimit))
 	cobra.CheckErr(command.MarkFlagRequired("allow"))
-	return command
-}
-
-func newTokenLimitCommand() *cobra.Command {
-	var flags tokenFlags
-	command := &cobra.Command{
-		Use:   "limit ACCESSOR RATE",
-		Short: "Change the rate limit of a token",
-		Long: "Set the requests per second that each gateway admits for the token of ACCESSOR.\n" +
-			`RATE is a number or "unlimited". The token itself stays the same.` + exitCodeHelp,
-		Example: "  sharevault token limit \"$accessor\" 50",
-		Args:    cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			limit, err := token.ParseRateLimit(arguments[1])
-			if err != nil {
-				return err
-			}
-			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
-				record, err := registry.SetRateLimit(ctx, arguments[0], limit)
-				if err != nil {
-					return err
-				}
-				text := fmt.Sprintf("token %s, accessor %s, rate limit %v\n", record.Name, record.Accessor, limit)
-				return printReport(command.OutOrStdout(), flags.isJSON, record, text)
-			})
-		},
-	}
-	flags.addFlags(command)
 	return command
 }
 
@@ -172,10 +131,9 @@ func newTokenListCommand() *cobra.Command {
 
 func formatTokens(records []token.Record) string {
 	var text strings.Builder
-	fmt.Fprintln(&text, "ACCESSOR\tNAME\tEXPIRES\tRIGHTS\tRATE LIMIT")
+	fmt.Fprintln(&text, "ACCESSOR\tNAME\tEXPIRES\tRIGHTS")
 	for _, record := range records {
-		fmt.Fprintf(&text, "%s\t%s\t%s\t%v\t%v\n",
-			record.Accessor, record.Name, formatTokenExpiry(record), record.Rights, record.RateLimit)
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%v\n", record.Accessor, record.Name, formatTokenExpiry(record), record.Rights)
 	}
 	return formatTable(text.String())
 }

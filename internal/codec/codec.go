@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 )
 
@@ -178,8 +177,7 @@ func (c *Codec) consumeBytes(length uint64) []byte {
 	return consumed
 }
 
-// List codes a slice with codeElement, which must code at least one byte. Decoding uses the capacity
-// of an empty list, and replaces any other.
+// List codes a slice with codeElement, which must code at least one byte.
 func List[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
 	length := uint64(len(*list))
 	Uint(c, &length)
@@ -189,18 +187,12 @@ func List[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
 		}
 		return
 	}
-	if len(*list) > 0 {
-		*list = nil
-	}
 	// The slice grows with the decoded input, so a false length allocates little.
 	const maxInitialCapacity = 256
-	if length > uint64(cap(*list)) {
+	if length > 0 {
 		*list = make([]T, 0, min(length, maxInitialCapacity))
 	}
 	for index := uint64(0); index < length && !c.hasFailed; index++ {
-		if len(*list) == cap(*list) {
-			*list = slices.Grow(*list, int(min(length-index, 7*index+1)))
-		}
 		*list = append(*list, *new(T))
 		codeElement(&(*list)[index], c)
 	}

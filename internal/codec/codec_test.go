@@ -172,21 +172,3 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
-
-type numberList []uint64
-
-func (l *numberList) Code(c *Codec) {
-	List(c, (*[]uint64)(l), func(number *uint64, c *Codec) { Uint(c, number) })
-}
-
-// Another message may share the elements of the earlier list.
-func TestDecodingReplacesAListWithoutOverwritingIt(t *testing.T) {
-	earlier := numberList{1, 2}
-	decoded := earlier
-	if err := Decode(Encode(&numberList{3}), &decoded); err != nil {
-		t.Fatal(err)
-	}
-	if !reflect.DeepEqual(decoded, numberList{3}) || !reflect.DeepEqual(earlier, numberList{1, 2}) {
-		t.Errorf("decoded = %v and earlier = %v, expected [3] and [1 2]", decoded, earlier)
-	}
-}

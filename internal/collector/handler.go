@@ -11,7 +11,6 @@ import (
 	"strconv"
 
 	"sharevault/internal/identity"
-	"sharevault/internal/join"
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
 )
@@ -32,18 +31,12 @@ func (s *server) newHandler() http.Handler {
 		s.authorizeEndpoint(s.appendFrames, identity.RoleNode, identity.RoleClient, identity.RoleOperator))
 	mux.Handle("PUT "+logship.StatementPath, s.authorizeEndpoint(s.storeStatement, identity.RoleOperator))
 	mux.Handle("GET "+logship.StatusPath, s.authorizeEndpoint(s.getStatus, identity.RoleOperator, identity.RoleMonitor))
-	mux.Handle("POST "+join.CheckPath, s.authorizeEndpoint(s.checkReplacement, identity.RoleProvisioner))
-	mux.HandleFunc("POST "+join.JoinPath, s.joinNode)
 	return mux
 }
 
 // authorizeEndpoint checks each request, because a connection outlives expiry and revocation.
 func (s *server) authorizeEndpoint(serve endpoint, roles ...identity.Role) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if len(request.TLS.PeerCertificates) == 0 {
-			writeReply(writer, nil, fmt.Errorf("%w: the connection has no certificate", errForbidden))
-			return
-		}
 		certificate := request.TLS.PeerCertificates[0]
 		sender, err := s.credentials.VerifyPeer(certificate, x509.ExtKeyUsageClientAuth)
 		var reply any
@@ -62,28 +55,19 @@ func (s *server) authorizeEndpoint(serve endpoint, roles ...identity.Role) http.
 				reply, err = serve(sender, request, body)
 			}
 		}
-		writeReply(writer, reply, err)
+		if err == nil {
+			_ = json.NewEncoder(writer).Encode(reply) // The sender repeats a request whose reply is lost.
+			return
+		}
+		if errors.Is(err, errForbidden) {
+			// The next handshake presents a renewed certificate.
+			writer.Header().Set("Connection", "close")
+		}
+		http.Error(writer, err.Error(), getStatusCode(err))
 	}
-}
-
-func writeReply(writer http.ResponseWriter, reply any, err error) {
-	if err == nil {
-		_ = json.NewEncoder(writer).Encode(reply) // The sender repeats a request whose reply is lost.
-		return
-	}
-	if errors.Is(err, errForbidden) {
-		// The next handshake presents a renewed certificate.
-		writer.Header().Set("Connection", "close")
-	}
-	http.Error(writer, err.Error(), getStatusCode(err))
 }
 
 func getStatusCode(err error) int {
-	for class, statusCode := range join.StatusCodes {
-		if errors.Is(err, class) {
-			return statusCode
-		}
-	}
 	switch {
 	case errors.Is(err, errForbidden):
 		return http.StatusForbidden

@@ -1,5 +1,4 @@
 // Package collector receives the message logs of a cluster, audits them continuously and prunes them.
-// It also serves the joins of replacement nodes.
 // No read or write of a secret depends on it.
 package collector
 
@@ -24,7 +23,6 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/identity"
-	"sharevault/internal/join"
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -37,8 +35,6 @@ const (
 	// minConnectionCount is the number of nodes that a collector stays connected to.
 	minConnectionCount = 3
 	headerTimeout      = 10 * time.Second
-	// maxHeaderSize bounds the memory for a connection without a certificate.
-	maxHeaderSize = 4 << 10
 	// connectionTimeout bounds one request, and the time between two.
 	connectionTimeout = 2 * time.Minute
 )
@@ -47,7 +43,6 @@ type server struct {
 	credentials *identity.Credentials
 	denylist    *revocation.Denylist
 	storage     *storage
-	joins       *join.Service
 	logger      *slog.Logger
 	// auditedMap is the map of the running round of the audit, which reads logs as they arrive.
 	auditedMap atomic.Pointer[placement.Map]
@@ -78,9 +73,6 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (
 	denylistFile := filepath.Join(settings.DataDirectory, revocation.DenylistFileName)
 	s.denylist, err = revocation.OpenDenylist(s.credentials, denylistFile)
 	if err != nil {
-		return err
-	}
-	if err := s.openJoinService(settings, clusterMap, pool); err != nil {
 		return err
 	}
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
@@ -124,14 +116,9 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 	httpServer := &http.Server{
 		Handler: s.newHandler(), ReadHeaderTimeout: headerTimeout, ReadTimeout: connectionTimeout,
 		WriteTimeout: connectionTimeout, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-		MaxHeaderBytes: maxHeaderSize,
 	}
-	getConfig := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		settings := s.credentials.GetSnapshot().NewTLSConfig()
-		if hello.ServerName == join.ServerName {
-			settings.ClientAuth, settings.VerifyConnection = tls.NoClientCert, nil
-		}
-		return settings, nil
+	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return s.credentials.GetSnapshot().NewTLSConfig(), nil
 	}
 	result := make(chan error, 1)
 	go func() {

@@ -2,13 +2,11 @@ package coordinator
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/replytime"
 )
 
 // A packet costs far more CPU time than the message in it, so each message waits
@@ -19,17 +17,11 @@ const (
 	// votes. A withdrawal is more urgent, because the promise that it removes slows reads.
 	commitDelay     = 100 * time.Millisecond
 	withdrawalDelay = 5 * time.Millisecond
-	// Calls leave at the end of a period of up to batchPeriodFactor times the congestion above
-	// congestionAllowance, which is the queueing of an unsaturated cluster.
-	congestionAllowance = 4 * time.Millisecond
-	batchPeriodFactor   = 6
-	maxBatchPeriod      = 32 * time.Millisecond
-	// alignmentMargin keeps the transport from rounding the end of a period down to an earlier tick.
-	alignmentMargin = 500 * time.Microsecond
-	// The slowest replies of healthy nodes wait queueingSpreadFactor times that congestion. A remedy
-	// for such a delay only adds load. See journal/message-cost.md.
-	queueingSpreadFactor = 20
-	maxQueueingSpread    = time.Second
+	// Every call waits batchDelayFactor times the congestion above congestionAllowance,
+	// which is the queueing of an unsaturated cluster, and at most maxBatchDelay.
+	congestionAllowance = 3 * time.Millisecond
+	batchDelayFactor    = 2
+	maxBatchDelay       = 30 * time.Millisecond
 )
 
 func getNoticeDelay(notice protocol.Request) time.Duration {
@@ -39,48 +31,10 @@ func getNoticeDelay(notice protocol.Request) time.Duration {
 	return withdrawalDelay
 }
 
-// congestionDelays are zero unless the cluster or this process is saturated.
-type congestionDelays struct {
-	// batchPeriod is the longest delay of a call: zero, or a power of 2 in milliseconds. Larger
-	// batches relieve the congestion, which in turn shortens the period.
-	batchPeriod time.Duration
-	// queueingSpread is the delay up to which a reply is no evidence of a slow node.
-	queueingSpread time.Duration
-}
-
-// estimateCongestion returns the median queueing of a call. A ping leaves between batches, so it sees only
-// a part of that. readDelay can be outdated or due to disks, so it counts only as far as pings confirm it.
-func estimateCongestion(pingDelay, readDelay time.Duration) time.Duration {
-	return min(max(pingDelay, readDelay), 2*pingDelay)
-}
-
-func newCongestionDelays(congestion time.Duration) congestionDelays {
-	excess := max(congestion-congestionAllowance, 0)
-	maxPeriodMilliseconds := uint64(min(excess*batchPeriodFactor, maxBatchPeriod).Milliseconds())
-	return congestionDelays{
-		batchPeriod:    1 << bits.Len64(maxPeriodMilliseconds) / 2 * time.Millisecond,
-		queueingSpread: min(excess*queueingSpreadFactor, maxQueueingSpread),
-	}
-}
-
-// getBatchDelay returns the time from now to the end of the period. Periods follow the wall clock,
-// so an operation waits once for all its calls, and a node wakes once for all its clients.
-func (d congestionDelays) getBatchDelay(now time.Time) time.Duration {
-	if d.batchPeriod == 0 {
-		return 0
-	}
-	return d.batchPeriod - time.Duration(now.UnixNano())%d.batchPeriod + alignmentMargin
-}
-
-// discountQueueing returns estimate without the delays that queueing explains.
-func (d congestionDelays) discountQueueing(estimate replytime.Estimate) replytime.Estimate {
-	if estimate.Tail <= d.queueingSpread {
-		return replytime.Estimate{}
-	}
-	if estimate.Typical <= d.queueingSpread {
-		estimate.Typical = 0
-	}
-	return estimate
+// getBatchDelay returns the delay that every call accepts. Larger batches relieve
+// the congestion, which in turn shortens the delay.
+func (c *Coordinator) getBatchDelay() time.Duration {
+	return min(max(c.pool.GetCongestion()-congestionAllowance, 0)*batchDelayFactor, maxBatchDelay)
 }
 
 // assignSlack lets each call of a write's step wait until it would reach its node

@@ -124,11 +124,9 @@ func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *
 	for {
 		execution := c.newExecution(true)
 		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
-		execution.runOperation(ctx, reader)
-		result := reader.ReleaseReader()
 		// A read ends unanswered before ctx only if its key range has moved.
-		if result.IsAnswered || ctx.Err() != nil {
-			return result
+		if execution.runOperation(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
+			return reader.GetResult()
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxQueuedCommandCount bounds the commands that wait for one path.
-	maxQueuedCommandCount = 2048
+	maxQueuedCommandCount = 512
 	// maxActivePathCount bounds the paths with a ballot in progress.
 	maxActivePathCount = 4096
 )
@@ -69,8 +69,8 @@ func (d *delegate) queueCommand(path string, queued register.QueuedCommand) {
 	if !isRefused && !isActive {
 		d.tasks.StartTask(func() {
 			environment := &pathDelegate{delegate: d, path: path}
-			for state := new(register.Delegate); !d.removeEmptyQueue(path); {
-				state.DecideBatch(environment)
+			for floor := register.Timestamp(0); !d.removeEmptyQueue(path); {
+				floor = register.DecideBatch(environment, floor)
 			}
 		})
 	}
@@ -126,9 +126,6 @@ func (d *pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration
 	return proposer.GetResult()
 }
 
-func (d *pathDelegate) GetUptime() time.Duration { return time.Duration(d.coordinator.getUptime()) }
-
-func (d *pathDelegate) WaitForRetry(minDelay time.Duration) bool {
-	runtime := d.coordinator.runtime
-	return runtime.SleepFor(d.ctx, minDelay+timing.DrawDuration(runtime, minDelay/2+1)) == nil
+func (d *pathDelegate) WaitForRetry(maxDelay time.Duration) bool {
+	return d.coordinator.runtime.SleepFor(d.ctx, timing.DrawDuration(d.coordinator.runtime, maxDelay+1)) == nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/quantile"
@@ -21,13 +22,11 @@ type execution struct {
 	coordinator *Coordinator
 	isRead      bool
 	startedAt   time.Time
+	batchDelay  time.Duration
 	done        timing.Signal
-	congestionDelays
 	mapUse
 
-	mutex sync.Mutex
-	// operation must not be used once isDone is true, because its memory may be reused.
-	isDone    bool
+	mutex     sync.Mutex
 	operation register.Operation
 	// steppedAt is the time of a write's current step. A read judges lateness at its start.
 	steppedAt time.Duration
@@ -41,27 +40,35 @@ type execution struct {
 	pausedAt, pausedTime time.Duration
 	// outbox holds the messages of the current step. They leave after the mutex
 	// is released, because the transport may report a failure synchronously.
-	outbox *outbox
+	outbox []outgoingMessage
 	// notices wait while senderCount goroutines are sending calls. A withdrawal that
 	// overtook its prepare would leave a promise, which can block reads.
-	notices     *outbox
+	notices     []outgoingMessage
 	senderCount int
 	// hasAvoidedNode is true if the operation skipped a reachable node for its recent refusal.
 	hasAvoidedNode bool
 	// readBodies holds the replies that the shares of the operation alias.
-	readBodies      [][]byte
-	readBodyStorage [placement.ShareThreshold][]byte
+	readBodies [][]byte
+}
+
+type outgoingMessage struct {
+	node    placement.NodeID
+	request protocol.Request
+	body    []byte
+	// slack is the delay that the operation tolerates without ending later.
+	slack time.Duration
 }
 
 func (c *Coordinator) newExecution(isRead bool) *execution {
 	return &execution{
-		coordinator: c, isRead: isRead, startedAt: c.runtime.GetTime(), done: timing.NewSignal(),
-		congestionDelays: newCongestionDelays(estimateCongestion(c.pool.GetCongestion(), c.readTimes.GetMedianDelay())),
+		coordinator: c, isRead: isRead, startedAt: c.runtime.GetTime(), batchDelay: c.getBatchDelay(), done: timing.NewSignal(),
 	}
 }
 
 func (e *execution) runOperation(ctx context.Context, operation register.Operation) {
-	e.operation, e.readBodies = operation, e.readBodyStorage[:0]
+	if e.operation = operation; e.isRead {
+		e.readBodies = make([][]byte, 0, placement.ShareThreshold)
+	}
 	e.stepOperation(operation.Start)
 	if !e.coordinator.runtime.WaitForSignal(ctx, e.done, timing.NoTimeout) {
 		e.stepOperation(operation.Abort)
@@ -74,7 +81,7 @@ func (e *execution) runOperation(ctx context.Context, operation register.Operati
 
 func (e *execution) stepOperation(step func()) {
 	e.mutex.Lock()
-	if e.isDone {
+	if e.operation.IsDone() {
 		e.mutex.Unlock()
 		return
 	}
@@ -82,58 +89,94 @@ func (e *execution) stepOperation(step func()) {
 		e.steppedAt = e.coordinator.runtime.GetTimeSince(e.startedAt)
 	}
 	step()
-	e.isDone = e.operation.IsDone()
 	hasStores, logErr := e.logStoresLocked()
-	calls := e.outbox
+	outbox, isDone := e.outbox, e.operation.IsDone()
+	e.outbox = nil
 	if !e.isRead {
-		e.assignSlack(calls.getMessages())
+		e.assignSlack(outbox)
 	}
-	if e.isDone && e.timer != nil {
+	e.senderCount++
+	if isDone && e.timer != nil {
 		e.timer.Stop()
 	}
-	if calls == nil {
-		e.sendNoticesLocked()
-		e.mutex.Unlock()
-		return
-	}
-	e.outbox = nil
-	e.senderCount++
 	e.mutex.Unlock()
-	now := time.Duration(e.coordinator.getUptime())
-	for index := range calls.messages {
-		if message := &calls.messages[index]; !hasStores || !message.isStore() {
-			e.sendMessage(message, now)
+	for _, message := range outbox {
+		if !hasStores || !message.isStore() {
+			e.sendMessage(message)
 		}
 	}
 	if hasStores {
-		e.sendStores(calls, logErr)
-	} else {
-		calls.releaseMessages()
+		e.sendStores(outbox, logErr)
 	}
 	e.finishSending()
 }
 
-// finishSending ends one goroutine's sends.
+// finishSending ends one goroutine's sends. The last one sends the notices, unless
+// stores still wait for the message log, and then reports a finished operation.
 func (e *execution) finishSending() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.senderCount--
-	e.sendNoticesLocked()
-}
-
-// sendNoticesLocked sends the notices and then reports a finished operation, unless calls are
-// being sent or stores still wait for the message log.
-func (e *execution) sendNoticesLocked() {
-	if e.senderCount > 0 || e.pendingSyncCount > 0 && !e.isDone {
+	isDone := e.operation.IsDone()
+	if e.senderCount--; e.senderCount > 0 || e.pendingSyncCount > 0 && !isDone {
 		return
 	}
-	for _, notice := range e.notices.getMessages() {
+	for _, notice := range e.notices {
 		e.coordinator.pool.NotifyWithin(getNoticeDelay(notice.request), notice.node, uint8(notice.request.GetType()), notice.body)
 	}
-	e.notices.releaseMessages()
 	e.notices = nil
-	if e.isDone {
+	if isDone {
 		e.coordinator.runtime.SendSignal(e.done)
+	}
+}
+
+func (e *execution) sendMessage(message outgoingMessage) {
+	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
+	call, _ := message.request.(register.Call)
+	now := time.Duration(e.coordinator.getUptime())
+	expectedAt := now + message.slack + e.batchDelay + e.coordinator.routes[node.Group].limitRoundTrip(pool.GetPeerState(node).RoundTripTime, now)
+	times := e.selectTracker(call)
+	if times != nil {
+		times.ExpectReply(node, expectedAt)
+	}
+	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
+		reply := call.NewReply()
+		if err != nil || codec.Decode(body, reply) != nil {
+			reply = nil
+		} else if messageType != protocol.TypeSubmit {
+			e.coordinator.recordRefusal(node, reply)
+			e.observeRole(node, reply)
+		}
+		if times != nil {
+			e.recordReplyTime(times, node, expectedAt, err)
+		}
+		isHandled := false
+		e.stepOperation(func() {
+			if isHandled = true; messageType == protocol.TypeRead {
+				e.readBodies = append(e.readBodies, body)
+			}
+			e.operation.HandleReply(node, call, reply)
+		})
+		if !isHandled {
+			transport.ReleaseBody(body)
+		}
+	})
+	if message.isStore() {
+		clear(message.body) // The pool has copied it, and no other message shares it.
+	}
+}
+
+// selectTracker returns nil for a call that may wait for other nodes.
+func (e *execution) selectTracker(call register.Call) *replytime.Tracker {
+	switch call := call.(type) {
+	case *register.SubmitRequest:
+		return nil
+	case *register.ReadRequest:
+		if call.DependsOnOtherNodes() {
+			return nil
+		}
+		return e.coordinator.readTimes
+	default:
+		return e.coordinator.voteTimes
 	}
 }
 
@@ -149,7 +192,7 @@ func (e *execution) recordReplyTime(times *replytime.Tracker, node placement.Nod
 	if times.GetEstimate(node, now).Tail > 0 {
 		delay = min(delay, times.GetTolerance())
 	}
-	e.getEstimator().AddSample(delay + e.batchPeriod)
+	e.getEstimator().AddSample(delay + e.batchDelay)
 }
 
 func (e *execution) getTracker() *replytime.Tracker {
@@ -174,16 +217,12 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	e.hasAvoidedNode = e.hasAvoidedNode || isRefusing
 	now := e.getStartUptime() + e.steppedAt
 	estimate, roundTrip := e.getTracker().GetEstimate(node, now), e.coordinator.routes[node.Group].limitRoundTrip(state.RoundTripTime, now)
-	if e.isRead {
-		estimate = e.discountQueueing(estimate)
-	}
 	// Every write sends an accept to the late voters, but a read asks no late group.
 	if e.isRead && estimate.Tail > 0 && state.IsReachable && e.coordinator.readTimes.NeedsProbe(node, now) {
 		e.coordinator.probeReadTime(node, roundTrip)
 	}
 	return register.PeerState{
 		IsAvailable: state.IsReachable && !isRefusing, Estimate: estimate, RoundTripTime: roundTrip,
-		IsRefusing:   state.IsReachable && isRefusing,
 		MayLackItems: int64(now) < e.coordinator.nodes[node.Group][node.Member].lacksItemsUntil.Load(),
 	}
 }
@@ -196,13 +235,7 @@ func (e *execution) FillRandom(buffer []byte) {
 	}
 }
 
-func (e *execution) GetTolerance() time.Duration {
-	// A write derives its own allowance for queueing from the result.
-	if !e.isRead {
-		return e.coordinator.voteTimes.GetTolerance() + e.batchPeriod
-	}
-	return max(e.coordinator.readTimes.GetTolerance(), e.queueingSpread) + e.batchPeriod
-}
+func (e *execution) GetTolerance() time.Duration { return e.getTracker().GetTolerance() + e.batchDelay }
 
 func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().GetEstimate() }
 
@@ -218,7 +251,7 @@ func (e *execution) NewBallot(floor register.Timestamp) register.Ballot {
 }
 
 func (e *execution) Send(node placement.NodeID, call register.Call) {
-	e.outbox = e.outbox.addMessage(node, call)
+	e.outbox = appendMessage(e.outbox, node, call)
 	// The commit notice goes to the whole group. Dialing now overlaps the handshakes of
 	// a new client with the sync of its message log and with the write itself.
 	if pool := e.coordinator.pool; !e.isRead && pool.GetPeerState(node).RoundTripTime == 0 {
@@ -243,7 +276,21 @@ func (e *execution) SubmitLocally(call register.LocalSubmission) {
 }
 
 func (e *execution) Notify(node placement.NodeID, notice protocol.Request) {
-	e.notices = e.notices.addMessage(node, notice)
+	e.notices = appendMessage(e.notices, node, notice)
+}
+
+// appendMessage adds request to queue. Consecutive sends of one request share its encoding.
+func appendMessage(queue []outgoingMessage, node placement.NodeID, request protocol.Request) []outgoingMessage {
+	message := outgoingMessage{node: node, request: request}
+	if count := len(queue); count > 0 && queue[count-1].request == request {
+		message.body = queue[count-1].body
+	} else {
+		message.body = codec.Encode(request)
+	}
+	if queue == nil {
+		queue = make([]outgoingMessage, 0, placement.ShareThreshold)
+	}
+	return append(queue, message)
 }
 
 func (e *execution) SetTimer(delay time.Duration) {

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"time"
-
 	"sharevault/internal/msglog"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -17,9 +15,9 @@ func (e *execution) logStoresLocked() (hasStores bool, err error) {
 	if e.isRead || e.coordinator.messageLog == nil {
 		return false, nil
 	}
-	for _, message := range e.outbox.getMessages() {
-		if request, isStore := message.request.(*register.StoreRequest); isStore && err == nil {
-			material := msglog.DescribeSentItem(msglog.PurposeStore, message.node, &request.Item)
+	for index := range e.outbox {
+		if request, isStore := e.outbox[index].request.(*register.StoreRequest); isStore && err == nil {
+			material := msglog.DescribeSentItem(msglog.PurposeStore, e.outbox[index].node, &request.Item)
 			hasStores, err = true, e.coordinator.messageLog.AppendMaterial(&material)
 		}
 	}
@@ -31,22 +29,22 @@ func (e *execution) logStoresLocked() (hasStores bool, err error) {
 	return hasStores, err
 }
 
-// sendStores sends the stores in calls once their records are durable, and releases calls. They
-// fail like calls to unreachable nodes if logErr is not nil or the sync fails.
-func (e *execution) sendStores(calls *outbox, logErr error) {
+// sendStores sends the stores of outbox once their records are durable. They fail
+// like calls to unreachable nodes if logErr is not nil or the sync fails.
+func (e *execution) sendStores(outbox []outgoingMessage, logErr error) {
 	if logErr != nil {
-		e.releaseStores(calls, logErr)
+		e.releaseStores(outbox, logErr)
 		return
 	}
 	// A goroutine keeps the sends of a batch of writes from delaying the next sync.
 	e.coordinator.messageLog.OnDurable(func(err error) {
-		e.coordinator.runtime.StartTask(func() { e.releaseStores(calls, err) })
+		e.coordinator.runtime.StartTask(func() { e.releaseStores(outbox, err) })
 	})
 }
 
-func (e *execution) releaseStores(calls *outbox, logErr error) {
+func (e *execution) releaseStores(outbox []outgoingMessage, logErr error) {
 	e.mutex.Lock()
-	isDone := e.isDone
+	isDone := e.operation.IsDone()
 	e.senderCount++
 	defer e.finishSending()
 	if e.pendingSyncCount--; e.pendingSyncCount == 0 {
@@ -56,16 +54,16 @@ func (e *execution) releaseStores(calls *outbox, logErr error) {
 		}
 	}
 	e.mutex.Unlock()
-	defer calls.releaseMessages()
-	now := time.Duration(e.coordinator.getUptime())
-	for index := range calls.messages {
-		message := &calls.messages[index]
+	for _, message := range outbox {
 		switch call, _ := message.request.(register.Call); {
-		case !message.isStore() || isDone:
+		case !message.isStore():
+		case isDone:
+			clear(message.body)
 		case logErr != nil:
+			clear(message.body)
 			e.stepOperation(func() { e.operation.HandleReply(message.node, call, nil) })
 		default:
-			e.sendMessage(message, now)
+			e.sendMessage(message)
 		}
 	}
 }

@@ -42,6 +42,9 @@ func StartWorker(opened *coordinator.Coordinator) (stop func()) {
 	p.Worker = Worker{
 		Map: opened.GetMap(), Authenticator: opened.GetAuthenticator(), Decide: opened.DecideCommand, Submit: opened.SubmitCommand,
 		GetWallTime: opened.GetWallTime,
+		CheckReturn: func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool {
+			return repair.CheckReturn(ctx, p.callNode, p.runtime.RunAll, key, value, stripe)
+		},
 		Notify:      opened.NotifyNode,
 		IsReachable: func(node placement.NodeID) bool { return p.pool.GetPeerState(node).IsReachable },
 	}
@@ -81,26 +84,12 @@ func (p *poller) pollNode(ctx context.Context, node placement.NodeID) {
 		if err != nil || len(tasks) == 0 {
 			_ = p.runtime.SleepFor(ctx, pollRetryDelay) // The loop ends with ctx.
 		}
-		var returns []*Task
 		for index := range tasks {
-			task, slots := &tasks[index], relayedSlots
-			if task.isMaintenance() {
-				slots = maintenanceSlots
+			if tasks[index].isMaintenance() {
+				p.startTask(node, &tasks[index], maintenanceSlots)
+			} else {
+				p.startTask(node, &tasks[index], relayedSlots)
 			}
-			switch {
-			case !slots.TryReceive():
-				p.Notify(node, &ResultNotice{Ticket: task.Ticket})
-			case task.isMaintenance() && task.Request.Command.Kind == register.CommandEndHandoff:
-				returns = append(returns, task)
-			default:
-				p.startTasks(func(ctx context.Context) {
-					defer p.runtime.SendSignal(slots)
-					p.RunTask(ctx, node, task, false)
-				})
-			}
-		}
-		if len(returns) > 0 {
-			p.startTasks(func(ctx context.Context) { p.endHandoffs(ctx, node, returns, maintenanceSlots) })
 		}
 	}
 	if state := p.pool.GetPeerState(node); state.IsReachable && state.RoundTripTime > 0 {
@@ -129,31 +118,16 @@ func (p *poller) fetchTasks(ctx context.Context, node placement.NodeID) ([]Task,
 	return reply.Tasks, nil
 }
 
-// startTasks calls run concurrently, with the timeout of a task.
-func (p *poller) startTasks(run func(context.Context)) {
+// startTask refuses task if no element of slots is free.
+func (p *poller) startTask(node placement.NodeID, task *Task, slots timing.Signal) {
+	if !slots.TryReceive() {
+		p.Notify(node, &ResultNotice{Ticket: task.Ticket})
+		return
+	}
 	p.tasks.StartTask(func() {
+		defer p.runtime.SendSignal(slots)
 		ctx, cancel := p.runtime.WithTimeout(context.Background(), maintenanceTimeout)
 		defer cancel()
-		run(ctx)
-	})
-}
-
-// endHandoffs runs tasks, which each hold an element of slots, after one check of all their copies.
-func (p *poller) endHandoffs(ctx context.Context, node placement.NodeID, tasks []*Task, slots timing.Signal) {
-	var checks []repair.ReturnCheck
-	checkIndexes := map[*Task]int{}
-	for _, task := range tasks {
-		command := &task.Request.Command
-		if value := getClaimedValue(command); p.isHandoff(value, command.Stripe) {
-			checkIndexes[task] = len(checks)
-			key := p.Map.HashPath(task.Request.Path)
-			checks = append(checks, repair.ReturnCheck{Key: key, Value: value, Stripe: command.Stripe})
-		}
-	}
-	isReturned := repair.CheckReturns(ctx, p.callNode, p.runtime.RunAll, checks)
-	p.runtime.RunAll(len(tasks), func(index int) {
-		defer p.runtime.SendSignal(slots)
-		checkIndex, isChecked := checkIndexes[tasks[index]]
-		p.RunTask(ctx, node, tasks[index], isChecked && isReturned[checkIndex])
+		p.RunTask(ctx, node, task)
 	})
 }

@@ -2,7 +2,6 @@ package delegation
 
 import (
 	"context"
-	"sync/atomic"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -16,8 +15,6 @@ const (
 	// maxCommandAge bounds the time for which a relay can hold back a command, such as a delete
 	// whose client has given up. A client with a slower clock is its own delegate.
 	maxCommandAge register.Timestamp = 30_000_000
-	// earlyExpiryInterval separates the ballots for expiries that are not due by the worker's clock.
-	earlyExpiryInterval register.Timestamp = 2_000_000
 )
 
 // Worker performs the tasks of nodes. It has no I/O of its own.
@@ -28,22 +25,20 @@ type Worker struct {
 	// Decide queues a command at the delegate of this process, and waits for its outcome.
 	Decide func(path string, command register.Command, floor register.Timestamp) *register.SubmitReply
 	// Submit runs a [register.NewCommandWriter], which defers to the path's delegate if there is one.
-	Submit      func(ctx context.Context, path string, command register.Command, floor register.Timestamp) register.WriterResult
+	Submit func(ctx context.Context, path string, command register.Command, floor register.Timestamp) register.WriterResult
+	// CheckReturn reports whether the nodes hold the items that let the handoff of a stripe end.
+	CheckReturn func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool
 	IsReachable func(placement.NodeID) bool
 	// Notify sends a message that has no reply.
 	Notify func(placement.NodeID, protocol.Request)
-
-	// earlyExpiryPeriod is the wall time of the last early expiry, in units of earlyExpiryInterval.
-	earlyExpiryPeriod atomic.Uint64
 }
 
 // RunTask performs task, and sends the result to node. Every field of task may be a lie.
-// isReturned is true if task ends a handoff, and the caller has checked the copies.
-func (w *Worker) RunTask(ctx context.Context, node placement.NodeID, task *Task, isReturned bool) {
+func (w *Worker) RunTask(ctx context.Context, node placement.NodeID, task *Task) {
 	notice, request := &ResultNotice{Ticket: task.Ticket}, &task.Request
 	floor := register.LimitFloor(task.Floor, w.GetWallTime())
 	if task.isMaintenance() {
-		notice.Reply = w.runMaintenance(ctx, node.Group, request, floor, isReturned)
+		notice.Reply = w.runMaintenance(ctx, node.Group, request, floor)
 	} else if w.isRecent(request) && request.VerifySignature(w.Authenticator) == nil {
 		floor = max(floor, register.LimitFloor(request.Floor, w.GetWallTime()))
 		notice.Reply = *w.Decide(request.Path, request.Command, floor)
@@ -60,9 +55,8 @@ func (w *Worker) isRecent(request *register.SubmitRequest) bool {
 
 func (w *Worker) runMaintenance(
 	ctx context.Context, group placement.GroupID, request *register.SubmitRequest, floor register.Timestamp,
-	isReturned bool,
 ) register.SubmitReply {
-	command, isPermitted := w.checkMaintenance(request.Path, &request.Command, isReturned)
+	command, isPermitted := w.checkMaintenance(ctx, request.Path, &request.Command)
 	if !isPermitted {
 		return register.SubmitReply{}
 	}
@@ -92,17 +86,17 @@ func AnnounceToGroup(
 // checkMaintenance returns a command that serves the purpose of requested, and is harmless
 // whatever the node intended. A command that depends on the node's view of the value applies
 // only if that view is true.
-func (w *Worker) checkMaintenance(path string, requested *register.Command, isReturned bool) (register.Command, bool) {
+func (w *Worker) checkMaintenance(ctx context.Context, path string, requested *register.Command) (register.Command, bool) {
 	key, now := w.Map.HashPath(path), w.GetWallTime()
-	value := getClaimedValue(requested)
+	value := &register.Value{Version: 1, WriteID: requested.WriteID, Locations: requested.Locations}
 	switch requested.Kind {
 	case register.CommandFence:
 		return register.Command{Kind: register.CommandFence, Birth: requested.Birth, IssuedAt: now - minFenceAge}, true
 	case register.CommandExpire:
 		value.Version, value.RetainedUntil = requested.ExpectedVersion, requested.RetainedUntil
-		return value.NewExpiry(now), now >= requested.RetainedUntil || w.admitEarlyExpiry(now)
+		return value.NewExpiry(now), true
 	case register.CommandEndHandoff:
-		return value.NewHandoffEnd(requested.Stripe), w.isHandoff(value, requested.Stripe) && isReturned
+		return value.NewHandoffEnd(requested.Stripe), w.isHandoff(value, requested.Stripe) && w.CheckReturn(ctx, key, value, requested.Stripe)
 	case register.CommandMove:
 		if !value.Locations.HasDistinctSites(w.Map.Get()) {
 			return register.Command{}, false
@@ -111,18 +105,6 @@ func (w *Worker) checkMaintenance(path string, requested *register.Command, isRe
 	default:
 		return register.Command{}, false
 	}
-}
-
-// admitEarlyExpiry admits one ballot in each earlyExpiryInterval. It has an effect only if this worker's
-// clock is behind those of the voters, and each node whose clock is ahead would repeat it.
-func (w *Worker) admitEarlyExpiry(now register.Timestamp) bool {
-	period := uint64(now / earlyExpiryInterval)
-	return w.earlyExpiryPeriod.Swap(period) != period
-}
-
-// getClaimedValue returns the node's view of the value for which it requests a command.
-func getClaimedValue(requested *register.Command) *register.Value {
-	return &register.Value{Version: 1, WriteID: requested.WriteID, Locations: requested.Locations}
 }
 
 func (w *Worker) isHandoff(value *register.Value, stripe uint8) bool {

@@ -21,7 +21,6 @@ const (
 )
 
 type testWorker struct {
-	isReturned bool
 	Worker
 	t         *testing.T
 	authority *identity.Authority
@@ -50,6 +49,7 @@ func newTestWorker(t *testing.T) *testWorker {
 			w.Decide(path, command, floor)
 			return register.WriterResult{}
 		},
+		CheckReturn: func(context.Context, placement.KeyID, *register.Value, uint8) bool { return false },
 		IsReachable: func(placement.NodeID) bool { return true },
 	}
 	return w
@@ -72,7 +72,7 @@ func (w *testWorker) issueSigner(grants string) register.Authenticator {
 func (w *testWorker) runTask(request register.SubmitRequest) []register.Command {
 	resultCount := 0
 	w.commands, w.Notify = nil, func(placement.NodeID, protocol.Request) { resultCount++ }
-	w.RunTask(w.t.Context(), placement.NodeID{}, &Task{Floor: math.MaxInt64, Request: request}, w.isReturned)
+	w.RunTask(w.t.Context(), placement.NodeID{}, &Task{Floor: math.MaxInt64, Request: request})
 	require.Equal(w.t, 1, resultCount)
 	require.Zero(w.t, w.floor)
 	return w.commands
@@ -138,11 +138,8 @@ func TestWorkerRunsOnlyHarmlessMaintenance(t *testing.T) {
 		runCommand(register.Command{Kind: register.CommandFence, IssuedAt: math.MaxInt64})[0].IssuedAt,
 	)
 	require.Equal(t, testTime, runCommand(value.NewExpiry(math.MaxInt64))[0].IssuedAt)
-	earlyExpiry := register.Command{Kind: register.CommandExpire, RetainedUntil: testTime + 1}
-	require.Len(t, runCommand(earlyExpiry), 1)
-	require.Empty(t, runCommand(earlyExpiry), "second early expiry of an interval")
 
-	w.isReturned = true
+	w.CheckReturn = func(context.Context, placement.KeyID, *register.Value, uint8) bool { return true }
 	require.Len(t, runCommand(value.NewHandoffEnd(0)), 1)
 	require.Empty(t, runCommand(value.NewHandoffEnd(1)), "end of a stripe that is not handed off")
 

@@ -3,9 +3,7 @@ package devcluster
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -26,8 +24,6 @@ import (
 const (
 	// testTimeout only bounds a failing test.
 	testTimeout = time.Minute
-	// lossyTimeout is testTimeout for a call over a route that loses some packets.
-	lossyTimeout = 2 * testTimeout
 	// silenceDuration is the time for which an expected absence of replies is observed.
 	silenceDuration = 300 * time.Millisecond
 	markerFile      = "initialized"
@@ -151,21 +147,7 @@ func newPool(client *config.Client) (*transport.Pool, error) {
 }
 
 // callOnce sends one request on a new connection.
-// callOnce repeats only a dial that timed out, and only for lossyTimeout. A dial
-// ends before the kernel repeats a lost SYN, so 4% of them fail on a route with 2% loss.
 func callOnce(client *config.Client, node placement.NodeID, messageType uint8, body []byte, timeout time.Duration) ([]byte, error) {
-	const maxDialCount = 4
-	for dialCount := 1; ; dialCount++ {
-		reply, err := callThroughNewPool(client, node, messageType, body, timeout)
-		dialError, isNetworkError := errors.AsType[*net.OpError](err)
-		hasLostSYN := isNetworkError && dialError.Op == "dial" && dialError.Timeout()
-		if !hasLostSYN || timeout != lossyTimeout || dialCount == maxDialCount {
-			return reply, err
-		}
-	}
-}
-
-func callThroughNewPool(client *config.Client, node placement.NodeID, messageType uint8, body []byte, timeout time.Duration) ([]byte, error) {
 	pool, err := newPool(client)
 	if err != nil {
 		return nil, err

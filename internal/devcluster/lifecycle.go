@@ -107,9 +107,6 @@ func (c *Cluster) startAll(ctx context.Context, executable string, product servi
 	if err := writeJSON(c.getPath(settingsFile), c.settings); err != nil {
 		return err
 	}
-	if err := c.enableJoins(); err != nil {
-		return fmt.Errorf("enable joins: %w", err)
-	}
 	if !c.hasProcess() {
 		if err := c.checkBlockIsFree(); err != nil {
 			return err

@@ -134,13 +134,8 @@ func TestDelayAndLoss(t *testing.T) {
 	c.checkReachability(shell, node, false)
 	c.checkRelay(shell, neighbor, node, false)
 	require.NoError(t, c.Slow(NewNodeTarget(node), Limits{LossPercent: 2}))
-	_, err = callOnce(c.loadClient(shell), c.GetNodeID(node), typeEcho, make([]byte, 100_000), lossyTimeout)
-	require.NoError(t, err)
-	lossyBody, err := json.Marshal(relayRequest{c.GetNodeID(node), lossyTimeout})
-	require.NoError(t, err)
-	reply, err := callOnce(c.loadClient(shell), c.GetNodeID(neighbor), typeRelay, lossyBody, testTimeout)
-	require.NoError(t, err)
-	require.Equal(t, "true", string(reply))
+	newEcho(c.openPool(shell), node)()
+	c.checkRelay(shell, neighbor, node, true)
 	require.Equal(
 		t,
 		[]int{1500, 1500, 0},

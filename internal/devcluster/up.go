@@ -74,7 +74,7 @@ func (c *Cluster) ensureToken(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	text, _, err := registry.CreateToken(ctx, "dev", access.GetFullRights(), 0, token.Unlimited)
+	text, _, err := registry.CreateToken(ctx, "dev", access.GetFullRights(), 0)
 	if err == nil {
 		err = atomicfile.Write(c.getPath(tokenFile), []byte(text+"\n"))
 	}

@@ -28,7 +28,6 @@ const (
 	classNotFound      errorClass = "not-found"
 	classConflict      errorClass = "conflict"
 	classOverloaded    errorClass = "overloaded"
-	classRateLimited   errorClass = "rate-limited"
 	classUnavailable   errorClass = "unavailable"
 	classIndeterminate errorClass = "indeterminate"
 )
@@ -102,5 +101,5 @@ func (e *responseError) formatBody() []byte {
 // serve the request, and that the request has no effect.
 func IsRefusal(response *http.Response) bool {
 	class := errorClass(response.Header.Get(errorClassHeader))
-	return class == classUnavailable || class == classOverloaded || class == classRateLimited
+	return class == classUnavailable || class == classOverloaded
 }

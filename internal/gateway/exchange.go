@@ -16,7 +16,7 @@ const (
 	outcomeStarted = "started"
 	outcomeSuccess = "success"
 	// anonymousRecordsPerSecond limits the records of requests without a known
-	// token, or above its rate limit, so that they cannot quickly displace the others.
+	// token, so that they cannot quickly displace the others.
 	anonymousRecordsPerSecond = 100
 )
 
@@ -50,11 +50,6 @@ func (e *exchange) authenticateRequest() (err error) {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, token.ErrRateLimited):
-		e.writer.Header().Set("Retry-After", "1")
-		return &responseError{http.StatusTooManyRequests, classRateLimited, fmt.Sprintf(
-			"%v of %v requests per second; `sharevault token limit %s RATE` changes it",
-			err, e.token.RateLimit, e.token.Accessor)}
 	case errors.Is(err, token.ErrUnavailable):
 		return &responseError{http.StatusServiceUnavailable, classUnavailable, err.Error()}
 	default:
@@ -89,7 +84,7 @@ func (e *exchange) logStart() error {
 
 func (e *exchange) appendRecord(outcome string, status int) error {
 	record := &e.record
-	if (e.token.Name == "" || outcome == string(classRateLimited)) && !e.anonymousLimiter.Allow() {
+	if e.token.Name == "" && !e.anonymousLimiter.Allow() {
 		e.omittedCount.Add(1)
 		return nil
 	}
@@ -109,9 +104,6 @@ func (e *exchange) writeResponse(status int, class errorClass, body []byte) {
 	outcome := outcomeSuccess
 	if class != "" {
 		outcome = string(class)
-	}
-	if class == classDenied {
-		e.token.CountDenial()
 	}
 	if e.appendRecord(outcome, status) != nil && !e.hasStartRecord {
 		status, class, body = errLogFailed.status, errLogFailed.class, errLogFailed.formatBody()

@@ -128,17 +128,3 @@ func TestAnonymousRecordsAreLimitedAndCounted(t *testing.T) {
 		}
 	})
 }
-
-// overloadedStore would accept every operation that reached it.
-type overloadedStore struct{ clienttest.MemoryStore }
-
-func (*overloadedStore) CheckCapacity() error { return client.ErrOverloaded }
-
-func TestOverloadRefusesAWriteBeforeItStarts(t *testing.T) {
-	log := &gatewaytest.Log{}
-	handler := NewHandler(&overloadedStore{}, testTokens, log, 1)
-	status := sendRequest(handler, http.MethodPost, "secret/data/app", testBody).Code
-	if records := log.Records; status != http.StatusTooManyRequests || len(records) != 1 {
-		t.Errorf("status is %d with the records %v, expected 429 and only its record", status, records)
-	}
-}

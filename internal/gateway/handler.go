@@ -131,28 +131,11 @@ func (e *exchange) runOperation(selected operation) error {
 		return err
 	}
 	if selected.required != access.Read {
-		if err := e.checkCapacity(); err != nil {
-			return err
-		}
 		if err := e.logStart(); err != nil {
 			return err
 		}
 	}
 	return selected.serve(e)
-}
-
-// capacityChecker is a [Store] with admission control.
-type capacityChecker interface {
-	// CheckCapacity returns the error with which an operation would be refused at present, or nil.
-	CheckCapacity() error
-}
-
-// checkCapacity refuses a change before its body is parsed and its start is logged.
-func (h *Handler) checkCapacity() error {
-	if checker, isChecker := h.store.(capacityChecker); isChecker {
-		return checker.CheckCapacity()
-	}
-	return nil
 }
 
 type route struct{ endpoint, method string }
@@ -169,10 +152,9 @@ type operation struct {
 
 // operations omits PUT, which is POST.
 var operations = map[route]operation{
-	{"metadata", http.MethodGet}:  {"metadata", access.Read, (*exchange).serveMetadata, false, nil},
-	{"metadata", http.MethodPost}: {"settings", access.Write, (*exchange).serveSettings, true, nil},
-	{"data", http.MethodGet}:      {"read", access.Read, (*exchange).serveGet, false, []string{"version"}},
-	{"data", http.MethodPost}:     {"write", access.Write, (*exchange).servePut, true, nil},
+	{"metadata", http.MethodGet}: {"metadata", access.Read, (*exchange).serveMetadata, false, nil},
+	{"data", http.MethodGet}:     {"read", access.Read, (*exchange).serveGet, false, []string{"version"}},
+	{"data", http.MethodPost}:    {"write", access.Write, (*exchange).servePut, true, nil},
 	// The result of a patch depends on the current value.
 	{"data", http.MethodPatch}:      {"patch", access.Read | access.Write, (*exchange).servePatch, true, nil},
 	{"data", http.MethodDelete}:     {"delete", access.Delete, newLatestHandler(client.ActionDelete), false, nil},

@@ -3,7 +3,6 @@ package gateway
 import (
 	"io"
 	"net"
-	"runtime"
 	"testing"
 	"time"
 
@@ -12,12 +11,15 @@ import (
 	"sharevault/internal/tcp"
 )
 
-func startPacedListener(t *testing.T, isRefusing bool) net.Listener {
+// createStaleConnection returns a listener, and a connection that has waited for longer than maxAcceptDelay.
+func createStaleConnection(t *testing.T, isOverloaded bool) (net.Listener, net.Conn) {
 	t.Helper()
 	listener, err := tcp.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	return PaceListener(listener, func() bool { return isRefusing })
+	conn := dialListener(t, listener)
+	time.Sleep(2 * maxAcceptDelay)
+	return PaceListener(listener, func() bool { return isOverloaded }), conn
 }
 
 func dialListener(t *testing.T, listener net.Listener) net.Conn {
@@ -28,70 +30,31 @@ func dialListener(t *testing.T, listener net.Listener) net.Conn {
 	return conn
 }
 
-func acceptConnection(t *testing.T, listener net.Listener) net.Conn {
-	t.Helper()
-	conn, err := listener.Accept()
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = conn.Close() })
-	return conn
-}
-
-func TestEveryConnectionIsAcceptedWithoutOverload(t *testing.T) {
-	listener := startPacedListener(t, false)
-	var conns []net.Conn
-	for range handshakesPerProcessor*runtime.GOMAXPROCS(0) + 2 {
-		conns = append(conns, dialListener(t, listener))
-	}
-	time.Sleep(2 * maxHandshakeDelay)
-	for _, conn := range conns {
-		require.Equal(t, conn.LocalAddr().String(), acceptConnection(t, listener).RemoteAddr().String())
-	}
-}
-
-func TestOverloadClosesTheConnectionsBehindALateOne(t *testing.T) {
-	listener := startPacedListener(t, true)
+func TestStaleConnectionIsAcceptedWithoutOverload(t *testing.T) {
+	listener, stale := createStaleConnection(t, false)
 	dialListener(t, listener)
-	refused := dialListener(t, listener)
-	time.Sleep(2 * maxHandshakeDelay)
-	acceptConnection(t, listener)
-	_, err := refused.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.Equal(t, stale.LocalAddr().String(), accepted.RemoteAddr().String())
 }
 
-func TestOverloadClosesConnectionsWhileHandshakesWait(t *testing.T) {
-	listener := startPacedListener(t, true)
-	var waiting net.Conn
-	for range handshakesPerProcessor * runtime.GOMAXPROCS(0) {
-		dialListener(t, listener)
-		waiting = acceptConnection(t, listener)
-	}
+func TestOverloadClosesStaleConnectionsAndAcceptsNewOnes(t *testing.T) {
+	listener, stale := createStaleConnection(t, true)
 	go func() {
-		if conn, err := listener.Accept(); err == nil {
-			_, _ = conn.Write([]byte("accepted"))
-			_ = conn.Close()
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			_, _ = accepted.Write([]byte("accepted"))
+			_ = accepted.Close()
 		}
 	}()
-	readResponse := func() string {
-		response, err := io.ReadAll(dialListener(t, listener))
+	readResponse := func(conn net.Conn) string {
+		response, err := io.ReadAll(conn)
 		require.NoError(t, err)
 		return string(response)
 	}
-	require.Empty(t, readResponse())
-	require.NoError(t, waiting.Close())
-	// The batch of refusals in progress can take the next connection too.
-	for attemptCount := 1; readResponse() != "accepted"; attemptCount++ {
+	require.Empty(t, readResponse(stale))
+	// On a slow machine, a new connection can become stale too.
+	for attemptCount := 1; readResponse(dialListener(t, listener)) != "accepted"; attemptCount++ {
 		require.Less(t, attemptCount, 100)
-	}
-}
-
-func TestUselessHandshakeEndsOnlyUnderOverload(t *testing.T) {
-	for isRefusing, expected := range map[bool]error{false: nil, true: errLateHandshake} {
-		listener := startPacedListener(t, isRefusing)
-		_, err := dialListener(t, listener).Write([]byte{1})
-		require.NoError(t, err)
-		accepted := acceptConnection(t, listener)
-		time.Sleep(maxUsefulDelay + maxHandshakeDelay)
-		_, err = accepted.Read(make([]byte, 1))
-		require.ErrorIs(t, err, expected)
 	}
 }

@@ -25,11 +25,9 @@ type CertificateSource = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 // ServeHTTPS serves handler on listener, over TLS only, until ctx ends. It then
 // waits a bounded time for the requests in flight.
 func ServeHTTPS(ctx context.Context, listener net.Listener, getCertificate CertificateSource, handler http.Handler, logger *slog.Logger) error {
-	// A client needs the whole response, so small first records would only cost a system call each.
-	tlsConfig := &tls.Config{GetCertificate: getCertificate, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}
 	server := &http.Server{
 		Handler:           handler,
-		TLSConfig:         tlsConfig,
+		TLSConfig:         &tls.Config{GetCertificate: getCertificate, MinVersion: tls.VersionTLS12},
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,

@@ -12,7 +12,7 @@ import (
 const (
 	// NodeGrowthPercent bounds the memory of a node with a large index. The index
 	// has no pointers, so it adds little to the cost of a collection.
-	NodeGrowthPercent = 10
+	NodeGrowthPercent = 20
 	// MinNodeGrowthBytes bounds the collection rate of a node with a small index.
 	MinNodeGrowthBytes = 24 << 20
 )

@@ -12,7 +12,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // Snapshot is one version of a peer's certificate, key and trusted authorities.
@@ -35,7 +34,7 @@ func (s *Snapshot) SignMessage(message []byte) []byte { return ed25519.Sign(s.ke
 // VerifyPeer returns the identity in certificate if a trusted authority signed
 // it, it is within its validity period, and it permits usage.
 func (s *Snapshot) VerifyPeer(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Peer, error) {
-	if err := VerifyCertificate(s.Authorities, certificate, usage, time.Time{}); err != nil {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: s.Authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
 		return Peer{}, err
 	}
 	return ParsePeer(certificate)
@@ -73,7 +72,8 @@ func checkEncoding(certificate *x509.Certificate) error {
 
 // verifyChain ignores the usages and the expiry of certificate.
 func verifyChain(authorities *x509.CertPool, certificate *x509.Certificate) error {
-	return VerifyCertificate(authorities, certificate, x509.ExtKeyUsageAny, certificate.NotAfter)
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}, CurrentTime: certificate.NotAfter})
+	return err
 }
 
 // Credentials holds the current [Snapshot] of one peer. It is safe for concurrent use.

@@ -26,15 +26,13 @@ const (
 	RoleMonitor
 	// RoleMapServer runs the map service, and may send nothing to a node.
 	RoleMapServer
-	// RoleCollector receives message logs, and may fetch only the map, revocations and status from a node.
+	// RoleCollector receives message logs, and may fetch only the map and revocations from a node.
 	RoleCollector
-	// RoleProvisioner may sign a [JoinOrder] for a node of its groups, and nothing else.
-	RoleProvisioner
 )
 
 var roleNames = map[Role]string{
 	RoleNode: "node", RoleClient: "client", RoleOperator: "operator", RoleMapServer: "map-server", RoleMonitor: "monitor",
-	RoleCollector: "collector", RoleProvisioner: "provisioner",
+	RoleCollector: "collector",
 }
 
 func (r Role) String() string {
@@ -54,8 +52,6 @@ type Peer struct {
 	Incarnation placement.Incarnation
 	// Rights is zero unless Role is RoleClient.
 	Rights access.Rights
-	// Groups is empty unless Role is RoleProvisioner.
-	Groups GroupList
 }
 
 // GetPermissions returns the operations that p may perform on path. Only an
@@ -100,9 +96,6 @@ func (p Peer) validateFields() error {
 		return fmt.Errorf("peer with role %s has a node identifier or an incarnation", p.Role)
 	case p.Role != RoleClient && !p.Rights.IsZero():
 		return fmt.Errorf("peer with role %s has rights, which only a client has", p.Role)
-	case (p.Role == RoleProvisioner) != (p.Groups != ""):
-		return fmt.Errorf("peer with role %s has the groups %q; a provisioner needs some, and no other role has any",
-			p.Role, p.Groups)
 	case p.Node.Member >= placement.GroupSize:
 		return fmt.Errorf("peer has member index %d, expected less than %d", p.Node.Member, placement.GroupSize)
 	case p.Role == RoleNode && p.Incarnation == 0:
@@ -121,9 +114,6 @@ func (p Peer) formatURI() *url.URL {
 	if !p.Rights.IsZero() {
 		query.Set("rights", p.Rights.String())
 	}
-	if p.Groups != "" {
-		query.Set("groups", string(p.Groups))
-	}
 	return &url.URL{Scheme: uriScheme, Host: uriFormatVersion, Path: "/" + p.Role.String(), RawQuery: query.Encode()}
 }
 
@@ -137,7 +127,6 @@ func parseURI(uri *url.URL) (Peer, error) {
 	}
 	peer := Peer{
 		Name:        query.Get("name"),
-		Groups:      GroupList(query.Get("groups")),
 		Node:        placement.NodeID{Group: placement.GroupID(parseNumber("group")), Member: placement.MemberIndex(parseNumber("member"))},
 		Incarnation: placement.Incarnation(parseNumber("incarnation")),
 	}

@@ -100,26 +100,15 @@ func (c *capture) listMessages(t *testing.T) (messages []capturedMessage) {
 	return messages
 }
 
-// contributionReply has the layout of the one element of a reply to protocol.TypeContribute.
-type contributionReply struct {
-	terms [][]byte
-	// digests is that of the last term that has them.
-	digests sharing.StripeDigests
-}
+// contributionReply has the layout of a reply to protocol.TypeContribute.
+type contributionReply struct{ terms [][]byte }
 
 func (r *contributionReply) Code(c *codec.Codec) {
 	codec.List(c, &r.terms, func(term *[]byte, c *codec.Codec) {
-		if c.Bytes(term); len(*term) == 0 {
-			return
-		}
+		codec.Uint(c, new(register.Timestamp))
+		c.Array(make([]byte, len(sharing.StripeDigests{})*len(sharing.Digest{})))
 		new(sharing.Form).Code(c)
-		var hasDigests bool
-		if c.Bool(&hasDigests); hasDigests {
-			codec.Uint(c, new(register.Timestamp))
-			r.digests.Code(c)
-		} else {
-			c.Array(make([]byte, 16))
-		}
+		c.Bytes(term)
 	})
 }
 
@@ -132,7 +121,7 @@ func (m *capturedMessage) listPayloads(t *testing.T) [][]byte {
 		return [][]byte{request.Item.Data}
 	case m.messageType == protocol.TypeContribute && m.isReply:
 		var reply contributionReply
-		require.NoError(t, codec.Decode(m.body[1:], &reply))
+		require.NoError(t, codec.Decode(m.body, &reply))
 		return reply.terms
 	case m.messageType == protocol.TypeRebuildContribute && m.isReply:
 		var reply rebuild.Contributions

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -48,11 +47,11 @@ func startReferenceVault(t *testing.T) kvServer {
 	programtest.FindProgram(t, "vault")
 	block, reservation, err := sitenet.AllocateBlock()
 	require.NoError(t, err)
-	registerCleanup(t, func() { _ = reservation.Close() })
+	t.Cleanup(func() { _ = reservation.Close() })
 	address, token := netip.AddrPortFrom(block.GetNodeAddress(0, 0, 0), publicPort), rand.Text()
 	process := kvServer{"VAULT_DEV_ROOT_TOKEN_ID=" + token}.newCommand(t, "vault", "server", "-dev", "-dev-no-store-token", "-dev-listen-address="+address.String())
 	require.NoError(t, process.Start())
-	registerCleanup(t, func() {
+	t.Cleanup(func() {
 		_ = process.Process.Kill()
 		_ = process.Wait()
 	})
@@ -83,7 +82,6 @@ func TestExistingClients(t *testing.T) {
 		{"vault_cli", []string{"vault", "version"}, []string{"sh", filepath.Join(compatibilityDirectory, "vault_cli.sh")}},
 		{"hvac_client", []string{systemPython, "-c", "import hvac"}, []string{systemPython, filepath.Join(compatibilityDirectory, "hvac_client.py")}},
 		{"goclient", []string{"go", "build", "-C", filepath.Join(compatibilityDirectory, "goclient"), "-buildvcs=false", "-o", goClient}, []string{goClient}},
-		{"terraform", []string{"tofu", "version"}, []string{"sh", filepath.Join(compatibilityDirectory, "terraform.sh")}},
 	}
 	compareTranscripts := func(t *testing.T, server kvServer) {
 		for _, external := range clients {
@@ -111,12 +109,6 @@ func TestExistingClients(t *testing.T) {
 			if err == nil || !bytes.Contains(output, []byte(expected)) || bytes.Contains(output, []byte("older")) {
 				t.Errorf("vault kv %s returned %v and %s, expected a failure with %q", call, err, output, expected)
 			}
-		}
-		for _, call := range []string{"login -method=userpass username=a password=b", "write auth/approle/login role_id=a"} {
-			anonymous := append(slices.Clone(gateway), "VAULT_TOKEN=")
-			output, err := anonymous.newCommand(t, strings.Fields("vault "+call)...).CombinedOutput()
-			require.Error(t, err)
-			require.Contains(t, string(output), "unsupported login method")
 		}
 		if secret, err := vault.Get(t.Context(), "versions"); err != nil || secret.Version != 2 {
 			t.Errorf("the secret has version %d and error %v, expected version 2", secret.Version, err)

@@ -29,7 +29,7 @@ func (c *cluster) blockSyncs(id placement.NodeID) (resumeSyncs func()) {
 		return nil
 	})
 	resumeSyncs = sync.OnceFunc(func() { close(resumed) })
-	registerCleanup(c.t, resumeSyncs)
+	c.t.Cleanup(resumeSyncs)
 	return resumeSyncs
 }
 
@@ -96,7 +96,7 @@ func TestFullDiskCostsTimeOnly(t *testing.T) {
 	secrets := c.createSecrets("accounts", 30, smallSecretSize)
 	c.nodes[failedRack].disk.SetFull(true)
 	// These writes exceed the space that the store has preallocated.
-	large := generateSecrets("large", 240, client.MaxSecretSize)
+	large := generateSecrets("large", 30, client.MaxSecretSize)
 	c.writeSecrets(c.client, large)
 	isFullDiskReported := func(report *status.Report) bool { return report.Groups[0].Nodes[failedRack.Member].IsDiskFull }
 	c.waitForReport("the full disk is reported", isFullDiskReported)

@@ -80,36 +80,29 @@ func (c *cluster) readDisks(ids ...placement.NodeID) *diskContents {
 		disk, err := store.OpenReadOnly(store.Options{Directory: n.settings.DataDirectory, NodeKey: n.nodeKey, FS: copies[id]})
 		require.NoError(c.t, err)
 		contents.records[id] = map[string]register.Record{}
-		contents.corruptCount += visitTable(disk, replica.TableRecords, func(_ store.ID, data []byte) error {
-			var record register.Record
-			if err := codec.Decode(data, &record); err != nil {
-				return err
-			}
-			contents.records[id][record.Path] = record
-			return nil
-		})
-		contents.corruptCount += visitTable(disk, replica.TableItems, func(writeID store.ID, data []byte) error {
-			var item register.Item
-			if err := item.DecodeStored(sharing.WriteID(writeID), data); err != nil {
-				return err
-			}
+		contents.corruptCount += visitTable(disk, replica.TableRecords, func(record *register.Record) { contents.records[id][record.Path] = *record })
+		contents.corruptCount += visitTable(disk, replica.TableItems, func(item *register.Item) {
 			if item.IsShare() && !item.MatchesDigest() {
 				c.t.Fatalf("node %v stores a wrong share for slot %d of stripe %d", id, item.Slot, item.Stripe)
 			}
 			contents.items[item.WriteID] = append(contents.items[item.WriteID], storedItem{ItemHeader: item.ItemHeader, node: id})
-			return nil
 		})
 		require.NoError(c.t, disk.Close())
 	}
 	return contents
 }
 
-func visitTable(disk *store.Store, table store.Table, visit func(store.ID, []byte) error) (corruptCount int) {
+func visitTable[T any, P interface {
+	*T
+	codec.Message
+}](disk *store.Store, table store.Table, visit func(P)) (corruptCount int) {
 	for prefix := range math.MaxUint16 + 1 {
 		for _, id := range disk.ListIDs(table, uint16(prefix)) {
-			data, err := disk.Get(table, id)
-			if err != nil || visit(id, data) != nil {
+			message := P(new(T))
+			if data, err := disk.Get(table, id); err != nil || codec.Decode(data, message) != nil {
 				corruptCount++
+			} else {
+				visit(message)
 			}
 		}
 	}

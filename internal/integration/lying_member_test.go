@@ -11,6 +11,7 @@ import (
 	"sharevault/internal/epochs"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
@@ -199,9 +200,15 @@ func (l *lyingMember) claimSlot(s *testStripe, slot sharing.Slot, members placem
 	return result
 }
 
-// codeOrder codes an order for target, with the grants of presented unless that is nil.
-func (s *testStripe) codeOrder(target repair.Holder, helpers sharing.SlotSet, presented *grants) codeFunc {
+// codeOrder codes an order for target, with the tags of presented for helper unless that is nil.
+func (s *testStripe) codeOrder(
+	target repair.Holder,
+	helpers sharing.SlotSet,
+	presented *grants,
+	helper placement.MemberIndex,
+) codeFunc {
 	return func(c *codec.Codec) {
+		c.Array(make([]byte, 16))
 		s.Code(c)
 		c.Array([]byte{s.index, byte(target.Member), byte(target.Slot), byte(helpers.Count())})
 		for slot := range helpers.All() {
@@ -209,22 +216,11 @@ func (s *testStripe) codeOrder(target repair.Holder, helpers sharing.SlotSet, pr
 		}
 		if c.Bool(new(presented != nil)); presented != nil {
 			codec.Uint(c, &presented.members)
-		}
-	}
-}
-
-// codeContributeRequest codes a request with order, and with the tags of presented unless that is nil.
-func codeContributeRequest(order codeFunc, presented *grants, helper placement.MemberIndex) codeFunc {
-	return func(c *codec.Codec) {
-		c.Array(make([]byte, 16))
-		c.Bool(new(true)) // The liar names the order as its own plan.
-		if c.Bool(new(presented != nil)); presented != nil {
+			c.Bool(new(true))
 			for attester := range presented.tags {
 				c.Array(presented.tags[attester][helper][:])
 			}
 		}
-		c.Array([]byte{1})
-		order(c)
 	}
 }
 
@@ -234,13 +230,21 @@ func (l *lyingMember) obtainSlot(s *testStripe, slot sharing.Slot, presented *gr
 		var terms [][]byte
 		var digests sharing.StripeDigests
 		for helper := range (s.getHomes(helpers) & l.view.Members).All() {
-			order := s.codeOrder(repair.Holder{Member: l.id.Member, Slot: slot}, helpers, presented)
-			var reply contributionReply
-			encoded := l.callMember(helper, protocol.TypeContribute, codeContributeRequest(order, presented, helper))
-			require.NoError(l.t, codec.Decode(encoded, &reply))
-			if terms = append(terms, reply.terms[0]); reply.digests != (sharing.StripeDigests{}) {
-				digests = reply.digests
-			}
+			var term []byte
+			reply := l.callMember(
+				helper,
+				protocol.TypeContribute,
+				s.codeOrder(repair.Holder{Member: l.id.Member, Slot: slot}, helpers, presented, helper),
+			)
+			require.NoError(l.t, codec.Decode(reply, codeFunc(func(c *codec.Codec) {
+				codec.Uint(c, new(register.Timestamp))
+				for index := range digests {
+					c.Array(digests[index][:])
+				}
+				new(sharing.Form).Code(c)
+				c.Bytes(&term)
+			})))
+			terms = append(terms, term)
 		}
 		item, err := sharing.SumContributions(terms)
 		return err == nil && sharing.HashItem(s.WriteID, int(s.index), slot, item) == digests[slot]
@@ -255,7 +259,7 @@ func (l *lyingMember) claimAndObtainSlot(s *testStripe, slot sharing.Slot) bool 
 // orderRebuild has the spare at position rebuild slot, as its owner would, and reports its success.
 func (l *lyingMember) orderRebuild(s *testStripe, position int, slot sharing.Slot) bool {
 	target := repair.Holder{Member: s.positions[position], Slot: slot}
-	reply := l.callMember(target.Member, protocol.TypeRebuild, s.codeOrder(target, s.listHelperSets(slot)[0], nil))
+	reply := l.callMember(target.Member, protocol.TypeRebuild, s.codeOrder(target, s.listHelperSets(slot)[0], nil, 0))
 	return reply != nil && reply[0] == 1
 }
 
@@ -266,7 +270,7 @@ func (l *lyingMember) orderRelease(s *testStripe, position int) {
 // silenceOwner keeps the liar's own process from repairing, or copying bindings, and passes all
 // other exchanges to handle.
 func (l *lyingMember) silenceOwner(t *testing.T, handle func(*exchange)) {
-	registerCleanup(t, l.endInterception)
+	t.Cleanup(l.endInterception)
 	l.interceptReplies(func(e *exchange) {
 		if e.request.Peer.Node == l.id && e.getType() == protocol.TypeInventory {
 			e.request.Fail("inventory is withheld")

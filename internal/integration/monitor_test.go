@@ -26,8 +26,7 @@ const (
 	monitoringRunbook   = "../../docs/operations/monitoring.md"
 )
 
-// metricNamePattern skips the names of recording rules.
-var metricNamePattern = regexp.MustCompile(`[^:](sharevault_[a-z_]+)`)
+var metricNamePattern = regexp.MustCompile(`sharevault_[a-z_]+`)
 
 func readText(t *testing.T, elements ...string) string {
 	content, err := os.ReadFile(filepath.Join(elements...))
@@ -40,7 +39,7 @@ func startProcess(t *testing.T, command *exec.Cmd) (stdout, stderr *lockedBuffer
 	stdout, stderr = new(lockedBuffer), new(lockedBuffer)
 	command.Stdout, command.Stderr = stdout, stderr
 	require.NoError(t, command.Start())
-	registerCleanup(t, func() {
+	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait() // The test judges the process by its answers.
 	})
@@ -103,8 +102,6 @@ func (c *monitoredCluster) applyLoad() {
 func TestMonitorReportsARackLoss(t *testing.T) {
 	c := startMonitoredCluster(t)
 	c.applyLoad()
-	c.expectExitCode(exitSuccess, "token", "create", "expiring", "--allow", "read:app")
-	c.waitForResponse(c.formatURL(c.gatewayAddress, "/metrics"), "gateway_token_expiry_timestamp_seconds{")
 	for _, address := range []string{c.monitorAddress, c.gatewayAddress} {
 		c.waitForResponse("https://"+address+"/readyz", "^200 ok")
 		c.waitForResponse("https://"+address+"/metrics", "^401 ")
@@ -128,7 +125,7 @@ func TestMonitorReportsARackLoss(t *testing.T) {
 		page.WaitUntil(`state.innerText == "Healthy" && totals.innerText.includes("4 of 4 gateways") && document.querySelectorAll(".latency small.p99").length == 2`)
 		c.expectExitCode(exitSuccess, "dev", "kill", "rack:1/3", "--wipe")
 		page.WaitUntil(`state.innerText == "Degraded" && repair.innerText.includes("The last repair rebuilt") && shares.innerText.includes("16 of 16")`)
-		page.WaitUntil(`problems.innerText.includes("(1/3)") && document.querySelectorAll(".site .node.critical").length == 1`)
+		page.WaitUntil(`problems.innerText.includes("Rack 3") && document.querySelectorAll(".site .node.critical").length == 1`)
 		page.SaveScreenshot("40-repaired")
 		if browserErrors := page.ListErrors(); len(browserErrors) > 0 {
 			t.Errorf("the browser reports %q", browserErrors)
@@ -156,8 +153,8 @@ func TestMonitorReportsARackLoss(t *testing.T) {
 // verifyMetricNames compares the metrics in exposition with the rules and the runbook.
 func verifyMetricNames(t *testing.T, exposition string) {
 	rules, runbook := readText(t, monitoringDirectory, "alerts.yml"), readText(t, monitoringRunbook)
-	for _, match := range metricNamePattern.FindAllStringSubmatch(rules, -1) {
-		if name := match[1]; !strings.Contains(exposition, "\n"+name+"{") && !strings.Contains(exposition, "\n"+name+" ") {
+	for _, name := range metricNamePattern.FindAllString(rules, -1) {
+		if !strings.Contains(exposition, "\n"+name+"{") && !strings.Contains(exposition, "\n"+name+" ") {
 			t.Errorf("an alert rule uses the metric %s, which no process exports", name)
 		}
 	}

@@ -70,7 +70,7 @@ func (d *deployment) setLimit(name string, resource int, value uint64) (restoreL
 func createUnusablePipe(t *testing.T, isBroken bool) *os.File {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
-	registerCleanup(t, func() { _, _ = reader.Close(), writer.Close() })
+	t.Cleanup(func() { _, _ = reader.Close(), writer.Close() })
 	if isBroken {
 		require.NoError(t, reader.Close())
 		return writer
@@ -216,7 +216,7 @@ func TestStatusReportsAFullMessageLogDisk(t *testing.T) {
 	logDirectory := filepath.Join(settings.DataDirectory, msglog.NodeDirectoryName)
 	command := exec.Command("unshare", "-Urm", "sh", "-c", mountScript, logDirectory, d.executable, "node", "--config", configFile)
 	require.NoError(t, d.getHandle(faultyNode).Start(command))
-	waitForMatch(t, `\(0/0\): message log disk full`, func() string { return d.runCommand(nil, "status").stdout.String() })
+	waitForMatch(t, "node 0/0 cannot store items: message log disk full", func() string { return d.runCommand(nil, "status").stdout.String() })
 	require.True(t, d.getStatus(exitFailure).Groups[0].Nodes[0].IsDiskFull)
 }
 

@@ -21,7 +21,6 @@ import (
 	"sharevault/internal/sharing"
 	"sharevault/internal/status"
 	"sharevault/internal/transport"
-	"sharevault/internal/writerkey"
 )
 
 // runRebuild requires that a rebuild makes every stripe whole without a mismatch.
@@ -110,8 +109,7 @@ func TestRebuildRestoresUndecodableTripleLoss(t *testing.T) {
 	c.replaceNodes(layout.GetNode(stripe, 3), layout.GetNode(stripe, 5), layout.GetNode(stripe, 6))
 	c.waitUntilUndecodable(1)
 	report := c.runRebuild()
-	expectedBytes := int64(placement.ShareThreshold * sharing.GetItemSize(writerkey.Overhead+smallSecretSize))
-	if report.RebuiltItemCount != 1 || report.ContributionBytes%expectedBytes != 0 {
+	if expectedBytes := int64(placement.ShareThreshold * sharing.GetItemSize(smallSecretSize)); report.RebuiltItemCount != 1 || report.ContributionBytes%expectedBytes != 0 {
 		t.Fatalf("rebuild report = %+v, expected 1 item from sums of %d bytes", report, expectedBytes)
 	}
 	c.waitUntilSettled(secrets)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -12,8 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"sharevault/internal/msglog"
+
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/audit"
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
@@ -28,7 +33,7 @@ import (
 func (c *cluster) openRefreshSession(settings *config.Client) *refresh.Session {
 	session, err := refresh.OpenSession(settings)
 	require.NoError(c.t, err)
-	registerCleanup(c.t, func() { _ = session.Close() })
+	c.t.Cleanup(func() { _ = session.Close() })
 	return session
 }
 
@@ -167,6 +172,9 @@ func TestRefreshSelectsExposedSecrets(t *testing.T) {
 	verifyRefreshedPaths("no fault", nil)
 
 	failed := placement.NodeID{Group: 2, Member: 3}
+	// The audit needs the node's log if it has helped to repair a write that used a spare.
+	c.killNodes(failed)
+	require.NoError(t, os.Rename(filepath.Join(c.nodes[failed].settings.DataDirectory, msglog.NodeDirectoryName), c.getFile("failed-log")))
 	c.replaceNode(failed)
 	c.waitUntilSettled(secrets)
 	verifyRefreshedPaths("a replacement", listPathsOn(failed))
@@ -201,8 +209,14 @@ func TestRefreshSelectsExposedSecrets(t *testing.T) {
 	}
 	c.verifySecrets(c.client, secrets)
 
-	require.NoError(t, session.Close())
-	c.verifyNoViolation()
+	require.NoError(t, errors.Join(c.client.Close(), session.Close()))
+	c.killNodes(c.listNodes()...)
+	for _, claim := range c.runAudit(t).Claims {
+		// No operator has declared the ends of the logs of the killed nodes.
+		if claim.Name != audit.ClaimLogIntegrity && claim.Status == audit.StatusViolated {
+			t.Errorf("claim %s is violated: %+v", claim.Name, claim)
+		}
+	}
 }
 
 func TestRefreshUnderConcurrentWritesAndRefreshes(t *testing.T) {

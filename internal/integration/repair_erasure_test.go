@@ -67,14 +67,16 @@ func verifyFalseRelease(t *testing.T) {
 
 func (c *cluster) checkReturn(path string, value *register.Value, stripe int) bool {
 	pool := c.getCoordinator().GetPool()
-	return repair.CheckReturns(
+	return repair.CheckReturn(
 		c.t.Context(),
 		func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 			return rpc.CallNode(ctx, pool, node, transport.PriorityClient, request, reply)
 		},
 		rpc.RunAll,
-		[]repair.ReturnCheck{{Key: c.clusterMap.HashPath(path), Value: value, Stripe: uint8(stripe)}},
-	)[0]
+		c.clusterMap.HashPath(path),
+		value,
+		uint8(stripe),
+	)
 }
 
 // A proposer has ended handoffs without a copy. One member of the primary group, a home of some

@@ -249,7 +249,7 @@ func TestRepairBudgetHoldsAtSources(t *testing.T) {
 		burstTime = 2 * time.Second
 	)
 	c := startCluster(t, clusterOptions{hasProxies: true, repairBytesPerSecond: bytesPerSecond})
-	secrets := c.createSecrets("accounts", 400, 64<<10)
+	secrets := c.createSecrets("accounts", 200, 16<<10)
 	load := c.startLoad(c.client)
 
 	var mutex sync.Mutex

@@ -5,14 +5,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"flag"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -21,16 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/client"
-	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
-	"sharevault/internal/status"
 )
 
 const (
 	storedClusterDirectory = "testdata/stored-clusters"
 	storedSecretsFile      = "secrets.json"
-	storedTokensFile       = "tokens.json"
 	refreshedPath          = "changed/refreshed"
 )
 
@@ -85,7 +78,6 @@ func verifyStoredCluster(b *binary, archiveFile string) {
 	b.getStatus(exitSuccess)
 	waitUntil(t, "every secret is refreshed", func() error { return b.checkCommand("refresh", "--max-age", "0") })
 	verifyStoredSecrets(b, secrets)
-	verifyStoredTokens(b, stored)
 	b.expectExitCode(exitSuccess, "dev", "down")
 	b.expectExitCode(exitSuccess, "audit")
 }
@@ -94,9 +86,7 @@ func verifyStoredCluster(b *binary, archiveFile string) {
 // stored, and with new addresses and certificates.
 func installStoredCluster(b *binary, stored string) {
 	t := b.t
-	storedMap, err := config.LoadMap(filepath.Join(stored, "cluster.json"))
-	require.NoError(t, err)
-	b.runDevUp("--sites", strconv.Itoa(len(storedMap.Sites)))
+	b.runDevUp("--sites", "4")
 	b.expectExitCode(exitSuccess, "dev", "down")
 	b.removeCollector()
 	for _, pattern := range storedStatePatterns {
@@ -110,6 +100,8 @@ func installStoredCluster(b *binary, stored string) {
 
 	mapFile := filepath.Join(b.directory, "cluster.json")
 	newMap, err := config.LoadMap(mapFile)
+	require.NoError(t, err)
+	storedMap, err := config.LoadMap(filepath.Join(stored, "cluster.json"))
 	require.NoError(t, err)
 	for index := range storedMap.Groups {
 		storedMap.Groups[index].Addresses = newMap.Groups[index].Addresses
@@ -139,22 +131,6 @@ func verifyStoredSecrets(b *binary, secrets []storedSecret) {
 	require.Equal(b.t, expectedPaths, strings.Fields(string(b.expectExitCode(exitSuccess, "list", "--recursive"))))
 }
 
-// verifyStoredTokens makes the cluster trust the stored authority, under which the token table is signed.
-func verifyStoredTokens(b *binary, stored string) {
-	expected, err := os.ReadFile(filepath.Join(stored, storedTokensFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return // format-1.zip has no such file.
-	}
-	require.NoError(b.t, err)
-	authorityFile := filepath.Join(b.directory, "ca.pem")
-	current, err := os.ReadFile(authorityFile)
-	require.NoError(b.t, err)
-	retired, err := os.ReadFile(authorityFile + identity.RetiredSuffix)
-	require.NoError(b.t, err)
-	require.NoError(b.t, atomicfile.Replace(authorityFile, slices.Concat(current, retired)))
-	require.JSONEq(b.t, string(expected), string(b.expectExitCode(exitSuccess, "token", "list", "--json")))
-}
-
 func verifyOfflineRecovery(b *binary, stored string, secrets []storedSecret) {
 	keys := filepath.Join(stored, "keys")
 	for _, secret := range secrets {
@@ -171,17 +147,11 @@ func verifyOfflineRecovery(b *binary, stored string, secrets []storedSecret) {
 // writeStoredCluster runs a new cluster, and saves its state as archiveFile, which must not exist.
 func writeStoredCluster(b *binary, archiveFile string) {
 	t := b.t
-	b.runDevUp("--sites", "5")
-	// A process deletes the finished logs that a collector has. So far that is the log of `dev up`.
-	b.expectExitCode(exitSuccess, "dev", "kill", "collector")
-	for _, file := range listMatchingFiles(t, b.directory, "data/collector-0/logs/operator-*/*.msglog") {
-		if err := os.Link(file, filepath.Join(b.directory, "message-logs", filepath.Base(file))); err != nil {
-			require.ErrorIs(t, err, fs.ErrExist)
-		}
-	}
+	b.runDevUp("--sites", "4")
 	b.getStatus(exitSuccess)
 	vault := b.openClient()
 	var secrets []storedSecret
+	// The paths are in byte order. Each byte of a secret takes 28 in the archive.
 	for _, write := range []struct {
 		path      string
 		sizes     []int
@@ -197,7 +167,10 @@ func writeStoredCluster(b *binary, archiveFile string) {
 	} {
 		var secret storedSecret
 		for _, size := range write.sizes {
-			secret = putStoredSecret(t, vault, write.path, size)
+			value := generateValue(size)
+			metadata, err := vault.Put(t.Context(), write.path, value)
+			require.NoError(t, err)
+			secret = storedSecret{write.path, metadata.Version, metadata.CreatedAt.UTC(), value}
 		}
 		if write.isDeleted {
 			require.NoError(t, vault.Destroy(t.Context(), write.path))
@@ -205,32 +178,15 @@ func writeStoredCluster(b *binary, archiveFile string) {
 		}
 		secrets = append(secrets, secret)
 	}
-	b.expectExitCode(exitSuccess, "refresh", refreshedPath)
-	b.expectExitCode(exitSuccess, "token", "create", "stored", "--allow", "read:sizes", "--ttl", "0", "--rate-limit", "50")
-	tokens := b.expectExitCode(exitSuccess, "token", "list", "--json")
-	b.getStatus(exitSuccess)
-
-	// Unlike a killed node, a paused one seals its message log when the cluster stops.
-	b.expectExitCode(exitSuccess, "dev", "pause", "rack:0/5")
-	b.waitForCounters("spares are bound to the slots of the paused node", func(counters status.Counters) bool {
-		return counters.RebuiltItemCount > 0 && counters.AwaitingRepairCount == 0
-	})
-	b.expectExitCode(exitSuccess, "dev", "pause", "site:3")
-	for index := range 3 {
-		secrets = append(secrets, putStoredSecret(t, vault, fmt.Sprintf("handoff/%d", index), 256))
-	}
 	require.NoError(t, vault.Close())
-	b.waitForCounters("a stripe is handed off", func(counters status.Counters) bool {
-		return counters.HandedOffStripeCount > 0
-	})
+	b.expectExitCode(exitSuccess, "refresh", refreshedPath)
+	b.getStatus(exitSuccess)
 	b.expectExitCode(exitSuccess, "dev", "down")
 
-	slices.SortFunc(secrets, func(a, b storedSecret) int { return strings.Compare(a.Path, b.Path) })
 	document, err := json.MarshalIndent(secrets, "", "  ")
 	require.NoError(t, err)
 	files := fstest.MapFS{
 		storedSecretsFile: {Data: document},
-		storedTokensFile:  {Data: tokens},
 		"README":          {Data: []byte("These keys and secrets are public test data. Never use them elsewhere.\n")},
 	}
 	for _, pattern := range append([]string{"cluster.json", "ca.pem"}, storedStatePatterns...) {
@@ -251,27 +207,6 @@ func writeStoredCluster(b *binary, archiveFile string) {
 	require.NoError(t, archive.AddFS(files))
 	require.NoError(t, archive.Close())
 	require.NoError(t, output.Close())
-}
-
-func putStoredSecret(t *testing.T, vault *client.Client, path string, size int) storedSecret {
-	value := generateValue(size)
-	metadata, err := vault.Put(t.Context(), path, value)
-	require.NoError(t, err)
-	return storedSecret{path, metadata.Version, metadata.CreatedAt.UTC(), value}
-}
-
-// waitForCounters waits until the cluster, which need not be healthy, has the expected counters.
-func (b *binary) waitForCounters(description string, isExpected func(status.Counters) bool) {
-	waitUntil(b.t, description, func() error {
-		var report status.Report
-		if err := json.Unmarshal(b.runCommand(nil, "status", "--json").stdout.Bytes(), &report); err != nil {
-			return err
-		}
-		if !isExpected(report.Counters) {
-			return fmt.Errorf("the counters are %+v", report.Counters)
-		}
-		return nil
-	})
 }
 
 // listMatchingFiles returns the one or more files below directory that match pattern.

@@ -28,7 +28,7 @@ func openGateway(t *testing.T, cluster *devcluster.Cluster, site int, tokenText 
 		Address: cluster.GetGatewayURLs()[site], Mount: "secret", Token: tokenText, AuthorityFile: cluster.GetAuthorityFile(),
 	})
 	require.NoError(t, err)
-	registerCleanup(t, func() { gateway.Close() })
+	t.Cleanup(func() { gateway.Close() })
 	return gateway
 }
 
@@ -86,10 +86,6 @@ func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 	if require.NoError(t, json.Unmarshal(runTokenCommand(exitSuccess, "list"), &records)); len(records) != 2 || records[1].Accessor != created.Accessor {
 		t.Fatalf("tokens are %+v, expected dev and reader", records)
 	}
-
-	runTokenCommand(exitFailure, "limit", created.Accessor, "0")
-	runTokenCommand(exitSuccess, "limit", created.Accessor, "1")
-	waitForRefusal(t, gateways[0], "app/a", "rate limit of 1 requests per second")
 
 	runTokenCommand(exitSuccess, "revoke", created.Accessor)
 	revokedAt := time.Now()

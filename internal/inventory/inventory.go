@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"sharevault/internal/config"
-	"sharevault/internal/sharing"
 )
 
 // DefaultStateDirectory is the directory that the systemd units make writable.
@@ -23,8 +22,6 @@ type Inventory struct {
 	// AllowsSharedHosts lets one host span racks and sites, and run a gateway beside
 	// nodes, for a test cluster.
 	AllowsSharedHosts bool `toml:"allow_shared_hosts,omitempty"`
-	// ItemFormat is copied to each configuration of a client, a gateway or an operator.
-	ItemFormat sharing.Format `toml:"item_format,omitempty"`
 	// RepairDelay and RepairBytesPerSecond are copied to each node's configuration.
 	RepairDelay          string `toml:"repair_delay,omitempty"`
 	RepairBytesPerSecond int64  `toml:"repair_bytes_per_second,omitempty"`

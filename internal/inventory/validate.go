@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
-	"sharevault/internal/sharing"
 )
 
 const (
@@ -51,10 +50,6 @@ func (i *Inventory) Validate() error {
 	}
 	if delay, err := time.ParseDuration(i.RepairDelay); i.RepairDelay != "" && (err != nil || delay < 0) {
 		v.addViolation("repair_delay", "is %q, expected a non-negative duration such as \"30s\"", i.RepairDelay)
-	}
-	if i.ItemFormat.Validate() != nil {
-		v.addViolation("item_format", "is %q, expected %q or %q",
-			i.ItemFormat, sharing.FormatCompact, sharing.FormatShamir)
 	}
 	if i.RepairBytesPerSecond < 0 {
 		v.addViolation("repair_bytes_per_second", "is %d, expected at least 0", i.RepairBytesPerSecond)

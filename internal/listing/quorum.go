@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
-	"sharevault/internal/register"
 )
 
 const (
@@ -21,12 +20,12 @@ const (
 	tickInterval = 50 * time.Millisecond
 )
 
-// isReadQuorum reports whether voters has memberCount members in each of 2 groups. With 4 members
-// it intersects the write quorums of every key of a range, and with 5 it does so in an honest member.
-func isReadQuorum(voters placement.VoterSet, memberCount int) bool {
+// isReadQuorum reports whether voters intersects the write quorums of every key
+// of a range: 4 members in each of 2 groups.
+func isReadQuorum(voters placement.VoterSet) bool {
 	groupCount := 0
 	for _, members := range voters {
-		if members.Count() >= memberCount {
+		if members.Count() >= placement.AcceptMemberCount {
 			groupCount++
 		}
 	}
@@ -55,8 +54,6 @@ type quorumCall[Reply any] struct {
 	cutoffCounts map[placement.NodeID]int
 
 	states [][placement.GroupSize]callState
-	// memberCount is the number of members that a quorum has in each group.
-	memberCount int
 	// firstMember spreads the load of successive calls over each group.
 	firstMember int
 }
@@ -68,8 +65,7 @@ type callResult[Reply any] struct {
 	err    error
 }
 
-// collectReplies returns the replies, or an error when ctx ends. It ends with 4 members of a group
-// only if no further node can be asked, or after [register.StrictQuorumTimeout].
+// collectReplies returns the replies, or an error when ctx ends.
 func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.NodeID]Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -79,8 +75,7 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 	replies := map[placement.NodeID]Reply{}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	pendingCount, needsPlan, lastFailure, startedAt := 0, true, "", time.Now()
-	q.memberCount = placement.StrictReadMemberCount
+	pendingCount, needsPlan, lastFailure := 0, true, ""
 	for {
 		// Ranges that have their quorum keep it, so each is checked about once.
 		for len(q.ranges) > 0 && q.hasQuorum(q.ranges[0]) {
@@ -97,11 +92,6 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 					results <- callResult[Reply]{node, reply, ranges, err}
 				}()
 			}
-		}
-		if q.memberCount > placement.AcceptMemberCount &&
-			(pendingCount == 0 || time.Since(startedAt) >= register.StrictQuorumTimeout) {
-			q.memberCount, needsPlan = placement.AcceptMemberCount, true
-			continue
 		}
 		select {
 		case <-ctx.Done():
@@ -130,7 +120,7 @@ func (q *quorumCall[Reply]) hasQuorum(index placement.RangeIndex) bool {
 			}
 		}
 	}
-	return isReadQuorum(voters, q.memberCount)
+	return isReadQuorum(voters)
 }
 
 // groupPlan describes what a group can still contribute.
@@ -155,7 +145,7 @@ func (q *quorumCall[Reply]) planGroup(group placement.GroupID, now time.Time) (p
 // countMissingMembers returns how many further members of group the range needs,
 // if the pending calls that are not overdue succeed.
 func (q *quorumCall[Reply]) countMissingMembers(group placement.GroupID, index placement.RangeIndex, now time.Time) int {
-	missingCount := q.memberCount
+	missingCount := placement.AcceptMemberCount
 	for member := range q.states[group] {
 		if state := &q.states[group][member]; state.isPending && now.Before(state.overdueAt) || state.ranges != nil && state.ranges.HasRange(index) {
 			missingCount--

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	// drainTimeout bounds the wait until a running old machine can stop.
 	drainTimeout = time.Minute
 )
+
+var changeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
 // ErrNotFenced reports an old machine that may still answer reads.
 var ErrNotFenced = errors.New("the old machine may still be running")
@@ -65,8 +68,8 @@ type Result struct {
 // write can count the new one while a read counts the old one. So no key of the new
 // one exists until the old one has confirmed its revocation, or is stated to be off.
 func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement) (*Result, error) {
-	if err := provision.ValidateChangeID(r.ChangeID); err != nil {
-		return nil, err
+	if !changeIDPattern.MatchString(r.ChangeID) {
+		return nil, fmt.Errorf("--id is %q, expected 1 to 128 letters, digits, dots, hyphens and underscores", r.ChangeID)
 	}
 	clusterMap := collector.GetMap()
 	name := provision.GetNodeName(clusterMap, r.Node)

@@ -61,14 +61,11 @@ func (s *Server) newHandler() http.Handler {
 	return http.MaxBytesHandler(s.refuseRevokedPeers(mux), maxBodySize)
 }
 
-// newRoute serves every holder of a cluster certificate, except a provisioner.
+// newRoute serves every holder of a cluster certificate.
 func newRoute(getReply func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var reply any
-		peer, err := identity.ParsePeer(request.TLS.PeerCertificates[0])
-		if peer.Role == identity.RoleProvisioner {
-			err = fmt.Errorf("%w, but the certificate names %v", ErrPermissionDenied, peer)
-		}
+		_, err := identity.ParsePeer(request.TLS.PeerCertificates[0])
 		if err == nil {
 			reply, err = getReply(request)
 		}

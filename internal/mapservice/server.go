@@ -56,7 +56,7 @@ type Server struct {
 	self       Member
 	machine    *stateMachine
 	database   *raftboltdb.BoltStore
-	transport  *trackedTransport
+	transport  *raft.NetworkTransport
 	consensus  *raft.Raft
 	httpServer *http.Server
 	denylist   *revocation.Denylist
@@ -92,7 +92,7 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 		return nil, err
 	}
 	layer := newStreamLayer(options.Credentials, s.self)
-	s.transport = &trackedTransport{NetworkTransport: raft.NewNetworkTransportWithLogger(layer, 2, raftTimeout, raftLogger)}
+	s.transport = raft.NewNetworkTransportWithLogger(layer, 2, raftTimeout, raftLogger)
 	config := newRaftConfig(s.self, cmp.Or(options.electionTimeout, defaultElectionTimeout), raftLogger)
 	if s.consensus, err = raft.NewRaft(config, s.machine, s.database, s.database, snapshots, s.transport); err != nil {
 		return nil, err
@@ -162,11 +162,7 @@ func (s *Server) Close() (err error) {
 	if s.consensus != nil {
 		err = errors.Join(err, s.consensus.Shutdown().Error())
 	}
-	switch {
-	case s.transport != nil:
-		// After its shutdown, Raft ignores the later heartbeats.
-		err = errors.Join(err, s.transport.runBetweenHeartbeats(s.database.Close))
-	case s.database != nil:
+	if s.database != nil {
 		err = errors.Join(err, s.database.Close())
 	}
 	return err

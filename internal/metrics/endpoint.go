@@ -9,16 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// URL paths that gateways and the monitor both serve. The first two need a token.
+// URL paths that gateways and the monitor both serve. Only the first needs a token.
 const (
 	MetricsPath   = "/metrics"
-	StatusPath    = "/status.json"
 	LivenessPath  = "/healthz"
 	ReadinessPath = "/readyz"
 )
-
-// RequestMetricsPath is a gateway's [MetricsPath] without the series of each token, for the monitor's polls.
-const RequestMetricsPath = MetricsPath + "/requests"
 
 const maxConcurrentScrapeCount = 8
 

@@ -11,7 +11,6 @@ import (
 
 	"sharevault/internal/gateway"
 	"sharevault/internal/register"
-	"sharevault/internal/token"
 )
 
 const firstToken, secondToken = "AAAAAAAAAAAAAAAAAAAAAAAAAA", "BBBBBBBBBBBBBBBBBBBBBBBBBB"
@@ -25,27 +24,22 @@ func createTokenFile(t testing.TB, content string) TokenFile {
 }
 
 // newTestGateway answers with the error class in the URL's query.
-func newTestGateway(t testing.TB, tokens TokenFile, readinessProblem string) http.Handler {
+func newTestGateway(tokens TokenFile, readinessProblem string) http.Handler {
 	api := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if class := request.URL.RawQuery; class != "" {
 			writer.Header().Set(gateway.ErrorClassHeader, class)
 		}
 	})
-	return InstrumentGateway(t.Context(), api, newTestOptions(tokens, readinessProblem))
-}
-
-func newTestOptions(tokens TokenFile, readinessProblem string) GatewayOptions {
-	return GatewayOptions{
+	return InstrumentGateway(api, GatewayOptions{
 		Tokens: tokens, GetReadinessProblem: func() string { return readinessProblem }, GetCertificateExpiry: time.Now,
 		GetLogBacklogBytes: func() int64 { return 0 },
 		GetReadCounts:      func() register.ReadCounts { return register.ReadCounts{DegradedCount: 7} },
-		APITokens:          token.NewVerifier(token.Registry{}, 0).IterateTokens,
-	}
+	})
 }
 
-func sendRequest(handler http.Handler, method, url, password string) *httptest.ResponseRecorder {
+func sendRequest(handler http.Handler, method, url, token string) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequest(method, url, http.NoBody), httptest.NewRecorder()
-	request.SetBasicAuth("any", password)
+	request.SetBasicAuth("any", token)
 	handler.ServeHTTP(response, request)
 	return response
 }
@@ -63,21 +57,21 @@ func TestScrapeNeedsATokenOfAValidFile(t *testing.T) {
 		"empty file":    {createTokenFile(t, ""), "", 401},
 		"no token file": {"", firstToken, 401},
 	} {
-		if code := sendRequest(newTestGateway(t, testCase.tokens, ""), http.MethodGet, MetricsPath, testCase.presented).Code; code != testCase.expectedCode {
+		if code := sendRequest(newTestGateway(testCase.tokens, ""), http.MethodGet, MetricsPath, testCase.presented).Code; code != testCase.expectedCode {
 			t.Errorf("%s: status is %d, expected %d", name, code, testCase.expectedCode)
 		}
 	}
 }
 
 func TestGatewayThatIsNotReadyIsStillLive(t *testing.T) {
-	handler := newTestGateway(t, "", "no token table")
+	handler := newTestGateway("", "no token table")
 	if liveness, readiness := sendRequest(handler, http.MethodGet, LivenessPath, "").Code, sendRequest(handler, http.MethodGet, ReadinessPath, "").Code; liveness != 200 || readiness != 503 {
 		t.Errorf("statuses are %d and %d, expected 200 and 503", liveness, readiness)
 	}
 }
 
 func TestRequestsAreCountedWithoutTheirText(t *testing.T) {
-	handler := newTestGateway(t, createTokenFile(t, firstToken), "")
+	handler := newTestGateway(createTokenFile(t, firstToken), "")
 	for _, line := range []string{"GET ", "GET ?not-found", "GET ?denied", "PATCH ?unavailable", "CONFIDENTIAL ?confidential"} {
 		method, query, _ := strings.Cut(line, " ")
 		sendRequest(handler, method, "/v1/secret/data/confidential"+query, "confidential")
@@ -98,7 +92,7 @@ func TestRequestsAreCountedWithoutTheirText(t *testing.T) {
 }
 
 func BenchmarkMeasureRequest(b *testing.B) {
-	handler := newTestGateway(b, "", "")
+	handler := newTestGateway("", "")
 	b.ReportAllocs()
 	b.RunParallel(func(iterations *testing.PB) {
 		request, response := httptest.NewRequest(http.MethodGet, "/v1/secret/data/a", http.NoBody), httptest.NewRecorder()
@@ -109,7 +103,7 @@ func BenchmarkMeasureRequest(b *testing.B) {
 }
 
 func TestScrapeHasTheReadCounts(t *testing.T) {
-	body := sendRequest(newTestGateway(t, createTokenFile(t, firstToken), ""), http.MethodGet, MetricsPath, firstToken).Body.String()
+	body := sendRequest(newTestGateway(createTokenFile(t, firstToken), ""), http.MethodGet, MetricsPath, firstToken).Body.String()
 	if expected := "sharevault_gateway_degraded_reads_total 7"; !strings.Contains(body, expected) {
 		t.Errorf("scrape lacks %q", expected)
 	}

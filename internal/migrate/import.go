@@ -53,9 +53,6 @@ func (c ImportCounts) GetValidCount() int {
 type Importer struct {
 	Limits
 	Store Store
-	// StoreConcurrency, if above Concurrency, is the number of secrets in progress. Concurrency then
-	// limits only the requests to the source.
-	StoreConcurrency int
 	// Prefix is prepended to each path. It is empty or ends in "/".
 	Prefix string
 	// MayPrefixSelect is true if the operator may have meant Prefix to select paths, as it does in an export.
@@ -165,19 +162,9 @@ func (i *Importer) ValidateSource(ctx context.Context, source Source) (recordCou
 // with an error too, but omit the records in progress.
 func (i *Importer) ImportSource(ctx context.Context, source Source, start Position) (ImportCounts, error) {
 	counts, recordCount, finished := ImportCounts{Resumed: start.RecordCount}, start.RecordCount, start
-	fetchSlots := make(chan struct{}, i.Concurrency)
-	err := runPipeline(ctx, max(i.Concurrency, i.StoreConcurrency), func(ctx context.Context, emit func(Record) error) error {
+	err := runPipeline(ctx, i.Concurrency, func(ctx context.Context, emit func(Record) error) error {
 		return i.checkRecords(source)(ctx, start, emit)
-	}, func(ctx context.Context, record Record) (importResult, error) {
-		fetchSlots <- struct{}{} // Each holder returns when ctx ends.
-		record, err := i.fetchRecord(ctx, record)
-		<-fetchSlots
-		defer clear(record.Value)
-		if err != nil {
-			return importResult{}, err
-		}
-		return i.importRecord(ctx, record)
-	}, func(result importResult) error {
+	}, i.importRecord, func(result importResult) error {
 		counts.addResult(result)
 		if i.OnResult != nil && result.Action != "" {
 			if err := i.OnResult(result.Result); err != nil {
@@ -229,7 +216,12 @@ func (i *Importer) fetchRecord(ctx context.Context, record Record) (Record, erro
 }
 
 func (i *Importer) importRecord(ctx context.Context, record Record) (importResult, error) {
-	if record.Err != nil {
+	record, err := i.fetchRecord(ctx, record)
+	defer clear(record.Value)
+	switch {
+	case err != nil:
+		return importResult{}, err
+	case record.Err != nil:
 		return importResult{failure: newInvalidRecordError(&record)}, nil
 	}
 	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged}

@@ -3,13 +3,14 @@ package migrate
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/go-json-experiment/json/jsontext"
+	"unicode/utf8"
 
 	"sharevault/internal/gateway"
 )
@@ -25,6 +26,9 @@ const (
 
 // memberNames includes what `get --json` and a backup add for information.
 var memberNames = []string{pathName, textName, base64Name, objectName, "version", createdTimeName}
+
+// escapePattern matches each escape of a JSON string. A match of 6 bytes is an unpaired surrogate.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
 
 func readJSONLines(input textInput, emit func(Record) error) error {
 	var text []byte
@@ -70,36 +74,32 @@ func readLine(input *bufio.Reader, text []byte) ([]byte, error) {
 	}
 }
 
-// splitMembers rejects unknown and repeated members, which a lenient decoder would drop.
-func splitMembers(text []byte) (map[string]jsontext.Value, error) {
-	// Later checks report what these options admit, with the name of the member.
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	members := map[string]jsontext.Value{}
+// splitMembers rejects unknown and repeated members, which [json.Unmarshal] would drop.
+func splitMembers(text []byte) (map[string]json.RawMessage, error) {
+	decoder, members := json.NewDecoder(bytes.NewReader(text)), map[string]json.RawMessage{}
 	// The decoder's own messages quote the input.
 	newSyntaxError := func() error {
 		return fmt.Errorf("the line is not one JSON object: invalid syntax after byte %d", decoder.InputOffset())
 	}
-	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' {
+	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
 		return nil, newSyntaxError()
 	}
-	for decoder.PeekKind() != '}' {
-		token, err := decoder.ReadToken()
-		if err != nil {
+	for decoder.More() {
+		var value json.RawMessage
+		token, err := decoder.Token()
+		if err != nil || decoder.Decode(&value) != nil {
 			return nil, newSyntaxError()
 		}
-		name := token.String()
-		switch value, err := decoder.ReadValue(); {
-		case err != nil:
-			return nil, newSyntaxError()
+		switch name, _ := token.(string); {
 		case !slices.Contains(memberNames, name):
 			return nil, fmt.Errorf("member %d has an unknown name, expected one of %s", len(members)+1, strings.Join(memberNames, ", "))
 		case members[name] != nil:
 			return nil, fmt.Errorf("the member %q is repeated", name)
 		default:
-			members[name] = value.Clone()
+			members[name] = value
 		}
 	}
-	if _, err := decoder.ReadToken(); err != nil {
+	if _, err := decoder.Token(); err != nil {
 		return nil, newSyntaxError()
 	}
 	if offset := decoder.InputOffset(); offset != int64(len(text)) {
@@ -121,7 +121,7 @@ func (r *Record) parseJSON(text []byte) error {
 	return err
 }
 
-func decodeValue(members map[string]jsontext.Value) ([]byte, error) {
+func decodeValue(members map[string]json.RawMessage) ([]byte, error) {
 	names := slices.DeleteFunc([]string{textName, base64Name, objectName}, func(name string) bool { return members[name] == nil })
 	if len(names) != 1 {
 		return nil, fmt.Errorf("the record has %d of the members %s, %s and %s, expected 1", len(names), textName,
@@ -137,15 +137,13 @@ func decodeValue(members map[string]jsontext.Value) ([]byte, error) {
 	return decodeBase64(decoded)
 }
 
-func decodeString(members map[string]jsontext.Value, name string) (string, error) {
+func decodeString(members map[string]json.RawMessage, name string) (decoded string, err error) {
 	text := members[name]
-	if text.Kind() != '"' {
+	if !bytes.HasPrefix(text, []byte(`"`)) || json.Unmarshal(text, &decoded) != nil {
 		return "", fmt.Errorf("the member %q is missing or is not a string", name)
 	}
-	// The line is valid UTF-8 and has valid escapes, which leaves one cause of an error.
-	decoded, err := jsontext.AppendUnquote(nil, text)
-	if err != nil {
+	if strings.ContainsRune(decoded, utf8.RuneError) && slices.ContainsFunc(escapePattern.FindAll(text, -1), func(escape []byte) bool { return len(escape) == len(`\ud800`) }) {
 		return "", fmt.Errorf("the member %q has an unpaired surrogate escape, which no UTF-8 represents; give binary secrets as %s", name, base64Name)
 	}
-	return string(decoded), nil
+	return decoded, nil
 }

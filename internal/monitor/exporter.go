@@ -25,12 +25,6 @@ const (
 var clusterFamilies = []family[*snapshot]{
 	{"cluster_serving", "1 if every group serves.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsServing) }},
 	{"cluster_healthy", "1 if every stripe is whole and every node writable.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsHealthy) }},
-	{"cluster_readable_fraction", "Fraction of the keys that can be read.", gauge, func(s *snapshot) float64 {
-		return s.report.ReadableFraction
-	}},
-	{"cluster_writable_fraction", "Fraction of the keys that accept a put.", gauge, func(s *snapshot) float64 {
-		return s.report.WritableFraction
-	}},
 	{"cluster_fewest_shares", "Lower bound on the shares of any secret on reachable nodes.", gauge, func(s *snapshot) float64 { return float64(s.report.MinShareCount) }},
 	{"cluster_spare_margin", "Fewest eligible spares of any stripe; NaN while unknown.", gauge, func(s *snapshot) float64 { return convertMargin(s.report.SpareMargin) }},
 	{"cluster_accused_nodes", "Nodes that another reports for false evidence.", gauge, func(s *snapshot) float64 {
@@ -47,13 +41,6 @@ var estimateFamilies = []family[*snapshot]{
 
 var pollFamilies = []family[*snapshot]{
 	{"monitor_poll_success", "1 if no node refused the last poll.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report != nil) }},
-	{"monitor_certificate_expiry_timestamp_seconds", "Expiry of the monitor's client certificate; NaN before a poll.", gauge,
-		func(s *snapshot) float64 {
-			if s.certificateExpiry.IsZero() {
-				return math.NaN()
-			}
-			return float64(s.certificateExpiry.Unix())
-		}},
 }
 
 var groupFamilies = []family[*status.Group]{
@@ -145,7 +132,6 @@ type exporter struct{ monitor *Monitor }
 func (exporter) Describe(chan<- *prometheus.Desc) {}
 
 func (e exporter) Collect(samples chan<- prometheus.Metric) {
-	e.monitor.prober.emitExpiries(samples)
 	latest := e.monitor.latest.Load()
 	if newEmitFunc(samples, pollFamilies)(latest); latest.report == nil {
 		return

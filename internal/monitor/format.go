@@ -6,19 +6,15 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"sharevault/internal/status"
 )
 
 var templateFunctions = template.FuncMap{
-	"formatCount":      formatCount,
-	"formatRate":       formatRate,
-	"formatLatency":    formatLatency,
-	"formatDuration":   formatDuration,
-	"formatPercentage": status.FormatPercentage,
-	"getLevel":         getLevel,
-	"formatTime":       func(instant time.Time) string { return instant.UTC().Format("2006-01-02 15:04:05 UTC") },
-	"addCounts":        func(a, b uint64) uint64 { return a + b },
+	"formatCount":    formatCount,
+	"formatRate":     formatRate,
+	"formatLatency":  formatLatency,
+	"formatDuration": formatDuration,
+	"formatTime":     func(instant time.Time) string { return instant.UTC().Format("2006-01-02 15:04:05 UTC") },
+	"addCounts":      func(a, b uint64) uint64 { return a + b },
 }
 
 // formatCount separates thousands with commas.

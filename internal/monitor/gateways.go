@@ -2,20 +2,41 @@ package monitor
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"net"
+	"net/http"
+	"sync"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"sharevault/internal/identity"
 	"sharevault/internal/metrics"
+	"sharevault/internal/tcp"
 )
 
-// traffic is the latency that the gateways report.
-type traffic struct{ reads, writes latencySummary }
+const (
+	scrapeTimeout = 2 * time.Second
+	maxScrapeSize = 1 << 20
+)
+
+// traffic is what the gateways report.
+type traffic struct {
+	reads, writes latencySummary
+	gateways      []gatewayResult
+}
+
+// gatewayResult is the outcome of one scrape. Err is nil after a success.
+type gatewayResult struct {
+	URL string
+	Err error
+}
 
 // gatewayTotals are the counters of one gateway process.
 type gatewayTotals struct {
@@ -25,24 +46,55 @@ type gatewayTotals struct {
 
 // gatewayScraper turns the counters of all gateways into recent percentiles.
 type gatewayScraper struct {
-	*GatewayClient
+	urls      []string
+	tokens    metrics.TokenFile
+	transport *http.Transport
 	// previous is nil for a gateway whose last scrape failed.
 	previous      []*gatewayTotals
 	lastScrapedAt time.Time
 	reads, writes latencyTracker
 }
 
-func newGatewayScraper(client *GatewayClient) *gatewayScraper {
-	return &gatewayScraper{GatewayClient: client, previous: make([]*gatewayTotals, len(client.urls))}
+func newGatewayScraper(urls []string, authorityFile string, tokens metrics.TokenFile) (*gatewayScraper, error) {
+	if _, err := identity.LoadAuthorities(authorityFile); err != nil {
+		return nil, err
+	}
+	// Each connection reads the file again, so a new authority needs no restart.
+	transport := &http.Transport{DialTLSContext: newTLSDialer(authorityFile), DisableCompression: true}
+	return &gatewayScraper{urls: urls, tokens: tokens, transport: transport, previous: make([]*gatewayTotals, len(urls))}, nil
 }
 
-// scrapeGateways omits a gateway that fails, whose status has the error.
-func (s *gatewayScraper) scrapeGateways(ctx context.Context, now time.Time) (result traffic) {
-	totals := make([]*gatewayTotals, len(s.urls))
-	s.fetchFromAll(ctx, metrics.RequestMetricsPath, func(index int, body io.Reader) (err error) {
-		totals[index], err = parseTotals(body)
-		return err
-	})
+func newTLSDialer(authorityFile string) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		authorities, err := identity.LoadAuthorities(authorityFile)
+		if err != nil {
+			return nil, err
+		}
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, scrapeTimeout) // The transport does not cancel a dial with its request.
+		defer cancel()
+		dialer := tcp.Dialer{ConnectTimeout: scrapeTimeout / 2}
+		return dialer.DialTLS(ctx, address, &tls.Config{RootCAs: authorities, ServerName: host})
+	}
+}
+
+func (s *gatewayScraper) closeConnections() { s.transport.CloseIdleConnections() }
+
+func (s *gatewayScraper) scrapeGateways(ctx context.Context, now time.Time) traffic {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	result, totals := traffic{gateways: make([]gatewayResult, len(s.urls))}, make([]*gatewayTotals, len(s.urls))
+	var scrapes sync.WaitGroup
+	for index, url := range s.urls {
+		scrapes.Go(func() {
+			result.gateways[index].URL = url
+			totals[index], result.gateways[index].Err = s.fetchTotals(ctx, url)
+		})
+	}
+	scrapes.Wait()
 	var reads, writes requestCounts
 	for index, current := range totals {
 		previous := s.previous[index]
@@ -61,6 +113,31 @@ func (s *gatewayScraper) scrapeGateways(ctx context.Context, now time.Time) (res
 	}
 	s.previous, s.lastScrapedAt = totals, now
 	return result
+}
+
+func (s *gatewayScraper) fetchTotals(ctx context.Context, url string) (*gatewayTotals, error) {
+	tokens, err := s.tokens.ReadTokens()
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+metrics.MetricsPath, http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+tokens[0])
+	response, err := s.transport.RoundTrip(request) // No redirect may carry the token elsewhere.
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return parseTotals(io.LimitReader(response.Body, maxScrapeSize))
+	case http.StatusUnauthorized:
+		return nil, errors.New("the gateway's monitoring_token_file lacks the monitor's first token")
+	default:
+		return nil, fmt.Errorf("HTTP status is %d, expected 200", response.StatusCode)
+	}
 }
 
 func parseTotals(text io.Reader) (*gatewayTotals, error) {

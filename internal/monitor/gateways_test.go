@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"sharevault/internal/config"
 )
 
 // formatGatewayMetrics has fastCount reads below 10 ms, and slowCount failed reads below 110 ms.
@@ -39,14 +37,11 @@ func TestLatencyCoversOnlyTheRecentRequests(t *testing.T) {
 	if err := os.WriteFile(authorityFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	client, err := NewGatewayClient(&config.Monitor{
-		GatewayURLs: []string{server.URL}, GatewayAuthorityFile: authorityFile, MonitoringTokenFile: string(m.tokens),
-	})
+	scraper, err := newGatewayScraper([]string{server.URL}, authorityFile, m.tokens)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
-	scraper := newGatewayScraper(client)
+	defer scraper.closeConnections()
 	now := time.Unix(1000, 0)
 	for _, step := range []struct{ name, body, expected string }{
 		{"totals from before the monitor", formatGatewayMetrics(1, 0, 9000), "0.0 ms 0.0 ms 0.0 0"},
@@ -59,8 +54,8 @@ func TestLatencyCoversOnlyTheRecentRequests(t *testing.T) {
 		result := scraper.scrapeGateways(t.Context(), now)
 		reads := result.reads
 		actual := fmt.Sprint(formatLatency(reads.P50), " ", formatLatency(reads.P99), " ", formatRate(reads.RequestsPerSecond), " ", reads.FailureCount)
-		if actual != step.expected {
-			t.Errorf("%s: p50, p99, rate and failures are %q, expected %q", step.name, actual, step.expected)
+		if actual != step.expected || result.gateways[0].Err != nil {
+			t.Errorf("%s: p50, p99, rate and failures are %q (error %v), expected %q", step.name, actual, result.gateways[0].Err, step.expected)
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (m *Monitor) NewHandler() http.Handler {
 		})
 	}
 	private.Handle("GET "+metrics.MetricsPath, metrics.NewScrapeHandler(exporter{m}))
-	private.Handle("GET "+metrics.StatusPath, m.requireReport(serveReport))
+	private.Handle("GET /status.json", m.requireReport(serveReport))
 	private.Handle("GET /cluster/healthz", m.requireReport(serveClusterHealth))
 	private.Handle("GET /nodes/{group}/{member}/readyz", m.requireReport(serveNodeReadiness))
 

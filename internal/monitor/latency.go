@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"sharevault/internal/status"
 )
 
 // historyDuration is the period that the latency charts show.
@@ -63,9 +61,7 @@ type latencySummary struct {
 	P50, P99          time.Duration
 	RequestsPerSecond float64
 	FailureCount      uint64
-	// FailureFraction is the part of the timed requests that failed.
-	FailureFraction float64
-	history         []latencyPoint
+	history           []latencyPoint
 }
 
 type requestInterval struct {
@@ -96,10 +92,6 @@ func (t *latencyTracker) addInterval(counts requestCounts, startedAt, now time.T
 	}
 	return latencySummary{
 		P50: window.getQuantile(0.5), P99: window.getQuantile(0.99), FailureCount: uint64(window.failureCount),
-		FailureFraction:   window.failureCount / max(window.buckets[math.Inf(1)], window.failureCount, 1),
 		RequestsPerSecond: window.requestCount / now.Sub(t.intervals[0].startedAt).Seconds(), history: t.history,
 	}
 }
-
-// IsFailing reports whether failures determine the p99.
-func (s latencySummary) IsFailing() bool { return s.FailureFraction > status.MaxFailureFraction }

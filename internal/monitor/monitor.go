@@ -6,6 +6,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -24,7 +25,7 @@ const (
 	// MaxInterval leaves at least two polls in each rateWindow.
 	MaxInterval = 15 * time.Second
 	// rateWindow is the period over which rates and percentiles are computed.
-	rateWindow = status.RequestWindow
+	rateWindow = 30 * time.Second
 )
 
 // snapshot is the immutable result of one poll.
@@ -35,8 +36,6 @@ type snapshot struct {
 	pollError error
 	repair    repairProgress
 	traffic   traffic
-	// certificateExpiry is that of the monitor's client certificate.
-	certificateExpiry time.Time
 }
 
 // Monitor is safe for concurrent use.
@@ -44,7 +43,6 @@ type Monitor struct {
 	tokens    metrics.TokenFile
 	logger    *slog.Logger
 	collector *status.Collector
-	prober    certificateProber
 	latest    atomic.Pointer[snapshot]
 
 	// These fields belong to the goroutine of [Monitor.Run].
@@ -54,7 +52,11 @@ type Monitor struct {
 
 // Open returns a monitor that has no data until [Monitor.Run] has polled once.
 func Open(settings *config.Monitor, logger *slog.Logger) (*Monitor, error) {
-	gateways, err := NewGatewayClient(settings)
+	tokens := metrics.TokenFile(settings.MonitoringTokenFile)
+	if _, err := tokens.ReadTokens(); err != nil {
+		return nil, err
+	}
+	gateways, err := newGatewayScraper(settings.GatewayURLs, cmp.Or(settings.GatewayAuthorityFile, settings.Client.TLS.AuthorityFile), tokens)
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +64,7 @@ func Open(settings *config.Monitor, logger *slog.Logger) (*Monitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{tokens: gateways.tokens, logger: logger, collector: collector, gateways: newGatewayScraper(gateways)}
-	m.prober.settings, m.prober.credentials = &settings.Client, collector.GetPool().GetCredentials()
+	m := &Monitor{tokens: tokens, logger: logger, collector: collector, gateways: gateways}
 	m.latest.Store(&snapshot{})
 	return m, nil
 }
@@ -73,10 +74,7 @@ func (m *Monitor) Close() { m.collector.Close() }
 
 // Run polls every interval until ctx ends.
 func (m *Monitor) Run(ctx context.Context, interval time.Duration) {
-	defer m.gateways.Close()
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	probes.Go(func() { m.prober.runProbes(ctx) })
+	defer m.gateways.closeConnections()
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
@@ -95,18 +93,12 @@ func (m *Monitor) Run(ctx context.Context, interval time.Duration) {
 
 func (m *Monitor) pollCluster(ctx context.Context) *snapshot {
 	current := &snapshot{polledAt: time.Now()}
-	current.certificateExpiry = m.collector.GetPool().GetCredentials().GetSnapshot().Certificate.NotAfter
-	var gateways []status.Gateway
-	var scrapes sync.WaitGroup
-	scrapes.Go(func() { current.traffic = m.gateways.scrapeGateways(ctx, current.polledAt) })
-	scrapes.Go(func() { gateways = m.gateways.FetchStatuses(ctx) })
-	current.report, current.pollError = m.collector.CollectWithAudit(ctx)
-	scrapes.Wait()
-	if current.pollError == nil {
-		current.report.Gateways = gateways
+	var scrape sync.WaitGroup
+	scrape.Go(func() { current.traffic = m.gateways.scrapeGateways(ctx, current.polledAt) })
+	if current.report, current.pollError = m.collector.CollectWithAudit(ctx); current.pollError == nil {
 		current.repair = m.repairs.addReport(current.report, current.polledAt)
-		current.report.Summarize(current.polledAt)
 	}
+	scrape.Wait()
 	return current
 }
 
@@ -131,7 +123,7 @@ func (m *Monitor) logChanges(previous, current *snapshot) {
 			m.logger.Info("node is reachable", "node", node.id.String(), "site", node.group.Site)
 		}
 	}
-	if state := current.report.Summary.State; previous.report == nil || state != previous.report.Summary.State {
-		m.logger.Info("cluster state changed", "state", state, "fewest_shares_lower_bound", current.report.MinShareCount)
+	if state := getClusterState(current.report); previous.report == nil || state != getClusterState(previous.report) {
+		m.logger.Info("cluster state changed", "state", state.Label, "fewest_shares_lower_bound", current.report.MinShareCount)
 	}
 }

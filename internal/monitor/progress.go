@@ -17,9 +17,7 @@ type repairProgress struct {
 	IsCounting                  bool
 	RebuiltCount, AwaitingCount uint64
 	ItemsPerSecond              float64
-	// IsBlocked is true if the backlog of a group does not end by itself.
-	IsBlocked bool
-	// HasEstimate is false while IsBlocked is true, or a group with a backlog rebuilds nothing.
+	// HasEstimate is false while a group with a backlog rebuilds nothing.
 	HasEstimate   bool
 	RemainingTime time.Duration
 	// StartedAt is zero if the monitor has seen no repair.
@@ -43,18 +41,14 @@ type repairTracker struct {
 	current      repairProgress
 	// finished is the last repair that rebuilt an item.
 	finished repairProgress
-	// progressTimes holds, for each group with a backlog, when it last had none or rebuilt an item.
-	progressTimes map[placement.GroupID]time.Time
 }
 
-// addReport also sets IsRepairStalled in the groups of report.
 func (t *repairTracker) addReport(report *status.Report, now time.Time) repairProgress {
 	interval := rebuildInterval{startedAt: t.lastPolledAt, itemCounts: t.countRebuiltItems(report)}
 	if interval.startedAt.IsZero() {
 		interval.startedAt = now
 	}
 	t.lastPolledAt = now
-	t.markStalledGroups(report, interval, now)
 	if t.current.StartedAt.IsZero() {
 		t.current, t.intervals = repairProgress{StartedAt: interval.startedAt}, nil
 	}
@@ -77,22 +71,6 @@ func (t *repairTracker) addReport(report *status.Report, now time.Time) repairPr
 		t.finished = repairProgress{RebuiltCount: progress.RebuiltCount, StartedAt: progress.StartedAt, EndedAt: now}
 	}
 	return t.finished
-}
-
-func (t *repairTracker) markStalledGroups(report *status.Report, interval rebuildInterval, now time.Time) {
-	progressTimes := map[placement.GroupID]time.Time{}
-	for index := range report.Groups {
-		group := &report.Groups[index]
-		if group.AwaitingRepairCount == 0 {
-			continue
-		}
-		progressedAt, isKnown := t.progressTimes[group.ID]
-		if !isKnown || interval.itemCounts[group.ID] > 0 {
-			progressedAt = now
-		}
-		progressTimes[group.ID], group.IsRepairStalled = progressedAt, now.Sub(progressedAt) >= status.StallTimeout
-	}
-	t.progressTimes = progressTimes
 }
 
 // countRebuiltItems returns the items that each group rebuilt since the previous report.
@@ -123,8 +101,7 @@ func (t *repairTracker) estimateRemainingTime(progress *repairProgress, report *
 	progress.HasEstimate = progress.AwaitingCount > 0 && len(t.intervals) > 0 && now.Sub(t.intervals[0].startedAt) >= minEstimateTime
 	for index := range report.Groups {
 		group := &report.Groups[index]
-		progress.IsCounting = progress.IsCounting || !group.IsScanComplete && group.IsServing
-		progress.IsBlocked = progress.IsBlocked || group.IsRepairBlocked()
+		progress.IsCounting = progress.IsCounting || !group.IsScanComplete && countReachable(group) >= placement.MinActiveMemberCount
 		var itemCount uint64
 		for _, interval := range t.intervals {
 			itemCount += interval.itemCounts[group.ID]
@@ -137,6 +114,5 @@ func (t *repairTracker) estimateRemainingTime(progress *repairProgress, report *
 		progress.ItemsPerSecond += itemsPerSecond
 		progress.RemainingTime = max(progress.RemainingTime, time.Duration(float64(group.AwaitingRepairCount)/itemsPerSecond*float64(time.Second)))
 	}
-	progress.HasEstimate = progress.HasEstimate && !progress.IsBlocked
-	progress.IsActive = progress.IsCounting || progress.IsBlocked || progress.AwaitingCount > 0
+	progress.IsActive = progress.IsCounting || progress.AwaitingCount > 0
 }

@@ -16,7 +16,7 @@ func TestPageMetricsAndReportShowTheSpareMargin(t *testing.T) {
 			"/": {">Healthy<", ">3 of 3<"}, "/metrics": {"sharevault_cluster_spare_margin 3"}, "/status.json": {`"spare_margin":3`},
 		}},
 		"used up": {func(c *testCluster) { c.nodes[1][2].NoSpareStripeCount = 7 }, map[string][]string{
-			"/":        {">Degraded<", ">0 of 3<", ">no spare<", "Group 1:</b> whole, but 7 stripes have no eligible spare"},
+			"/":        {">Degraded<", ">0 of 3<", ">no spare<", "Group 1: whole, but 7 stripes have no eligible spare"},
 			"/metrics": {"sharevault_cluster_spare_margin 0", "} 7\n"}, "/status.json": {`"spare_margin":0`, `"stripes_without_spare":7`},
 		}},
 		"absent members": {func(c *testCluster) { c.removeNode(1, 0); c.removeNode(1, 1); c.removeNode(1, 2) }, map[string][]string{

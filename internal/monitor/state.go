@@ -16,7 +16,6 @@ const (
 	levelBusy     = "busy"
 	levelWarning  = "warning"
 	levelCritical = "critical"
-	levelOutage   = "outage"
 )
 
 // reportedNode is one member index of a report. Node is nil if it is unreachable.
@@ -67,16 +66,23 @@ func (n reportedNode) getState() state {
 	}
 }
 
+func countReachable(group *status.Group) (count int) {
+	for _, node := range group.Nodes {
+		if node != nil {
+			count++
+		}
+	}
+	return count
+}
+
 func getGroupState(group *status.Group) state {
-	switch reachableCount := group.CountReachableNodes(); {
+	switch reachableCount := countReachable(group); {
 	case reachableCount < placement.MinActiveMemberCount:
 		return state{levelCritical, "no quorum"}
 	case group.UndecodableStripeCount > 0:
 		return state{levelCritical, "rebuild"}
 	case reachableCount-group.UnwritableNodeCount < placement.SlotsPerStripe:
 		return state{levelCritical, "read-only"}
-	case group.IsRepairBlocked():
-		return state{levelWarning, "blocked"}
 	case !group.IsServing:
 		return state{levelWarning, "joining"}
 	case !group.IsScanComplete:
@@ -92,17 +98,22 @@ func getGroupState(group *status.Group) state {
 	}
 }
 
-func getLevel(clusterState status.State) string {
-	switch severity := clusterState.GetSeverity(); {
-	case severity >= status.StateReadsFailing.GetSeverity():
-		return levelOutage
-	case severity >= status.StateActionRequired.GetSeverity():
-		return levelCritical
-	case severity >= status.StateDegraded.GetSeverity():
-		return levelWarning
-	case clusterState == status.StateRepairing:
-		return levelBusy
+func getClusterState(report *status.Report) state {
+	hasLevel := map[string]bool{levelCritical: len(report.Accusations) > 0, levelWarning: report.NodeWithoutWorkerCount > 0}
+	for index := range report.Groups {
+		hasLevel[getGroupState(&report.Groups[index]).Level] = true
+	}
+	for node := range iterateNodes(report) {
+		hasLevel[levelWarning] = hasLevel[levelWarning] || node.getProblem() != ""
+	}
+	switch {
+	case hasLevel[levelCritical]:
+		return state{levelCritical, "Action required"}
+	case hasLevel[levelBusy] || !report.IsHealthy && report.IsServing && report.UnwritableNodeCount == 0:
+		return state{levelBusy, "Repairing"}
+	case hasLevel[levelWarning]:
+		return state{levelWarning, "Degraded"}
 	default:
-		return levelGood
+		return state{levelGood, "Healthy"}
 	}
 }

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,9 @@ type pageView struct {
 	Latency  []latencyView
 	Sites    []*siteView
 	Racks    []placement.MemberIndex
+	Problems []problemView
+
+	GatewayCount, ReachableGatewayCount int
 }
 
 type shareView struct {
@@ -48,29 +52,51 @@ type groupView struct {
 	*status.Group
 	State       state
 	EpochNumber string
-	Cells       []cellView
+	Cells       []state
 }
 
-type cellView struct {
-	state
-	// Name has the node's host.
-	Name string
-}
+// problemView is one line in the list of what needs attention.
+type problemView struct{ Level, Subject, Text string }
 
 func newPageView(latest *snapshot) *pageView {
 	report := latest.report
 	if report == nil {
 		return &pageView{State: state{levelWarning, "No data"}, Error: latest.pollError}
 	}
-	return &pageView{
-		State: state{getLevel(report.Summary.State), string(report.Summary.State)}, PolledAt: latest.polledAt,
-		Report: report, Shares: newShareView(report.MinShareCount), Repair: latest.repair,
+	view := &pageView{
+		State: getClusterState(report), PolledAt: latest.polledAt, Report: report, Shares: newShareView(report.MinShareCount), Repair: latest.repair,
 		Latency: []latencyView{
 			{"Read latency", latest.traffic.reads, newChart(latest.traffic.reads.history, latest.polledAt)},
 			{"Write latency", latest.traffic.writes, newChart(latest.traffic.writes.history, latest.polledAt)},
 		},
-		Sites: newSiteViews(report), Racks: slices.Collect(placement.AllMembers.All()),
+		Sites: newSiteViews(report), Racks: slices.Collect(placement.AllMembers.All()), GatewayCount: len(latest.traffic.gateways),
 	}
+	view.Problems = listTrustProblems(report)
+	for _, site := range view.Sites {
+		view.Problems = append(view.Problems, site.listProblems()...)
+	}
+	view.Problems = append(view.Problems, listCollectorProblems(report.LogCollectors)...)
+	for _, gateway := range latest.traffic.gateways {
+		if gateway.Err == nil {
+			view.ReachableGatewayCount++
+		} else {
+			view.Problems = append(view.Problems, problemView{levelWarning, gateway.URL, "No metrics from this gateway: " + gateway.Err.Error() + "."})
+		}
+	}
+	return view
+}
+
+// maxAccusationCount bounds the lines that a lying node can add to the page. Confirmed ones come first.
+const maxAccusationCount = 20
+
+func listTrustProblems(report *status.Report) (problems []problemView) {
+	for _, accusation := range report.Accusations[:min(len(report.Accusations), maxAccusationCount)] {
+		problems = append(problems, problemView{levelCritical, "False evidence", accusation.DescribeAccusation() + "."})
+	}
+	if report.NodeWithoutWorkerCount > 0 {
+		problems = append(problems, problemView{levelWarning, "No worker", report.DescribeMissingWorkers() + "."})
+	}
+	return problems
 }
 
 func newShareView(count int) shareView {
@@ -102,12 +128,43 @@ func newSiteViews(report *status.Report) (sites []*siteView) {
 			view.EpochNumber = "…" + view.EpochNumber[excess:]
 		}
 		for member := range placement.AllMembers.All() {
-			node := getGroupNode(group, member)
-			view.Cells = append(view.Cells, cellView{node.getState(), report.DescribeNode(node.id)})
+			view.Cells = append(view.Cells, getGroupNode(group, member).getState())
 		}
 		site.Groups = append(site.Groups, view)
 		site.NodeCount += placement.GroupSize
-		site.ReachableCount += group.CountReachableNodes()
+		site.ReachableCount += countReachable(group)
 	}
 	return sites
+}
+
+// listProblems reports a site or a rack in one line, however many groups it spans.
+func (s *siteView) listProblems() (problems []problemView) {
+	if s.ReachableCount == 0 {
+		return []problemView{{levelCritical, s.Name, fmt.Sprintf("All %d nodes are unreachable.", s.NodeCount)}}
+	}
+	for _, group := range s.Groups {
+		if group.State.Level == levelCritical {
+			problems = append(problems, problemView{levelCritical, s.Name, fmt.Sprintf("Group %d: %s.", group.ID, group.Problem)})
+		} else if group.LacksSpares() {
+			problems = append(problems, problemView{levelWarning, s.Name, fmt.Sprintf("Group %d: %s.", group.ID, group.DescribeState())})
+		}
+	}
+	for rack := range placement.GroupSize {
+		var labels []string
+		nodeNames := map[string][]string{}
+		for _, group := range s.Groups {
+			if cell := group.Cells[rack]; cell.Level != levelGood {
+				if nodeNames[cell.Label] == nil {
+					labels = append(labels, cell.Label)
+				}
+				nodeNames[cell.Label] = append(nodeNames[cell.Label], fmt.Sprintf("%d/%d", group.ID, rack))
+			}
+		}
+		for _, label := range labels {
+			names := nodeNames[label]
+			text := fmt.Sprintf("Rack %d: %d of %d nodes %s (%s).", rack, len(names), len(s.Groups), label, strings.Join(names, ", "))
+			problems = append(problems, problemView{levelWarning, s.Name, text})
+		}
+	}
+	return problems
 }

@@ -1,62 +1,58 @@
 package msglog
 
-import "sync"
+// countKey combines a peer reference, a message type and the flags of a message.
+type countKey uint64
 
-// peerCounts merges the messages of one observed peer that differ only in size. It has its own
-// mutex, so that connections do not contend for the writer's, which is acquired second.
-type peerCounts struct {
-	writer *Writer
-	peer   PeerReference
-
-	mutex sync.Mutex
-	// totals is not empty only while the writer's countedPeers or a running moveCounts has c.
-	totals []Message
+type messageCount struct {
+	peer    PeerReference
+	message Message
 }
 
-// countMessage adds message to a record that precedes the next periodic checkpoint. It first logs
-// a total with another epoch.
-func (c *peerCounts) countMessage(message *Message) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	total := c.ensureTotalLocked(message)
+// messageCounts merges the messages that differ only in size.
+type messageCounts struct {
+	indexes map[countKey]int
+	counts  []messageCount
+}
+
+// addMessage counts message. It first moves a count with another epoch to block.
+func (c *messageCounts) addMessage(peer PeerReference, message *Message, block *blockEncoder) {
+	flags := getFlag(message.IsSent, messageSent) | getFlag(message.IsReply, messageReply) |
+		getFlag(message.IsFailure, messageFailure)
+	key := countKey(peer)<<16 | countKey(message.Type)<<8 | countKey(flags)
+	index, isKnown := c.indexes[key]
+	if !isKnown {
+		if c.indexes == nil {
+			c.indexes = map[countKey]int{}
+		}
+		index = len(c.counts)
+		c.indexes[key], c.counts = index, append(c.counts, messageCount{peer, *message})
+		c.counts[index].message.Count = 1
+		return
+	}
+	total := &c.counts[index].message
 	if total.Epoch != message.Epoch {
-		c.writer.AppendMessage(c.peer, total)
+		block.appendMessage(peer, total)
 		total.Count, total.Size, total.Epoch = 0, 0, message.Epoch
 	}
 	total.Count, total.Size = total.Count+1, total.Size+message.Size
 }
 
-func (c *peerCounts) ensureTotalLocked(message *Message) *Message {
-	for index := range c.totals {
-		total := &c.totals[index]
-		if total.Type == message.Type && total.IsSent == message.IsSent && total.IsReply == message.IsReply &&
-			total.IsFailure == message.IsFailure {
-			return total
-		}
+func (c *messageCounts) moveCounts(block *blockEncoder) {
+	for index := range c.counts {
+		block.appendMessage(c.counts[index].peer, &c.counts[index].message)
 	}
-	if len(c.totals) == 0 {
-		c.writer.mutex.Lock()
-		c.writer.countedPeers = append(c.writer.countedPeers, c)
-		c.writer.mutex.Unlock()
-	}
-	c.totals = append(c.totals, *message)
-	total := &c.totals[len(c.totals)-1]
-	total.Count, total.Size = 0, 0
-	return total
+	clear(c.indexes)
+	c.counts = c.counts[:0]
 }
 
-// moveCounts logs the totals of all peers.
-func (w *Writer) moveCounts() {
-	w.mutex.Lock()
-	countedPeers := w.countedPeers
-	w.countedPeers = nil
-	w.mutex.Unlock()
-	for _, c := range countedPeers {
-		c.mutex.Lock()
-		for index := range c.totals {
-			w.AppendMessage(c.peer, &c.totals[index])
-		}
-		c.totals = c.totals[:0]
-		c.mutex.Unlock()
+// countMessage adds message to a record that precedes the next periodic checkpoint.
+func (w *Writer) countMessage(peer PeerReference, message *Message) {
+	if w == nil {
+		return
 	}
+	w.mutex.Lock()
+	if w.admitOptionalRecordLocked() {
+		w.counts.addMessage(peer, message, &w.block)
+	}
+	w.mutex.Unlock()
 }

@@ -102,8 +102,6 @@ type blockContext struct {
 	epoch   placement.Epoch
 	key     placement.KeyID
 	writeID sharing.WriteID
-	// spec is the last one in a short form, without its write ID and stripe.
-	spec sharing.RepairSpec
 }
 
 // blockEncoder builds the payload of one block. Messages and items, which are
@@ -148,10 +146,9 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 		e.data = append(append(data, material.Key[:abbreviationSize]...), material.WriteID[:abbreviationSize]...)
 		return
 	}
-	isSameWrite, isShort := material.Key == e.key && material.WriteID == e.writeID, material.hasShortForm()
+	isSameWrite := material.Key == e.key && material.WriteID == e.writeID
 	tag := materialTag | byte(material.Purpose) | getFlag(material.IsSent, materialSent) |
-		getFlag(material.IsRecovered, materialRecovered) | getFlag(isSameWrite, materialSameWrite) |
-		getFlag(isShort, purposeShortRepair)
+		getFlag(material.IsRecovered, materialRecovered) | getFlag(isSameWrite, materialSameWrite)
 	data := binary.AppendUvarint(append(e.data, tag, material.Stripe<<slotBitCount|byte(material.Slot)), uint64(peer))
 	data = append(binary.AppendUvarint(data, uint64(material.Size)), material.Digest[:]...)
 	if !isSameWrite {
@@ -161,9 +158,7 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 	if material.Purpose == PurposeRefresh {
 		data = append(data, material.PreviousWriteID[:]...)
 	}
-	if e.data = data; isShort {
-		e.appendShortDetails(material)
-	} else if material.Purpose.hasDetails() {
+	if e.data = data; material.Purpose.hasDetails() {
 		e.details = contributionDetails(*material)
 		e.appendBody(&e.details)
 	}
@@ -289,10 +284,6 @@ func (d *blockDecoder) startMaterial(tag, position byte, material *Material) {
 }
 
 func (d *blockDecoder) readMaterial(tag byte, material *Material) {
-	isShort := tag&materialPurpose == purposeShortRepair
-	if isShort {
-		tag = tag&^materialPurpose | byte(PurposeRepair)
-	}
 	d.startMaterial(tag, d.readByte(), material)
 	material.Size = uint32(d.readUint(1<<32 - 1))
 	copy(material.Digest[:], d.readBytes(len(material.Digest)))
@@ -303,9 +294,7 @@ func (d *blockDecoder) readMaterial(tag byte, material *Material) {
 	if material.Purpose == PurposeRefresh {
 		copy(material.PreviousWriteID[:], d.readBytes(len(material.PreviousWriteID)))
 	}
-	if material.Key, material.WriteID = d.key, d.writeID; isShort {
-		d.readShortDetails(material)
-	} else if material.Purpose.hasDetails() {
+	if material.Key, material.WriteID = d.key, d.writeID; material.Purpose.hasDetails() {
 		d.readBody((*contributionDetails)(material))
 	}
 }
@@ -317,9 +306,6 @@ func (d *blockDecoder) readOtherRecord(record *Record) {
 	case KindRepairCommit:
 		record.RepairCommit = RepairCommit{}
 		d.readBody(&record.RepairCommit)
-	case kindShortCommit:
-		record.Kind = KindRepairCommit
-		d.readShortCommit(&record.RepairCommit)
 	case KindCheckpoint:
 		d.readBody(&record.Checkpoint)
 	case KindReplicatedCheckpoint:

@@ -11,35 +11,32 @@ import (
 // getEpoch finds in it.
 func (w *Writer) ObserveAll(getEpoch func(transport.MessageEvent) placement.Epoch) transport.Observer {
 	return func(peer identity.Peer) func(transport.MessageEvent) {
-		counts := &peerCounts{writer: w, peer: w.ReferencePeer(peer)}
-		return func(event transport.MessageEvent) { w.appendEvent(counts, &event, getEpoch(event)) }
+		reference := w.ReferencePeer(peer)
+		return func(event transport.MessageEvent) { w.appendEvent(reference, &event, getEpoch(event)) }
 	}
 }
 
 // ObserveSends returns an observer that logs the sent messages, without epochs.
 func (w *Writer) ObserveSends() transport.Observer {
 	return func(peer identity.Peer) func(transport.MessageEvent) {
-		counts := &peerCounts{writer: w, peer: w.ReferencePeer(peer)}
+		reference := w.ReferencePeer(peer)
 		return func(event transport.MessageEvent) {
 			if event.IsSent {
-				w.appendEvent(counts, &event, placement.Epoch{})
+				w.appendEvent(reference, &event, placement.Epoch{})
 			}
 		}
 	}
 }
 
-func (w *Writer) appendEvent(counts *peerCounts, event *transport.MessageEvent, epoch placement.Epoch) {
-	if w == nil {
-		return
-	}
+func (w *Writer) appendEvent(peer PeerReference, event *transport.MessageEvent, epoch placement.Epoch) {
 	message := Message{
 		IsSent: event.IsSent, IsReply: event.IsReply, IsFailure: event.IsFailure,
 		Type: protocol.Type(event.Type), Size: uint64(len(event.Body)), Epoch: epoch,
 	}
 	// The audit checks the destination of these, so they are as durable as the material after them.
 	if message.Type.IsRepair() || message.Type.IsOperatorRebuild() {
-		w.AppendMessage(counts.peer, &message)
+		w.AppendMessage(peer, &message)
 	} else {
-		counts.countMessage(&message)
+		w.countMessage(peer, &message)
 	}
 }

@@ -95,9 +95,8 @@ func NewReader(source io.Reader) (*Reader, error) {
 // readHeader returns the bytes before the header's frame.
 func (r *Reader) readHeader() (magic []byte, err error) {
 	magic, r.frameOffset = make([]byte, len(segmentMagic)), int64(len(segmentMagic))
-	_, err = io.ReadFull(r.source, magic)
-	if err != nil || !slices.Contains([]string{segmentMagic, format2Magic, format1Magic}, string(magic)) {
-		return nil, errors.Join(fmt.Errorf("%w: file does not start with the magic of format 1, 2 or 3", ErrCorrupt), ignoreEOF(err))
+	if _, err = io.ReadFull(r.source, magic); err != nil || string(magic) != segmentMagic && string(magic) != format1Magic {
+		return nil, errors.Join(fmt.Errorf("%w: file does not start with the magic of format 1 or 2", ErrCorrupt), ignoreEOF(err))
 	}
 	payload, err := r.readFrame(maxHeaderSize)
 	if ignoreEOF(err) != nil {

@@ -36,8 +36,6 @@ const (
 	KindErasure // Record.ErasedWriteID
 	// KindWitnessedSend is the copy of a record of Record.Sender. Since format 2.
 	KindWitnessedSend // Record.Material
-	// kindShortCommit is read as KindRepairCommit. Since format 3.
-	kindShortCommit
 )
 
 // Record is one decoded record. Only the fields that Kind names are valid.

@@ -13,9 +13,7 @@ import (
 // CRC-32C of both), the payload, and the hash of the previous hash, the prefix
 // and the payload. The first frame holds the signed header; the others are blocks.
 const (
-	segmentMagic = "SVMLOG\x00\x03"
-	// format2Magic starts a segment without the short forms of repair records.
-	format2Magic = "SVMLOG\x00\x02"
+	segmentMagic = "SVMLOG\x00\x02"
 	// format1Magic starts a segment that has neither counted messages nor abbreviated shares.
 	format1Magic    = "SVMLOG\x00\x01"
 	framePrefixSize = 4 + 8 + 4

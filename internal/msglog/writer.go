@@ -72,13 +72,11 @@ type Writer struct {
 
 	mutex sync.Mutex
 	block blockEncoder
-	// countedPeers holds the messages since the last checkpoint that have no record of their own.
-	countedPeers []*peerCounts
+	// counts holds the messages since the last checkpoint that have no record of their own.
+	counts messageCounts
 	// peers is the peer table, and peerIndexes is its inverse.
-	peers       []identity.Peer
-	peerIndexes map[identity.Peer]uint32
-	// recentIndex saves the lookup for the consecutive records of one connection.
-	recentIndex  uint32
+	peers        []identity.Peer
+	peerIndexes  map[identity.Peer]uint32
 	omittedCount omission
 	// waiters request a sync and receive its result. lazyWaiters request none, and
 	// are called after the next one that succeeds.
@@ -111,7 +109,6 @@ func (w *Writer) Close() error {
 	if w == nil {
 		return nil
 	}
-	w.moveCounts()
 	w.mutex.Lock()
 	w.isClosed = true
 	w.mutex.Unlock()
@@ -136,16 +133,12 @@ func (w *Writer) referencePeerLocked(peer *identity.Peer) PeerReference {
 	if peer.Role == identity.RoleNode && peer.Incarnation == 0 {
 		return ReferenceNode(peer.Node)
 	}
-	if len(w.peers) > 0 && w.peers[w.recentIndex] == *peer {
-		return referenceIndex(w.recentIndex)
-	}
 	index, isDefined := w.peerIndexes[*peer]
 	if !isDefined {
 		index = uint32(len(w.peers))
 		w.peers, w.peerIndexes[*peer] = append(w.peers, *peer), index
 		w.block.appendRecord(kindPeer, &peerDefinition{index, *peer})
 	}
-	w.recentIndex = index
 	return referenceIndex(index)
 }
 
@@ -187,22 +180,6 @@ func (w *Writer) AppendMaterialIf(material *Material, isCurrent func() bool) err
 	return nil
 }
 
-// AppendContributions is [Writer.AppendMaterial] for several received repair contributions, under one lock.
-func (w *Writer) AppendContributions(materials []Material) error {
-	if w == nil || len(materials) == 0 {
-		return nil
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if err := w.checkAvailabilityLocked(); err != nil {
-		return err
-	}
-	for index := range materials {
-		w.block.appendMaterial(w.referencePeerLocked(&materials[index].Peer), &materials[index])
-	}
-	return nil
-}
-
 // AppendEpochEvent logs event as KindPromise, KindConfirmation or KindInstall.
 func (w *Writer) AppendEpochEvent(kind Kind, event *EpochEvent) { w.appendRecord(kind, event, false) }
 
@@ -216,7 +193,7 @@ func (w *Writer) AppendRepairCommitIf(commit *RepairCommit, isCurrent func() boo
 	if !isCurrent() {
 		return errNotCurrent
 	}
-	w.block.appendShortCommit(commit)
+	w.block.appendRecord(KindRepairCommit, commit)
 	return nil
 }
 
@@ -334,12 +311,12 @@ func (w *Writer) runFlushes(files *chainFiles) {
 		}
 		var waiters []func(error)
 		isCheckpointDue := files.isCheckpointDue()
-		if isCheckpointDue {
-			w.moveCounts()
-		}
 		w.mutex.Lock()
 		// While a write is failing, records stay in the open block, which is bounded.
 		if isClosed, payload = w.isClosed, payload[:0]; w.failure == nil || isClosed {
+			if isCheckpointDue || isClosed {
+				w.counts.moveCounts(&w.block)
+			}
 			if w.omittedCount > 0 {
 				w.block.appendRecord(KindOmission, &w.omittedCount)
 			}

@@ -37,14 +37,14 @@ func newDenial(peer *identity.Peer, format string, arguments ...any) error {
 // may read shares or propose, and only a member of this group may take part in its epochs
 // and repairs. [node.authorizeMessage] checks the content.
 func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
-	if peer.Role == identity.RoleMapServer || peer.Role == identity.RoleProvisioner {
+	if peer.Role == identity.RoleMapServer {
 		return false
 	}
 	if messageType == protocol.TypeRevocations || messageType == protocol.TypeExchangeMap {
 		return true // This is how a replaced node learns that it must stop, and a new group becomes known.
 	}
 	if peer.Role == identity.RoleCollector {
-		return messageType == protocol.TypeRevocationOrders || messageType == protocol.TypeStatus
+		return messageType == protocol.TypeRevocationOrders
 	}
 	if peer.Role == identity.RoleMonitor {
 		return messageType == protocol.TypeStatus
@@ -67,7 +67,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList, protocol.TypeRefreshMargins,
 		protocol.TypeRefreshFetch, protocol.TypeWorkerHeartbeat:
 		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
-	case protocol.TypeWitnessSends, protocol.TypeReturnPermit:
+	case protocol.TypeWitnessSends:
 		return isNode
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords:
 		return isNode

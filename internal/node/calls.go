@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
@@ -18,7 +17,7 @@ import (
 // theirs to a replacement. Unbounded, they would fill the queues of its store and
 // its message log, which would then refuse writes.
 func newRebuildSlots(processorCount int) timing.Signal {
-	const maxRebuildCount = 10
+	const maxRebuildCount = 16
 	return timing.NewSemaphore(min(2+2*processorCount, maxRebuildCount))
 }
 
@@ -48,11 +47,4 @@ func (n *node) callMember(ctx context.Context, peer placement.NodeID, request pr
 // callNode performs one background exchange.
 func (n *node) callNode(ctx context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
 	return rpc.CallNode(ctx, n.caller, peer, transport.PriorityBackground, request, reply)
-}
-
-// measureDelay returns how long a request to peer waits in both nodes and in the network's queues.
-func (n *node) measureDelay(ctx context.Context, peer placement.NodeID) (time.Duration, error) {
-	sentAt := n.runtime.GetTime()
-	_, err := n.caller.Call(ctx, peer, uint8(protocol.TypeEcho), transport.PriorityControl, nil)
-	return n.runtime.GetTimeSince(sentAt) - n.caller.GetPeerState(peer).RoundTripTime, err
 }

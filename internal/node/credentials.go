@@ -48,10 +48,6 @@ func (n *node) startCredentialTasks() error {
 		return context.Cause(n.ctx)
 	}
 	n.pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) {
-		if n.revocations.GetIncarnation(n.self.Node) == n.self.Incarnation {
-			// After a rotation of the authority, only this node has the renewed evidence.
-			n.recordReplacement(n.pool.GetCredentials().GetSnapshot().Certificate)
-		}
 		n.logFailure("pull revocations", n.revocations.PullFromConnectedNode(ctx, n.pool))
 		if donors := n.pool.ListConnectedNodes(); len(donors) > 0 {
 			n.pullRevokedKeys(ctx, donors[rand.N(len(donors))], transport.PriorityClient)

@@ -87,8 +87,6 @@ func (n *node) handleRequest(request *transport.Request) {
 		n.serveRefresh(request)
 	case protocol.TypeWorkerHeartbeat:
 		n.serveHeartbeat(request)
-	case protocol.TypeEcho:
-		request.Reply(nil)
 	case protocol.TypeDrainNotice:
 		n.scheduler.HandleDrainNotice(request.Peer.Node.Member)
 		request.Reply(nil)
@@ -113,10 +111,6 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypeDescribeItems:
 		serveTask(n, request, func(ctx context.Context, message *repair.DescribeRequest) (codec.Message, error) {
 			return n.agent.HandleDescribe(ctx, message)
-		})
-	case protocol.TypeReturnPermit:
-		decodeRequest(n, request, func(message *repair.PermitRequest) {
-			codec.UseEncoding(n.scheduler.HandlePermit(request.Peer.Node, message), request.Reply)
 		})
 	case protocol.TypeRecoverGroup:
 		n.catchUp.HandleRecover()
@@ -192,23 +186,7 @@ func (n *node) admitMessage(request *transport.Request, message codec.Message) b
 // decodeRequest passes the message of request to serve if it is valid and authorized.
 func decodeRequest[T any, P messagePointer[T]](n *node, request *transport.Request, serve func(P)) {
 	if message := P(new(T)); decodeBody(request, message) && n.admitMessage(request, message) {
-		if !aliasesBody(message) {
-			transport.ReleaseBody(request.Body)
-			request.Body = nil
-		}
 		serve(message)
-	}
-}
-
-// aliasesBody is false for the frequent messages that have no byte string.
-func aliasesBody(message codec.Message) bool {
-	switch message := message.(type) {
-	case *register.ReadRequest, *register.PrepareRequest, *register.CommitNotice, *register.WithdrawNotice:
-		return false
-	case *register.AcceptRequest:
-		return len(message.Certificate) > 0
-	default:
-		return true
 	}
 }
 
@@ -218,7 +196,7 @@ func serveVote[T any, P messagePointer[T]](n *node, request *transport.Request, 
 
 func castVote[P any](n *node, request *transport.Request, message P, handle func(P, func(*register.Vote))) {
 	n.parked.serveOrPark(n.canAnswerVote, func() {
-		handle(message, func(vote *register.Vote) { codec.UseEncoding(vote, request.Reply) })
+		handle(message, func(vote *register.Vote) { request.Reply(codec.Encode(vote)) })
 	})
 }
 

@@ -16,7 +16,6 @@ import (
 	"sharevault/internal/pathindex"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/replica"
 	"sharevault/internal/transport"
 )
 
@@ -25,9 +24,6 @@ const (
 	maxWaitingListingCount = 64
 	// indexRetryDelay is the wait before a failed path index is loaded again.
 	indexRetryDelay = 30 * time.Second
-	// A repair adds at least minRebuiltCount items in rebuildCheckInterval, and writes add far fewer.
-	minRebuiltCount      = 20_000
-	rebuildCheckInterval = 5 * time.Second
 )
 
 // listingServer serves one listing request at a time.
@@ -43,7 +39,6 @@ func (n *node) createListingServer(dataDirectory string) {
 		Index: pathindex.New(dataDirectory), HashPath: n.clusterMap.HashPath, GetRecord: n.replica.GetRecord, GetRanges: n.getListedRanges,
 		GetMapVersion: func() uint64 { return n.clusterMap.Get().Version },
 	}}
-	n.listing.Index.Gate = n.gate
 	n.replica.OnPresenceChange = n.listing.Index.SetPresence
 }
 
@@ -59,23 +54,10 @@ func (n *node) getListedRanges() (ranges listing.RangeSet) {
 // runPathIndex maintains the index until the life ends. While the index is not
 // loaded, the node refuses scans, and other members answer them.
 func (n *node) runPathIndex() {
-	n.waitForRebuilds()
 	for delay := time.Duration(0); n.waitForWakeup(delay, nil); delay = indexRetryDelay {
 		if err := n.listing.Index.Run(n.ctx, n.replica.LoadPresences); n.ctx.Err() == nil {
 			n.logger.Warn("the path index failed; loading it again", "error", err, "delay", indexRetryDelay)
 		}
-	}
-}
-
-// waitForRebuilds returns once a node that lacks most of its items receives few. Their repair is
-// more urgent than the index, and the processors of this node limit it.
-func (n *node) waitForRebuilds() {
-	recordCount := n.storage.Count(replica.TableRecords)
-	itemCount := n.storage.Count(replica.TableItems)
-	for isRebuilding := recordCount >= minRebuiltCount && itemCount < recordCount/2; isRebuilding; {
-		previousCount, isRunning := itemCount, n.waitForWakeup(rebuildCheckInterval, nil)
-		itemCount = n.storage.Count(replica.TableItems)
-		isRebuilding = isRunning && itemCount-previousCount >= minRebuiltCount
 	}
 }
 

@@ -136,9 +136,6 @@ func (n *node) scrubStore() {
 		if table == msglog.ReceiptTable {
 			return // It is a copy of a record that the log has, and holds no vote.
 		}
-		if table == replica.TableBindingLog {
-			return // The bindings are in memory, and repair writes them again.
-		}
 		if table == replica.TableItems || table == replica.TableBindings {
 			n.scheduler.RequestScan()
 			return

@@ -77,16 +77,15 @@ type node struct {
 	shippedLog *logship.Log
 	receipts   interface{ AddReceipt(*msglog.Material) error }
 
-	parked, parkedReads parkedRequests
-	drain               drainState
-	workers             workerRegistries
-	evidence            evidenceLog
-	progress            maintenanceProgress
-	resources           resourceReader
+	parked    parkedRequests
+	drain     drainState
+	workers   workerRegistries
+	evidence  evidenceLog
+	progress  maintenanceProgress
+	resources resourceReader
 	// gate runs repair and catch-up below the priority of requests.
-	gate           *background.Gate
-	rebuildSlots   timing.Signal
-	processorCount int
+	gate         *background.Gate
+	rebuildSlots timing.Signal
 	// taskSlots bounds the goroutines that serve repair and catch-up requests.
 	taskSlots timing.Signal
 	// taskByteCount is the size of the bodies of those requests.
@@ -130,10 +129,9 @@ func Run(ctx context.Context, settings *config.Node, options Options, logger *sl
 func newNode(clusterMap *placement.LiveMap, self identity.Peer, logger *slog.Logger, tasks timing.Runtime, processorCount int) *node {
 	return &node{
 		clusterMap: clusterMap, self: self, logger: logger, runtime: tasks, started: make(chan struct{}),
-		parked: parkedRequests{runtime: tasks}, parkedReads: parkedRequests{runtime: tasks},
-		viewChanged: timing.NewSignal(), mapChanged: timing.NewSignal(),
+		parked: parkedRequests{runtime: tasks}, viewChanged: timing.NewSignal(), mapChanged: timing.NewSignal(),
 		diskReadSlots: timing.NewSemaphore(maxDiskReadCount), taskSlots: timing.NewSemaphore(maxTaskCount),
-		rebuildSlots: newRebuildSlots(processorCount), processorCount: processorCount,
+		rebuildSlots: newRebuildSlots(processorCount),
 	}
 }
 

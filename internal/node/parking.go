@@ -14,7 +14,7 @@ const (
 	maxParkedCount = 4096
 )
 
-// parkedRequests delays votes or degraded reads, in order, while the node is between epochs.
+// parkedRequests delays votes, in order, while the node is between epochs.
 type parkedRequests struct {
 	runtime  timing.Runtime
 	mutex    sync.Mutex

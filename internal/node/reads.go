@@ -26,7 +26,8 @@ func (n *node) newDegradedService() *degraded.Service {
 // serveRead answers a read. One that waits for the disk gets a goroutine of its own, so
 // that the later requests of its connection need not wait too.
 func (n *node) serveRead(request *transport.Request, message *register.ReadRequest) {
-	if n.replica.UseCachedRead(message, func(reply *register.ReadReply) { n.completeRead(request, message, reply) }) {
+	if reply, isCached := n.replica.HandleCachedRead(message); isCached {
+		n.completeRead(request, message, reply)
 		return
 	}
 	n.runtime.WaitForSignal(context.Background(), n.diskReadSlots, timing.NoTimeout)
@@ -36,19 +37,13 @@ func (n *node) serveRead(request *transport.Request, message *register.ReadReque
 	})
 }
 
-// completeRead does not retain reply.
 func (n *node) completeRead(request *transport.Request, message *register.ReadRequest, reply *register.ReadReply) {
 	if message.Degraded == nil {
 		n.sendReadReply(request, message.Key, reply)
 		return
 	}
-	retained := reply.CloneWithItems()
-	reply.ClearItems()
-	// A rekey usually ends sooner than the reader could reach a third site.
-	n.parkedReads.serveOrPark(n.canAnswerVote, func() {
-		n.degraded.CompleteRead(request.Peer.Role, message, retained, func(reply *register.ReadReply) {
-			n.sendReadReply(request, message.Key, reply)
-		})
+	n.degraded.CompleteRead(request.Peer.Role, message, reply, func(reply *register.ReadReply) {
+		n.sendReadReply(request, message.Key, reply)
 	})
 }
 

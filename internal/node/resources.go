@@ -27,6 +27,10 @@ func (r resourceReader) readResources(credentials *identity.Credentials) status.
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		resources.CPUMicroseconds = uint64(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds())
 	}
-	resources.FileSystemBytes, resources.FileSystemAvailableBytes = status.MeasureFileSystem(r.dataDirectory)
+	var fileSystem syscall.Statfs_t
+	if syscall.Statfs(r.dataDirectory, &fileSystem) == nil {
+		blockSize := uint64(fileSystem.Bsize)
+		resources.FileSystemBytes, resources.FileSystemAvailableBytes = fileSystem.Blocks*blockSize, fileSystem.Bavail*blockSize
+	}
 	return resources
 }

@@ -16,7 +16,7 @@ func (n *node) serveStore(request *transport.Request, message *register.StoreReq
 	storeItem := func() {
 		castVote(n, request, message, func(message *register.StoreRequest, reply func(*register.Vote)) {
 			n.replica.HandleStore(message, reply)
-			transport.ReleaseBody(request.Body)
+			clear(message.Item.Data)
 		})
 	}
 	sender := request.Peer.Node

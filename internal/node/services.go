@@ -52,27 +52,21 @@ func (n *node) createServices(settings *config.Node) {
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
 		Call: n.callDonor, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
 		Verifier: n.verifier, OnFalseEvidence: func(donor placement.NodeID) { n.reportFalseEvidence(donor, status.EvidenceRecord) },
-		GetGenerationHint: func() uint64 { return uint64(n.runtime.GetWallTime().Unix()) }, Random: n.random,
+		GetGenerationHint: func() uint64 { return uint64(n.runtime.GetWallTime().Unix()) },
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
 		Call: n.callMember, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Submit: n.submitCommand, Random: n.random, MessageLog: n.messageLog,
 		GetUnixSeconds: n.catchUp.GetGenerationHint, SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
-		Runtime: n.runtime, MeasureDelay: n.measureDelay,
-		GetDeclaredIncarnation: func(member placement.MemberIndex) placement.Incarnation {
-			return n.revocations.GetIncarnation(placement.NodeID{Group: n.self.Node.Group, Member: member})
-		},
+		Runtime: n.runtime,
 		IsReachable: func(peer placement.NodeID) bool {
 			return peer == n.self.Node || n.caller.GetPeerState(peer).IsReachable
 		},
 	})
-	if n.pool != nil && settings.RepairDelay == 0 {
-		n.agent.IsHostSilent = n.pool.IsHostSilent
-	}
 	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots}
 	n.degraded = n.newDegradedService()
 	getBudget := func() repair.Budget {
-		return repair.GetDefaultBudget(n.storage.Count(replica.TableRecords), n.storage.GetStatistics().LiveBytes, n.processorCount)
+		return repair.GetDefaultBudget(n.storage.Count(replica.TableRecords), n.storage.GetStatistics().LiveBytes)
 	}
 	if settings.RepairBytesPerSecond > 0 {
 		groupCount := max(n.clusterMap.Get().CountActiveGroups(n.clusterMap.GetSite(n.self.Node.Group)), 1)
@@ -98,7 +92,6 @@ func (n *node) handleViewChange() {
 	n.runtime.SendSignal(n.viewChanged)
 	if n.hasStarted() && n.epochs.GetView() != nil {
 		n.runtime.StartTask(n.parked.releaseRequests)
-		n.runtime.StartTask(n.parkedReads.releaseRequests)
 	}
 }
 

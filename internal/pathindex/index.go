@@ -6,15 +6,12 @@
 package pathindex
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
-
-	"sharevault/internal/background"
 )
 
 // Presence is what one node's record says about the existence of a secret.
@@ -32,8 +29,6 @@ const (
 const (
 	// maxPendingCount is the number of unsorted changes at which they become a run.
 	maxPendingCount = 8192
-	// mergeStepEntryCount entries take about one time slice of the gate.
-	mergeStepEntryCount = 1024
 	// All runs are merged once minPurgedCount paths, and one in maxEntriesPerPurge, are deleted.
 	// A page after a mass delete then steps over few, and a delete rewrites few other entries.
 	minPurgedCount     = 32768
@@ -50,13 +45,10 @@ type entry struct {
 
 // LoadFunc passes each path that is not [Absent] to add, with a presence at least
 // as new as at the start of the call, unless it calls [Index.SetPresence] for it.
-// It must not call add from a task of [Index.Gate].
 type LoadFunc func(ctx context.Context, add func(path string, presence Presence) error) error
 
 // Index is safe for concurrent use.
 type Index struct {
-	// Gate, if set before Run, lets requests run during sorts and merges.
-	Gate      *background.Gate
 	directory string
 	// wakeup asks Run to merge runs, or to end with err.
 	wakeup chan struct{}
@@ -190,8 +182,7 @@ func (x *Index) resetIndex(isRecording bool) {
 func (x *Index) loadRuns(ctx context.Context, load LoadFunc) error {
 	var entries []entry
 	addRun := func() error {
-		var sorted *run
-		x.Gate.RunEach(1, func(int) { sorted = sortEntries(entries) })
+		sorted := sortEntries(entries)
 		x.runsMutex.Lock()
 		x.runs, entries = append(x.runs, sorted), entries[:0]
 		x.runsMutex.Unlock()
@@ -232,17 +223,6 @@ func findFirstMergedRun(runs []*run) int {
 	}
 }
 
-// copyEntries advances cursor by mergeStepEntryCount. An absent entry hides the entries of older runs.
-func copyEntries(cursor *Cursor, writer *runWriter, hasOlderRuns bool) (err error) {
-	for count := 0; count < mergeStepEntryCount && cursor.IsValid() && err == nil; count++ {
-		if path, presence := cursor.GetEntry(); presence != Absent || hasOlderRuns {
-			err = writer.appendEntry(path, presence)
-		}
-		cursor.SkipEntry()
-	}
-	return err
-}
-
 func (x *Index) mergeRuns(ctx context.Context) error {
 	x.runsMutex.Lock()
 	runs := slices.Clone(x.runs)
@@ -253,9 +233,14 @@ func (x *Index) mergeRuns(ctx context.Context) error {
 	}
 	writer, cursor := newRunWriter(x.directory), newCursor(runs[first:], "")
 	var err error
-	for cursor.IsValid() && err == nil {
-		x.Gate.RunEach(1, func(int) { err = copyEntries(cursor, writer, first > 0) })
-		err = cmp.Or(err, ctx.Err())
+	for ; cursor.IsValid() && err == nil; cursor.SkipEntry() {
+		// An absent entry hides the entries of older runs, if there are any.
+		if path, presence := cursor.GetEntry(); presence != Absent || first > 0 {
+			err = writer.appendEntry(path, presence)
+		}
+		if err == nil && writer.entryCount%maxPendingCount == 0 {
+			err = ctx.Err()
+		}
 	}
 	merged, err := writer.finishRun(errors.Join(err, cursor.getError()))
 	if err != nil {

@@ -63,10 +63,9 @@ func GetPositions(key KeyID, group GroupID) Positions {
 	binary.BigEndian.PutUint16(input[copy(input[:], key[:]):], uint16(group))
 	digest := sha256.Sum256(input[:])
 	// Fisher-Yates with mixed-radix digits. The bias is below 10!/2^64.
-	const permutationCount = 3628800
-	digits := uint32(binary.BigEndian.Uint64(digest[:]) % permutationCount)
+	digits := binary.BigEndian.Uint64(digest[:])
 	positions := Positions{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
-	for count := uint32(GroupSize); count > 1; count-- {
+	for count := uint64(GroupSize); count > 1; count-- {
 		other := digits % count
 		digits /= count
 		positions[count-1], positions[other] = positions[other], positions[count-1]

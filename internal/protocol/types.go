@@ -17,7 +17,6 @@ const (
 	TypeRead       Type = 6
 	TypeSubmit     Type = 7
 	TypeMembership Type = 8
-	TypeEcho       Type = 9
 
 	TypeCompareRanges Type = 16
 	TypeFetchRecords  Type = 17
@@ -36,7 +35,6 @@ const (
 	TypeListBindings  Type = 111
 	TypeConfirmCopies Type = 113
 	TypeDescribeItems Type = 114
-	TypeReturnPermit  Type = 117
 
 	TypeStatus      Type = 48
 	TypeRevocations Type = 49

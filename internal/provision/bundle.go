@@ -35,13 +35,13 @@ func (p Process) listFiles() []string {
 	https := GetTLSFiles("", p.Name+httpsSuffix)
 	switch p.Kind {
 	case KindNode:
-		return append(files, MapFile, GetNodeKeyFile("", p.Name), getIncarnationFile("", p.Name))
+		return append(files, MapFile, GetNodeKeyFile("", p.Name))
 	case KindGateway:
 		return append(files, MapFile, WriterKeyFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
 	case KindMonitor:
 		return append(files, MapFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
 	case KindCollector:
-		return append(files, MapFile, NodeTemplateFile, AuthorityFile+identity.RetiredSuffix)
+		return append(files, MapFile, AuthorityFile+identity.RetiredSuffix)
 	default:
 		return files
 	}

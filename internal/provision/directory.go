@@ -24,7 +24,6 @@ const (
 	KeyDirectory     = "keys"
 	BundleDirectory  = "bundles"
 	AuthorityKeyFile = KeyDirectory + "/ca.key"
-	NodeTemplateFile = ConfigDirectory + "/node-template.toml"
 	WriterKeyFile    = KeyDirectory + "/writer.keys"
 )
 

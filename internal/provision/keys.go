@@ -59,16 +59,9 @@ func (g *generator) createKeys(process Process) error {
 	}
 }
 
-// ensureNodeKey keeps the node key of an interrupted call.
-func ensureNodeKey(root, name string) error {
-	if _, err := identity.CreateNodeKey(GetNodeKeyFile(root, name)); !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	return nil
-}
-
+// saveNodeIdentity keeps the node key of an interrupted call.
 func (g *generator) saveNodeIdentity(name string, credentials *identity.Credentials) error {
-	if err := ensureNodeKey(g.Directory, name); err != nil {
+	if _, err := identity.CreateNodeKey(GetNodeKeyFile(g.Directory, name)); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
 	return g.saveCredentials(name, credentials)

@@ -162,7 +162,6 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	}
 	err = errors.Join(tasks.Wait(),
 		g.saveMonitorConfig(),
-		SaveConfig(g.getPath(NodeTemplateFile), g.newNodeConfig(templateProcess)),
 		SaveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
 		SaveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
 	for group := range placement.GroupID(len(planned.Groups)) {

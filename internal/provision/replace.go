@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
@@ -16,16 +15,6 @@ import (
 
 // retiredKeyDirectory holds the node keys of replaced machines, which open their disks.
 const retiredKeyDirectory = KeyDirectory + "/retired"
-
-var changeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
-
-// ValidateChangeID checks the name of a replacement.
-func ValidateChangeID(id string) error {
-	if !changeIDPattern.MatchString(id) {
-		return fmt.Errorf("--id is %q, expected 1 to 128 letters, digits, dots, hyphens and underscores", id)
-	}
-	return nil
-}
 
 // LoadNodeCertificate returns the latest certificate of the node name, and its identity.
 func LoadNodeCertificate(root, name string) (*x509.Certificate, identity.Peer, error) {
@@ -56,25 +45,16 @@ func IssueNextIncarnation(options Options, name string, fence func(*x509.Certifi
 	if err != nil {
 		return err
 	}
-	if err := retireNodeKey(g.Directory, name, previous.Incarnation); err != nil {
+	retiredFile := g.getPath(retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, previous.Incarnation))
+	if err := os.MkdirAll(filepath.Dir(retiredFile), 0o700); err != nil {
 		return err
 	}
-	if err := saveIncarnation(g.Directory, name, next.Incarnation); err != nil {
-		return err
+	if !hasFile(retiredFile) {
+		if err := os.Rename(GetNodeKeyFile(g.Directory, name), retiredFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return g.saveNodeIdentity(name, credentials)
-}
-
-// retireNodeKey moves the node key of incarnation away, unless an interrupted call has.
-func retireNodeKey(root, name string, incarnation placement.Incarnation) error {
-	retiredFile := filepath.Join(root, retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, incarnation))
-	if err := os.MkdirAll(filepath.Dir(retiredFile), 0o700); err != nil || hasFile(retiredFile) {
-		return err
-	}
-	if err := os.Rename(GetNodeKeyFile(root, name), retiredFile); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 // WriteNodeBundle puts the files of node into the bundle of its host in clusterMap,

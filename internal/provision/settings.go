@@ -18,7 +18,7 @@ const configRoot = ".."
 // The operator's changes of all other keys stay.
 var inventoryKeys = []string{
 	"listen_address", "advertised_address", "map_service_addresses", "collector_addresses", "gateway_urls",
-	"repair_delay", "repair_bytes_per_second", "item_format", "node_template_file",
+	"repair_delay", "repair_bytes_per_second",
 }
 
 // SaveConfig creates file, or updates the keys in it that follow the inventory.
@@ -35,7 +35,7 @@ func (o Options) NewClientConfig(root, name string) config.Client {
 	client := config.Client{
 		MapFile: filepath.Join(root, MapFile), WriterKeyFile: filepath.Join(root, WriterKeyFile),
 		MapServiceAddresses: o.Inventory.ListMapServers(), TLS: GetTLSFiles(root, name),
-		CollectorAddresses: o.Inventory.ListCollectorAddresses(), ItemFormat: o.Inventory.ItemFormat,
+		CollectorAddresses: o.Inventory.ListCollectorAddresses(),
 	}
 	if o.Local != nil && o.Local.PartitionFile != "" {
 		client.PartitionFile = filepath.Join(root, o.Local.PartitionFile)
@@ -52,15 +52,10 @@ func (o Options) newServerClientConfig(process Process) config.Client {
 }
 
 func (o Options) getStateDirectory(process Process) string {
-	return joinStateDirectory(o.Inventory.StateDirectory, process)
-}
-
-// joinStateDirectory takes a parent that is absolute or relative to the cluster directory.
-func joinStateDirectory(parent string, process Process) string {
-	if filepath.IsAbs(parent) {
-		return filepath.Join(parent, process.Name)
+	if filepath.IsAbs(o.Inventory.StateDirectory) {
+		return filepath.Join(o.Inventory.StateDirectory, process.Name)
 	}
-	return filepath.Join(configRoot, parent, process.Name)
+	return filepath.Join(configRoot, o.Inventory.StateDirectory, process.Name)
 }
 
 // getListenAddress selects all interfaces for a DNS name, which may resolve to an
@@ -76,20 +71,12 @@ func getListenAddress(address inventory.Address) string {
 func (o Options) newNodeConfig(node Process) config.Node {
 	client := o.newServerClientConfig(node)
 	repairDelay, _ := time.ParseDuration(o.Inventory.RepairDelay) // It is valid or empty.
-	settings := NodeSettings{
-		StateDirectory: o.Inventory.StateDirectory, CollectorAddresses: client.CollectorAddresses,
-		RepairDelay: repairDelay, RepairBytesPerSecond: o.Inventory.RepairBytesPerSecond,
-	}.newNodeConfig(node)
-	settings.SourceAddress, settings.PartitionFile = client.SourceAddress, client.PartitionFile
-	return settings
-}
-
-func (s NodeSettings) newNodeConfig(node Process) config.Node {
 	return config.Node{
-		MapFile: filepath.Join(configRoot, MapFile), ListenAddress: getListenAddress(node.Address),
-		DataDirectory: joinStateDirectory(s.StateDirectory, node), NodeKeyFile: GetNodeKeyFile(configRoot, node.Name),
-		RepairDelay: s.RepairDelay, RepairBytesPerSecond: s.RepairBytesPerSecond,
-		CollectorAddresses: s.CollectorAddresses, TLS: GetTLSFiles(configRoot, node.Name),
+		MapFile: client.MapFile, ListenAddress: getListenAddress(node.Address),
+		DataDirectory: o.getStateDirectory(node), NodeKeyFile: GetNodeKeyFile(configRoot, node.Name),
+		RepairDelay: repairDelay, RepairBytesPerSecond: o.Inventory.RepairBytesPerSecond,
+		SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,
+		CollectorAddresses: client.CollectorAddresses,
 	}
 }
 
@@ -119,7 +106,6 @@ func (o Options) newCollectorConfig(collector Process) config.Collector {
 	client, state := o.newServerClientConfig(collector), o.getStateDirectory(collector)
 	return config.Collector{
 		ListenAddress: getListenAddress(collector.Address), DataDirectory: state,
-		NodeTemplateFile: filepath.Join(configRoot, NodeTemplateFile),
 		Client: config.Client{
 			MapFile: client.MapFile, RevocationFile: filepath.Join(state, "revocations.pem"),
 			SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,

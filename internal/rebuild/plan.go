@@ -175,9 +175,6 @@ type plannedTask struct {
 	Task
 	group     placement.GroupID
 	byteCount int
-	// hasSoleSurvivor is true if only one member reports the digests. No target may then store its
-	// item unless all have verified theirs.
-	hasSoleSurvivor bool
 }
 
 // planner turns the descriptions of one key into tasks.
@@ -217,9 +214,7 @@ func (p planner) planStripe(stripe uint8) stripePlan {
 func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason) {
 	task := &plannedTask{group: view.group, Task: Task{WriteName: p.getWriteName(), Stripe: stripe}}
 	var homes sharing.SlotSet
-	// holders holds the slots of the homes that report an item.
-	var holders sharing.SlotSet
-	survivorCount, hasRecords, hasEqualDigests := 0, true, true
+	hasRecords, hasEqualDigests := true, true
 	for position, entry := range view.entries {
 		if entry == nil {
 			continue
@@ -230,8 +225,7 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 		}
 		if entry.Item != nil {
 			hasEqualDigests = hasEqualDigests && (task.Digests == nil || *task.Digests == entry.Item.Digests)
-			task.Digests, survivorCount = &entry.Item.Digests, survivorCount+1
-			holders |= homes & sharing.SlotSet(1<<position)
+			task.Digests = &entry.Item.Digests
 		}
 	}
 	switch {
@@ -245,12 +239,11 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 		return nil, ReasonLocalRepair
 	case !mayRebuild(p.clusterMap, p.key, &p.latest.Value.Locations, stripe):
 		return nil, ReasonMisplaced
-	case survivorCount >= register.WitnessCount:
+	case task.Digests != nil:
 		task.Slots = chooseSlots(stripe, view.stored, homes)
 	case homes == sharing.AllSlots:
-		// Only the home of a slot may see its item, so only it can compute the digest, or check the
-		// one that a sole survivor reports.
-		task.Slots, task.hasSoleSurvivor = sharing.AllSlots&^holders, survivorCount == 1
+		// Only the home of a slot may see its item, so only it can compute the digest.
+		task.Slots = sharing.AllSlots
 	}
 	if task.Slots == 0 {
 		return nil, ReasonHomeDown

@@ -34,7 +34,7 @@ func (d *Disk) readItem(writeID sharing.WriteID) (item *register.Item, isPresent
 		return nil, false
 	}
 	item = new(register.Item)
-	if item.DecodeStored(writeID, data) != nil {
+	if codec.Decode(data, item) != nil || item.WriteID != writeID {
 		clear(data)
 		return nil, false
 	}

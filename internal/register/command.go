@@ -14,9 +14,6 @@ const (
 	minDecisionCount            = 4
 	maxDecisionCount            = 2048
 	decisionRetention Timestamp = 3_000_000
-	// maxDecisionRetention, 10 minutes, outlasts every retry and also evicts the last minDecisionCount.
-	// Those would otherwise be a third of the record of each secret that was ever overwritten.
-	maxDecisionRetention Timestamp = 600_000_000
 )
 
 // CommandKind selects the effect of a [Command].
@@ -182,18 +179,9 @@ func (s *State) applyOnce(command *Command) Outcome {
 // recordDecision appends decision, and moves old decisions behind the fence.
 func (s *State) recordDecision(decision Decision) {
 	kept := s.Decisions
-	for len(kept) > 0 && isEvicted(kept, decision.Birth) {
+	for len(kept) >= maxDecisionCount || len(kept) >= minDecisionCount && kept[0].Birth+decisionRetention < decision.Birth {
 		s.Fence = max(s.Fence, kept[0].Birth)
 		kept = kept[1:]
 	}
 	s.Decisions = append(slices.Clip(kept), decision)
-}
-
-// isEvicted reports whether a new decision with birth evicts the first of decisions.
-func isEvicted(decisions []Decision, birth Timestamp) bool {
-	retention := maxDecisionRetention
-	if len(decisions) >= minDecisionCount {
-		retention = decisionRetention
-	}
-	return len(decisions) >= maxDecisionCount || decisions[0].Birth+retention < birth
 }

@@ -80,7 +80,7 @@ func TestEndHandoffMovesOnlyItsWrite(t *testing.T) {
 // that decisions are evicted between the retries.
 func TestCommandsApplyAtMostOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		births := rapid.SliceOfN(rapid.OneOf(rapid.Uint64Range(1, 8), rapid.Uint64Range(1, 800)), 12, 12).Draw(t, "births")
+		births := rapid.SliceOfN(rapid.Uint64Range(1, 8), 12, 12).Draw(t, "births")
 		var state State
 		isApplied, isObsolete := make([]bool, len(births)), make([]bool, len(births))
 		for _, index := range rapid.SliceOfN(rapid.IntRange(0, len(births)-1), 20, 60).Draw(t, "attempts") {

@@ -59,10 +59,6 @@ func (v *Value) NewExpiry(now Timestamp) Command {
 // group, so that the wrong time source of one site erases nothing early.
 const minClockCount = placement.GroupSize + 1
 
-// overridingClockCount is the number of voters whose clocks expire a deletion although the proposer's
-// clock is behind. It exceeds two groups.
-const overridingClockCount = 2*placement.GroupSize + 1
-
 // voterClocks holds the wall clocks in the promises of one ballot.
 type voterClocks map[placement.NodeID]Timestamp
 
@@ -77,7 +73,6 @@ func (c *voterClocks) addVote(node placement.NodeID, vote *Vote) {
 }
 
 // limitExpiry disables a [CommandExpire] unless minClockCount clocks have reached its RetainedUntil.
-// With overridingClockCount such clocks, it enables the command whatever its IssuedAt.
 func (c voterClocks) limitExpiry(command *Command) {
 	if command.Kind != CommandExpire {
 		return
@@ -90,7 +85,5 @@ func (c voterClocks) limitExpiry(command *Command) {
 	}
 	if count < minClockCount {
 		command.IssuedAt = 0
-	} else if count >= overridingClockCount {
-		command.IssuedAt = max(command.IssuedAt, command.RetainedUntil)
 	}
 }

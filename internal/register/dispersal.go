@@ -21,14 +21,11 @@ type dispersal struct {
 	sendItem    func(node placement.NodeID, stripe int, slot sharing.Slot)
 	// timeLimit is the reply time above which a member delays the write.
 	timeLimit time.Duration
-	// allowance is the part of timeLimit that queueing explains. A spare would be as late, and
-	// its repair would add load.
-	allowance time.Duration
 	// attempts starts with the primary group of each stripe.
 	attempts []*stripeAttempt
 	// completed holds, by stripe, the first attempt that stored all slots.
 	completed [placement.StripeCount]*stripeAttempt
-	// hasReplacedLateHome is true once a spare or a handoff group has taken the slot of an available home.
+	// hasReplacedLateHome is true once a spare has taken the slot of an available home.
 	hasReplacedLateHome bool
 }
 
@@ -56,22 +53,9 @@ func (d *dispersal) startStores() {
 			d.timeLimit = max(d.timeLimit, paces[stripe].roundTrip+d.environment.GetTolerance())
 		}
 	}
-	d.allowance = getQueueingAllowance(d.environment.GetTolerance())
-	d.timeLimit += d.allowance
-	// The slow groups come last, so that they take no handoff site that an unavailable group needs.
-	var slowAttempts []*stripeAttempt
 	for stripe, attempt := range d.attempts[:placement.StripeCount] {
-		if d.isSlowGroup(&paces, stripe) {
-			slowAttempts = append(slowAttempts, attempt)
-		} else {
+		if !d.isSlowGroup(&paces, stripe) || !d.handOffWithin(attempt, paces[stripe].getStripeTime()-minHandoffGain) {
 			d.startAttempt(attempt, paces[stripe])
-		}
-	}
-	for _, attempt := range slowAttempts {
-		if pace := paces[attempt.stripe]; d.handOffWithin(attempt, pace.getStripeTime()-minHandoffGain) {
-			d.hasReplacedLateHome = true
-		} else {
-			d.startAttempt(attempt, pace)
 		}
 	}
 }
@@ -194,7 +178,7 @@ func (d *dispersal) handleTick() {
 			continue
 		}
 		pace := measurePace(d.environment, attempt.group)
-		working := pace.available &^ pace.getStalledMembers(d.allowance)
+		working := pace.available &^ pace.getStalledMembers()
 		if working.Count() < placement.SlotsPerStripe {
 			working = pace.available
 		}

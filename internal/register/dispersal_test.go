@@ -83,44 +83,6 @@ func TestWriteAvoidsFewLateHomes(t *testing.T) {
 	}
 }
 
-// saturatedCluster has the delays of a healthy cluster in a bulk load. One home has worstDelay.
-type saturatedCluster struct {
-	*scriptedCluster
-	worstNode  placement.NodeID
-	worstDelay time.Duration
-}
-
-func (c saturatedCluster) GetPeerState(node placement.NodeID) PeerState {
-	delay := time.Duration(10*int(node.Member)) * time.Millisecond
-	if node == c.worstNode {
-		delay = c.worstDelay
-	}
-	return PeerState{IsAvailable: true, Estimate: replytime.Estimate{Typical: delay, Tail: delay, IsFrequent: true}}
-}
-
-func (saturatedCluster) GetTolerance() time.Duration { return 50 * time.Millisecond }
-
-func TestSaturatedClusterSpendsSparesOnlyOnOutliers(t *testing.T) {
-	for worstDelay, expectedSpareCount := range map[time.Duration]int{280 * time.Millisecond: 0, time.Second: 1} {
-		scripted := newScriptedCluster(t)
-		layout := scripted.clusterMap.GetLayout(scripted.clusterMap.HashPath(scenarioPath))
-		command := makePut(1, 1)
-		split, err := sharing.SplitSecret(rand.Reader, scenarioPath, command.WriteID, []byte("secret"))
-		require.NoError(t, err)
-		cluster := saturatedCluster{scripted, layout.GetNode(0, 0), worstDelay}
-		writer := NewWriter(cluster, scripted.clusterMap, scenarioPath, command, split, false)
-		scripted.runOperation(writer)
-		require.Equal(t, StatusApplied, writer.GetResult().Status)
-		spareCount := 0
-		for _, location := range writer.GetResult().Command.Locations {
-			for _, slots := range location.PrimarySpares {
-				spareCount += slots.Count()
-			}
-		}
-		require.Equal(t, expectedSpareCount, spareCount, "worstDelay %v", worstDelay)
-	}
-}
-
 // failingCluster loses the home after the late ones, once the write has started.
 type failingCluster struct{ stalledCluster }
 
@@ -150,50 +112,10 @@ func TestWriteIsRetriedIfLateHomesTookTheSparesThatAFailureNeeded(t *testing.T) 
 // slowGroupCluster has a fifth site. Every round trip takes 20 ms, and the members of some groups answer late.
 type slowGroupCluster struct {
 	*scriptedCluster
-	fiveSiteMap *placement.Map
-	// groups holds the primary group of each stripe, and then the handoff group.
-	groups []placement.GroupID
 	delays map[placement.GroupID]time.Duration
-	// failureTimes holds the time from which a group is unavailable.
-	failureTimes map[placement.GroupID]time.Duration
-}
-
-func newSlowGroupCluster(t *testing.T, delaysByStripe map[int]time.Duration) slowGroupCluster {
-	scripted := newScriptedCluster(t)
-	groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}}
-	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, len(groups)), groups)
-	require.NoError(t, err)
-	key := clusterMap.HashPath(scenarioPath)
-	primaries := clusterMap.GetPrimaries(key)
-	cluster := slowGroupCluster{
-		scriptedCluster: scripted, fiveSiteMap: clusterMap, groups: append(primaries[:], clusterMap.ListHandoffGroups(key)...),
-		delays: map[placement.GroupID]time.Duration{}, failureTimes: map[placement.GroupID]time.Duration{},
-	}
-	for stripe, group := range cluster.groups {
-		cluster.delays[group] = delaysByStripe[stripe]
-	}
-	return cluster
-}
-
-func (c slowGroupCluster) runPut(t *testing.T) WriterResult {
-	command := makePut(1, 1)
-	split, err := sharing.SplitSecret(rand.Reader, scenarioPath, command.WriteID, []byte("secret"))
-	require.NoError(t, err)
-	writer := NewWriter(c, c.fiveSiteMap, scenarioPath, command, split, false)
-	c.runOperation(writer)
-	return writer.GetResult()
-}
-
-// failGroup loses all messages to the group of stripe, and reports it as unavailable from detectedAt.
-func (c slowGroupCluster) failGroup(stripe int, detectedAt time.Duration) {
-	c.failureTimes[c.groups[stripe]] = detectedAt
-	c.isLost = func(node placement.NodeID, _ protocol.Request) bool { return node.Group == c.groups[stripe] }
 }
 
 func (c slowGroupCluster) GetPeerState(node placement.NodeID) PeerState {
-	if failureTime, hasFailure := c.failureTimes[node.Group]; hasFailure && c.now >= failureTime {
-		return PeerState{}
-	}
 	delay := c.delays[node.Group]
 	return PeerState{IsAvailable: true, RoundTripTime: 20 * time.Millisecond, Estimate: replytime.Estimate{Typical: delay, Tail: delay}}
 }
@@ -210,36 +132,30 @@ func TestWriteHandsOffOnlyAGroupThatIsSlowerThanOthers(t *testing.T) {
 		"three slow groups":    {map[int]time.Duration{0: slow, 1: slow, 2: slow}, false},
 		"a slow handoff group": {map[int]time.Duration{0: slow, fifthStripe: slow}, false},
 	} {
-		result := newSlowGroupCluster(t, testCase.delaysByStripe).runPut(t)
-		require.Equal(t, StatusApplied, result.Status, name)
-		require.Equal(t, testCase.expectedHandedOff, result.Command.Locations[0].IsHandedOff, name)
+		scripted := newScriptedCluster(t)
+		groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}}
+		clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, len(groups)), groups)
+		require.NoError(t, err)
+		key := clusterMap.HashPath(scenarioPath)
+		primaries := clusterMap.GetPrimaries(key)
+		cluster := slowGroupCluster{scripted, map[placement.GroupID]time.Duration{}}
+		for stripe, group := range append(primaries[:], clusterMap.ListHandoffGroups(key)...) {
+			cluster.delays[group] = testCase.delaysByStripe[stripe]
+		}
+		command := makePut(1, 1)
+		split, err := sharing.SplitSecret(rand.Reader, scenarioPath, command.WriteID, []byte("secret"))
+		require.NoError(t, err)
+		writer := NewWriter(cluster, clusterMap, scenarioPath, command, split, false)
+		scripted.runOperation(writer)
+		require.Equal(t, StatusApplied, writer.GetResult().Status, name)
+		require.Equal(t, testCase.expectedHandedOff, writer.GetResult().Command.Locations[0].IsHandedOff, name)
 	}
-}
-
-func TestSlowGroupLeavesTheHandoffSiteToAnUnavailableGroup(t *testing.T) {
-	for _, stripes := range []struct{ slow, unavailable int }{{0, 3}, {3, 0}} {
-		cluster := newSlowGroupCluster(t, map[int]time.Duration{stripes.slow: 200 * time.Millisecond})
-		cluster.failGroup(stripes.unavailable, 0)
-		result := cluster.runPut(t)
-		require.Equal(t, StatusApplied, result.Status, "%+v", stripes)
-		require.True(t, result.Command.Locations[stripes.unavailable].IsHandedOff, "%+v", stripes)
-	}
-}
-
-func TestWriteIsRetriedIfASlowGroupTookTheHandoffSiteThatAFailureNeeded(t *testing.T) {
-	cluster := newSlowGroupCluster(t, map[int]time.Duration{0: 200 * time.Millisecond})
-	cluster.failGroup(3, tickInterval)
-	result := cluster.runPut(t)
-	require.Equal(t, StatusUnavailable, result.Status)
-	require.True(t, result.HasAvoidedNode)
-	require.Equal(t, StatusApplied, cluster.runPut(t).Status)
 }
 
 func TestPreferredMembersOmitTheSlowest(t *testing.T) {
 	const limit = 100 * time.Millisecond
 	rare := replytime.Estimate{Tail: 30 * time.Millisecond}
 	frequent := replytime.Estimate{Tail: 30 * time.Millisecond, IsFrequent: true}
-	mild := replytime.Estimate{Tail: 20 * time.Millisecond, IsFrequent: true}
 	stalled := replytime.Estimate{Tail: time.Second}
 	for name, testCase := range map[string]struct {
 		estimates []replytime.Estimate
@@ -247,7 +163,6 @@ func TestPreferredMembersOmitTheSlowest(t *testing.T) {
 	}{
 		"rare delays":              {[]replytime.Estimate{rare, rare}, 0},
 		"frequent delays":          {[]replytime.Estimate{rare, frequent}, 0b10},
-		"mild delays":              {[]replytime.Estimate{mild}, 0},
 		"one stalled among many":   {[]replytime.Estimate{stalled, frequent, frequent, frequent, frequent}, 0b1},
 		"more stalled than spares": {[]replytime.Estimate{stalled, stalled, stalled, stalled}, 0},
 	} {

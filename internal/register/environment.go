@@ -13,8 +13,6 @@ import (
 // costs time only.
 type PeerState struct {
 	IsAvailable bool
-	// IsRefusing is true if the node is reachable, and unavailable only because it has refused a recent call.
-	IsRefusing bool
 	// Estimate is the node's delay in recent operations of the same kind, read or write.
 	replytime.Estimate
 	// MayLackItems is true if the node lacked its item in a recent read.
@@ -73,8 +71,7 @@ type ReadEnvironment interface {
 // none follows once IsDone is true.
 type Operation interface {
 	Start()
-	// HandleReply delivers the reply to call, or nil if the call failed. The caller reuses a
-	// [Vote], and a [ReadReply] with its list of shares, but nothing else that they point to.
+	// HandleReply delivers the reply to call, or nil if the call failed.
 	HandleReply(node placement.NodeID, call Call, reply codec.Message)
 	HandleTimer()
 	// Abort ends the operation at its caller's deadline.

@@ -119,9 +119,6 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1},
 		}
 	case *AcceptRequest:
-		if request.IsChosen {
-			record.Learn(&request.Proposal)
-		}
 		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Accept(&request.Proposal)}
 	case *CommitNotice:
 		if request.Proposal != nil {

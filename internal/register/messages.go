@@ -83,11 +83,8 @@ func (v *Vote) Code(c *codec.Codec) {
 	c.Bool(&v.IsReady)
 	c.Bool(&v.IsGranted)
 	v.Floor.Code(c)
+	codec.Optional(c, &v.Latest, (*Proposal).Code)
 	c.Bytes(&v.Certificate)
-	// Without its certificate a signature proves nothing, and it is over a third of the vote.
-	codec.Optional(c, &v.Latest, func(latest *Proposal, c *codec.Codec) {
-		latest.codeSettled(c, len(v.Certificate) > 0)
-	})
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }
@@ -136,8 +133,6 @@ type AcceptRequest struct {
 	// Certificate is set in a write-back, whose sender did not make the proposal. The node must
 	// then verify the proposal's signature.
 	Certificate []byte
-	// IsChosen makes the request a [CommitNotice] too. A write-back must not set it.
-	IsChosen bool
 }
 
 // GetType implements [protocol.Request].
@@ -151,8 +146,6 @@ func (m *AcceptRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Proposal.Code(c)
 	c.Bytes(&m.Certificate)
-	c.Bool(&m.IsChosen)
-	c.Require(!m.IsChosen || len(m.Certificate) == 0)
 }
 
 // CommitNotice announces that the proposal of Ballot is chosen.
@@ -236,16 +229,8 @@ type Share struct {
 }
 
 // Code implements [codec.Message].
-func (s *Share) Code(c *codec.Codec) { s.codeRelative(c, new(sharing.WriteID)) }
-
-// codeRelative omits a write ID that equals known.
-func (s *Share) codeRelative(c *codec.Codec, known *sharing.WriteID) {
-	isKnown := s.WriteID == *known
-	if c.Bool(&isKnown); !isKnown {
-		c.Array(s.WriteID[:])
-	} else if c.IsDecoding() {
-		s.WriteID = *known
-	}
+func (s *Share) Code(c *codec.Codec) {
+	c.Array(s.WriteID[:])
 	codec.Index(c, &s.Stripe, placement.StripeCount)
 	codec.Index(c, &s.Slot, placement.SharesPerStripe)
 	c.Bytes(&s.Data)
@@ -278,32 +263,25 @@ type ReadReply struct {
 	HelperItems []*Item
 }
 
-// NewReadReply returns the result of [ReadReply.SetRecord].
-func NewReadReply(record *Record, request *ReadRequest, voter Voter) *ReadReply {
-	reply := new(ReadReply)
-	reply.SetRecord(record, request, voter)
-	return reply
-}
-
-// SetRecord makes the zero value m the reply of record to request, without shares. voter
+// NewReadReply returns the reply of record to request, without shares. voter
 // must be zero unless the record is durable.
-func (m *ReadReply) SetRecord(record *Record, request *ReadRequest, voter Voter) {
-	m.IsReady, m.Floor, m.Accepted = true, record.GetFloor(), record.Accepted
-	m.CommittedBallot, m.Committed = record.Committed.Ballot, record.Committed.State.Value
+func NewReadReply(record *Record, request *ReadRequest, voter Voter) *ReadReply {
+	reply := &ReadReply{
+		IsReady: true, Floor: record.GetFloor(), Accepted: record.Accepted,
+		CommittedBallot: record.Committed.Ballot, Committed: record.Committed.State.Value,
+	}
 	if record.Accepted != nil && !record.IsInherited {
-		m.Voter = voter
+		reply.Voter = voter
 	}
 	if record.Accepted != nil && !request.NeedsState {
-		m.Accepted = &Proposal{Ballot: record.Accepted.Ballot, State: State{Value: record.Accepted.State.Value}}
+		reply.Accepted = &Proposal{Ballot: record.Accepted.Ballot, State: State{Value: record.Accepted.State.Value}}
 	}
+	return reply
 }
 
 // ListWriteIDs returns the writes whose shares answer request.
 func (m *ReadReply) ListWriteIDs(request *ReadRequest) []sharing.WriteID {
-	return m.appendWriteIDs(make([]sharing.WriteID, 0, 2), request) // Once inlined, it does not allocate.
-}
-
-func (m *ReadReply) appendWriteIDs(writeIDs []sharing.WriteID, request *ReadRequest) []sharing.WriteID {
+	writeIDs := make([]sharing.WriteID, 0, 2)
 	if request.WriteID != (sharing.WriteID{}) {
 		return append(writeIDs, request.WriteID)
 	}
@@ -320,22 +298,15 @@ func (m *ReadReply) appendWriteIDs(writeIDs []sharing.WriteID, request *ReadRequ
 func (m *ReadReply) Code(c *codec.Codec) {
 	m.Voter.Code(c)
 	m.Role.Code(c)
-	hasOwnFloor := m.Floor != m.CommittedBallot
-	c.Flags(&m.IsReady, &m.LacksItem, &hasOwnFloor)
+	c.Flags(&m.IsReady, &m.LacksItem)
 	codec.List(c, &m.Sums, (*PaddedShare).Code)
 	c.Require(len(m.Sums) <= 2) // One for each write that the reply lists.
-	codeBallotAndValue(c, &m.CommittedBallot, &m.Committed, &settledFlags{
-		isAtHome:         m.Committed.Locations.areAtHome(),
-		isBallotRelative: isCloseTo(m.CommittedBallot.Time, m.Committed.CreatedAt),
-	})
-	if hasOwnFloor {
-		m.Floor.Code(c)
-	} else if c.IsDecoding() {
-		m.Floor = m.CommittedBallot
-	}
+	m.Floor.Code(c)
+	m.CommittedBallot.Code(c)
+	m.Committed.Code(c)
 	codec.Optional(c, &m.Accepted, (*Proposal).Code)
 	c.Bytes(&m.Certificate)
 	c.Require(len(m.Certificate) <= maxCertificateSize)
-	codec.List(c, &m.Shares, func(share *Share, c *codec.Codec) { share.codeRelative(c, &m.Committed.WriteID) })
+	codec.List(c, &m.Shares, (*Share).Code)
 	c.Require(len(m.Shares) <= 2) // Those of the committed and the accepted proposal.
 }

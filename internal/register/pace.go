@@ -14,16 +14,10 @@ const (
 	minHandoffGain = 50 * time.Millisecond
 	// minSlownessRatio is the factor by which the delay of such a group exceeds that of others.
 	minSlownessRatio = 3
-	// To save a spare, a write accepts maxRareDelay from a member that is seldom late, and
-	// maxFrequentDelay from any.
-	maxRareDelay     = 50 * time.Millisecond
-	maxFrequentDelay = 15 * time.Millisecond
+	// maxRareDelay is the delay that a write accepts from a member that is seldom late, to save a spare.
+	maxRareDelay = 50 * time.Millisecond
 	// minResendDelay, beyond a round trip, is the wait for a store before a spare gets its slot too.
 	minResendDelay = 100 * time.Millisecond
-	// The tolerance of writes exceeds maxUnsaturatedTolerance when most nodes have a queue. The
-	// longest queue is then up to saturationFactor times the excess. See journal/slow-members.md.
-	maxUnsaturatedTolerance = 20 * time.Millisecond
-	saturationFactor        = 10
 )
 
 // groupPace holds the expected reply times of the members of one group in a write.
@@ -48,19 +42,13 @@ func measurePace(environment Environment, group placement.GroupID) *groupPace {
 	return pace
 }
 
-// getQueueingAllowance returns the delay that a healthy member can have at the tolerance. Near
-// saturation, a member that is a little slower than others has a far longer queue.
-func getQueueingAllowance(tolerance time.Duration) time.Duration {
-	return saturationFactor * max(tolerance-maxUnsaturatedTolerance, 0)
-}
-
 // getPromptMembers returns the available members whose late replies still arrive within limit, or
 // are rare and not much later.
 func (p *groupPace) getPromptMembers(limit time.Duration) placement.MemberSet {
 	members := p.available
 	for member := range p.available.All() {
 		state, excess := &p.states[member], p.roundTrip+p.states[member].Tail-limit
-		if state.IsLate() && (excess > maxRareDelay || excess > maxFrequentDelay && state.IsFrequent) {
+		if state.IsLate() && (excess > maxRareDelay || excess > 0 && state.IsFrequent) {
 			members = members.Remove(member)
 		}
 	}
@@ -77,10 +65,10 @@ func (p *groupPace) getPreferredMembers(limit time.Duration) placement.MemberSet
 }
 
 // getStalledMembers returns the members whose replies are overdue by more than it would take to
-// send their slot to a spare, whose reply may be late by allowance.
-func (p *groupPace) getStalledMembers(allowance time.Duration) (members placement.MemberSet) {
+// send their slot to a spare.
+func (p *groupPace) getStalledMembers() (members placement.MemberSet) {
 	for member := range p.available.All() {
-		if p.states[member].Typical > p.roundTrip+minResendDelay+allowance {
+		if p.states[member].Typical > p.roundTrip+minResendDelay {
 			members = members.Add(member)
 		}
 	}

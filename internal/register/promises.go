@@ -25,9 +25,7 @@ type proposalReport struct {
 }
 
 type reportedCertificate struct {
-	sender placement.NodeID
-	// proposal has the sender's signature. A vote without a certificate has none.
-	proposal    *Proposal
+	sender      placement.NodeID
 	certificate []byte
 }
 
@@ -35,9 +33,7 @@ func (r *reportedProposals) addPromise(stripe int, node placement.NodeID, vote *
 	if !vote.Latest.Ballot.IsAbove(r.adopted.Ballot) {
 		return
 	}
-	index := slices.IndexFunc(r.reports, func(report *proposalReport) bool {
-		return report.proposal.isEqualUnsigned(vote.Latest)
-	})
+	index := slices.IndexFunc(r.reports, func(report *proposalReport) bool { return report.proposal.IsEqual(vote.Latest) })
 	if index < 0 {
 		index, r.reports = len(r.reports), append(r.reports, &proposalReport{proposal: vote.Latest})
 	}
@@ -46,8 +42,7 @@ func (r *reportedProposals) addPromise(stripe int, node placement.NodeID, vote *
 	if isWitnessed(report.voters) {
 		r.adopted = *report.proposal
 	} else if len(vote.Certificate) > 0 {
-		reported := reportedCertificate{sender: node, proposal: vote.Latest, certificate: vote.Certificate}
-		report.unverified = append(report.unverified, reported)
+		report.unverified = append(report.unverified, reportedCertificate{sender: node, certificate: vote.Certificate})
 	}
 }
 
@@ -59,7 +54,7 @@ func (r *reportedProposals) verifyReports(environment Environment, path string) 
 			if !report.proposal.Ballot.IsAbove(r.adopted.Ballot) {
 				break
 			}
-			err := reported.proposal.VerifySignature(environment.GetAuthenticator(), path, reported.certificate)
+			err := report.proposal.VerifySignature(environment.GetAuthenticator(), path, reported.certificate)
 			if err == nil {
 				r.adopted = *report.proposal
 			}

@@ -18,18 +18,16 @@ type Proposer struct {
 	isHeld bool
 
 	promises, accepts *round
-	// confirmation is set once the ballot is chosen, unless a strict write quorum knows of it by then.
-	confirmation *confirmation
-	reported     reportedProposals
-	progress     witnessedProgress
-	voterClocks  voterClocks
-	result       ProposerResult
-	isDone       bool
+	reported          reportedProposals
+	progress          witnessedProgress
+	voterClocks       voterClocks
+	result            ProposerResult
+	isDone            bool
 }
 
 // ProposerResult is the result of a finished [Proposer].
 type ProposerResult struct {
-	// IsChosen is true if a write quorum accepted Proposal, and its [confirmation] has ended.
+	// IsChosen is true if a write quorum accepted Proposal.
 	IsChosen bool
 	// IsPreempted is true if another proposer caused the failure.
 	IsPreempted bool
@@ -79,17 +77,11 @@ func (p *Proposer) Start() {
 // HandleReply implements [Operation].
 func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
 	vote := p.observeVote(node, reply)
-	switch accept, isAccept := call.(*AcceptRequest); {
-	case p.confirmation != nil && accept == &p.confirmation.request:
-		stripe, _ := p.layout.FindStripe(node.Group)
-		p.confirmation.handleVote(stripe, node.Member, vote)
-	case isAccept:
+	if _, isAccept := call.(*AcceptRequest); isAccept {
 		p.accepts.handleVote(node, vote)
-	case p.accepts == nil:
+	} else if p.accepts == nil {
 		vote = p.addPromise(node, vote)
 		p.promises.handleVote(node, vote)
-	default:
-		p.promises.handleVote(node, vote) // A late promise still counts toward a strict quorum.
 	}
 	p.advanceBallot(vote == nil || !vote.IsGranted)
 }
@@ -135,7 +127,7 @@ func (p *Proposer) getFloor() Timestamp {
 // HandleTimer implements [Operation].
 func (p *Proposer) HandleTimer() {
 	p.environment.SetTimer(tickInterval)
-	if current := p.getRound(); !p.isHeld && p.confirmation == nil {
+	if current := p.getRound(); !p.isHeld {
 		current.handleTick()
 	}
 	p.advanceBallot(true)
@@ -159,11 +151,6 @@ func (p *Proposer) getRound() *round {
 // advanceBallot takes the next step. mayHaveFailed is false if the last event cannot
 // have made a quorum impossible.
 func (p *Proposer) advanceBallot(mayHaveFailed bool) {
-	if p.confirmation != nil {
-		p.isDone = p.isConfirmed()
-		p.result.IsChosen = p.isDone
-		return
-	}
 	current := p.getRound()
 	hasQuorum := current.hasQuorum()
 	if hasQuorum && current == p.promises && !p.isHeld {
@@ -174,7 +161,8 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	}
 	switch {
 	case hasQuorum && current == p.accepts:
-		p.finishBallot()
+		p.isDone, p.result.IsChosen = true, true
+		p.announceCommit()
 	case !hasQuorum && mayHaveFailed && !current.canReachQuorum():
 		p.Abort()
 	case p.isHeld:
@@ -186,16 +174,6 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 			// 7 votes in 3 groups can lack share positions that only a retry reaches.
 			current.askVoters(placement.GroupSize)
 		}
-	}
-}
-
-func (p *Proposer) finishBallot() {
-	p.announceCommit()
-	if informed := p.getInformedVoters(); p.layout.IsStrictWriteQuorum(informed) {
-		p.isDone, p.result.IsChosen = true, true
-	} else {
-		p.startConfirmation(informed)
-		p.advanceBallot(false)
 	}
 }
 

@@ -2,7 +2,6 @@ package register
 
 import (
 	"errors"
-	"sync"
 	"time"
 
 	"sharevault/internal/codec"
@@ -20,8 +19,6 @@ const (
 	// maxQuickPollCount is the number of times that the nearest share holders are
 	// asked again, without delay, whether a proposal in progress is chosen.
 	maxQuickPollCount = 2
-	// firstPollCount is the escalation that first polls every node.
-	firstPollCount = 2
 	// resolvePollCount is the poll from which a read has a delegate resolve ballots.
 	resolvePollCount = 3
 )
@@ -39,19 +36,11 @@ type Reader struct {
 	senders []placement.NodeID
 	// failedShareCount is the number of shares at the last failed combination.
 	failedShareCount int
-	// storage holds the arrays of a read that needs no further share.
-	storage struct {
-		shares   [placement.ShareThreshold]Share
-		senders  [placement.ShareThreshold]placement.NodeID
-		combined [placement.ShareThreshold]sharing.Share
-	}
 
 	recheck recheck
 	// escalateAt is the elapsed time of the next escalation, quorumDueAt the time at which
 	// the replies of a write quorum are expected, and timerAt that of the timer, or 0.
 	escalateAt, quorumDueAt, timerAt time.Duration
-	// polledAt is the elapsed time of the first poll of every node.
-	polledAt time.Duration
 
 	isHedgeRefused                  bool
 	hasAskedWriteQuorum             bool
@@ -75,24 +64,20 @@ type ReaderResult struct {
 // NewReader returns a reader of path. isContended is a hint that a write is in
 // progress, which makes it ask a write quorum at once.
 func NewReader(environment ReadEnvironment, clusterMap *placement.Map, path string, isContended bool) *Reader {
-	r, _ := readerPool.Get().(*Reader)
-	r.environment, r.path, r.expectsContendedKey = environment, path, isContended
+	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
 	r.evidence.layout, r.sources.path = &r.layout, path
 	r.sources.initializeSources(environment, clusterMap, &r.layout)
-	r.shares, r.senders = r.storage.shares[:0], r.storage.senders[:0]
+	r.shares, r.senders = make(
+		[]Share,
+		0,
+		placement.ShareThreshold,
+	), make(
+		[]placement.NodeID,
+		0,
+		placement.ShareThreshold,
+	)
 	return r
-}
-
-var readerPool = sync.Pool{New: func() any { return new(Reader) }}
-
-// ReleaseReader returns the result of the finished r, and reuses its memory, which is a third of
-// what a read would allocate. The call is optional, and no other may follow it.
-func (r *Reader) ReleaseReader() *ReaderResult {
-	result := r.result
-	*r = Reader{}
-	readerPool.Put(r)
-	return &result
 }
 
 // GetResult returns the result once IsDone is true.
@@ -282,7 +267,7 @@ func (r *Reader) combineShares(value *Value) bool {
 	if len(r.shares) < placement.ShareThreshold || len(r.shares) == r.failedShareCount {
 		return false
 	}
-	shares := r.storage.combined[:0]
+	shares := make([]sharing.Share, 0, len(r.shares))
 	for _, share := range r.shares {
 		if share.WriteID == value.WriteID {
 			shares = append(shares, sharing.Share{Stripe: int(share.Stripe), Slot: share.Slot, Data: share.Data})
@@ -319,11 +304,8 @@ func (r *Reader) HandleTimer() {
 }
 
 func (r *Reader) escalateRead(now time.Duration) {
+	r.evidence.hasPollExpired = r.escalationCount > 1 // The second escalation is the first poll.
 	r.escalationCount++
-	if r.escalationCount == firstPollCount {
-		r.polledAt = now
-	}
-	r.evidence.hasStrictQuorumTimedOut = r.escalationCount > firstPollCount && now-r.polledAt >= StrictQuorumTimeout
 	r.failedShareCount = 0
 	target := r.finishOrFindTarget()
 	if r.isDone {
@@ -368,7 +350,7 @@ func (r *Reader) resolveBallots() {
 		return
 	}
 	if r.resolution == nil {
-		r.resolution = newSubmission(r.environment, r.sources.clusterMap, &r.layout, r.path, &Command{Kind: CommandFence}, 0)
+		r.resolution = newSubmission(r.environment, &r.layout, r.path, &Command{Kind: CommandFence}, 0)
 	}
 	r.resolution.handleTick()
 }

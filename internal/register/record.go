@@ -1,6 +1,10 @@
 package register
 
-import "slices"
+import (
+	"slices"
+
+	"sharevault/internal/codec"
+)
 
 // maxPromiseCount bounds [Record.Promises].
 const maxPromiseCount = 8
@@ -22,6 +26,24 @@ type Record struct {
 	// PinnedPromise is the highest ballot that overflowed Promises. It cannot be
 	// withdrawn.
 	PinnedPromise Ballot
+}
+
+// Code implements [codec.Message].
+func (r *Record) Code(c *codec.Codec) {
+	c.String(&r.Path)
+	r.Committed.codeUnsigned(c)
+	codec.Optional(c, &r.Accepted, (*Proposal).codeUnsigned)
+	// Format 1 has no second flag, and so no signatures.
+	hasSignatures := r.Committed.Signature != Signature{} || r.GetLatest().Signature != Signature{}
+	c.Flags(&r.IsInherited, &hasSignatures)
+	codec.List(c, &r.Promises, (*Ballot).Code)
+	r.PinnedPromise.Code(c)
+	if hasSignatures {
+		r.Committed.Signature.Code(c)
+	}
+	if hasSignatures && r.Accepted != nil {
+		r.Accepted.Signature.Code(c)
+	}
 }
 
 // GetLatest returns the proposal with the highest ballot.
@@ -48,10 +70,9 @@ func (r *Record) HasUnresolvedPromise() bool { return r.GetFloor() != r.GetLates
 func (r *Record) IsSettled() bool { return r.GetFloor() == r.Committed.Ballot }
 
 // Prepare promises to accept nothing below ballot, unless r has promised or
-// accepted a higher one. It is idempotent. It also refuses the time of the latest proposal,
-// because catch-up detects an older commit by its lower time.
+// accepted a higher one. It is idempotent.
 func (r *Record) Prepare(ballot Ballot) (isGranted bool) {
-	if r.GetFloor().IsAbove(ballot) || ballot.Time <= r.GetLatest().Ballot.Time {
+	if r.GetFloor().IsAbove(ballot) || !ballot.IsAbove(r.GetLatest().Ballot) {
 		return false
 	}
 	r.addPromise(ballot)

@@ -168,10 +168,7 @@ func (r *round) handleTick() {
 	}
 }
 
-// hasQuorum runs for every vote, so it first tests all granted votes, which is cheaper.
-func (r *round) hasQuorum() bool {
-	return r.layout.IsWriteQuorum(r.tally.granted) && r.layout.IsWriteQuorum(r.tally.getVoters())
-}
+func (r *round) hasQuorum() bool { return r.layout.IsWriteQuorum(r.tally.getVoters()) }
 
 func (r *round) isRejected() bool { return r.rejected != placement.VoterSet{} }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
 )
 
@@ -72,11 +73,6 @@ func (v *Value) IsCurrent(writeID sharing.WriteID) bool { return v.HasSecret() &
 
 // Code implements [codec.Message].
 func (v *Value) Code(c *codec.Codec) {
-	v.codeWithoutLocations(c)
-	v.Locations.Code(c)
-}
-
-func (v *Value) codeWithoutLocations(c *codec.Codec) {
 	codec.Uint(c, &v.Version)
 	c.Array(v.WriteID[:])
 	codec.Uint(c, &v.CreatedAt)
@@ -97,6 +93,7 @@ func (v *Value) codeWithoutLocations(c *codec.Codec) {
 		c.Array(v.OriginalWriteID[:])
 		c.Require(v.RefreshedAt != 0)
 	}
+	v.Locations.Code(c)
 }
 
 // Decision records the result of one command, so that a retry applies once.
@@ -133,10 +130,6 @@ type State struct {
 func (s *State) Code(c *codec.Codec) {
 	s.Value.Code(c)
 	codec.Uint(c, &s.Fence)
-	s.codeDecisions(c)
-}
-
-func (s *State) codeDecisions(c *codec.Codec) {
 	codec.List(c, &s.Decisions, (*Decision).Code)
 	c.Require(len(s.Decisions) <= maxDecisionCount)
 }
@@ -160,6 +153,39 @@ func (s *State) findDecision(writeID sharing.WriteID) (Decision, bool) {
 	return Decision{}, false
 }
 
+// ItemStatus is what a chosen state proves about a stored item.
+type ItemStatus uint8
+
+const (
+	// ItemUndecided means that the item's write may still commit.
+	ItemUndecided ItemStatus = iota
+	// ItemCurrent means that the item belongs to the current version.
+	ItemCurrent
+	// ItemObsolete means that no later state needs the item.
+	ItemObsolete
+)
+
+// ClassifyItem classifies an item that group, of site, holds. s must be chosen.
+//
+// An item of the current write is obsolete only in a site that its stripe has left, because
+// no move leads back there. In any other, a later state may name the group.
+func (s *State) ClassifyItem(item *ItemHeader, group placement.GroupID, site int) ItemStatus {
+	if s.IsCurrent(item.WriteID) {
+		switch location := &s.Locations[item.Stripe]; {
+		case location.NamesGroup(group):
+			return ItemCurrent
+		case location.OtherSites.Contains(site):
+			return ItemObsolete
+		default:
+			return ItemUndecided
+		}
+	}
+	if _, isDecided := s.findDecision(item.WriteID); isDecided || item.Birth <= s.Fence {
+		return ItemObsolete
+	}
+	return ItemUndecided
+}
+
 // Proposal is a state under a ballot. The zero value is the chosen initial state.
 type Proposal struct {
 	Ballot    Ballot
@@ -172,12 +198,14 @@ func (p *Proposal) codeUnsigned(c *codec.Codec) {
 	p.State.Code(c)
 }
 
-// IsEqual reports whether p and other have the same encoding.
-func (p *Proposal) IsEqual(other *Proposal) bool {
-	return p.Signature == other.Signature && p.isEqualUnsigned(other)
+// Code implements [codec.Message].
+func (p *Proposal) Code(c *codec.Codec) {
+	p.codeUnsigned(c)
+	p.Signature.Code(c)
 }
 
-func (p *Proposal) isEqualUnsigned(other *Proposal) bool {
-	return p.Ballot == other.Ballot && p.State.Value == other.State.Value &&
+// IsEqual reports whether p and other have the same encoding.
+func (p *Proposal) IsEqual(other *Proposal) bool {
+	return p.Ballot == other.Ballot && p.Signature == other.Signature && p.State.Value == other.State.Value &&
 		p.State.Fence == other.State.Fence && slices.Equal(p.State.Decisions, other.State.Decisions)
 }

@@ -1,7 +1,6 @@
 package register
 
 import (
-	"slices"
 	"time"
 
 	"sharevault/internal/codec"
@@ -21,13 +20,12 @@ const (
 
 // submission passes one command to delegates, one after another, until one decides it.
 //
-// Clients reach a common delegate through a node, the relay. Those that agree on
+// Clients reach a common delegate through a node of the key, the relay. Those that agree on
 // which nodes are available choose the same relay; safety does not depend on that. If relays
 // fail or lie, the client is its own delegate.
 type submission struct {
 	environment Environment
 	layout      *placement.Layout
-	relayGroups []placement.GroupID
 	request     SubmitRequest
 
 	attemptCount, pendingCount, refusalCount int
@@ -46,13 +44,9 @@ type submission struct {
 	decision *SubmitReply
 }
 
-func newSubmission(
-	environment Environment, clusterMap *placement.Map, layout *placement.Layout,
-	path string, command *Command, floor Timestamp,
-) *submission {
+func newSubmission(environment Environment, layout *placement.Layout, path string, command *Command, floor Timestamp) *submission {
 	request := SubmitRequest{Path: path, Command: *command, Nonce: environment.NewBallot(0), Floor: floor}
-	relayGroups := listRelayGroups(clusterMap, layout)
-	return &submission{environment: environment, layout: layout, relayGroups: relayGroups, request: request}
+	return &submission{environment: environment, layout: layout, request: request}
 }
 
 func (s *submission) sendToNextDelegate() {
@@ -79,41 +73,25 @@ func (s *submission) mayPropose() bool {
 	return s.environment.GetAuthenticator().GetRights().MayPropose(s.request.Path)
 }
 
-// listRelayGroups returns the group from which ballots are fastest, if the map has round trips, and
-// then the primary groups in an order that depends on the key.
-func listRelayGroups(clusterMap *placement.Map, layout *placement.Layout) []placement.GroupID {
-	groups := make([]placement.GroupID, 0, placement.StripeCount+1)
-	if fastest, isFound := clusterMap.FindDelegateGroup(layout.Key); isFound {
-		groups = append(groups, fastest)
-	}
-	for offset := range placement.StripeCount {
-		primary := layout.Primaries[(int(layout.Key[2])+offset)%placement.StripeCount]
-		if !slices.Contains(groups, primary) {
-			groups = append(groups, primary)
-		}
-	}
-	return groups
-}
-
-// selectRelay tries s.relayGroups in turn; available must be a write quorum. In a group it prefers
-// the spares, which do not serve the key's reads, and each later pass takes another member.
+// selectRelay tries the groups in an order that depends on the key. In a group it prefers the
+// spares, which do not serve the key's reads, and each later pass takes another member.
 func (s *submission) selectRelay(available placement.VoterSet) placement.NodeID {
 	for {
-		passCount, group := s.attemptCount/len(s.relayGroups), s.relayGroups[s.attemptCount%len(s.relayGroups)]
+		stripe := (int(s.layout.Key[2]) + s.attemptCount) % placement.StripeCount
+		skippedCount := s.attemptCount / placement.StripeCount % placement.SpareCount
 		s.attemptCount++
-		pace := measurePace(s.environment, group)
+		pace := measurePace(s.environment, s.layout.Primaries[stripe])
 		// Other clients find the same nodes far too slow, so they still agree on the relay.
 		candidates := pace.getPromptMembers(pace.roundTrip + minHandoffGain)
-		if stripe, isPrimary := s.layout.FindStripe(group); isPrimary && passCount > 0 {
+		if s.attemptCount > placement.StripeCount {
 			candidates = available[stripe]
 		}
 		if candidates.Count() < placement.MinActiveMemberCount {
 			continue
 		}
-		positions := placement.GetPositions(s.layout.Key, group)
-		for position := placement.GroupSize - 1 - passCount%placement.SpareCount; ; position-- {
-			if candidates.Contains(positions[position]) {
-				return placement.NodeID{Group: group, Member: positions[position]}
+		for position := placement.GroupSize - 1 - skippedCount; ; position-- {
+			if relay := s.layout.GetNode(stripe, position); candidates.Contains(relay.Member) {
+				return relay
 			}
 		}
 	}

@@ -41,8 +41,8 @@ type WriterResult struct {
 	// HasMapChanged is set by the writer's caller if a map change may have caused a
 	// refusal, so that a new attempt may succeed.
 	HasMapChanged bool
-	// HasAvoidedNode is true if a later attempt may succeed, because late homes took the spares or the
-	// handoff site that a failure then needed. The caller also sets it if a node was between epochs or catching up.
+	// HasAvoidedNode is true if a later attempt may succeed, because late homes took the spares that
+	// a failure then needed. The caller also sets it if a node was between epochs or catching up.
 	HasAvoidedNode bool
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
@@ -222,8 +222,7 @@ func (w *Writer) startSubmission() {
 	if w.split != nil {
 		w.lowestVersion = progress.version.getWitnessed() + 1
 	}
-	floor := max(w.floor, progress.floor.getWitnessed())
-	w.submission = newSubmission(w.environment, w.proposer.clusterMap, w.layout, w.path, &w.command, floor)
+	w.submission = newSubmission(w.environment, w.layout, w.path, &w.command, max(w.floor, progress.floor.getWitnessed()))
 	w.submission.sendToNextDelegate()
 }
 

@@ -34,13 +34,6 @@ func (p *plannedAbsences) addNotice(member placement.MemberIndex, now time.Time)
 	}
 }
 
-// removeNotice ends the hold-off that member has caused.
-func (p *plannedAbsences) removeNotice(member placement.MemberIndex) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.noticeAt[member] = time.Time{}
-}
-
 // updateMembers returns the end of the hold-off in a view of members, or the zero time if there is none.
 // maxMissingCount is the most items that a stripe is known to lack in that view. Any loss that
 // the drained members do not explain ends the hold-off.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"sharevault/internal/background"
 	"sharevault/internal/msglog"
@@ -46,14 +45,6 @@ type Options struct {
 	Call    CallFunc
 	// IsReachable is the failure detector's estimate for node.
 	IsReachable func(node placement.NodeID) bool
-	// MeasureDelay returns the time by which node's answer to an empty request of high priority
-	// exceeds the round trip. Only a [Scheduler] needs it.
-	MeasureDelay func(ctx context.Context, node placement.NodeID) (time.Duration, error)
-	// IsHostSilent, if set, reports whether the machine of node gives no answer at all within timeout.
-	IsHostSilent func(ctx context.Context, node placement.NodeID, timeout time.Duration) bool
-	// GetDeclaredIncarnation returns the highest incarnation of member that the authority has
-	// certified as a replacement, or 0. A [Scheduler] needs it.
-	GetDeclaredIncarnation func(member placement.MemberIndex) placement.Incarnation
 	// Sync returns once the replica's earlier changes are durable.
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
@@ -85,12 +76,9 @@ type Agent struct {
 	// digestMismatchCount counts the sums that failed the writer's digest.
 	digestMismatchCount atomic.Uint64
 	// intake is nil without a scheduler.
-	intake *intakePacer
-	lease  lease
-	// finishes has all requests for contributions, and owners those for the target's own plans.
-	finishes, owners finishTracker
-	recovery         bindingRecovery
-	speedTracker     speedTracker
+	intake   *intakePacer
+	lease    lease
+	recovery bindingRecovery
 	// getOwnKey returns the key of the attestations that this member gives to itself as a helper.
 	getOwnKey func() (key [32]byte, err error)
 }
@@ -133,18 +121,11 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 	case protocol.TypeListBindings:
 		return serveSingle(s, requester, envelope, s.serveBindingsPage)
 	case protocol.TypeRebuild:
-		s.isUrgent = requester != a.Self.Member
 		return serveBatch(s, requester, envelope, func(orders []Order) ([]result, error) { return s.serveRebuild(ctx, requester, orders) })
 	case protocol.TypeContribute:
-		a.finishes.recordRequest(s.view.Epoch, requester, a.Runtime.GetTime())
 		s.contributions = acquireBatchBuffer()
 		defer s.contributions.releaseBuffer()
-		return serveSingle(s, requester, envelope, func(request *contributeRequest) (contributeReply, error) {
-			if request.isOwnPlan {
-				a.owners.recordRequest(s.view.Epoch, requester, a.Runtime.GetTime())
-			}
-			return s.serveContribute(ctx, requester, request)
-		})
+		return serveBatch(s, requester, envelope, func(orders []Order) ([]contribution, error) { return s.serveContribute(ctx, requester, orders) })
 	case protocol.TypeConfirm:
 		return serveBatch(s, requester, envelope, func([]result) ([]result, error) { return nil, nil })
 	case protocol.TypeRelease:

@@ -14,8 +14,6 @@ import (
 const (
 	// budgetBurstBytes is the largest charge that a limiter takes at once.
 	budgetBurstBytes = 64 << 10
-	// burstFactor enlarges the steps of a slow repair, whose fixed costs would otherwise dominate.
-	burstFactor = 4
 	// intakeFraction is the part of the group's budget that one target may receive.
 	// Inventories and orders use the rest.
 	intakeFraction = 0.95
@@ -23,38 +21,30 @@ const (
 	maxIntakeDelay = time.Second
 )
 
-// The least rate of the default budget rebuilds a node of any size up to a full one in a fixed time,
-// because the risk of a loss depends on that time. See journal/repair-pace.md.
+// The default budget rebuilds a node of any size up to a full one in about 35 s. The risk
+// of a loss depends on that time, and the delay of requests on the rate. See journal/repair-pace.md.
 const (
-	minDefaultPace = 4_000_000
+	minDefaultPace = 20_000_000
 	maxDefaultPace = 360_000_000
-	// That time is processorSeconds over the number of processors, counted within these limits.
-	// A full node then spends about a fifth of its processors on repair.
-	processorSeconds                     = 80
-	minProcessorCount, maxProcessorCount = 2, 4
-	// repairBytesPerRecord is for secrets of the reference sizes. A replacement has its records before its items.
-	repairBytesPerRecord = 950
-	// Three helpers also send what a node stores beyond referenceRecordBytes.
-	repairBytesPerStoredByte = 3
-	referenceRecordBytes     = 560
+	// pacePerRecord is for secrets of the reference sizes, and pacePerStoredByte for larger ones.
+	// A replacement has its records before its items.
+	pacePerRecord     = 140
+	pacePerStoredByte = 0.09
 )
 
 // Budget is the repair traffic of one group, in bytes per second.
 type Budget struct {
-	// Pace is the rate at which the members work together, however busy they are.
+	// Pace is the rate at which the members work together.
 	Pace float64
-	// Limit is their rate with idle capacity, and bounds what one member receives. It is at
-	// least Pace, and never changes.
+	// Limit bounds what one member receives. It is at least Pace, and never changes.
 	Limit float64
 }
 
-// GetDefaultBudget returns the budget of a group whose members each have processorCount
-// processors, and store recordCount records and storedBytes in all.
-func GetDefaultBudget(recordCount int, storedBytes int64, processorCount int) Budget {
-	extraBytes := max(storedBytes-int64(recordCount)*referenceRecordBytes, 0)
-	byteCount := float64(recordCount)*repairBytesPerRecord + float64(extraBytes)*repairBytesPerStoredByte
-	pace := byteCount * float64(min(max(processorCount, minProcessorCount), maxProcessorCount)) / processorSeconds
-	return Budget{Pace: min(max(pace, minDefaultPace), maxDefaultPace), Limit: maxDefaultPace}
+// GetDefaultBudget returns the budget of a group whose members each store recordCount
+// records, and storedBytes in all.
+func GetDefaultBudget(recordCount int, storedBytes int64) Budget {
+	pace := max(float64(recordCount)*pacePerRecord, float64(storedBytes)*pacePerStoredByte, minDefaultPace)
+	return Budget{Pace: min(pace, maxDefaultPace), Limit: maxDefaultPace}
 }
 
 // waitForBytes takes byteCount tokens from limiter, and waits until it has covered them.
@@ -79,36 +69,11 @@ type ownerBudget struct {
 	limiter *rate.Limiter
 	// deficit is the bytes that finished steps moved beyond their estimates. It may be negative.
 	deficit atomic.Int64
-	// limitRatio is the budget's limit over its present rate, rounded down.
-	limitRatio atomic.Int64
-}
-
-// setPace divides the rate of a group among its memberCount members.
-func (b *ownerBudget) setPace(pace, limit float64, memberCount int) {
-	b.limitRatio.Store(int64(limit / pace))
-	ownerCount := float64(min(memberCount, maxOwnerCount))
-	b.limiter.SetLimitAt(b.runtime.GetTime(), rate.Limit(budgetFraction*pace/ownerCount))
-}
-
-// isLimiting reports whether a step is waiting for the budget at now.
-func (b *ownerBudget) isLimiting(now time.Time) bool { return b.limiter.TokensAt(now) < 0 }
-
-// getBytesWithin returns the bytes that the owner may move in duration.
-func (b *ownerBudget) getBytesWithin(duration time.Duration) int {
-	return int(min(float64(b.limiter.Limit())*duration.Seconds(), math.MaxInt32))
 }
 
 // getStepBytes returns the bytes that one step aims to move.
 func (b *ownerBudget) getStepBytes() int {
-	if b.limitRatio.Load() >= burstFactor {
-		return b.getBytesWithin(burstFactor * stepBudgetTime)
-	}
-	return b.getBytesWithin(stepBudgetTime)
-}
-
-// getWorkerCount keeps the burst within a small budget, although each step takes a key.
-func (b *ownerBudget) getWorkerCount() int {
-	return min(1+3*b.getBytesWithin(stepBudgetTime)/maxBytesPerKey, maxWorkerCount)
+	return int(min(float64(b.limiter.Limit())*stepBudgetTime.Seconds(), math.MaxInt32))
 }
 
 // reserveEstimate waits until the budget covers the deficit and estimate.
@@ -124,12 +89,6 @@ func (b *ownerBudget) addDeficit(ctx context.Context, byteCount int) {
 	if b.deficit.Add(int64(byteCount)) > int64(b.getStepBytes()) {
 		b.reserveEstimate(ctx, 0)
 	}
-}
-
-// addSurveyBytes is addDeficit at the budget's limit. A survey has the same size on any node that
-// has bindings, so it would delay the repair of a small one for many seconds at its own rate.
-func (b *ownerBudget) addSurveyBytes(ctx context.Context, byteCount int) {
-	b.addDeficit(ctx, byteCount/int(max(b.limitRatio.Load(), 1)))
 }
 
 // intakePacer spreads the batches of one target over time. All owners send their orders

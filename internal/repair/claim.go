@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
+	"slices"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -24,8 +26,6 @@ type claim struct {
 	slot sharing.Slot
 	// helpers holds the members for which the grant is to be attested.
 	helpers placement.MemberSet
-	// isOwnPlan is true if the requester has planned the claim itself. It is not encoded.
-	isOwnPlan bool
 }
 
 type claimRequest struct{ claims []claim }
@@ -60,17 +60,17 @@ func (r *claimReply) Code(c *codec.Codec) {
 
 // claimTranscript is the sequence of the claims for one helper.
 type claimTranscript struct {
-	claims []byte
-	// digest is that of claims, once a tag has needed it.
-	digest *[sha256.Size]byte
+	digest hash.Hash
+	buffer []byte
 }
 
 func (t *claimTranscript) addClaim(name sharing.WriteName, slot sharing.Slot) {
-	t.claims = append(append(append(t.claims, name.Key[:]...), name.WriteID[:]...), byte(slot))
+	if t.digest == nil {
+		t.digest = sha256.New()
+	}
+	t.buffer = append(append(append(t.buffer[:0], name.Key[:]...), name.WriteID[:]...), byte(slot))
+	t.digest.Write(t.buffer)
 }
-
-// claimSize is what addClaim appends.
-const claimSize = len(placement.KeyID{}) + len(sharing.WriteID{}) + 1
 
 // computeTag returns the tag with which attester tells helper which claims of target it has
 // granted. This member is one of the two. grants has one byte for each claim of transcript.
@@ -85,16 +85,19 @@ func (s session) computeTag(
 	}
 	defer clear(key[:])
 	// A member outside the epoch has no pairwise key.
-	if err != nil || len(transcript.claims) == 0 || !s.view.Members.Contains(attester) ||
+	if err != nil || transcript.digest == nil || !s.view.Members.Contains(attester) ||
 		!s.view.Members.Contains(helper) {
 		return tag, false
 	}
-	if transcript.digest == nil {
-		transcript.digest = new(sha256.Sum256(transcript.claims))
-	}
 	mac := hmac.New(sha256.New, key[:])
-	mac.Write(codec.Append(append([]byte(attestationLabel), byte(attester), byte(helper), byte(target)), &s.view.Epoch))
-	mac.Write(transcript.digest[:])
+	mac.Write(
+		transcript.digest.Sum(
+			codec.Append(
+				append([]byte(attestationLabel), byte(attester), byte(helper), byte(target)),
+				new(s.view.Epoch),
+			),
+		),
+	)
 	mac.Write(grants)
 	return [16]byte(mac.Sum(nil)), true
 }
@@ -119,109 +122,98 @@ func (s session) serveClaims(ctx context.Context, requester placement.MemberInde
 		}
 	}
 	reply := claimReply{isGranted: make([]bool, len(claims))}
-	getName := func(index int) sharing.WriteName { return claims[index].WriteName }
-	s.runEachChange(len(claims), getName, holdingTables, func(index int) {
-		claim, positions := &claims[index], placement.GetPositions(claims[index].Key, s.Self.Group)
-		spare := positions.FindPosition(requester) - placement.SlotsPerStripe
-		if spare < 0 {
-			return
-		}
-		incarnations := replica.GetSpareIncarnations(&positions, &s.view.Incarnations)
-		isBound := s.Replica.BindSpare(claim.WriteName, spare, claim.slot, incarnations)
-		reply.isGranted[index] = isBound && mayGrant
-		// The margin of an owner's own plan already counts the binding.
-		isCounted := claim.isOwnPlan && isBound
-		if !isCounted && GetOwner(&positions, s.view.Members) == s.Self.Member && s.Replica.OnStripeChange != nil {
-			s.Replica.OnStripeChange(claim.Key)
-		}
-	})
-	if mayGrant {
-		s.attestGrants(requester, claims, &reply)
-	}
-	return reply, s.syncBindings(ctx)
-}
-
-// attestGrants sets the tags of reply.
-func (s session) attestGrants(requester placement.MemberIndex, claims []claim, reply *claimReply) {
-	buffer := acquireBatchBuffer()
-	defer buffer.releaseBuffer()
-	memory, grants := buffer.allocateBytes(claimSize*len(claims)), buffer.allocateBytes(len(claims))
-	s.runEach(placement.GroupSize, func(index int) {
-		helper, transcript, grants := placement.MemberIndex(index), claimTranscript{claims: memory[:0]}, grants[:0]
-		for index := range claims {
-			if claim := &claims[index]; claim.helpers.Contains(helper) && helper != requester {
-				transcript.addClaim(claim.WriteName, claim.slot)
-				grants = append(grants, encodeGrant(reply.isGranted[index]))
+	var transcripts [placement.GroupSize]claimTranscript
+	var grants [placement.GroupSize][]byte
+	s.readAheadRecords(ctx, claims)
+	s.runEachWrite(
+		len(claims),
+		func(index int) sharing.WriteName { return claims[index].WriteName },
+		holdingTables,
+		func(index int) {
+			claim, positions := &claims[index], placement.GetPositions(claims[index].Key, s.Self.Group)
+			spare := positions.FindPosition(requester) - placement.SlotsPerStripe
+			isBound := spare >= 0 &&
+				s.Replica.BindSpare(
+					claim.WriteName,
+					spare,
+					claim.slot,
+					replica.GetSpareIncarnations(&positions, &s.view.Incarnations),
+				)
+			reply.isGranted[index] = isBound && mayGrant
+			for helper := range claim.helpers.All() {
+				transcripts[helper].addClaim(claim.WriteName, claim.slot)
+				grants[helper] = append(grants[helper], encodeGrant(reply.isGranted[index]))
 			}
-		}
-		reply.tags[helper], _ = s.computeTag(s.Self.Member, helper, requester, &transcript, grants)
-	})
+		},
+	)
+	for helper := range s.view.Members.Remove(requester).All() {
+		reply.tags[helper], _ = s.computeTag(s.Self.Member, helper, requester, &transcripts[helper], grants[helper])
+	}
+	return reply, s.Sync(ctx)
 }
 
-// verifyAttestations returns the members, other than target, whose grants in request are authentic.
-func (s session) verifyAttestations(
-	target placement.MemberIndex,
-	request *contributeRequest,
-) (attesters placement.MemberSet) {
-	if request.attestations == nil {
+// readAheadRecords covers the claims for which [replica.Replica.BindSpare] reads the record
+// because this member has no item.
+func (s session) readAheadRecords(ctx context.Context, claims []claim) {
+	var names []sharing.WriteName
+	s.runEachWrite(
+		len(claims),
+		func(index int) sharing.WriteName { return claims[index].WriteName },
+		itemTables,
+		func(index int) {
+			if !s.Replica.HasItem(claims[index].WriteID) {
+				names = append(names, claims[index].WriteName)
+			}
+		},
+	)
+	s.readAhead(ctx, replica.TableRecords, len(names), func(index int) sharing.WriteName { return names[index] })
+}
+
+// verifyAttestations returns the members, other than target, whose grants in orders are authentic.
+func (s session) verifyAttestations(target placement.MemberIndex, orders []Order) (attesters placement.MemberSet) {
+	first := slices.IndexFunc(orders, func(order Order) bool { return order.isClaimed })
+	if first < 0 || orders[first].attestations == nil {
 		return 0
 	}
-	buffer := acquireBatchBuffer()
-	defer buffer.releaseBuffer()
-	transcript := claimTranscript{claims: buffer.allocateBytes(claimSize * len(request.orders))[:0]}
-	memory, granters := buffer.allocateBytes(len(request.orders)), make([]placement.MemberSet, 0, len(request.orders))
-	for index := range request.orders {
-		if order := &request.orders[index]; order.isClaimed {
+	var transcript claimTranscript
+	var grants [placement.GroupSize][]byte
+	for index := range orders {
+		if order := &orders[index]; order.isClaimed {
 			transcript.addClaim(order.getWriteName(), order.Target.Slot)
-			granters = append(granters, order.grants)
+			for member := range placement.AllMembers.All() {
+				grants[member] = append(grants[member], encodeGrant(order.grants.Contains(member)))
+			}
 		}
 	}
 	for attester := range s.view.Members.Remove(target).All() {
-		grants := memory[:len(granters)]
-		for index, members := range granters {
-			grants[index] = encodeGrant(members.Contains(attester))
-		}
-		expected, isValid := s.computeTag(attester, s.Self.Member, target, &transcript, grants)
-		if isValid && hmac.Equal(expected[:], request.attestations[attester][:]) {
+		expected, isValid := s.computeTag(attester, s.Self.Member, target, &transcript, grants[attester])
+		if isValid && hmac.Equal(expected[:], orders[first].attestations[attester][:]) {
 			attesters = attesters.Add(attester)
 		}
 	}
 	return attesters
 }
 
-// chooseGranters omits slow members, as long as one more than the quorum remains. The next scan
-// copies the bindings to them.
-func (s session) chooseGranters() placement.MemberSet {
-	granters := s.getReachableMembers()
-	for member := range s.speedTracker.getSlowMembers().Remove(s.Self.Member).All() {
-		if granters.Remove(s.Self.Member).Count() > replica.GrantQuorum+1 {
-			granters = granters.Remove(member)
-		}
-	}
-	return granters
-}
-
 // claimResults is what a target has obtained for one batch of orders.
 type claimResults struct {
+	// helpers holds those of the claim of each order, and is empty for an order without a claim.
+	helpers []placement.MemberSet
 	// tags is indexed by helper.
 	tags [placement.GroupSize]attestations
 }
 
 // claimSlots claims the slot of each requested order for which this member is a spare. It sets
 // the grants of those orders, and clears isRequested of each that has too few.
-func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []bool, isOwnPlan bool) *claimResults {
-	results := new(claimResults)
+func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []bool) *claimResults {
+	results := &claimResults{helpers: make([]placement.MemberSet, len(orders))}
 	var request claimRequest
 	var orderIndexes []int
 	s.runEach(len(orders), func(index int) {
 		if order := &orders[index]; isRequested[index] && s.getPosition(order.Key) >= placement.SlotsPerStripe {
-			order.isClaimed, order.grants = true, 0
-			if request.claims == nil {
-				request.claims, orderIndexes = make([]claim, 0, len(orders)), make([]int, 0, len(orders))
-			}
+			results.helpers[index], order.isClaimed, order.grants = order.getHelperMembers(), true, 0
 			request.claims = append(
 				request.claims,
-				claim{order.getWriteName(), order.Target.Slot, order.getHelperMembers(), isOwnPlan},
+				claim{WriteName: order.getWriteName(), slot: order.Target.Slot, helpers: results.helpers[index]},
 			)
 			orderIndexes = append(orderIndexes, index)
 		}
@@ -230,10 +222,7 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 		return results
 	}
 	getRequest := func(placement.MemberIndex) []claimRequest { return []claimRequest{request} }
-	s.durations = new(callDurations)
-	granters := s.chooseGranters()
-	replies, answered := callMembers[claimReply](ctx, s, protocol.TypeClaim, granters, getRequest)
-	s.speedTracker.recordRound(s.durations.compareSpeeds(s.view.Members.Remove(s.Self.Member)))
+	replies, answered := callMembers[claimReply](ctx, s, protocol.TypeClaim, s.view.Members, getRequest)
 	for attester := range answered.All() {
 		reply := &replies[attester][0]
 		for helper := range results.tags {
@@ -245,70 +234,41 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 			}
 		}
 	}
-	omitted := s.getReachableMembers() &^ granters
 	for _, index := range orderIndexes {
 		isRequested[index] = orders[index].grants.Count() >= replica.GrantQuorum
-		// The retry must ask a slow member whose grant would have sufficed.
-		if !isRequested[index] && (orders[index].grants|omitted).Count() >= replica.GrantQuorum {
-			s.speedTracker.recordRound(roundSpeeds{measured: omitted})
-		}
 	}
 	return results
 }
 
-// helperRequests holds the request to each helper of one batch of orders.
-type helperRequests struct {
-	members  placement.MemberSet
-	requests [placement.GroupSize]contributeRequest
-	// indexes holds, for each order, 1 plus its index in the request to each of its helpers, or else 0.
-	indexes [][placement.SharesPerStripe]int32
-}
-
-// createRequests returns a request for each helper of a requested order. A helper also gets the
-// other orders that its tags cover.
-func (r *claimResults) createRequests(repairID [16]byte, orders []Order, isRequested []bool) *helperRequests {
-	helpers := &helperRequests{indexes: make([][placement.SharesPerStripe]int32, len(orders))}
-	var orderCounts [placement.GroupSize]int
+// createRequests returns the orders for each helper of a requested order, and the index of each
+// order in the batch of each of its helpers. A helper also gets the other orders that its tags cover.
+func (r *claimResults) createRequests(
+	orders []Order,
+	isRequested []bool,
+) (*memberBatches[Order], [][placement.SharesPerStripe]int) {
+	requests, batchIndexes := new(memberBatches[Order]), make([][placement.SharesPerStripe]int, len(orders))
+	var allHelpers, attested placement.MemberSet
 	for index := range orders {
 		if isRequested[index] {
-			for _, helper := range orders[index].Helpers {
-				helpers.members = helpers.members.Add(helper.Member)
-				orderCounts[helper.Member]++
+			allHelpers |= orders[index].getHelperMembers()
+		}
+	}
+	for index, order := range orders {
+		recipients := r.helpers[index] & allHelpers
+		if isRequested[index] {
+			recipients |= order.getHelperMembers()
+		}
+		for recipient := range recipients.All() {
+			order.attestations = nil
+			if order.isClaimed && !attested.Contains(recipient) {
+				order.attestations, attested = &r.tags[recipient], attested.Add(recipient)
+			}
+			batchIndex := requests.addElement(recipient, order)
+			isRecipient := func(helper Holder) bool { return helper.Member == recipient }
+			if helperIndex := slices.IndexFunc(order.Helpers, isRecipient); helperIndex >= 0 {
+				batchIndexes[index][helperIndex] = batchIndex
 			}
 		}
 	}
-	for member := range helpers.members.All() {
-		helpers.requests[member] = contributeRequest{repairID: repairID, orders: make([]Order, 0, orderCounts[member])}
-	}
-	for index := range orders {
-		order := &orders[index]
-		if !isRequested[index] && !order.isClaimed {
-			continue
-		}
-		for helperIndex, helper := range order.Helpers {
-			if request := &helpers.requests[helper.Member]; helpers.members.Contains(helper.Member) {
-				helpers.indexes[index][helperIndex] = int32(len(request.orders)) + 1
-				if request.orders = append(request.orders, *order); order.isClaimed {
-					request.attestations = &r.tags[helper.Member]
-				}
-			}
-		}
-	}
-	return helpers
-}
-
-// findTerm returns the term that member, the helper at helperIndex, sent for the order at index, or nil.
-func (r *helperRequests) findTerm(
-	replies *[placement.GroupSize][]contribution,
-	index, helperIndex int,
-	member placement.MemberIndex,
-) *contribution {
-	// An order from another member may name any number of helpers.
-	if helperIndex >= placement.SharesPerStripe || r.indexes[index][helperIndex] == 0 || replies[member] == nil {
-		return nil
-	}
-	if term := &replies[member][r.indexes[index][helperIndex]-1]; len(term.data) > 0 {
-		return term
-	}
-	return nil
+	return requests, batchIndexes
 }

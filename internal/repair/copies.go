@@ -152,36 +152,34 @@ func (c *stripeCopy) findFingerprint() (fingerprint [sha256.Size]byte, isFound b
 	return fingerprint, false
 }
 
-// ReturnCheck names the handed-off stripe of a value whose return a node claims.
-type ReturnCheck struct {
-	Key    placement.KeyID
-	Value  *register.Value
-	Stripe uint8
-}
-
-// CheckReturns reports for each of checks whether the handoff may end, by the answers of both groups:
-// the primary group has all 7 items of the handoff group, or can restore a stripe that the handoff
-// group cannot. The proposer of a [register.CommandEndHandoff] must not take a node's word for that.
-// It asks each node once, so checks may have at most the elements of a [DescribeRequest].
-func CheckReturns(ctx context.Context, call CallFunc, runAll func(int, func(int)), checks []ReturnCheck) []bool {
-	var queries describeQueries
-	sources, targets := make([]stripeCopy, len(checks)), make([]stripeCopy, len(checks))
-	for index, check := range checks {
-		location := &check.Value.Locations[check.Stripe]
-		name := sharing.WriteName{Key: check.Key, WriteID: check.Value.WriteID}
-		queries.addStripe(name, location.GetHolder(), &sources[index], nil)
-		queries.addStripe(name, location.PrimaryGroup, &targets[index], nil)
+// CheckReturn reports whether the handoff of a stripe of value may end, by the answers of both
+// groups: the primary group has all 7 items of the handoff group, or can restore a stripe that the
+// handoff group cannot. The proposer of a [register.CommandEndHandoff] must not take a node's word for that.
+func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task func(index int)),
+	key placement.KeyID, value *register.Value, stripe uint8,
+) bool {
+	location := &value.Locations[stripe]
+	groups, names := [...]placement.GroupID{
+		location.GetHolder(),
+		location.PrimaryGroup,
+	}, []sharing.WriteName{
+		{Key: key, WriteID: value.WriteID},
 	}
-	answered, results := queries.callNodes(ctx, call, runAll), make([]bool, len(checks))
-	for index, check := range checks {
-		holder := check.Value.Locations[check.Stripe].GetHolder()
-		results[index] = answered[holder].Count() >= placement.MinActiveMemberCount &&
-			isReturned(&sources[index], &targets[index], check.Stripe)
+	var copies [len(groups)]stripeCopy
+	var hasAnswered [len(groups)][placement.GroupSize]bool
+	runAll(len(groups)*placement.GroupSize, func(index int) {
+		side, position := index/placement.GroupSize, index%placement.GroupSize
+		node := placement.NodeID{Group: groups[side], Member: placement.GetPositions(key, groups[side])[position]}
+		if items := callDescribe(ctx, call, node, names); items != nil {
+			copies[side][position], hasAnswered[side][position] = items[0], true
+		}
+	})
+	source, target, sourceAnswerCount := &copies[0], &copies[1], 0
+	for _, isAnswered := range hasAnswered[0] {
+		if isAnswered {
+			sourceAnswerCount++
+		}
 	}
-	return results
-}
-
-func isReturned(source, target *stripeCopy, stripe uint8) bool {
 	fingerprint, isFound := source.findFingerprint()
 	if !isFound {
 		fingerprint, isFound = target.findFingerprint()
@@ -189,57 +187,6 @@ func isReturned(source, target *stripeCopy, stripe uint8) bool {
 	const noPosition = -1
 	copied := target.getSlots(fingerprint, noPosition)
 	isSourceLost := !sharing.IsDecodable(int(stripe), source.getSlots(fingerprint, noPosition))
-	return isFound && (copied == sharing.AllSlots || isSourceLost && sharing.IsDecodable(int(stripe), copied))
-}
-
-// describeQueries collects one [DescribeRequest] for each node. The zero value is empty.
-type describeQueries struct {
-	// nodes is in a fixed order, which a seeded simulation needs.
-	nodes   []placement.NodeID
-	queries map[placement.NodeID]*describeQuery
-}
-
-type describeQuery struct {
-	names      []sharing.WriteName
-	results    []*ItemDescription
-	isAnswered bool
-}
-
-// addStripe asks the members of group about name, or only those that a non-nil isAsked selects.
-func (d *describeQueries) addStripe(
-	name sharing.WriteName, group placement.GroupID, results *stripeCopy, isAsked func(placement.NodeID, int) bool,
-) {
-	if d.queries == nil {
-		d.queries = map[placement.NodeID]*describeQuery{}
-	}
-	for position, member := range placement.GetPositions(name.Key, group) {
-		node := placement.NodeID{Group: group, Member: member}
-		if isAsked != nil && !isAsked(node, position) {
-			continue
-		}
-		if d.queries[node] == nil {
-			d.queries[node], d.nodes = new(describeQuery), append(d.nodes, node)
-		}
-		query := d.queries[node]
-		query.names, query.results = append(query.names, name), append(query.results, &results[position])
-	}
-}
-
-// callNodes fills the results, and returns the members of each group that answered.
-func (d *describeQueries) callNodes(
-	ctx context.Context, call CallFunc, runAll func(int, func(int)),
-) map[placement.GroupID]placement.MemberSet {
-	runAll(len(d.nodes), func(index int) {
-		query := d.queries[d.nodes[index]]
-		for itemIndex, item := range callDescribe(ctx, call, d.nodes[index], query.names) {
-			*query.results[itemIndex], query.isAnswered = item, true
-		}
-	})
-	answered := map[placement.GroupID]placement.MemberSet{}
-	for _, node := range d.nodes {
-		if d.queries[node].isAnswered {
-			answered[node.Group] = answered[node.Group].Add(node.Member)
-		}
-	}
-	return answered
+	return isFound && sourceAnswerCount >= placement.MinActiveMemberCount &&
+		(copied == sharing.AllSlots || isSourceLost && sharing.IsDecodable(int(stripe), copied))
 }

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,6 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
-	"sharevault/internal/timing"
 )
 
 // newStripeCopy has the items of slots on their homes.
@@ -63,8 +61,7 @@ func TestCheckReturn(t *testing.T) {
 				task(index)
 			}
 		}
-		results := CheckReturns(t.Context(), call, runAll, []ReturnCheck{{Value: value}})
-		require.Equal(t, []bool{test.expected}, results, name)
+		require.Equal(t, test.expected, CheckReturn(t.Context(), call, runAll, placement.KeyID{}, value, 0), name)
 	}
 }
 
@@ -85,28 +82,4 @@ func TestOneMemberReplacesOnlyItsOwnSlot(t *testing.T) {
 	require.False(t, onlySpare.replacesItem(0, item), "a spare alone")
 	require.False(t, fourShares.replacesItem(0, item), "a stripe that is decodable only with the spare")
 	require.True(t, others.replacesItem(0, item), "the 6 other homes")
-}
-
-func TestCheckReturnsAsksEachNodeOnce(t *testing.T) {
-	checks, expected := make([]ReturnCheck, returnBatchSize), make([]bool, returnBatchSize)
-	for index := range checks {
-		value := &register.Value{Locations: register.Locations{{IsHandedOff: true, HandoffGroup: 1}}}
-		checks[index], expected[index] = ReturnCheck{Key: placement.KeyID{byte(index)}, Value: value}, index%3 != 0
-	}
-	var callCount atomic.Int32
-	call := func(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-		callCount.Add(1)
-		var answer DescribeReply
-		for _, name := range request.(*DescribeRequest).Names {
-			slots := sharing.AllSlots
-			if node.Group == 0 && !expected[name.Key[0]] {
-				slots = slots.Remove(2)
-			}
-			position := placement.GetPositions(name.Key, node.Group).FindPosition(node.Member)
-			answer.Items = append(answer.Items, newStripeCopy(slots, name.Key[0])[position])
-		}
-		return codec.Decode(codec.Encode(&answer), reply)
-	}
-	require.Equal(t, expected, CheckReturns(t.Context(), call, timing.System.RunAll, checks))
-	require.EqualValues(t, 2*placement.GroupSize, callCount.Load())
 }

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -13,18 +12,12 @@ import (
 )
 
 const (
-	// maxWindowKeyCount bounds the keys that a cursor holds to about 10 MiB. It covers all
+	// maxWindowKeyCount bounds the keys that a cursor holds to about 8 MiB. It covers all
 	// that one member of a full group owns.
 	maxWindowKeyCount = 400_000
 	// regionShift selects the bits of a [store.Position] that name a region of 1 MiB.
 	regionShift = 20
 )
-
-type locatedKey struct {
-	key placement.KeyID
-	// offset is in the segment of the key's record.
-	offset uint32
-}
 
 // keyCursor returns the keys of a scan in the disk order of their records. All members
 // append a write at about the same time, so the items of a batch are then close together on
@@ -42,7 +35,7 @@ type keyCursor struct {
 	// listingMutex guards the fields up to progressMutex, and is held during a listing.
 	listingMutex sync.Mutex
 	nextBucket   int
-	regions      [][]locatedKey
+	regions      [][]placement.KeyID
 
 	progressMutex sync.Mutex
 	// listedBucketCount buckets have listedCount keys, of which takenCount are returned.
@@ -60,10 +53,7 @@ func (c *keyCursor) takeKeys(limit int) []placement.KeyID {
 			continue
 		}
 		count := min(len(c.regions[0]), limit-len(keys))
-		for _, located := range c.regions[0][:count] {
-			keys = append(keys, located.key)
-		}
-		if c.regions[0] = c.regions[0][count:]; len(c.regions[0]) == 0 {
+		if keys, c.regions[0] = append(keys, c.regions[0][:count]...), c.regions[0][count:]; len(c.regions[0]) == 0 {
 			c.regions[0], c.regions = nil, c.regions[1:]
 		}
 	}
@@ -75,7 +65,7 @@ func (c *keyCursor) takeKeys(limit int) []placement.KeyID {
 
 // listWindow fills regions from the next buckets.
 func (c *keyCursor) listWindow() {
-	regions, keyCount := map[store.Position][]locatedKey{}, 0
+	regions, keyCount := map[store.Position][]placement.KeyID{}, 0
 	var ids []store.ID
 	var positions []store.Position
 	for ; c.nextBucket < c.bucketCount && keyCount < maxWindowKeyCount; c.nextBucket += replica.BucketsPerRange {
@@ -88,15 +78,12 @@ func (c *keyCursor) listWindow() {
 			c.locateRecords(replica.TableRecords, ids, positions)
 			for index, key := range keys {
 				region := positions[index] >> regionShift
-				regions[region] = append(regions[region], locatedKey{key, uint32(positions[index])})
+				regions[region] = append(regions[region], key)
 			}
 			keyCount += len(keys)
 		})
 	}
 	order := slices.Sorted(maps.Keys(regions))
-	c.gate.RunEach(len(order), func(index int) {
-		slices.SortFunc(regions[order[index]], func(a, b locatedKey) int { return cmp.Compare(a.offset, b.offset) })
-	})
 	for index := range order {
 		c.regions = append(c.regions, regions[order[(index+len(order)*int(c.startFraction)>>16)%len(order)]])
 	}

@@ -7,10 +7,8 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
 )
-
-// maxLearnedCount bounds the concurrent ballots for departures.
-const maxLearnedCount = 16
 
 // departureTask is one item that this member keeps until the group that now holds its stripe confirms a copy.
 type departureTask struct {
@@ -45,7 +43,7 @@ func (a *Agent) ConfirmDepartures(ctx context.Context) {
 				keys = append(keys, task.Key)
 			}
 		}
-		for batch := range slices.Chunk(keys, maxLearnedCount) {
+		for batch := range slices.Chunk(keys, returnBatchSize) {
 			a.learnStates(ctx, batch)
 		}
 	}
@@ -76,16 +74,34 @@ func (a *Agent) confirmCopies(
 	tasks []*departureTask,
 	isAsked func(*departureTask, int) bool,
 ) []*departureTask {
-	var queries describeQueries
+	type query struct {
+		names   []sharing.WriteName
+		results []*ItemDescription
+	}
+	var nodes []placement.NodeID
+	queries := map[placement.NodeID]*query{}
 	for _, task := range tasks {
-		queries.addStripe(task.WriteName, task.holder, &task.copy, func(node placement.NodeID, position int) bool {
-			return isAsked(task, position) && node.Group != a.Self.Group &&
-				a.Map.HasGroup(node.Group) && a.IsReachable(node)
-		})
+		for position, member := range placement.GetPositions(task.Key, task.holder) {
+			node := placement.NodeID{Group: task.holder, Member: member}
+			if !isAsked(task, position) || node.Group == a.Self.Group || !a.Map.HasGroup(node.Group) ||
+				!a.IsReachable(node) {
+				continue
+			}
+			if queries[node] == nil {
+				queries[node], nodes = new(query), append(nodes, node)
+			}
+			q := queries[node]
+			q.names, q.results = append(q.names, task.WriteName), append(q.results, &task.copy[position])
+		}
 	}
 	callContext, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	queries.callNodes(callContext, a.Call, a.RunAll)
+	a.RunAll(len(nodes), func(index int) {
+		q := queries[nodes[index]]
+		for itemIndex, item := range callDescribe(callContext, a.Call, nodes[index], q.names) {
+			*q.results[itemIndex] = item
+		}
+	})
 	return slices.DeleteFunc(tasks, func(task *departureTask) bool {
 		isRedundant := task.copy.replacesItem(task.stripe, task.item)
 		if isRedundant {

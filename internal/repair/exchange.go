@@ -24,10 +24,7 @@ func (s session) sealMessage(messageType protocol.Type, associatedData []byte, m
 	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch}
 	if s.contributions == nil {
 		codec.UseEncoding(message, func(plaintext []byte) {
-			s.processBytes(
-				len(plaintext),
-				func() { envelope.Sealed = s.view.Keys.AppendSealedRepair(nil, associatedData, plaintext) },
-			)
+			s.processBytes(len(plaintext), func() { envelope.Sealed = s.view.Keys.AppendSealedRepair(nil, associatedData, plaintext) })
 		})
 		return envelope
 	}
@@ -57,11 +54,7 @@ func (s session) openMessage(envelope *Envelope, associatedData []byte, message 
 // callMembers sends each of members its batch, and returns the replies of those
 // that answered within the session's epoch.
 func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
-	ctx context.Context,
-	s session,
-	messageType protocol.Type,
-	members placement.MemberSet,
-	getBatch func(placement.MemberIndex) []Request,
+	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
 ) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
 	var targets []placement.MemberIndex
 	for member := range (members & s.view.Members).All() {
@@ -73,18 +66,10 @@ func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPoi
 	s.RunAll(len(targets), func(index int) {
 		member := targets[index]
 		request := &batch[Request, RequestPointer]{elements: getBatch(member)}
-		sealed := &Envelope{Type: messageType, Epoch: s.view.Epoch, elements: request.elements}
-		if member != s.Self.Member {
-			sealed = s.sealMessage(messageType, getAssociatedData(messageType, s.Self.Member, member, false), request)
-		}
+		sealed := s.sealMessage(messageType, getAssociatedData(messageType, s.Self.Member, member, false), request)
 		var envelope Envelope
 		var reply batch[Reply, ReplyPointer]
-		startedAt := s.Runtime.GetTime()
-		err := s.Call(ctx, placement.NodeID{Group: s.Self.Group, Member: member}, sealed, &envelope)
-		if s.durations != nil {
-			s.durations[member] = max(s.Runtime.GetTimeSince(startedAt), 1)
-		}
-		if err == nil &&
+		if s.Call(ctx, placement.NodeID{Group: s.Self.Group, Member: member}, sealed, &envelope) == nil &&
 			s.openMessage(&envelope, getAssociatedData(messageType, s.Self.Member, member, true), &reply) == nil &&
 			len(reply.elements) == len(request.elements) {
 			replies[member], hasAnswered[member] = reply.elements, true
@@ -124,9 +109,7 @@ func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPo
 	s session, requester placement.MemberIndex, envelope *Envelope, handle func([]Request) ([]Reply, error),
 ) (*Envelope, error) {
 	var request batch[Request, RequestPointer]
-	if elements, isLocal := envelope.elements.([]Request); isLocal && envelope.Epoch == s.view.Epoch {
-		request.elements = elements
-	} else if err := s.openMessage(envelope, getAssociatedData(envelope.Type, requester, s.Self.Member, false), &request); err != nil {
+	if err := s.openMessage(envelope, getAssociatedData(envelope.Type, requester, s.Self.Member, false), &request); err != nil {
 		return nil, err
 	}
 	if len(request.elements) > maxElementCount {
@@ -147,20 +130,11 @@ func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPo
 func serveSingle[Request any, RequestPointer element[Request], Reply any, ReplyPointer element[Reply]](
 	s session, requester placement.MemberIndex, envelope *Envelope, handle func(RequestPointer) (Reply, error),
 ) (*Envelope, error) {
-	return serveBatch[Request, RequestPointer, Reply, ReplyPointer](
-		s,
-		requester,
-		envelope,
-		func(requests []Request) ([]Reply, error) {
-			if len(requests) != 1 {
-				return nil, fmt.Errorf(
-					"repair message of type %d has %d elements, expected 1",
-					envelope.Type,
-					len(requests),
-				)
-			}
-			reply, err := handle(&requests[0])
-			return []Reply{reply}, err
-		},
-	)
+	return serveBatch[Request, RequestPointer, Reply, ReplyPointer](s, requester, envelope, func(requests []Request) ([]Reply, error) {
+		if len(requests) != 1 {
+			return nil, fmt.Errorf("repair message of type %d has %d elements, expected 1", envelope.Type, len(requests))
+		}
+		reply, err := handle(&requests[0])
+		return []Reply{reply}, err
+	})
 }

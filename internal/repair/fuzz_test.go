@@ -5,7 +5,6 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/codec/codectest"
-	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -18,36 +17,16 @@ func FuzzMessages(f *testing.F) {
 	useMessage := func(_ *testing.T, message codec.Message) {
 		if orders, isOrderBatch := message.(*batch[Order, *Order]); isOrderBatch {
 			for index := range orders.elements {
-				_ = session{
-					view: new(View),
-				}.setSpec(new(sharing.RepairSpec), &orders.elements[index]).
-					Validate()
-				// An error is a refusal.
+				_ = session{view: new(View)}.setSpec(new(sharing.RepairSpec), &orders.elements[index]).Validate() // An error is a refusal.
 			}
 		}
 	}
-	codectest.FuzzMessages(
-		f,
-		useMessage,
-		&Envelope{Sealed: []byte{1}},
-		newSampleBatch(sharing.WriteName{}),
-		newSampleBatch(Holding{HasItem: true}),
-		newSampleBatch(surveyRequest{}),
-		newSampleBatch(surveyReply{sections: []surveyedSection{{index: 1}}}),
-		newSampleBatch(claimRequest{claims: []claim{{}}}),
-		newSampleBatch(claimReply{isGranted: []bool{true}}),
-		newSampleBatch(bindingsPageRequest{}),
-		newSampleBatch(bindingsPage{entries: []replica.WriteBindings{{}}}),
-		&PermitRequest{StripeCount: 1},
-		&PermitReply{IsGranted: true},
-		&DescribeRequest{Names: []sharing.WriteName{{}}},
-		&DescribeReply{Items: []ItemDescription{{IsPresent: true}}},
-		newSampleBatch(contributeRequest{attestations: new(attestations), orders: []Order{{isClaimed: true}}}),
-		newSampleBatch(bindRequest{}),
-		newSampleBatch(result{isSuccess: true, speeds: new(roundSpeeds)}),
-		newSampleBatch(
-			contributeReply{[]contribution{{}, {data: []byte{1}}, {data: []byte{1}, metadata: new(itemMetadata)}}},
-		),
-		newSampleBatch(Order{Helpers: []Holder{{Member: 1, Slot: 1}, {Member: 2, Slot: 2}, {Member: 4, Slot: 4}}}),
-	)
+	codectest.FuzzMessages(f, useMessage, &Envelope{Sealed: []byte{1}}, newSampleBatch(sharing.WriteName{}), newSampleBatch(Holding{HasItem: true}),
+		newSampleBatch(surveyRequest{}), newSampleBatch(surveyReply{sections: []surveyedSection{{index: 1}}}),
+		newSampleBatch(claimRequest{claims: []claim{{}}}), newSampleBatch(claimReply{isGranted: []bool{true}}),
+		newSampleBatch(bindingsPageRequest{}), newSampleBatch(bindingsPage{entries: []writeBindings{{}}}),
+		&DescribeRequest{Names: []sharing.WriteName{{}}}, &DescribeReply{Items: []ItemDescription{{IsPresent: true}}},
+		newSampleBatch(Order{isClaimed: true, attestations: new(attestations)}),
+		newSampleBatch(bindRequest{}), newSampleBatch(result{isSuccess: true}), newSampleBatch(contribution{data: []byte{1}}),
+		newSampleBatch(Order{Helpers: []Holder{{Member: 1, Slot: 1}, {Member: 2, Slot: 2}, {Member: 4, Slot: 4}}}))
 }

@@ -2,14 +2,11 @@ package repair
 
 import (
 	"context"
-	"slices"
 
 	"sharevault/internal/codec"
-	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
-	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -28,17 +25,10 @@ func (r *returnRequest) Code(c *codec.Codec) {
 // home or recorded spare in the primary group that seems reachable. It is also true if the cluster map has
 // another primary group, so that a ballot shows whether the record is still current.
 func (a *Agent) CanReturn(key placement.KeyID) bool {
-	stripe, isAwaited := a.findAwaitedStripe(key)
-	return !isAwaited || a.hasReceivers(key, &stripe)
-}
-
-// findAwaitedStripe returns the stripe of key if this group holds it for the primary group of the cluster map.
-func (a *Agent) findAwaitedStripe(key placement.KeyID) (stripe replica.Stripe, isAwaited bool) {
 	stripe, isHeld := a.Replica.GetStripe(key)
-	return stripe, isHeld && stripe.IsHandoff && a.Map.GetPrimaries(key)[stripe.Index] == stripe.PrimaryGroup
-}
-
-func (a *Agent) hasReceivers(key placement.KeyID, stripe *replica.Stripe) bool {
+	if !isHeld || !stripe.IsHandoff || a.Map.GetPrimaries(key)[stripe.Index] != stripe.PrimaryGroup {
+		return true
+	}
 	for slot := range sharing.AllSlots.All() {
 		if _, isFound := stripe.PrimarySpares.FindReceiver(key, stripe.PrimaryGroup, slot, a.IsReachable); !isFound {
 			return false
@@ -102,75 +92,29 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 	return byteCount
 }
 
-// returnedItem is the copy for the request at index.
-type returnedItem struct {
-	index   int
-	request register.StoreRequest
-}
-
-// serveReturn holds the items of one batch in memory, however many names has.
-func (s session) serveReturn(ctx context.Context, names []returnRequest) (results []result) {
-	for batch := range slices.Chunk(names, returnBatchSize) {
-		results = append(results, s.copyItems(ctx, batch)...)
-	}
-	return results
-}
-
-// copyItems logs the items for one receiver together.
-func (s session) copyItems(ctx context.Context, names []returnRequest) []result {
-	results, items := make([]result, len(names)), map[placement.NodeID][]*returnedItem{}
-	var receivers []placement.NodeID
-	s.runEach(len(names), func(index int) {
-		receiver, item := s.prepareReturn(&names[index])
-		if item == nil {
+func (s session) serveReturn(ctx context.Context, names []returnRequest) []result {
+	results := make([]result, len(names))
+	s.RunAll(len(names), func(index int) {
+		name := names[index]
+		item, isPresent := s.Replica.GetItem(name.Key, name.WriteID)
+		record, err := s.Replica.GetRecord(name.Key)
+		if !isPresent || err != nil || record.Path == "" {
 			return
 		}
-		if items[receiver] == nil {
-			receivers = append(receivers, receiver)
+		defer clear(item.Data)
+		// Any node can propose a state, so only the signed map may direct an item to a group.
+		value, primary := &record.Committed.State.Value, s.Map.GetPrimaries(name.Key)[item.Stripe]
+		location := &value.Locations[item.Stripe]
+		receiver, isFound := location.PrimarySpares.FindReceiver(name.Key, primary, item.Slot, s.IsReachable)
+		// A member that is behind the owner must not report a copy in a former primary group.
+		if !isFound || !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || primary != location.PrimaryGroup ||
+			s.logReturn(ctx, receiver, item) != nil {
+			return
 		}
-		item.index, items[receiver] = index, append(items[receiver], item)
+		request := &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}
+		var vote register.Vote
+		err = s.Call(ctx, receiver, request, &vote)
+		results[index] = result{isSuccess: err == nil && vote.IsReady, byteCount: uint32(len(item.Data))}
 	})
-	s.RunAll(len(receivers), func(index int) { s.sendItems(ctx, receivers[index], items[receivers[index]], results) })
 	return results
-}
-
-// prepareReturn returns no item unless this member may send one for name.
-func (s session) prepareReturn(name *returnRequest) (receiver placement.NodeID, _ *returnedItem) {
-	record, err := s.Replica.GetRecord(name.Key)
-	if err != nil || record.Path == "" {
-		return receiver, nil
-	}
-	item, isPresent := s.Replica.GetItem(name.Key, name.WriteID)
-	if !isPresent {
-		return receiver, nil
-	}
-	// Any node can propose a state, so only the signed map may direct an item to a group.
-	value, primary := &record.Committed.State.Value, s.Map.GetPrimaries(name.Key)[item.Stripe]
-	location := &value.Locations[item.Stripe]
-	receiver, isFound := location.PrimarySpares.FindReceiver(name.Key, primary, item.Slot, s.IsReachable)
-	// A member that is behind the owner must not report a copy in a former primary group.
-	if !isFound || !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || primary != location.PrimaryGroup {
-		clear(item.Data)
-		return receiver, nil
-	}
-	request := register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}
-	return receiver, &returnedItem{request: request}
-}
-
-// sendItems sets the results of items, and zeroes their data.
-func (s session) sendItems(ctx context.Context, receiver placement.NodeID, items []*returnedItem, results []result) {
-	sends := make([]msglog.Material, len(items))
-	for index, item := range items {
-		sends[index] = msglog.DescribeSentItem(msglog.PurposeReturn, receiver, &item.request.Item)
-	}
-	isLogged := s.MessageLog.LogRemoteSends(ctx, sends) == nil
-	s.RunAll(len(items), func(index int) {
-		item := items[index]
-		defer clear(item.request.Item.Data)
-		if isLogged {
-			var vote register.Vote
-			isStored := s.Call(ctx, receiver, &item.request, &vote) == nil && vote.IsReady
-			results[item.index] = result{isSuccess: isStored, byteCount: uint32(len(item.request.Item.Data))}
-		}
-	})
 }

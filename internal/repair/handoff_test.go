@@ -15,7 +15,6 @@ import (
 	"sharevault/internal/sharing"
 	"sharevault/internal/store"
 	"sharevault/internal/store/storetest"
-	"sharevault/internal/timing"
 )
 
 // A lying node could otherwise have every holder send its item to the liar's group.
@@ -46,7 +45,7 @@ func TestHolderCopiesOnlyToTheGroupOfTheSignedMap(t *testing.T) {
 	}))
 	var receivers []placement.NodeID
 	holder := session{Agent: NewAgent(Options{
-		Map: clusterMap, Self: self, Replica: records, RunAll: timing.System.RunAll,
+		Map: clusterMap, Self: self, Replica: records, RunAll: func(_ int, task func(int)) { task(0) },
 		IsReachable: func(placement.NodeID) bool { return true },
 		Call: func(_ context.Context, node placement.NodeID, _ protocol.Request, _ codec.Message) error {
 			receivers = append(receivers, node)

@@ -179,7 +179,7 @@ func (a *Agent) closeIdleLease(ctx context.Context) error {
 }
 
 func (a *Agent) closeLease(ctx context.Context, number uint64) error {
-	if err := a.syncBindings(ctx); err != nil {
+	if err := a.Sync(ctx); err != nil {
 		return err
 	}
 	if err := a.Replica.SetClosedLease(number); err != nil {

@@ -1,23 +1,23 @@
 package repair
 
 import (
+	"context"
+
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
 
-// describeContribution overwrites material with term, which helper computed for order. This member
-// is either helper or the target.
-func (s session) describeContribution(
-	material *msglog.Material, order *Order, helper placement.MemberIndex, term *contribution,
-) {
-	*material = msglog.Material{
-		Purpose: msglog.PurposeRepair, IsSent: helper == s.Self.Member, Key: order.Key, WriteID: order.WriteID,
-		Stripe: order.Stripe, Form: term.form, Repair: *s.setSpec(&material.Repair, order), Peer: s.getPeer(helper),
+// logContribution logs term, which helper computed for order, unless it is a
+// refusal. This member is either helper or the target. material is working memory.
+func (s session) logContribution(material *msglog.Material, order *Order, helper placement.MemberIndex, term *contribution) error {
+	if s.MessageLog == nil || len(term.data) == 0 {
+		return nil
 	}
-	if material.IsSent {
-		material.Peer = s.getPeer(order.Target.Member)
+	*material = msglog.Material{
+		Purpose: msglog.PurposeRepair, IsSent: helper == s.Self.Member, Key: order.Key, WriteID: order.WriteID, Stripe: order.Stripe,
+		Form: term.form, Repair: *s.setSpec(&material.Repair, order),
 	}
 	for _, holder := range order.Helpers {
 		if holder.Member == helper {
@@ -25,15 +25,11 @@ func (s session) describeContribution(
 		}
 	}
 	material.SetPayload(term.data)
-}
-
-// logContribution logs term, which this member computed for order, unless it is a refusal.
-// material is working memory.
-func (s session) logContribution(material *msglog.Material, order *Order, term *contribution) error {
-	if s.MessageLog == nil || len(term.data) == 0 {
-		return nil
+	if !material.IsSent {
+		material.Peer = s.getPeer(helper)
+		return s.MessageLog.AppendMaterial(material)
 	}
-	s.describeContribution(material, order, s.Self.Member, term)
+	material.Peer = s.getPeer(order.Target.Member)
 	return s.MessageLog.AppendMaterialIf(material, s.isCurrent)
 }
 
@@ -47,4 +43,10 @@ func (s session) getPeer(member placement.MemberIndex) identity.Peer {
 func (s session) logCommit(commit *msglog.RepairCommit, order *Order, item *register.Item, confirmed placement.MemberSet) error {
 	*commit = msglog.RepairCommit{Key: order.Key, Spec: *s.setSpec(&commit.Spec, order), Confirmed: confirmed, Digest: msglog.Digest(item.Digests[item.Slot][:])}
 	return s.MessageLog.AppendRepairCommitIf(commit, s.isCurrent)
+}
+
+// logReturn returns once the record of sending item to home is durable.
+func (s session) logReturn(ctx context.Context, home placement.NodeID, item *register.Item) error {
+	return s.MessageLog.LogRemoteSends(ctx,
+		[]msglog.Material{msglog.DescribeSentItem(msglog.PurposeReturn, home, item)})
 }

@@ -33,6 +33,12 @@ type marginEntry struct {
 	listingCount uint8
 }
 
+func (m *marginIndex) removeAllKeys() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clear(m.levels[:])
+}
+
 // setMargin records the margin of key. It omits the key if maxMargin, that of a new write, is no higher.
 func (m *marginIndex) setMargin(key placement.KeyID, margin, maxMargin int) {
 	m.mutex.Lock()

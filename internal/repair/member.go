@@ -6,7 +6,6 @@ import (
 
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
-	"sharevault/internal/register"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 	"sharevault/internal/store"
@@ -21,6 +20,7 @@ func (s session) getPosition(key placement.KeyID) int {
 
 func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) ([]Holding, error) {
 	holdings, getName := make([]Holding, len(names)), func(index int) sharing.WriteName { return names[index] }
+	s.readAhead(ctx, replica.TableBindings, len(names), getName)
 	// A home stores no slot but its own, so only a spare reads its item.
 	var spareIndexes []int
 	s.runEachWrite(len(names), getName, holdingTables, func(index int) {
@@ -35,13 +35,14 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 			spareIndexes = append(spareIndexes, index)
 		}
 	})
-	spareNames := make([]sharing.WriteName, len(spareIndexes))
-	for index := range spareNames {
-		spareNames[index] = names[spareIndexes[index]]
-	}
-	s.readItems(ctx, spareNames, func(index int, item *register.Item) {
-		holding := &holdings[spareIndexes[index]]
-		holding.HasItem, holding.Slot = true, item.Slot
+	getSpareName, itemBuffer := func(index int) sharing.WriteName { return names[spareIndexes[index]] }, make([]byte, replica.ItemBufferSize)
+	s.readAhead(ctx, replica.TableItems, len(spareIndexes), getSpareName)
+	s.runEach(len(spareIndexes), func(index int) {
+		name, holding := getSpareName(index), &holdings[spareIndexes[index]]
+		if item, isPresent := s.Replica.ReadItem(name.Key, name.WriteID, itemBuffer); isPresent {
+			holding.HasItem, holding.Slot = true, item.Slot
+			clear(item.Data)
+		}
 	})
 	return holdings, nil
 }
@@ -53,10 +54,8 @@ func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]resul
 		return nil, errNotReady
 	}
 	hasNewBinding := false
-	getName := func(index int) sharing.WriteName { return requests[index].WriteName }
-	s.runEachWrite(len(requests), getName, holdingTables, func(index int) {
-		hasNewBinding = hasNewBinding ||
-			!s.Replica.GetBindings(requests[index].WriteID).Covers(requests[index].bindings)
+	s.runEach(len(requests), func(index int) {
+		hasNewBinding = hasNewBinding || !s.Replica.GetBindings(requests[index].WriteID).Covers(requests[index].bindings)
 	})
 	if hasNewBinding {
 		defer s.releaseLease()
@@ -65,12 +64,12 @@ func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]resul
 		}
 	}
 	results := make([]result, len(requests))
-	s.runEachWrite(len(requests), getName, holdingTables, func(index int) {
+	s.runEachWrite(len(requests), func(index int) sharing.WriteName { return requests[index].WriteName }, holdingTables, func(index int) {
 		request := &requests[index]
 		merged, err := s.Replica.MergeBindings(request.WriteName, request.bindings, s.getSpareIncarnations(request.Key))
 		results[index].isSuccess = err == nil && merged == request.bindings
 	})
-	return results, s.syncBindings(ctx)
+	return results, s.Sync(ctx)
 }
 
 func (s session) getSpareIncarnations(key placement.KeyID) replica.SpareIncarnations {
@@ -79,7 +78,7 @@ func (s session) getSpareIncarnations(key placement.KeyID) replica.SpareIncarnat
 
 // getSpareHistory returns this member's own record of the spares of key.
 func (s session) getSpareHistory(key placement.KeyID, stripe *replica.Stripe) spareHistory {
-	positions, bindings := placement.GetPositions(key, s.Self.Group), s.Replica.GetBindings(stripe.WriteID)
+	positions, bindings := placement.GetPositions(key, s.Self.Group), s.Replica.GetRecentBindings(stripe.WriteID)
 	return spareHistory{stripe: stripe, positions: &positions, incarnations: &s.view.Incarnations, bindings: &bindings}
 }
 
@@ -129,7 +128,7 @@ func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.Repair
 	}
 	*spec = sharing.RepairSpec{
 		Helpers: spec.Helpers[:0],
-		Epoch:   s.view.Epoch, RepairID: s.repairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
+		Epoch:   s.view.Epoch, RepairID: order.RepairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
 		TargetSlot: order.Target.Slot, Target: getParticipant(order.Target),
 	}
 	for _, helper := range order.Helpers {
@@ -138,42 +137,33 @@ func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.Repair
 	return spec
 }
 
-func (s session) serveContribute(
-	ctx context.Context,
-	requester placement.MemberIndex,
-	request *contributeRequest,
-) (contributeReply, error) {
-	orders := request.orders
-	s.repairID = request.repairID
+func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
-	attesters := s.verifyAttestations(requester, request)
+	itemBuffer, attesters := make([]byte, replica.ItemBufferSize), s.verifyAttestations(requester, orders)
 	var err error
-	names := make([]sharing.WriteName, len(orders))
-	for index := range orders {
-		names[index] = orders[index].getWriteName()
-	}
-	s.readItems(ctx, names, func(index int, item *register.Item) {
-		order, term := &orders[index], &contributions[index]
+	s.readAhead(ctx, replica.TableItems, len(orders), getOrderNames(orders))
+	s.runEachOrder(orders, itemTables, func(index int) {
+		order := &orders[index]
 		if err == nil && byteCount < maxContributionBytes && order.Target.Member == requester &&
 			order.getHelperMembers().Contains(s.Self.Member) && s.mayContribute(order, attesters) {
-			*term = s.computeContribution(contributor, item, order, s.setSpec(&material.Repair, order))
-			byteCount += len(term.data)
-			err = s.logContribution(material, order, term)
+			contributions[index] = s.computeContribution(contributor, itemBuffer, order, s.setSpec(&material.Repair, order))
+			byteCount += len(contributions[index].data)
+			err = s.logContribution(material, order, s.Self.Member, &contributions[index])
 		}
 	})
 	if err != nil || byteCount == 0 {
-		return contributeReply{contributions}, err
+		return contributions, err
 	}
-	return contributeReply{contributions}, s.MessageLog.Sync(ctx)
+	return contributions, s.MessageLog.Sync(ctx)
 }
 
-func (s session) computeContribution(
-	contributor *sharing.Contributor,
-	item *register.Item,
-	order *Order,
-	spec *sharing.RepairSpec,
-) contribution {
+func (s session) computeContribution(contributor *sharing.Contributor, itemBuffer []byte, order *Order, spec *sharing.RepairSpec) contribution {
+	item, isPresent := s.Replica.ReadItem(order.Key, order.WriteID, itemBuffer)
+	if !isPresent {
+		return contribution{}
+	}
+	defer clear(item.Data)
 	// A helper outside the epoch has no pairwise key, so its mask would be known.
 	if item.Stripe != order.Stripe || slices.ContainsFunc(order.Helpers, func(helper Holder) bool {
 		return !s.view.Members.Contains(helper.Member) || helper.Member == s.Self.Member && helper.Slot != item.Slot
@@ -185,8 +175,5 @@ func (s session) computeContribution(
 	if err != nil {
 		return contribution{}
 	}
-	if order.Helpers[0].Member == s.Self.Member {
-		return contribution{data: data, form: form, metadata: &itemMetadata{item.Birth, item.Digests}}
-	}
-	return contribution{data: data, form: form, metadataHash: (&itemMetadata{item.Birth, item.Digests}).computeHash()}
+	return contribution{birth: item.Birth, digests: item.Digests, form: form, data: data}
 }

@@ -1,9 +1,6 @@
 package repair
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -20,8 +17,6 @@ type Envelope struct {
 	Sealed []byte
 	// buffer, if set, holds Sealed.
 	buffer *batchBuffer
-	// elements replaces Sealed in a member's request to itself, which is never encoded.
-	elements any
 }
 
 // ReleaseBuffer reuses the memory of a reply that has been sent. The call is optional.
@@ -83,14 +78,11 @@ type result struct {
 	isSuccess bool
 	// byteCount is the traffic that the element caused beyond this exchange.
 	byteCount uint32
-	// speeds, in the first result of a rebuild, compares the helpers.
-	speeds *roundSpeeds
 }
 
 func (r *result) Code(c *codec.Codec) {
 	c.Bool(&r.isSuccess)
 	codec.Uint(c, &r.byteCount)
-	codec.Optional(c, &r.speeds, (*roundSpeeds).Code)
 }
 
 // Holder is a member with one slot.
@@ -107,15 +99,19 @@ func (h *Holder) Code(c *codec.Codec) {
 
 // Order tells a target to rebuild one item, or a helper to contribute to it.
 type Order struct {
-	Key     placement.KeyID
-	WriteID sharing.WriteID
-	Stripe  uint8
-	Target  Holder
-	Helpers []Holder
+	// RepairID is random, and is set by the target.
+	RepairID [16]byte
+	Key      placement.KeyID
+	WriteID  sharing.WriteID
+	Stripe   uint8
+	Target   Holder
+	Helpers  []Holder
 	// isClaimed is true in a request to a helper if the target claimed the slot for that helper.
 	// grants then holds the members that granted the claim.
 	isClaimed bool
 	grants    placement.MemberSet
+	// attestations is set in the first claimed order of such a request, and covers all of them.
+	attestations *attestations
 }
 
 func (o *Order) getWriteName() sharing.WriteName {
@@ -131,6 +127,7 @@ func (o *Order) getHelperMembers() (members placement.MemberSet) {
 
 // Code implements [codec.Message].
 func (o *Order) Code(c *codec.Codec) {
+	c.Array(o.RepairID[:])
 	o.Key.Code(c)
 	c.Array(o.WriteID[:])
 	codec.Index(c, &o.Stripe, placement.StripeCount)
@@ -138,72 +135,24 @@ func (o *Order) Code(c *codec.Codec) {
 	codec.List(c, &o.Helpers, (*Holder).Code)
 	if c.Bool(&o.isClaimed); o.isClaimed {
 		codec.Index(c, &o.grants, placement.AllMembers+1)
+		codec.Optional(c, &o.attestations, (*attestations).Code)
 	}
 }
 
-// contributeRequest asks one helper for its terms of a batch.
-type contributeRequest struct {
-	repairID [16]byte
-	// isOwnPlan is true if the target is also the owner.
-	isOwnPlan bool
-	// attestations covers all claimed orders, and is nil if there is none.
-	attestations *attestations
-	orders       []Order
-}
-
-func (r *contributeRequest) Code(c *codec.Codec) {
-	c.Array(r.repairID[:])
-	c.Bool(&r.isOwnPlan)
-	codec.Optional(c, &r.attestations, (*attestations).Code)
-	codec.List(c, &r.orders, (*Order).Code)
-	c.Require(len(r.orders) <= maxElementCount)
-}
-
-// contributeReply has a contribution for each order.
-type contributeReply struct{ contributions []contribution }
-
-func (r *contributeReply) Code(c *codec.Codec) {
-	codec.List(c, &r.contributions, (*contribution).Code)
-}
-
-// itemMetadata is what all items of a stripe have in common, beyond the fields of an order.
-type itemMetadata struct {
+// contribution is a helper's masked term of one item. Data is empty if the
+// helper refuses.
+type contribution struct {
 	birth   register.Timestamp
 	digests sharing.StripeDigests
-}
-
-func (m *itemMetadata) Code(c *codec.Codec) {
-	codec.Uint(c, &m.birth)
-	m.digests.Code(c)
-}
-
-// metadataHash is a prefix of SHA-256. A lying helper would need a second preimage of the writer's metadata.
-type metadataHash [16]byte
-
-func (m *itemMetadata) computeHash() metadataHash {
-	input := binary.BigEndian.AppendUint64(make([]byte, 0, 256), uint64(m.birth))
-	for slot := range m.digests {
-		input = append(input, m.digests[slot][:]...)
-	}
-	digest := sha256.Sum256(input)
-	return metadataHash(digest[:])
-}
-
-// contribution is a helper's masked term of one item. data is empty if the helper refuses.
-type contribution struct {
-	data []byte
-	form sharing.Form
-	// The first helper of an order sends metadata, and each other one its metadataHash.
-	metadata     *itemMetadata
-	metadataHash metadataHash
+	form    sharing.Form
+	data    []byte
 }
 
 func (m *contribution) Code(c *codec.Codec) {
-	if c.Bytes(&m.data); len(m.data) == 0 {
-		return
+	codec.Uint(c, &m.birth)
+	for slot := range m.digests {
+		c.Array(m.digests[slot][:])
 	}
 	m.form.Code(c)
-	if codec.Optional(c, &m.metadata, (*itemMetadata).Code); m.metadata == nil {
-		c.Array(m.metadataHash[:])
-	}
+	c.Bytes(&m.data)
 }

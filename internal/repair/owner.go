@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"slices"
 	"sync/atomic"
 
 	"sharevault/internal/placement"
@@ -14,8 +13,8 @@ import (
 )
 
 const (
-	// maxBatchSize is the number of keys in one step, which share about 25 exchanges and 18 syncs.
-	maxBatchSize = 1536
+	// maxBatchSize is the number of keys in one step.
+	maxBatchSize = 512
 	// maxElementCount bounds the elements of one request.
 	maxElementCount = maxBatchSize * placement.SlotsPerStripe
 	// maxReportedByteCount bounds what one member's results charge to the owner's budget. A target
@@ -41,15 +40,10 @@ type Finding struct {
 	IsUndecodable                              bool
 	// MissingShareCount counts the shares among the missing slots.
 	MissingShareCount int
-	// IsDeferred is true if the next step needs a spare, which must wait for an absent member.
-	IsDeferred bool
 	// IsOwned is true if this member is the key's owner.
 	IsOwned bool
 	// IsHandoff is true in a handoff group, and AwaitsReturn if the stripe is also whole.
 	IsHandoff, AwaitsReturn bool
-	// margin is the spare margin by this member's bindings, if hasMargin is true.
-	margin    int
-	hasMargin bool
 }
 
 // stripeTask is the work for one key in one step.
@@ -75,8 +69,7 @@ func (t *stripeTask) getWriteName() sharing.WriteName {
 
 // ListOwnedKeys returns the keys in bucket that this member reconciles in view.
 func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.KeyID {
-	keys, _, _ := a.listKeysToInspect(view, nil, bucket)
-	return keys
+	return a.ListKeysToInspect(view, nil, bucket)
 }
 
 // IsGroupReady reports whether every member of view has caught up.
@@ -85,10 +78,7 @@ func (a *Agent) IsGroupReady(ctx context.Context, view *View) bool {
 	return answered == view.Members
 }
 
-func (s session) takeInventory(
-	ctx context.Context,
-	names *memberBatches[sharing.WriteName],
-) ([placement.GroupSize][]Holding, placement.MemberSet) {
+func (s session) takeInventory(ctx context.Context, names *memberBatches[sharing.WriteName]) ([placement.GroupSize][]Holding, placement.MemberSet) {
 	// Every member answered the survey, so one without names needs no empty request.
 	var omitted placement.MemberSet
 	if s.survey != nil {
@@ -119,24 +109,21 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	findings = make([]Finding, len(keys))
 	var names memberBatches[sharing.WriteName]
 	held := make([]stripeTask, 0, len(keys))
-	stripes := s.readStripes(ctx, keys)
-	s.runEach(len(keys), func(index int) {
+	getName := func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} }
+	s.readAhead(ctx, replica.TableRecords, len(keys), getName)
+	s.runEachWrite(len(keys), getName, recordTables, func(index int) {
 		key := keys[index]
-		isHeld := stripes[index] != nil
-		findings[index] = Finding{Key: key, IsComplete: !isHeld, margin: placement.SpareCount, hasMargin: !isHeld}
-		if isHeld {
+		stripe, isHeld := s.Replica.GetStripe(key)
+		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
 			findings[index].IsUnverified = true // Until the inventory succeeds.
-			held = append(held, stripeTask{finding: &findings[index]})
-			task := &held[len(held)-1]
-			task.status = taskStatus{
-				Key:       key,
-				Stripe:    *stripes[index],
-				Positions: placement.GetPositions(key, s.Self.Group),
-			}
-			task.status.Asked = s.chooseInventoryMembers(&task.status)
+			task := stripeTask{finding: &findings[index], status: taskStatus{
+				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group),
+			}}
+			task.status.Asked = s.chooseInventoryMembers(key, &stripe)
 			for member := range task.status.Asked.All() {
 				names.addElement(member, task.getWriteName())
 			}
+			held = append(held, task)
 		}
 	})
 	var preference [4]byte
@@ -148,14 +135,6 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		return findings, nil
 	}
 	status := &StripeStatus{Incarnations: s.view.Incarnations, Answered: answered, Awaited: s.view.Members &^ answered}
-	status.Avoided = s.speedTracker.getSlowMembers()
-	if s.survey != nil {
-		status.Finished = s.finishes.getFinishedMembers(
-			s.view.Epoch,
-			s.Self.Member,
-			s.Runtime.GetTime(),
-		) &^ status.Avoided
-	}
 	s.runEach(len(held), func(index int) {
 		task := &held[index]
 		task.status.Answered = answered
@@ -167,9 +146,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		for position, member := range status.Positions {
 			if assumed.Contains(member) {
 				status.Holdings[member] = Holding{
-					HasItem:  position < placement.SlotsPerStripe,
-					Slot:     sharing.Slot(position % placement.SlotsPerStripe),
-					Bindings: status.Holdings[s.Self.Member].Bindings,
+					HasItem: position < placement.SlotsPerStripe, Slot: sharing.Slot(position % placement.SlotsPerStripe), Bindings: status.Holdings[s.Self.Member].Bindings,
 				}
 			}
 		}
@@ -177,9 +154,6 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
 		finding.MissingShareCount, finding.UnplacedCount, finding.IsUnverified = plan.GetMissingShareCount(), plan.UnplacedCount, plan.Unknown != 0
-		history := plan.getSpareHistory(status)
-		history.bindings = &status.Holdings[s.Self.Member].Bindings
-		finding.margin, finding.hasMargin = history.computeMargin(s.view.Members), answered.Contains(s.Self.Member)
 		finding.IsOwned = GetOwner(&task.status.Positions, s.view.Members) == s.Self.Member
 		finding.IsHandoff = task.status.Stripe.IsHandoff
 		finding.AwaitsReturn = finding.IsHandoff && plan.Available == sharing.AllSlots
@@ -192,20 +166,12 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 
 // RepairStripes performs one step for each of keys. It returns their findings,
 // and the number of bytes that it moved between nodes.
-func (a *Agent) RepairStripes(
-	ctx context.Context,
-	view *View,
-	keys []placement.KeyID,
-) (findings []Finding, byteCount int) {
+func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.KeyID) (findings []Finding, byteCount int) {
 	return session{Agent: a, view: view}.repairStripes(ctx, keys, true)
 }
 
 // repairStripes also returns whole handoff stripes if mayReturn is true.
-func (s session) repairStripes(
-	ctx context.Context,
-	keys []placement.KeyID,
-	mayReturn bool,
-) (findings []Finding, byteCount int) {
+func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayReturn bool) (findings []Finding, byteCount int) {
 	s.wireBytes = new(atomic.Int64)
 	findings, tasks := s.planStripes(ctx, keys)
 	byteCount = s.executePlans(ctx, tasks, mayReturn)
@@ -221,6 +187,10 @@ func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayRetur
 	var undecodable []placement.KeyID
 	for _, task := range tasks {
 		task.finding.IsComplete = task.plan.IsFinal && !task.status.Stripe.IsHandoff
+		for _, spare := range task.plan.Releases {
+			releases.addElement(spare.Member, task.getWriteName())
+			releaseTasks.addElement(spare.Member, task)
+		}
 		if task.finding.AwaitsReturn && mayReturn {
 			returns = append(returns, task)
 		}
@@ -230,16 +200,6 @@ func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayRetur
 	}
 	s.copyBindings(ctx, tasks)
 	byteCount = s.sendOrders(ctx, tasks)
-	for _, task := range tasks {
-		spares := task.plan.Releases
-		if task.finding.HasProgressed {
-			spares = slices.Concat(spares, task.plan.LaterReleases)
-		}
-		for _, spare := range spares {
-			releases.addElement(spare.Member, task.getWriteName())
-			releaseTasks.addElement(spare.Member, task)
-		}
-	}
 	results, answered := callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
 	applyResults(&releaseTasks, &results, answered, func(*Finding) {})
 	s.learnStates(ctx, undecodable)
@@ -262,22 +222,12 @@ func (s session) sendOrders(ctx context.Context, tasks []*stripeTask) (byteCount
 		s.waitForBudget(keyCount)
 	}
 	results, answered := callMembers[result](ctx, s, protocol.TypeRebuild, orders.members, orders.getBatch)
-	for target := range answered.All() {
-		if speeds := results[target][0].speeds; speeds != nil {
-			s.speedTracker.recordRound(*speeds)
-		}
-	}
 	return applyResults(&orderTasks, &results, answered, func(finding *Finding) { finding.AwaitingCount-- })
 }
 
 // applyResults updates the finding of each task from its result, and returns the
 // sum of their byte counts.
-func applyResults(
-	tasks *memberBatches[*stripeTask],
-	results *[placement.GroupSize][]result,
-	answered placement.MemberSet,
-	onSuccess func(*Finding),
-) (byteCount int) {
+func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSize][]result, answered placement.MemberSet, onSuccess func(*Finding)) (byteCount int) {
 	for member := range tasks.members.All() {
 		reportedByteCount := 0
 		for index, task := range tasks.batches[member] {
@@ -296,23 +246,27 @@ func applyResults(
 	return byteCount
 }
 
-// copyBindings sends the bindings of tasks to the members that lack one. No order depends on the result.
+// copyBindings sends the bindings of tasks to all members if one lacks them. No order depends
+// on the result.
 func (s session) copyBindings(ctx context.Context, tasks []*stripeTask) {
-	var requests memberBatches[bindRequest]
+	var requests []bindRequest
+	var findings []*Finding
 	for _, task := range tasks {
-		for member := range task.plan.Unbound.All() {
-			requests.addElement(member, bindRequest{task.getWriteName(), task.plan.Bindings})
+		if task.plan.NeedsBind {
+			requests, findings = append(requests, bindRequest{task.getWriteName(), task.plan.Bindings}), append(findings, task.finding)
 		}
 	}
-	results, answered := callMembers[result](ctx, s, protocol.TypeBind, requests.members, requests.getBatch)
-	for _, task := range tasks {
-		informed := task.status.Answered &^ task.plan.Unbound
-		for member := range (task.plan.Unbound & answered).All() {
-			if results[member][0].isSuccess {
-				informed = informed.Add(member)
+	if len(requests) == 0 {
+		return
+	}
+	results, answered := callMembers[result](ctx, s, protocol.TypeBind, tasks[0].status.Answered, func(placement.MemberIndex) []bindRequest { return requests })
+	for index, finding := range findings {
+		successCount := 0
+		for member := range answered.All() {
+			if results[member][index].isSuccess {
+				successCount++
 			}
-			results[member] = results[member][1:]
 		}
-		task.finding.IsComplete = task.finding.IsComplete && informed.Count() >= placement.MinActiveMemberCount
+		finding.IsComplete = finding.IsComplete && successCount >= placement.MinActiveMemberCount
 	}
 }

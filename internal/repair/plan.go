@@ -27,24 +27,19 @@ type StripeStatus struct {
 	Answered placement.MemberSet
 	// Awaited holds the members that did not answer but are expected back soon.
 	// Their slots do not move to spares.
-	Awaited placement.MemberSet
-	// Avoided holds the members that are helpers only if 3 others do not suffice.
-	Avoided placement.MemberSet
-	// Finished holds the members that take a slot before other unused spares.
-	Finished placement.MemberSet
+	Awaited  placement.MemberSet
 	Holdings [placement.GroupSize]Holding
 }
 
 // Plan is the next step for one stripe.
 type Plan struct {
 	// Bindings is the union of the members' bindings, and of those that the targets of Orders
-	// will claim. Unbound holds the members that lack one of the former.
-	Bindings replica.Bindings
-	Unbound  placement.MemberSet
-	Orders   []Order
-	// Releases names the spares whose item its home also holds, and LaterReleases those whose
-	// item it holds once Orders succeed.
-	Releases, LaterReleases []Holder
+	// will claim. NeedsBind is true if a member lacks one of the former.
+	Bindings  replica.Bindings
+	NeedsBind bool
+	Orders    []Order
+	// Releases names the spares whose item its home also holds.
+	Releases []Holder
 	// Holders holds a member that stores each slot of Available.
 	Holders   [placement.SlotsPerStripe]placement.MemberIndex
 	Available sharing.SlotSet
@@ -73,7 +68,7 @@ func (p *Plan) GetMissingShareCount() int {
 }
 
 // HasWork reports whether the stripe differs from its intended state.
-func (p *Plan) HasWork() bool { return p.AwaitingCount > 0 || len(p.Releases) > 0 || p.Unbound != 0 }
+func (p *Plan) HasWork() bool { return p.AwaitingCount > 0 || len(p.Releases) > 0 || p.NeedsBind }
 
 // PlanRepair returns the next step for status. preference selects among equally
 // good sets of helpers.
@@ -92,9 +87,7 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 		}
 	}
 	for member := range status.Answered.All() {
-		if status.Holdings[member].Bindings != plan.Bindings {
-			plan.Unbound = plan.Unbound.Add(member)
-		}
+		plan.NeedsBind = plan.NeedsBind || status.Holdings[member].Bindings != plan.Bindings
 	}
 	canDecode := false
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
@@ -110,7 +103,11 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 	home, isAvailable := status.Positions[slot], p.Available.Contains(slot)
 	switch {
 	case isAvailable && p.Holders[slot] == home:
-		p.Releases = status.appendSpareHolders(p.Releases, slot)
+		for _, spare := range status.Positions[placement.SlotsPerStripe:] {
+			if holding := &status.Holdings[spare]; status.Answered.Contains(spare) && holding.HasItem && holding.Slot == slot {
+				p.Releases = append(p.Releases, Holder{Member: spare, Slot: slot})
+			}
+		}
 		return false
 	case isAvailable && !status.Answered.Contains(home):
 		p.IsFinal = p.IsFinal && !status.Awaited.Contains(home)
@@ -120,7 +117,7 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 		return false
 	}
 	p.AwaitingCount++
-	helperSlots, canDecode := p.chooseHelpers(status, slot, preference)
+	helperSlots, canDecode := sharing.ChooseHelpers(int(status.Stripe.Index), slot, p.Available&^sharing.SlotSet(0).Add(slot), preference)
 	target, hasTarget := home, status.Answered.Contains(home)
 	if canDecode && !hasTarget {
 		if target, hasTarget = p.bindSpare(status, slot); !hasTarget {
@@ -131,34 +128,9 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 	}
 	if canDecode && hasTarget {
 		p.addOrder(status.Key, &status.Stripe, Holder{Member: target, Slot: slot}, helperSlots)
-		p.LaterReleases = status.appendSpareHolders(p.LaterReleases, slot)
 	}
-	p.IsFinal = p.IsFinal && canDecode && hasTarget
+	p.IsFinal = p.IsFinal && canDecode && hasTarget && !isAvailable
 	return canDecode && !isAvailable
-}
-
-func (s *StripeStatus) appendSpareHolders(holders []Holder, slot sharing.Slot) []Holder {
-	for _, spare := range s.Positions[placement.SlotsPerStripe:] {
-		if holding := &s.Holdings[spare]; s.Answered.Contains(spare) && holding.HasItem && holding.Slot == slot {
-			holders = append(holders, Holder{Member: spare, Slot: slot})
-		}
-	}
-	return holders
-}
-
-func (p *Plan) chooseHelpers(status *StripeStatus, slot sharing.Slot, preference uint32) (sharing.SlotSet, bool) {
-	available := p.Available.Remove(slot)
-	preferred := available
-	for other := range available.All() {
-		if status.Avoided.Contains(p.Holders[other]) {
-			preferred = preferred.Remove(other)
-		}
-	}
-	helpers, canDecode := sharing.ChooseHelpers(int(status.Stripe.Index), slot, preferred, preference)
-	if preferred == available || canDecode && helpers.Count() < placement.SharesPerStripe {
-		return helpers, canDecode
-	}
-	return sharing.ChooseHelpers(int(status.Stripe.Index), slot, available, preference)
 }
 
 func (p *Plan) addOrder(key placement.KeyID, stripe *replica.Stripe, target Holder, helperSlots sharing.SlotSet) {
@@ -192,14 +164,9 @@ func (p *Plan) isSpareAwaited(status *StripeStatus, slot sharing.Slot) bool {
 }
 
 func (p *Plan) bindSpare(status *StripeStatus, slot sharing.Slot) (placement.MemberIndex, bool) {
-	history := p.getSpareHistory(status)
-	spare, isFound := history.chooseSpare(slot, status.Answered)
+	spare, isFound := p.getSpareHistory(status).chooseSpare(slot, status.Answered)
 	if !isFound {
 		return 0, false
-	}
-	idleSpare, hasIdleSpare := history.chooseSpare(slot, status.Answered&status.Finished)
-	if hasIdleSpare && history.getSlots(spare) == 0 {
-		spare = idleSpare
 	}
 	member := status.Positions[placement.SlotsPerStripe+spare]
 	p.Bindings[spare] = replica.Binding{Incarnation: status.Incarnations[member], Slots: sharing.SlotSet(0).Add(slot)}

@@ -45,14 +45,7 @@ func TestPlanRepair(t *testing.T) {
 			}
 			s.Answered, s.Awaited = withoutHome.Remove(7), 1<<7
 		}, nil, nil, false, false},
-		{
-			"two absent homes",
-			func(s *StripeStatus) { s.Answered = withoutHome.Remove(5) },
-			[]Holder{{7, 2}, {8, 5}},
-			nil,
-			false,
-			true,
-		},
+		{"two absent homes", func(s *StripeStatus) { s.Answered = withoutHome.Remove(5) }, []Holder{{7, 2}, {8, 5}}, nil, false, true},
 		{"spare that the writer used for another slot", func(s *StripeStatus) {
 			s.Answered, s.Stripe.WriterSpares = withoutHome, register.SpareSlots{1 << 3}
 		}, []Holder{{8, 2}}, nil, false, true},
@@ -62,44 +55,16 @@ func TestPlanRepair(t *testing.T) {
 		{"no unused spare", func(s *StripeStatus) {
 			s.Answered, s.Stripe.WriterSpares = withoutHome, register.SpareSlots{1, 1, 1}
 		}, nil, nil, false, false},
-		{
-			"spare bound to another slot",
-			func(s *StripeStatus) { bindFirstSpare(s, 2, 1<<3) },
-			[]Holder{{8, 2}},
-			nil,
-			true,
-			true,
-		},
-		{
-			"spare with conflicting bindings",
-			func(s *StripeStatus) { bindFirstSpare(s, 2, 1<<2|1<<3) },
-			[]Holder{{8, 2}},
-			nil,
-			true,
-			true,
-		},
-		{
-			"binding of a replaced spare",
-			func(s *StripeStatus) { bindFirstSpare(s, 1, 1<<3) },
-			[]Holder{{7, 2}},
-			nil,
-			true,
-			true,
-		},
+		{"spare bound to another slot", func(s *StripeStatus) { bindFirstSpare(s, 2, 1<<3) }, []Holder{{8, 2}}, nil, true, true},
+		{"spare with conflicting bindings", func(s *StripeStatus) { bindFirstSpare(s, 2, 1<<2|1<<3) }, []Holder{{8, 2}}, nil, true, true},
+		{"binding of a replaced spare", func(s *StripeStatus) { bindFirstSpare(s, 1, 1<<3) }, []Holder{{7, 2}}, nil, true, true},
 		{"spare holds the slot of an absent home", func(s *StripeStatus) {
 			s.Answered, s.Holdings[7] = withoutHome, s.Holdings[2]
 		}, nil, nil, false, true},
 		{"spare holds the slot of a returned home", func(s *StripeStatus) {
 			s.Holdings[7], s.Holdings[2] = s.Holdings[2], Holding{}
-		}, []Holder{{2, 2}}, []Holder{{7, 2}}, false, true},
-		{
-			"spare and home hold the slot",
-			func(s *StripeStatus) { s.Holdings[8] = s.Holdings[2] },
-			nil,
-			[]Holder{{8, 2}},
-			false,
-			true,
-		},
+		}, []Holder{{2, 2}}, nil, false, false},
+		{"spare and home hold the slot", func(s *StripeStatus) { s.Holdings[8] = s.Holdings[2] }, nil, []Holder{{8, 2}}, false, true},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -110,10 +75,8 @@ func TestPlanRepair(t *testing.T) {
 			for _, order := range plan.Orders {
 				targets = append(targets, order.Target)
 			}
-			if !slices.Equal(targets, testCase.expectedTargets) || !slices.Equal(slices.Concat(plan.Releases, plan.LaterReleases), testCase.expectedReleases) ||
-				(plan.Unbound != 0) != testCase.expectedBind ||
-				plan.IsFinal != testCase.expectedFinal ||
-				plan.IsUndecodable {
+			if !slices.Equal(targets, testCase.expectedTargets) || !slices.Equal(plan.Releases, testCase.expectedReleases) ||
+				plan.NeedsBind != testCase.expectedBind || plan.IsFinal != testCase.expectedFinal || plan.IsUndecodable {
 				t.Errorf("plan is %+v, expected %+v", plan, testCase)
 			}
 		})
@@ -123,11 +86,7 @@ func TestPlanRepair(t *testing.T) {
 func TestPlanRepairReportsUndecodableStripe(t *testing.T) {
 	status := newWholeStatus()
 	clear(status.Holdings[:5])
-	if plan := PlanRepair(
-		status,
-		0,
-	); !plan.IsUndecodable || plan.IsFinal || len(plan.Orders) > 0 ||
-		plan.GetMissingCount() != 5 {
+	if plan := PlanRepair(status, 0); !plan.IsUndecodable || plan.IsFinal || len(plan.Orders) > 0 || plan.GetMissingCount() != 5 {
 		t.Errorf("plan for 2 surviving items is %+v, expected an undecodable stripe without orders", plan)
 	}
 }
@@ -137,9 +96,7 @@ func TestPlanRepairDoesNotCountTheSlotsOfAwaitedMembersAsMissing(t *testing.T) {
 	status.Awaited = 1<<0 | 1<<1 | 1<<3
 	status.Answered &^= status.Awaited
 	plan := PlanRepair(status, 0)
-	if plan.AwaitingCount != 0 || plan.GetMissingCount() != 0 || plan.GetMissingShareCount() != 0 ||
-		plan.IsUndecodable ||
-		plan.IsFinal {
+	if plan.AwaitingCount != 0 || plan.GetMissingCount() != 0 || plan.GetMissingShareCount() != 0 || plan.IsUndecodable || plan.IsFinal {
 		t.Errorf("plan with 3 awaited homes is %+v, expected no missing item and another step", plan)
 	}
 }
@@ -166,19 +123,13 @@ func TestPlanRepairOverManyOutages(t *testing.T) {
 				received[order.Target.Member] = order.Target.Slot
 			}
 			for _, spare := range plan.Releases {
-				if home := placement.MemberIndex(
-					spare.Slot,
-				); !status.Answered.Contains(home) ||
-					!status.Holdings[home].HasItem {
+				if home := placement.MemberIndex(spare.Slot); !status.Answered.Contains(home) || !status.Holdings[home].HasItem {
 					t.Fatalf("spare %+v is released although its home lacks the item", spare)
 				}
 				status.Holdings[spare.Member].HasItem = false
 			}
 			for _, order := range plan.Orders {
 				status.Holdings[order.Target.Member] = Holding{HasItem: true, Slot: order.Target.Slot}
-			}
-			for _, spare := range plan.LaterReleases {
-				status.Holdings[spare.Member].HasItem = !status.Holdings[spare.Slot].HasItem
 			}
 			for member := range status.Answered.All() {
 				status.Holdings[member].Bindings = plan.Bindings
@@ -188,18 +139,12 @@ func TestPlanRepairOverManyOutages(t *testing.T) {
 }
 
 func checkPlannedOrder(t *rapid.T, status *StripeStatus, order *Order) {
-	spec := session{
-		view: &View{Epoch: placement.Epoch{Number: 1}, Incarnations: status.Incarnations},
-	}.setSpec(
-		new(sharing.RepairSpec),
-		order,
-	)
+	spec := session{view: &View{Epoch: placement.Epoch{Number: 1}, Incarnations: status.Incarnations}}.setSpec(new(sharing.RepairSpec), order)
 	if err := spec.Validate(); err != nil || !status.Answered.Contains(order.Target.Member) {
 		t.Fatalf("order %+v for members %010b: error %v", order, status.Answered, err)
 	}
 	for _, helper := range order.Helpers {
-		if holding := status.Holdings[helper.Member]; !status.Answered.Contains(helper.Member) || !holding.HasItem ||
-			holding.Slot != helper.Slot {
+		if holding := status.Holdings[helper.Member]; !status.Answered.Contains(helper.Member) || !holding.HasItem || holding.Slot != helper.Slot {
 			t.Fatalf("helper %+v did not report its slot", helper)
 		}
 	}

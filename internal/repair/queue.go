@@ -23,9 +23,7 @@ type queue struct {
 	ready   [urgencyCount][]placement.KeyID
 	// delayed holds the keys to retry, by backoff; each list is in order of time.
 	delayed [maxRetryShift + 1][]delayedKey
-	// deferred holds the keys that wait for releaseDeferredKeys.
-	deferred []placement.KeyID
-	totals   Backlog
+	totals  Backlog
 }
 
 type queueEntry struct {
@@ -115,23 +113,9 @@ func (q *queue) addKey(finding *Finding) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	previous, isPresent := q.entries[finding.Key]
-	entry := q.updateEntry(queueEntry{isRequeued: isPresent, missingShareCount: previous.missingShareCount}, finding)
-	switch {
-	case isPresent:
-	case finding.IsDeferred:
-		q.deferred = append(q.deferred, finding.Key)
-	default:
+	if entry := q.updateEntry(queueEntry{isRequeued: isPresent, missingShareCount: previous.missingShareCount}, finding); !isPresent {
 		q.markReady(finding.Key, entry)
 	}
-}
-
-func (q *queue) releaseDeferredKeys() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, key := range q.deferred {
-		q.markReady(key, q.entries[key])
-	}
-	q.deferred = nil
 }
 
 // addUnconfirmedKey queues key without changing the counts of incomplete stripes.
@@ -196,9 +180,6 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 		if delete(q.entries, finding.Key); len(q.entries) == 0 {
 			q.entries, q.ready = nil, [urgencyCount][]placement.KeyID{} // A map does not shrink.
 		}
-	case finding.IsDeferred:
-		q.updateEntry(queueEntry{}, finding)
-		q.deferred = append(q.deferred, finding.Key)
 	case finding.HasProgressed:
 		q.markReady(finding.Key, q.updateEntry(queueEntry{isUnconfirmed: entry.isUnconfirmed && finding.MissingCount == 0}, finding))
 	default:

@@ -24,8 +24,9 @@ const (
 	// a claim, also if this member and a liar were among those.
 	donorQuorum = 6
 	// maxLostMemberCount members can lose their bindings and still find donorQuorum donors.
-	maxLostMemberCount  = placement.GroupSize - donorQuorum
-	shardCount          = replica.BindingShardCount
+	maxLostMemberCount = placement.GroupSize - donorQuorum
+	// prefixCount is the number of prefixes by which a store lists write IDs.
+	prefixCount         = 1 << 16
 	maxPageBindingCount = 8192
 )
 
@@ -45,28 +46,36 @@ const (
 // bindingRecovery is the progress of one life towards complete bindings.
 type bindingRecovery struct {
 	state atomic.Uint32
-	// nextShards holds the first shard that has yet to be merged from each donor.
-	nextShards   [placement.GroupSize]uint32
+	// nextPrefixes holds the first prefix that has yet to be merged from each donor.
+	nextPrefixes [placement.GroupSize]uint32
 	attemptCount int
 	// writes is sorted by write ID, and is nil until a donor has a binding that this member lacks.
 	writes []sharing.WriteName
 }
 
-// bindingsPageRequest asks for the bindings from firstShard on. With shardCount it asks only for the state.
-type bindingsPageRequest struct{ firstShard uint32 }
+// bindingsPageRequest asks for the bindings from firstPrefix on. With prefixCount it asks only for the state.
+type bindingsPageRequest struct{ firstPrefix uint32 }
 
-func (r *bindingsPageRequest) Code(c *codec.Codec) { codec.Index(c, &r.firstShard, shardCount+1) }
+func (r *bindingsPageRequest) Code(c *codec.Codec) { codec.Index(c, &r.firstPrefix, prefixCount+1) }
 
 type bindingsPage struct {
-	state     bindingState
-	nextShard uint32
-	entries   []replica.WriteBindings
+	state      bindingState
+	nextPrefix uint32
+	entries    []writeBindings
+}
+
+type writeBindings struct {
+	writeID  sharing.WriteID
+	bindings replica.Bindings
 }
 
 func (p *bindingsPage) Code(c *codec.Codec) {
 	codec.Index(c, &p.state, bindingStateCount)
-	codec.Index(c, &p.nextShard, shardCount+1)
-	codec.List(c, &p.entries, (*replica.WriteBindings).Code)
+	codec.Index(c, &p.nextPrefix, prefixCount+1)
+	codec.List(c, &p.entries, func(entry *writeBindings, c *codec.Codec) {
+		c.Array(entry.writeID[:])
+		entry.bindings.Code(c)
+	})
 }
 
 func (a *Agent) getBindingState() bindingState { return bindingState(a.recovery.state.Load()) }
@@ -90,28 +99,16 @@ func (a *Agent) GetSpareSlots(name sharing.WriteName) register.SpareSlots {
 			slots[spare] = s.getSpareHistory(name.Key, &stripe).getSlots(spare)
 		}
 	}
-	if a.Replica.SaveBindings() != nil {
-		return stripe.WriterSpares
-	}
 	return slots
 }
 
-// syncBindings returns once all earlier changes of the replica are durable, those of bindings too.
-func (a *Agent) syncBindings(ctx context.Context) error {
-	if err := a.Replica.SaveBindings(); err != nil {
-		return err
-	}
-	return a.Sync(ctx)
-}
-
-// MaintainBindings makes one attempt to complete the bindings, or else closes an idle lease and
-// compacts their log. Calls must not be concurrent.
+// MaintainBindings makes one attempt to complete the bindings, or else closes an idle lease.
+// Calls must not be concurrent.
 func (a *Agent) MaintainBindings(ctx context.Context) error {
 	s := session{Agent: a, view: a.GetView()}
 	switch {
 	case a.HasCompleteBindings():
-		waitForDisk := func() error { return a.Sync(ctx) }
-		return errors.Join(s.recordFirstLease(ctx), a.closeIdleLease(ctx), a.Replica.CompactBindings(waitForDisk))
+		return errors.Join(s.recordFirstLease(ctx), a.closeIdleLease(ctx))
 	case s.view == nil || !a.Replica.IsReady():
 		return nil
 	case a.getBindingState() == bindingsUnverified:
@@ -131,7 +128,7 @@ func (a *Agent) MaintainBindings(ctx context.Context) error {
 // recordFirstLease makes the loss of the bindings detectable that a release without leases stored.
 func (s session) recordFirstLease(ctx context.Context) error {
 	if known, _ := s.Replica.GetOwnLease(); known.Number != 0 || s.view == nil ||
-		s.Replica.CountBindings() == 0 {
+		s.Replica.Storage.Count(replica.TableBindings) == 0 {
 		return nil
 	}
 	defer s.releaseLease()
@@ -139,11 +136,19 @@ func (s session) recordFirstLease(ctx context.Context) error {
 }
 
 func (s session) serveBindingsPage(request *bindingsPageRequest) (bindingsPage, error) {
-	page := bindingsPage{state: s.getBindingState(), nextShard: request.firstShard}
-	s.runEach(shardCount-int(page.nextShard), func(int) {
+	page := bindingsPage{state: s.getBindingState(), nextPrefix: request.firstPrefix}
+	if s.Replica.Storage.Count(replica.TableBindings) == 0 {
+		page.nextPrefix = prefixCount
+	}
+	s.runEach(prefixCount-int(page.nextPrefix), func(int) {
 		if len(page.entries) < maxPageBindingCount {
-			page.entries = s.Replica.ListBindings(page.entries, int(page.nextShard))
-			page.nextShard++
+			for _, id := range s.Replica.Storage.ListIDs(replica.TableBindings, uint16(page.nextPrefix)) {
+				page.entries = append(
+					page.entries,
+					writeBindings{sharing.WriteID(id), s.Replica.GetBindings(sharing.WriteID(id))},
+				)
+			}
+			page.nextPrefix++
 		}
 	})
 	return page, nil
@@ -152,7 +157,7 @@ func (s session) serveBindingsPage(request *bindingsPageRequest) (bindingsPage, 
 func (s session) fetchPages(
 	ctx context.Context,
 	members placement.MemberSet,
-	firstShard uint32,
+	firstPrefix uint32,
 ) ([placement.GroupSize][]bindingsPage, placement.MemberSet) {
 	return callMembers[bindingsPage](
 		ctx,
@@ -160,7 +165,7 @@ func (s session) fetchPages(
 		protocol.TypeListBindings,
 		members,
 		func(placement.MemberIndex) []bindingsPageRequest {
-			return []bindingsPageRequest{{firstShard}}
+			return []bindingsPageRequest{{firstPrefix}}
 		},
 	)
 }
@@ -169,7 +174,7 @@ func (s session) fetchPages(
 // theirs for that, it marks all spares as used.
 func (s session) recoverBindings(ctx context.Context) error {
 	known, _ := s.Replica.GetOwnLease()
-	pages, answered := s.fetchPages(ctx, s.view.Members, shardCount)
+	pages, answered := s.fetchPages(ctx, s.view.Members, prefixCount)
 	var donors []placement.MemberIndex
 	lostCount := 0
 	for member := range answered.All() {
@@ -205,8 +210,8 @@ func (s session) recoverBindings(ctx context.Context) error {
 func (s session) mergeDonors(ctx context.Context, donors []placement.MemberIndex) (err error) {
 	progress := &s.recovery
 	countMerged := func() (count int) {
-		for _, shard := range progress.nextShards {
-			count += int(shard / shardCount)
+		for _, prefix := range progress.nextPrefixes {
+			count += int(prefix / prefixCount)
 		}
 		return count
 	}
@@ -225,23 +230,23 @@ func (s session) mergeDonors(ctx context.Context, donors []placement.MemberIndex
 // mergeDonor transfers every binding. Section digests would be cheaper, but a member can choose
 // bindings that make two of them collide.
 func (s session) mergeDonor(ctx context.Context, donor placement.MemberIndex) error {
-	for next := &s.recovery.nextShards[donor]; *next < shardCount; {
+	for next := &s.recovery.nextPrefixes[donor]; *next < prefixCount; {
 		pages, answered := s.fetchPages(ctx, placement.MemberSet(0).Add(donor), *next)
-		if answered == 0 || pages[donor][0].state < bindingsComplete || pages[donor][0].nextShard <= *next {
-			return fmt.Errorf("member %d did not return its bindings from shard %d", donor, *next)
+		if answered == 0 || pages[donor][0].state < bindingsComplete || pages[donor][0].nextPrefix <= *next {
+			return fmt.Errorf("member %d did not return its bindings from prefix %d", donor, *next)
 		}
 		if err := s.mergePage(ctx, pages[donor][0].entries); err != nil {
 			return err
 		}
-		*next = pages[donor][0].nextShard
+		*next = pages[donor][0].nextPrefix
 	}
 	return nil
 }
 
-func (s session) mergePage(ctx context.Context, entries []replica.WriteBindings) (err error) {
-	var missing []replica.WriteBindings
+func (s session) mergePage(ctx context.Context, entries []writeBindings) (err error) {
+	var missing []writeBindings
 	s.runEach(len(entries), func(index int) {
-		if !s.Replica.GetBindings(entries[index].WriteID).Covers(entries[index].Bindings) {
+		if !s.Replica.GetBindings(entries[index].writeID).Covers(entries[index].bindings) {
 			missing = append(missing, entries[index])
 		}
 	})
@@ -252,14 +257,14 @@ func (s session) mergePage(ctx context.Context, entries []replica.WriteBindings)
 	s.runEach(len(missing), func(index int) {
 		position, isFound := slices.BinarySearchFunc(
 			writes,
-			sharing.WriteName{WriteID: missing[index].WriteID},
+			sharing.WriteName{WriteID: missing[index].writeID},
 			compareWriteIDs,
 		)
 		if isFound && err == nil {
-			err = s.restoreBindings(writes[position], missing[index].Bindings)
+			err = s.restoreBindings(writes[position], missing[index].bindings)
 		}
 	})
-	return errors.Join(err, s.syncBindings(ctx))
+	return errors.Join(err, s.Sync(ctx))
 }
 
 func compareWriteIDs(a, b sharing.WriteName) int { return bytes.Compare(a.WriteID[:], b.WriteID[:]) }
@@ -311,7 +316,7 @@ func (s session) exhaustSpares(ctx context.Context) error {
 				err = s.restoreBindings(batch[index], bindings)
 			}
 		})
-		if err = errors.Join(err, s.syncBindings(ctx)); err != nil {
+		if err = errors.Join(err, s.Sync(ctx)); err != nil {
 			break
 		}
 	}

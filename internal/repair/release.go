@@ -5,7 +5,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
-	"sharevault/internal/register"
+	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -15,10 +15,16 @@ func (s session) serveRelease(ctx context.Context, names []sharing.WriteName) []
 	results := make([]result, len(names))
 	var requests memberBatches[sharing.WriteName]
 	var indexes memberBatches[int]
-	s.readItems(ctx, names, func(index int, item *register.Item) {
-		positions := placement.GetPositions(item.Key, s.Self.Group)
-		if positions.FindPosition(s.Self.Member) >= placement.SlotsPerStripe {
-			requests.addElement(positions[item.Slot], names[index])
+	itemBuffer := make([]byte, replica.ItemBufferSize)
+	s.runEach(len(names), func(index int) {
+		name, positions := names[index], placement.GetPositions(names[index].Key, s.Self.Group)
+		if positions.FindPosition(s.Self.Member) < placement.SlotsPerStripe {
+			return
+		}
+		item, isPresent := s.Replica.ReadItem(name.Key, name.WriteID, itemBuffer)
+		if results[index].isSuccess = !isPresent; isPresent {
+			clear(item.Data)
+			requests.addElement(positions[item.Slot], name)
 			indexes.addElement(positions[item.Slot], index)
 		}
 	})
@@ -26,12 +32,10 @@ func (s session) serveRelease(ctx context.Context, names []sharing.WriteName) []
 	for home := range answered.All() {
 		s.runEach(len(replies[home]), func(batchIndex int) {
 			index := indexes.batches[home][batchIndex]
-			if replies[home][batchIndex].isSuccess {
-				_ = s.Replica.RemoveItem(names[index].Key, names[index].WriteID) // The result shows a failure.
-			}
+			results[index].isSuccess = replies[home][batchIndex].isSuccess &&
+				s.Replica.RemoveItem(names[index].Key, names[index].WriteID) == nil
 		})
 	}
-	s.runEach(len(names), func(index int) { results[index].isSuccess = !s.Replica.HasItem(names[index].WriteID) })
 	return results
 }
 

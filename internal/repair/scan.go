@@ -18,7 +18,7 @@ const (
 	// itemsPerMultiLossStripe is the ratio above which stripes that lack several items are
 	// not worth a second inventory of all others. The loss of two members gives a ratio of 3.
 	itemsPerMultiLossStripe = 20
-	// maxSampleItemCount is the number of missing items at which a scan waits for the end of the delay.
+	// maxSampleItemCount is the number of missing items at which a scan waits for resumeAt.
 	maxSampleItemCount = 400
 	// maxSampleWait bounds that wait, during which the backlog is only an estimate.
 	maxSampleWait = 15 * time.Second
@@ -27,12 +27,11 @@ const (
 // scan is one pass over the keys in one epoch, shared by the workers.
 type scan struct {
 	*Scheduler
-	view     *View
-	survey   *Survey
-	cursor   keyCursor
-	slowKeys slowKeys
-	// margins is nil unless the scan evaluates them.
-	margins        *marginPass
+	view   *View
+	survey *Survey
+	cursor keyCursor
+	// resumeAt is the time before which the scan repairs nothing.
+	resumeAt       time.Time
 	inspectionSize atomic.Int64
 	// awaitingCount counts the items that the scan has found awaiting repair, and
 	// multiLossCount the decodable stripes that lacked several.
@@ -45,19 +44,14 @@ type scan struct {
 // scanKeys repairs or queues every owned key whose stripe is not known to be
 // complete. Unless isExhaustive is true, it relies on the members' summaries. It reports
 // whether it finished before the epoch ended.
-func (s *Scheduler) scanKeys(ctx context.Context, view *View, isExhaustive bool) (isFinished bool) {
-	pass := &scan{Scheduler: s, view: view}
+func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time, isExhaustive bool) (isFinished bool) {
+	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
 	pass.cursor = keyCursor{
 		bucketCount: s.agent.countBuckets(), gate: s.agent.Gate,
 		locateRecords: s.agent.Replica.Storage.LocateRecords, startFraction: uint16(view.Epoch.Nonce),
 	}
-	skippedKeys := map[replica.Bucket][]placement.KeyID{}
 	pass.cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID {
-		keys, skipped, isListed := s.agent.listKeysToInspect(view, pass.survey, bucket)
-		if isListed {
-			skippedKeys[bucket] = skipped
-		}
-		return keys
+		return s.agent.ListKeysToInspect(view, pass.survey, bucket)
 	}
 	if s.isScanRequested.Load() {
 		s.scannedEpoch.Store(nil)
@@ -87,21 +81,12 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, isExhaustive bool)
 		var byteCount int
 		pass.survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
 		cancel()
-		s.budget.addSurveyBytes(ctx, byteCount)
-		pass.margins = s.newMarginPass(view)
-		s.margins.Store(pass.margins)
+		s.budget.addDeficit(ctx, byteCount)
 	}
 	pass.inspectionSize.Store(initialInspectionSize)
 	s.activeScan.Store(pass)
 	defer s.activeScan.Store(nil)
-	// A worker that has postponed keys may be suspended while the others end.
-	for hasKeys := true; hasKeys; hasKeys = isFinished && pass.slowKeys.countKeys() > 0 {
-		isFinished = s.runWorkers(ctx, view, func() bool { return pass.scanBatch(ctx) })
-	}
-	if isFinished && pass.margins != nil {
-		pass.margins.skippedKeys.Store(&skippedKeys)
-	}
-	if isFinished {
+	if isFinished = s.runWorkers(ctx, view, func() bool { return pass.scanBatch(ctx) }); isFinished {
 		s.scannedEpoch.Store(&view.Epoch)
 	}
 	return isFinished
@@ -109,41 +94,34 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, isExhaustive bool)
 
 // estimateRemainingItems extrapolates to the keys that the scan has not reached.
 func (s *scan) estimateRemainingItems() int {
-	return s.cursor.extrapolateCount(int(s.awaitingCount.Load())) + s.slowKeys.countKeys()
+	return s.cursor.extrapolateCount(int(s.awaitingCount.Load()))
 }
 
 // scanBatch takes the next keys, and reports whether more may remain.
 func (s *scan) scanBatch(ctx context.Context) (hasKeys bool) {
-	// A queued key needs a second inventory, so during the delay the scan takes only a sample.
-	if delay := -s.runtime.GetTimeSince(s.updateDelay()); delay > 0 && delay < maxSampleWait &&
+	// A queued key needs a second inventory, so before resumeAt the scan takes only a sample.
+	if delay := -s.runtime.GetTimeSince(s.resumeAt); delay > 0 && delay < maxSampleWait &&
 		s.awaitingCount.Load() >= maxSampleItemCount && !s.hasMultiLossStripes.Load() {
-		_ = s.runtime.SleepFor(ctx, min(delay, viewCheckInterval))
+		_ = s.runtime.SleepFor(ctx, min(delay, idleInterval))
 		return true
 	}
-	if keys := s.slowKeys.takeKeys(s.getBatchSize()); len(keys) > 0 {
-		s.inspectKeys(ctx, keys, true)
-		return true
-	}
-	keys, isPostponed := s.cursor.takeKeys(int(s.inspectionSize.Load())), false
-	if len(keys) == 0 {
-		keys, isPostponed = s.slowKeys.takeKeys(1), true
-	}
+	size := int(s.inspectionSize.Load())
+	keys := s.cursor.takeKeys(size)
 	if len(keys) > 0 {
-		s.inspectKeys(ctx, keys, isPostponed)
+		s.inspectKeys(ctx, keys)
 	}
-	return len(keys) > 0
+	return len(keys) == size
 }
 
 // inspectKeys repairs from its own inventory if it may, which saves the queue and a
-// second inventory. It queues what remains. isPostponed is true for keys from slowKeys.
-func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID, isPostponed bool) {
+// second inventory. It queues what remains.
+func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 	stepContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	inspection := s.agent.InspectStripes(stepContext, s.view, s.survey, keys)
 	cancel()
 	step, findings, tasks := inspection.step, inspection.Findings, inspection.tasks
-	s.margins.addFindings(findings)
 	for _, task := range tasks {
-		if finding := task.finding; !finding.IsUndecodable && !isPostponed {
+		if finding := task.finding; !finding.IsUndecodable {
 			if s.awaitingCount.Add(int64(finding.AwaitingCount)); finding.MissingCount > 1 {
 				s.multiLossCount.Add(1)
 			}
@@ -153,18 +131,11 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID, isPostpo
 		s.hasMultiLossStripes.Store(true)
 	}
 	s.budget.addDeficit(ctx, int(step.wireBytes.Swap(0)))
-	delay := -s.runtime.GetTimeSince(s.updateDelay())
-	if delay > 0 {
-		tasks = deferSpareTasks(tasks)
-	}
 	deadline, nextSize := s.runtime.GetTime().Add(maxPlanAge), 2*len(keys)
 	if len(tasks) > 0 && s.mayRepair(deadline) {
 		nextSize = min(nextSize, s.getBatchSize()*len(keys)/len(tasks))
 	}
-	if !isPostponed {
-		s.inspectionSize.Store(int64(min(nextSize, maxInspectionSize)))
-		tasks = s.slowKeys.takeTasks(tasks, s.agent.speedTracker.getSlowMembers())
-	}
+	s.inspectionSize.Store(int64(min(nextSize, maxInspectionSize)))
 	for len(tasks) > 0 && s.mayRepair(deadline) {
 		// Rounding avoids a small last step.
 		batchSize := s.getBatchSize()
@@ -174,7 +145,7 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID, isPostpo
 	}
 	for index := range findings {
 		switch finding := &findings[index]; {
-		case finding.IsUndecodable && delay < maxSampleWait:
+		case finding.IsUndecodable && -s.runtime.GetTimeSince(s.resumeAt) < maxSampleWait:
 			// The items of a superseded write are gone too, and this member may have yet to
 			// learn the commit. A step after the scan decides.
 			s.queue.addKey(&Finding{Key: finding.Key, IsUnverified: true})
@@ -197,5 +168,6 @@ func (s *scan) executeTasks(ctx context.Context, step session, tasks []*stripeTa
 }
 
 func (s *scan) mayRepair(deadline time.Time) bool {
-	return s.runtime.GetTime().Before(deadline) && !s.hasMultiLossStripes.Load()
+	now := s.runtime.GetTime()
+	return now.After(s.resumeAt) && now.Before(deadline) && !s.hasMultiLossStripes.Load()
 }

@@ -13,11 +13,14 @@ import (
 )
 
 const (
+	// DefaultDelay is the least result of [GetDefaultDelay].
+	DefaultDelay = 2 * time.Second
+	// restartTimePerRecord exceeds the 3.3 µs per record that a restart under load takes.
+	restartTimePerRecord = 4 * time.Microsecond
+
 	// idleInterval is the period at which an idle scheduler looks for work. It
 	// also gathers the keys of single commits into batches.
 	idleInterval = 200 * time.Millisecond
-	// viewCheckInterval is the period at which the scheduler looks for a new epoch.
-	viewCheckInterval = 100 * time.Millisecond
 	// RescanInterval is the period of the scans that do not rely on summaries.
 	RescanInterval = 30 * time.Minute
 	// readinessTimeout bounds the wait of a scan for members that are catching up. A scan
@@ -39,6 +42,16 @@ const (
 	stepBudgetTime = 100 * time.Millisecond
 )
 
+// GetDefaultDelay returns how long members wait before spares take the slots of the
+// others. If only one is absent, the delay outlasts its restart with recordCount
+// records: a spare stays bound for life, so a rolling restart would use up all 3.
+func GetDefaultDelay(members placement.MemberSet, recordCount int) time.Duration {
+	if members.Count() < placement.GroupSize-1 {
+		return DefaultDelay
+	}
+	return max(DefaultDelay, time.Duration(recordCount)*restartTimePerRecord)
+}
+
 // Scheduler runs an [Agent]: a throttled scan and repair of the owned keys in each
 // new epoch, throttled workers for the queue that scans and commits feed, and
 // unthrottled steps for reads.
@@ -51,8 +64,6 @@ type Scheduler struct {
 	sizer     *stepSizer
 	// returns holds the whole stripes that await the move to their primary group.
 	queue, returns queue
-	handoffs       handoffActivity
-	permits        *permitIssuer
 	// scannedEpoch is the epoch of the last complete scan.
 	scannedEpoch    atomic.Pointer[placement.Epoch]
 	isScanRequested atomic.Bool
@@ -60,19 +71,17 @@ type Scheduler struct {
 	activeScan atomic.Pointer[scan]
 	// announcedGenerations holds the recovery generations that runAnnouncements has handled.
 	announcedGenerations atomic.Pointer[[]uint64]
-	delay                spareDelay
 	absences             plannedAbsences
 	// isDelayed is true while no spare may take the slot of an absent member yet.
 	isDelayed atomic.Bool
-	margins   atomic.Pointer[marginPass]
+	margins   marginTracker
 }
 
 // NewScheduler returns a scheduler that moves at most the current budget for the
 // whole group, and waits for getDelay of the remaining members after one leaves the epoch.
-// It waits for getDelay of no members after a declared replacement.
 func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members placement.MemberSet) time.Duration) *Scheduler {
 	s := &Scheduler{agent: agent, runtime: agent.Runtime, getBudget: getBudget, getDelay: getDelay, sizer: newStepSizer()}
-	s.budget.runtime, s.permits = s.runtime, newPermitIssuer()
+	s.budget.runtime = s.runtime
 	s.budget.limiter = rate.NewLimiter(rate.Limit(getBudget().Pace/placement.GroupSize), budgetBurstBytes)
 	agent.intake = newIntakePacer(s.runtime, getBudget().Limit)
 	agent.lease.turn = timing.NewSemaphore(1)
@@ -136,65 +145,49 @@ func (s *Scheduler) GetStatistics() Statistics {
 func (s *Scheduler) Run(ctx context.Context) {
 	workers := timing.NewTaskGroup(s.runtime)
 	defer workers.WaitForTasks()
-	workers.StartTask(func() { s.runPaceControl(ctx) })
 	workers.StartTask(func() { s.runAnnouncements(ctx) })
 	workers.StartTask(func() { s.runReturns(ctx) })
 	workers.StartTask(func() { s.runDepartures(ctx) })
 	workers.StartTask(func() { s.runBindingMaintenance(ctx) })
 	workers.StartTask(func() { s.runMarginUpdates(ctx) })
-	workers.StartTask(func() { s.runHostProbes(ctx) })
+	var members placement.MemberSet
+	var resumeAt time.Time
 	var lastEpoch placement.Epoch
 	exhaustiveAt := s.runtime.GetTime().Add(RescanInterval)
 	for ctx.Err() == nil {
 		view := s.agent.GetView()
 		if view == nil || !s.agent.Replica.IsReady() {
-			_ = s.runtime.SleepFor(ctx, viewCheckInterval)
+			_ = s.runtime.SleepFor(ctx, idleInterval)
 			continue
 		}
+		switch {
+		case view.Members == placement.AllMembers:
+			resumeAt = time.Time{} // No repair needs a spare.
+		case members == 0:
+			// This node has just started, so the absent members are probably starting too.
+			resumeAt = s.runtime.GetTime().Add(s.getDelay(placement.AllMembers))
+		case members&^view.Members != 0:
+			resumeAt = s.runtime.GetTime().Add(s.getDelay(view.Members))
+		}
+		members = view.Members
+		bindAt := s.applyHoldOff(view, resumeAt)
 		if !lastEpoch.IsZero() && lastEpoch != view.Epoch {
 			s.queue.expireUndecodableStripes()
-			s.queue.releaseDeferredKeys()
 		}
 		lastEpoch = view.Epoch
-		// A call to a dead machine would otherwise keep the next epoch waiting for seconds.
-		epochContext, cancel := s.runtime.WithCancel(ctx)
-		workers.StartTask(func() { s.cancelAfterEpoch(epochContext, view, cancel) })
-		s.runEpoch(epochContext, view, &exhaustiveAt)
-		cancel()
-	}
-}
-
-func (s *Scheduler) cancelAfterEpoch(ctx context.Context, view *View, cancel context.CancelFunc) {
-	for s.runtime.SleepFor(ctx, viewCheckInterval) == nil {
-		if !(session{Agent: s.agent, view: view}).isCurrent() {
-			cancel()
-		}
-	}
-}
-
-// runEpoch scans and repairs until view or ctx ends.
-func (s *Scheduler) runEpoch(ctx context.Context, view *View, exhaustiveAt *time.Time) {
-	for ctx.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && s.agent.Replica.IsReady() {
-		if s.maySpendSpares() {
-			s.queue.releaseDeferredKeys()
-		}
-		isExhaustive := s.runtime.GetTime().After(*exhaustiveAt)
+		s.budget.limiter.SetLimitAt(s.runtime.GetTime(), rate.Limit(budgetFraction*s.getBudget().Pace/float64(min(members.Count(), maxOwnerCount))))
+		isExhaustive := s.runtime.GetTime().After(exhaustiveAt)
 		if !s.hasScanned(view) || s.isScanRequested.Load() || isExhaustive {
-			if s.scanKeys(ctx, view, isExhaustive) && isExhaustive {
-				*exhaustiveAt = s.runtime.GetTime().Add(RescanInterval)
+			if s.scanKeys(ctx, view, bindAt, isExhaustive) && isExhaustive {
+				exhaustiveAt = s.runtime.GetTime().Add(RescanInterval)
 			}
 			continue
 		}
-		if s.runStep(ctx, view) {
+		if !s.runtime.GetTime().Before(bindAt) && s.runStep(ctx, view) {
 			s.runFullSteps(ctx, view)
 		}
 		_ = s.runtime.SleepFor(ctx, idleInterval)
 	}
-}
-
-func (s *Scheduler) maySpendSpares() bool {
-	bindAt := s.updateDelay()
-	return !s.runtime.GetTime().Before(bindAt)
 }
 
 // runFullSteps runs concurrent steps until the queue is short or a scan is due.
@@ -206,18 +199,17 @@ func (s *Scheduler) runFullSteps(ctx context.Context, view *View) {
 // It reports whether view is still current.
 func (s *Scheduler) runWorkers(ctx context.Context, view *View, work func() bool) bool {
 	isCurrent := func() bool { return ctx.Err() == nil && session{Agent: s.agent, view: view}.isCurrent() }
-	var hasWorkerEnded atomic.Bool
-	s.agent.RunAll(maxWorkerCount, func(index int) {
-		defer hasWorkerEnded.Store(true)
+	s.agent.RunAll(s.getWorkerCount(), func(int) {
 		for hasWork := true; hasWork && isCurrent(); {
-			if index < s.budget.getWorkerCount() {
-				hasWork = work()
-			} else {
-				hasWork = !hasWorkerEnded.Load() && s.runtime.SleepFor(ctx, stepBudgetTime) == nil
-			}
+			hasWork = work()
 		}
 	})
 	return isCurrent()
+}
+
+// getWorkerCount keeps the burst within a small budget, although each step takes a key.
+func (s *Scheduler) getWorkerCount() int {
+	return min(1+3*s.budget.getStepBytes()/maxBytesPerKey, maxWorkerCount)
 }
 
 // getBatchSize returns the number of keys that one step may repair.
@@ -248,12 +240,7 @@ func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 	batchSize := s.getBatchSize()
 	keys := s.queue.takeKeys(s.runtime.GetTime(), batchSize)
 	s.runPacedStep(ctx, session{Agent: s.agent, view: view}, func(ctx context.Context, step session) (byteCount, progressCount int) {
-		step.wireBytes = new(atomic.Int64)
-		findings, tasks := step.planStripes(ctx, keys)
-		if !s.maySpendSpares() {
-			tasks = deferSpareTasks(tasks)
-		}
-		byteCount = step.executePlans(ctx, tasks, false) + int(step.wireBytes.Load())
+		findings, byteCount := step.repairStripes(ctx, keys, false)
 		for index := range findings {
 			if s.finishQueuedStep(&findings[index]); findings[index].HasProgressed {
 				progressCount++
@@ -269,7 +256,6 @@ func (s *Scheduler) finishQueuedStep(finding *Finding) {
 	// rebuild, so only the owner asks for it.
 	isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0
 	if isWhole || finding.IsHandoff && finding.IsUndecodable && finding.IsOwned {
-		s.recordHandoff(finding.Key)
 		s.returns.addKey(&Finding{Key: finding.Key})
 		finding.IsComplete = isWhole
 	}

@@ -16,8 +16,6 @@ const (
 	// and the steps of all owners wait in its queue.
 	maxStepDuration = 1500 * time.Millisecond
 	minKeyLimit     = 32
-	// maxStepBytes keeps the concurrent steps of one target within the queue of its store.
-	maxStepBytes = 6 << 20
 )
 
 // stepSizer derives the number of keys in a step from the cost of recent steps. It is safe
@@ -46,7 +44,7 @@ type stepCost struct {
 func (s *stepSizer) getKeyCount(stepBytes int) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return min(max(min(stepBytes, maxStepBytes)/s.bytesPerKey, 1), s.keyLimit)
+	return min(max(stepBytes/s.bytesPerKey, 1), s.keyLimit)
 }
 
 func (s *stepSizer) estimateBytes(keyCount int) int {

@@ -24,7 +24,7 @@ func TestStepSizeFollowsTheBudgetAndTheSlowestTarget(t *testing.T) {
 	}
 	require.Equal(t, 100, runSteps(100*bytesPerKey, time.Microsecond))
 	require.InEpsilon(t, 75, runSteps(largeStepBytes, maxStepDuration/75), 0.15)
-	require.Equal(t, min(maxBatchSize, maxStepBytes/bytesPerKey), runSteps(largeStepBytes, time.Microsecond))
+	require.Equal(t, maxBatchSize, runSteps(largeStepBytes, time.Microsecond))
 }
 
 // The estimates are 10% too low, and the steps stall together for one second.

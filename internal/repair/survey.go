@@ -51,40 +51,32 @@ func (s session) serveSurvey(requests []surveyRequest) ([]surveyReply, error) {
 		summary := s.Replica.GetRangeSummary(requests[index].index)
 		for sectionIndex, section := range summary {
 			if section != (replica.SectionSummary{}) {
-				replies[index].sections = append(
-					replies[index].sections,
-					surveyedSection{uint16(sectionIndex), section},
-				)
+				replies[index].sections = append(replies[index].sections, surveyedSection{uint16(sectionIndex), section})
 			}
 		}
 	})
 	return replies, nil
 }
 
-// sectionSuspects holds the members to ask about the keys of one section of which they are homes or spares.
-// Such a member has an irregular key in that role, or other bindings than this member.
-type sectionSuspects struct{ homes, spares placement.MemberSet }
+// maxSuspectCount is the number of suspects above which an inventory asks all members.
+const maxSuspectCount = 1
 
-// Survey holds the suspects of each section. In a nil Survey, all are suspects.
+// Survey holds the suspects of each section: the members with an irregular key, or
+// with other bindings than this member. In a nil Survey, all are suspects.
 type Survey struct {
 	// suspects is nil for a range without a survey.
-	suspects [placement.RangeCount]*[replica.SectionsPerRange]sectionSuspects
+	suspects [placement.RangeCount]*[replica.SectionsPerRange]placement.MemberSet
 }
 
-func (s *Survey) getSuspects(index placement.RangeIndex, section int) sectionSuspects {
+func (s *Survey) getSuspects(index placement.RangeIndex, section int) placement.MemberSet {
 	if s == nil || s.suspects[index] == nil {
-		return sectionSuspects{placement.AllMembers, placement.AllMembers}
+		return placement.AllMembers
 	}
 	return s.suspects[index][section]
 }
 
-func (s *Survey) getKeySuspects(key placement.KeyID, positions *placement.Positions) placement.MemberSet {
-	var spares placement.MemberSet
-	for _, member := range positions[placement.SlotsPerStripe:] {
-		spares = spares.Add(member)
-	}
-	suspects := s.getSuspects(key.GetRange(), replica.GetSectionInRange(key))
-	return suspects.homes&^spares | suspects.spares&spares
+func (s *Survey) getKeySuspects(key placement.KeyID) placement.MemberSet {
+	return s.getSuspects(key.GetRange(), replica.GetSectionInRange(key))
 }
 
 // TakeSurvey compares the summaries of the members of view, and returns the bytes that
@@ -98,26 +90,16 @@ func (a *Agent) TakeSurvey(ctx context.Context, view *View) (survey *Survey, byt
 		}
 	})
 	for batch := range slices.Chunk(requests, surveyBatchSize) {
-		replies, answered := callMembers[surveyReply](
-			ctx,
-			s,
-			protocol.TypeSurvey,
-			view.Members,
-			func(placement.MemberIndex) []surveyRequest { return batch },
-		)
+		replies, answered := callMembers[surveyReply](ctx, s, protocol.TypeSurvey, view.Members, func(placement.MemberIndex) []surveyRequest { return batch })
 		if answered != view.Members {
 			break
 		}
 		s.runEach(len(batch), func(index int) {
-			suspects, own := new([replica.SectionsPerRange]sectionSuspects), replies[a.Self.Member][index].getSummary()
+			suspects, own := new([replica.SectionsPerRange]placement.MemberSet), replies[a.Self.Member][index].getSummary()
 			for member := range answered.All() {
 				for section, summary := range replies[member][index].getSummary() {
-					hasOtherBindings := summary.Bindings != own[section].Bindings
-					if hasOtherBindings || summary.AsHome != 0 {
-						suspects[section].homes = suspects[section].homes.Add(member)
-					}
-					if hasOtherBindings || summary.AsSpare != 0 {
-						suspects[section].spares = suspects[section].spares.Add(member)
+					if summary != (replica.SectionSummary{Bindings: own[section].Bindings}) {
+						suspects[section] = suspects[section].Add(member)
 					}
 				}
 			}
@@ -127,46 +109,34 @@ func (a *Agent) TakeSurvey(ctx context.Context, view *View) (survey *Survey, byt
 	return survey, int(s.wireBytes.Load())
 }
 
-// listKeysToInspect divides the keys in bucket that this member owns in view. A scan skips those
-// without a suspect or an absent home. isListed is false if it skips the whole bucket, or owns none of it.
-func (a *Agent) listKeysToInspect(
-	view *View,
-	survey *Survey,
-	bucket replica.Bucket,
-) (keys, skipped []placement.KeyID, isListed bool) {
+// ListKeysToInspect returns the keys in bucket that this member owns in view, other
+// than those without a suspect or an absent home.
+func (a *Agent) ListKeysToInspect(view *View, survey *Survey, bucket replica.Bucket) []placement.KeyID {
 	suspects := placement.AllMembers &^ view.Members
 	for section := range replica.SectionsPerBucket {
-		inSection := survey.getSuspects(
-			placement.RangeIndex(bucket/replica.BucketsPerRange),
-			int(bucket%replica.BucketsPerRange)*replica.SectionsPerBucket+section,
-		)
-		suspects |= inSection.homes | inSection.spares
+		suspects |= survey.getSuspects(placement.RangeIndex(bucket/replica.BucketsPerRange), int(bucket%replica.BucketsPerRange)*replica.SectionsPerBucket+section)
 	}
 	if suspects == 0 {
-		return nil, nil, false
+		return nil
 	}
-	isAbsent := func(member placement.MemberIndex) bool { return !view.Members.Contains(member) }
-	keys = slices.DeleteFunc(a.Replica.ListKeys(bucket), func(key placement.KeyID) bool {
-		positions := placement.GetPositions(key, a.Self.Group)
-		if GetOwner(&positions, view.Members) != a.Self.Member {
+	return slices.DeleteFunc(a.Replica.ListKeys(bucket), func(key placement.KeyID) bool {
+		hasSuspects := survey.getKeySuspects(key) != 0
+		if !hasSuspects && view.Members == placement.AllMembers {
 			return true
 		}
-		isSkipped := survey.getKeySuspects(key, &positions) == 0 &&
-			!slices.ContainsFunc(positions[:placement.SlotsPerStripe], isAbsent)
-		if isSkipped {
-			skipped = append(skipped, key)
-		}
-		return isSkipped
+		positions := placement.GetPositions(key, a.Self.Group)
+		isAbsent := func(member placement.MemberIndex) bool { return !view.Members.Contains(member) }
+		return GetOwner(&positions, view.Members) != a.Self.Member || !hasSuspects && !slices.ContainsFunc(positions[:placement.SlotsPerStripe], isAbsent)
 	})
-	return keys, skipped, len(keys)+len(skipped) > 0
 }
 
-// chooseInventoryMembers returns the members to ask about a key. The others are assumed
+// chooseInventoryMembers returns the members to ask about key. The others are assumed
 // to have this member's bindings, and an item only as homes. If they do not, they refuse
 // the binding or the order, and the next step asks them.
-func (s session) chooseInventoryMembers(status *taskStatus) placement.MemberSet {
-	if status.Stripe.IsHandoff || status.Stripe.WriterSpares != (register.SpareSlots{}) {
+func (s session) chooseInventoryMembers(key placement.KeyID, stripe *replica.Stripe) placement.MemberSet {
+	suspects := s.survey.getKeySuspects(key)
+	if suspects.Count() > maxSuspectCount || stripe.IsHandoff || stripe.WriterSpares != (register.SpareSlots{}) {
 		return s.view.Members
 	}
-	return s.survey.getKeySuspects(status.Key, &status.Positions).Add(s.Self.Member) & s.view.Members
+	return suspects.Add(s.Self.Member)
 }

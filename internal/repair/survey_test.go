@@ -39,43 +39,22 @@ type surveyGroup struct {
 }
 
 func newSurveyGroup(t *testing.T) *surveyGroup {
-	return newFilteredGroup(t, 20, func(placement.Positions) bool { return true })
-}
-
-// newFilteredGroup stores keyCount keys whose positions satisfy isIncluded.
-func newFilteredGroup(t *testing.T, keyCount int, isIncluded func(placement.Positions) bool) *surveyGroup {
-	clusterMap, err := placement.NewMap(
-		make([]byte, placement.SaltSize),
-		make([]placement.Site, 4),
-		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}},
-	)
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
 	require.NoError(t, err)
-	g, liveMap := &surveyGroup{
-		view: &View{Epoch: placement.Epoch{Number: 1}, Members: placement.AllMembers, Keys: plaintextKeys{}},
-	}, placement.NewLiveMap(
-		clusterMap,
-	)
+	g, liveMap := &surveyGroup{view: &View{Epoch: placement.Epoch{Number: 1}, Members: placement.AllMembers, Keys: plaintextKeys{}}}, placement.NewLiveMap(clusterMap)
 	for member := range placement.AllMembers.All() {
 		storage, err := store.Open(store.Options{Directory: t.TempDir(), FS: storetest.NewFS()})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, storage.Close()) })
 		self := placement.NodeID{Member: member}
 		records, err := replica.Open(replica.Options{
-			Map:      liveMap,
-			Self:     self,
-			Storage:  storage,
-			Pieces:   plaintextKeys{},
-			GetTime:  func() time.Duration { return 0 },
+			Map: liveMap, Self: self, Storage: storage, Pieces: plaintextKeys{}, GetTime: func() time.Duration { return 0 },
 			OnCommit: func(placement.KeyID, replica.Stripe, bool) {},
 		})
 		require.NoError(t, err)
 		records.MarkReady()
 		g.agents[member] = NewAgent(Options{
-			Map:         liveMap,
-			Self:        self,
-			Replica:     records,
-			Random:      rand.Reader,
-			GetView:     func() *View { return g.view },
+			Map: liveMap, Self: self, Replica: records, Random: rand.Reader, GetView: func() *View { return g.view },
 			IsReachable: func(placement.NodeID) bool { return true },
 			RunAll: func(count int, task func(int)) {
 				for index := range count {
@@ -92,46 +71,19 @@ func newFilteredGroup(t *testing.T, keyCount int, isIncluded func(placement.Posi
 			},
 		})
 	}
-	for index := 0; len(g.names) < keyCount; index++ {
-		path, writeID := fmt.Sprint("path-", index), sharing.WriteID{1, byte(index), byte(index >> 8)}
+	for index := range 20 {
+		path, writeID := fmt.Sprint("path-", index), sharing.WriteID{1, byte(index)}
 		layout := clusterMap.GetLayout(clusterMap.HashPath(path))
 		stripe, _ := layout.FindStripe(0)
-		if !isIncluded(layout.Positions[stripe]) {
-			continue
-		}
 		split, err := sharing.SplitSecret(rand.Reader, path, writeID, []byte("secret"))
 		require.NoError(t, err)
-		state := register.State{
-			Value: register.Value{Version: 1, WriteID: writeID, Locations: register.GetHomeLocations(layout.Primaries)},
-		}
+		state := register.State{Value: register.Value{Version: 1, WriteID: writeID, Locations: register.GetHomeLocations(layout.Primaries)}}
 		for position, member := range layout.Positions[stripe] {
 			records := g.agents[member].Replica
-			require.NoError(
-				t,
-				records.MergeRecord(
-					&register.Record{
-						Path:      path,
-						Committed: register.Proposal{Ballot: register.Ballot{Time: 1}, State: state},
-					},
-				),
-			)
+			require.NoError(t, records.MergeRecord(&register.Record{Path: path, Committed: register.Proposal{Ballot: register.Ballot{Time: 1}, State: state}}))
 			if position < placement.SlotsPerStripe {
-				header := register.ItemHeader{
-					Key:     layout.Key,
-					WriteID: writeID,
-					Stripe:  uint8(stripe),
-					Slot:    sharing.Slot(position),
-				}
-				require.NoError(
-					t,
-					records.AddRebuiltItem(
-						&register.Item{
-							ItemHeader: header,
-							Digests:    split.Digests[stripe],
-							Data:       split.Items[stripe][position],
-						},
-					),
-				)
+				header := register.ItemHeader{Key: layout.Key, WriteID: writeID, Stripe: uint8(stripe), Slot: sharing.Slot(position)}
+				require.NoError(t, records.AddRebuiltItem(&register.Item{ItemHeader: header, Digests: split.Digests[stripe], Data: split.Items[stripe][position]}))
 			}
 		}
 		g.names = append(g.names, sharing.WriteName{Key: layout.Key, WriteID: writeID})
@@ -145,14 +97,7 @@ func (g *surveyGroup) planAll(ctx context.Context) (keyCount int, tasks []*strip
 		agent := g.agents[member]
 		survey, _ := agent.TakeSurvey(ctx, g.view)
 		for _, name := range g.names {
-			if keys, _, _ := agent.listKeysToInspect(
-				g.view,
-				survey,
-				replica.Bucket(binary.BigEndian.Uint16(name.Key[:])),
-			); slices.Contains(
-				keys,
-				name.Key,
-			) {
+			if keys := agent.ListKeysToInspect(g.view, survey, replica.Bucket(binary.BigEndian.Uint16(name.Key[:]))); slices.Contains(keys, name.Key) {
 				_, planned := session{Agent: agent, view: g.view, survey: survey}.planStripes(ctx, keys)
 				keyCount, tasks = keyCount+1, append(tasks, planned...)
 			}
@@ -180,11 +125,7 @@ func TestSurveyLimitsAScanToTheKeysWithWork(t *testing.T) {
 	lost, bound := g.names[0], g.names[1]
 	home := placement.GetPositions(lost.Key, 0)[2]
 	require.NoError(t, g.agents[home].Replica.RemoveItem(lost.Key, lost.WriteID))
-	_, err := g.agents[placement.GetPositions(bound.Key, 0)[3]].Replica.MergeBindings(
-		bound,
-		replica.Bindings{{Incarnation: 1, Slots: 1}},
-		replica.SpareIncarnations{},
-	)
+	_, err := g.agents[placement.GetPositions(bound.Key, 0)[3]].Replica.MergeBindings(bound, replica.Bindings{{Incarnation: 1, Slots: 1}}, replica.SpareIncarnations{})
 	require.NoError(t, err)
 	keyCount, tasks = g.planAll(t.Context())
 	require.Equal(t, 2, keyCount, "keys to inspect with one lost item and one unshared binding")
@@ -193,7 +134,7 @@ func TestSurveyLimitsAScanToTheKeysWithWork(t *testing.T) {
 		if task.status.Key == lost.Key {
 			require.Equal(t, Holder{Member: home, Slot: 2}, task.plan.Orders[0].Target)
 		} else {
-			require.Equal(t, placement.GroupSize-1, task.plan.Unbound.Count())
+			require.True(t, task.plan.NeedsBind)
 		}
 	}
 }

@@ -1,12 +1,9 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"io"
-	"math"
 	"sync/atomic"
-	"time"
 
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -16,22 +13,19 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// loggedOrderCount orders share one lock of the message log, which is still short enough for others to spin.
-const loggedOrderCount = 4
-
 // serveRebuild rebuilds the items of orders on this member.
 func (s session) serveRebuild(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]result, error) {
-	if _, err := io.ReadFull(s.Random, s.repairID[:]); err != nil {
+	var repairID [16]byte
+	if _, err := io.ReadFull(s.Random, repairID[:]); err != nil {
 		return nil, err
 	}
 	results := make([]result, len(orders))
 	isRequested, requestedCount, commit := make([]bool, len(orders)), 0, new(msglog.RepairCommit)
 	s.runEachOrder(orders, itemTables, func(index int) {
 		order := &orders[index]
-		order.isClaimed = false
+		order.RepairID, order.isClaimed, order.attestations = repairID, false, nil
 		// An order of this member is from a fresh plan, and each helper validates it too.
-		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.mayReceive(order) ||
-			s.setSpec(&commit.Spec, order).Validate() != nil {
+		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.mayReceive(order) || s.setSpec(&commit.Spec, order).Validate() != nil {
 			return
 		}
 		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); !results[index].isSuccess {
@@ -39,37 +33,28 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		}
 	})
 	s.wireBytes = new(atomic.Int64)
-	helpers := s.claimSlots(ctx, orders, isRequested, requester == s.Self.Member).
-		createRequests(s.repairID, orders, isRequested)
-	for member := range helpers.members.All() {
-		helpers.requests[member].isOwnPlan = requester == s.Self.Member
-	}
+	claims := s.claimSlots(ctx, orders, isRequested)
+	requests, batchIndexes := claims.createRequests(orders, isRequested)
 	s.intake.waitForOrders(ctx, requestedCount)
-	replies, answered, speeds := s.fetchContributions(ctx, helpers)
+	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
 	s.intake.recordOrders(requestedCount, int(s.wireBytes.Load()))
-	if err := s.logReplies(orders, helpers, &replies); err != nil {
+	if err := s.logReplies(requests, &replies); err != nil {
 		return nil, err
 	}
 	waitForLog := s.MessageLog.StartSync()
+	s.readAhead(ctx, replica.TableRecords, len(orders), getOrderNames(orders))
 
 	// The commit point. The target and 3 helpers are 4 members that had promised no
 	// later epoch after the contributions arrived, so no later epoch was active.
-	_, confirmed := callMembers[result](
-		ctx,
-		s,
-		protocol.TypeConfirm,
-		answered,
-		func(placement.MemberIndex) []result { return nil },
-	)
+	_, confirmed := callMembers[result](ctx, s, protocol.TypeConfirm, answered, func(placement.MemberIndex) []result { return nil })
 	computeItem := func(index int, buffer []byte) *register.Item {
 		if !isRequested[index] {
 			return nil
 		}
 		terms := make([]*contribution, 0, placement.SharesPerStripe)
 		for helperIndex, helper := range orders[index].Helpers {
-			term := helpers.findTerm(&replies, index, helperIndex, helper.Member)
-			if confirmed.Contains(helper.Member) && term != nil {
-				terms = append(terms, term)
+			if member, batchIndex := helper.Member, batchIndexes[index][helperIndex]; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
+				terms = append(terms, &replies[member][batchIndex])
 			}
 		}
 		if len(terms) != len(orders[index].Helpers) {
@@ -84,90 +69,43 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		return nil, ErrEpochMismatch
 	}
 	itemBuffer := make([]byte, replica.ItemBufferSize)
-	s.runEachChange(len(orders), getOrderNames(orders), itemTables, func(index int) {
+	s.runEachOrder(orders, storeTables, func(index int) {
 		if item := computeItem(index, itemBuffer); item != nil {
-			if results[index].isSuccess = s.Replica.AddVerifiedItem(item) == nil; results[index].isSuccess {
+			if results[index].isSuccess = s.Replica.AddRebuiltItem(item) == nil; results[index].isSuccess {
 				s.rebuiltCounts[len(orders[index].Helpers)].Add(1)
 			}
 			clear(item.Data)
 		}
 	})
 	if len(results) > 0 {
-		results[0].byteCount, results[0].speeds = uint32(s.wireBytes.Load()), &speeds
+		results[0].byteCount = uint32(s.wireBytes.Load())
 	}
 	return results, s.Sync(ctx)
 }
 
-// fetchContributions returns a contribution for each order of each helper that answered.
-func (s session) fetchContributions(ctx context.Context, helpers *helperRequests) (
-	contributions [placement.GroupSize][]contribution, answered placement.MemberSet, speeds roundSpeeds,
-) {
-	s.durations = new(callDurations)
-	getRequest := func(member placement.MemberIndex) []contributeRequest { return helpers.requests[member : member+1] }
-	replies, answered := callMembers[contributeReply](ctx, s, protocol.TypeContribute, helpers.members, getRequest)
-	for member := range answered.All() {
-		if terms := replies[member][0].contributions; len(terms) == len(helpers.requests[member].orders) {
-			contributions[member] = terms
-		} else {
-			answered = answered.Remove(member)
-		}
-	}
-	// A helper with more orders than the mean is not slow for that.
-	orderCount := 0
-	for member := range helpers.members.All() {
-		orderCount += len(helpers.requests[member].orders)
-	}
-	for member := range helpers.members.All() {
-		load := float64(len(helpers.requests[member].orders)*helpers.members.Count()) / float64(orderCount)
-		s.durations[member] = time.Duration(math.Ceil(float64(s.durations[member]) / max(load, 1)))
-	}
-	return contributions, answered, s.durations.compareSpeeds(helpers.members)
-}
-
-// logReplies logs the contributions that this member received, with those of one order in a row.
-func (s session) logReplies(
-	orders []Order,
-	helpers *helperRequests,
-	replies *[placement.GroupSize][]contribution,
-) (err error) {
-	if s.MessageLog == nil {
-		return nil
-	}
-	materials, count := make([]msglog.Material, loggedOrderCount*placement.SharesPerStripe), 0
-	s.runEach(len(orders), func(index int) {
-		for helperIndex, helper := range orders[index].Helpers {
-			if term := helpers.findTerm(replies, index, helperIndex, helper.Member); term != nil {
-				s.describeContribution(&materials[count], &orders[index], helper.Member, term)
-				count++
+// logReplies logs the contributions that this member received for requests.
+func (s session) logReplies(requests *memberBatches[Order], replies *[placement.GroupSize][]contribution) (err error) {
+	material := new(msglog.Material)
+	for member := range requests.members.All() {
+		s.runEach(len(replies[member]), func(index int) {
+			if err == nil {
+				err = s.logContribution(material, &requests.batches[member][index], member, &replies[member][index])
 			}
-		}
-		if (index+1)%loggedOrderCount == 0 || index+1 == len(orders) {
-			err, count = cmp.Or(err, s.MessageLog.AppendContributions(materials[:count])), 0
-		}
-	})
+		})
+	}
 	return err
 }
 
 // commitSum logs and returns the sum of terms, or nil if it differs from the writer's digest.
 // The item's data is in itemBuffer if that is large enough.
-func (s session) commitSum(
-	commit *msglog.RepairCommit,
-	itemBuffer []byte,
-	order *Order,
-	terms []*contribution,
-	confirmed placement.MemberSet,
-) *register.Item {
-	item := &register.Item{ItemHeader: register.ItemHeader{
-		Key: order.Key, WriteID: order.WriteID, Stripe: order.Stripe, Slot: order.Target.Slot,
+func (s session) commitSum(commit *msglog.RepairCommit, itemBuffer []byte, order *Order, terms []*contribution, confirmed placement.MemberSet) *register.Item {
+	item := &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
+		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
-	summands, isConsistent := make([][]byte, len(terms), placement.SharesPerStripe), terms[0].metadata != nil
-	var expectedHash metadataHash
-	if metadata := terms[0].metadata; isConsistent {
-		item.Birth, item.Digests, expectedHash = metadata.birth, metadata.digests, metadata.computeHash()
-	}
+	summands, isConsistent := make([][]byte, len(terms), placement.SharesPerStripe), true
 	for index, term := range terms {
 		summands[index] = term.data
-		isConsistent = isConsistent && (index == 0 || term.metadataHash == expectedHash)
+		isConsistent = isConsistent && term.digests == item.Digests && term.birth == item.Birth
 	}
 	var err error
 	item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)

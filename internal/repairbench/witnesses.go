@@ -2,6 +2,8 @@ package repairbench
 
 import (
 	"fmt"
+	"net"
+	"strconv"
 	"sync"
 
 	"sharevault/internal/catchup"
@@ -26,14 +28,21 @@ func listWitnesses(clusterMap *placement.Map) (nodes []placement.NodeID) {
 	return nodes
 }
 
-// setWitnessAddresses puts the witnesses on host, or on the machine of the failing member if that is empty.
-func setWitnessAddresses(clusterMap *placement.Map, host string) error {
+// setWitnessAddresses puts the witnesses on the machine of the failing member.
+func setWitnessAddresses(clusterMap *placement.Map) error {
+	host, portText, err := net.SplitHostPort(clusterMap.GetAddress(getNodeID(failingMember)))
+	if err != nil {
+		return err
+	}
+	port, err := strconv.Atoi(portText)
+	if err != nil {
+		return fmt.Errorf("port of member %d: %w", failingMember, err)
+	}
 	for index, node := range listWitnesses(clusterMap) {
-		address, err := offsetPort(clusterMap.GetAddress(getNodeID(failingMember)), host, witnessPortOffset+index)
-		if err != nil {
-			return err
-		}
-		clusterMap.Groups[node.Group].Addresses[node.Member] = address
+		clusterMap.Groups[node.Group].Addresses[node.Member] = net.JoinHostPort(
+			host,
+			strconv.Itoa(port+witnessPortOffset+index),
+		)
 	}
 	return nil
 }
@@ -71,13 +80,6 @@ func (w *witnesses) closeServers() {
 	for _, server := range w.servers {
 		server.Close()
 	}
-}
-
-// clearLeases must follow the stop of all members, whose seeded disks know no lease.
-func (w *witnesses) clearLeases() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.leases = replica.GroupLeases{}
 }
 
 func (w *witnesses) handleRequest(request *transport.Request) {

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,8 +36,7 @@ var (
 	benchmarkDirectory = flag.String("replica.directory", "", "data directory that the benchmarks load once and keep")
 )
 
-// meanItemSize is the size of the data of a compact item in the reference workload.
-const meanItemSize = 220
+const meanItemSize = 1500
 
 type pieceCipher struct{ cipher.AEAD }
 
@@ -76,7 +74,7 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 	for number := n.storage.Count(replica.TableRecords); number < *recordCount; number++ {
 		n.writeSecret(b, number)
 	}
-	if *hasBindings && n.storage.Count(replica.TableBindingLog) == 0 {
+	if *hasBindings && n.storage.Count(replica.TableBindings) == 0 {
 		n.writeBindings(b)
 	}
 	return n
@@ -99,17 +97,6 @@ func (n *benchmarkNode) writeBindings(b *testing.B) {
 			require.NoError(b, n.storage.Sync(b.Context()))
 		}
 	}
-	// The migration moves them to the log of bindings, and compaction removes its garbage.
-	opened, err := replica.Open(n.options)
-	require.NoError(b, err)
-	require.NoError(b, opened.CompactBindings(func() error { return n.storage.Sync(b.Context()) }))
-	n.waitForCompaction()
-}
-
-func (n *benchmarkNode) waitForCompaction() {
-	for copiedBytes := int64(-1); copiedBytes != n.storage.GetStatistics().CompactedBytes; time.Sleep(time.Second) {
-		copiedBytes = n.storage.GetStatistics().CompactedBytes
-	}
 }
 
 func formatPath(number int) string {
@@ -131,34 +118,19 @@ func (n *benchmarkNode) writeSecret(b *testing.B, number int) {
 		require.NoError(b, codec.Decode(data, &previous))
 	}
 	now, nonce := register.Timestamp(time.Now().UnixMicro()), sha256.Sum256(binary.BigEndian.AppendUint64(nil, rand.Uint64()))
+	value := register.Value{Version: previous.Committed.State.Version + 1, WriteID: sharing.WriteID(nonce[:]), CreatedAt: now}
 	proposal := register.Proposal{
-		Ballot:    register.Ballot{Time: now + 1, Proposer: rand.Uint64()},
-		State:     previous.Committed.State,
-		Signature: register.Signature{Signer: register.SignerID{1}},
+		Ballot: register.Ballot{Time: now, Proposer: rand.Uint64()},
+		State:  register.State{Value: value, Fence: now - 1, Decisions: []register.Decision{{Tag: rand.Uint64(), Birth: now, Version: value.Version}}},
 	}
-	// The reference workload overwrites each secret every 3 hours.
-	proposal.State.Decisions = slices.Clone(proposal.State.Decisions)
-	for index := range proposal.State.Decisions {
-		proposal.State.Decisions[index].Birth -= register.Timestamp(3 * time.Hour / time.Microsecond)
-	}
-	proposal.State.Apply(&register.Command{
-		Kind: register.CommandPut, WriteID: sharing.WriteID(nonce[:]), Birth: now, IssuedAt: now,
-		Locations: register.GetHomeLocations(n.options.Map.Get().GetPrimaries(key)),
-	})
-	value := &proposal.State.Value
 	putValue := func(table store.Table, id store.ID, message codec.Message) {
 		require.NoError(b, n.storage.Put(table, id, codec.Encode(message)))
 	}
 	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: previous.Committed, Promises: []register.Ballot{proposal.Ballot}})
-	if slot := placement.GetPositions(key, 0).FindPosition(0); slot < placement.SlotsPerStripe {
-		stripe, _ := n.options.Map.FindStripe(key, 0)
-		item := n.createItem(b, number, register.ItemHeader{
-			Key: key, WriteID: value.WriteID, Birth: now, Stripe: uint8(stripe), Slot: sharing.Slot(slot),
-		})
+	if slot := number % placement.GroupSize; slot < placement.SlotsPerStripe {
+		item := n.createItem(b, number, register.ItemHeader{Key: key, WriteID: value.WriteID, Birth: now, Slot: sharing.Slot(slot)})
 		require.NoError(b, n.storage.Put(msglog.ReceiptTable, store.ID(value.WriteID), make([]byte, 80)))
-		item.UseStoredEncoding(func(data []byte) {
-			require.NoError(b, n.storage.Put(replica.TableItems, store.ID(value.WriteID), data))
-		})
+		putValue(replica.TableItems, store.ID(value.WriteID), item)
 		require.NoError(b, n.storage.Delete(msglog.ReceiptTable, store.ID(value.WriteID)))
 		require.NoError(b, n.storage.Delete(replica.TableItems, store.ID(previous.Committed.State.WriteID)))
 	}
@@ -237,7 +209,6 @@ func BenchmarkStart(b *testing.B) {
 	measurePhase("item-scan", func() { _, err = opened.ScanItems(b.Context()) })
 	require.NoError(b, err)
 	reportPeakMemory(b)
-	b.ReportMetric(float64(n.storage.GetStatistics().LiveBytes)/1e6, "live-MB")
 	if actual := n.storage.Count(replica.TableRecords); actual != *recordCount {
 		b.Errorf("record count = %d, expected %d", actual, *recordCount)
 	}
@@ -249,7 +220,10 @@ func BenchmarkOverwrite(b *testing.B) {
 	n := openBenchmarkNode(b)
 	emptyItemSize := len(codec.Encode(&register.Item{}))
 	itemBytes := float64(n.storage.Count(replica.TableItems) * (meanItemSize + emptyItemSize))
-	n.waitForCompaction() // The load has no rate limit, so it leaves compaction behind.
+	// The load has no rate limit, so it leaves compaction behind.
+	for copiedBytes := int64(-1); copiedBytes != n.storage.GetStatistics().CompactedBytes; time.Sleep(time.Second) {
+		copiedBytes = n.storage.GetStatistics().CompactedBytes
+	}
 	resetPeakMemory(b)
 	initial, maxDiskBytes := n.storage.GetStatistics(), int64(0)
 	initialWrittenBytes, initialCPUTime := readProcessCounter(b, "io", "wchar:"), getCPUTime(b)
@@ -280,18 +254,11 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	request, missCount, initialCPUTime := new(register.ReadRequest), 0, getCPUTime(b)
-	b.ReportAllocs()
+	initialCPUTime := getCPUTime(b)
 	for index := 0; b.Loop(); index++ {
-		request.Key = keys[index%len(keys)]
-		shareCount := 0
-		if !opened.UseCachedRead(request, func(reply *register.ReadReply) { shareCount = len(reply.Shares) }) {
-			shareCount, missCount = len(opened.HandleRead(request).Shares), missCount+1
-		}
-		if shareCount != 1 {
-			b.Fatalf("read returned %d shares, expected 1", shareCount)
+		if reply := opened.HandleRead(&register.ReadRequest{Key: keys[index%len(keys)]}); len(reply.Shares) != 1 {
+			b.Fatalf("read returned %d shares, expected 1", len(reply.Shares))
 		}
 	}
 	b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
-	b.ReportMetric(float64(missCount), "page-cache-misses")
 }

@@ -2,11 +2,15 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"sync"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 	"sharevault/internal/sharing"
+	"sharevault/internal/store"
 )
 
 // GrantQuorum is the number of other members that must know a spare's slot, and no other for it,
@@ -79,33 +83,35 @@ func (b *Bindings) Code(c *codec.Codec) {
 // ErrNotCurrent reports bindings for a write that this node does not hold.
 var ErrNotCurrent = errors.New("write is not the committed value on this node")
 
-// GetBindings returns the node's record of the spares of writeID. It reads no disk.
+// GetBindings returns the node's record of the spares of writeID. An unreadable
+// record counts as empty, because 6 other members hold it too.
 func (r *Replica) GetBindings(writeID sharing.WriteID) Bindings {
-	r.bindings.mutex.Lock()
-	defer r.bindings.mutex.Unlock()
-	return r.bindings.getShard(writeID).getBindings(writeID)
-}
-
-// ListBindings appends the bindings of the writes in the shard at index, below [BindingShardCount].
-func (r *Replica) ListBindings(entries []WriteBindings, index int) []WriteBindings {
-	r.bindings.mutex.Lock()
-	defer r.bindings.mutex.Unlock()
-	return r.bindings.shards[index].appendEntries(entries)
-}
-
-// CountBindings returns the number of writes with bindings.
-func (r *Replica) CountBindings() (count int) {
-	r.bindings.mutex.Lock()
-	defer r.bindings.mutex.Unlock()
-	for index := range r.bindings.shards {
-		count += r.bindings.shards[index].count
+	data, err := r.Storage.Get(TableBindings, store.ID(writeID))
+	if err != nil {
+		return Bindings{} // Before the declaration of bindings, which is a heap allocation.
 	}
-	return count
+	var bindings Bindings
+	if codec.Decode(data, &bindings) != nil {
+		return Bindings{}
+	}
+	return bindings
+}
+
+// GetRecentBindings is [Replica.GetBindings], but needs no disk read soon after a merge.
+// Its result may outlive the record.
+func (r *Replica) GetRecentBindings(writeID sharing.WriteID) Bindings {
+	shard := r.lockBindings(writeID)
+	defer shard.mutex.Unlock()
+	if shard.recent != nil {
+		if entry := shard.getEntry(writeID); entry.writeID == writeID {
+			return entry.bindings
+		}
+	}
+	return r.GetBindings(writeID)
 }
 
 // MergeBindings adds bindings to the record of a write, and returns the result. The record
 // must be erased with the write, so the write must be committed or accepted, or have an item here.
-// The change reaches the store with [Replica.SaveBindings].
 func (r *Replica) MergeBindings(
 	name sharing.WriteName,
 	bindings Bindings,
@@ -113,31 +119,14 @@ func (r *Replica) MergeBindings(
 ) (Bindings, error) {
 	keys := r.lockRange(name.Key)
 	defer keys.mutex.Unlock()
-	previous := r.GetBindings(name.WriteID)
-	defer func() {
-		if r.GetBindings(name.WriteID) != previous {
-			r.reportStripeChange(name.Key)
-		}
-	}()
-	if r.HasItem(name.WriteID) {
-		if merged, isMerged := r.mergeBindings(keys, name, bindings, current, true); isMerged {
-			return merged, nil
-		}
-	}
-	state, err := r.loadKey(keys, name.Key)
-	if err != nil || !state.record.Committed.State.IsCurrent(name.WriteID) &&
-		!state.record.GetLatest().State.IsCurrent(name.WriteID) {
-		return Bindings{}, cmp.Or(err, ErrNotCurrent)
-	}
-	merged, _ := r.mergeBindings(keys, name, bindings, current, false)
-	return merged, nil
+	return r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID), func(record *register.Record) bool {
+		return record.Committed.State.IsCurrent(name.WriteID) || record.GetLatest().State.IsCurrent(name.WriteID)
+	})
 }
 
 // BindSpare binds the current incarnation of a spare to slot, and reports whether that is its
 // only slot. This group must hold the write as the committed value: the bindings of any other
-// write may be erased already, while members that are behind still have its items. The
-// change reaches the store with [Replica.SaveBindings]. Only a key's owner needs OnStripeChange,
-// so the caller must call it.
+// write may be erased already, while members that are behind still have its items.
 func (r *Replica) BindSpare(
 	name sharing.WriteName,
 	spare int,
@@ -148,54 +137,94 @@ func (r *Replica) BindSpare(
 	defer keys.mutex.Unlock()
 	var bindings Bindings
 	bindings[spare] = Binding{Incarnation: current[spare], Slots: sharing.SlotSet(0).Add(slot)}
-	if r.hasOrdinaryItem(keys, name.Key, name.WriteID) {
-		if merged, isMerged := r.mergeBindings(keys, name, bindings, current, true); isMerged {
-			return merged[spare] == bindings[spare]
+	merged, err := r.mergeBindings(
+		keys,
+		name,
+		bindings,
+		current,
+		r.hasOrdinaryItem(keys, name.Key, name.WriteID),
+		func(record *register.Record) bool {
+			stripe, isHeld := r.findStripe(&record.Committed.State.Value)
+			return isHeld && stripe.WriteID == name.WriteID
+		},
+	)
+	return err == nil && merged[spare] == bindings[spare]
+}
+
+// mergeBindings requires isValid of the key's record, unless hasItem is true and the merge only
+// adds. hasItem does not prove that name.Key, which selects current, is the key of the write.
+func (r *Replica) mergeBindings(keys *keyRange, name sharing.WriteName, bindings Bindings, current SpareIncarnations,
+	hasItem bool, isValid func(*register.Record) bool,
+) (Bindings, error) {
+	key, writeID := name.Key, name.WriteID
+	shard := r.lockBindings(writeID)
+	defer shard.mutex.Unlock()
+	// Erasure removes the item first, and then the bindings with the range locked.
+	stored := r.GetBindings(writeID)
+	merged := stored.Merge(bindings, current)
+	if !hasItem || !merged.Covers(stored) {
+		if state, err := r.loadKey(keys, key); err != nil || !isValid(&state.record) {
+			return Bindings{}, cmp.Or(err, ErrNotCurrent)
 		}
 	}
-	if !r.isVacantInOwnStripe(keys, name) {
-		if stripe, isHeld := r.getStripe(keys, name.Key); !isHeld || stripe.WriteID != name.WriteID {
-			return false
-		}
+	if shard.recent == nil {
+		shard.recent = new([recentBindingCount]recentBindings)
 	}
-	merged, _ := r.mergeBindings(keys, name, bindings, current, false)
-	return merged[spare] == bindings[spare]
+	entry := shard.getEntry(writeID)
+	if *entry = (recentBindings{writeID, merged}); merged == stored {
+		return merged, nil
+	}
+	var err error
+	codec.UseEncoding(
+		&entry.bindings,
+		func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) },
+	)
+	if err != nil {
+		entry.bindings = stored
+		return merged, err
+	}
+	keys.toggleBindings(key, hashBindings(writeID, stored)^hashBindings(writeID, merged))
+	r.reportStripeChange(key)
+	return merged, nil
 }
 
-// mergeBindings needs keys locked: erasure removes the item first, and then the bindings under that
-// lock. An item does not prove that name.Key, which selects current, is the key of the write. A
-// caller that has not checked the record therefore sets mustOnlyAdd, and may get no merge.
-func (r *Replica) mergeBindings(
-	keys *keyRange,
-	name sharing.WriteName,
-	bindings Bindings,
-	current SpareIncarnations,
-	mustOnlyAdd bool,
-) (merged Bindings, isMerged bool) {
-	r.bindings.mutex.Lock()
-	defer r.bindings.mutex.Unlock()
-	stored := r.bindings.getShard(name.WriteID).getBindings(name.WriteID)
-	merged = stored.Merge(bindings, current)
-	if mustOnlyAdd && !merged.Covers(stored) {
-		return stored, false
+func (r *Replica) deleteBindings(keys *keyRange, key placement.KeyID, writeID sharing.WriteID) error {
+	if !r.Storage.Has(TableBindings, store.ID(writeID)) {
+		return nil
 	}
-	if merged != stored {
-		r.replaceBindings(keys, name, stored, merged)
+	stored := r.GetBindings(writeID)
+	err := r.Storage.Delete(TableBindings, store.ID(writeID))
+	if err == nil {
+		keys.toggleBindings(key, hashBindings(writeID, stored))
 	}
-	return merged, true
+	return err
 }
 
-// replaceBindings needs keys and the bindings locked.
-func (r *Replica) replaceBindings(keys *keyRange, name sharing.WriteName, stored, next Bindings) {
-	r.storeBindings(name.WriteID, next)
-	r.bindings.unsaved = append(r.bindings.unsaved, WriteBindings{name.WriteID, next})
-	keys.toggleBindings(name.Key, hashBindings(name.WriteID, stored)^hashBindings(name.WriteID, next))
+// A replica that has merged bindings caches those of 65,536 writes, in 4 MiB. The steps
+// that 9 owners have in progress cover up to 28,000.
+const (
+	bindingShardCount  = 64
+	recentBindingCount = 1024
+)
+
+// bindingShard serializes the merges of its writes. Its mutex is taken after a key range's.
+type bindingShard struct {
+	mutex sync.Mutex
+	// recent is a direct-mapped cache, and is nil before the first merge.
+	recent *[recentBindingCount]recentBindings
 }
 
-func (r *Replica) deleteBindings(keys *keyRange, name sharing.WriteName) {
-	r.bindings.mutex.Lock()
-	defer r.bindings.mutex.Unlock()
-	if stored := r.bindings.getShard(name.WriteID).getBindings(name.WriteID); stored != (Bindings{}) {
-		r.replaceBindings(keys, name, stored, Bindings{})
-	}
+type recentBindings struct {
+	writeID  sharing.WriteID
+	bindings Bindings
+}
+
+func (r *Replica) lockBindings(writeID sharing.WriteID) *bindingShard {
+	shard := &r.bindings[writeID[0]%bindingShardCount]
+	shard.mutex.Lock()
+	return shard
+}
+
+func (s *bindingShard) getEntry(writeID sharing.WriteID) *recentBindings {
+	return &s.recent[binary.BigEndian.Uint16(writeID[1:])%recentBindingCount]
 }

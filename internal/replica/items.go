@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
@@ -31,61 +32,47 @@ func (r *Replica) GetItem(key placement.KeyID, writeID sharing.WriteID) (*regist
 
 // ReadItem is [Replica.GetItem], but the item's data is in buffer if that is large enough.
 func (r *Replica) ReadItem(key placement.KeyID, writeID sharing.WriteID, buffer []byte) (*register.Item, bool) {
-	item := new(register.Item)
-	err := r.readItem(key, writeID, store.ReadOptions{Buffer: buffer}, item)
+	item, err := r.readItem(key, writeID, store.ReadOptions{Buffer: buffer})
 	return item, err == nil && item.Key == key
 }
 
 // readItem is loadItem, and removes an unreadable item.
-func (r *Replica) readItem(
-	key placement.KeyID, writeID sharing.WriteID, options store.ReadOptions, item *register.Item,
-) error {
-	err := r.loadItem(writeID, options, item)
-	if err != nil {
-		r.handleItemError(key, writeID, err)
-	}
-	return err
-}
-
-// handleItemError removes the item of writeID if err shows that it is unreadable.
-func (r *Replica) handleItemError(key placement.KeyID, writeID sharing.WriteID, err error) {
-	if !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrNotCached) {
+func (r *Replica) readItem(key placement.KeyID, writeID sharing.WriteID, options store.ReadOptions) (*register.Item, error) {
+	item, err := r.loadItem(writeID, options)
+	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrNotCached) {
 		_ = r.deleteItem(key, writeID) // The next read retries.
 		r.OnItemLoss(key)
 	}
+	return item, err
 }
 
-// loadItem overwrites item.
-func (r *Replica) loadItem(writeID sharing.WriteID, options store.ReadOptions, item *register.Item) error {
+func (r *Replica) loadItem(writeID sharing.WriteID, options store.ReadOptions) (*register.Item, error) {
 	data, err := r.Storage.Read(TableItems, store.ID(writeID), options)
 	if err != nil {
-		item.Data = nil
-		return err
+		return nil, err
 	}
-	return r.decodeItem(writeID, data, item)
+	return r.decodeItem(writeID, data)
 }
 
-// decodeItem overwrites item, whose data then aliases data.
-func (r *Replica) decodeItem(writeID sharing.WriteID, data []byte, item *register.Item) error {
-	err := item.DecodeStored(writeID, data)
+func (r *Replica) decodeItem(writeID sharing.WriteID, data []byte) (*register.Item, error) {
+	item := new(register.Item)
+	err := codec.Decode(data, item)
 	if err == nil && !item.IsShare() {
-		item.Data, err = r.Pieces.OpenPiece(item.WriteID[:], item.Data)
+		item.Data, err = r.Pieces.OpenPiece(writeID[:], item.Data)
 	}
-	return err
+	return item, err
 }
 
 // addItem stores item unless the node already has it.
 func (r *Replica) addItem(state *keyState, item *register.Item) error {
-	if item.Key != state.key || !r.mayHoldSlot(state.key, item.Slot) || r.belongsToOtherStripe(state, item) {
+	position := placement.GetPositions(state.key, r.Self.Group).FindPosition(r.Self.Member)
+	if item.Key != state.key || position < placement.SlotsPerStripe && position != int(item.Slot) || r.belongsToOtherStripe(state, item) {
 		return errMisplacedItem
 	}
 	if !item.MatchesDigest() {
 		return errWrongDigest
 	}
-	scratch := acquireScratch()
-	defer releaseScratch(scratch)
-	existing := &scratch.item
-	err := r.loadItem(item.WriteID, store.ReadOptions{Buffer: scratch.buffer[:]}, existing)
+	existing, err := r.loadItem(item.WriteID, store.ReadOptions{})
 	isNew := errors.Is(err, store.ErrNotFound)
 	if err == nil {
 		clear(existing.Data)
@@ -98,39 +85,19 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 		}
 		return nil
 	}
-	if err = r.putItem(item); err == nil {
+	stored := *item
+	if !item.IsShare() {
+		if stored.Data, err = r.Pieces.SealPiece(item.WriteID[:], item.Data); err != nil {
+			return err
+		}
+	}
+	codec.UseEncoding(&stored, func(data []byte) { err = r.Storage.Put(TableItems, store.ID(item.WriteID), data) })
+	if err == nil {
 		if isNew {
 			r.summarizeItemChange(state, item.WriteID)
 		}
 		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime(), mapVersion: r.Map.Get().Version})
 	}
-	return err
-}
-
-// mayHoldSlot reports whether this member is the home of slot, or a spare.
-func (r *Replica) mayHoldSlot(key placement.KeyID, slot sharing.Slot) bool {
-	return isSlotAllowed(r.getPosition(key), slot)
-}
-
-func isSlotAllowed(position int, slot sharing.Slot) bool {
-	return position >= placement.SlotsPerStripe || position == int(slot)
-}
-
-func (r *Replica) getPosition(key placement.KeyID) int {
-	return placement.GetPositions(key, r.Self.Group).FindPosition(r.Self.Member)
-}
-
-func (r *Replica) putItem(item *register.Item) (err error) {
-	scratch := acquireScratch()
-	defer releaseScratch(scratch)
-	stored := &scratch.item
-	*stored = *item
-	if !item.IsShare() {
-		if stored.Data, err = r.Pieces.SealPiece(stored.WriteID[:], item.Data); err != nil {
-			return err
-		}
-	}
-	stored.UseStoredEncoding(func(data []byte) { err = r.Storage.Put(TableItems, store.ID(stored.WriteID), data) })
 	return err
 }
 
@@ -162,11 +129,7 @@ func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.Group
 
 // classifyItem retires item if it is obsolete, and tracks it if it is undecided.
 func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
-	r.classifyItemBy(state.record.Committed.State.NewItemClassifier(1), state, item)
-}
-
-func (r *Replica) classifyItemBy(classifier register.ItemClassifier, state *keyState, item undecidedItem) {
-	switch classifier.ClassifyItem(&item.header, r.Self.Group, r.Map.GetSite(r.Self.Group)) {
+	switch state.record.Committed.State.ClassifyItem(&item.header, r.Self.Group, r.Map.GetSite(r.Self.Group)) {
 	case register.ItemUndecided:
 		state.undecided = append(state.undecided, item)
 	case register.ItemObsolete:
@@ -229,7 +192,8 @@ func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID)
 	defer releaseScratch(scratch)
 	data, err := r.Storage.Read(TableItems, store.ID(writeID), store.ReadOptions{Buffer: scratch.buffer[:]})
 	defer clear(data)
-	return err == nil && scratch.item.DecodeStored(writeID, data) == nil && scratch.item.Key != key
+	var item register.Item
+	return err == nil && codec.Decode(data, &item) == nil && item.Key != key
 }
 
 // ScanItems classifies the stored items. It finds what was undecided or retired
@@ -240,17 +204,12 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 	options := store.VisitOptions{WorkerCount: min(runtime.GOMAXPROCS(0)/2, maxOpenWorkerCount), IsBackground: true}
 	err := r.Storage.VisitValues(ctx, TableItems, options, func(id store.ID, data []byte, err error) error {
 		defer clear(data)
-		scratch := acquireScratch()
-		defer releaseScratch(scratch)
-		item := &scratch.item
+		var item *register.Item
 		if err == nil {
-			err = r.decodeItem(sharing.WriteID(id), data, item)
+			item, err = r.decodeItem(sharing.WriteID(id), data)
 		}
 		if err == nil {
 			clear(item.Data)
-			if r.initialItems.containsFingerprint(getItemFingerprint(item.Key, item.WriteID, item.Stripe)) {
-				return nil
-			}
 			// A record that cannot be read has already stopped the replica.
 			_ = r.trackItem(item.Key, func(state *keyState) error {
 				r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
@@ -261,9 +220,6 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 		}
 		return nil
 	})
-	if err == nil {
-		r.initialItems = nil
-	}
 	r.hasScannedItems.Store(err == nil)
 	return int(removedCount.Load()), err
 }

@@ -14,9 +14,8 @@ import (
 )
 
 // FormatVersion is the version of the record layouts in the store's tables. Format 2 adds
-// signatures and soft deletion, and format 3 shorter layouts of items and settled records.
-// A record of one format is also one of each later format.
-const FormatVersion = 3
+// signatures and soft deletion. A record of format 1 is also one of format 2.
+const FormatVersion = 2
 
 // metadataRecord is the record of [TableMetadata] with the zero ID.
 type metadataRecord struct {

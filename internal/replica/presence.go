@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/pathindex"
@@ -42,29 +41,14 @@ func (r *Replica) LoadPresences(ctx context.Context, add func(path string, prese
 		}
 		r.isLoadingPresences.Store(false)
 	}()
-	// The visit has one worker. It calls add outside the gate, which the index needs for its merges.
-	record, loaded := new(register.Record), []pathPresence(nil)
-	addLoaded := func() (err error) {
-		for index := 0; index < len(loaded) && err == nil; index++ {
-			err = add(loaded[index].path, loaded[index].presence)
+	return r.Storage.VisitValues(ctx, TableRecords, store.VisitOptions{IsBackground: true}, func(_ store.ID, data []byte, err error) error {
+		var record register.Record
+		if err == nil {
+			err = codec.Decode(data, &record)
 		}
-		loaded = loaded[:0]
-		return err
-	}
-	options := store.VisitOptions{IsBackground: true, AfterGroup: addLoaded}
-	err := r.Storage.VisitValues(ctx, TableRecords, options, func(_ store.ID, data []byte, err error) error {
-		if *record = (register.Record{}); err == nil {
-			err = codec.Decode(data, record)
-		}
-		if presence := getPresence(record); err == nil && presence != pathindex.Absent {
-			loaded = append(loaded, pathPresence{record.Path, presence})
+		if presence := getPresence(&record); err == nil && presence != pathindex.Absent {
+			err = add(record.Path, presence)
 		}
 		return err
 	})
-	return errors.Join(err, addLoaded())
-}
-
-type pathPresence struct {
-	path     string
-	presence pathindex.Presence
 }

@@ -9,77 +9,48 @@ import (
 	"sharevault/internal/store"
 )
 
-// readResult is the memory of one reply, which has items of up to 2 writes.
-type readResult struct {
-	reply  register.ReadReply
-	items  [2]register.Item
-	shares [2]register.Share
-}
-
 // HandleRead returns the record and shares that request asks for.
 func (r *Replica) HandleRead(request *register.ReadRequest) *register.ReadReply {
-	result, scratch := new(readResult), acquireScratch()
-	defer releaseScratch(scratch)
-	if r.readRecord(request, false, scratch, &result.reply) {
-		r.readShares(request, store.ReadOptions{}, result)
-	}
-	return &result.reply
-}
-
-// UseCachedRead passes the result of [Replica.HandleRead] to use, unless that would wait for the
-// disk. The reply is valid during the call, and its items are zeroed afterwards.
-func (r *Replica) UseCachedRead(request *register.ReadRequest, use func(*register.ReadReply)) (isCached bool) {
-	scratch := acquireScratch()
-	defer releaseScratch(scratch)
-	result := &scratch.result
-	isCached = r.readRecord(request, true, scratch, &result.reply) &&
-		r.readShares(request, store.ReadOptions{Buffer: scratch.buffer[:], IsCachedOnly: true}, result)
-	if isCached {
-		use(&result.reply)
-	}
-	result.reply.ClearItems()
-	result.reply = register.ReadReply{}
-	return isCached
+	reply, _ := r.answerRead(request, false)
+	return reply
 }
 
 func getShare(item *register.Item) register.Share {
-	return register.Share{
-		WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot],
-	}
+	return register.Share{WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot]}
 }
 
-// readShares adds the items to a reply that has the record. Only the first uses options.Buffer.
-func (r *Replica) readShares(
-	request *register.ReadRequest, options store.ReadOptions, result *readResult,
-) (isCached bool) {
-	reply := &result.reply
+// HandleCachedRead is [Replica.HandleRead], unless that would wait for the disk.
+func (r *Replica) HandleCachedRead(request *register.ReadRequest) (reply *register.ReadReply, isCached bool) {
+	return r.answerRead(request, true)
+}
+
+func (r *Replica) answerRead(request *register.ReadRequest, isCachedOnly bool) (reply *register.ReadReply, isAnswered bool) {
+	if reply, isAnswered = r.readRecord(request, isCachedOnly); !isAnswered || !reply.IsReady {
+		return reply, isAnswered
+	}
 	position := placement.GetPositions(request.Key, r.Self.Group).FindPosition(r.Self.Member)
 	isHome := position < placement.SlotsPerStripe
 	isHelper := isHome && request.Degraded != nil && request.Degraded.Helpers.Contains(sharing.Slot(position))
-	if !reply.IsReady || isHome && position >= placement.SharesPerStripe && !isHelper {
-		return true
+	if isHome && position >= placement.SharesPerStripe && !isHelper {
+		return reply, true
 	}
-	for index, writeID := range reply.ListWriteIDs(request) {
-		item := &result.items[index]
-		err := r.readItem(request.Key, writeID, options, item)
-		options.Buffer = nil
+	for _, writeID := range reply.ListWriteIDs(request) {
+		item, err := r.readItem(request.Key, writeID, store.ReadOptions{IsCachedOnly: isCachedOnly})
 		switch {
 		case errors.Is(err, store.ErrNotCached):
-			return false
+			reply.ClearItems()
+			return nil, false
 		case err != nil || item.Key != request.Key:
 			reply.LacksItem = reply.LacksItem || isHome && r.holdsStripe(reply, writeID)
-			clear(item.Data)
 			continue
 		case item.IsShare():
-			reply.Shares = append(result.shares[:len(reply.Shares)], getShare(item))
-		case !isHelper:
-			clear(item.Data)
+			reply.Shares = append(reply.Shares, getShare(item))
 		}
 		if isHelper {
 			reply.HelperItems = append(reply.HelperItems, item)
 		}
 	}
-	return true
+	return reply, true
 }
 
 // holdsStripe reports whether this group holds a stripe of writeID by the values in reply.
@@ -92,25 +63,30 @@ func (r *Replica) holdsStripe(reply *register.ReadReply, writeID sharing.WriteID
 	return isHeld && stripe.WriteID == writeID
 }
 
-// readRecord fills the zero value reply, which stays so if the replica is not ready.
-func (r *Replica) readRecord(
-	request *register.ReadRequest, isCachedOnly bool, scratch *scratchSpace, reply *register.ReadReply,
-) (isCached bool) {
+func (r *Replica) readRecord(request *register.ReadRequest, isCachedOnly bool) (reply *register.ReadReply, isAnswered bool) {
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
 	keys := r.lockRange(request.Key)
 	defer keys.mutex.Unlock()
-	record, isDurable, err := r.peekRecord(keys, request.Key, scratch, isCachedOnly)
+	record, isDurable := &scratch.record, true
+	var err error
+	if state := keys.active[request.Key]; state != nil {
+		record, isDurable = &state.record, state.unsyncedCount.Load() == 0
+	} else {
+		err = r.decodeRecord(request.Key, store.ReadOptions{Buffer: scratch.buffer[:], IsCachedOnly: isCachedOnly}, record)
+	}
 	if err != nil || !r.IsReady() {
-		return !errors.Is(err, store.ErrNotCached)
+		return new(register.ReadReply), !errors.Is(err, store.ErrNotCached)
 	}
 	var voter register.Voter
 	clusterMap := r.Map.Get()
 	if record.Accepted != nil && isDurable {
 		voter, _ = r.getVoter(clusterMap, request.Key)
 	}
-	reply.SetRecord(record, request, voter)
+	reply = register.NewReadReply(record, request, voter)
 	if request.NeedsState && record.Accepted != nil {
 		reply.Certificate = r.GetCertificate(record.Accepted)
 	}
 	reply.Role, _ = r.getRole(clusterMap, request.Key.GetRange())
-	return true
+	return reply, true
 }

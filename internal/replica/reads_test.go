@@ -55,15 +55,10 @@ func TestPageCacheMissIsNeitherAnAnswerNorALoss(t *testing.T) {
 		expected := opened.HandleRead(request)
 		require.Len(t, expected.Shares, 1)
 		require.Equal(t, item.Data, expected.Shares[0].Data)
-		var reply *register.ReadReply
-		var pooledData []byte
-		isCached := opened.UseCachedRead(request, func(pooled *register.ReadReply) {
-			reply, pooledData = pooled.CloneWithItems(), pooled.Shares[0].Data
-		})
+		reply, isCached := opened.HandleCachedRead(request)
 		require.Equal(t, storage.evictedTable == replica.TableBindings, isCached, "evicted table %d", storage.evictedTable)
 		if isCached {
 			require.Equal(t, expected, reply)
-			require.Equal(t, make([]byte, len(item.Data)), pooledData)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,15 +25,12 @@ const (
 	TableItems    store.Table = 1
 	TableBindings store.Table = 2
 	TableMetadata store.Table = 3
-	// TableBindingLog has a format version in each record, and replaces TableBindings.
-	TableBindingLog store.Table = 4
 )
 
 // Storage is the part of [store.Store] that a replica uses.
 type Storage interface {
 	Get(table store.Table, id store.ID) ([]byte, error)
 	Read(table store.Table, id store.ID, options store.ReadOptions) ([]byte, error)
-	ReadEach(table store.Table, ids []store.ID, visit store.IndexedVisitor)
 	Count(table store.Table) int
 	Has(table store.Table, id store.ID) bool
 	HasEach(table store.Table, ids []store.ID, results []bool)
@@ -95,14 +93,11 @@ type Replica struct {
 	// votes of each key range that its group joined.
 	inheritedVersion atomic.Uint64
 	ranges           [placement.RangeCount]keyRange
-	bindings         bindingLog
+	bindings         [bindingShardCount]bindingShard
 	metadata         metadata
 	leases           leaseTable
 	retired          retirementQueue
 	departed         retirementQueue
-	// initialItems holds items that were current during Open, so that [Replica.ScanItems] need not read
-	// their records: a later commit retires such an item itself. It is nil after the scan.
-	initialItems fingerprintSet
 }
 
 // keyRange guards the records of one key range.
@@ -114,7 +109,6 @@ type keyRange struct {
 	summary *RangeSummary
 	// exceptions is nil until the first exception.
 	exceptions *exceptionCounts
-	vacancies  vacancyTable
 	expiries   expirySchedule
 	holders    []holderCount
 	active     map[placement.KeyID]*keyState
@@ -145,17 +139,61 @@ type undecidedItem struct {
 	mapVersion uint64
 }
 
+// Several workers overlap the disk reads of Open. Each needs a few MiB.
+const (
+	minOpenWorkerCount = 4
+	maxOpenWorkerCount = 8
+)
+
 // Open indexes the records in options.Storage. The replica does not vote or
 // answer reads until [Replica.MarkReady].
 func Open(options Options) (*Replica, error) {
 	r := &Replica{Options: options}
-	if err := errors.Join(r.loadMetadata(), r.loadLeases(), r.loadBindings()); err != nil {
+	if err := errors.Join(r.loadMetadata(), r.loadLeases()); err != nil {
 		return nil, err
 	}
-	if err := r.loadRecords(); err != nil {
+	visitOptions := store.VisitOptions{WorkerCount: min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)}
+	bindings, err := loadBindingsTable(r.Storage, visitOptions)
+	if err != nil {
 		return nil, err
 	}
+	summaries := &summaryBuilder{replica: r, bindings: bindings}
+	if err := r.Storage.VisitValues(context.Background(), TableRecords, visitOptions, func(id store.ID, data []byte, readError error) error {
+		return r.indexRecord(summaries, id, data, readError)
+	}); err != nil {
+		return nil, err
+	}
+	summaries.flushBatches()
 	return r, nil
+}
+
+// indexRecord adds a record to the digests. It removes an unreadable
+// record, which catch-up then restores.
+func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byte, readError error) error {
+	if readError != nil {
+		return errors.Join(r.SetComplete(false), r.Storage.Delete(TableRecords, id))
+	}
+	key := placement.KeyID(id)
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	record := &scratch.record
+	if err := codec.Decode(data, record); err != nil {
+		return fmt.Errorf("read register record: %w", err)
+	}
+	summaries.addValue(key, &record.Committed.State.Value)
+	keys := r.lockRange(key)
+	defer keys.mutex.Unlock()
+	keys.toggleDigest(key, record.Committed.Ballot)
+	keys.countHolders(&record.Committed.State.Value, 1)
+	r.scheduleExpiry(keys, key, &record.Committed.State.Value)
+	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
+	// The disk may be a snapshot from before a life that lacked this proposal and
+	// promised a higher ballot. The proposal is a vote only once it is accepted again.
+	record.IsInherited = record.Accepted != nil
+	if !record.IsSettled() {
+		r.activateKey(keys, &keyState{key: key, record: *record})
+	}
+	return nil
 }
 
 // IsReady reports whether the replica has caught up since it was opened.
@@ -209,20 +247,9 @@ func (r *Replica) loadKey(keys *keyRange, key placement.KeyID) (*keyState, error
 	return state, nil
 }
 
-// peekRecord returns the active record of key, or else decodes it into scratch as a [register.BriefRecord].
-func (r *Replica) peekRecord(
-	keys *keyRange, key placement.KeyID, scratch *scratchSpace, isCachedOnly bool,
-) (record *register.Record, isDurable bool, err error) {
-	if state := keys.active[key]; state != nil {
-		return &state.record, state.unsyncedCount.Load() == 0, nil
-	}
-	options := store.ReadOptions{Buffer: scratch.buffer[:], IsCachedOnly: isCachedOnly}
-	return &scratch.record, true, r.decodeRecord(key, options, (*register.BriefRecord)(&scratch.record))
-}
-
 // decodeRecord fills the zero value record, which stays empty for an unknown key and
 // does not alias options.Buffer. An error other than [store.ErrNotCached] stops the replica.
-func (r *Replica) decodeRecord(key placement.KeyID, options store.ReadOptions, record codec.Message) error {
+func (r *Replica) decodeRecord(key placement.KeyID, options store.ReadOptions, record *register.Record) error {
 	data, err := r.Storage.Read(TableRecords, store.ID(key), options)
 	switch {
 	case err == nil:
@@ -259,21 +286,12 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	if err != nil {
 		return err
 	}
-	r.indexChange(keys, state, record)
-	// Catch-up merges millions of settled records, which must not stay in memory.
-	if !record.IsSettled() || keys.active[state.key] != nil {
-		r.activateKey(keys, state)
-	}
-	return nil
-}
-
-// indexChange replaces the record of state in memory, after the store has it.
-func (r *Replica) indexChange(keys *keyRange, state *keyState, record *register.Record) {
 	r.reportPresence(record.Path, &state.record, record)
 	previous := state.record.Committed
 	state.record = *record
 	if previous.Ballot != record.Committed.Ballot {
-		keys.replaceBallot(state.key, previous.Ballot, record.Committed.Ballot)
+		keys.toggleDigest(state.key, previous.Ballot)
+		keys.toggleDigest(state.key, record.Committed.Ballot)
 		keys.countHolders(&previous.State.Value, -1)
 		keys.countHolders(&record.Committed.State.Value, 1)
 		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)
@@ -282,4 +300,9 @@ func (r *Replica) indexChange(keys *keyRange, state *keyState, record *register.
 		r.retireItems(state, &previous.State.Value)
 		r.reportStripeChange(state.key)
 	}
+	// Catch-up merges millions of settled records, which must not stay in memory.
+	if !record.IsSettled() || keys.active[state.key] != nil {
+		r.activateKey(keys, state)
+	}
+	return nil
 }

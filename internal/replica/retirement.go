@@ -26,9 +26,8 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	}
 	undecided := state.undecided
 	state.undecided = undecided[:0]
-	classifier := state.record.Committed.State.NewItemClassifier(len(undecided))
 	for _, item := range undecided {
-		r.classifyItemBy(classifier, state, item)
+		r.classifyItem(state, item)
 	}
 }
 
@@ -85,7 +84,6 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 			}
 		}
 	}
-	_ = r.SaveBindings() // The next sweep retries.
 }
 
 func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err error) {
@@ -96,7 +94,7 @@ func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err 
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	if mayErase && err == nil {
-		r.deleteBindings(keys, sharing.WriteName{Key: key, WriteID: writeID})
+		err = r.deleteBindings(keys, key, writeID)
 	}
 	if err == nil {
 		keys.addExceptions(key, -1)

@@ -13,8 +13,6 @@ const ItemBufferSize = 5 << 10
 // whereas a new allocation is not.
 type scratchSpace struct {
 	record register.Record
-	item   register.Item
-	result readResult
 	buffer [ItemBufferSize]byte
 }
 
@@ -28,6 +26,6 @@ func acquireScratch() *scratchSpace {
 
 // releaseScratch does not clear the buffer. A caller that read an item must.
 func releaseScratch(scratch *scratchSpace) {
-	scratch.record, scratch.item.Data = register.Record{}, nil
+	scratch.record = register.Record{}
 	scratchPool.Put(scratch)
 }

@@ -11,7 +11,6 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
-	"sharevault/internal/sharing"
 )
 
 // randomHistory holds the latest chosen proposal of each of some paths in one section.
@@ -99,50 +98,4 @@ func TestOrdinaryItemAgreesWithTheRecord(t *testing.T) {
 		}
 	}
 	require.Positive(t, ordinaryCount)
-}
-
-func TestVacancyAgreesWithTheRecord(t *testing.T) {
-	f := newSummaryFixture(t)
-	h, vacantCount := newRandomHistory(f.Map, 2), 0
-	for step := range 10_000 {
-		path := h.paths[h.IntN(len(h.paths))]
-		key := f.Map.HashPath(path)
-		switch h.IntN(12) {
-		case 0:
-			h.changeValue(f.Map, path)
-		case 1:
-			require.NoError(t, f.RemoveItem(key, h.proposals[path].State.WriteID))
-		}
-		h.applyRandomStep(f, path)
-		stripe, isHeld := f.GetStripe(key)
-		for version := range h.proposals[path].State.Version + 2 {
-			writeID := getTestWriteID(path, version)
-			expected := isHeld && stripe.WriteID == writeID && !stripe.IsHandoff && !f.HasItem(writeID)
-			if f.IsVacant(sharing.WriteName{Key: key, WriteID: writeID}) != expected {
-				t.Fatalf("step %d: vacancy of version %d is not %t; the stripe is %+v", step, version, expected, stripe)
-			}
-			if expected {
-				vacantCount++
-			}
-		}
-	}
-	require.Positive(t, vacantCount)
-}
-
-func TestVacanciesOfOneRangeGrowAndShrink(t *testing.T) {
-	f := newSummaryFixture(t)
-	var paths []string
-	for index := 0; len(paths) < 200; index++ {
-		if path := fmt.Sprint(index); f.Map.HashPath(path).GetRange() == 0 {
-			paths = append(paths, path)
-			f.commitVersion(path, 1)
-		}
-	}
-	for filledCount, filled := range paths {
-		for index, path := range paths {
-			name := sharing.WriteName{Key: f.Map.HashPath(path), WriteID: getTestWriteID(path, 1)}
-			require.Equal(t, index >= filledCount, f.IsVacant(name))
-		}
-		f.addItem(filled, 1, 1)
-	}
 }

@@ -38,17 +38,11 @@ func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
 func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
-	return r.getStripe(keys, key)
-}
-
-func (r *Replica) getStripe(keys *keyRange, key placement.KeyID) (stripe Stripe, isHeld bool) {
-	scratch := acquireScratch()
-	defer releaseScratch(scratch)
-	record, _, err := r.peekRecord(keys, key, scratch, false)
+	state, err := r.loadKey(keys, key)
 	if err != nil {
 		return Stripe{}, false
 	}
-	return r.findStripe(&record.Committed.State.Value)
+	return r.findStripe(&state.record.Committed.State.Value)
 }
 
 // GetStripeOfWrite returns this group's stripe of a write that is committed or accepted, or else the zero value.

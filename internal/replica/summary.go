@@ -1,13 +1,15 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
+	"sync"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
+	"sharevault/internal/store"
 )
 
 // SectionsPerRange is the number of sections in one key range.
@@ -22,15 +24,14 @@ const SectionsPerRange = BucketsPerRange * SectionsPerBucket
 // A scan or scrub that removes a damaged record does not know its key and cannot update
 // the summary. It requests an inspection of all keys instead.
 type SectionSummary struct {
-	// AsHome and AsSpare are the XOR of a hash of each irregular key of which the member is a home
-	// or a spare, and Bindings that of the bindings of each write.
-	AsHome, AsSpare, Bindings uint32
+	// Irregular is the XOR of a hash of each irregular key, and Bindings that of each
+	// record of bindings.
+	Irregular, Bindings uint32
 }
 
 // Code implements [codec.Message].
 func (s *SectionSummary) Code(c *codec.Codec) {
-	codec.Uint(c, &s.AsHome)
-	codec.Uint(c, &s.AsSpare)
+	codec.Uint(c, &s.Irregular)
 	codec.Uint(c, &s.Bindings)
 }
 
@@ -68,17 +69,8 @@ func (k *keyRange) getSummary(key placement.KeyID) *SectionSummary {
 	return &k.summary[GetSectionInRange(key)]
 }
 
-func (r *Replica) isHome(key placement.KeyID) bool {
-	return r.getPosition(key) < placement.SlotsPerStripe
-}
-
-func (k *keyRange) toggleIrregular(key placement.KeyID, isHome bool) {
-	summary, hash := k.getSummary(key), binary.BigEndian.Uint32(key[len(key)-4:])|1
-	if isHome {
-		summary.AsHome ^= hash
-	} else {
-		summary.AsSpare ^= hash
-	}
+func (k *keyRange) toggleIrregular(key placement.KeyID) {
+	k.getSummary(key).Irregular ^= binary.BigEndian.Uint32(key[len(key)-4:]) | 1
 }
 
 func (k *keyRange) toggleBindings(key placement.KeyID, bindingsHash uint32) {
@@ -92,20 +84,16 @@ func hashBindings(writeID sharing.WriteID, bindings Bindings) uint32 {
 	if bindings == (Bindings{}) {
 		return 0
 	}
-	// The summaries only select what to inspect, so the hash need not resist collisions that a member chooses.
-	const multiplier = 0x9e3779b97f4a7c15
-	mix := func(state, input uint64) uint64 {
-		high, low := bits.Mul64(state^input, multiplier)
-		return high ^ low
-	}
-	state := mix(mix(multiplier, binary.BigEndian.Uint64(writeID[:])), binary.BigEndian.Uint64(writeID[8:]))
+	input := append(make([]byte, 0, 64), writeID[:]...)
 	for _, binding := range bindings {
-		state = mix(state, uint64(binding.Incarnation)<<placement.SlotsPerStripe|uint64(binding.Slots))
+		input = append(binary.AppendUvarint(input, uint64(binding.Incarnation)), byte(binding.Slots))
 	}
-	return uint32(state>>32) | 1
+	digest := sha256.Sum256(input)
+	return binary.BigEndian.Uint32(digest[:])
 }
 
-func isIrregular(stripe *Stripe, isHome, hasItem bool) bool {
+func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool) bool {
+	isHome := placement.GetPositions(key, r.Self.Group).FindPosition(r.Self.Member) < placement.SlotsPerStripe
 	return stripe.IsHandoff || isHome != hasItem
 }
 
@@ -114,27 +102,72 @@ func isIrregular(stripe *Stripe, isHome, hasItem bool) bool {
 // summarizeCommit replaces previous with current in the summary.
 func (r *Replica) summarizeCommit(keys *keyRange, key placement.KeyID, previous, current *register.Value) {
 	stripe, isHeld := r.findStripe(previous)
-	isHome := r.isHome(key)
-	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).AsHome|keys.getSummary(key).AsSpare != 0 &&
-		isIrregular(&stripe, isHome, r.HasItem(stripe.WriteID))
-	if isHeld {
-		keys.setVacancy(key, &stripe, false)
-	}
-	stripe, isHeld = r.findStripe(current)
-	hasItem := isHeld && r.HasItem(stripe.WriteID)
-	if isHeld && !hasItem {
-		keys.setVacancy(key, &stripe, true)
-	}
-	if wasIrregular != (isHeld && isIrregular(&stripe, isHome, hasItem)) {
-		keys.toggleIrregular(key, isHome)
+	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe, r.HasItem(stripe.WriteID))
+	if stripe, isHeld = r.findStripe(current); wasIrregular != (isHeld && r.isIrregular(key, &stripe, r.HasItem(stripe.WriteID))) {
+		keys.toggleIrregular(key)
 	}
 }
 
 // summarizeItemChange records that the item of writeID was added or removed.
 func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) {
 	if stripe, isHeld := r.findStripe(&state.record.Committed.State.Value); isHeld && stripe.WriteID == writeID && !stripe.IsHandoff {
-		keys := &r.ranges[state.key.GetRange()]
-		keys.toggleIrregular(state.key, r.isHome(state.key))
-		keys.setVacancy(state.key, &stripe, !r.HasItem(writeID))
+		r.ranges[state.key.GetRange()].toggleIrregular(state.key)
 	}
+}
+
+// summaryBuilder computes the summaries during [Open]. It batches the lookups, which
+// would otherwise wait for memory with the store locked. It is safe for concurrent use.
+type summaryBuilder struct {
+	replica  *Replica
+	bindings bindingsTable
+	// batches outnumber the workers, so that these rarely wait for each other.
+	batches [4 * maxOpenWorkerCount]stripeBatch
+}
+
+type stripeBatch struct {
+	mutex   sync.Mutex
+	count   int
+	keys    [store.PrefetchCount]placement.KeyID
+	stripes [store.PrefetchCount]Stripe
+	ids     [store.PrefetchCount]store.ID
+	hasItem [store.PrefetchCount]bool
+}
+
+func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
+	stripe, isHeld := b.replica.findStripe(value)
+	if !isHeld {
+		return
+	}
+	batch := &b.batches[int(key[len(key)-1])%len(b.batches)]
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	batch.keys[batch.count], batch.stripes[batch.count], batch.ids[batch.count] = key, stripe, store.ID(stripe.WriteID)
+	if batch.count++; batch.count == store.PrefetchCount {
+		b.summarizeBatch(batch)
+	}
+}
+
+// flushBatches must follow the last addValue.
+func (b *summaryBuilder) flushBatches() {
+	for index := range b.batches {
+		b.summarizeBatch(&b.batches[index])
+	}
+}
+
+// summarizeBatch adds the stripes of batch to the summaries, and empties it.
+func (b *summaryBuilder) summarizeBatch(batch *stripeBatch) {
+	r, ids := b.replica, batch.ids[:batch.count]
+	r.Storage.HasEach(TableItems, ids, batch.hasItem[:len(ids)])
+	bindingsHashes := b.bindings.findHashes(ids)
+	for index, key := range batch.keys[:len(ids)] {
+		stripe, bindingsHash := &batch.stripes[index], bindingsHashes[index]
+		if isIrregular := r.isIrregular(key, stripe, batch.hasItem[index]); isIrregular || bindingsHash != 0 {
+			keys := r.lockRange(key)
+			if keys.toggleBindings(key, bindingsHash); isIrregular {
+				keys.toggleIrregular(key)
+			}
+			keys.mutex.Unlock()
+		}
+	}
+	batch.count = 0
 }

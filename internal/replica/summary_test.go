@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"testing"
@@ -67,7 +66,7 @@ func (f *summaryFixture) addItem(path string, version, birth uint64) {
 	split, err := sharing.SplitSecret(rand.Reader, path, writeID, []byte("secret"))
 	require.NoError(f.t, err)
 	if !f.HasItem(writeID) {
-		require.NoError(f.t, f.AddVerifiedItem(&register.Item{
+		require.NoError(f.t, f.AddRebuiltItem(&register.Item{
 			ItemHeader: register.ItemHeader{Key: key, WriteID: writeID, Birth: register.Timestamp(birth), Stripe: uint8(stripe), Slot: slot},
 			Digests:    split.Digests[stripe], Data: split.Items[stripe][slot],
 		}))
@@ -99,7 +98,7 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 		case 4:
 			_, err := f.MergeBindings(sharing.WriteName{Key: key, WriteID: getTestWriteID(path, version)},
 				replica.Bindings{{Incarnation: 1, Slots: 1 << random.IntN(2)}}, replica.SpareIncarnations{})
-			require.NoError(t, errors.Join(err, f.SaveBindings()))
+			require.NoError(t, err)
 		}
 		versions[path], f.now = version, f.now+time.Minute
 		f.Sweep(0)
@@ -107,8 +106,7 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 		writeID, summary := getTestWriteID(path, version), getSummary(f.Replica, key)
 		isHome := placement.GetPositions(key, 0).FindPosition(0) < placement.SlotsPerStripe
 		isIrregular, hasBindings := isHome != f.HasItem(writeID), f.GetBindings(writeID) != replica.Bindings{}
-		if (summary.AsHome != 0) != (isIrregular && isHome) || (summary.AsSpare != 0) != (isIrregular && !isHome) ||
-			(summary.Bindings != 0) != hasBindings {
+		if (summary.Irregular != 0) != isIrregular || (summary.Bindings != 0) != hasBindings {
 			t.Fatalf("step %d: summary is %+v, expected an irregular key: %v, and bindings: %v", step, summary, isIrregular, hasBindings)
 		}
 		if step%100 == 0 {

@@ -41,14 +41,11 @@ func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, vo
 		return err
 	}
 	r.activateKey(keys, state)
-	scratch := acquireScratch()
-	defer releaseScratch(scratch)
-	record := &scratch.record
-	*record = state.record
+	record := state.record
 	record.Path = path
-	isChanged, err := apply(state, record, vote, isVoter)
+	isChanged, err := apply(state, &record, vote, isVoter)
 	if err == nil && (isChanged || state.record.Path == "") {
-		err = r.saveRecord(keys, state, record)
+		err = r.saveRecord(keys, state, &record)
 	}
 	if err != nil {
 		return err
@@ -70,7 +67,7 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 		return false, nil
 	}
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
-		vote.Latest = new(*record.GetLatest()) // record is pooled, and the vote outlives it.
+		vote.Latest = record.GetLatest()
 		if record.Accepted != nil {
 			vote.Certificate = r.GetCertificate(record.Accepted)
 		}
@@ -118,16 +115,8 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 // HandleAccept answers request through reply. It needs no active epoch, so that
 // a reader can write a proposal back to a group with fewer than 7 members.
 func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*register.Vote)) {
-	key := r.Map.HashPath(request.Path)
-	if request.IsChosen {
-		if err := r.HandleCommit(register.NewCommitNotice(request.Path, &request.Proposal)); err != nil {
-			role, _ := r.getRole(r.Map.Get(), key.GetRange())
-			reply(&register.Vote{Role: role})
-			return
-		}
-	}
 	var unsynced *keyState
-	r.castVote(key, request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
+	r.castVote(r.Map.HashPath(request.Path), request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
 		if !isVoter {
 			return false, nil
 		}
@@ -172,15 +161,12 @@ func (r *Replica) updateRecord(path string, isNotice bool, update func(*register
 	if err != nil {
 		return err
 	}
-	scratch := acquireScratch()
-	defer releaseScratch(scratch)
-	record, previous := &scratch.record, state.record.Committed.State.Value
-	*record = state.record
+	record, previous := state.record, state.record.Committed.State.Value
 	record.Path = path
-	if !update(record) {
+	if !update(&record) {
 		return nil
 	}
-	if err := r.saveRecord(keys, state, record); err != nil {
+	if err := r.saveRecord(keys, state, &record); err != nil {
 		return err
 	}
 	if value := &record.Committed.State.Value; *value != previous && (isNotice || r.IsReady()) {

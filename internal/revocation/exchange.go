@@ -19,7 +19,7 @@ const (
 	// PullInterval is the period at which a process asks one connected node for evidence.
 	PullInterval = 2 * time.Second
 	// maxCertificateCount bounds the evidence in one reply. The next pull gets more.
-	maxCertificateCount = 64
+	maxCertificateCount = 256
 )
 
 // Floor is the highest incarnation of a node that a requester knows.
@@ -63,8 +63,7 @@ func (m *Reply) Code(c *codec.Codec) {
 }
 
 // ConfirmCertificate adds certificate, in DER form, and returns nil if the list then
-// revokes the incarnation before it. The list keeps the first certificate of each incarnation, and
-// confirms a joined certificate only if it has that one's key, which makes a join token single-use.
+// revokes the incarnation before it.
 func (l *List) ConfirmCertificate(encoded []byte) error {
 	_ = l.AddCertificates(encoded) // The evidence takes effect even if saving fails.
 	certificate, err := x509.ParseCertificate(encoded)
@@ -72,15 +71,10 @@ func (l *List) ConfirmCertificate(encoded []byte) error {
 		return err
 	}
 	peer, err := identity.ParsePeer(certificate)
-	switch known := (*l.entries.Load())[peer.Node]; {
-	case err != nil:
-		return err
-	case known.incarnation < max(peer.Incarnation, 1):
+	if err == nil && (*l.entries.Load())[peer.Node].incarnation < max(peer.Incarnation, 1) {
 		return fmt.Errorf("the certificate of %v is no evidence of a replacement under a trusted authority", peer)
-	case identity.ListJoins(certificate) != nil && GetPublicKey(known.certificate) != GetPublicKey(certificate):
-		return fmt.Errorf("node %v has incarnation %d with another key", peer.Node, known.incarnation)
 	}
-	return nil
+	return err
 }
 
 // HandleRequest returns the evidence that the requester lacks.
@@ -94,7 +88,7 @@ func (l *List) HandleRequest(request *Request) *Reply {
 	}
 	reply := new(Reply)
 	for node, known := range *l.entries.Load() {
-		if !known.isStale && known.incarnation > floors[node] && len(reply.Certificates) < maxCertificateCount {
+		if known.incarnation > floors[node] && len(reply.Certificates) < maxCertificateCount {
 			reply.Certificates = append(reply.Certificates, known.certificate.Raw)
 		}
 	}
@@ -103,41 +97,17 @@ func (l *List) HandleRequest(request *Request) *Reply {
 
 // PullFromNode adds the evidence of node.
 func (l *List) PullFromNode(ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority) error {
-	_, err := l.pullReply(ctx, pool, node, priority)
-	return err
-}
-
-// PullAllFromNode repeats [List.PullFromNode] until node has no further evidence.
-func (l *List) PullAllFromNode(ctx context.Context, pool *transport.Pool, node placement.NodeID) error {
-	// The limit ends the replies of a liar.
-	for range 1 + len(l.options.Map.Get().Groups)*placement.GroupSize/maxCertificateCount {
-		count, err := l.pullReply(ctx, pool, node, transport.PriorityClient)
-		if err != nil || count < maxCertificateCount {
-			return err
-		}
-	}
-	return nil
-}
-
-func (l *List) pullReply(
-	ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority,
-) (certificateCount int, err error) {
-	l.mutex.Lock()
-	l.markStaleEntriesLocked()
-	l.mutex.Unlock()
 	request := new(Request)
 	for replaced, known := range *l.entries.Load() {
-		if !known.isStale {
-			request.Floors = append(request.Floors, Floor{Node: replaced, Incarnation: known.incarnation})
-		}
+		request.Floors = append(request.Floors, Floor{Node: replaced, Incarnation: known.incarnation})
 	}
 	ctx, cancel := context.WithTimeout(ctx, PullInterval)
 	defer cancel()
 	var reply Reply
 	if err := rpc.CallNode(ctx, pool, node, priority, request, &reply); err != nil {
-		return 0, err
+		return err
 	}
-	return len(reply.Certificates), l.AddCertificates(reply.Certificates...)
+	return l.AddCertificates(reply.Certificates...)
 }
 
 // DeliverCertificate gives node the evidence in certificate, and returns nil only if

@@ -2,9 +2,8 @@
 // knowledge among nodes and clients.
 //
 // The evidence that an incarnation is revoked is the certificate of a higher
-// incarnation of the same node. Only the authority, or a provisioner together with a collector,
-// can sign one, so evidence is accepted from any peer, and no peer can revoke a node that was
-// not replaced.
+// incarnation of the same node. Only the authority can sign one, so evidence is
+// accepted from any peer, and no peer can revoke a node that was not replaced.
 //
 // The key of a client, operator or monitor is revoked by an operator's signed
 // [Order], which servers keep in a [Denylist].
@@ -39,9 +38,6 @@ type Options struct {
 type entry struct {
 	incarnation placement.Incarnation
 	certificate *x509.Certificate
-	// isStale is true once the authority of certificate is retired. The entry still revokes, but
-	// convinces no peer, and yields to a renewal of certificate.
-	isStale bool
 }
 
 // List holds the highest known incarnation of each replaced node. It is safe for
@@ -53,8 +49,6 @@ type List struct {
 	mutex   sync.Mutex
 	// isUnsaved is true while the file lacks an entry.
 	isUnsaved bool
-	// checkedAuthorities are those under which each entry is valid or stale.
-	checkedAuthorities *x509.CertPool
 }
 
 // NewList returns an empty list. Call [List.LoadFile] next.
@@ -72,11 +66,6 @@ func (l *List) IsRevoked(peer *identity.Peer) bool {
 // GetIncarnation returns the highest known incarnation of node, or 0 if it was never replaced.
 func (l *List) GetIncarnation(node placement.NodeID) placement.Incarnation {
 	return (*l.entries.Load())[node].incarnation
-}
-
-// GetCertificate returns the certificate of the highest known incarnation of node, or nil if it was never replaced.
-func (l *List) GetCertificate(node placement.NodeID) *x509.Certificate {
-	return (*l.entries.Load())[node].certificate
 }
 
 // LoadFile adds the evidence in the file, which may be absent. It skips damaged
@@ -124,28 +113,7 @@ func (l *List) AddCertificates(certificates ...[]byte) error {
 	return nil
 }
 
-func (l *List) markStaleEntriesLocked() {
-	authorities := l.options.Credentials.GetAuthorities()
-	if authorities.Equal(l.checkedAuthorities) {
-		return
-	}
-	entries := maps.Clone(*l.entries.Load())
-	for node, known := range entries {
-		_, err := identity.VerifyIssuer(authorities, known.certificate)
-		known.isStale = err != nil
-		entries[node] = known
-	}
-	l.entries.Store(&entries)
-	l.checkedAuthorities = authorities
-}
-
-// isSupersededBy reports whether the certificate of incarnation, if valid, is to replace e.
-func (e entry) isSupersededBy(incarnation placement.Incarnation) bool {
-	return incarnation > max(e.incarnation, 1) || e.isStale && incarnation == e.incarnation
-}
-
 func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
-	l.markStaleEntriesLocked()
 	entries := *l.entries.Load()
 	added := map[identity.Peer]*x509.Certificate{}
 	for _, encoded := range certificates {
@@ -155,7 +123,7 @@ func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
 		}
 		// A peer that is not a node has incarnation 0.
 		peer, err := identity.ParsePeer(certificate)
-		if err != nil || !entries[peer.Node].isSupersededBy(peer.Incarnation) || !l.options.Map.HasGroup(peer.Node.Group) {
+		if err != nil || peer.Incarnation <= max(entries[peer.Node].incarnation, 1) || !l.options.Map.HasGroup(peer.Node.Group) {
 			continue
 		}
 		if _, err := identity.VerifyIssuer(l.options.Credentials.GetAuthorities(), certificate); err != nil {
@@ -164,7 +132,7 @@ func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
 		if len(added) == 0 {
 			entries = maps.Clone(entries)
 		}
-		entries[peer.Node], added[peer] = entry{incarnation: peer.Incarnation, certificate: certificate}, certificate
+		entries[peer.Node], added[peer] = entry{peer.Incarnation, certificate}, certificate
 	}
 	l.entries.Store(&entries)
 	for peer, certificate := range added {

@@ -52,8 +52,7 @@ func GetPublicKey(certificate *x509.Certificate) (key PublicKey) {
 // IsRevocable reports whether an [Order] affects certificates of role. A server's
 // identity ends by replacement or with its authority.
 func IsRevocable(role identity.Role) bool {
-	return role == identity.RoleClient || role == identity.RoleOperator || role == identity.RoleMonitor ||
-		role == identity.RoleProvisioner
+	return role == identity.RoleClient || role == identity.RoleOperator || role == identity.RoleMonitor
 }
 
 // Order is an operator's signed, permanent revocation of one key.

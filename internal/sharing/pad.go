@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -52,8 +53,13 @@ type Pad struct {
 func (p Pad) AddKeystream(seed *PadSeed, buffer []byte) MaskID {
 	transcript := codec.Append(append(make([]byte, 0, 96), padLabel...), p.Spec)
 	transcript = append(append(append(transcript, p.WriteID[:]...), byte(p.Sender)), p.Nonce[:]...)
-	transcriptDigest := sha256.Sum256(binary.BigEndian.AppendUint32(transcript, uint32(len(buffer))))
-	return new(masker).addMask(newMaskCipher(*seed), &transcriptDigest, buffer)
+	mac := hmac.New(sha256.New, seed[:])
+	mac.Write(binary.BigEndian.AppendUint32(transcript, uint32(len(buffer))))
+	var key [keySize]byte
+	defer clear(key[:])
+	mac.Sum(key[:0])
+	addKeystream(&key, buffer)
+	return identifyMask(&key)
 }
 
 // AllHelperSets iterates over the minimal sets of slots that determine the slot target of stripe.

@@ -1,8 +1,8 @@
 package sharing
 
 import (
-	"crypto/cipher"
 	"fmt"
+	"hash"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -91,8 +91,8 @@ func ComputeRebuildContribution(spec *RebuildSpec, self placement.NodeID, share 
 	sum := maskedSum{label: rebuildLabel, spec: spec, coefficients: solveCoefficients(sources, spec.Target.getPosition())}
 	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Holder) bool { return helper.Node == self })
 	contribution := make([]byte, len(share))
-	form, err := new(masker).addContribution(sum, selfIndex, share, contribution, func(index int) (cipher.Block, error) {
-		return newPairwiseCipher(getPairwiseKey(spec.Helpers[index].Node))
+	form, err := new(masker).addContribution(sum, selfIndex, share, contribution, func(index int) (hash.Hash, error) {
+		return newMaskMAC(getPairwiseKey(spec.Helpers[index].Node))
 	})
 	if err != nil {
 		return nil, Form{}, err

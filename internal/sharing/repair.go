@@ -1,8 +1,8 @@
 package sharing
 
 import (
-	"crypto/cipher"
 	"fmt"
+	"hash"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -94,7 +94,7 @@ type Contributor struct {
 	masker
 	self           placement.MemberIndex
 	getPairwiseKey func(placement.MemberIndex) [32]byte
-	ciphers        [placement.GroupSize]cipher.Block
+	macs           [placement.GroupSize]hash.Hash
 	coefficients   [slotsPerStripe]element
 }
 
@@ -129,12 +129,12 @@ func (c *Contributor) writeTerm(label string, spec *RepairSpec, item, output []b
 		sum.coefficients[index] = equation.coefficients[helper.Slot]
 	}
 	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Helper) bool { return helper.Member == c.self })
-	form, err := c.addContribution(sum, selfIndex, item, output, func(index int) (_ cipher.Block, err error) {
+	form, err := c.addContribution(sum, selfIndex, item, output, func(index int) (mac hash.Hash, err error) {
 		member := spec.Helpers[index].Member
-		if c.ciphers[member] == nil {
-			c.ciphers[member], err = newPairwiseCipher(c.getPairwiseKey(member))
+		if c.macs[member] == nil {
+			c.macs[member], err = newMaskMAC(c.getPairwiseKey(member))
 		}
-		return c.ciphers[member], err
+		return c.macs[member], err
 	})
 	if err != nil {
 		clear(output)

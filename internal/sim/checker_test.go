@@ -124,9 +124,6 @@ func (c *checker) checkRequest(x *exchange) {
 			break
 		}
 		c.proposals[request.Proposal.Ballot] = &request.Proposal.State
-		if request.IsChosen {
-			c.checkChosenState(c.world.findPath(request.Path), request.Proposal.Ballot, &request.Proposal.State)
-		}
 		if request.Proposal.State.HasSecret() {
 			c.recordSkippedStripe(&request.Proposal.State)
 			c.checkDispersal(request.Proposal.State.WriteID)
@@ -226,8 +223,9 @@ func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout)
 	}
 }
 
-func (c *checker) checkStoredItem(m *machine, id store.ID, data []byte) {
-	item := *decodeStoredItem(id, data)
+func (c *checker) checkStoredItem(m *machine, data []byte) {
+	var item register.Item
+	decodeMessage(data, &item)
 	write := c.writes[item.WriteID]
 	if !bytes.Equal(item.Data, write.split.Items[item.Stripe][item.Slot]) || item.Digests != write.split.Digests[item.Stripe] {
 		c.reportViolation(errWrongItem, "node %v, write %x, stripe %d, slot %d", m.id, write.id[:4], item.Stripe, item.Slot)

@@ -106,12 +106,8 @@ func (w *world) findOrphan(m *machine) error {
 }
 
 func (m *machine) getItem(id store.ID) *register.Item {
-	return decodeStoredItem(id, m.disk.tables[replica.TableItems][id])
-}
-
-func decodeStoredItem(id store.ID, data []byte) *register.Item {
 	item := new(register.Item)
-	requireNoError(item.DecodeStored(sharing.WriteID(id), data))
+	decodeMessage(m.disk.tables[replica.TableItems][id], item)
 	return item
 }
 

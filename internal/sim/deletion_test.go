@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"sharevault/internal/history"
 	"sharevault/internal/register"
 )
@@ -87,19 +85,4 @@ func (w *world) findOverdueExpiry(path *pathRecord) error {
 		return fmt.Errorf("the soft deletion until %d has not expired", state.RetainedUntil)
 	}
 	return nil
-}
-
-func TestDeletionExpiresAlthoughAllWorkerClocksAreBehind(t *testing.T) {
-	t.Parallel()
-	w, _ := startQuietWorld(firstMoveSeed)
-	defer w.stopTasks()
-	for index := range hostIndex(workerCount) {
-		w.clockOffsets[firstWorkerHost+index] -= 30 * time.Minute
-	}
-	c := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
-	c.runUntilReturn(history.Put)
-	require.Equal(t, history.Succeeded, c.runUntilReturn(history.Delete).Outcome)
-	w.runFor(time.Minute)
-	require.False(t, w.paths[0].chosen.State.HasSecret())
-	require.NoError(t, w.checker.violation)
 }

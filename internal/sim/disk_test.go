@@ -92,18 +92,6 @@ func (d *disk) Read(table store.Table, id store.ID, _ store.ReadOptions) ([]byte
 	return d.Get(table, id)
 }
 
-func (d *disk) ReadEach(table store.Table, ids []store.ID, visit store.IndexedVisitor) {
-	readEach(d, table, ids, visit)
-}
-
-func readEach(storage replica.Storage, table store.Table, ids []store.ID, visit store.IndexedVisitor) {
-	for index, id := range slices.Backward(ids) { // The order is not defined.
-		value, err := storage.Get(table, id)
-		visit(index, value, err)
-		clear(value)
-	}
-}
-
 func (d *disk) Count(table store.Table) int { return len(d.tables[table]) }
 
 func (d *disk) Has(table store.Table, id store.ID) bool { return d.tables[table][id] != nil }
@@ -128,7 +116,7 @@ func (d *disk) Put(table store.Table, id store.ID, value []byte) error {
 	}
 	write := diskWrite{table: table, id: id, value: bytes.Clone(value)}
 	if table == replica.TableItems {
-		d.machine.world.checker.checkStoredItem(d.machine, id, write.value)
+		d.machine.world.checker.checkStoredItem(d.machine, write.value)
 	}
 	d.appendWrite(write)
 	return nil

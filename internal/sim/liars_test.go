@@ -29,7 +29,7 @@ func TestLyingNodes(t *testing.T) {
 }
 
 // A liar keeps an honest replica, and falsifies its messages throughout the run. It never denies
-// a vote, because random partitions exceed the bound for that in docs/threat-model.md; see denial_test.go.
+// a vote that only it may hold, which docs/threat-model.md states as the remaining bound.
 
 func (w *world) selectLiars() {
 	for group := 0; group < len(w.clusterMap.Groups) && w.seed >= firstLiarSeed; group++ {
@@ -69,9 +69,6 @@ func (w *world) forgeProposal(path *pathRecord, floor register.Ballot, ceiling r
 
 // falsifyReply returns the reply that the target of x sends in place of honest.
 func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
-	if reply, isRead := honest.(*register.ReadReply); isRead && w.deniers.containsHost(getHost(x.target)) {
-		return &register.ReadReply{Voter: reply.Voter, Role: reply.Role, IsReady: reply.IsReady}
-	}
 	if !w.liars.containsHost(getHost(x.target)) || w.drawEvent(0.3) {
 		return honest
 	}
@@ -117,7 +114,6 @@ func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
 				record.Committed = w.forgeProposal(w.findPath(record.Path), floor, floor.Time+lead)
 			} else if record.IsSettled() {
 				record.Accepted = new(w.forgeProposal(w.findPath(record.Path), floor, floor.Time+lead))
-				record.PinnedPromise.Time = floor.Time + 365*24*3600*lead
 			}
 			changed.Records = append(changed.Records, codec.Encode(&record))
 		}

@@ -8,6 +8,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/register"
 	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
@@ -33,20 +34,18 @@ func (s forgetfulStorage) Read(table store.Table, id store.ID, _ store.ReadOptio
 	return s.disk.Get(table, id)
 }
 
-func (s forgetfulStorage) ReadEach(table store.Table, ids []store.ID, visit store.IndexedVisitor) {
-	readEach(s, table, ids, visit)
-}
-
 func (s forgetfulStorage) Has(table store.Table, id store.ID) bool {
-	return table != replica.TableItems && table != replica.TableBindingLog && s.disk.Has(table, id)
+	return table != replica.TableItems && table != replica.TableBindings && s.disk.Has(table, id)
 }
 
 func (forgetfulStorage) Delete(store.Table, store.ID) error { return nil }
 
-func (s forgetfulStorage) Put(table store.Table, id store.ID, value []byte) error {
+func (s forgetfulStorage) Put(table store.Table, _ store.ID, value []byte) error {
 	if w := s.machine.world; table == replica.TableItems {
+		var item register.Item
+		decodeMessage(value, &item)
 		w.counters[counterLiarSlots]++
-		w.checker.checkReceipt(s.machine, decodeStoredItem(id, value))
+		w.checker.checkReceipt(s.machine, &item)
 	}
 	return nil
 }

@@ -26,10 +26,10 @@ var mutations = []struct {
 }{
 	{"combine two writes", []replacement{
 		{"register/reader.go", "if share.WriteID == value.WriteID {", "if true {"},
-		{"sharing/shamir.go", "hmac.Equal(", "(func(a, b []byte) bool { return hmac.Equal(a, a) })("},
+		{"sharing/payload.go", "hmac.Equal(", "(func(a, b []byte) bool { return hmac.Equal(a, a) })("},
 	}, errWrongSecret},
 	{"commit a repair without reconfirmation", []replacement{
-		{"repair/target.go", "confirmed.Contains(helper.Member) &&", "(confirmed | answered).Contains(helper.Member) &&"},
+		{"repair/target.go", "confirmed.Contains(member) &&", "(confirmed | answered).Contains(member) &&"},
 	}, errSupersededEpoch},
 	{"read without proof of freshness", []replacement{{"register/evidence.go", "return c.isChosen && c.isFresh", "return c.isChosen"}}, errNotLinearizable},
 	{"read an unchosen proposal", []replacement{

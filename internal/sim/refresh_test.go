@@ -95,7 +95,7 @@ func (c *checker) checkDelta(m *machine, request *refresh.DealRequest) {
 		c.addWrite(&writeRecord{id: header.WriteID, path: previous.path, value: previous.value, secret: previous.secret, split: new(sharing.Split), previous: previous})
 	}
 	sum, split := bytes.Clone(previous.split.Items[header.Stripe][header.Slot]), c.writes[header.WriteID].split
-	requireNoError(sharing.AddDelta(sum, request.Delta))
+	sharing.AddDelta(sum, request.Delta)
 	split.Items[header.Stripe][header.Slot] = sum
 	split.Digests[header.Stripe][header.Slot] = sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, sum)
 	c.checkReceipt(m, &register.Item{ItemHeader: *header})

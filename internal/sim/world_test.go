@@ -99,11 +99,9 @@ type world struct {
 	clients    []*endpoint
 	endpoints  []*endpoint
 	liars      hostSet
-	// deniers vote honestly, and answer each read with an empty record.
-	deniers hostSet
-	paths   []*pathRecord
-	epochs  epochSource
-	checker checker
+	paths      []*pathRecord
+	epochs     epochSource
+	checker    checker
 
 	clockOffsets         [maxHostCount]time.Duration
 	highestTimestamp     register.Timestamp
@@ -185,13 +183,6 @@ func runSeed(options runOptions) (result runResult) {
 }
 
 func (w *world) startCluster() {
-	w.startNodes()
-	for index := range hostIndex(workerCount) {
-		w.startWorker(firstWorkerHost + index)
-	}
-}
-
-func (w *world) startNodes() {
 	for _, m := range w.machines {
 		m.startNode(true)
 	}
@@ -199,6 +190,9 @@ func (w *world) startNodes() {
 	w.runUntil(faultPeriod, func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
 	})
+	for index := range hostIndex(workerCount) {
+		w.startWorker(firstWorkerHost + index)
+	}
 }
 
 func describePanic(value any) string { return fmt.Sprintf("%v\n%s", value, debug.Stack()) }
@@ -237,9 +231,6 @@ func newWorld(options runOptions) *world {
 	}
 	if w.drawParameters(); options.getScenario() >= firstLossSeed {
 		w.reserveLostGroup()
-	}
-	if options.seed%2 == 1 {
-		w.addRoundTripsToMap()
 	}
 	return w
 }

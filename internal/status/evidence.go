@@ -45,8 +45,6 @@ type Accusation struct {
 	Reporters []string `json:"reporters"`
 	// IsConfirmed is true if two members of one group report the node. Otherwise a reporter may be the liar.
 	IsConfirmed bool `json:"is_confirmed"`
-
-	id placement.NodeID
 }
 
 // DescribeAccusation returns a sentence that names the node and the remedy.
@@ -80,8 +78,7 @@ func (r *Report) collectAccusations() {
 				last, isKnown := lastReporters[finding.Node]
 				if !isKnown {
 					indexes[finding.Node] = len(r.Accusations)
-					r.Accusations = append(r.Accusations,
-						Accusation{Node: finding.Node.String(), Sent: finding.Kind.String(), id: finding.Node})
+					r.Accusations = append(r.Accusations, Accusation{Node: finding.Node.String(), Sent: finding.Kind.String()})
 				} else if last == reporter {
 					continue
 				}

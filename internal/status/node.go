@@ -2,8 +2,6 @@
 package status
 
 import (
-	"math"
-
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 )
@@ -65,11 +63,10 @@ func (c *Counters) listFields() []*uint64 {
 	return append(c.listVersion1Fields(), c.listVersion2Fields()...)
 }
 
-// addCounters saturates, or else a lying node could cancel the backlog of the others by an overflow.
 func (c *Counters) addCounters(other *Counters) {
 	addends := other.listFields()
 	for index, field := range c.listFields() {
-		*field += min(*addends[index], math.MaxUint64-*field)
+		*field += *addends[index]
 	}
 }
 

@@ -10,12 +10,7 @@ import (
 
 // Report is the state of a cluster.
 type Report struct {
-	// Summary is set by [Report.Summarize].
-	Summary *Summary `json:"summary,omitempty"`
-	Availability
-	// SecretCount is an estimate, with soft-deleted secrets, or nil if no group is whole.
-	SecretCount *uint64 `json:"secrets"`
-	MapVersion  uint64  `json:"map_version"`
+	MapVersion uint64 `json:"map_version"`
 	// MovingRangeCount counts the key ranges with an unfinished move.
 	MovingRangeCount int `json:"moving_ranges"`
 	// IsServing is true if every group has an active epoch of exactly its
@@ -44,10 +39,6 @@ type Report struct {
 	Groups []Group `json:"groups"`
 	// LogCollectors is set only by the calls that ask them. IsHealthy does not depend on it.
 	LogCollectors []logship.Status `json:"collectors,omitempty"`
-	// Gateways is set only by the callers that ask them. IsHealthy does not depend on it.
-	Gateways []Gateway `json:"gateways,omitempty"`
-
-	clusterMap *placement.Map
 }
 
 // Group is the state of one repair group.
@@ -69,22 +60,16 @@ type Group struct {
 	UnwritableNodeCount int `json:"unwritable_nodes"`
 	// SpareMargin is the fewest eligible spares of any stripe in the group, or nil unless IsScanComplete.
 	SpareMargin *int `json:"spare_margin"`
-	// IsRepairStalled is set by a monitor that has seen a backlog and no rebuilt item for [StallTimeout].
-	IsRepairStalled bool `json:"is_repair_stalled,omitempty"`
 	// Problem is empty if every stripe of the group is whole, and the group can store another.
 	Problem string `json:"problem,omitempty"`
 	Counters
 	// Nodes is nil at each unreachable member.
 	Nodes [placement.GroupSize]*Node `json:"nodes"`
-
-	// isWiped is true while the group recovers with too few disks to do so by itself.
-	isWiped bool
 }
 
 // NewReport evaluates the replies of the nodes, by group and member.
 func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *Report {
 	report := &Report{IsServing: true, IsHealthy: true, MapVersion: clusterMap.Version, MovingRangeCount: len(clusterMap.Moves)}
-	report.clusterMap = clusterMap
 	for index := range nodes {
 		id := placement.GroupID(index)
 		if clusterMap.IsRemoved(id) {
@@ -106,9 +91,6 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	report.computeShareBound(nil)
 	report.computeSpareMargins()
 	report.collectAccusations()
-	report.markWipedGroups()
-	report.computeAvailability()
-	report.SecretCount = report.estimateSecretCount()
 	return report
 }
 
@@ -141,8 +123,7 @@ func (g *Group) evaluateNodes() int {
 	}
 	for member := range reachable.All() {
 		node := g.Nodes[member]
-		hasSameKey := node.Epoch == largest.Epoch && node.KeyFingerprint == largest.KeyFingerprint
-		if hasSameKey && node.Members == largest.Members {
+		if node.Epoch == largest.Epoch && node.KeyFingerprint == largest.KeyFingerprint {
 			agreeing = agreeing.Add(member)
 		}
 		if node.IsCaughtUp {

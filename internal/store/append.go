@@ -131,15 +131,12 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 		}
 	}
 	active, open := s.activeSegment, s.getOpenBatch()
-	header.isBatchStart, header.format = len(open.data) == 0, currentFormat
+	header.isBatchStart = len(open.data) == 0
 	appended := record{header, uint32(active.size)}
 	open.data = active.cipher.sealRecord(open.data, &appended, value)
 	s.queuedBytes += int(header.getEncodedSize())
-	if len(active.records) == cap(active.records) {
-		active.records = slices.Grow(active.records, len(active.records)) // Append would copy each record 4 times.
-	}
 	active.records = append(active.records, appended)
-	s.applyRecord(&appended)
+	s.applyRecord(active, &appended)
 	s.hasRecentAppend = true
 	if s.lazySyncTimer == nil {
 		s.lazySyncTimer = time.AfterFunc(lazySyncDelay, s.handleLazySyncTimeout)
@@ -163,63 +160,52 @@ func (s *Store) checkAdmission(header *recordHeader) error {
 	if s.statistics.IsDiskFull {
 		// A tombstone can free space, so it may use the preallocated remainder.
 		active := s.activeSegment
-		if !header.isTombstone || active == nil || active.size+int64(longHeaderSize) > active.fileSize {
+		if !header.isTombstone || active == nil || active.size+int64(headerSize) > active.fileSize {
 			return ErrFull
 		}
 	}
 	return nil
 }
 
-// countRecord adds the next record of owner to the used space, and a value to the live space.
+// countRecord adds the next record of owner to the used space.
 func (s *Store) countRecord(owner *segment, counted *record) {
-	endOffset, size := counted.getEndOffset(), owner.getDiskUse(counted.getEncodedSize())
-	addedBytes := owner.getDiskUse(uint32(endOffset - owner.size))
+	addedBytes := getDiskUse(uint32(counted.getEndOffset() - owner.size))
 	s.usedBytes += addedBytes
 	owner.usedBytes += addedBytes
-	owner.size = endOffset
+	owner.size = counted.getEndOffset()
 	if counted.isTombstone {
-		owner.tombstoneBytes += size
+		owner.tombstoneBytes += getDiskUse(counted.getEncodedSize())
 		owner.maxDeletionSegment = max(owner.maxDeletionSegment, counted.deletionSegment)
-		return
-	}
-	owner.liveBytes += size
-	owner.liveCounts[counted.table]++
-	s.statistics.LiveBytes += size
-}
-
-// markObsolete removes the value at obsolete from the live space, and returns its segment.
-func (s *Store) markObsolete(table Table, obsolete location) *segment {
-	owner := s.handles[obsolete.segment]
-	size := owner.getDiskUse(obsolete.size)
-	owner.liveBytes -= size
-	owner.liveCounts[table]--
-	owner.obsoleteValues.addOffset(obsolete.offset)
-	s.statistics.LiveBytes -= size
-	return owner
-}
-
-// markObsoleteAtUnknownTime is markObsolete for Open and compaction, so the compactor needs no signal.
-func (s *Store) markObsoleteAtUnknownTime(table Table, obsolete location) {
-	if owner := s.markObsolete(table, obsolete); owner.rewriteTime.IsZero() {
-		owner.rewriteTime = s.getErasureDeadline(owner)
 	}
 }
 
-// applyRecord updates the index and space accounting for the next record of the active segment.
-func (s *Store) applyRecord(applied *record) {
-	s.countRecord(s.activeSegment, applied)
+// applyRecord updates the index and space accounting for the next record of owner.
+func (s *Store) applyRecord(owner *segment, applied *record) {
+	s.countRecord(owner, applied)
 	var previous location
 	var existed bool
 	if !applied.isTombstone {
-		previous, existed = s.tables[applied.table].setLocation(applied.id, applied.getLocation(s.activeSegment))
+		previous, existed = s.tables[applied.table].setLocation(applied.id, applied.getLocation(owner))
+		size := getDiskUse(applied.getEncodedSize())
+		owner.liveBytes += size
+		owner.liveCounts[applied.table]++
+		s.statistics.LiveBytes += size
 	} else if !applied.isCommitMarker() {
 		previous, existed = s.tables[applied.table].removeLocation(applied.id)
 	}
 	if !existed {
 		return
 	}
-	switch previousOwner := s.markObsolete(applied.table, previous); {
-	case previousOwner.rewriteTime.IsZero():
+	previousOwner := s.handles[previous.segment]
+	previousOwner.liveBytes -= getDiskUse(previous.size)
+	previousOwner.liveCounts[applied.table]--
+	s.statistics.LiveBytes -= getDiskUse(previous.size)
+	switch isFirst := previousOwner.rewriteTime.IsZero(); {
+	case owner != s.activeSegment: // Open or compaction is running, so the compactor needs no signal.
+		if isFirst {
+			previousOwner.rewriteTime = s.getErasureDeadline(previousOwner)
+		}
+	case isFirst:
 		previousOwner.rewriteTime = time.Now().Add(s.options.ErasureDelay)
 		sendSignal(s.compactorSignal)
 	case s.hasExcessGarbage(0):
@@ -249,7 +235,7 @@ func (s *Store) startSegment() error {
 	if err := s.reserveSegmentNumbers(segmentNumberStride); err != nil {
 		return err
 	}
-	started, err := newSegment(&s.options, generateName(s.lastSegmentNumber))
+	started, err := newSegment(&s.options, s.lastSegmentNumber, generateSalt())
 	if err != nil {
 		return err
 	}

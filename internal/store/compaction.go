@@ -79,7 +79,7 @@ func (s *Store) compactSegments(victims []victim) error {
 
 // moveRecords makes durable copies, and then points the index at them.
 func (s *Store) moveRecords(victims []victim) error {
-	outputs, err := s.createOutputs(victims)
+	outputs, err := s.createOutputs()
 	if err != nil {
 		return err
 	}
@@ -109,13 +109,11 @@ func (s *Store) moveRecords(victims []victim) error {
 
 // copyRecords appends the needed records of source to outputs.
 func (s *Store) copyRecords(source *victim, outputs []*output) error {
-	buffers := acquirePassBuffers()
-	defer passBuffersPool.Put(buffers)
-	records, err := s.listRecords(s.lifetime, source.segment, buffers)
+	records, err := s.listRecords(s.lifetime, source.segment)
 	if err != nil {
 		return err
 	}
-	reader := segmentReader{file: source.file, size: source.size, buffer: buffers.logBytes[:0]}
+	reader := segmentReader{file: source.file, size: source.size}
 	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > source.horizon }
 	for group := range s.selectCurrentRecords(source.segment, records, isNeeded) {
 		s.options.Gate.RunEach(len(group), func(index int) {
@@ -132,7 +130,7 @@ func (s *Store) copyRecords(source *victim, outputs []*output) error {
 			return err
 		}
 	}
-	return records.err
+	return nil
 }
 
 // runStep flushes target. Unless compaction is urgent, it then pauses for as long as the step took.
@@ -153,11 +151,11 @@ func (s *Store) runStep(target *output) error {
 // isRecordCurrent reports whether the index agrees with a record of owner. The
 // caller holds mutex.
 func (s *Store) isRecordCurrent(owner *segment, candidate *record) bool {
-	if !candidate.isTombstone {
-		return owner.isValueCurrent(candidate.offset)
+	current, exists := s.tables[candidate.table].findLocation(candidate.id)
+	if candidate.isTombstone {
+		return !exists
 	}
-	_, exists := s.tables[candidate.table].findLocation(candidate.id)
-	return !exists
+	return current == candidate.getLocation(owner)
 }
 
 func (s *Store) removeSegments(segments []*segment) (err error) {

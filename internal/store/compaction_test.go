@@ -110,7 +110,7 @@ func openStoreWithTombstone(t *testing.T, fs *storetest.FS) (s *store.Store, seg
 	putDurably(t, s, 0, []byte("deleted"))
 	putDurably(t, s, 1, makeValue(1, 10*testSegmentSize))
 	require.NoError(t, s.Delete(0, makeID(0)))
-	putDurably(t, s, 2, makeValue(2, 20*testSegmentSize)) // Its overwrite exceeds the garbage limit.
+	putDurably(t, s, 2, makeValue(2, 10*testSegmentSize))
 	return s, listPaths(fs, ".log")
 }
 
@@ -169,7 +169,7 @@ func TestCompactionSeparatesBulkTables(t *testing.T) {
 
 type readCountingFS struct {
 	store.FS
-	readBytes, readCount atomic.Int64
+	readBytes atomic.Int64
 }
 
 type readCountingFile struct {
@@ -183,7 +183,6 @@ func (f *readCountingFS) OpenFile(path string, isReadOnly bool) (store.File, err
 }
 
 func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.fs.readCount.Add(1)
 	f.fs.readBytes.Add(int64(len(buffer)))
 	return f.File.ReadAt(buffer, offset)
 }

@@ -1,7 +1,7 @@
 package store
 
-// WithMinSegmentSize lets a test fill many segments with little data, and replay them in several rounds.
+// WithMinSegmentSize lets a test fill many segments with little data.
 func WithMinSegmentSize(options Options, size int64) Options {
-	options.minSegmentSize, options.maxPendingChangeCount = size, 50
+	options.minSegmentSize = size
 	return options
 }

@@ -17,8 +17,8 @@ import (
 
 // Sizes from docs/storage.md.
 const (
-	headerSize     = 29
-	recordOverhead = 45
+	headerSize     = 37
+	recordOverhead = 53
 )
 
 func TestFailedSyncStopsStore(t *testing.T) {
@@ -134,7 +134,7 @@ func TestBitRotAtEveryOffset(t *testing.T) {
 				original = original.KillProcess()
 				path := listPaths(original, ".log")[0]
 				for offset := range recordCount * (recordOverhead + valueSize) {
-					fs := createFS(t, original.ReadFiles())
+					fs := cloneFS(t, original)
 					fs.FlipBit(path, offset)
 					damaged, isHeader := offset/(recordOverhead+valueSize), offset%(recordOverhead+valueSize) < headerSize
 					s := openStore(t, makeOptions(fs))
@@ -158,10 +158,10 @@ func TestBitRotAtEveryOffset(t *testing.T) {
 	}
 }
 
-func createFS(t *testing.T, files map[string][]byte) *storetest.FS {
+func cloneFS(t *testing.T, original *storetest.FS) *storetest.FS {
 	t.Helper()
 	clone := storetest.NewFS()
-	for path, content := range files {
+	for path, content := range original.ReadFiles() {
 		file, err := clone.CreateFile(path)
 		require.NoError(t, err)
 		_, err = file.WriteAt(content, 0)
@@ -287,20 +287,4 @@ func TestScrubFindsDamagedHeader(t *testing.T) {
 		fs.FlipBit(listPaths(fs, ".log")[0], offset)
 		requireCorruptIDs(t, s, makeID(0))
 	}
-}
-
-// A summary omits the offsets of contiguous records, so it must mark the gap that a damaged header leaves.
-func TestSummaryOfAScannedSegmentSkipsTheDamage(t *testing.T) {
-	fs := storetest.NewFS()
-	s := openStore(t, makeOptions(fs))
-	for number := range 3 {
-		putDurably(t, s, number, makeValue(number, 10))
-	}
-	fs = fs.KillProcess()
-	fs.FlipBit(listPaths(fs, ".log")[0], 0)
-	require.NoError(t, openStore(t, makeOptions(fs)).Close())
-	s = openStore(t, makeOptions(fs))
-	require.Zero(t, s.GetStatistics().DamagedRecordCount, "the second Open must use the summary")
-	requireValue(t, s, 1, makeValue(1, 10))
-	requireValue(t, s, 2, makeValue(2, 10))
 }

@@ -10,8 +10,7 @@ import (
 
 func newTestSegment(t testing.TB) *segment {
 	t.Helper()
-	name := segmentName{format: currentFormat, number: 7, salt: [16]byte{2}}
-	created, err := newSegment(&Options{NodeKey: [32]byte{1}}, name)
+	created, err := newSegment(&Options{NodeKey: [32]byte{1}}, 7, [16]byte{2})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -19,20 +18,17 @@ func newTestSegment(t testing.TB) *segment {
 }
 
 func encodeTestRecords(target *segment) (encoded []byte, records []record) {
-	value := record{recordHeader{table: 1, id: ID{3}, valueSize: 5, isBatchStart: true, format: currentFormat}, 0}
-	deletion := recordHeader{table: 1, id: ID{4}, isTombstone: true, deletionSegment: 7, format: currentFormat}
-	tombstone := record{deletion, value.getEncodedSize()}
+	value := record{recordHeader{table: 1, id: ID{3}, valueSize: 5, isBatchStart: true}, 0}
+	tombstone := record{recordHeader{table: 1, id: ID{4}, isTombstone: true, deletionSegment: 7}, value.getEncodedSize()}
 	encoded = target.cipher.sealRecord(nil, &value, []byte("value"))
 	return target.cipher.sealRecord(encoded, &tombstone, nil), []record{value, tombstone}
 }
 
-// The vector was computed from docs/storage.md with Python's cryptography package.
 func TestFormatVector(t *testing.T) {
 	const (
-		expectedName = "segment-v2-00000007-02000000000000000000000000000000-0c348b6104575a93.log"
-		expectedLog  = "86b7004743c69259dde26c1c0158b535d660dd7f4e1aafe66612ebc6674e0cd90c115e6b88459e1f21e7b81d" +
-			"03698b70e31624e3917729d83b45a301c8d24b438a1ee41d25b090f73bdb830df167674e0df967160ffc7c"
-		expectedSummary = "110300000000000000000000000000000005090400000000000000000000000000000007"
+		expectedName    = "segment-v1-00000007-02000000000000000000000000000000-7d9576673476bc22.log"
+		expectedLog     = "59ee9b3052ebb2e2394a02f631ce52cc5482f4bfc724c929fe7b0d6c3b63475b1efcc2c375eb3fcf546f242d6ad7da4c93b3d8ce507a7860b9d8153375e35ae05fa1b69baae8be0ff998cfd8f92dc140b8e421f688ed02970f9175abe8bd19"
+		expectedSummary = "110300000000000000000000000000000005000000000000000904000000000000000000000000000000070000003a000000"
 	)
 	target := newTestSegment(t)
 	encoded, records := encodeTestRecords(target)
@@ -42,21 +38,8 @@ func TestFormatVector(t *testing.T) {
 	if actual := hex.EncodeToString(encoded); actual != expectedLog {
 		t.Errorf("log = %s, expected %s", actual, expectedLog)
 	}
-	if actual := hex.EncodeToString(encodeSummary(records, currentFormat)); actual != expectedSummary {
+	if actual := hex.EncodeToString(encodeSummary(records)); actual != expectedSummary {
 		t.Errorf("summary plaintext = %s, expected %s", actual, expectedSummary)
-	}
-}
-
-// A header has a short tag, so the tag of the value must also cover the table and the ID.
-func TestValueIsBoundToItsTableAndID(t *testing.T) {
-	target := newTestSegment(t)
-	encoded, records := encodeTestRecords(target)
-	written := records[0]
-	for _, claimed := range []recordHeader{written.recordHeader, {table: 2, id: written.id}, {table: 1, id: ID{3, 1}}} {
-		_, err := target.cipher.openValue(bytes.Clone(encoded[:written.getEncodedSize()]), claimed.table, &claimed.id, 0)
-		if (err == nil) != (claimed == written.recordHeader) {
-			t.Errorf("openValue(table %d, ID %x) returned error %v", claimed.table, claimed.id, err)
-		}
 	}
 }
 
@@ -97,9 +80,9 @@ func FuzzScanSegment(f *testing.F) {
 	target := newTestSegment(f)
 	encoded, written := encodeTestRecords(target)
 	f.Add(encoded)
-	f.Add(encoded[:longHeaderSize+2])
+	f.Add(encoded[:headerSize+2])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		result, err := scanSegment(bytesFile{data: data}, &target.cipher, int64(len(data)))
+		result, err := scanSegment(bytesFile{data: data}, target.cipher, int64(len(data)))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -113,26 +96,17 @@ func FuzzScanSegment(f *testing.F) {
 
 func FuzzParseSummary(f *testing.F) {
 	_, records := encodeTestRecords(newTestSegment(f))
-	records[1].offset += 100 // A damaged header leaves such a gap.
-	f.Add(encodeSummary(records, format1))
-	f.Add(encodeSummary(records, currentFormat))
+	f.Add(encodeSummary(records))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
-		for _, format := range []formatVersion{format1, currentFormat} {
-			parsed, err := (&recordCursor{summary: plaintext, format: format}).collectRecords(nil)
-			if err != nil {
-				continue
-			}
-			reparsed, err := (&recordCursor{summary: encodeSummary(parsed, format), format: format}).collectRecords(nil)
-			if err != nil || !slices.Equal(reparsed, parsed) {
-				t.Fatalf("summary %x of format %d changes when encoded again: %v", plaintext, format, err)
-			}
+		if parsed, err := parseSummary(plaintext); err == nil && !bytes.Equal(encodeSummary(parsed), plaintext) {
+			t.Fatalf("summary %x changes when encoded again", plaintext)
 		}
 	})
 }
 
 func FuzzParseFileName(f *testing.F) {
 	f.Add(newTestSegment(f).logPath)
-	f.Add("segment-v3-unknown")
+	f.Add("segment-v2-unknown")
 	f.Fuzz(func(t *testing.T, fileName string) {
 		name, extension, err := parseFileName(fileName)
 		if err == nil && extension != "" && name.formatFileName(extension) != fileName {

@@ -34,7 +34,6 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 	}
 	options.ErasureDelay = cmp.Or(options.ErasureDelay, DefaultErasureDelay)
 	options.minSegmentSize = cmp.Or(options.minSegmentSize, defaultMinSegmentSize)
-	options.maxPendingChangeCount = cmp.Or(options.maxPendingChangeCount, defaultMaxPendingChangeCount)
 	s := &Store{
 		options:         options,
 		isReadOnly:      isReadOnly,
@@ -70,12 +69,6 @@ func (s *Store) lockDirectory() (err error) {
 	return err
 }
 
-// loadedSummary is a summary file and its records.
-type loadedSummary struct {
-	content []byte
-	records []record
-}
-
 func (s *Store) replayLog() error {
 	segments, orphanSummaries, err := s.listSegments()
 	if err != nil {
@@ -96,38 +89,28 @@ func (s *Store) replayLog() error {
 	// The next summary is read and decrypted while this one is applied.
 	var loads sync.WaitGroup
 	defer loads.Wait()
-	var buffers [2]loadedSummary
-	startLoad := func(index int) func() (*loadedSummary, error) {
-		load := sync.OnceValues(func() (*loadedSummary, error) {
-			loaded := &buffers[index%2]
-			cursor, err := s.loadSummary(segments[index], &loaded.content)
-			if err == nil {
-				loaded.records, err = cursor.collectRecords(loaded.records)
-			}
-			return loaded, err
-		})
+	startLoad := func(index int) func() ([]record, error) {
+		load := sync.OnceValues(func() ([]record, error) { return s.loadSummary(segments[index]) })
 		if index < len(segments) {
 			loads.Go(func() { _, _ = load() }) // The next call returns the same results.
 		}
 		return load
 	}
-	builder, nextLoad := &indexBuilder{store: s}, startLoad(0)
+	nextLoad := startLoad(0)
 	for index, current := range segments {
 		load := nextLoad
 		nextLoad = startLoad(index + 1)
-		// The names sort by format first, and no release writes an older format than it has found.
-		if current.number <= s.lastSegmentNumber {
-			return fmt.Errorf("segment %08x follows %08x, expected a higher number", current.number, s.lastSegmentNumber)
+		if current.number == s.lastSegmentNumber {
+			return fmt.Errorf("two files have segment number %08x", current.number)
 		}
 		if err := s.addSegment(current); err != nil {
 			return err
 		}
 		s.lastSegmentNumber = current.number
-		if err := s.replaySegment(current, load, builder); err != nil {
+		if err := s.replaySegment(current, load); err != nil {
 			return err
 		}
 	}
-	builder.applyChanges()
 	return nil
 }
 
@@ -161,28 +144,31 @@ func (s *Store) listSegments() (segments []*segment, orphanSummaries []segmentNa
 	return segments, orphanSummaries, nil
 }
 
-func (s *Store) replaySegment(
-	current *segment, loadSummary func() (*loadedSummary, error), builder *indexBuilder,
-) (err error) {
+func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, error)) (err error) {
 	if current.file, err = s.options.FS.OpenFile(current.logPath, s.isReadOnly); err != nil {
 		return err
 	}
 	if current.fileSize, err = current.file.GetSize(); err != nil {
 		return err
 	}
-	loaded, err := loadSummary()
+	records, err := loadSummary()
 	if diskio.IsDescriptorError(err) {
 		return err
 	}
-	records, hasSummary := loaded.records, err == nil
+	hasSummary := err == nil
 	if !hasSummary {
 		if records, err = s.recoverRecords(current); err != nil {
 			return err
 		}
 	}
-	builder.addRecords(current, records)
+	for chunk := range slices.Chunk(records, PrefetchCount) {
+		prefetchRecords(&s.tables, chunk)
+		for i := range chunk {
+			s.applyRecord(current, &chunk[i])
+		}
+	}
 	if hasSummary {
-		current.summarySize, current.isSealed = int64(len(loaded.content)), true
+		current.summarySize, current.isSealed = getSummarySize(records), true
 		return nil
 	}
 	current.records = records
@@ -205,7 +191,7 @@ func (s *Store) recoverRecords(source *segment) ([]record, error) {
 			return nil, err
 		}
 	}
-	result, err := scanSegment(source.file, &source.cipher, source.fileSize)
+	result, err := scanSegment(source.file, source.cipher, source.fileSize)
 	if err != nil {
 		return nil, err
 	}

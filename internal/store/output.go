@@ -37,7 +37,6 @@ type output struct {
 	// hasBufferedTombstone is true if buffer includes a tombstone.
 	hasBufferedTombstone bool
 	stepStart            time.Time
-	savedSummarySize     int64
 }
 
 // outputBuffer holds a step and the group of records that completes it, unless these are large.
@@ -48,7 +47,7 @@ var outputBufferPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 func (o *output) isEmpty() bool { return len(o.copies) == 0 }
 
 // createOutputs returns an output for each class. It performs no I/O.
-func (s *Store) createOutputs(victims []victim) ([]*output, error) {
+func (s *Store) createOutputs() ([]*output, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.checkWritable(); err != nil {
@@ -65,42 +64,29 @@ func (s *Store) createOutputs(victims []victim) ([]*output, error) {
 			return nil, err
 		}
 	}
-	outputs, copyCounts := make([]*output, classCount), s.estimateCopyCounts(victims)
+	outputs := make([]*output, classCount)
 	for class := range outputs {
 		s.lastOutputNumber++
-		created, err := newSegment(&s.options, generateName(s.lastOutputNumber))
+		created, err := newSegment(&s.options, s.lastOutputNumber, generateSalt())
 		if err != nil {
 			return nil, err
 		}
 		outputs[class] = &output{segment: created, stepStart: time.Now()}
-		outputs[class].copies = make([]record, 0, copyCounts[class])
-		outputs[class].origins = make([]location, 0, copyCounts[class])
 		outputs[class].memory, _ = outputBufferPool.Get().(*outputBuffer)
 		outputs[class].buffer = outputs[class].memory[:0]
 	}
 	return outputs, nil
 }
 
-// estimateCopyCounts returns the number of records of victims in each class. The caller holds mutex.
-func (s *Store) estimateCopyCounts(victims []victim) (counts [classCount]int) {
-	for _, source := range victims {
-		for table, count := range source.liveCounts {
-			counts[s.getClass(&recordHeader{table: Table(table)})] += int(count)
-		}
-		counts[classSmall] += int(source.tombstoneBytes / source.getDiskUse(uint32(longHeaderSize)))
-	}
-	return counts
-}
-
 // appendCopy encrypts original, a record of source, into the buffer.
 func (o *output) appendCopy(source *segment, reader *segmentReader, original *record) error {
 	copied := record{original.recordHeader, uint32(o.fileSize) + uint32(len(o.buffer))}
-	copied.isBatchStart, copied.format = len(o.buffer) == 0, currentFormat
+	copied.isBatchStart = len(o.buffer) == 0
 	var value []byte
 	if !original.isTombstone {
 		var isAuthentic bool
 		var err error
-		if value, isAuthentic, err = reader.readValue(&source.cipher, original); err != nil {
+		if value, isAuthentic, err = reader.readValue(source.cipher, original); err != nil {
 			return err
 		}
 		if copied.isCorrupt = !isAuthentic; copied.isCorrupt {
@@ -151,9 +137,7 @@ func (s *Store) finishOutput(target *output) error {
 			return err
 		}
 	}
-	var err error
-	target.savedSummarySize, err = s.saveSummary(target.segment, target.copies, true)
-	return convertSpaceError(err)
+	return convertSpaceError(s.saveSummary(target.segment, target.copies, true))
 }
 
 // convertSpaceError returns [ErrFull] for a lack of space, and otherwise err.
@@ -195,7 +179,7 @@ func (s *Store) publishOutput(target *output) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	target.records, target.summarySize, target.isSealed = nil, target.savedSummarySize, true
+	target.records, target.summarySize, target.isSealed = nil, getSummarySize(target.copies), true
 	return nil
 }
 
@@ -208,15 +192,12 @@ func (s *Store) publishCopies(owner *segment, copies []record, origins []locatio
 	prefetchRecords(&s.tables, copies)
 	for index := range copies {
 		copied := &copies[index]
-		s.countRecord(owner, copied)
 		if copied.isTombstone {
-			continue
-		}
-		if origin := origins[index]; s.handles[origin.segment].isValueCurrent(origin.offset) {
-			s.tables[copied.table].setLocation(copied.id, copied.getLocation(owner))
-			s.markObsoleteAtUnknownTime(copied.table, origin)
+			s.countRecord(owner, copied)
+		} else if current, _ := s.tables[copied.table].findLocation(copied.id); current == origins[index] {
+			s.applyRecord(owner, copied)
 		} else {
-			s.markObsolete(copied.table, copied.getLocation(owner))
+			s.countRecord(owner, copied)
 			owner.rewriteTime = s.getErasureDeadline(owner)
 		}
 	}

@@ -15,7 +15,7 @@ type ReadOptions struct {
 }
 
 // ReadOverhead is the part of [ReadOptions.Buffer] that a value cannot use.
-const ReadOverhead = longHeaderSize + tagSize
+const ReadOverhead = headerSize + tagSize
 
 // cachedReader is a [File] that can tell whether a read would wait for the disk.
 type cachedReader interface {
@@ -55,7 +55,7 @@ func (s *Store) Read(table Table, id ID, options ReadOptions) ([]byte, error) {
 		}
 		if readError == nil {
 			var value []byte
-			if value, readError = source.cipher.openValue(encoded, table, &id, current.offset); readError == nil {
+			if value, readError = source.cipher.openValue(encoded, current.offset); readError == nil {
 				return value, nil
 			}
 		} else if errors.Is(readError, ErrNotCached) {

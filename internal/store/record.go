@@ -1,15 +1,16 @@
 package store
 
-import "encoding/binary"
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	tagSize             = 16
 	headerPlaintextSize = 1 + len(ID{}) + 4
-	// longHeaderSize is the size of a tombstone, and of the header of a value in format 1.
-	longHeaderSize = headerPlaintextSize + tagSize
-	// shortHeaderSize is the size of the header of a value in format 2.
-	shortHeaderSize = headerPlaintextSize + tagSize/2
-	maxRecordSize   = longHeaderSize + MaxValueSize + tagSize
+	headerSize          = headerPlaintextSize + tagSize
+	maxRecordSize       = headerSize + MaxValueSize + tagSize
 
 	tableMask      = TableCount - 1
 	tombstoneFlag  = 1 << 3
@@ -32,8 +33,6 @@ type recordHeader struct {
 	// isCorrupt marks an empty value with an invalid tag. Compaction uses it to
 	// carry a corrupt record forward until Scrub reports it.
 	isCorrupt bool
-	// format is that of the record's segment. It is not encoded.
-	format formatVersion
 }
 
 // record is a header and its offset in a segment.
@@ -48,9 +47,9 @@ func (h *recordHeader) isCommitMarker() bool { return h.isTombstone && h.deletio
 
 func (h *recordHeader) getEncodedSize() uint32 {
 	if h.isTombstone {
-		return uint32(longHeaderSize)
+		return uint32(headerSize)
 	}
-	return h.format.getHeaderSize() + h.valueSize + tagSize
+	return uint32(headerSize) + h.valueSize + tagSize
 }
 
 func (r *record) getEndOffset() int64 { return int64(r.offset) + int64(r.getEncodedSize()) }
@@ -59,9 +58,10 @@ func (r *record) getLocation(owner *segment) location {
 	return location{segment: owner.handle, offset: r.offset, size: r.getEncodedSize()}
 }
 
-// getFields returns the encoded flags of h, and its value size or deletion segment.
-func (h *recordHeader) getFields() (flags uint8, argument uint32) {
-	flags, argument = uint8(h.table), h.valueSize
+// appendHeader appends the plaintext of h. Its size is fixed, so that a scan can
+// test any offset for a header.
+func appendHeader(buffer []byte, h *recordHeader) []byte {
+	flags, argument := uint8(h.table), h.valueSize
 	if h.isTombstone {
 		flags, argument = flags|tombstoneFlag, uint32(h.deletionSegment)
 	}
@@ -71,31 +71,84 @@ func (h *recordHeader) getFields() (flags uint8, argument uint32) {
 	if h.isCorrupt {
 		flags |= corruptFlag
 	}
-	return flags, argument
-}
-
-// setFields is the inverse of getFields.
-func (h *recordHeader) setFields(flags uint8, argument uint32) (isValid bool) {
-	h.table, h.isTombstone = Table(flags&tableMask), flags&tombstoneFlag != 0
-	h.isBatchStart, h.isCorrupt = flags&batchStartFlag != 0, flags&corruptFlag != 0
-	if h.isTombstone {
-		h.valueSize, h.deletionSegment = 0, segmentNumber(argument)
-	} else {
-		h.valueSize, h.deletionSegment = argument, 0
-	}
-	return flags < corruptFlag<<1 && h.valueSize <= MaxValueSize
-}
-
-// appendHeader appends the plaintext of h. Its size is fixed, so that a scan can
-// test any offset for a header.
-func appendHeader(buffer []byte, h *recordHeader) []byte {
-	flags, argument := h.getFields()
 	buffer = append(append(buffer, flags), h.id[:]...)
 	return binary.LittleEndian.AppendUint32(buffer, argument)
 }
 
-func parseHeader(plaintext []byte, format formatVersion) (recordHeader, bool) {
-	h := recordHeader{id: ID(plaintext[1:]), format: format}
-	isValid := h.setFields(plaintext[0], binary.LittleEndian.Uint32(plaintext[1+len(ID{}):]))
-	return h, isValid
+func parseHeader(plaintext *[headerPlaintextSize]byte) (recordHeader, bool) {
+	flags, argument := plaintext[0], binary.LittleEndian.Uint32(plaintext[1+len(ID{}):])
+	h := recordHeader{
+		id:           ID(plaintext[1:]),
+		table:        Table(flags & tableMask),
+		isTombstone:  flags&tombstoneFlag != 0,
+		isBatchStart: flags&batchStartFlag != 0,
+		isCorrupt:    flags&corruptFlag != 0,
+	}
+	if h.isTombstone {
+		h.deletionSegment = segmentNumber(argument)
+	} else {
+		h.valueSize = argument
+	}
+	return h, flags < corruptFlag<<1 && h.valueSize <= MaxValueSize
+}
+
+// recordCipher encrypts the records of one segment. The nonce of a ciphertext is
+// its file offset. It is unique because the key is random per segment, and only
+// the Store that created a segment assigns its offsets, each once.
+type recordCipher struct{ aead cipher.AEAD }
+
+const nonceSize = 12
+
+// formatNonce overwrites the first nonceSize bytes of buffer and returns them.
+// A nonce in its own array would cost a heap allocation per call.
+func formatNonce(buffer []byte, offset uint32) []byte {
+	nonce := buffer[:nonceSize]
+	clear(nonce)
+	binary.LittleEndian.PutUint32(nonce, offset)
+	return nonce
+}
+
+// sealRecord appends the encoded record to buffer.
+func (c recordCipher) sealRecord(buffer []byte, r *record, value []byte) []byte {
+	start := len(buffer)
+	end := start + int(r.getEncodedSize())
+	if end+nonceSize > cap(buffer) {
+		// Doubling copies less than append does, and the caller holds the store's mutex.
+		buffer = slices.Grow(buffer, max(end-start+nonceSize, start))
+	}
+	scratch := buffer[end : end+nonceSize]
+	plaintext := appendHeader(buffer, &r.recordHeader)[start:]
+	buffer = c.aead.Seal(buffer, formatNonce(scratch, r.offset), plaintext, nil)
+	if r.isTombstone {
+		return buffer
+	}
+	buffer = c.aead.Seal(buffer, formatNonce(scratch, r.offset+uint32(headerSize)), value, nil)
+	if r.isCorrupt {
+		clear(buffer[end-tagSize:])
+	}
+	return buffer
+}
+
+// headerScratch is the working memory of openHeader.
+type headerScratch struct {
+	nonce     [nonceSize]byte
+	plaintext [headerPlaintextSize]byte
+}
+
+// openHeader authenticates the first headerSize bytes of encoded as the header
+// at offset. It does not modify encoded.
+func (c recordCipher) openHeader(scratch *headerScratch, encoded []byte, offset uint32) (recordHeader, bool) {
+	nonce := formatNonce(scratch.nonce[:], offset)
+	if _, err := c.aead.Open(scratch.plaintext[:0], nonce, encoded[:headerSize], nil); err != nil {
+		return recordHeader{}, false
+	}
+	return parseHeader(&scratch.plaintext)
+}
+
+// openValue decrypts the value of the record at offset in place, and overwrites
+// its header. The key and nonce bind the value to its location, which the index
+// binds to the ID, so a damaged header does not lose the value.
+func (c recordCipher) openValue(encoded []byte, offset uint32) ([]byte, error) {
+	ciphertext := encoded[headerSize:]
+	return c.aead.Open(ciphertext[:0], formatNonce(encoded, offset+uint32(headerSize)), ciphertext, nil)
 }

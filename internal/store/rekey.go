@@ -10,7 +10,7 @@ import (
 // under a previous key is due for compaction, which copies it under the current key.
 func deriveSegment(options *Options, name segmentName, fileName string) (*segment, error) {
 	for index, key := range slices.Concat([][32]byte{options.NodeKey}, options.PreviousNodeKeys) {
-		derived, err := newSegment(&Options{Directory: options.Directory, NodeKey: key}, name)
+		derived, err := newSegment(&Options{Directory: options.Directory, NodeKey: key}, name.number, name.salt)
 		if err != nil {
 			return nil, err
 		}

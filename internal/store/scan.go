@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"syscall"
 )
 
@@ -13,19 +12,6 @@ const (
 	pageSize      = 4 << 10
 )
 
-// passBuffers is the memory of one pass over a segment.
-type passBuffers struct {
-	summary  []byte
-	logBytes [readAheadSize]byte
-}
-
-var passBuffersPool = sync.Pool{New: func() any { return new(passBuffers) }}
-
-func acquirePassBuffers() *passBuffers {
-	buffers, _ := passBuffersPool.Get().(*passBuffers)
-	return buffers
-}
-
 // segmentReader reads a segment file at ascending offsets through a buffer.
 // Unreadable and missing bytes read as zeros, which fail authentication.
 type segmentReader struct {
@@ -33,7 +19,6 @@ type segmentReader struct {
 	size         int64 // limits the read-ahead
 	buffer       []byte
 	bufferOffset int64
-	scratch      headerScratch
 }
 
 // readBytes returns a slice that is valid until the next call.
@@ -67,23 +52,23 @@ func (r *segmentReader) fillBuffer() error {
 
 // readValue returns the value of r, valid until the next call, and whether it is
 // authentic.
-func (r *segmentReader) readValue(c *recordCipher, target *record) ([]byte, bool, error) {
+func (r *segmentReader) readValue(c recordCipher, target *record) ([]byte, bool, error) {
 	encoded, err := r.readBytes(int64(target.offset), int(target.getEncodedSize()))
 	if err != nil {
 		return nil, false, err
 	}
-	value, authenticationError := c.openValue(encoded, target.table, &target.id, target.offset)
+	value, authenticationError := c.openValue(encoded, target.offset)
 	return value, authenticationError == nil, nil
 }
 
 // verifyRecord reports whether the header and the value of target are authentic.
 // A read needs only the value, but a scan at Open loses a record without its header.
-func (r *segmentReader) verifyRecord(c *recordCipher, target *record) (bool, error) {
+func (r *segmentReader) verifyRecord(c recordCipher, target *record) (bool, error) {
 	encoded, err := r.readBytes(int64(target.offset), int(target.getEncodedSize()))
 	if err != nil {
 		return false, err
 	}
-	if _, isAuthentic := c.openHeader(&r.scratch, encoded, target.offset); !isAuthentic {
+	if _, isAuthentic := c.openHeader(new(headerScratch), encoded, target.offset); !isAuthentic {
 		return false, nil
 	}
 	_, isAuthentic, err := r.readValue(c, target)
@@ -106,24 +91,25 @@ type scanResult struct {
 // Damage that precedes the start of a batch was durable, so it is bit rot and
 // affects only its own records. Damage in the last batch is a torn write, and
 // the records after it are discarded so that the log remains a prefix.
-func scanSegment(file File, c *recordCipher, size int64) (scanResult, error) {
+func scanSegment(file File, c recordCipher, size int64) (scanResult, error) {
 	var (
 		result       scanResult
+		scratch      headerScratch
 		reader       = segmentReader{file: file, size: size}
 		previousEnd  int64
 		batchDamages int64 // since the last batch start
 	)
-	for offset := int64(0); offset+int64(longHeaderSize) <= size && offset < maxSegmentSize; {
-		encoded, err := reader.readBytes(offset, longHeaderSize)
+	for offset := int64(0); offset+int64(headerSize) <= size && offset < maxSegmentSize; {
+		encoded, err := reader.readBytes(offset, headerSize)
 		if err != nil {
 			return result, err
 		}
-		if [longHeaderSize]byte(encoded) == [longHeaderSize]byte{} {
+		if [headerSize]byte(encoded) == [headerSize]byte{} {
 			// A header in the skipped range would begin with more than 128 zero bits.
-			offset += int64(longHeaderSize) - tagSize
+			offset += int64(headerSize) - tagSize
 			continue
 		}
-		header, isAuthentic := c.openHeader(&reader.scratch, encoded, uint32(offset))
+		header, isAuthentic := c.openHeader(&scratch, encoded, uint32(offset))
 		if !isAuthentic {
 			offset++
 			continue

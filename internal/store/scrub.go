@@ -43,29 +43,24 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(
 }
 
 // createReader returns a reader of the durable part of source.
-func (s *Store) createReader(source *segment, buffers *passBuffers) segmentReader {
+func (s *Store) createReader(source *segment) segmentReader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return segmentReader{file: source.file, size: s.getDurableSize(source), buffer: buffers.logBytes[:0]}
-}
-
-// getDurableSize returns the offset of the first queued record of source, or its size. The caller holds mutex.
-func (s *Store) getDurableSize(source *segment) int64 {
+	reader := segmentReader{file: source.file, size: source.size}
 	if i := slices.IndexFunc(s.queue, func(queued *batch) bool { return queued.segment == source }); i >= 0 {
-		return s.queue[i].offset
+		reader.size = s.queue[i].offset
 	}
-	return source.size
+	return reader
 }
 
 func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {
-	buffers := acquirePassBuffers()
-	defer passBuffersPool.Put(buffers)
-	reader := s.createReader(source, buffers)
-	records, err := s.listRecords(ctx, source, buffers)
+	reader := s.createReader(source)
+	records, err := s.listRecords(ctx, source)
 	if err != nil {
 		return err
 	}
-	for current := new(record); records.readRecord(current); {
+	for i := range records {
+		current := &records[i]
 		if current.getEndOffset() > reader.size {
 			break
 		}
@@ -80,7 +75,7 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 				return err
 			}
 		}
-		isAuthentic, err := reader.verifyRecord(&source.cipher, current)
+		isAuthentic, err := reader.verifyRecord(source.cipher, current)
 		if err == nil && !isAuthentic {
 			err = s.deleteCorruptRecord(source, current, onCorrupt)
 		}
@@ -88,7 +83,7 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 			return err
 		}
 	}
-	return records.err
+	return nil
 }
 
 // deleteCorruptRecord appends a tombstone, so that no older value reappears.
@@ -110,40 +105,40 @@ func (s *Store) deleteCorruptRecord(owner *segment, corrupt *record, onCorrupt f
 
 // listRecords returns, by ascending offset, at least the tombstones and current
 // values of source. If the summary is corrupt, it makes compaction of source due.
-func (s *Store) listRecords(ctx context.Context, source *segment, buffers *passBuffers) (*recordCursor, error) {
+func (s *Store) listRecords(ctx context.Context, source *segment) ([]record, error) {
 	s.mutex.Lock()
-	cursor, hasSummary := &recordCursor{records: source.records}, source.summarySize > 0
+	records, hasSummary := source.records, source.summarySize > 0
 	s.mutex.Unlock()
 	if !hasSummary {
-		return cursor, nil
+		return records, nil
 	}
 	summaryError := s.retryWhileOutOfDescriptors(ctx, func() (err error) {
-		cursor, err = s.loadSummary(source, &buffers.summary)
+		records, err = s.loadSummary(source)
 		return err
 	})
 	if summaryError == nil || diskio.IsDescriptorError(summaryError) {
-		return cursor, summaryError
+		return records, summaryError
 	}
 	s.mutex.Lock()
 	isObsolete := source.isObsolete
 	s.mutex.Unlock()
 	if isObsolete {
-		return new(recordCursor), nil
+		return nil, nil
 	}
-	result, err := scanSegment(source.file, &source.cipher, source.size)
+	result, err := scanSegment(source.file, source.cipher, source.size)
 	if err != nil {
 		return nil, err
 	}
 	s.options.Logger.Warn("summary is unreadable", "segment", source.number, "error", summaryError)
 	// The scan misses values with a damaged header, so the index supplies them all.
-	records := slices.DeleteFunc(result.records, func(r record) bool { return !r.isTombstone })
+	records = slices.DeleteFunc(result.records, func(r record) bool { return !r.isTombstone })
 	records = append(records, s.listIndexedRecords(source)...)
 	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.offset, b.offset) })
 	s.mutex.Lock()
 	source.rewriteTime = time.Now()
 	s.mutex.Unlock()
 	sendSignal(s.compactorSignal)
-	return &recordCursor{records: records}, nil
+	return records, nil
 }
 
 // listIndexedRecords searches the whole index for the current values of source.
@@ -156,8 +151,7 @@ func (s *Store) listIndexedRecords(source *segment) (records []record) {
 			s.mutex.Lock()
 			for _, id := range s.tables[table].listIDs(uint16(prefix)) {
 				if at, _ := s.tables[table].findLocation(id); s.handles[at.segment] == source {
-					header := recordHeader{table: table, id: id, format: source.format}
-					header.valueSize = at.size - header.getEncodedSize()
+					header := recordHeader{table: table, id: id, valueSize: at.size - uint32(headerSize) - tagSize}
 					records = append(records, record{header, at.offset})
 				}
 			}

@@ -16,23 +16,9 @@ import (
 	"time"
 )
 
-// formatVersion is the layout of a segment's files.
-type formatVersion uint8
-
 const (
-	format1       formatVersion = 1
-	currentFormat formatVersion = 2
-)
+	formatVersion = 1
 
-// getHeaderSize returns the size of the header of a value.
-func (f formatVersion) getHeaderSize() uint32 {
-	if f == format1 {
-		return uint32(longHeaderSize)
-	}
-	return uint32(shortHeaderSize)
-}
-
-const (
 	logExtension     = ".log"
 	summaryExtension = ".summary"
 
@@ -46,19 +32,16 @@ type segmentNumber uint32
 // segmentName is a segment's metadata. It is in the file name, so that no damage
 // to a file's content makes the rest of the file unreadable.
 type segmentName struct {
-	format   formatVersion
 	number   segmentNumber
 	salt     [16]byte
 	keyCheck [8]byte
 }
 
-// generateName returns the name of a new segment, without its key check. The salt is the
-// Unix time in seconds (4 bytes) and 12 random bytes.
-func generateName(number segmentNumber) segmentName {
-	name := segmentName{format: currentFormat, number: number}
-	binary.BigEndian.PutUint32(name.salt[:], uint32(time.Now().Unix()))
-	_, _ = rand.Read(name.salt[4:]) // crypto/rand.Read never returns an error.
-	return name
+// generateSalt returns the Unix time in seconds (4 bytes) and 12 random bytes.
+func generateSalt() (salt [16]byte) {
+	binary.BigEndian.PutUint32(salt[:], uint32(time.Now().Unix()))
+	_, _ = rand.Read(salt[4:]) // crypto/rand.Read never returns an error.
+	return salt
 }
 
 func (n segmentName) getCreationTime() time.Time {
@@ -71,17 +54,13 @@ var (
 )
 
 func (n segmentName) formatFileName(extension string) string {
-	return fmt.Sprintf("segment-v%d-%08x-%x-%x%s", n.format, n.number, n.salt, n.keyCheck, extension)
+	return fmt.Sprintf("segment-v%d-%08x-%x-%x%s", formatVersion, n.number, n.salt, n.keyCheck, extension)
 }
 
 // parseFileName returns an empty extension for a file that is not the store's.
 func parseFileName(fileName string) (name segmentName, extension string, err error) {
-	switch match := versionPattern.FindStringSubmatch(fileName); {
-	case match == nil:
-	case match[1] == "1" || match[1] == "2":
-		name.format = formatVersion(match[1][0] - '0')
-	default:
-		return name, "", fmt.Errorf("file %s has format version %s, expected 1 to %d", fileName, match[1], currentFormat)
+	if match := versionPattern.FindStringSubmatch(fileName); match != nil && match[1] != strconv.Itoa(formatVersion) {
+		return name, "", fmt.Errorf("file %s has format version %s, expected %d", fileName, match[1], formatVersion)
 	}
 	match := namePattern.FindStringSubmatch(fileName)
 	if match == nil {
@@ -115,8 +94,6 @@ type segment struct {
 	summarySize int64
 	// records lists all records until the summary is saved; then it is nil.
 	records []record
-	// obsoleteValues lets a pass over the segment skip the index, where each lookup is a cache miss.
-	obsoleteValues offsetSet
 
 	// The byte counts are sums of getDiskUse.
 	usedBytes          int64
@@ -130,11 +107,11 @@ type segment struct {
 }
 
 // newSegment derives the keys and key check of a segment. It performs no I/O.
-func newSegment(options *Options, name segmentName) (*segment, error) {
+func newSegment(options *Options, number segmentNumber, salt [16]byte) (*segment, error) {
 	const keySize = 32
-	s := &segment{segmentName: name, cipher: recordCipher{format: name.format}}
-	label := fmt.Sprintf("sharevault store v%d segment %08x", name.format, name.number)
-	keys, err := hkdf.Key(sha256.New, options.NodeKey[:], name.salt[:], label, 3*keySize+len(s.keyCheck))
+	s := &segment{segmentName: segmentName{number: number, salt: salt}}
+	label := fmt.Sprintf("sharevault store v%d segment %08x", formatVersion, number)
+	keys, err := hkdf.Key(sha256.New, options.NodeKey[:], salt[:], label, 2*keySize+len(s.keyCheck))
 	if err != nil {
 		return nil, err
 	}
@@ -145,19 +122,11 @@ func newSegment(options *Options, name segmentName) (*segment, error) {
 	if s.cipher.aead, err = newAEAD(keys[:keySize], cipher.NewGCM); err != nil {
 		return nil, err
 	}
-	if s.cipher.headerAEAD, err = newAEAD(keys[len(keys)-keySize:], cipher.NewGCM); err != nil {
-		return nil, err
-	}
 	// Several processes may write a summary of one segment, so its nonce is random.
 	if s.summaryCipher, err = newAEAD(keys[keySize:2*keySize], cipher.NewGCMWithRandomNonce); err != nil {
 		return nil, err
 	}
 	return s, nil
-}
-
-// isValueCurrent reports whether the index points at the value that s has at offset.
-func (s *segment) isValueCurrent(offset uint32) bool {
-	return int64(offset) < s.size && !s.obsoleteValues.containsOffset(offset)
 }
 
 func newAEAD(key []byte, newMode func(cipher.Block) (cipher.AEAD, error)) (cipher.AEAD, error) {

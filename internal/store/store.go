@@ -81,13 +81,12 @@ type Options struct {
 	// that the other tables occupy few pages on disk and in the page cache.
 	BulkTables []Table
 
-	minSegmentSize        int64 // 0 selects defaultMinSegmentSize
-	maxPendingChangeCount int   // 0 selects defaultMaxPendingChangeCount
+	minSegmentSize int64 // 0 selects defaultMinSegmentSize
 }
 
 // Statistics is a snapshot of a store's counters.
 type Statistics struct {
-	// LiveBytes is the disk use of all current records: 64 bytes plus the value each.
+	// LiveBytes is the disk use of all current records: 78 bytes plus the value each.
 	LiveBytes int64
 	// DiskBytes is the size of all segment and summary files.
 	DiskBytes int64

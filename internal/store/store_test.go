@@ -69,9 +69,9 @@ func TestInvalidInputIsRejected(t *testing.T) {
 		t.Error("Put accepted an invalid table or an oversized value")
 	}
 	require.NoError(t, s.Close())
-	_, err := fs.CreateFile("/data/segment-v3-00000001.log")
+	_, err := fs.CreateFile("/data/segment-v2-00000001.log")
 	require.NoError(t, err)
-	if _, err := store.Open(makeOptions(fs)); err == nil || !strings.Contains(err.Error(), "format version 3") {
+	if _, err := store.Open(makeOptions(fs)); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("Open = %v, expected a format version error", err)
 	}
 }

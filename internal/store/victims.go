@@ -14,8 +14,6 @@ const (
 	garbageAllowance  = 512 << 20
 	minGarbagePercent = 17
 	maxGarbagePercent = 30
-	// A store may have as much garbage as live bytes, up to maxSmallStoreGarbage times minSegmentSize.
-	maxSmallStoreGarbage = 16
 	// urgentMarginPercent is the further garbage at which compaction stops yielding to other writes.
 	urgentMarginPercent = 2
 
@@ -46,7 +44,6 @@ type victim struct {
 func (s *Store) hasExcessGarbage(marginPercent int64) bool {
 	liveBytes := s.statistics.LiveBytes
 	limit := min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
-	limit = max(limit, min(liveBytes, maxSmallStoreGarbage*s.options.minSegmentSize))
 	return s.usedBytes-liveBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
 }
 

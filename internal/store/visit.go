@@ -23,8 +23,6 @@ type VisitOptions struct {
 	WorkerCount int
 	// IsBackground runs the visitor as a task of [Options.Gate].
 	IsBackground bool
-	// AfterGroup, if set, is called after each few records, outside the gate. An error ends the visit.
-	AfterGroup func() error
 }
 
 // VisitValues calls visit once for each record of table that no Put or Delete
@@ -48,8 +46,12 @@ func (s *Store) VisitValues(ctx context.Context, table Table, options VisitOptio
 	}()
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(max(options.WorkerCount, 1))
+	var gate *background.Gate
+	if options.IsBackground {
+		gate = s.options.Gate
+	}
 	for _, source := range segments {
-		workers.Go(func() error { return s.visitSegment(ctx, source, table, options, visit) })
+		workers.Go(func() error { return s.visitSegment(ctx, source, table, gate, visit) })
 	}
 	return workers.Wait()
 }
@@ -60,27 +62,17 @@ type visitedSegment struct {
 	initialSize int64
 }
 
-func (s *Store) visitSegment(
-	ctx context.Context, source visitedSegment, table Table, options VisitOptions, visit Visitor,
-) error {
+func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table Table, gate *background.Gate, visit Visitor) error {
 	if ctx.Err() != nil || !s.hasLiveRecords(source.segment, table) {
 		return ctx.Err()
 	}
-	buffers := acquirePassBuffers()
-	defer passBuffersPool.Put(buffers)
-	reader := s.createReader(source.segment, buffers)
-	records, err := s.listRecords(ctx, source.segment, buffers)
+	reader := s.createReader(source.segment)
+	records, err := s.listRecords(ctx, source.segment)
 	if err != nil && s.hasLiveRecords(source.segment, table) {
-		return err
-	} else if err != nil {
-		return nil //nolint:nilerr // Compaction may have removed the files.
+		return err // Otherwise compaction may have removed the files.
 	}
 	isVisited := func(r *record) bool {
 		return r.table == table && !r.isTombstone && int64(r.offset) < source.initialSize
-	}
-	var gate *background.Gate
-	if options.IsBackground {
-		gate = s.options.Gate
 	}
 	for group := range s.selectCurrentRecords(source.segment, records, isVisited) {
 		var err error
@@ -89,32 +81,26 @@ func (s *Store) visitSegment(
 				err = s.visitRecord(source.segment, &reader, &group[index], visit)
 			}
 		})
-		if err == nil && options.AfterGroup != nil {
-			err = options.AfterGroup()
-		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
-	return records.err
+	return nil
 }
 
 // selectCurrentRecords yields the records of owner that isSelected accepts and that
 // were current a moment ago. It yields them in groups, so that cache misses overlap.
-func (s *Store) selectCurrentRecords(
-	owner *segment, records *recordCursor, isSelected func(*record) bool,
-) iter.Seq[[]record] {
+func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelected func(*record) bool) iter.Seq[[]record] {
 	return func(yield func([]record) bool) {
 		group := make([]record, 0, PrefetchCount)
-		for hasMore := true; hasMore; {
-			for group = group[:0]; hasMore && len(group) < PrefetchCount; {
-				extended := group[:len(group)+1]
-				if hasMore = records.readRecord(&extended[len(group)]); hasMore && isSelected(&extended[len(group)]) {
-					group = extended
+		for index := 0; index < len(records); {
+			for group = group[:0]; index < len(records) && len(group) < PrefetchCount; index++ {
+				if isSelected(&records[index]) {
+					group = append(group, records[index])
 				}
 			}
 			s.mutex.Lock()
-			prefetchTombstones(&s.tables, group)
+			prefetchRecords(&s.tables, group)
 			group = slices.DeleteFunc(group, func(candidate record) bool { return !s.isRecordCurrent(owner, &candidate) })
 			s.mutex.Unlock()
 			if !yield(group) {
@@ -132,7 +118,7 @@ func (s *Store) hasLiveRecords(source *segment, table Table) bool {
 
 func (s *Store) visitRecord(source *segment, reader *segmentReader, visited *record, visit Visitor) error {
 	if visited.getEndOffset() <= reader.size {
-		if value, isAuthentic, _ := reader.readValue(&source.cipher, visited); isAuthentic {
+		if value, isAuthentic, _ := reader.readValue(source.cipher, visited); isAuthentic {
 			return visit(visited.id, value, nil)
 		}
 	}

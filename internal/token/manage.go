@@ -16,15 +16,12 @@ import (
 
 const maxRetryDelay = 100 * time.Millisecond
 
-// ErrNoAccessor reports a change of a token that the table does not hold.
+// ErrNoAccessor reports a revocation of a token that the table does not hold.
 var ErrNoAccessor = errors.New("no token has this accessor")
 
 // CreateToken adds a token and returns its text, which is stored nowhere. A lifetime
-// of 0 means no expiry. A limit of 0 selects that of the latest token with this name, so that
-// a rotation keeps it, or else [DefaultRateLimit].
-func (r Registry) CreateToken(
-	ctx context.Context, name string, rights access.Rights, lifetime time.Duration, limit RateLimit,
-) (text string, record Record, err error) {
+// of 0 means no expiry.
+func (r Registry) CreateToken(ctx context.Context, name string, rights access.Rights, lifetime time.Duration) (text string, record Record, err error) {
 	switch {
 	case !namePattern.MatchString(name):
 		return "", Record{}, errors.New(`token name must have 1 to 64 letters, digits, "_", ".", "@" or "-", and start with a letter or digit`)
@@ -32,8 +29,6 @@ func (r Registry) CreateToken(
 		return "", Record{}, errors.New("token has no rights, expected at least one grant")
 	case lifetime < 0:
 		return "", Record{}, fmt.Errorf("token lifetime is %v, expected 0 or more", lifetime)
-	case limit != 0 && !limit.isValid():
-		return "", Record{}, newLimitError(limit)
 	}
 	text = generateText()
 	record = Record{Name: name, Rights: rights, CreatedAt: time.Now().UTC().Truncate(time.Millisecond)}
@@ -44,7 +39,6 @@ func (r Registry) CreateToken(
 	}
 	err = r.updateTable(ctx, func(current *table) (isChanged bool) {
 		if isChanged = current.findAccessor(record.Accessor) < 0; isChanged {
-			record.RateLimit = cmp.Or(limit, current.getLatestLimit(name))
 			current.records = append(current.records, record)
 		}
 		return isChanged
@@ -72,31 +66,6 @@ func (r Registry) RevokeToken(ctx context.Context, accessor string) (record Reco
 	return record, err
 }
 
-// SetRateLimit changes the limit of the token of accessor. Its errors never quote accessor.
-func (r Registry) SetRateLimit(ctx context.Context, accessor string, limit RateLimit) (record Record, err error) {
-	if !limit.isValid() {
-		return Record{}, newLimitError(limit)
-	}
-	err = r.updateTable(ctx, func(current *table) (isChanged bool) {
-		index := current.findAccessor(accessor)
-		if index < 0 {
-			record = Record{}
-			return false
-		}
-		current.records[index].RateLimit = limit
-		record = current.records[index]
-		return true
-	})
-	if err == nil && record.Accessor == "" {
-		err = ErrNoAccessor
-	}
-	return record, err
-}
-
-func newLimitError(limit RateLimit) error {
-	return fmt.Errorf("rate limit is %v, expected 1 to %v", limit, maxRateLimit)
-}
-
 // SignTable writes the table again, with the same tokens, under the current certificate.
 func (r Registry) SignTable(ctx context.Context) error {
 	return r.updateTable(ctx, func(*table) (isChanged bool) { return true })
@@ -111,15 +80,6 @@ func (r Registry) ListTokens(ctx context.Context) ([]Record, error) {
 
 func (t *table) findAccessor(accessor string) int {
 	return slices.IndexFunc(t.records, func(record Record) bool { return record.Accessor == accessor })
-}
-
-func (t *table) getLatestLimit(name string) RateLimit {
-	for _, record := range slices.Backward(t.records) {
-		if record.Name == name {
-			return record.RateLimit
-		}
-	}
-	return DefaultRateLimit
 }
 
 func (t *table) removeExpiredRecords() {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"sharevault/client"
 	"sharevault/internal/codec"
@@ -15,9 +14,9 @@ import (
 )
 
 const (
-	tableFormatVersion = 2
-	// signatureLabel separates each format of the table from every other use of an operator's key.
-	signatureLabel = "sharevault token table v%d\x00"
+	tableFormatVersion = 1
+	// signatureLabel separates the table from every other use of an operator's key.
+	signatureLabel = "sharevault token table v1\x00"
 )
 
 // Store is the part of [client.Client] that holds the table.
@@ -46,14 +45,12 @@ func LoadRegistry(store Store, configFile string) (Registry, error) {
 
 // signedTable is the value at TablePath. Nodes may propose values and return
 // handed-off items, so without the signature a lying node could add a token.
-type signedTable struct {
-	formatVersion                 uint8
-	certificate, signature, table []byte
-}
+type signedTable struct{ certificate, signature, table []byte }
 
 func (s *signedTable) Code(c *codec.Codec) {
-	codec.Uint(c, &s.formatVersion)
-	c.Require(s.formatVersion >= 1 && s.formatVersion <= tableFormatVersion)
+	version := uint8(tableFormatVersion)
+	codec.Uint(c, &version)
+	c.Require(version == tableFormatVersion)
 	c.Bytes(&s.certificate)
 	c.Bytes(&s.signature)
 	c.Bytes(&s.table)
@@ -62,25 +59,11 @@ func (s *signedTable) Code(c *codec.Codec) {
 // getSignedMessage binds the table to its version at TablePath, so that an old
 // table cannot be stored again as a later one.
 func (s *signedTable) getSignedMessage(version uint64) []byte {
-	return append(binary.BigEndian.AppendUint64(fmt.Appendf(nil, signatureLabel, s.formatVersion), version), s.table...)
+	return append(binary.BigEndian.AppendUint64([]byte(signatureLabel), version), s.table...)
 }
 
-// selectMessage returns the codec of current in the format of s.
-func (s *signedTable) selectMessage(current *table) codec.Message {
-	if s.formatVersion == 1 {
-		return version1Table{current}
-	}
-	return current
-}
-
-// encodeTable keeps format 1 while it suffices. A conversion could grow a full table beyond
-// its limit, and so prevent a revocation.
 func encodeTable(signer *identity.Snapshot, current *table, version uint64) []byte {
-	signed := signedTable{formatVersion: 1, certificate: signer.Certificate.Raw}
-	if slices.ContainsFunc(current.records, func(record Record) bool { return record.RateLimit != DefaultRateLimit }) {
-		signed.formatVersion = tableFormatVersion
-	}
-	signed.table = codec.Encode(signed.selectMessage(current))
+	signed := signedTable{certificate: signer.Certificate.Raw, table: codec.Encode(current)}
 	signed.signature = signer.SignMessage(signed.getSignedMessage(version))
 	return codec.Encode(&signed)
 }
@@ -89,7 +72,7 @@ func encodeTable(signer *identity.Snapshot, current *table, version uint64) []by
 func decodeTable(authorities *x509.CertPool, value []byte, version uint64) (current table, err error) {
 	var signed signedTable
 	if err := codec.Decode(value, &signed); err != nil {
-		return table{}, fmt.Errorf("expected format version 1 to %d: %w", tableFormatVersion, err)
+		return table{}, fmt.Errorf("expected format version %d: %w", tableFormatVersion, err)
 	}
 	certificate, err := x509.ParseCertificate(signed.certificate)
 	if err != nil {
@@ -105,7 +88,7 @@ func decodeTable(authorities *x509.CertPool, value []byte, version uint64) (curr
 	if err := certificate.CheckSignature(x509.PureEd25519, signed.getSignedMessage(version), signed.signature); err != nil {
 		return table{}, err
 	}
-	err = codec.Decode(signed.table, signed.selectMessage(&current))
+	err = codec.Decode(signed.table, &current)
 	return current, err
 }
 

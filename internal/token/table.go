@@ -46,9 +46,7 @@ func hashText(text string) (result digest, isToken bool) {
 	if len(text) != textSize || !strings.HasPrefix(text, textPrefix) {
 		return digest{}, false
 	}
-	var buffer [textSize]byte // A conversion of text would allocate.
-	copy(buffer[:], text)
-	return sha256.Sum256(buffer[:]), true
+	return sha256.Sum256([]byte(text)), true
 }
 
 // Record describes a token. It does not suffice to use the token.
@@ -60,11 +58,8 @@ type Record struct {
 	CreatedAt time.Time     `json:"created_time"`
 	// ExpiresAt is zero for a token that does not expire.
 	ExpiresAt time.Time `json:"expire_time,omitzero"`
-	RateLimit RateLimit `json:"rate_limit"`
 
 	digest digest
-	// usage is set by a [Verifier], and lasts while its table holds the token.
-	usage *Usage
 }
 
 // IsExpired reports whether the token has expired at now.
@@ -96,20 +91,4 @@ func codeTime(c *codec.Codec, value *time.Time) {
 
 type table struct{ records []Record }
 
-func (t *table) Code(c *codec.Codec) {
-	codec.List(c, &t.records, func(r *Record, c *codec.Codec) {
-		r.codeFields(c)
-		codec.Uint(c, &r.RateLimit)
-		c.Require(r.RateLimit.isValid())
-	})
-}
-
-// version1Table codes the format without rate limits.
-type version1Table struct{ *table }
-
-func (t version1Table) Code(c *codec.Codec) {
-	codec.List(c, &t.records, func(r *Record, c *codec.Codec) {
-		r.codeFields(c)
-		r.RateLimit = DefaultRateLimit
-	})
-}
+func (t *table) Code(c *codec.Codec) { codec.List(c, &t.records, (*Record).codeFields) }

@@ -71,7 +71,7 @@ func newFixture(t testing.TB) fixture {
 
 func createToken(t testing.TB, store fixture, lifetime time.Duration) (string, Record) {
 	t.Helper()
-	text, record, err := store.CreateToken(t.Context(), "test", access.GetFullRights(), lifetime, 0)
+	text, record, err := store.CreateToken(t.Context(), "test", access.GetFullRights(), lifetime)
 	require.ErrorIs(t, err, nil)
 	return text, record
 }
@@ -104,7 +104,7 @@ func TestTokenWorksFromCreationUntilRevocation(t *testing.T) {
 		synctest.Wait()
 		otherText, _ := createToken(t, store, 0)
 		text, record := createToken(t, store, 0)
-		if actual, err := verifier.VerifyToken(t.Context(), text); err != nil || removeUsage(actual) != record {
+		if actual, err := verifier.VerifyToken(t.Context(), text); err != nil || actual != record {
 			t.Fatalf("record is %+v with error %v, expected %+v", actual, err, record)
 		}
 		readCount := store.readCount.Load()
@@ -250,7 +250,7 @@ func TestConcurrentAndIndeterminateChangesApplyOnce(t *testing.T) {
 		var operators sync.WaitGroup
 		for index := range tokenCount {
 			operators.Go(func() {
-				_, record, err := store.CreateToken(t.Context(), fmt.Sprint(index%2), access.GetFullRights(), 0, 0)
+				_, record, err := store.CreateToken(t.Context(), fmt.Sprint(index%2), access.GetFullRights(), 0)
 				if err == nil && index%2 == 1 {
 					_, err = store.RevokeToken(t.Context(), record.Accessor)
 				}
@@ -272,13 +272,13 @@ func TestFullTableRefusesCreationUntilTokensExpire(t *testing.T) {
 		store := newFixture(t)
 		rights, err := access.ParseRights("read:" + strings.Repeat("a", 4000))
 		for err == nil {
-			_, _, err = store.CreateToken(t.Context(), "large", rights, time.Hour, 0)
+			_, _, err = store.CreateToken(t.Context(), "large", rights, time.Hour)
 		}
 		if !strings.Contains(err.Error(), "revoke unused tokens") {
 			t.Fatalf("error is %v, expected a full table", err)
 		}
 		time.Sleep(time.Hour)
-		_, _, err = store.CreateToken(t.Context(), "large", rights, time.Hour, 0)
+		_, _, err = store.CreateToken(t.Context(), "large", rights, time.Hour)
 		require.ErrorIs(t, err, nil)
 	})
 }
@@ -305,8 +305,7 @@ func FuzzDecodeTable(f *testing.F) {
 
 func BenchmarkVerifyToken(b *testing.B) {
 	store := newFixture(b)
-	text, _, err := store.CreateToken(b.Context(), "test", access.GetFullRights(), time.Hour, Unlimited)
-	require.NoError(b, err)
+	text, _ := createToken(b, store, time.Hour)
 	verifier := startVerifier(b, store)
 	requireVerdict(b, verifier, text, nil)
 	for b.Loop() {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"sync/atomic"
 	"time"
 
@@ -44,9 +43,8 @@ type snapshot struct {
 // Verifier checks tokens against a copy of the table. It accepts no token later
 // than maxAge after its revocation, whatever fails. It is safe for concurrent use.
 type Verifier struct {
-	registry  Registry
-	maxAge    time.Duration
-	startedAt time.Time
+	registry Registry
+	maxAge   time.Duration
 
 	current     atomic.Pointer[snapshot]
 	waiterCount atomic.Int64
@@ -57,7 +55,7 @@ type Verifier struct {
 
 // NewVerifier returns a verifier that accepts tokens once [Verifier.Run] runs.
 func NewVerifier(registry Registry, maxAge time.Duration) *Verifier {
-	v := &Verifier{registry: registry, maxAge: maxAge, startedAt: time.Now(), demand: make(chan struct{}, 1)}
+	v := &Verifier{registry: registry, maxAge: maxAge, demand: make(chan struct{}, 1)}
 	v.current.Store(&snapshot{})
 	v.nextRefresh.Store(new(make(chan struct{})))
 	return v
@@ -99,13 +97,7 @@ func (v *Verifier) refreshSnapshot(ctx context.Context) error {
 	}
 	records := make(map[digest]*Record, len(latest.records))
 	for index := range latest.records {
-		record := &latest.records[index]
-		if known := previous.records[record.digest]; known != nil {
-			record.usage = known.usage
-		} else {
-			record.usage = new(Usage)
-		}
-		records[record.digest] = record
+		records[latest.records[index].digest] = &latest.records[index]
 	}
 	v.current.Store(&snapshot{records: records, version: version, readAt: readAt})
 	return nil
@@ -120,14 +112,9 @@ func (v *Verifier) isFresh(current *snapshot, now time.Time) bool {
 // IsCurrent reports whether the copy is recent enough to verify tokens.
 func (v *Verifier) IsCurrent() bool { return v.isFresh(v.current.Load(), time.Now()) }
 
-// IterateTokens yields the records of the current copy, which must not be modified.
-func (v *Verifier) IterateTokens(yield func(*Record) bool) {
-	maps.Values(v.current.Load().records)(yield)
-}
-
-// VerifyToken returns the record of text, and counts one request against its rate limit.
-// A known token needs no I/O. Any other waits for one refresh, so a token works as soon as
-// its creation has returned. With an error, the record holds what is known about the token, for the log.
+// VerifyToken returns the record of text. A known token needs no I/O. Any other
+// waits for one refresh, so a token works as soon as its creation has returned.
+// With an error, the record holds what is known about the token, for the log.
 func (v *Verifier) VerifyToken(ctx context.Context, text string) (Record, error) {
 	tokenDigest, isToken := hashText(text)
 	if !isToken {
@@ -149,15 +136,8 @@ func (v *Verifier) VerifyToken(ctx context.Context, text string) (Record, error)
 	case !v.isFresh(current, now):
 		return *record, ErrUnavailable
 	default:
-		return *record, v.admitRequest(record, now)
+		return *record, nil
 	}
-}
-
-func (v *Verifier) admitRequest(record *Record, now time.Time) error {
-	if record.usage.admitRequest(record.RateLimit, now.Sub(v.startedAt)) {
-		return nil
-	}
-	return ErrRateLimited
 }
 
 func (v *Verifier) waitForRefresh(ctx context.Context) {

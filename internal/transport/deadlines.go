@@ -18,17 +18,14 @@ type tick int64
 func getCurrentTick() tick { return tick(readClock() / tickDuration) }
 
 // getDeadlineTick rounds down, the more the longer maxDelay is, so that deadlines
-// share wake-ups of the timer. It returns 0 if maxDelay is too short for a deadline.
-func getDeadlineTick(now, maxDelay time.Duration) tick {
-	if maxDelay < tickDuration {
-		return 0
-	}
+// share wake-ups of the timer.
+func getDeadlineTick(maxDelay time.Duration) tick {
 	tickCount := min(tick(maxDelay/tickDuration), wheelSize-1)
 	granularity := tick(1)
 	for granularity*8 <= tickCount {
 		granularity *= 2
 	}
-	return tick((now+min(maxDelay, (wheelSize-1)*tickDuration))/tickDuration) / granularity * granularity
+	return (getCurrentTick() + tickCount) / granularity * granularity
 }
 
 // A delayedBatch names the frames that a stream holds at one time.

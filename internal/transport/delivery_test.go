@@ -125,7 +125,7 @@ func TestDelayedNotificationLeavesWithoutOtherTraffic(t *testing.T) {
 	var s stream
 	s.initializeStream(flusher, nil, nil)
 	s.mutex.Lock()
-	err := s.enqueueLocked(frame{kind: kindNotification, priority: PriorityClient}, getDeadlineTick(readClock(), 10*time.Millisecond))
+	err := s.enqueueLocked(frame{kind: kindNotification, priority: PriorityClient}, 10*time.Millisecond)
 	isImmediate := s.needsFlush
 	s.mutex.Unlock()
 	if err != nil || isImmediate {

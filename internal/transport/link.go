@@ -72,7 +72,7 @@ func (l *link) isReachable() bool { return l.getFailure() == nil && !l.isSuspect
 
 // recordRoundTrip lowers the estimate. Only the session's reader calls it.
 func (l *link) recordRoundTrip(sample time.Duration) {
-	if sample > 0 && int64(sample) < l.roundTripTime.Load() {
+	if int64(sample) < l.roundTripTime.Load() {
 		l.roundTripTime.Store(int64(sample))
 	}
 }

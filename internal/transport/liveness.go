@@ -38,8 +38,6 @@ type liveness struct {
 	// hasUnconfirmedSend is true if a notification follows the last receipt.
 	hasUnconfirmedSend bool
 	isPingOutstanding  bool
-	// isCongestionProbe is false for a ping that only silence caused. Most of those go to slow nodes.
-	isCongestionProbe  bool
 	pingSentAt, pongAt time.Duration
 	pongCount          int
 	// waitTime is the silence during a dial or a ping. It counts the monitor's
@@ -84,16 +82,13 @@ func (s *outboundSession) recordPongLocked(now time.Duration) {
 	s.link.pool.overload.addSample(now, delay)
 	s.link.raiseRoundTrip(min(delay, (now-state.pongAt)/roundTripDriftDivisor))
 	state.pongAt = now
-	if state.isCongestionProbe {
-		state.isCongestionProbe = false
+	if !s.link.isBackground {
 		s.link.pool.congestion.addSample(now, delay)
-		pong := groupPong{group: s.link.peer.node.Group, receivedAt: now, delay: delay}
-		s.link.pool.saturation.addPong(pong, now-state.pingSentAt-delay)
 	}
 }
 
 func (s *outboundSession) isIdleLocked(now time.Duration) bool {
-	return s.link.isBackground && s.isEstablished && s.calls.count == 0 && !s.isFlushing && !s.liveness.hasUnconfirmedSend &&
+	return s.link.isBackground && s.isEstablished && len(s.calls) == 0 && !s.isFlushing && !s.liveness.hasUnconfirmedSend &&
 		now-s.liveness.lastUsedAt >= s.link.pool.timeouts.backgroundIdle
 }
 
@@ -101,7 +96,7 @@ func (s *outboundSession) isIdleLocked(now time.Duration) bool {
 // the session needs another check after checkInterval.
 func (s *outboundSession) checkSession(now time.Duration) (isWaiting bool) {
 	s.mutex.Lock()
-	if s.hasEnded {
+	if s.calls == nil {
 		s.mutex.Unlock()
 		return false
 	}
@@ -166,10 +161,10 @@ func (s *outboundSession) removeExpiredCallsLocked(now time.Duration) (expiredCa
 		return nil
 	}
 	s.liveness.expiryCheckedAt = now
-	for call := range s.calls.iterateCalls() {
+	for callID, call := range s.calls {
 		if now-call.sentAt >= timeout {
 			expiredCalls = append(expiredCalls, call)
-			s.calls.takeCall(call.id)
+			s.removeCallLocked(callID)
 		}
 	}
 	return expiredCalls

@@ -6,14 +6,28 @@ import (
 	"time"
 )
 
+// maxOutstandingCallCount is the limit for one connection.
+const maxOutstandingCallCount = 1 << 16
+
+type replyCallback = func(body []byte, err error)
+
+type outstandingCall struct {
+	onReply replyCallback
+	sentAt  time.Duration
+	isPoll  bool
+}
+
 // An outboundSession is the dialer's side of one connection, from the start of
 // the dial. The stream's mutex guards all fields.
 type outboundSession struct {
 	stream
 	link *link
-	// The goroutine that removes a call runs its callback, without the mutex.
-	calls    callTable
-	hasEnded bool
+	// calls is nil once the session has ended. The goroutine that removes a
+	// call runs its callback, without the mutex.
+	calls      map[uint32]outstandingCall
+	lastCallID uint32
+	// pollCount counts the calls that the node may hold, so that its silence means nothing.
+	pollCount int
 	// isEstablished is true once a frame shows that the server accepted the certificate.
 	isEstablished bool
 	liveness      liveness
@@ -21,7 +35,7 @@ type outboundSession struct {
 
 func newOutboundSession(link *link) *outboundSession {
 	now := readClock()
-	s := &outboundSession{link: link}
+	s := &outboundSession{link: link, calls: map[uint32]outstandingCall{}}
 	s.liveness.silentSince, s.liveness.lastUsedAt = now, now
 	s.initializeStream(link.pool.flusher, &link.peer.traffic, link.peer.observe)
 	return s
@@ -33,31 +47,43 @@ func (s *outboundSession) sendMessage(f frame, maxDelay time.Duration, onReply r
 	now := readClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if onReply != nil && s.calls.count >= maxOutstandingCallCount {
+	if onReply != nil && len(s.calls) >= maxOutstandingCallCount {
 		return ErrQueueFull
 	}
 	if onReply != nil {
-		f.callID = s.calls.allocateID()
+		// A call expires long before its identifier repeats.
+		s.lastCallID++
+		f.callID = s.lastCallID
 	}
-	if err := s.enqueueLocked(f, getDeadlineTick(now, maxDelay)); err != nil {
+	if err := s.enqueueLocked(f, maxDelay); err != nil {
 		return err
 	}
 	s.recordSendLocked(now, onReply != nil && !f.isPoll)
 	if onReply != nil {
-		s.calls.addCall(outstandingCall{onReply: onReply, sentAt: now, id: f.callID, isPoll: f.isPoll})
+		s.calls[f.callID] = outstandingCall{onReply, now, f.isPoll}
+		if f.isPoll {
+			s.pollCount++
+		}
 		s.probeCongestionLocked(now)
 	}
 	return nil
 }
 
+func (s *outboundSession) removeCallLocked(callID uint32) {
+	if s.calls[callID].isPoll {
+		s.pollCount--
+	}
+	delete(s.calls, callID)
+}
+
 // awaitsReplyLocked reports whether a call is outstanding that the node should answer at once.
-func (s *outboundSession) awaitsReplyLocked() bool { return s.calls.count > s.calls.pollCount }
+func (s *outboundSession) awaitsReplyLocked() bool { return len(s.calls) > s.pollCount }
 
 // attachConnection starts sending on conn. It returns false if the session has ended.
 func (s *outboundSession) attachConnection(conn *secureConn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasEnded {
+	if s.calls == nil {
 		return false
 	}
 	s.conn = conn
@@ -97,10 +123,10 @@ func (s *outboundSession) readReplies() error {
 
 // acceptFrame returns the callback of the call that f answers, or nil.
 func (s *outboundSession) acceptFrame(f frame) replyCallback {
-	now := s.conn.socket.receivedAt
+	now := readClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasEnded {
+	if s.calls == nil {
 		return nil
 	}
 	if !s.isEstablished {
@@ -113,13 +139,11 @@ func (s *outboundSession) acceptFrame(f frame) replyCallback {
 	if f.kind == kindPong {
 		s.recordPongLocked(now)
 	}
-	if !f.kind.hasMessage() {
+	call, isOutstanding := s.calls[f.callID]
+	if !isOutstanding || !f.kind.hasMessage() {
 		return nil
 	}
-	call, isOutstanding := s.calls.takeCall(f.callID)
-	if !isOutstanding {
-		return nil
-	}
+	s.removeCallLocked(f.callID)
 	s.link.recordRoundTrip(now - call.sentAt)
 	return call.onReply
 }
@@ -133,7 +157,7 @@ func (s *outboundSession) endSession(cause error) {
 	s.mutex.Lock()
 	calls, conn, wasEstablished := s.calls, s.conn, s.isEstablished
 	isIdleClose := errors.Is(cause, errIdle)
-	if s.hasEnded || isIdleClose && !s.isIdleLocked(readClock()) {
+	if calls == nil || isIdleClose && !s.isIdleLocked(readClock()) {
 		s.mutex.Unlock()
 		return
 	}
@@ -146,7 +170,7 @@ func (s *outboundSession) endSession(cause error) {
 	case conn != nil:
 		callErr = fmt.Errorf("%w: node %s: %w", ErrConnectionLost, node, cause)
 	}
-	s.calls, s.hasEnded = callTable{}, true
+	s.calls = nil
 	s.closeQueuesLocked(sendErr)
 	if isIdleClose {
 		s.link.session.CompareAndSwap(s, nil)
@@ -163,7 +187,7 @@ func (s *outboundSession) endSession(cause error) {
 		}
 		_ = conn.socket.Close()
 	}
-	for call := range calls.iterateCalls() {
+	for _, call := range calls {
 		call.onReply(nil, callErr)
 	}
 	if onDisconnect := s.link.pool.options.OnDisconnect; onDisconnect != nil && wasEstablished && !isPoolClosed && !s.link.isBackground {

@@ -59,7 +59,6 @@ type Pool struct {
 	monitor     monitor
 	overload    overloadEstimator
 	congestion  congestionEstimator
-	saturation  saturationEstimator
 	// ctx ends when the Pool closes.
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 // A socket is the net.Conn below a tls.Conn. After the handshake, it collects
@@ -30,8 +29,6 @@ type socket struct {
 	readBuffer   []byte
 	readSize     int
 	readErr      error
-	// receivedAt is the time of the last read, which all of its frames share.
-	receivedAt time.Duration
 
 	// recordsMutex is required because tls.Conn.Read can write an alert.
 	recordsMutex sync.Mutex
@@ -73,7 +70,6 @@ func (s *socket) Read(data []byte) (int, error) {
 	case s.readSize == 0 && len(data) > 0:
 		return 0, io.EOF
 	}
-	s.receivedAt = readClock()
 	s.receivedByteCount.Add(uint64(s.readSize))
 	return s.readSize, nil
 }

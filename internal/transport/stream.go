@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -54,8 +55,8 @@ func (s *stream) getQueuedSizeLocked() int {
 }
 
 // enqueueLocked copies f into its queue. The frame leaves with the next
-// flush, which it requests at deadline, or at once if that is 0.
-func (s *stream) enqueueLocked(f frame, deadline tick) error {
+// flush, which it requests after at most maxDelay.
+func (s *stream) enqueueLocked(f frame, maxDelay time.Duration) error {
 	slot, limit := &s.dataQueue, maxDataQueueSize
 	if f.priority == PriorityControl {
 		slot, limit = &s.controlQueue, maxControlQueueSize
@@ -78,9 +79,9 @@ func (s *stream) enqueueLocked(f frame, deadline tick) error {
 	}
 	queue.data = appendFrame(queue.data, f)
 	s.recordFrame(f, true)
-	if deadline == 0 || len(queue.data) >= maxDelayedSize {
+	if maxDelay < tickDuration || len(queue.data) >= maxDelayedSize {
 		s.requestFlushLocked()
-	} else if !s.needsFlush && (s.flushTick == 0 || deadline < s.flushTick) {
+	} else if deadline := getDeadlineTick(maxDelay); !s.needsFlush && (s.flushTick == 0 || deadline < s.flushTick) {
 		s.flushTick = deadline
 		s.flusher.deadlines.addBatch(deadline, delayedBatch{s, s.batchNumber})
 	}

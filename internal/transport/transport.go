@@ -71,12 +71,7 @@ var defaultTimeouts = timeouts{
 	redialIdle:     30 * time.Second,
 }
 
-// clockOrigin is a multiple of the wheel's period on the wall clock, so that processes with
-// synchronized clocks round their deadlines to the same instants.
-var clockOrigin = func() time.Time {
-	now := time.Now()
-	return now.Add(-time.Duration(now.UnixNano()) % (wheelSize * tickDuration))
-}()
+var clockOrigin = time.Now()
 
 // readClock returns monotonic time. It reads one clock; time.Now reads two.
 func readClock() time.Duration { return time.Since(clockOrigin) }

@@ -7,9 +7,9 @@ package writerkey
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 
 	"sharevault/internal/sharing"
 )
@@ -54,9 +54,8 @@ func ParseEnvelope(encoded []byte) (Envelope, error) {
 func (r *Ring) SealValue(path string, writeID sharing.WriteID, value []byte) []byte {
 	encoded := make([]byte, 0, Overhead+len(value))
 	encoded = append(append(encoded, envelopeVersion), r.activeID[:]...)
-	tag := r.findKey(r.activeID).computeTag(path, writeID, value)
-	defer clear(tag[:])
-	return append(append(encoded, tag[:]...), value...)
+	encoded = r.findKey(r.activeID).appendTag(encoded, path, writeID, value)
+	return append(encoded, value...)
 }
 
 // VerifyEnvelope returns nil if a holder of a key in r sealed envelope for path and
@@ -66,28 +65,20 @@ func (r *Ring) VerifyEnvelope(path string, writeID sharing.WriteID, envelope Env
 	if key == nil {
 		return fmt.Errorf("%w: key ID is %v", ErrUnknownKey, envelope.KeyID)
 	}
-	expected := key.computeTag(path, writeID, envelope.Value)
-	defer clear(expected[:])
-	if !hmac.Equal(expected[:], envelope.tag) {
+	expected := key.appendTag(nil, path, writeID, envelope.Value)
+	defer clear(expected)
+	if !hmac.Equal(expected, envelope.tag) {
 		return ErrWrongTag
 	}
 	return nil
 }
 
-// tagger is the reusable state of the tags under one key.
-type tagger struct {
-	mac    hash.Hash
-	buffer []byte
-}
-
-func (k *key) computeTag(path string, writeID sharing.WriteID, value []byte) [sha256.Size]byte {
-	t, _ := k.taggers.Get().(*tagger)
-	defer k.taggers.Put(t)
-	t.buffer = sharing.AppendWriteContext(append(t.buffer[:0], tagLabel...), path, writeID)
-	t.mac.Write(t.buffer)
-	t.mac.Write(value)
-	t.buffer = t.mac.Sum(t.buffer[:0])
-	defer clear(t.buffer)
-	t.mac.Reset() // This overwrites the end of value in the hash's buffer.
-	return [sha256.Size]byte(t.buffer)
+func (k *key) appendTag(buffer []byte, path string, writeID sharing.WriteID, value []byte) []byte {
+	prefix := make([]byte, 0, len(tagLabel)+len(writeID)+8+len(path))
+	prefix = append(append(prefix, tagLabel...), writeID[:]...)
+	prefix = append(binary.BigEndian.AppendUint64(prefix, uint64(len(path))), path...)
+	mac := hmac.New(sha256.New, k.secret[:])
+	mac.Write(prefix)
+	mac.Write(value)
+	return mac.Sum(buffer)
 }

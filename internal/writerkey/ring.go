@@ -2,7 +2,6 @@ package writerkey
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -10,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 )
 
 const (
@@ -42,14 +40,11 @@ func ParseKeyID(text string) (KeyID, error) {
 type key struct {
 	id     KeyID
 	secret [keySize]byte
-	// taggers holds values of type *tagger. Keying an HMAC costs as much as hashing 1 KB.
-	taggers *sync.Pool
 }
 
 func newKey(secret [keySize]byte) key {
 	digest := sha256.Sum256(append([]byte(idLabel), secret[:]...))
-	newTagger := func() any { return &tagger{mac: hmac.New(sha256.New, secret[:])} }
-	return key{id: KeyID(digest[:]), secret: secret, taggers: &sync.Pool{New: newTagger}}
+	return key{id: KeyID(digest[:]), secret: secret}
 }
 
 // Ring holds the keys that a reader accepts, of which a writer uses the active

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -51,25 +50,9 @@ func OpenPage(t *testing.T, url string) *Page {
 	t.Cleanup(cancelBrowser)
 	page := &Page{t: t, ctx: ctx}
 	page.SetViewport(1480, 600)
-	page.loadURL(url)
+	runAction(page, chromedp.Navigate(url))
 	Evaluate[bool](page, recordErrorsScript)
 	return page
-}
-
-// loadURL repeats a load that Chromium has aborted because another test changed a network interface.
-func (p *Page) loadURL(url string) {
-	p.t.Helper()
-	const isComplete = `typeof refreshPage == "function" && getComputedStyle(document.body).margin == "0px"`
-	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(time.Second) {
-		_, err := chromedp.Run(p.ctx, chromedp.Navigate(url))
-		if err != nil && !strings.Contains(err.Error(), "ERR_NETWORK_CHANGED") {
-			p.t.Fatalf("browser: %v", err)
-		}
-		if err == nil && Evaluate[bool](p, isComplete) {
-			return
-		}
-	}
-	p.t.Fatalf("timeout after %v while loading the page with its script and style", waitTimeout)
 }
 
 func runAction[T any](page *Page, action chromedp.Action[T]) T {
