@@ -5,7 +5,7 @@
 ## Problem
 
 At 1dced01 a read cost 210 µs in gateways and 220 µs in nodes, and ran at 1.09 times Vault's rate. By 669c360,
-saturation throughput had fallen by another 22%, [mostly unattributed](cpu-per-operation.md). The target was half of the CPU time.
+saturation throughput had fallen by another 22%, [mostly unattributed](../cpu-per-operation.md). The target was half of the CPU time.
 
 ## Method
 

@@ -2,7 +2,7 @@
 
 **Not shipped.** The code of this entry exists only in commit 66d0846, which squashes the commits named below.
 
-With [compact items](../docs/sharing-format.md#formats), a full node should have 1.5 GB of live bytes, serve 5 s after a start, and peak at 400 MiB. It had 4.1 GB, 10–12 s and 536 MiB. "Before" is `669c360` with items of the compact size, so that no figure here includes their gain. The machine had load averages of 40 to 140 on 32 cores.
+With [compact items](../../docs/sharing-format.md#formats), a full node should have 1.5 GB of live bytes, serve 5 s after a start, and peak at 400 MiB. It had 4.1 GB, 10–12 s and 536 MiB. "Before" is `669c360` with items of the compact size, so that no figure here includes their gain. The machine had load averages of 40 to 140 on 32 cores.
 
 ## Bytes
 
@@ -16,7 +16,7 @@ The benchmarks wrote unsigned records with one decision. A real record has a sig
 |No write ID in a stored item|16 for each item|30|
 |**Live, with paths of 45 bytes**||**1,429**; 1,470 with bindings|
 
-The store's share was the smallest, against my expectation. Of its remaining 64 bytes, 32 are the ID in both the log and the summary, which is why damage to either loses nothing. One ciphertext for header and value would save 8 more, but a scan could then not name a corrupt value. The signature is 192 MB and [must stay](lying-nodes.md).
+The store's share was the smallest, against my expectation. Of its remaining 64 bytes, 32 are the ID in both the log and the summary, which is why damage to either loses nothing. One ciphertext for header and value would save 8 more, but a scan could then not name a corrupt value. The signature is 192 MB and [must stay](../lying-nodes.md).
 
 An old item starts with its random key, so no version byte fits. The layout is instead recognized by the write ID at offset 16. A writer can choose an ID that equals the following fields; such an item is stored whole.
 

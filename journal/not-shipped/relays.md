@@ -8,7 +8,7 @@ CPU time, but the nodes spend 1 to 4 times what the gateways save. No stage rais
 ## Problem
 
 A write is 152 messages. With 600 nodes nearly each has its own packet, gateways saturate first, and
-[scale-out is 57%](scale.md#bottleneck-7-clients-at-saturation). A write also moves about 27 KB between sites, and the target was 20.
+[scale-out is 57%](../scale.md#bottleneck-7-clients-at-saturation). A write also moves about 27 KB between sites, and the target was 20.
 A stage was to be kept only if it raised the whole cluster's throughput for each core, or scale-out, without raising the read p99.
 
 ## Design
@@ -142,7 +142,7 @@ A slow relay does enter the tail until it is noticed: its bundle waits for the d
 
 ## Wrong guesses, and what failed
 
-- Stage 1 removes 36 of a gateway's 152 frames, but only 10 of its 118 packets. [Commit notices](batching.md) already wait 100 ms for another message.
+- Stage 1 removes 36 of a gateway's 152 frames, but only 10 of its 118 packets. [Commit notices](../batching.md) already wait 100 ms for another message.
 - I expected a relay's ten times busier link to pay at saturation. Direct calls batch well there, and the relay's second hop does not: all packets rise by two thirds.
   With the same relay for all clients, most of that rise goes and about half of the loss, but one member then carries its group's writes.
 - Two clusters at once, to cancel the machine's noise, left 4 cores to their idle work, and showed nothing.

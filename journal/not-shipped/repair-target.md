@@ -62,7 +62,7 @@ target's own plan. A configured rate does not change.
 ## Rooflines
 
 CPU figures of the machines are from the profiles of `7f61b38`. Floors are estimates from the unit costs of [each item](repair-per-item.md), and
-from the [machines' limits](repair-speed.md#machines).
+from the [machines' limits](../repair-speed.md#machines).
 
 |Floor|Replacement, 4 vCPUs|Spares, one vCPU|One item onto spares|
 |-|-|-|-|
