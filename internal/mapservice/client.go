@@ -130,7 +130,7 @@ func (c *Client) requestVoters(ctx context.Context) error {
 		hasState = hasState || len(status.Voters) > 0
 	}
 	if !hasState {
-		return c.callServer(ctx, c.addresses[0], bootstrapPath, members, &struct{}{})
+		return c.callAnyServer(ctx, 1, bootstrapPath, members, &struct{}{})
 	}
 	if !slices.ContainsFunc(statuses, func(status ServerStatus) bool { return !status.HasVoters(members) }) {
 		return nil
@@ -175,12 +175,18 @@ func (c *Client) callLeader(ctx context.Context, path string, request, reply any
 	if len(c.addresses) == 0 {
 		return fmt.Errorf("%w: map_service_addresses is empty", ErrUnavailable)
 	}
+	return c.callAnyServer(ctx, len(c.addresses), path, request, reply)
+}
+
+// callAnyServer repeats request at the first serverCount addresses, until one answers it or
+// operationTimeout has passed.
+func (c *Client) callAnyServer(ctx context.Context, serverCount int, path string, request, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	failures := make([]error, len(c.addresses))
+	failures := make([]error, serverCount)
 	for firstIndex := int(c.leaderIndex.Load()); ; {
-		for offset := range c.addresses {
-			index := (firstIndex + offset) % len(c.addresses)
+		for offset := range serverCount {
+			index := (firstIndex + offset) % serverCount
 			err := c.callServer(ctx, c.addresses[index], path, request, reply)
 			if _, isFinal := errors.AsType[*refusalError](err); err == nil || isFinal {
 				c.leaderIndex.Store(int64(index))

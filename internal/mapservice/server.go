@@ -56,7 +56,7 @@ type Server struct {
 	self       Member
 	machine    *stateMachine
 	database   *raftboltdb.BoltStore
-	transport  *raft.NetworkTransport
+	transport  *trackedTransport
 	consensus  *raft.Raft
 	httpServer *http.Server
 	denylist   *revocation.Denylist
@@ -92,7 +92,7 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 		return nil, err
 	}
 	layer := newStreamLayer(options.Credentials, s.self)
-	s.transport = raft.NewNetworkTransportWithLogger(layer, 2, raftTimeout, raftLogger)
+	s.transport = &trackedTransport{NetworkTransport: raft.NewNetworkTransportWithLogger(layer, 2, raftTimeout, raftLogger)}
 	config := newRaftConfig(s.self, cmp.Or(options.electionTimeout, defaultElectionTimeout), raftLogger)
 	if s.consensus, err = raft.NewRaft(config, s.machine, s.database, s.database, snapshots, s.transport); err != nil {
 		return nil, err
@@ -162,7 +162,11 @@ func (s *Server) Close() (err error) {
 	if s.consensus != nil {
 		err = errors.Join(err, s.consensus.Shutdown().Error())
 	}
-	if s.database != nil {
+	switch {
+	case s.transport != nil:
+		// After its shutdown, Raft ignores the later heartbeats.
+		err = errors.Join(err, s.transport.runBetweenHeartbeats(s.database.Close))
+	case s.database != nil:
 		err = errors.Join(err, s.database.Close())
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"slices"
 	"strconv"
 	"sync"
@@ -31,6 +32,12 @@ type testService struct {
 }
 
 func startTestService(t *testing.T) *testService {
+	s := startUnconfiguredService(t)
+	require.NoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
+	return s
+}
+
+func startUnconfiguredService(t *testing.T) *testService {
 	t.Parallel()
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
@@ -39,7 +46,6 @@ func startTestService(t *testing.T) *testService {
 		s.addresses, s.directories = append(s.addresses, "127.0.0.1:0"), append(s.directories, t.TempDir())
 		s.startServer(index)
 	}
-	require.NoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
 	return s
 }
 
@@ -109,6 +115,29 @@ func TestConfiguredServiceIsHealthy(t *testing.T) {
 	require.True(t, AreServersHealthy(client.ListServers(t.Context())))
 	s.stopServer(2)
 	require.False(t, AreServersHealthy(client.WaitUntilHealthy(t.Context(), 0)))
+}
+
+// bootstrapLosingTransport fails the first bootstrap request.
+type bootstrapLosingTransport struct {
+	http.RoundTripper
+	isLost bool
+}
+
+func (l *bootstrapLosingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == bootstrapPath && !l.isLost {
+		l.isLost = true
+		return nil, context.DeadlineExceeded
+	}
+	return l.RoundTripper.RoundTrip(request)
+}
+
+func TestBootstrapIsRepeatedAfterATimeout(t *testing.T) {
+	s := startUnconfiguredService(t)
+	operator := s.newClient(identity.RoleOperator)
+	transport := &bootstrapLosingTransport{RoundTripper: operator.httpClient.Transport}
+	operator.httpClient.Transport = transport
+	require.NoError(t, operator.ConfigureServers(t.Context()))
+	require.True(t, transport.isLost)
 }
 
 func TestRestartedServerLearnsRevocations(t *testing.T) {
