@@ -48,7 +48,9 @@ func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, erro
 	}
 	ipAddresses, err := d.resolver.resolveHost(ctx, host)
 	for _, ipAddress := range ipAddresses {
-		conn, dialError := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
+		conn, dialError := runOverlappingAttempts(ctx, func(ctx context.Context) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
+		})
 		if tcpConn, isConnected := conn.(*net.TCPConn); isConnected {
 			return tcpConn, nil
 		}
