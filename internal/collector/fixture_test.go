@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/addresstest"
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
@@ -61,8 +62,7 @@ func newFixture(t *testing.T, collectorCount int) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, authority: authority, clusterMap: newMap(t, placement.StripeCount)}
 	for range collectorCount {
-		// No outgoing connection takes a port of this address while the collector is stopped.
-		c := &testCollector{address: "127.0.0.77:0", directory: t.TempDir()}
+		c := &testCollector{address: addresstest.ReserveAddress(t), directory: t.TempDir()}
 		f.collectors = append(f.collectors, c)
 		f.startCollector(c, identity.RoleCollector)
 		t.Cleanup(func() { c.stopServer() })

@@ -18,6 +18,7 @@ import (
 	"sharevault/internal/devcluster/process"
 	"sharevault/internal/devcluster/sitenet"
 	"sharevault/internal/placement"
+	"sharevault/internal/programtest"
 	"sharevault/internal/transport"
 )
 
@@ -179,7 +180,7 @@ type testCluster struct {
 func startTestCluster(t testing.TB, options Options) testCluster {
 	t.Helper()
 	if err := sitenet.CheckPrivileges(); options.UseNamespaces && err != nil {
-		t.Skip(err)
+		programtest.SkipOutsideCI(t, "%v", err)
 	}
 	if options.Directory == "" {
 		options.Directory = t.TempDir()

@@ -43,7 +43,7 @@ func (c *cluster) createPeerConfig(peer identity.Peer) *config.Client {
 func (c *cluster) openConfiguredClient(settings *config.Client) *client.Client {
 	vault, err := client.OpenConfig(settings)
 	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = vault.Close() })
+	registerCleanup(c.t, func() { _ = vault.Close() })
 	return vault
 }
 

@@ -81,7 +81,7 @@ func TestRenewalKeepsServingAndExpiryEndsAccess(t *testing.T) {
 
 	_, pool, err := coordinator.OpenPool(settings)
 	require.NoError(t, err)
-	t.Cleanup(pool.Close)
+	registerCleanup(t, pool.Close)
 	holder := c.getLayout(path).GetNode(0, 0)
 	c.callForReply(pool, holder, new(register.ReadRequest), new(register.ReadReply))
 	// A slow process can miss a short certificate, which is then issued again.
@@ -107,7 +107,7 @@ func TestRenewalKeepsServingAndExpiryEndsAccess(t *testing.T) {
 // previous machine keeps running. Only the successor and witness get the new map.
 func (c *cluster) startSuccessor(id, witness placement.NodeID) (predecessor *testNode) {
 	predecessor = c.nodes[id]
-	c.t.Cleanup(func() {
+	registerCleanup(c.t, func() {
 		predecessor.cancel()
 		<-predecessor.exited
 	})
@@ -185,10 +185,10 @@ func TestReplacedNodeIsRefusedEverywhereAfterRestarts(t *testing.T) {
 	// This server stands for a predecessor that ignores its revocation.
 	server, err := transport.Listen(c.clusterMap.GetAddress(replaced), oldPool.GetCredentials(), func(request *transport.Request) { request.Reply(nil) }, transport.ServerOptions{})
 	require.NoError(t, err)
-	t.Cleanup(server.Close)
+	registerCleanup(t, server.Close)
 	_, restartedPool, err := coordinator.OpenPool(clientSettings)
 	require.NoError(t, err)
-	t.Cleanup(restartedPool.Close)
+	registerCleanup(t, restartedPool.Close)
 	waitUntil(t, "the restarted client refuses the predecessor", func() error {
 		_, err := restartedPool.Call(t.Context(), replaced, uint8(protocol.TypeRead), transport.PriorityClient, nil)
 		if err == nil {

@@ -129,14 +129,14 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c := &cluster{t: t, options: options, directory: t.TempDir(), nodes: map[placement.NodeID]*testNode{}}
 	block, reservation, err := sitenet.AllocateBlock()
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = reservation.Close() })
+	registerCleanup(t, func() { _ = reservation.Close() })
 	c.block = block
 	c.authority, err = identity.NewAuthority()
 	require.NoError(t, err)
 	require.NoError(t, c.authority.Save(c.getFile("ca.pem"), c.getFile("ca.key")))
 	require.NoError(t, writerkey.CreateRing(c.getFile(writerKeyFileName)))
 	c.createMap()
-	t.Cleanup(func() {
+	registerCleanup(t, func() {
 		c.killNodes(c.listNodes()...)
 		if t.Failed() {
 			c.printWarnings()
@@ -150,7 +150,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c.startNodes(c.listNodes()...)
 	c.collector, err = status.OpenCollector(c.createClientConfig(identity.RoleOperator, ""))
 	require.NoError(t, err)
-	t.Cleanup(c.collector.Close)
+	registerCleanup(t, c.collector.Close)
 	c.waitUntilHealthy()
 	c.client = c.openClient("")
 	if !options.lacksWorker {
@@ -161,7 +161,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 
 // startWorker returns once every running node has a worker, which is on no side of a partition.
 func (c *cluster) startWorker() {
-	c.t.Cleanup(delegation.StartWorker(c.openClient("").GetCoordinator()))
+	registerCleanup(c.t, delegation.StartWorker(c.openClient("").GetCoordinator()))
 	waitUntil(c.t, "every node has a worker", func() error {
 		report, err := c.collector.Collect(c.t.Context())
 		if err == nil && report.NodeWithoutWorkerCount > 0 {
@@ -256,7 +256,7 @@ func (c *cluster) loadWriterKeys() *writerkey.Ring {
 func (c *cluster) openClient(sourceAddress string) *client.Client {
 	vault, err := client.OpenConfig(c.createClientConfig(identity.RoleClient, sourceAddress))
 	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = vault.Close() })
+	registerCleanup(c.t, func() { _ = vault.Close() })
 	return vault
 }
 

@@ -47,11 +47,11 @@ func startReferenceVault(t *testing.T) kvServer {
 	programtest.FindProgram(t, "vault")
 	block, reservation, err := sitenet.AllocateBlock()
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = reservation.Close() })
+	registerCleanup(t, func() { _ = reservation.Close() })
 	address, token := netip.AddrPortFrom(block.GetNodeAddress(0, 0, 0), publicPort), rand.Text()
 	process := kvServer{"VAULT_DEV_ROOT_TOKEN_ID=" + token}.newCommand(t, "vault", "server", "-dev", "-dev-no-store-token", "-dev-listen-address="+address.String())
 	require.NoError(t, process.Start())
-	t.Cleanup(func() {
+	registerCleanup(t, func() {
 		_ = process.Process.Kill()
 		_ = process.Wait()
 	})

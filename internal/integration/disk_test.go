@@ -29,7 +29,7 @@ func (c *cluster) blockSyncs(id placement.NodeID) (resumeSyncs func()) {
 		return nil
 	})
 	resumeSyncs = sync.OnceFunc(func() { close(resumed) })
-	c.t.Cleanup(resumeSyncs)
+	registerCleanup(c.t, resumeSyncs)
 	return resumeSyncs
 }
 

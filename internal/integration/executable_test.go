@@ -107,7 +107,7 @@ func (b *binary) checkCommand(arguments ...string) error {
 // runDevUp starts a local cluster that stops at the end of the test, and returns the command's output.
 func (b *binary) runDevUp(flags ...string) string {
 	b.t.Helper()
-	b.t.Cleanup(func() { b.runCommand(nil, "dev", "down") })
+	registerCleanup(b.t, func() { b.runCommand(nil, "dev", "down") })
 	return string(b.expectExitCode(exitSuccess, append([]string{"dev", "up"}, flags...)...))
 }
 
@@ -119,7 +119,7 @@ func (b *binary) openClient() *client.Client {
 func openConfiguredClient(t *testing.T, configFile string) *client.Client {
 	vault, err := client.Open(configFile)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = vault.Close() })
+	registerCleanup(t, func() { _ = vault.Close() })
 	return vault
 }
 

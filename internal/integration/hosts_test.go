@@ -42,7 +42,7 @@ func deployCluster(b *binary) *deployment {
 	block, reservation, err := sitenet.AllocateBlock()
 	require.NoError(b.t, err)
 	d := &deployment{binary: b, block: block, root: b.t.TempDir(), processes: map[string]provision.Process{}}
-	b.t.Cleanup(func() {
+	registerCleanup(b.t, func() {
 		for _, handle := range d.handles {
 			require.NoError(b.t, handle.Kill())
 		}

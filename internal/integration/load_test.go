@@ -38,7 +38,7 @@ type load struct {
 
 func (c *cluster) newLoad() *load {
 	l := &load{cluster: c, startTime: time.Now(), histories: map[string][]history.Operation{}}
-	c.t.Cleanup(l.stopWorkers)
+	registerCleanup(c.t, l.stopWorkers)
 	return l
 }
 

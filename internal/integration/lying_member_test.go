@@ -270,7 +270,7 @@ func (l *lyingMember) orderRelease(s *testStripe, position int) {
 // silenceOwner keeps the liar's own process from repairing, or copying bindings, and passes all
 // other exchanges to handle.
 func (l *lyingMember) silenceOwner(t *testing.T, handle func(*exchange)) {
-	t.Cleanup(l.endInterception)
+	registerCleanup(t, l.endInterception)
 	l.interceptReplies(func(e *exchange) {
 		if e.request.Peer.Node == l.id && e.getType() == protocol.TypeInventory {
 			e.request.Fail("inventory is withheld")

@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 // acquireSlots waits for count of slots, and holds them until the end of t.
 func acquireSlots(t *testing.T, slots *semaphore.Weighted, count int64) {
 	require.NoError(t, slots.Acquire(t.Context(), count))
-	t.Cleanup(func() { slots.Release(count) })
+	registerCleanup(t, func() { slots.Release(count) })
 }
 
 // acquireInProcessSlots makes t parallel, and waits until it may use the file

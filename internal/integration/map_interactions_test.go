@@ -56,7 +56,7 @@ func TestNodesRegainTheMapOfARevokedOperator(t *testing.T) {
 	require.NoError(t, err)
 	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
 	require.NoError(t, err)
-	t.Cleanup(operator.Close)
+	registerCleanup(t, operator.Close)
 	_, err = operator.RevokeKeys(t.Context(), revocation.GetPublicKey(signer.GetSnapshot().Certificate))
 	require.NoError(t, err)
 

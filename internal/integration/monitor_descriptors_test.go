@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"sharevault/internal/addresstest"
 	"sharevault/internal/inventory"
 	"sharevault/internal/provision"
 )
@@ -14,7 +15,7 @@ import (
 func TestMonitorSurvivesExhaustedDescriptors(t *testing.T) {
 	const name = "monitor"
 	d := startServingDeployment(t)
-	address := reserveLoopbackAddress(t)
+	address := addresstest.ReserveAddress(t)
 	d.processes[name] = provision.Process{Address: inventory.Address(address)}
 	d.handles = append(d.handles, d.getHandle(name))
 	command := exec.Command(d.executable, name, "--dir", d.directory, "--listen", address, "--interval", "100ms")

@@ -39,7 +39,7 @@ func startProcess(t *testing.T, command *exec.Cmd) (stdout, stderr *lockedBuffer
 	stdout, stderr = new(lockedBuffer), new(lockedBuffer)
 	command.Stdout, command.Stderr = stdout, stderr
 	require.NoError(t, command.Start())
-	t.Cleanup(func() {
+	registerCleanup(t, func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait() // The test judges the process by its answers.
 	})

@@ -2,9 +2,9 @@ package integration
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,10 +18,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sharevault/client"
+	"sharevault/internal/addresstest"
 	"sharevault/internal/config"
 	"sharevault/internal/hardening"
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
+	"sharevault/internal/programtest"
 	"sharevault/internal/provision"
 	"sharevault/internal/status"
 )
@@ -70,7 +72,7 @@ func (d *deployment) setLimit(name string, resource int, value uint64) (restoreL
 func createUnusablePipe(t *testing.T, isBroken bool) *os.File {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
-	t.Cleanup(func() { _, _ = reader.Close(), writer.Close() })
+	registerCleanup(t, func() { _, _ = reader.Close(), writer.Close() })
 	if isBroken {
 		require.NoError(t, reader.Close())
 		return writer
@@ -86,7 +88,7 @@ func TestServersSurviveSIGHUPAndUnusableOutput(t *testing.T) {
 	d := startServingDeployment(t)
 	d.expectExitCode(exitSuccess, "map-service", "configure")
 	// The monitor's certificate names 127.0.0.1, and its port cannot be read from its output.
-	monitorAddress := reserveLoopbackAddress(t)
+	monitorAddress := addresstest.ReserveAddress(t)
 	servers := [][]string{{"monitor", "--dir", d.directory, "--listen", monitorAddress}}
 	for _, name := range []string{faultyNode, faultyGateway, "map-1", "collector-0"} {
 		require.NoError(t, d.getHandle(name).Terminate(waitTimeout))
@@ -122,13 +124,6 @@ func TestServersSurviveSIGHUPAndUnusableOutput(t *testing.T) {
 			timer.Stop()
 		}
 	}
-}
-
-func reserveLoopbackAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func TestUnitsRestartAfterACleanExit(t *testing.T) {
@@ -205,9 +200,7 @@ func TestGatewayIsNotReadyWhileItRefusesRequests(t *testing.T) {
 
 func TestStatusReportsAFullMessageLogDisk(t *testing.T) {
 	const mountScript = `mount -t tmpfs -o size=4k tmpfs "$0" && head -c 4096 /dev/zero >"$0/padding" && exec "$@"`
-	if output, err := exec.Command("unshare", "-Urm", "sh", "-c", mountScript, t.TempDir(), "true").CombinedOutput(); err != nil {
-		t.Skipf("this test needs a user namespace that can mount a tmpfs: %v: %s", err, output)
-	}
+	programtest.RequireCommand(t, "unshare", "-Urm", "sh", "-c", mountScript, t.TempDir(), "true")
 	d := startServingDeployment(t)
 	require.NoError(t, d.getHandle(faultyNode).Terminate(waitTimeout))
 	configFile := provision.GetConfigFile(d.getHostDirectory(faultyNode), faultyNode)
@@ -217,7 +210,14 @@ func TestStatusReportsAFullMessageLogDisk(t *testing.T) {
 	command := exec.Command("unshare", "-Urm", "sh", "-c", mountScript, logDirectory, d.executable, "node", "--config", configFile)
 	require.NoError(t, d.getHandle(faultyNode).Start(command))
 	waitForMatch(t, "node 0/0 cannot store items: message log disk full", func() string { return d.runCommand(nil, "status").stdout.String() })
-	require.True(t, d.getStatus(exitFailure).Groups[0].Nodes[0].IsDiskFull)
+	var node *status.Node
+	waitUntil(t, "the node answers a status request", func() error {
+		if node = d.getStatus(exitFailure).Groups[0].Nodes[0]; node == nil {
+			return errors.New("node 0/0 is unreachable")
+		}
+		return nil
+	})
+	require.True(t, node.IsDiskFull)
 }
 
 func TestVariableTimeAESIsRefusedByDefault(t *testing.T) {

@@ -158,7 +158,7 @@ func (l *exchangeList) deliverReplies() {
 func (c *cluster) openPool(peer identity.Peer) *transport.Pool {
 	credentials, _ := c.credentials.Load(peer)
 	pool := transport.NewPool(credentials.(*identity.Credentials), c.clusterMap.GetAddress, transport.PoolOptions{})
-	c.t.Cleanup(pool.Close)
+	registerCleanup(c.t, pool.Close)
 	return pool
 }
 

@@ -84,7 +84,7 @@ func (o *mapOperator) addGroup(site int) placement.GroupID {
 	added.Groups = append(slices.Clip(added.Groups), group)
 	require.NoError(o.t, errors.Join(config.SaveMap(nodeMapFile, &added), config.SaveMap(o.settings.MapFile, &added)))
 	o.startNodes(members...)
-	o.t.Cleanup(func() { o.killNodes(members...) })
+	registerCleanup(o.t, func() { o.killNodes(members...) })
 	return id
 }
 

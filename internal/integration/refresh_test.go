@@ -33,7 +33,7 @@ import (
 func (c *cluster) openRefreshSession(settings *config.Client) *refresh.Session {
 	session, err := refresh.OpenSession(settings)
 	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = session.Close() })
+	registerCleanup(c.t, func() { _ = session.Close() })
 	return session
 }
 

@@ -56,7 +56,7 @@ func TestRevokedCertificateIsRefusedByEveryNode(t *testing.T) {
 	c.killNodes(stopped)
 	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
 	require.NoError(t, err)
-	t.Cleanup(operator.Close)
+	registerCleanup(t, operator.Close)
 	waitUntil(t, "all running nodes confirm", func() error {
 		delivery, err := operator.RevokeKeys(t.Context(), subject)
 		if len(delivery.UnconfirmedNodes) != 1 {

@@ -46,7 +46,7 @@ func (c *cluster) startRenewal(peer identity.Peer) (stopRenewal func()) {
 		cancel()
 		require.NoError(c.t, errors.Join(<-result, opened.Close()))
 	})
-	c.t.Cleanup(stopRenewal)
+	registerCleanup(c.t, stopRenewal)
 	return stopRenewal
 }
 
@@ -232,7 +232,7 @@ func TestOnlyADealerThatMayReadHandlesItemsOrTheTokenTable(t *testing.T) {
 	secrets, table := c.createSecrets("accounts", 1, smallSecretSize), secretSet{token.TablePath: generateValue(smallSecretSize)}
 	operator, err := client.OpenConfig(c.createClientConfig(identity.RoleOperator, ""))
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = operator.Close() })
+	registerCleanup(t, func() { _ = operator.Close() })
 	c.writeSecrets(operator, table)
 	getDealer := func(rights string) *refresh.Dealer {
 		return c.openRefreshSession(c.createPeerConfig(c.createRestrictedPeer(rights))).GetDealer()

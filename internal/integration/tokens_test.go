@@ -28,7 +28,7 @@ func openGateway(t *testing.T, cluster *devcluster.Cluster, site int, tokenText 
 		Address: cluster.GetGatewayURLs()[site], Mount: "secret", Token: tokenText, AuthorityFile: cluster.GetAuthorityFile(),
 	})
 	require.NoError(t, err)
-	t.Cleanup(func() { gateway.Close() })
+	registerCleanup(t, func() { gateway.Close() })
 	return gateway
 }
 

@@ -32,7 +32,7 @@ func TestWriteBackHasOnlyTheRightsOfItsSigner(t *testing.T) {
 	revoked := issueSigner("delete:app")
 	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
 	require.NoError(t, err)
-	t.Cleanup(operator.Close)
+	registerCleanup(t, operator.Close)
 	waitUntil(t, "all nodes confirm the revocation", func() error {
 		delivery, err := operator.RevokeKeys(t.Context(), revocation.GetPublicKey(revoked.GetSnapshot().Certificate))
 		if len(delivery.UnconfirmedNodes) > 0 {

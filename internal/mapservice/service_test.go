@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/addresstest"
 	"sharevault/internal/identity"
 	"sharevault/internal/revocation"
 )
@@ -43,7 +44,7 @@ func startUnconfiguredService(t *testing.T) *testService {
 	require.NoError(t, err)
 	s := &testService{t: t, authority: authority, servers: make([]*Server, 3)}
 	for index := range s.servers {
-		s.addresses, s.directories = append(s.addresses, "127.0.0.1:0"), append(s.directories, t.TempDir())
+		s.addresses, s.directories = append(s.addresses, addresstest.ReserveAddress(t)), append(s.directories, t.TempDir())
 		s.startServer(index)
 	}
 	return s
@@ -191,7 +192,7 @@ func TestConcurrentUpdatesApplyOnceAcrossRestarts(t *testing.T) {
 func TestEveryServerIsReplaceable(t *testing.T) {
 	s := startTestService(t)
 	require.NoError(t, s.newClient(identity.RoleOperator).CompareAndSet(t.Context(), 0, []byte("map")))
-	for index, address := range []string{s.addresses[0], "127.0.0.1:0", s.addresses[2]} {
+	for index, address := range []string{s.addresses[0], addresstest.ReserveAddress(t), s.addresses[2]} {
 		s.wipeServer(index, address)
 		require.NoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
 		s.requireDocument(1, "map")

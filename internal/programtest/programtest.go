@@ -10,15 +10,21 @@ import (
 // requirementVariable is set by .ci/run, which installs every program.
 const requirementVariable = "SHAREVAULT_REQUIRE_PROGRAMS"
 
+// SkipOutsideCI skips t, or in CI fails it, with the reason in format and arguments.
+func SkipOutsideCI(t testing.TB, format string, arguments ...any) {
+	t.Helper()
+	if os.Getenv(requirementVariable) != "" {
+		t.Fatalf(requirementVariable+" is set: "+format, arguments...)
+	}
+	t.Skipf(format, arguments...)
+}
+
 // FindProgram returns the file of name on PATH. Without one it skips t, or in CI fails it.
 func FindProgram(t testing.TB, name string) string {
 	t.Helper()
 	file, err := exec.LookPath(name)
-	if err != nil && os.Getenv(requirementVariable) != "" {
-		t.Fatalf("%s is set: %v", requirementVariable, err)
-	}
 	if err != nil {
-		t.Skipf("install %s to run this test", name)
+		SkipOutsideCI(t, "install %s to run this test: %v", name, err)
 	}
 	return file
 }
@@ -27,10 +33,7 @@ func FindProgram(t testing.TB, name string) string {
 func RequireCommand(t testing.TB, arguments ...string) {
 	t.Helper()
 	output, err := exec.Command(FindProgram(t, arguments[0]), arguments[1:]...).CombinedOutput()
-	if err != nil && os.Getenv(requirementVariable) != "" {
-		t.Fatalf("%s is set: %q: %v\n%s", requirementVariable, arguments, err, output)
-	}
 	if err != nil {
-		t.Skipf("this test needs %q to succeed: %v", arguments, err)
+		SkipOutsideCI(t, "this test needs %q to succeed: %v\n%s", arguments, err, output)
 	}
 }

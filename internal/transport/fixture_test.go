@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/addresstest"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 )
@@ -66,7 +67,7 @@ func (f *fixture) issueNodeCredentials(node placement.NodeID, incarnation placem
 }
 
 func (f *fixture) startServerAs(credentials *identity.Credentials, handler func(*Request)) *Server {
-	server, err := Listen("127.0.0.1:0", credentials, handler, ServerOptions{})
+	server, err := Listen(addresstest.ReserveAddress(f), credentials, handler, ServerOptions{})
 	require.NoError(f, err)
 	f.Cleanup(server.Close)
 	f.address.Store(new(server.GetAddress()))
