@@ -138,15 +138,14 @@ func (c *Client) Put(ctx context.Context, path string, value []byte) (Metadata, 
 // CheckAndSet is [Client.Put] if the current version is expectedVersion, which is
 // 0 for a path that was never written. Otherwise it returns a [*ConflictError].
 func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
-	return c.runWrite(ctx, path, register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion}, value)
+	return c.PutIf(ctx, path, value, Condition{Version: expectedVersion})
 }
 
 // Replace is [Client.CheckAndSet] that also conflicts if expectedVersion is deleted.
 // A delete keeps the version, so only Replace makes a read-modify-write safe
 // against a concurrent delete.
 func (c *Client) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
-	command := register.Command{Kind: register.CommandPut, HasCondition: true, ExpectedVersion: expectedVersion, RequiresSecret: true}
-	return c.runWrite(ctx, path, command, value)
+	return c.PutIf(ctx, path, value, Condition{Version: expectedVersion, State: StateReadable})
 }
 
 func (c *Client) runWrite(ctx context.Context, path string, command register.Command, value []byte) (Metadata, error) {

@@ -103,5 +103,5 @@ func newConflictError(command *register.Command, currentVersion uint64) error {
 	if command.Kind == register.CommandUndelete && (!command.HasCondition || command.ExpectedVersion == currentVersion) {
 		return fmt.Errorf("%w: the path was never written, or its latest version is destroyed", ErrNotFound)
 	}
-	return &ConflictError{ExpectedVersion: command.ExpectedVersion, CurrentVersion: currentVersion}
+	return &ConflictError{ExpectedVersion: command.ExpectedVersion, CurrentVersion: currentVersion, RequiredState: RequiredState(command.RequiredState)}
 }

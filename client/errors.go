@@ -12,7 +12,7 @@ import (
 var (
 	// ErrNotFound reports that the path was never written, or is deleted.
 	ErrNotFound = errors.New("secret not found")
-	// ErrConflict reports that the current version differs from the expected one.
+	// ErrConflict reports that the current version or its state differs from the expected one.
 	ErrConflict = errors.New("check-and-set conflict")
 	// ErrUnavailable reports a refusal. A refused write never takes effect.
 	ErrUnavailable = errors.New("cluster unavailable")
@@ -36,9 +36,14 @@ var (
 // ConflictError is the [ErrConflict] of a failed check-and-set.
 type ConflictError struct {
 	ExpectedVersion, CurrentVersion uint64
+	// RequiredState is that of the [Condition].
+	RequiredState RequiredState
 }
 
 func (e *ConflictError) Error() string {
+	if e.ExpectedVersion == e.CurrentVersion && e.RequiredState == StateUnreadable {
+		return fmt.Sprintf("%v: version %d is not deleted", ErrConflict, e.CurrentVersion)
+	}
 	if e.ExpectedVersion == e.CurrentVersion {
 		return fmt.Sprintf("%v: version %d has no secret", ErrConflict, e.CurrentVersion)
 	}

@@ -15,6 +15,7 @@ type Store interface {
 	Get(ctx context.Context, path string) (client.Secret, error)
 	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
+	PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error)
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 }
 
@@ -54,6 +55,11 @@ func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, ver
 // Replace is [client.Client.Replace].
 func (c *Client) Replace(ctx context.Context, path string, value []byte, version uint64) (client.Metadata, error) {
 	return c.runWrite(path, func() (client.Metadata, error) { return c.Store.Replace(ctx, path, value, version) })
+}
+
+// PutIf is [client.Client.PutIf].
+func (c *Client) PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error) {
+	return c.runWrite(path, func() (client.Metadata, error) { return c.Store.PutIf(ctx, path, value, condition) })
 }
 
 func (c *Client) runWrite(path string, write func() (client.Metadata, error)) (client.Metadata, error) {

@@ -44,20 +44,41 @@ func (s *MemoryStore) Get(_ context.Context, path string) (client.Secret, error)
 
 // Put stores value as the next version of path.
 func (s *MemoryStore) Put(_ context.Context, path string, value []byte) (client.Metadata, error) {
-	return s.storeValue(path, value, nil, false)
+	return s.storeValue(path, value, nil)
 }
 
 // CheckAndSet is Put if the current version of path is expectedVersion.
 func (s *MemoryStore) CheckAndSet(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	return s.storeValue(path, value, &expectedVersion, false)
+	return s.storeValue(path, value, &client.Condition{Version: expectedVersion})
 }
 
 // Replace is CheckAndSet that also conflicts if the version is deleted.
 func (s *MemoryStore) Replace(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	return s.storeValue(path, value, &expectedVersion, true)
+	return s.storeValue(path, value, &client.Condition{Version: expectedVersion, State: client.StateReadable})
 }
 
-func (s *MemoryStore) storeValue(path string, value []byte, expectedVersion *uint64, requiresSecret bool) (client.Metadata, error) {
+// PutIf is Put if path meets condition.
+func (s *MemoryStore) PutIf(_ context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error) {
+	return s.storeValue(path, value, &condition)
+}
+
+// checkCondition returns a [*client.ConflictError] unless condition is nil or r meets it.
+func (r record) checkCondition(condition *client.Condition) error {
+	if condition == nil {
+		return nil
+	}
+	version, state := r.secret.Version, condition.State
+	isReadable := version > 0 && r.deletedAt.IsZero()
+	if state == client.StatePurgedAsUnwritten && r.kind == client.DeletionPurged {
+		version = 0
+	}
+	if condition.Version != version || state == client.StateReadable && !isReadable || state == client.StateUnreadable && isReadable {
+		return &client.ConflictError{ExpectedVersion: condition.Version, CurrentVersion: version, RequiredState: state}
+	}
+	return nil
+}
+
+func (s *MemoryStore) storeValue(path string, value []byte, condition *client.Condition) (client.Metadata, error) {
 	if err := client.ValidatePath(path); err != nil {
 		return client.Metadata{}, err
 	}
@@ -67,9 +88,8 @@ func (s *MemoryStore) storeValue(path string, value []byte, expectedVersion *uin
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	currentVersion := s.records[path].secret.Version
-	hasSecret := currentVersion > 0 && s.records[path].deletedAt.IsZero()
-	if expectedVersion != nil && *expectedVersion != currentVersion || requiresSecret && !hasSecret {
-		return client.Metadata{}, &client.ConflictError{ExpectedVersion: *expectedVersion, CurrentVersion: currentVersion}
+	if err := s.records[path].checkCondition(condition); err != nil {
+		return client.Metadata{}, err
 	}
 	if s.records == nil {
 		s.records = map[string]record{}

@@ -61,8 +61,7 @@ type Command struct {
 	IssuedAt        Timestamp
 	HasCondition    bool
 	ExpectedVersion uint64
-	// RequiresSecret adds the condition that the version is not deleted.
-	RequiresSecret  bool
+	RequiredState   RequiredState
 	Locations       Locations
 	Stripe          uint8
 	PreviousWriteID sharing.WriteID
@@ -79,7 +78,7 @@ func (m *Command) Code(c *codec.Codec) {
 	codec.Uint(c, &m.IssuedAt)
 	c.Bool(&m.HasCondition)
 	codec.Uint(c, &m.ExpectedVersion)
-	c.Bool(&m.RequiresSecret)
+	codec.Index(c, &m.RequiredState, requiredStateCount)
 	m.Locations.Code(c)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
 	if m.Kind == CommandRefresh {
@@ -152,9 +151,7 @@ func (s *State) applyOnce(command *Command) Outcome {
 		if command.Birth <= s.Fence {
 			return Outcome{Status: StatusFenced}
 		}
-		isConflict := command.HasCondition && command.ExpectedVersion != s.Version ||
-			command.RequiresSecret && !s.IsReadable() || command.Kind == CommandUndelete && !s.HasSecret() ||
-			command.Kind == CommandRefresh && !s.IsCurrent(command.PreviousWriteID)
+		isConflict := s.hasConflict(command) || command.Kind == CommandRefresh && !s.IsCurrent(command.PreviousWriteID)
 		switch {
 		case isConflict:
 		case command.Kind == CommandRefresh:
@@ -167,7 +164,7 @@ func (s *State) applyOnce(command *Command) Outcome {
 		default:
 			s.applyDelete(command)
 		}
-		decision = Decision{Tag: getTag(command.WriteID), Birth: command.Birth, Version: s.Version, IsConflict: isConflict}
+		decision = Decision{Tag: getTag(command.WriteID), Birth: command.Birth, Version: s.getComparedVersion(command), IsConflict: isConflict}
 		s.recordDecision(decision)
 	}
 	if decision.IsConflict {

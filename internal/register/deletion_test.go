@@ -42,7 +42,7 @@ func TestDeletionTransitions(t *testing.T) {
 		"destroy after purge":              {[]Command{put, purge, destroy}, purged, false},
 		"purge of an unwritten path":       {[]Command{purge}, Value{}, false},
 		"put after soft delete":            {[]Command{put, soft, put, expiry}, Value{Version: 2}, false},
-		"replace after soft delete":        {[]Command{put, soft, {Kind: CommandPut, RequiresSecret: true}}, retained, true},
+		"replace after soft delete":        {[]Command{put, soft, {Kind: CommandPut, RequiredState: StateReadable}}, retained, true},
 		"early expiry":                     {[]Command{put, soft, makeExpiry(1, 100, 99)}, retained, false},
 		"expiry after undelete":            {[]Command{put, soft, undelete, expiry}, readable, false},
 		"expiry of an earlier soft delete": {[]Command{put, soft, makeExpiry(1, 90, 500)}, retained, false},
