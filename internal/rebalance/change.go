@@ -2,11 +2,14 @@ package rebalance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/transport"
 )
 
 // lossProbeTimeout is the wait for the members of a group that is declared lost.
@@ -87,19 +90,25 @@ func (r *runner) checkLostGroups(ctx context.Context, next *placement.Map) error
 	if r.IsForced {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, lossProbeTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, lossProbeTimeout)
 	defer cancel()
 	lost := slices.DeleteFunc(listGroupsInState(next, placement.GroupRemoved), func(group placement.GroupID) bool {
 		return !r.current.HasGroup(group) || r.current.IsRemoved(group)
 	})
-	replies, _ := r.describeGroups(ctx, lost) // Failures are expected.
-	answerCounts := map[placement.GroupID]int{}
-	for node := range replies {
-		if answerCounts[node.Group]++; answerCounts[node.Group] == placement.MinActiveMemberCount {
-			return fmt.Errorf("group %d is serving, expected a lost one; drain it, or pass --force to remove it permanently with its data", node.Group)
+	answerCounts := make([]atomic.Int32, len(r.current.Groups))
+	r.callNodes(listMembers(lost), func(node placement.NodeID) {
+		// A member with another map version, or one that refuses while it catches up, is not lost.
+		err := r.callNode(probeContext, node, new(ScanRequest), new(ScanReply))
+		if _, isRefusal := errors.AsType[*transport.RemoteError](err); err == nil || isRefusal {
+			answerCounts[node.Group].Add(1)
+		}
+	})
+	for _, group := range lost {
+		if answerCounts[group].Load() >= placement.MinActiveMemberCount {
+			return fmt.Errorf("group %d is serving, expected a lost one; drain it, or pass --force to remove it permanently with its data", group)
 		}
 	}
-	return nil
+	return context.Cause(ctx)
 }
 
 // selectLostMoves returns the moves from removed groups that can start beside the unfinished ones.
