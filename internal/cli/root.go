@@ -36,6 +36,8 @@ func Run(arguments []string) int {
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(arguments)
+	root.SetOut(&cancelableWriter{ctx: ctx, output: os.Stdout})
+	root.SetErr(&cancelableWriter{ctx: ctx, output: os.Stderr})
 	// Nearly every command holds a secret or a private key.
 	err := hardening.DisableCoreDumps()
 	command := root

@@ -105,34 +105,25 @@ func newPutCommand() *cobra.Command {
 // readSecretInput returns early if the command is interrupted: the process
 // handles SIGINT, so a blocked read would otherwise ignore it.
 func readSecretInput(command *cobra.Command, file string) ([]byte, error) {
-	input := command.InOrStdin()
-	if file != "-" {
-		opened, err := os.Open(file)
-		if err != nil {
-			return nil, err
+	return callUntilCanceled(command.Context(), func() ([]byte, error) {
+		input := command.InOrStdin()
+		if file != "-" {
+			opened, err := os.Open(file)
+			if err != nil {
+				return nil, err
+			}
+			defer opened.Close()
+			input = opened
 		}
-		defer opened.Close()
-		input = opened
-	}
-	var value []byte
-	readErrors := make(chan error, 1)
-	go func() {
 		// A buffer that grows would leave copies of the secret in memory.
 		buffer := bytes.NewBuffer(make([]byte, 0, client.MaxSecretSize+1+bytes.MinRead))
 		_, err := buffer.ReadFrom(io.LimitReader(input, client.MaxSecretSize+1))
-		value = buffer.Bytes()
-		readErrors <- err
-	}()
-	select {
-	case <-command.Context().Done():
-		return nil, context.Cause(command.Context())
-	case err := <-readErrors:
-		if len(value) > client.MaxSecretSize {
-			clear(value)
+		if buffer.Len() > client.MaxSecretSize {
+			clear(buffer.Bytes())
 			return nil, fmt.Errorf("%w: input exceeds %d bytes", client.ErrInvalidSize, client.MaxSecretSize)
 		}
-		return value, err
-	}
+		return buffer.Bytes(), err
+	})
 }
 
 func newGetCommand() *cobra.Command {

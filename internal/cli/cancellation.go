@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+// blockedWriteTimeout is how long a write may block once the command is canceled.
+const blockedWriteTimeout = 2 * time.Second
+
+// callUntilCanceled returns the result of call, or the cause of ctx if that ends first. call then
+// continues in the background, because a blocked system call cannot be interrupted.
+func callUntilCanceled[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	var value, zero T
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = call()
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return value, err
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	}
+}
+
+// cancelableWriter keeps a full pipe from delaying the end of a canceled command. Output that
+// makes progress, such as a final report, is still written.
+type cancelableWriter struct {
+	ctx    context.Context
+	output io.Writer
+
+	mutex sync.Mutex
+	// abandonedErr is set once a write was abandoned, so that no later one overtakes it.
+	abandonedErr error
+}
+
+func (w *cancelableWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.abandonedErr != nil {
+		return 0, w.abandonedErr
+	}
+	writeContext, cancel := context.WithCancel(context.WithoutCancel(w.ctx))
+	defer cancel()
+	defer context.AfterFunc(w.ctx, func() { time.AfterFunc(blockedWriteTimeout, cancel) })()
+	copied := bytes.Clone(data) // An abandoned write outlives this call.
+	size, err := callUntilCanceled(writeContext, func() (int, error) {
+		defer clear(copied)
+		return w.output.Write(copied)
+	})
+	if err != nil && writeContext.Err() != nil {
+		w.abandonedErr = fmt.Errorf("the output is blocked: %w", context.Cause(w.ctx))
+		return size, w.abandonedErr
+	}
+	return size, err
+}
