@@ -37,9 +37,9 @@ func newImportCommand() *cobra.Command {
 			"unchanged, so repeating an import is safe. One that holds another secret, or was deleted,\n" +
 			"is reported and kept, unless --overwrite or --restore-deleted is given.\n\n" +
 			"A JSON line or a CSV row has \"path\" and one of \"value\" (text), \"value_base64\" (bytes) and\n" +
-			"\"data\" (a KV object). A file is checked completely before the first write; \"-\" or a pipe\n" +
-			"is checked as it is imported. --from-vault reads VAULT_ADDR, VAULT_TOKEN, VAULT_CACERT and\n" +
-			"VAULT_NAMESPACE." + exitCodeHelp,
+			"\"data\" (a KV object). A file or backup is checked completely before the first write; other\n" +
+			"plaintext from \"-\" or a pipe is checked as it is imported. --from-vault reads VAULT_ADDR,\n" +
+			"VAULT_TOKEN, VAULT_CACERT and VAULT_NAMESPACE." + exitCodeHelp,
 		Example: "  sharevault import secrets.jsonl --state import.state\n" +
 			"  sharevault import accounts.csv --path-column id --value-column phrase --into accounts\n" +
 			"  sharevault import backup.age --identity backup.key --select accounts --restore-deleted --dry-run\n" +
@@ -50,9 +50,7 @@ func newImportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if source.file != nil {
-				defer source.file.Close()
-			}
+			defer source.closeFiles()
 			return flags.runImport(command, source)
 		},
 	}
@@ -139,7 +137,7 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 		f.isCheck = true
 	}
 	totalCount := 0
-	if f.isCheck || source.vault == nil && source.description != "" {
+	if f.isCheck || source.isValidatedFirst {
 		recordCount, invalidCount, err := importer.ValidateSource(command.Context(), source.readRecords)
 		if err == nil && invalidCount > 0 {
 			err = fmt.Errorf("%d of %d records are invalid", invalidCount, recordCount)
@@ -204,7 +202,7 @@ func (f *importFlags) writeSecrets(
 	}
 	progress := newProgressLog(command.ErrOrStderr())
 	importer.Store, importer.OnProgress = vault, func(recordCount int, finished migrate.Position) error {
-		if progress.printSecretCount(recordCount, start.RecordCount, totalCount); state == nil {
+		if progress.printSecretCount(recordCount, 0, totalCount); state == nil {
 			return nil
 		}
 		return state.SetPosition(finished)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -22,9 +23,18 @@ type importSource struct {
 	// description identifies the source in a state file. It is empty for a pipe,
 	// which can be read only once.
 	description string
-	// file or vault is set, unless the source is standard input.
-	file  *os.File
+	// isValidatedFirst is true if all records are checked before the first write.
+	isValidatedFirst bool
+	// files are closed after the import.
+	files []io.Closer
+	// vault is nil unless the source is a server.
 	vault *migrate.VaultSource
+}
+
+func (s *importSource) closeFiles() {
+	for _, file := range s.files {
+		_ = file.Close() // No file holds output.
+	}
 }
 
 func (f *importFlags) openFileSource(command *cobra.Command, name string) (*importSource, error) {
@@ -36,30 +46,50 @@ func (f *importFlags) openFileSource(command *cobra.Command, name string) (*impo
 		}
 	}
 	if name == "-" {
-		return &importSource{readRecords: migrate.NewFileSource(func() (io.Reader, error) { return command.InOrStdin(), nil }, options)}, nil
+		return openStreamSource(command.Context(), command.InOrStdin(), options)
 	}
-	file, err := os.Open(name)
+	// Opening a named pipe waits for its writer.
+	file, err := callUntilCanceled(command.Context(), func() (*os.File, error) { return os.Open(name) })
 	if err != nil {
 		return nil, err
 	}
-	information, statErr := file.Stat()
-	absoluteName, err := filepath.Abs(name)
-	if err := errors.Join(statErr, err); err != nil {
+	source, err := newFileSource(command.Context(), file, options)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	isRegular := information.Mode().IsRegular()
-	source := &importSource{file: file, readRecords: migrate.NewFileSource(func() (_ io.Reader, err error) {
-		if isRegular {
-			_, err = file.Seek(0, io.SeekStart)
-		}
-		return file, err
-	}, options)}
-	if isRegular {
-		// A digest of the content would let a reader of the state file confirm guessed secrets.
-		source.description = fmt.Sprintf("%s, %d bytes, modified %s, CSV options %q",
-			absoluteName, information.Size(), information.ModTime().UTC().Format(time.RFC3339Nano), f.csv)
-	}
+	source.files = append(source.files, file)
 	return source, nil
+}
+
+func newFileSource(ctx context.Context, file *os.File, options migrate.FileOptions) (*importSource, error) {
+	information, statErr := file.Stat()
+	absoluteName, err := filepath.Abs(file.Name())
+	if err := errors.Join(statErr, err); err != nil {
+		return nil, err
+	}
+	if !information.Mode().IsRegular() {
+		return openStreamSource(ctx, file, options)
+	}
+	// A digest of the content would let a reader of the state file confirm guessed secrets.
+	description := fmt.Sprintf("%s, %d bytes, modified %s, CSV options %q",
+		absoluteName, information.Size(), information.ModTime().UTC().Format(time.RFC3339Nano), options.CSVOptions)
+	readRecords := migrate.NewFileSource(func() (io.Reader, error) {
+		_, err := file.Seek(0, io.SeekStart)
+		return file, err
+	}, options)
+	return &importSource{readRecords: readRecords, description: description, isValidatedFirst: true}, nil
+}
+
+// openStreamSource spools a backup, which must be authenticated before the first write.
+func openStreamSource(ctx context.Context, input io.Reader, options migrate.FileOptions) (*importSource, error) {
+	stream, err := callUntilCanceled(ctx, func() (*migrate.Stream, error) { return migrate.OpenStream(input) })
+	if err != nil {
+		return nil, fmt.Errorf("%w; nothing was imported", err)
+	}
+	return &importSource{
+		readRecords: migrate.NewFileSource(stream.OpenReader, options), isValidatedFirst: stream.IsSpooled(),
+		files: []io.Closer{stream},
+	}, nil
 }
 
 func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, error) {
@@ -95,5 +125,8 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 		}
 	}
 	description := fmt.Sprintf("%q of %s, namespace %q", options.Location, options.Address, options.Namespace)
+	if mountID := vault.GetMountID(); mountID != "" {
+		description += fmt.Sprintf(", mount %q", mountID)
+	}
 	return &importSource{readRecords: vault.ReadRecords, description: description, vault: vault}, nil
 }

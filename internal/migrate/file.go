@@ -114,13 +114,18 @@ func peekStart(input io.Reader, cause string) (*bufio.Reader, string) {
 	return reader, string(start)
 }
 
+// isEncrypted reports whether start is that of an age file.
+func isEncrypted(start string) bool {
+	return strings.HasPrefix(start, armor.Header) || strings.HasPrefix(start, ageMagic)
+}
+
 func readFile(input io.Reader, options FileOptions, emit func(Record) error) error {
 	reader, start := peekStart(input, "")
-	if isArmored := strings.HasPrefix(start, armor.Header); isArmored || strings.HasPrefix(start, ageMagic) {
+	if isEncrypted(start) {
 		if len(options.Identities) == 0 {
 			return errors.New("the file is encrypted with age; name its private key with --identity")
 		}
-		if input = reader; isArmored {
+		if input = reader; strings.HasPrefix(start, armor.Header) {
 			input = armor.NewReader(reader)
 		}
 		plaintext, err := age.Decrypt(input, options.Identities...)

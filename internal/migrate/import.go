@@ -16,6 +16,9 @@ var (
 	// ErrDeletedSecret is the cause for a path whose secret was deleted in the cluster.
 	ErrDeletedSecret = fmt.Errorf("%w: the secret was deleted, and only --restore-deleted brings it back",
 		client.ErrConflict)
+	// ErrChangedSecret is the cause for a path that differs from a record that an earlier run finished.
+	ErrChangedSecret = fmt.Errorf("%w: the source or the cluster has changed since --state recorded the path "+
+		"as finished; remove the state file to import it again", client.ErrConflict)
 	// ErrAmbiguousPrefix reports a prefix that could select paths as well as be prepended. It stops the import.
 	ErrAmbiguousPrefix = errors.New("--prefix is ambiguous for a backup, and for a source with paths below it: " +
 		"use --select to import only those paths, or --into to put a directory before each path")
@@ -25,7 +28,7 @@ var (
 
 // ImportCounts holds the number of records with each result.
 type ImportCounts struct {
-	// Resumed records were finished by an earlier run.
+	// Resumed records were finished by an earlier run, and still equal the existing secret.
 	Resumed int `json:"resumed"`
 	// Created, Overwritten and Restored records were written and read back.
 	Created     int `json:"created"`
@@ -61,9 +64,9 @@ type Importer struct {
 	ShouldOverwrite, ShouldRestore bool
 	// CheckDryRunWrite, if set, makes the import a dry run. It takes the place of each write.
 	CheckDryRunWrite func(path string) error
-	// OnResult, if set, receives the result of each valid record, in the source's order. An error stops the import.
+	// OnResult, if set, receives the result of each valid record, in order. An error stops the import.
 	OnResult func(Result) error
-	// OnFailure receives each record that is not imported, in the source's order.
+	// OnFailure receives each record that is not imported, in order.
 	OnFailure func(*RecordError)
 	// OnProgress is called after each record. No record up to finished has failed,
 	// so a later import may start there. An error stops the import.
@@ -103,6 +106,7 @@ type importResult struct {
 	Result
 	sourcePath string
 	failure    *RecordError
+	isResumed  bool
 }
 
 // checkRecords returns source with Err set in each record that cannot be stored,
@@ -157,13 +161,34 @@ func (i *Importer) ValidateSource(ctx context.Context, source Source) (recordCou
 	return recordCount, invalidCount, err
 }
 
-// ImportSource imports the records after start. A record that fails does not stop
-// it; an unavailable server or an unreadable source does. The counts are valid
-// with an error too, but omit the records in progress.
+// orderForResumption returns the records of source after start, and then the others. A position
+// proves nothing about those: the source may have changed, and the cluster may have lost them.
+func orderForResumption(source Source) Source {
+	return func(ctx context.Context, start Position, emit func(Record) error) error {
+		if err := source(ctx, start, emit); err != nil || start == (Position{}) {
+			return err
+		}
+		recordCount := 0
+		return source(ctx, Position{}, func(record Record) error {
+			recordCount++
+			if record.isResumed = start.includesRecord(&record, recordCount); record.isResumed {
+				return emit(record)
+			}
+			clear(record.Value)
+			return nil
+		})
+	}
+}
+
+// ImportSource imports the records after start. It then compares the others with the cluster: it
+// creates the missing secrets among them, but undoes no later write or delete.
+//
+// A record that fails does not stop it; an unavailable server or an unreadable source does. The
+// counts are valid with an error too, but omit the records in progress.
 func (i *Importer) ImportSource(ctx context.Context, source Source, start Position) (ImportCounts, error) {
-	counts, recordCount, finished := ImportCounts{Resumed: start.RecordCount}, start.RecordCount, start
+	counts, recordCount, finished := ImportCounts{}, 0, start
 	err := runPipeline(ctx, i.Concurrency, func(ctx context.Context, emit func(Record) error) error {
-		return i.checkRecords(source)(ctx, start, emit)
+		return i.checkRecords(orderForResumption(source))(ctx, start, emit)
 	}, i.importRecord, func(result importResult) error {
 		counts.addResult(result)
 		if i.OnResult != nil && result.Action != "" {
@@ -173,8 +198,8 @@ func (i *Importer) ImportSource(ctx context.Context, source Source, start Positi
 		}
 		if recordCount++; result.failure != nil {
 			i.OnFailure(result.failure)
-		} else if counts.GetFailedCount() == 0 {
-			finished = Position{RecordCount: recordCount, LastPath: result.sourcePath}
+		} else if counts.GetFailedCount() == 0 && !result.isResumed {
+			finished = Position{RecordCount: start.RecordCount + recordCount, LastPath: result.sourcePath}
 		}
 		return i.OnProgress(recordCount, finished)
 	})
@@ -183,6 +208,8 @@ func (i *Importer) ImportSource(ctx context.Context, source Source, start Positi
 
 func (c *ImportCounts) addResult(result importResult) {
 	switch {
+	case result.Action == ActionUnchanged && result.isResumed:
+		c.Resumed++
 	case result.Action == ActionCreate:
 		c.Created++
 	case result.Action == ActionOverwrite:
@@ -224,14 +251,15 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 	case record.Err != nil:
 		return importResult{failure: newInvalidRecordError(&record)}, nil
 	}
-	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged}
+	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged,
+		isResumed: record.isResumed}
 	operation := write.storeValue
 	if record.Value == nil {
 		operation = write.compareDeletion
 	}
 	action, err := retryOperation(ctx, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
 	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses},
-		sourcePath: record.Path}
+		sourcePath: record.Path, isResumed: record.isResumed}
 	if err == nil {
 		return result, nil
 	}

@@ -220,7 +220,11 @@ func TestVaultSourcePagesRetriesAndResumes(t *testing.T) {
 	for _, step := range []struct {
 		lastPath string
 		expected ImportCounts
-	}{{"a/09999", ImportCounts{Created: 11}}, {"a", ImportCounts{Created: vaultPageSize + 1, Unchanged: 11}}} {
+	}{
+		{"", ImportCounts{Created: count + 3}},
+		{"a/09999", ImportCounts{Resumed: vaultPageSize + 2, Unchanged: 11}},
+		{"a", ImportCounts{Resumed: 1, Unchanged: count + 2}},
+	} {
 		if counts, _, _, err := runImport(t, importer, source.ReadRecords, Position{LastPath: step.lastPath}); err != nil || counts != step.expected {
 			t.Fatalf("import after %s counted %+v with error %v, expected %+v", step.lastPath, counts, err, step.expected)
 		}

@@ -23,6 +23,8 @@ type Record struct {
 	Err   error
 	// isExported is true for a line of a backup or of `get --json`, whose path is that of a cluster.
 	isExported bool
+	// isResumed is true if the start position of the import includes the record.
+	isResumed bool
 	// fetchValue, if set, supplies Value and losses.
 	fetchValue func(context.Context) (fetchedValue, error)
 	losses     []string
@@ -40,6 +42,15 @@ type fetchedValue struct {
 type Position struct {
 	RecordCount int    `json:"record_count"`
 	LastPath    string `json:"last_path"`
+}
+
+// includesRecord reports whether a [Source] that starts at p omits record, which is its
+// recordNumber-th, from 1. A file resumes by the count, and a server by the path.
+func (p Position) includesRecord(record *Record, recordNumber int) bool {
+	if record.Line > 0 {
+		return recordNumber <= p.RecordCount
+	}
+	return record.Path <= p.LastPath
 }
 
 // Source passes each record after start to emit, in a repeatable order. It

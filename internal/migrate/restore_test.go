@@ -60,6 +60,8 @@ func TestFileSelectionMatchesWholeSegmentsAndResumes(t *testing.T) {
 	require.Contains(t, describeFile(text, FileOptions{Selection: Selection{"a", "c"}}), `--select "c" matches no path`)
 	require.Contains(t, describeFile(text+"/a/c,5\n", options), "line 6: invalid path")
 	store := new(clienttest.MemoryStore)
+	_, err := store.Put(t.Context(), "a", []byte("2"))
+	require.NoError(t, err)
 	counts, _, _, err := runImport(t, Importer{Store: store}, newTextSource(text, options), Position{RecordCount: 1})
 	require.NoError(t, err)
 	require.Equal(t, ImportCounts{Resumed: 1, Created: 1}, counts)

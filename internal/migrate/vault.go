@@ -47,6 +47,7 @@ type VaultSource struct {
 	connection *vaultConnection
 	// mount ends in "/". directory does too, unless it is empty.
 	mount, directory string
+	mountID          string
 	mountLosses      []string
 	// uncheckedCount counts the refused reads of settings, and historyCount the secrets above version 1.
 	uncheckedCount, historyCount atomic.Int64
@@ -71,8 +72,8 @@ func (s *VaultSource) inspectMount(ctx context.Context) error {
 		return fmt.Errorf("mount: %w", err)
 	}
 	var mount struct {
-		Path, Type string
-		Options    struct{ Version string }
+		Path, Type, UUID string
+		Options          struct{ Version string }
 	}
 	_, err = s.connection.getData(ctx, "sys/internal/ui/mounts/"+strings.TrimSuffix(location, "/"), nil, maxReadSize,
 		&mount)
@@ -85,7 +86,7 @@ func (s *VaultSource) inspectMount(ctx context.Context) error {
 		return fmt.Errorf("%q is not in a KV version 2 mount (type %q, version %q)", s.options.Location, mount.Type,
 			mount.Options.Version)
 	}
-	s.mount, s.directory = mount.Path, location[len(mount.Path):]
+	s.mount, s.directory, s.mountID = mount.Path, location[len(mount.Path):], mount.UUID
 	s.mountLosses, err = retryOperation(ctx, s.options.RetryTimeout, func() ([]string, error) {
 		return s.checkSettings(ctx, s.mount+"config", versionMetadata{})
 	})
@@ -95,6 +96,9 @@ func (s *VaultSource) inspectMount(ctx context.Context) error {
 	return nil
 }
 
+// GetMountID returns the UUID of the mount. It is empty if the server is a gateway.
+func (s *VaultSource) GetMountID() string { return s.mountID }
+
 // vaultWalk is one pass over the selected paths above lastPath.
 type vaultWalk struct {
 	*VaultSource
@@ -103,7 +107,8 @@ type vaultWalk struct {
 	emit     func(Record) error
 }
 
-// ReadRecords is a [Source]. Its records are in byte order of their paths.
+// ReadRecords is a [Source]. Its records are in byte order of their paths. Only a pass from
+// the start checks that each selection matches.
 func (s *VaultSource) ReadRecords(ctx context.Context, start Position, emit func(Record) error) error {
 	walk := vaultWalk{s, s.options.Selection.newMatcher(), start.LastPath, emit}
 	keyCount, err := walk.readDirectory(ctx, s.directory)

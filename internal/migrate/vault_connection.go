@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,9 @@ var (
 	errRateLimited        = errors.New("status 429: rate limit exceeded")
 	errUnsupportedRequest = errors.New("the Vault server does not support the request")
 )
+
+// conclusiveStatuses say what the source holds or permits, but only if Vault itself has sent them.
+var conclusiveStatuses = []int{http.StatusOK, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}
 
 // vaultConnection sends GET requests to a Vault or OpenBao server.
 type vaultConnection struct {
@@ -120,21 +124,34 @@ func (e *sourceUnavailableError) Error() string {
 
 func (e *sourceUnavailableError) Unwrap() error { return client.ErrUnavailable }
 
+// isDeletedVersion reports whether data is what Vault sends with status 404 for a deleted version.
+func isDeletedVersion(data json.RawMessage) bool {
+	var secret struct{ Metadata versionMetadata }
+	return json.Unmarshal(data, &secret) == nil && secret.Metadata.Version > 0
+}
+
 func parseVaultResponse(status int, body []byte, data any) (vaultResponse, error) {
-	content := struct {
-		Data             any
+	var content struct {
+		Data             json.RawMessage
 		Errors, Warnings []string
-	}{Data: data}
+	}
 	isJSON := json.Unmarshal(body, &content) == nil
+	defer clear(content.Data)
+	// Each error of Vault has the array "errors", which is empty for an absent path.
+	isVaultError := isJSON && content.Errors != nil
 	switch {
-	case status == http.StatusOK && isJSON && content.Data != nil:
+	case status == http.StatusOK && isJSON && bytes.HasPrefix(content.Data, []byte("{")) &&
+		json.Unmarshal(content.Data, data) == nil:
 		ignoresPaging := slices.ContainsFunc(content.Warnings, func(warning string) bool {
 			return strings.Contains(warning, "unrecognized parameters") && strings.Contains(warning, "limit")
 		})
 		return vaultResponse{isFound: true, ignoresPaging: ignoresPaging}, nil
-	// A 404 with a message, or one of a proxy, does not say that the secret is absent.
-	case status == http.StatusNotFound && isJSON && len(content.Errors) == 0:
+	// A 404 with a message, as for an unknown mount, does not say that the secret is absent.
+	case status == http.StatusNotFound && len(content.Errors) == 0 && (isVaultError || isDeletedVersion(content.Data)):
 		return vaultResponse{}, nil
+	case !isVaultError && slices.Contains(conclusiveStatuses, status):
+		return vaultResponse{}, &sourceUnavailableError{fmt.Errorf(
+			"the response with status %d is not in Vault's format; check the proxy at VAULT_ADDR", status)}
 	case status == http.StatusForbidden:
 		return vaultResponse{}, fmt.Errorf(
 			"%w by the Vault server; VAULT_TOKEN needs list on metadata/ and read on data/", client.ErrPermissionDenied)

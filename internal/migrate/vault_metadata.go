@@ -41,10 +41,10 @@ func (s *VaultSource) checkSettings(
 	var settings vaultSettings
 	_, err = s.connection.getData(ctx, path, nil, maxReadSize, &settings)
 	switch {
-	case errors.Is(err, client.ErrUnavailable):
-		return nil, err
-	case err != nil && !errors.Is(err, errUnsupportedRequest): // A gateway has no mount configuration.
+	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, client.ErrInvalidSize):
 		s.uncheckedCount.Add(1)
+	case err != nil && !errors.Is(err, errUnsupportedRequest): // A gateway has no mount configuration.
+		return nil, err
 	}
 	var missingNames []string
 	addLoss := func(name, description string) {

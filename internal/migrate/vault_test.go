@@ -99,7 +99,11 @@ func (v *mockVault) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	recorder := httptest.NewRecorder()
 	recorder.WriteHeader(status)
-	err := json.NewEncoder(recorder).Encode(object{"data": data})
+	body := object{"data": data}
+	if status != http.StatusOK {
+		body = object{"errors": []string{}}
+	}
+	err := json.NewEncoder(recorder).Encode(body)
 	return recorder.Result(), err
 }
 

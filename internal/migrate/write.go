@@ -17,6 +17,8 @@ type secretWrite struct {
 	*Importer
 	path  string
 	value []byte
+	// isResumed is true if an earlier run finished the record, so that a difference is a later change.
+	isResumed bool
 	// action is the result once a read returns value.
 	action Action
 	// acknowledgedVersion is 0 until a write succeeds.
@@ -65,6 +67,10 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			return ActionKeepDifferent, ErrDifferentSecret
 		case isDeleted && !w.ShouldRestore:
 			return ActionKeepDeleted, ErrDeletedSecret
+		case hasSecret && w.isResumed:
+			return ActionKeepDifferent, ErrChangedSecret
+		case isDeleted && w.isResumed:
+			return ActionKeepDeleted, ErrChangedSecret
 		case hasSecret:
 			// A delete keeps the version, so CheckAndSet would undo a concurrent one.
 			w.action, write = ActionOverwrite, w.Store.Replace
