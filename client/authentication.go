@@ -20,9 +20,9 @@ func openWriterKeys(settings *config.Client) (*writerkey.RingFile, error) {
 	return writerkey.OpenRingFile(settings.WriterKeyFile)
 }
 
-// splitValue returns the items of value with the tag of the active writer key.
-func (c *Client) splitValue(path string, writeID sharing.WriteID, value []byte) (*sharing.Split, error) {
-	envelope := c.writerKeys.GetRing().SealValue(path, writeID, value)
+// splitValue returns the items of value with the tag of the active key of ring.
+func splitValue(ring *writerkey.Ring, path string, writeID sharing.WriteID, value []byte) (*sharing.Split, error) {
+	envelope := ring.SealValue(path, writeID, value)
 	defer clear(envelope)
 	return sharing.SplitSecret(rand.Reader, path, writeID, envelope)
 }

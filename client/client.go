@@ -100,32 +100,46 @@ func (c *Client) Connect(ctx context.Context) {
 // collect 8 of its shares. It returns only a value that a holder of a writer key
 // wrote to path; see [ErrUnauthenticated].
 func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
+	secret, _, err := c.readSecret(ctx, path, false)
+	return secret, err
+}
+
+// readSecret is [Client.Get], and also returns the register's value.
+func (c *Client) readSecret(ctx context.Context, path string, includesSoftDeleted bool) (Secret, *register.Value, error) {
 	if err := c.checkPermission(access.Read, path); err != nil {
-		return Secret{}, err
+		return Secret{}, nil, err
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	if err := c.acquireSlot(ctx); err != nil {
-		return Secret{}, err
+		return Secret{}, nil, err
 	}
 	defer c.limiter.ReleaseSlot()
-	entry := c.readContention.getEntry(path)
-	result := c.coordinator.Read(ctx, path, entry.isContended())
+	entry, read := c.readContention.getEntry(path), c.coordinator.Read
+	if includesSoftDeleted {
+		read = c.coordinator.ReadRetained
+	}
+	result := read(ctx, path, entry.isContended())
 	entry.recordResult(result.IsContended)
-	metadata := Metadata{Version: result.Value.Version, CreatedAt: convertTimestamp(result.Value.CreatedAt)}
+	value := &result.Value
+	metadata := Metadata{Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt)}
 	switch {
 	case !result.IsAnswered:
-		return Secret{}, fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)", ErrUnavailable, path, context.Cause(ctx))
-	case result.Value.Version == 0:
-		return Secret{}, ErrNotFound
-	case !result.Value.IsReadable():
-		return Secret{}, newDeletedError(metadata, &result.Value)
+		err := fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)", ErrUnavailable, path, context.Cause(ctx))
+		if result.UnreadableVersion != 0 {
+			err = &UnreadableError{Version: result.UnreadableVersion, Cause: err}
+		}
+		return Secret{}, nil, err
+	case value.Version == 0:
+		return Secret{}, nil, ErrNotFound
+	case !value.HasSecret(), value.IsSoftDeleted() && !includesSoftDeleted:
+		return Secret{}, nil, newDeletedError(metadata, value)
 	}
-	envelope, err := c.authenticateValue(path, result.Value.GetPayloadWriteID(), result.Secret)
+	envelope, err := c.authenticateValue(path, value.GetPayloadWriteID(), result.Secret)
 	if err != nil {
-		return Secret{}, err
+		return Secret{}, nil, &UnreadableError{Version: value.Version, Cause: err}
 	}
-	return Secret{Metadata: metadata, Value: envelope.Value, WriterKeyID: envelope.KeyID.String()}, nil
+	return Secret{Metadata: metadata, Value: envelope.Value, WriterKeyID: envelope.KeyID.String()}, value, nil
 }
 
 // Put stores value as the next version of path. It returns after 16 shares and
@@ -160,7 +174,18 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 		if err := ValidateValue(value); err != nil {
 			return Metadata{}, err
 		}
+		return c.runCommand(ctx, path, command, func(writeID sharing.WriteID) (*sharing.Split, error) {
+			return splitValue(c.writerKeys.GetRing(), path, writeID, value)
+		})
 	}
+	return c.runCommand(ctx, path, command, nil)
+}
+
+// splitFunc returns the items that one attempt of a command stores under writeID.
+type splitFunc func(writeID sharing.WriteID) (*sharing.Split, error)
+
+// runCommand applies a permitted command. createSplit is nil if it stores no items.
+func (c *Client) runCommand(ctx context.Context, path string, command register.Command, createSplit splitFunc) (Metadata, error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	if err := c.acquireSlot(ctx); err != nil {
@@ -168,7 +193,7 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 	}
 	defer c.limiter.ReleaseSlot()
 	result, err := c.coordinator.RetryWrite(ctx, command, func(command register.Command) (register.WriterResult, error) {
-		return c.attemptWrite(ctx, path, command, value)
+		return c.attemptWrite(ctx, path, command, createSplit)
 	})
 	switch {
 	case err != nil:
@@ -186,13 +211,13 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 	}
 }
 
-// attemptWrite splits value under a new write ID and runs one writer.
-func (c *Client) attemptWrite(ctx context.Context, path string, command register.Command, value []byte) (register.WriterResult, error) {
+// attemptWrite runs one writer under a new write ID.
+func (c *Client) attemptWrite(ctx context.Context, path string, command register.Command, createSplit splitFunc) (register.WriterResult, error) {
 	_, _ = rand.Read(command.WriteID[:]) // crypto/rand.Read never returns an error.
 	var split *sharing.Split
-	if command.Kind == register.CommandPut {
+	if createSplit != nil {
 		var err error
-		if split, err = c.splitValue(path, command.WriteID, value); err != nil {
+		if split, err = createSplit(command.WriteID); err != nil {
 			return register.WriterResult{}, err
 		}
 		defer split.Clear()

@@ -71,6 +71,17 @@ func (e *DeletedError) Error() string {
 
 func (e *DeletedError) Unwrap() error { return ErrNotFound }
 
+// UnreadableError is the [ErrUnavailable] of a read that established the latest version, but could
+// not collect 8 of its shares or authenticate it. [Client.Replace] can replace that version.
+type UnreadableError struct {
+	Version uint64
+	Cause   error
+}
+
+func (e *UnreadableError) Error() string { return e.Cause.Error() }
+
+func (e *UnreadableError) Unwrap() error { return e.Cause }
+
 // IsTransient reports whether an operation that returned err may succeed later. After
 // [ErrIndeterminate] it may also have been applied, so repeat only an idempotent one.
 func IsTransient(err error) bool {

@@ -76,7 +76,12 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	scope := listing.Scope{Prefix: prefix, IsRecursive: options.IsRecursive}
-	paths, hasMore, err := c.listEntries(ctx, scope, options.After, cmp.Or(options.Limit, DefaultListLimit))
+	var paths []string
+	var hasMore bool
+	err = c.runLister(ctx, func(ctx context.Context, lister *listing.Lister) (err error) {
+		paths, hasMore, err = lister.ListEntries(ctx, scope, options.After, cmp.Or(options.Limit, DefaultListLimit))
+		return err
+	})
 	if err != nil {
 		return Page{}, fmt.Errorf("%w: list %q: %w", ErrUnavailable, prefix, err)
 	}
@@ -86,8 +91,8 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	return Page{Paths: paths}, nil
 }
 
-// listEntries starts again whenever the cluster map changes.
-func (c *Client) listEntries(ctx context.Context, scope listing.Scope, after string, limit int) (paths []string, hasMore bool, err error) {
+// runLister calls list, and starts again whenever the cluster map changes.
+func (c *Client) runLister(ctx context.Context, list func(context.Context, *listing.Lister) error) error {
 	for {
 		clusterMap, superseded := c.clusterMap.Watch()
 		attemptContext, cancel := context.WithCancel(ctx)
@@ -103,9 +108,9 @@ func (c *Client) listEntries(ctx context.Context, scope listing.Scope, after str
 			// The lister asks the node again after a failed exchange.
 			OnOtherMap: func(node placement.NodeID) { go func() { _ = c.coordinator.GetExchanger().ExchangeMap(ctx, node) }() },
 		}
-		paths, hasMore, err = lister.ListEntries(attemptContext, scope, after, limit)
+		err := list(attemptContext, &lister)
 		if cancel(); err == nil || ctx.Err() != nil || c.clusterMap.Get() == clusterMap {
-			return paths, hasMore, err
+			return err
 		}
 	}
 }

@@ -17,6 +17,7 @@ type Store interface {
 	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error)
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
+	ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error)
 }
 
 // Client is a [Store] that records each operation as a gateway does. If the log
@@ -43,6 +44,15 @@ func (c *Client) List(ctx context.Context, options client.ListOptions) (client.P
 	page, err := c.Store.List(ctx, options)
 	if logErr := c.appendRecord(c.newRecord("list", options.Prefix), getOutcome(err), 0); logErr != nil {
 		return client.Page{}, logErr
+	}
+	return page, err
+}
+
+// ScanPaths is [client.Client.ScanPaths].
+func (c *Client) ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
+	page, err := c.Store.ScanPaths(ctx, options)
+	if logErr := c.appendRecord(c.newRecord("list", options.Prefix), getOutcome(err), 0); logErr != nil {
+		return client.ScanPage{}, logErr
 	}
 	return page, err
 }

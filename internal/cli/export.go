@@ -87,8 +87,14 @@ func runExport(
 		return fmt.Errorf("no backup was completed: %w", err)
 	}
 	elapsedTime := time.Since(progress.startedAt)
-	err = printReport(summaryOutput, flags.isJSON, map[string]any{"exported": secretCount, "unreadable": unreadableCount, "seconds": elapsedTime.Seconds()},
+	err = printReport(summaryOutput, flags.isJSON, map[string]any{"exported": secretCount, "unreadable": unreadableCount,
+		"unlisted_key_ranges": len(exporter.UnlistedRanges), "seconds": elapsedTime.Seconds()},
 		fmt.Sprintf("exported %d secrets in %v\n", secretCount, elapsedTime.Round(time.Millisecond)))
+	if err == nil && len(exporter.UnlistedRanges) > 0 {
+		fmt.Fprintln(command.ErrOrStderr(), "key ranges without a read quorum:", exporter.UnlistedRanges)
+		return fmt.Errorf("%w: the backup lacks the %d secrets named above, and may lack others of %d key ranges",
+			client.ErrUnavailable, unreadableCount, len(exporter.UnlistedRanges))
+	}
 	if err == nil && unreadableCount > 0 {
 		return fmt.Errorf("%w: the backup lacks the %d secrets named above", client.ErrUnavailable, unreadableCount)
 	}

@@ -67,7 +67,7 @@ func newImportCommand() *cobra.Command {
 	set.StringVar(&flags.vaultLocation, "from-vault", "", "KV version 2 mount to read, optionally with a directory")
 	set.StringVar(&flags.identityFile, "identity", "", "file with the age private key of a backup or another encrypted file")
 	set.StringVar(&flags.stateFile, "state", "", "file that records the progress, from which the same command resumes; removed on success")
-	set.BoolVar(&flags.shouldOverwrite, "overwrite", false, "replace existing secrets that differ, irreversibly")
+	set.BoolVar(&flags.shouldOverwrite, "overwrite", false, "replace existing secrets that differ or are unreadable, irreversibly")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "list what the import would do to each path, and write nothing")
 	set.StringVar(&flags.csv.PathColumn, "path-column", "path", "CSV column of the path")
 	set.StringVar(&flags.csv.ValueColumn, "value-column", "", "CSV column of the secret; other columns are then ignored")
@@ -232,6 +232,8 @@ func summarizeFailures(counts migrate.ImportCounts, isDryRun bool) error {
 		return summary
 	case counts.Denied > 0:
 		return fmt.Errorf("%w: %w", client.ErrPermissionDenied, summary)
+	case counts.Unreadable > 0:
+		return fmt.Errorf("%w: %w", client.ErrUnavailable, summary)
 	case counts.Conflicting > 0 && !isDryRun:
 		return fmt.Errorf("%w: %w", client.ErrConflict, summary)
 	default:

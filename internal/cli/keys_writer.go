@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sharevault/internal/accesslog"
 	"sharevault/internal/config"
 	"sharevault/internal/keyadmin"
 	"sharevault/internal/writerkey"
@@ -48,7 +49,7 @@ func (f *writerKeyFlags) updateRing(change func(*writerkey.Ring) (*writerkey.Rin
 }
 
 // scanValues returns a nil usage if the scan did not start.
-func (f *writerKeyFlags) scanValues(command *cobra.Command, settings *config.Client, rewriteTo string) (*keyadmin.WriterKeyUsage, error) {
+func (f *writerKeyFlags) scanValues(command *cobra.Command, settings *config.Client, rewriteRing *writerkey.Ring) (*keyadmin.WriterKeyUsage, error) {
 	if f.concurrency < 1 {
 		return nil, fmt.Errorf("--concurrency is %d, expected at least 1", f.concurrency)
 	}
@@ -56,7 +57,8 @@ func (f *writerKeyFlags) scanValues(command *cobra.Command, settings *config.Cli
 	if err != nil {
 		return nil, err
 	}
-	usage, err := keyadmin.ScanValues(command.Context(), vault, keyadmin.ScanOptions{RewriteTo: rewriteTo, Concurrency: f.concurrency})
+	logged := accesslog.RewriteClient{Client: &vault.Client, Rewriter: vault.vault}
+	usage, err := keyadmin.ScanValues(command.Context(), logged, keyadmin.ScanOptions{RewriteRing: rewriteRing, Concurrency: f.concurrency})
 	return usage, errors.Join(err, vault.Close())
 }
 
@@ -100,6 +102,7 @@ func newWriterKeyListCommand() *cobra.Command {
 }
 
 func newWriterKeyAddCommand() *cobra.Command {
+	var savedRingFile string
 	var flags writerKeyFlags
 	command := &cobra.Command{
 		Use:     "add",
@@ -108,18 +111,29 @@ func newWriterKeyAddCommand() *cobra.Command {
 		Example: "  KEY_ID=$(sharevault keys writer add)",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			var id writerkey.KeyID
+			var ids []writerkey.KeyID
 			err := flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) {
-				ring, id = ring.AddKey()
-				return ring, nil
+				if savedRingFile == "" {
+					extended, id := ring.AddKey()
+					ids = append(ids, id)
+					return extended, nil
+				}
+				saved, err := writerkey.LoadRing(savedRingFile)
+				if err == nil {
+					ring, ids = ring.RestoreKeys(saved)
+				}
+				return ring, err
 			})
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), id)
+			for _, id := range ids {
+				if err == nil {
+					_, err = fmt.Fprintln(command.OutOrStdout(), id)
+				}
 			}
 			return err
 		},
 	}
 	flags.addFlags(command)
+	command.Flags().StringVar(&savedRingFile, "from", "", "saved ring whose removed keys to add back, instead of a new key")
 	return command
 }
 
@@ -148,17 +162,20 @@ func newWriterKeyRewriteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rewrite",
 		Short: "Write each value that is under an older key again",
-		Long: "Write the same bytes under the active key, as the next version of the path. It never undoes a\n" +
-			"concurrent put or delete, and a repeated run skips what is done. It needs read and write on all\n" +
-			"paths. `keys sign` rewrites the token table.",
+		Long: "Write the same bytes under the active key, also those of soft-deleted secrets. It changes no\n" +
+			"version, never undoes a concurrent put or delete, and a repeated run skips what is done. It needs\n" +
+			"read and write on all paths. `keys sign` rewrites the token table.",
 		Example: "  sharevault keys writer rewrite --concurrency 64",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, ring, err := flags.loadRing()
+			if err == nil {
+				err = keyadmin.CheckRewriteRing(settings.WriterKeyFile, ring)
+			}
 			if err != nil {
 				return err
 			}
-			usage, err := flags.scanValues(command, settings, ring.GetActiveID().String())
+			usage, err := flags.scanValues(command, settings, ring)
 			if usage == nil {
 				return err
 			}
@@ -180,8 +197,8 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove KEY_ID",
 		Short: "Remove a key that no value uses",
-		Long: "Read every value, and remove the key from writer_key_file if none is under it. It needs read on all paths.\n" +
-			"The previous ring stays in FILE.before-KEY_ID, for values that are undeleted later.",
+		Long: "Read every value, soft-deleted or not, and remove the key from writer_key_file if none is under it.\n" +
+			"It needs read on all paths. The previous ring stays in FILE.before-KEY_ID.",
 		Example: `  sharevault keys writer remove "$OLD_KEY_ID"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -195,7 +212,7 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 			}
 			if err == nil && !isForced {
 				var usage *keyadmin.WriterKeyUsage
-				if usage, err = flags.scanValues(command, settings, ""); err == nil && usage.ValueCounts[id.String()] > 0 {
+				if usage, err = flags.scanValues(command, settings, nil); err == nil && usage.ValueCounts[id.String()] > 0 {
 					err = fmt.Errorf("%d values are under key %v; run `keys writer rewrite` and `keys sign`", usage.ValueCounts[id.String()], id)
 				}
 			}
@@ -203,8 +220,8 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 				return err
 			}
 			return flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) {
-				// The scan omits deleted values, which need the key if they are undeleted.
-				if err := ring.SaveCopy(fmt.Sprintf("%s.before-%v", settings.WriterKeyFile, id)); err != nil {
+				// A writer that missed the activation can still use the key after the scan.
+				if err := ring.SaveCopy(keyadmin.GetSavedRingFile(settings.WriterKeyFile, id)); err != nil {
 					return nil, err
 				}
 				return ring.RemoveKey(id)

@@ -38,3 +38,13 @@ func (s *MemoryStore) List(_ context.Context, options client.ListOptions) (clien
 	}
 	return client.Page{Paths: names}, nil
 }
+
+// ScanPaths returns one page of the paths that have a secret. It ignores IncludesSoftDeleted.
+func (s *MemoryStore) ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
+	listed, err := s.List(ctx, client.ListOptions{Prefix: options.Prefix, After: options.Start, IsRecursive: true})
+	page := client.ScanPage{Next: listed.Next}
+	for _, path := range listed.Paths {
+		page.Paths = append(page.Paths, client.ScannedPath{Path: path})
+	}
+	return page, err
+}

@@ -121,9 +121,19 @@ func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp 
 
 // Read runs a [register.Reader] until it finishes or ctx ends.
 func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *register.ReaderResult {
+	return c.runReader(ctx, path, isContended, false)
+}
+
+// ReadRetained is [Coordinator.Read] that also obtains a soft-deleted secret.
+func (c *Coordinator) ReadRetained(ctx context.Context, path string, isContended bool) *register.ReaderResult {
+	return c.runReader(ctx, path, isContended, true)
+}
+
+func (c *Coordinator) runReader(ctx context.Context, path string, isContended, includesSoftDeleted bool) *register.ReaderResult {
 	for {
 		execution := c.newExecution(true)
 		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
+		reader.IncludesSoftDeleted = includesSoftDeleted
 		// A read ends unanswered before ctx only if its key range has moved.
 		if execution.runOperation(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
 			return reader.GetResult()

@@ -129,7 +129,9 @@ func (f *keyFixture) rotateWriterKey() {
 	waitUntil(f.t, "the load has written each of its paths under the new key", func() error {
 		for index := range loadPathCount {
 			path := fmt.Sprintf("load/%d", index)
-			if secret, err := f.user.client.Get(f.t.Context(), path); secret.WriterKeyID != newID && !errors.Is(err, client.ErrNotFound) {
+			// Unlike Get, this also reports the key of a soft-deleted value.
+			secret, err := f.user.client.RewriteValue(f.t.Context(), path, func(client.KeyUsage) (bool, error) { return false, nil })
+			if secret.WriterKeyID != newID && !errors.Is(err, client.ErrNotFound) {
 				return fmt.Errorf("%s is under key %q (error %w)", path, secret.WriterKeyID, err)
 			}
 		}
@@ -243,13 +245,15 @@ type racingVault struct {
 	changes sync.Map
 }
 
-func (v *racingVault) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	if change, isPending := v.changes.LoadAndDelete(path); isPending {
-		if err := repeatWhileUnavailable(ctx, change.(func() error)); err != nil {
-			return client.Metadata{}, err
+func (v *racingVault) RewriteValue(ctx context.Context, path string, shouldRewrite client.RewriteFilter) (client.KeyUsage, error) {
+	return v.Client.RewriteValue(ctx, path, func(current client.KeyUsage) (bool, error) {
+		if change, isPending := v.changes.LoadAndDelete(path); isPending {
+			if err := repeatWhileUnavailable(ctx, change.(func() error)); err != nil {
+				return false, err
+			}
 		}
-	}
-	return v.Client.Replace(ctx, path, value, expectedVersion)
+		return shouldRewrite(current)
+	})
 }
 
 func TestRewriteKeepsConcurrentChanges(t *testing.T) {
@@ -264,9 +268,9 @@ func TestRewriteKeepsConcurrentChanges(t *testing.T) {
 	vault.changes.Store("deleted", func() error { return vault.Delete(t.Context(), "deleted") })
 	vault.changes.Store("overwritten", func() error { _, err := vault.Put(t.Context(), "overwritten", []byte{4}); return err })
 
-	usage, err := keyadmin.ScanValues(t.Context(), vault, keyadmin.ScanOptions{RewriteTo: newID.String(), Concurrency: 2})
-	if err != nil || len(usage.ValueCounts) != 1 || usage.ValueCounts[newID.String()] != 2 {
-		t.Errorf("usage is %+v with error %v, expected 2 values, both under key %v", usage, err, newID)
+	usage, err := keyadmin.ScanValues(t.Context(), vault, keyadmin.ScanOptions{RewriteRing: ring, Concurrency: 2})
+	if err != nil || len(usage.ValueCounts) != 1 || usage.ValueCounts[newID.String()] != 3 {
+		t.Errorf("usage is %+v with error %v, expected 3 values with the deleted one, all under key %v", usage, err, newID)
 	}
 	c.verifySecrets(c.client, secrets)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +25,7 @@ const (
 	retryDelay      = 250 * time.Millisecond
 	// maxReportedFailureCount bounds [WriterKeyUsage.Failures].
 	maxReportedFailureCount = 20
+	savedRingInfix          = ".before-"
 )
 
 // UpdateWriterKeys replaces the ring in file by the result of change. It locks the
@@ -40,18 +43,36 @@ func UpdateWriterKeys(file string, change func(*writerkey.Ring) (*writerkey.Ring
 	})
 }
 
+// GetSavedRingFile returns the name of the copy of ringFile from before the removal of id.
+func GetSavedRingFile(ringFile string, id writerkey.KeyID) string {
+	return ringFile + savedRingInfix + id.String()
+}
+
+// CheckRewriteRing refuses ring if its file is a saved copy whose active key the original has lost since.
+func CheckRewriteRing(file string, ring *writerkey.Ring) error {
+	name, _, isSavedCopy := strings.Cut(filepath.Base(file), savedRingInfix)
+	if !isSavedCopy {
+		return nil
+	}
+	currentFile := filepath.Join(filepath.Dir(file), name)
+	if current, err := writerkey.LoadRing(currentFile); err == nil && slices.Contains(current.ListIDs(), ring.GetActiveID()) {
+		return nil
+	}
+	return fmt.Errorf("%s is a saved ring, and its active key %v is not in %s; with the current ring, "+
+		"run `keys writer add --from %s` and then `keys writer rewrite`", file, ring.GetActiveID(), currentFile, file)
+}
+
 // Vault is the part of [client.Client] that [ScanValues] uses.
 type Vault interface {
-	List(ctx context.Context, options client.ListOptions) (client.Page, error)
-	Get(ctx context.Context, path string) (client.Secret, error)
-	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
+	ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error)
+	RewriteValue(ctx context.Context, path string, shouldRewrite client.RewriteFilter) (client.KeyUsage, error)
 }
 
 // ScanOptions configure [ScanValues].
 type ScanOptions struct {
-	// RewriteTo, if set, is the ID of the vault's active key. Each value under another
-	// key, outside the reserved prefix, is written again as the next version.
-	RewriteTo string
+	// RewriteRing, if set, is the vault's ring. Each value under a key that precedes the active
+	// one, outside the reserved prefix, is rewritten. One under a later key is a failure.
+	RewriteRing *writerkey.Ring
 	// Concurrency is the number of paths in progress, at least 1.
 	Concurrency int
 }
@@ -66,8 +87,8 @@ type WriterKeyUsage struct {
 	Failures []string `json:"failures,omitempty"`
 }
 
-// ScanValues reads every value, which needs the right to read all paths. It
-// continues past a path that fails, and then returns an error with the usage.
+// ScanValues reads every value, soft-deleted or not, which needs the right to read all paths.
+// It continues past a path that fails, and then returns an error with the usage.
 func ScanValues(ctx context.Context, vault Vault, options ScanOptions) (*WriterKeyUsage, error) {
 	usage := &WriterKeyUsage{ValueCounts: map[string]int{}}
 	var mutex sync.Mutex
@@ -75,7 +96,7 @@ func ScanValues(ctx context.Context, vault Vault, options ScanOptions) (*WriterK
 	workers.SetLimit(options.Concurrency)
 	err := visitPaths(ctx, vault, func(path string) {
 		workers.Go(func() error {
-			keyID, isRewritten, err := processValue(ctx, vault, path, options.RewriteTo)
+			keyID, isRewritten, err := processValue(ctx, vault, path, options.RewriteRing)
 			mutex.Lock()
 			defer mutex.Unlock()
 			usage.recordResult(path, keyID, isRewritten, err)
@@ -104,19 +125,21 @@ func (u *WriterKeyUsage) recordResult(path, keyID string, isRewritten bool, err 
 
 func visitPaths(ctx context.Context, vault Vault, visit func(path string)) error {
 	for _, prefix := range []string{"", access.ReservedPrefix} {
-		for options := (client.ListOptions{Prefix: prefix, IsRecursive: true}); ; {
-			var page client.Page
+		for options := (client.ScanOptions{Prefix: prefix, IncludesSoftDeleted: true}); ; {
+			var page client.ScanPage
 			err := retryOperation(ctx, func() (err error) {
-				page, err = vault.List(ctx, options)
+				if page, err = vault.ScanPaths(ctx, options); err == nil && len(page.MissingRanges) > 0 {
+					err = fmt.Errorf("%w: no read quorum of key range %d answered", client.ErrUnavailable, page.MissingRanges[0])
+				}
 				return err
 			})
 			if err != nil {
 				return err
 			}
-			for _, path := range page.Paths {
-				visit(path)
+			for _, scanned := range page.Paths {
+				visit(scanned.Path)
 			}
-			if options.After = page.Next; page.Next == "" {
+			if options.Start = page.Next; page.Next == "" {
 				break
 			}
 		}
@@ -125,18 +148,31 @@ func visitPaths(ctx context.Context, vault Vault, visit func(path string)) error
 }
 
 // processValue returns the ID of the key that authenticates path in the end.
-func processValue(ctx context.Context, vault Vault, path, rewriteTo string) (keyID string, isRewritten bool, err error) {
-	err = retryOperation(ctx, func() error {
-		secret, err := vault.Get(ctx, path)
-		defer clear(secret.Value)
-		if keyID = secret.WriterKeyID; err != nil || rewriteTo == "" || keyID == rewriteTo || access.IsReserved(path) {
-			return err
-		}
-		_, err = vault.Replace(ctx, path, secret.Value, secret.Version)
-		keyID, isRewritten = rewriteTo, err == nil
+func processValue(ctx context.Context, vault Vault, path string, ring *writerkey.Ring) (keyID string, isRewritten bool, err error) {
+	var usage client.KeyUsage
+	err = retryOperation(ctx, func() (err error) {
+		usage, err = vault.RewriteValue(ctx, path, func(current client.KeyUsage) (bool, error) {
+			if ring == nil || access.IsReserved(path) {
+				return false, nil
+			}
+			return isKeyOutdated(ring, current.WriterKeyID)
+		})
 		return err
 	})
-	return keyID, isRewritten, err
+	return usage.WriterKeyID, usage.IsRewritten, err
+}
+
+// isKeyOutdated reports whether keyID precedes the active key of ring. A later key shows that ring
+// itself may be outdated, and its active key removed from every other copy.
+func isKeyOutdated(ring *writerkey.Ring, keyID string) (bool, error) {
+	ids := ring.ListIDs()
+	index := slices.IndexFunc(ids, func(id writerkey.KeyID) bool { return id.String() == keyID })
+	activeIndex := slices.Index(ids, ring.GetActiveID())
+	if index > activeIndex {
+		return false, fmt.Errorf("its key %s is newer than the active key %v; use the current ring, or add and activate a new key",
+			keyID, ring.GetActiveID())
+	}
+	return index < activeIndex, nil
 }
 
 // retryOperation repeats an idempotent operation while its error is transient.

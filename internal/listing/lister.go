@@ -52,11 +52,10 @@ type candidate struct {
 func (l *Lister) ListEntries(ctx context.Context, scope Scope, after string, limit int) (names []string, hasMore bool, err error) {
 	// A group holds its part of the paths, but may hold every directory, so a
 	// scan that leaves the page incomplete doubles the next one's limit.
-	groupPart := limit * placement.StripeCount / len(l.Map.Groups)
-	request := ScanRequest{Scope: scope, Start: scope.getSuccessor(after), Limit: uint32(min(groupPart+groupPart/4+minScanLimit, maxScanLimit))}
+	request := ScanRequest{Scope: scope, Start: scope.getSuccessor(after), Limit: l.getScanLimit(limit)}
 	cutoffCounts := map[placement.NodeID]int{}
 	for {
-		candidates, end, err := l.scanNodes(ctx, request, cutoffCounts)
+		candidates, end, err := l.scanNodes(ctx, request, cutoffCounts, nil)
 		if err != nil {
 			return nil, false, err
 		}
@@ -79,11 +78,17 @@ func (l *Lister) ListEntries(ctx context.Context, scope Scope, after string, lim
 	}
 }
 
+// getScanLimit returns the entries that each node must report for about pathCount paths in total.
+func (l *Lister) getScanLimit(pathCount int) uint32 {
+	groupPart := pathCount * placement.StripeCount / len(l.Map.Groups)
+	return uint32(min(groupPart+groupPart/4+minScanLimit, maxScanLimit))
+}
+
 // scanNodes returns, in order, one candidate for each entry below end that some
 // node reported. end is empty if no node has further entries. It adds the nodes that
-// determined end to cutoffCounts.
+// determined end to cutoffCounts. missingRanges is that of [quorumCall].
 func (l *Lister) scanNodes(
-	ctx context.Context, request ScanRequest, cutoffCounts map[placement.NodeID]int,
+	ctx context.Context, request ScanRequest, cutoffCounts map[placement.NodeID]int, missingRanges *RangeSet,
 ) (candidates []*candidate, end string, err error) {
 	call := quorumCall[*ScanReply]{Lister: l, callNode: func(ctx context.Context, node placement.NodeID) (*ScanReply, *RangeSet, error) {
 		reply := new(ScanReply)
@@ -92,7 +97,7 @@ func (l *Lister) scanNodes(
 		}
 		return reply, &reply.Ranges, cmp.Or(l.checkMapVersion(node, reply.MapVersion), validateScanReply(&request, reply))
 	}}
-	call.cutoffCounts = cutoffCounts
+	call.cutoffCounts, call.missingRanges = cutoffCounts, missingRanges
 	for index := range placement.RangeIndex(placement.RangeCount) {
 		call.ranges = append(call.ranges, index)
 	}

@@ -67,6 +67,8 @@ type ScanRequest struct {
 	Scope
 	Start string
 	Limit uint32
+	// IncludesSoftDeleted adds the paths that an undelete can restore. It needs IsRecursive.
+	IncludesSoftDeleted bool
 }
 
 // GetType implements [protocol.Request].
@@ -78,6 +80,8 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 	c.Bool(&m.IsRecursive)
 	c.String(&m.Start)
 	codec.Index(c, &m.Limit, maxScanLimit+1)
+	c.Bool(&m.IncludesSoftDeleted)
+	c.Require(m.IsRecursive || !m.IncludesSoftDeleted)
 	c.Require(m.Limit > 0 && (m.Prefix == "" || len(m.Prefix) > 1 && strings.HasSuffix(m.Prefix, "/")))
 }
 

@@ -18,6 +18,9 @@ const (
 	retryDelay = 200 * time.Millisecond
 	// tickInterval is the period at which overdue and failed nodes are replaced.
 	tickInterval = 50 * time.Millisecond
+	// A call that may miss ranges retries failed nodes for minQuorumWait, and awaits silent ones for maxQuorumWait.
+	minQuorumWait = 3 * retryDelay
+	maxQuorumWait = 4 * time.Second
 )
 
 // isReadQuorum reports whether voters intersects the write quorums of every key
@@ -52,6 +55,8 @@ type quorumCall[Reply any] struct {
 	// cutoffCounts, if not nil, holds how often each node has ended a scan of this page. The lowest
 	// counts are asked first, so that a lying node cannot end every scan at its start.
 	cutoffCounts map[placement.NodeID]int
+	// missingRanges, if not nil, receives the ranges without a read quorum, which then fail no call.
+	missingRanges *RangeSet
 
 	states [][placement.GroupSize]callState
 	// firstMember spreads the load of successive calls over each group.
@@ -75,13 +80,18 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 	replies := map[placement.NodeID]Reply{}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	pendingCount, needsPlan, lastFailure := 0, true, ""
+	pendingCount, needsPlan, lastFailure, startedAt := 0, true, "", time.Now()
 	for {
 		// Ranges that have their quorum keep it, so each is checked about once.
 		for len(q.ranges) > 0 && q.hasQuorum(q.ranges[0]) {
 			q.ranges = q.ranges[1:]
 		}
 		if len(q.ranges) == 0 {
+			return replies, nil
+		}
+		if elapsed := time.Since(startedAt); q.missingRanges != nil &&
+			(elapsed >= maxQuorumWait || elapsed >= minQuorumWait && pendingCount == 0) && len(replies) > 0 {
+			q.recordMissingRanges()
 			return replies, nil
 		}
 		if needsPlan || pendingCount == 0 {
@@ -107,6 +117,14 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 				state, lastFailure = callState{excludedUntil: time.Now().Add(retryDelay)}, fmt.Sprintf(" (node %v: %v)", result.node, result.err)
 			}
 			q.states[result.node.Group][result.node.Member], needsPlan = state, result.err != nil && len(results) == 0
+		}
+	}
+}
+
+func (q *quorumCall[Reply]) recordMissingRanges() {
+	for _, index := range q.ranges {
+		if !q.hasQuorum(index) {
+			q.missingRanges.AddRange(index)
 		}
 	}
 }
@@ -176,7 +194,15 @@ func (q *quorumCall[Reply]) selectNodes() (nodes []placement.NodeID) {
 		slices.SortFunc(options, func(a, b option) int {
 			return cmp.Or(cmp.Compare(a.missingCount, b.missingCount), cmp.Compare(a.plan.roundTrip, b.plan.roundTrip))
 		})
-		for _, selected := range options[:min(len(options), placement.AcceptGroupCount)] {
+		options = options[:min(len(options), placement.AcceptGroupCount)]
+		if len(options) < placement.AcceptGroupCount && q.missingRanges != nil {
+			// Without a quorum, any remaining member may be the only one that knows a path.
+			options = options[:0]
+			for _, group := range q.Map.Ranges[index] {
+				options = append(options, option{&plans[group], len(plans[group].candidates)})
+			}
+		}
+		for _, selected := range options {
 			for _, node := range selected.plan.candidates[:selected.missingCount] {
 				q.states[node.Group][node.Member] = callState{isPending: true, overdueAt: now.Add(hedgeDelay + 4*selected.plan.roundTrip)}
 				nodes = append(nodes, node)

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"slices"
 	"strings"
 
 	"sharevault/internal/access"
@@ -44,31 +45,55 @@ func (s *Service) retainCurrentRanges(ranges *RangeSet, mapVersion uint64) {
 func (s *Service) HandleScan(request *ScanRequest) (*ScanReply, error) {
 	reply := &ScanReply{MapVersion: s.getMapVersion(), Ranges: s.GetRanges()}
 	err := s.Index.Scan(max(request.Start, request.Prefix), func(cursor *pathindex.Cursor) {
-		for visitCount := 0; cursor.IsValid(); visitCount++ {
-			pathBytes, presence := cursor.GetEntry()
-			path := string(pathBytes)
-			switch {
-			case !strings.HasPrefix(path, request.Prefix):
-				return
-			case request.Prefix == "" && access.IsReserved(path):
-				cursor.SeekPath(Scope{}.getSuccessor(path))
-			case len(reply.Entries) == int(request.Limit) || visitCount >= maxVisitCount:
-				reply.End = path
-				return
-			case presence == pathindex.Absent || !reply.Ranges.HasRange(s.HashPath(path).GetRange()):
-				cursor.SkipEntry()
-			default:
-				reply.Entries = append(reply.Entries, Entry{Path: path, IsPresent: presence == pathindex.Present})
-				if request.getEntryName(path) == path {
-					cursor.SkipEntry()
-				} else {
-					cursor.SeekPath(request.getSuccessor(path))
-				}
-			}
+		reply.Entries, reply.End = s.scanEntries(cursor, "", request, &reply.Ranges)
+		if request.IncludesSoftDeleted {
+			cursor.SeekPath(pathindex.SoftDeletedPrefix + max(request.Start, request.Prefix))
+			entries, end := s.scanEntries(cursor, pathindex.SoftDeletedPrefix, request, &reply.Ranges)
+			reply.mergeEntries(entries, end, int(request.Limit))
 		}
 	})
 	s.retainCurrentRanges(&reply.Ranges, reply.MapVersion)
 	return reply, err
+}
+
+// scanEntries returns the fields of a [ScanReply] for the paths that the index holds behind indexPrefix.
+func (s *Service) scanEntries(
+	cursor *pathindex.Cursor, indexPrefix string, request *ScanRequest, ranges *RangeSet,
+) (entries []Entry, end string) {
+	for visitCount := 0; cursor.IsValid(); visitCount++ {
+		pathBytes, presence := cursor.GetEntry()
+		path := strings.TrimPrefix(string(pathBytes), indexPrefix)
+		switch {
+		case !strings.HasPrefix(path, request.Prefix) || strings.HasPrefix(path, pathindex.SoftDeletedPrefix):
+			return entries, ""
+		case request.Prefix == "" && access.IsReserved(path):
+			cursor.SeekPath(indexPrefix + Scope{}.getSuccessor(path))
+		case len(entries) == int(request.Limit) || visitCount >= maxVisitCount:
+			return entries, path
+		case presence == pathindex.Absent || !ranges.HasRange(s.HashPath(path).GetRange()):
+			cursor.SkipEntry()
+		default:
+			entries = append(entries, Entry{Path: path, IsPresent: presence == pathindex.Present && indexPrefix == ""})
+			if request.getEntryName(path) == path {
+				cursor.SkipEntry()
+			} else {
+				cursor.SeekPath(indexPrefix + request.getSuccessor(path))
+			}
+		}
+	}
+	return entries, ""
+}
+
+// mergeEntries adds entries, which cover the paths below end, and keeps at most limit.
+func (m *ScanReply) mergeEntries(entries []Entry, end string, limit int) {
+	if m.End == "" || end != "" && end < m.End {
+		m.End = end
+	}
+	entries = slices.DeleteFunc(append(entries, m.Entries...), func(entry Entry) bool { return m.End != "" && entry.Path >= m.End })
+	slices.SortStableFunc(entries, func(a, b Entry) int { return strings.Compare(a.Path, b.Path) })
+	if m.Entries = slices.CompactFunc(entries, func(a, b Entry) bool { return a.Path == b.Path }); len(m.Entries) > limit {
+		m.Entries, m.End = m.Entries[:limit], m.Entries[limit].Path
+	}
 }
 
 // HandleProbe answers request.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"filippo.io/age"
@@ -22,6 +23,8 @@ const (
 	backupHeaderPrefix  = `{"format":"sharevault-backup",`
 	backupHeader        = backupHeaderPrefix + `"format_version":1}`
 )
+
+var errNoReadQuorum = fmt.Errorf("%w: the key range has no read quorum", client.ErrUnavailable)
 
 type backupRecord struct {
 	Path        string    `json:"path"`
@@ -42,6 +45,9 @@ type Exporter struct {
 	// OnUnreadable, if set, receives the error of each secret that stays unavailable,
 	// which is then omitted. Otherwise such a secret fails the export.
 	OnUnreadable func(error)
+	// UnlistedRanges receives, if OnUnreadable is set, the key ranges that stay without a read
+	// quorum. The backup may lack secrets of theirs that OnUnreadable has not received.
+	UnlistedRanges []int
 }
 
 // WriteBackup writes every secret whose put was acknowledged before the call and
@@ -54,7 +60,11 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 	}
 	buffered := bufio.NewWriter(encrypted)
 	_, _ = buffered.WriteString(backupHeader + "\n") // The writer repeats its first error.
-	err = runPipeline(ctx, e.Concurrency, e.listPaths, e.encodeSecret, func(secret encodedSecret) error {
+	listPaths := e.listPaths
+	if e.OnUnreadable != nil {
+		listPaths = e.scanPaths
+	}
+	err = runPipeline(ctx, e.Concurrency, listPaths, e.encodeSecret, func(secret encodedSecret) error {
 		switch {
 		case errors.Is(secret.readErr, client.ErrNotFound):
 			return nil // It was deleted after it was listed.
@@ -79,7 +89,7 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 	return secretCount, encrypted.Close()
 }
 
-func (e *Exporter) listPaths(ctx context.Context, emit func(path string) error) error {
+func (e *Exporter) listPaths(ctx context.Context, emit func(client.ScannedPath) error) error {
 	options := client.ListOptions{Prefix: e.Prefix, Limit: client.MaxListLimit, IsRecursive: true}
 	for {
 		page, err := retryOperation(ctx, e.RetryTimeout, func() (client.Page, error) { return e.Store.List(ctx, options) })
@@ -87,11 +97,41 @@ func (e *Exporter) listPaths(ctx context.Context, emit func(path string) error) 
 			return err
 		}
 		for _, path := range page.Paths {
-			if err := emit(path); err != nil {
+			if err := emit(client.ScannedPath{Path: path}); err != nil {
 				return err
 			}
 		}
 		if options.After = page.Next; page.Next == "" {
+			return nil
+		}
+	}
+}
+
+// scanPaths is listPaths for a damaged cluster, in which no path or key range fails the others.
+func (e *Exporter) scanPaths(ctx context.Context, emit func(client.ScannedPath) error) error {
+	options := client.ScanOptions{Prefix: e.Prefix}
+	for {
+		page, err := retryOperation(ctx, e.RetryTimeout, func() (client.ScanPage, error) {
+			page, err := e.Store.ScanPaths(ctx, options)
+			// Each range is waited for once, not for every page.
+			page.MissingRanges = slices.DeleteFunc(page.MissingRanges, func(index int) bool {
+				return slices.Contains(e.UnlistedRanges, index)
+			})
+			if err == nil && len(page.MissingRanges) > 0 {
+				err = errNoReadQuorum
+			}
+			return page, err
+		})
+		if err != nil && !errors.Is(err, errNoReadQuorum) {
+			return err
+		}
+		e.UnlistedRanges = append(e.UnlistedRanges, page.MissingRanges...)
+		for _, path := range page.Paths {
+			if err := emit(path); err != nil {
+				return err
+			}
+		}
+		if options.Start = page.Next; page.Next == "" {
 			return nil
 		}
 	}
@@ -103,7 +143,11 @@ type encodedSecret struct {
 	readErr error
 }
 
-func (e *Exporter) encodeSecret(ctx context.Context, path string) (encodedSecret, error) {
+func (e *Exporter) encodeSecret(ctx context.Context, scanned client.ScannedPath) (encodedSecret, error) {
+	path := scanned.Path
+	if scanned.IsRangeMissing {
+		return encodedSecret{readErr: fmt.Errorf("read %q: %w", path, errNoReadQuorum)}, nil
+	}
 	secret, err := retryOperation(ctx, e.RetryTimeout, func() (client.Secret, error) { return e.Store.Get(ctx, path) })
 	if err != nil {
 		return encodedSecret{readErr: fmt.Errorf("read %q: %w", path, err)}, nil

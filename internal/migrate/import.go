@@ -38,18 +38,21 @@ type ImportCounts struct {
 	Unchanged int `json:"unchanged"`
 	// Deleted records are listed by a Vault server that has deleted their latest version.
 	Deleted int `json:"deleted_in_source"`
-	// Conflicting, Denied and Invalid records are not imported.
+	// Conflicting, Unreadable, Denied and Invalid records are not imported.
 	Conflicting int `json:"conflicting"`
+	Unreadable  int `json:"unreadable"`
 	Denied      int `json:"denied"`
 	Invalid     int `json:"invalid"`
 }
 
 // GetFailedCount returns the number of records that were reported as a [RecordError].
-func (c ImportCounts) GetFailedCount() int { return c.Conflicting + c.Denied + c.Invalid }
+func (c ImportCounts) GetFailedCount() int {
+	return c.Conflicting + c.Unreadable + c.Denied + c.Invalid
+}
 
 // GetValidCount returns the number of records that are not invalid.
 func (c ImportCounts) GetValidCount() int {
-	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.Conflicting + c.Denied
+	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.Conflicting + c.Unreadable + c.Denied
 }
 
 // Importer copies the records of a source to a cluster.
@@ -86,6 +89,8 @@ const (
 	// ActionKeepDifferent and ActionKeepDeleted are conflicts.
 	ActionKeepDifferent Action = "keep-different"
 	ActionKeepDeleted   Action = "keep-deleted"
+	// ActionKeepUnreadable keeps a secret whose shares or writer key are missing.
+	ActionKeepUnreadable Action = "keep-unreadable"
 	// ActionDeletedInSource skips a record, as does ActionDeletedOnlyInSource, for
 	// which the cluster still has a secret.
 	ActionDeletedInSource     Action = "deleted-in-source"
@@ -181,7 +186,7 @@ func orderForResumption(source Source) Source {
 }
 
 // ImportSource imports the records after start. It then compares the others with the cluster: it
-// creates the missing secrets among them, but undoes no later write or delete.
+// creates the missing secrets among them, but replaces no readable or deleted one.
 //
 // A record that fails does not stop it; an unavailable server or an unreadable source does. The
 // counts are valid with an error too, but omit the records in progress.
@@ -222,6 +227,8 @@ func (c *ImportCounts) addResult(result importResult) {
 		c.Deleted++
 	case errors.Is(result.failure, client.ErrConflict):
 		c.Conflicting++
+	case result.Action == ActionKeepUnreadable:
+		c.Unreadable++
 	case errors.Is(result.failure, client.ErrPermissionDenied):
 		c.Denied++
 	default:
@@ -264,6 +271,11 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return result, nil
 	}
 	result.failure = &RecordError{Line: record.Line, Path: write.path, Cause: err}
+	if _, isUnreadable := errors.AsType[*client.UnreadableError](err); isUnreadable && !i.ShouldOverwrite && write.action == ActionUnchanged {
+		result.Action = ActionKeepUnreadable
+		result.failure.Cause = fmt.Errorf("%w; only --overwrite replaces an unreadable secret", err)
+		return result, nil
+	}
 	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPermissionDenied) {
 		return result, nil
 	}

@@ -34,9 +34,9 @@ type faultyStore struct {
 	onWrite func(path string, value []byte, write func() error) error
 }
 
-func (s *faultyStore) CheckAndSet(ctx context.Context, path string, value []byte, version uint64) (metadata client.Metadata, err error) {
+func (s *faultyStore) PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (metadata client.Metadata, err error) {
 	err = s.onWrite(path, value, func() (err error) {
-		metadata, err = s.MemoryStore.CheckAndSet(ctx, path, value, version)
+		metadata, err = s.MemoryStore.PutIf(ctx, path, value, condition)
 		return err
 	})
 	return metadata, err

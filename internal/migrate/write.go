@@ -23,14 +23,16 @@ type secretWrite struct {
 	action Action
 	// acknowledgedVersion is 0 until a write succeeds.
 	acknowledgedVersion uint64
+	// unreadableVersion is that of the last [client.UnreadableError], or 0.
+	unreadableVersion uint64
 }
 
 // compareDeletion classifies a path that the source has deleted. It changes nothing.
 func (w *secretWrite) compareDeletion(ctx context.Context) (Action, error) {
 	current, err := w.Store.Get(ctx, w.path)
 	clear(current.Value)
-	switch {
-	case err == nil:
+	switch _, isUnreadable := errors.AsType[*client.UnreadableError](err); {
+	case err == nil, isUnreadable:
 		return ActionDeletedOnlyInSource, nil
 	case errors.Is(err, client.ErrNotFound):
 		return ActionDeletedInSource, nil
@@ -51,7 +53,16 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 		if isDeleted {
 			current.Version = deleted.Version
 		}
-		write := w.Store.CheckAndSet
+		unreadable, isUnreadable := errors.AsType[*client.UnreadableError](err)
+		if isUnreadable && w.ShouldOverwrite && w.acknowledgedVersion == 0 {
+			if w.unreadableVersion != unreadable.Version {
+				w.unreadableVersion = unreadable.Version
+				continue // One slow read must not give an equal secret a new version.
+			}
+			current.Version, hasSecret, err = unreadable.Version, true, nil
+		}
+		// Delete and undelete keep the version, so the condition names the state too.
+		condition := client.Condition{Version: current.Version, State: client.StateUnreadable}
 		switch {
 		case isEqual:
 			return w.action, nil
@@ -67,13 +78,12 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			return ActionKeepDifferent, ErrDifferentSecret
 		case isDeleted && !w.ShouldRestore:
 			return ActionKeepDeleted, ErrDeletedSecret
-		case hasSecret && w.isResumed:
+		case hasSecret && w.isResumed && !isUnreadable:
 			return ActionKeepDifferent, ErrChangedSecret
 		case isDeleted && w.isResumed:
 			return ActionKeepDeleted, ErrChangedSecret
 		case hasSecret:
-			// A delete keeps the version, so CheckAndSet would undo a concurrent one.
-			w.action, write = ActionOverwrite, w.Store.Replace
+			w.action, condition.State = ActionOverwrite, client.StateReadable
 		case isDeleted:
 			w.action = ActionRestore
 		default:
@@ -85,7 +95,7 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			}
 			return w.action, nil
 		}
-		written, err := write(ctx, w.path, w.value, current.Version)
+		written, err := w.Store.PutIf(ctx, w.path, w.value, condition)
 		if w.acknowledgedVersion = written.Version; err != nil && !errors.Is(err, client.ErrConflict) {
 			return "", err
 		}

@@ -26,6 +26,10 @@ const (
 	Uncertain
 )
 
+// SoftDeletedPrefix precedes a path in the entry that says whether it is soft-deleted. No UTF-8 has
+// that byte, so these entries follow all paths, and a listing after a mass delete steps over none.
+const SoftDeletedPrefix = "\xff"
+
 const (
 	// maxPendingCount is the number of unsorted changes at which they become a run.
 	maxPendingCount = 8192

@@ -26,6 +26,9 @@ const (
 // Reader performs one linearizable read. Without faults or concurrent writes it
 // takes one round trip to the 8 nearest share holders.
 type Reader struct {
+	// IncludesSoftDeleted, if set before Start, also obtains the secret of a soft-deleted value.
+	IncludesSoftDeleted bool
+
 	environment ReadEnvironment
 	path        string
 	layout      placement.Layout
@@ -55,8 +58,10 @@ type ReaderResult struct {
 	// IsAnswered is false if the read was refused.
 	IsAnswered bool
 	Value      Value
-	// Secret is set if Value is readable.
+	// Secret is set if Value is readable, and with [Reader.IncludesSoftDeleted] if it is soft-deleted.
 	Secret []byte
+	// UnreadableVersion is nonzero if a refused read established the latest version, but lacked its shares.
+	UnreadableVersion uint64
 	// IsContended is true if a write was in progress on the key.
 	IsContended bool
 }
@@ -251,13 +256,14 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		if !r.evidence.isReturnable(c) {
 			continue
 		}
-		if !c.value.IsReadable() || r.combineShares(&c.value) {
-			r.result.IsAnswered, r.result.Value = true, c.value
+		needsShares := c.value.IsReadable() || r.IncludesSoftDeleted && c.value.IsSoftDeleted()
+		if !needsShares || r.combineShares(&c.value) {
+			r.result.IsAnswered, r.result.Value, r.result.UnreadableVersion = true, c.value, 0
 			r.Abort()
 			return nil
 		}
 		if target == nil {
-			target = c
+			target, r.result.UnreadableVersion = c, c.value.Version
 		}
 	}
 	return target

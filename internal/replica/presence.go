@@ -20,11 +20,26 @@ func getPresence(record *register.Record) pathindex.Presence {
 	}
 }
 
+func mayBeSoftDeleted(record *register.Record) bool {
+	return record.Committed.State.IsSoftDeleted() || record.GetLatest().State.IsSoftDeleted()
+}
+
 // reportPresence must be called with the key's range locked, after the store has
-// the change from previous to current.
+// the change from previous to current. A scan between two of its reports finds a
+// path that is being deleted or undeleted in at least one of its two entries.
 func (r *Replica) reportPresence(path string, previous, current *register.Record) {
-	if presence := getPresence(current); r.OnPresenceChange != nil && (presence != getPresence(previous) || r.isLoadingPresences.Load()) {
+	if r.OnPresenceChange == nil {
+		return
+	}
+	isLoading, wasDeleted, isDeleted := r.isLoadingPresences.Load(), mayBeSoftDeleted(previous), mayBeSoftDeleted(current)
+	if isDeleted && (!wasDeleted || isLoading) {
+		r.OnPresenceChange(pathindex.SoftDeletedPrefix+path, pathindex.Present)
+	}
+	if presence := getPresence(current); presence != getPresence(previous) || isLoading {
 		r.OnPresenceChange(path, presence)
+	}
+	if wasDeleted && !isDeleted {
+		r.OnPresenceChange(pathindex.SoftDeletedPrefix+path, pathindex.Absent)
 	}
 }
 
@@ -48,6 +63,9 @@ func (r *Replica) LoadPresences(ctx context.Context, add func(path string, prese
 		}
 		if presence := getPresence(&record); err == nil && presence != pathindex.Absent {
 			err = add(record.Path, presence)
+		}
+		if err == nil && mayBeSoftDeleted(&record) {
+			err = add(pathindex.SoftDeletedPrefix+record.Path, pathindex.Present)
 		}
 		return err
 	})

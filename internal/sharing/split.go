@@ -47,13 +47,18 @@ func SplitSecret(random io.Reader, path string, writeID WriteID, secret []byte) 
 	payload := split.Items[0][sharesPerStripe]
 	encodePayload(payload, seed[:keySize], path, writeID, secret)
 	getEncoder().encodeItems(payload, split)
+	split.SetDigests(writeID)
+	return split, nil
+}
 
-	for stripe := range split.Items {
-		for slot, item := range split.Items[stripe] {
-			split.Digests[stripe][slot] = HashItem(writeID, stripe, Slot(slot), item)
+// SetDigests prepares the items for storage under writeID. As after a refresh, that may differ
+// from the write ID with which they combine.
+func (s *Split) SetDigests(writeID WriteID) {
+	for stripe := range s.Items {
+		for slot, item := range s.Items[stripe] {
+			s.Digests[stripe][slot] = HashItem(writeID, stripe, Slot(slot), item)
 		}
 	}
-	return split, nil
 }
 
 // allocateSplit returns a split with zeroed items, and the concatenation of its

@@ -93,6 +93,12 @@ func (r *Ring) AddKey() (*Ring, KeyID) {
 	return &Ring{keys: append(slices.Clone(r.keys), added), activeID: r.activeID}, added.id
 }
 
+// RestoreKeys returns r with the keys that only saved has, as its oldest ones, and their IDs.
+func (r *Ring) RestoreKeys(saved *Ring) (*Ring, []KeyID) {
+	missing := Ring{keys: slices.DeleteFunc(slices.Clone(saved.keys), func(k key) bool { return r.findKey(k.id) != nil })}
+	return &Ring{keys: slices.Concat(missing.keys, r.keys), activeID: r.activeID}, missing.ListIDs()
+}
+
 // ActivateKey returns r with id as its active key.
 func (r *Ring) ActivateKey(id KeyID) (*Ring, error) {
 	if r.findKey(id) == nil {

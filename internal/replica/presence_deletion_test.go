@@ -1,0 +1,45 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/pathindex"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+	"sharevault/internal/store"
+	"sharevault/internal/store/storetest"
+)
+
+func TestIndexHasARestorablePathAtEveryMoment(t *testing.T) {
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4),
+		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
+	require.NoError(t, err)
+	storage, err := store.Open(store.Options{Directory: "data", FS: storetest.NewFS()})
+	require.NoError(t, err)
+	defer storage.Close()
+	target, err := replica.Open(replica.Options{Map: placement.NewLiveMap(clusterMap), Storage: storage, GetTime: func() time.Duration { return 0 }})
+	require.NoError(t, err)
+	live, deleted := register.Value{Version: 1}, register.Value{Version: 1, DeletedAt: 1, Deletion: register.DeletionSoft}
+	entries := map[string]pathindex.Presence{}
+	for index, value := range []register.Value{live, deleted, live, deleted, {Version: 1, DeletedAt: 1}} {
+		target.OnPresenceChange = func(path string, presence pathindex.Presence) {
+			if entries[path] = presence; presence == pathindex.Absent {
+				delete(entries, path)
+			}
+			require.Equal(t, value.HasSecret(), len(entries) > 0, "step %d", index)
+		}
+		require.NoError(t, target.MergeRecord(&register.Record{Path: "a", Committed: register.Proposal{
+			Ballot: register.Ballot{Time: register.Timestamp(index + 1)}, State: register.State{Value: value},
+		}}))
+		loaded := map[string]pathindex.Presence{}
+		require.NoError(t, target.LoadPresences(t.Context(), func(path string, presence pathindex.Presence) error {
+			loaded[path] = presence
+			return nil
+		}))
+		require.Equal(t, entries, loaded)
+	}
+}
