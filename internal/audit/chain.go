@@ -111,7 +111,9 @@ func (a *auditor) listChains() error {
 	for _, copies := range groupCopies(segments) {
 		id := copies[0].Chain
 		if a.chains[id] == nil {
-			if unidentified[id] = a.addChain(copies); unidentified[id] != nil {
+			if unidentified[id] = a.addChain(copies); isReadFailure(unidentified[id]) {
+				return unidentified[id]
+			} else if unidentified[id] != nil {
 				continue
 			}
 			delete(unidentified, id)
@@ -162,11 +164,18 @@ func (a *auditor) sortLives() {
 	}
 }
 
+// isReadFailure reports whether err is an I/O error, which says nothing about the content of a segment.
+func isReadFailure(err error) bool {
+	return errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) && !msglog.IsDamage(err)
+}
+
 // addChain identifies a chain from the first of copies that has a valid header.
 func (a *auditor) addChain(copies []msglog.Segment) (err error) {
 	for _, segment := range copies {
 		var reader *msglog.Reader
-		if reader, err = msglog.OpenReader(segment); err != nil {
+		if reader, err = msglog.OpenReader(segment); isReadFailure(err) {
+			return err
+		} else if err != nil {
 			continue
 		}
 		_ = reader.Close() // The file was only read.
@@ -340,13 +349,13 @@ func (s *scanner) scanCopies(current *chain, copies []msglog.Segment) (best *seg
 func (s *scanner) openSegment(current *chain, segment msglog.Segment, scan *segmentScan) (*msglog.Reader, error) {
 	if current.cursor != nil {
 		if index, end := current.cursor.GetPosition(); index == segment.Index && end == current.End {
-			if reader, err := msglog.ResumeReader(segment.File, current.cursor); !errors.Is(err, msglog.ErrCorrupt) {
+			if reader, err := msglog.ResumeReader(segment.File, current.cursor); !msglog.IsDamage(err) {
 				return reader, err
 			}
 		}
 	}
 	reader, err := msglog.OpenReader(segment)
-	if errors.Is(err, msglog.ErrCorrupt) {
+	if msglog.IsDamage(err) {
 		scan.damage = err
 		return nil, nil //nolint:nilnil // scan has the result.
 	} else if err != nil {
@@ -401,7 +410,7 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 	scan.cursor = reader.GetCursor()
 	switch {
 	case scan.isPaused:
-	case errors.Is(err, msglog.ErrCorrupt):
+	case msglog.IsDamage(err):
 		scan.damage = fmt.Errorf("segment %s: %w", segment.File, err)
 	case !errors.Is(err, io.EOF):
 		return nil, fmt.Errorf("segment %s: %w", segment.File, err)

@@ -77,7 +77,11 @@ func Declare(declaration Declaration) (string, error) {
 		return "", err
 	}
 	for _, copies := range slices.Backward(groupCopies(segments)) {
-		if end, isFound := findSegmentEnd(copies, declared.subject); isFound {
+		end, isFound, err := findSegmentEnd(copies, declared.subject)
+		if err != nil {
+			return "", err
+		}
+		if isFound {
 			if declared.ends = append(declared.ends, end); !declared.isLoss {
 				break
 			}
@@ -94,10 +98,12 @@ func Declare(declaration Declaration) (string, error) {
 }
 
 // findSegmentEnd returns the end of the longest valid prefix among copies, if subject wrote them.
-func findSegmentEnd(copies []msglog.Segment, subject party) (end msglog.Position, isFound bool) {
+func findSegmentEnd(copies []msglog.Segment, subject party) (end msglog.Position, isFound bool, _ error) {
 	for _, segment := range copies {
 		reader, err := msglog.OpenReader(segment)
-		if err != nil {
+		if isReadFailure(err) {
+			return end, false, err
+		} else if err != nil {
 			continue
 		}
 		if getParty(reader.GetHeader().Owner).getSubject() == subject {
@@ -109,8 +115,11 @@ func findSegmentEnd(copies []msglog.Segment, subject party) (end msglog.Position
 			}
 		}
 		_ = reader.Close() // The file was only read.
+		if isReadFailure(err) {
+			return end, false, err
+		}
 	}
-	return end, isFound
+	return end, isFound, nil
 }
 
 // verifyCertificate returns the identity in certificate if one of authorities had

@@ -73,7 +73,7 @@ func getStatusCode(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, errInvalidRequest):
 		return http.StatusBadRequest
-	case errors.Is(err, msglog.ErrCorrupt):
+	case errors.Is(err, msglog.ErrCorrupt) && !errors.Is(err, msglog.ErrUnknownFormat):
 		return http.StatusConflict
 	default:
 		return http.StatusServiceUnavailable

@@ -107,7 +107,8 @@ func extendCopy(
 	}
 	defer file.Close()
 	information, err := file.Stat()
-	if err == nil && (stored.size == 0 || information.Size() != stored.size) {
+	// At another offset, the reply confirms bytes that this request has not stored.
+	if err == nil && (stored.size == 0 || information.Size() != stored.size || offset != stored.size) {
 		stored, err = recoverCopy(file)
 	}
 	switch {
@@ -158,9 +159,9 @@ func createCopy(sender identity.Peer, segment msglog.Segment, data []byte) (segm
 // recoverCopy removes what a crash left after the last valid frame, and syncs the rest.
 func recoverCopy(file *diskio.File) (stored segmentCopy, err error) {
 	for {
-		source := io.NewSectionReader(file, stored.size, math.MaxInt64-stored.size)
+		source := io.NewSectionReader(diskio.NewCheckedReader(file.File), stored.size, math.MaxInt64-stored.size)
 		frames, err := msglog.ReadFrames(file, stored.size, source, scanSize)
-		if err != nil && (!errors.Is(err, msglog.ErrCorrupt) || stored.size == 0 && frames.Header == nil) {
+		if err != nil && (!msglog.IsDamage(err) || stored.size == 0 && frames.Header == nil) {
 			// The cause is no fault of the request, so the sender must keep its file.
 			return stored, fmt.Errorf("read %s: %s", file.Name(), err.Error())
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/codec"
+	"sharevault/internal/diskio"
 	"sharevault/internal/disklimit"
 	"sharevault/internal/membership"
 	"sharevault/internal/tgdh"
@@ -66,7 +68,7 @@ func newStateFile(directory string, nodeKey [32]byte) *stateFile {
 // loadState returns the latest state, and its data keys if it has an installed epoch.
 // For an absent or empty file, and with errCorruptState, the state is zero.
 func (f *stateFile) loadState() (state membership.State, keys *dataKeys, err error) {
-	content, err := os.ReadFile(f.path)
+	content, err := f.readSlots()
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, nil, nil
 	} else if err != nil {
@@ -82,6 +84,32 @@ func (f *stateFile) loadState() (state membership.State, keys *dataKeys, err err
 		return state, nil, errCorruptState
 	}
 	return state, keys, nil
+}
+
+// readSlots returns the content of the file, in which a slot in a bad sector is invalid.
+func (f *stateFile) readSlots() (content []byte, err error) {
+	file, err := os.Open(f.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readSlots(diskio.NewCheckedReader(file))
+}
+
+func readSlots(file io.ReaderAt) (content []byte, err error) {
+	content = make([]byte, slotCount*slotSize)
+	for offset := 0; offset < len(content); offset += slotSize {
+		slot := content[offset:][:slotSize]
+		switch count, err := file.ReadAt(slot, int64(offset)); {
+		case errors.Is(err, io.EOF):
+			return content[:offset+count], nil
+		case errors.Is(err, diskio.ErrBadSector):
+			slot[0] = ^slotMagic[0]
+		case err != nil:
+			return nil, err
+		}
+	}
+	return content, nil
 }
 
 func (f *stateFile) decodeSlot(slot []byte) (membership.State, *dataKeys, error) {

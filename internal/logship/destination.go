@@ -23,7 +23,7 @@ const requestSize = 1 << 20
 // progress is what one collector has confirmed of one segment.
 type progress struct {
 	size int64
-	// isForeign marks a segment that another holder wrote, or whose header is unreadable.
+	// isForeign marks a segment that another holder wrote, or whose header is damaged.
 	isForeign  bool
 	isComplete bool
 }
@@ -93,7 +93,8 @@ func getFileSize(file string) int64 {
 
 func (s *shipper) newProgress(segment msglog.Segment) (*progress, error) {
 	reader, err := msglog.OpenReader(segment)
-	if errors.Is(err, msglog.ErrCorrupt) || errors.Is(err, fs.ErrPermission) {
+	// Only clients share a directory with other users.
+	if msglog.IsDamage(err) || errors.Is(err, fs.ErrPermission) && s.self.Role != identity.RoleNode {
 		return &progress{isForeign: true}, nil
 	} else if err != nil {
 		return nil, err
@@ -118,10 +119,10 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 		err = file.Sync()
 	}
 	if err == nil {
-		err = d.sendFrames(ctx, segment, file, information.Size(), state)
+		err = d.sendFrames(ctx, segment, diskio.NewCheckedReader(file.File), information.Size(), state)
 	}
 	// The writer repairs its open segment after a failed write, and nothing repairs a finished one.
-	isDamaged := errors.Is(err, msglog.ErrCorrupt)
+	isDamaged := msglog.IsDamage(err)
 	if isFinished && (err == nil || isDamaged) {
 		state.isComplete = true
 		d.shipper.copies.addCopy(segment.File, d.address, isDamaged)

@@ -52,11 +52,10 @@ func ResumeReader(file string, cursor *Cursor) (*Reader, error) {
 	}
 	r := &Reader{
 		header: cursor.header, summary: cursor.summary, file: source, frameOffset: cursor.offset,
-		source: bufio.NewReaderSize(source, resumedBufferSize), decoder: blockDecoder{peers: cursor.peers},
+		source:  bufio.NewReaderSize(newFileSource(source, cursor.offset-int64(len(Hash{}))), resumedBufferSize),
+		decoder: blockDecoder{peers: cursor.peers},
 	}
-	if _, err = source.Seek(cursor.offset-int64(len(r.hash)), io.SeekStart); err == nil {
-		_, err = io.ReadFull(r.source, r.hash[:])
-	}
+	_, err = io.ReadFull(r.source, r.hash[:])
 	if err = ignoreEOF(err); err == nil && r.hash != cursor.hash {
 		err = fmt.Errorf("%w: segment %s lacks block %d", ErrCorrupt, file, cursor.summary.End.BlockCount)
 	}

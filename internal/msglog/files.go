@@ -59,6 +59,8 @@ type chainFiles struct {
 	// deferred holds the payloads that wait for the next segment.
 	deferred  [][]byte
 	isFailing bool
+	// isLinked is true once header.Predecessor is final.
+	isLinked bool
 }
 
 func openChainFiles(options Options) (*chainFiles, error) {
@@ -80,37 +82,18 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	_, _ = rand.Read(f.position.Chain[8:]) // It never fails.
 	f.signer = options.Credentials.GetSnapshot()
 	f.header.certificateDER = f.signer.Certificate.Raw
-	if err := CreateDirectory(options.Directory); err != nil && !diskio.IsSpaceError(err) {
-		return nil, fmt.Errorf("open message log: %w", err)
-	}
+	err := CreateDirectory(options.Directory)
 	if options.LinksPredecessor {
-		var err error
-		if f.header.Predecessor, err = findPredecessor(options.Directory); errors.Is(err, ErrCorrupt) {
-			options.Logger.Warn("the previous message log is damaged", "error", err)
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("open message log: %w", err)
+		// A node starts without a readable log, and refuses material until startSegment succeeds.
+		f.sortAfterLatestChain()
+		if err = f.linkPredecessor(); !errors.Is(err, ErrUnknownFormat) {
+			err = nil
 		}
 	}
-	if previous := f.header.Predecessor; previous != nil {
-		// Chains sort in the order of their lives, also after the clock has stepped back.
-		start := max(binary.BigEndian.Uint64(f.position.Chain[:]), binary.BigEndian.Uint64(previous.Chain[:])+1)
-		binary.BigEndian.PutUint64(f.position.Chain[:], start)
+	if err != nil && !diskio.IsSpaceError(err) {
+		return nil, fmt.Errorf("open message log: %w", err)
 	}
 	return f, nil
-}
-
-// findPredecessor returns the end of the valid blocks of the latest chain in directory.
-func findPredecessor(directory string) (*Position, error) {
-	segments, err := ListDirectorySegments(directory)
-	if err != nil || len(segments) == 0 {
-		return nil, err
-	}
-	reader, err := OpenReader(segments[len(segments)-1])
-	if err != nil {
-		return nil, err
-	}
-	// A killed process leaves blocks in the page cache. They must be durable before they are signed.
-	return &reader.summary.End, errors.Join(reader.file.Sync(), reader.skipBlocks(), reader.Close())
 }
 
 func (f *chainFiles) isCheckpointDue() bool {
@@ -212,6 +195,9 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 		if err := f.writeFrames(true); err != nil {
 			return err
 		}
+	}
+	if err := f.linkPredecessor(); err != nil {
+		return err
 	}
 	now := time.Now()
 	f.header.Start, f.header.UnixMicroseconds = f.position, uint64(now.UnixMicro())

@@ -9,17 +9,36 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"slices"
+	"time"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/diskio"
 	"sharevault/internal/identity"
 )
 
 // ErrCorrupt reports bytes that neither the writer nor a crash can have produced.
 var ErrCorrupt = errors.New("message log is corrupt or edited")
 
+// ErrUnknownFormat reports an [ErrCorrupt] whose cause may be the format of a later release.
+var ErrUnknownFormat = errors.New("message log has an unknown format")
+
+// IsDamage reports whether an error of reading a segment proves that the rest of it is lost.
+// After any other error, the caller must keep the file and try again.
+func IsDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || diskio.GetFaultDuration(err) >= badSectorDelay
+}
+
+// newFileSource reads file from offset on.
+func newFileSource(file *os.File, offset int64) io.Reader {
+	return io.NewSectionReader(diskio.NewCheckedReader(file), offset, math.MaxInt64-offset)
+}
+
 const (
+	// badSectorDelay is long, because waiting only delays the proof, and damage leaves a permanent gap.
+	badSectorDelay = 10 * time.Minute
 	readBufferSize = 256 << 10
 	// sectorSize is the unit in which a disk loses unsynced data.
 	sectorSize = 512
@@ -71,7 +90,7 @@ func OpenReader(segment Segment) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := NewReader(file)
+	r, err := NewReader(newFileSource(file, 0))
 	if err == nil && (r.header.Start.Chain != segment.Chain || r.header.SegmentIndex != segment.Index) {
 		err = fmt.Errorf("%w: header names segment %d of chain %v", ErrCorrupt, r.header.SegmentIndex, r.header.Start.Chain)
 	}
@@ -95,8 +114,11 @@ func NewReader(source io.Reader) (*Reader, error) {
 // readHeader returns the bytes before the header's frame.
 func (r *Reader) readHeader() (magic []byte, err error) {
 	magic, r.frameOffset = make([]byte, len(segmentMagic)), int64(len(segmentMagic))
-	if _, err = io.ReadFull(r.source, magic); err != nil || string(magic) != segmentMagic && string(magic) != format1Magic {
-		return nil, errors.Join(fmt.Errorf("%w: file does not start with the magic of format 1 or 2", ErrCorrupt), ignoreEOF(err))
+	if _, err = io.ReadFull(r.source, magic); ignoreEOF(err) != nil {
+		return nil, err
+	}
+	if err := checkMagic(string(magic)); err != nil {
+		return nil, err
 	}
 	payload, err := r.readFrame(maxHeaderSize)
 	if ignoreEOF(err) != nil {
@@ -107,6 +129,18 @@ func (r *Reader) readHeader() (magic []byte, err error) {
 	}
 	r.summary.End, r.summary.SignedBlockCount = r.header.Start, r.header.Start.BlockCount
 	return magic, nil
+}
+
+func checkMagic(magic string) error {
+	const versionIndex = len(segmentMagic) - 1
+	switch version := magic[versionIndex]; {
+	case magic == segmentMagic || magic == format1Magic:
+		return nil
+	case magic[:versionIndex] == segmentMagic[:versionIndex] && version > segmentMagic[versionIndex]:
+		return fmt.Errorf("%w: %w: version %d, expected 1 or 2", ErrCorrupt, ErrUnknownFormat, version)
+	default:
+		return fmt.Errorf("%w: file does not start with the magic of format 1 or 2", ErrCorrupt)
+	}
 }
 
 func ignoreEOF(err error) error {

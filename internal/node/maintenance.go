@@ -6,9 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sharevault/internal/msglog"
 	"sharevault/internal/replica"
-	"sharevault/internal/store"
 	"sharevault/internal/timing"
 )
 
@@ -66,6 +64,9 @@ func (n *node) runLoops() {
 		}
 		if n.hooks.OnCatchUp != nil {
 			n.hooks.OnCatchUp()
+		}
+		if n.store != nil {
+			loops.StartTask(n.runSuspectChecks)
 		}
 		n.scanItems()
 		for delay := firstScrubDelay; n.waitForWakeup(delay, nil); delay = scrubInterval {
@@ -128,19 +129,4 @@ func (n *node) scanItems() {
 		n.scheduler.RequestScan()
 	}
 	n.progress.hasScannedItems.Store(true)
-}
-
-func (n *node) scrubStore() {
-	n.logFailure("scrub", n.storage.Scrub(n.ctx, scrubBytesPerSecond, func(table store.Table, _ store.ID) {
-		n.logger.Warn("scrub found a damaged record", "table", table)
-		if table == msglog.ReceiptTable {
-			return // It is a copy of a record that the log has, and holds no vote.
-		}
-		if table == replica.TableItems || table == replica.TableBindings {
-			n.scheduler.RequestScan()
-			return
-		}
-		n.logFailure("mark the disk as damaged", n.replica.SetComplete(false))
-		n.replica.ReportRecordLoss(store.ErrCorrupt)
-	}))
 }

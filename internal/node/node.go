@@ -114,16 +114,7 @@ type Options struct {
 
 // Run serves as the node that settings describes until ctx ends or the disk fails.
 func Run(ctx context.Context, settings *config.Node, options Options, logger *slog.Logger) error {
-	for {
-		err := runLife(ctx, settings, options, logger)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if !errors.Is(err, errRecordLoss) {
-			return err
-		}
-		logger.Error("restarting to catch up", "cause", err)
-	}
+	return repeatLives(ctx, logger, func() error { return runLife(ctx, settings, options, logger) })
 }
 
 func newNode(clusterMap *placement.LiveMap, self identity.Peer, logger *slog.Logger, tasks timing.Runtime, processorCount int) *node {
@@ -180,15 +171,18 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if err := n.loadSavedMap(); err != nil {
 		return err
 	}
+	// A start that refuses the format of the records must not extend the message log.
+	n.storage = n.store
+	if err := n.openReplica(); err != nil {
+		return err
+	}
 	if err := n.openMessageLog(settings, credentials); err != nil {
 		return err
 	}
 	defer n.closeMessageLog()
 	observer := n.messageLog.ObserveAll(getMessageEpoch)
 	n.storage = erasureLoggingStore{n.store, n.messageLog}
-	if err := n.openReplica(); err != nil {
-		return err
-	}
+	n.replica.Storage = n.storage
 	n.createListingServer(settings.DataDirectory)
 	if err := n.openRevocationLists(credentials, settings.DataDirectory); err != nil {
 		return err

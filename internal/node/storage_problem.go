@@ -5,7 +5,7 @@ import (
 	"sharevault/internal/store"
 )
 
-// describeStorageProblem returns why a node cannot store items, or "". logError is the
+// describeStorageProblem returns why a node cannot store or read items, or "". logError is the
 // availability of its message log.
 func describeStorageProblem(disk store.Statistics, logError error) string {
 	switch {
@@ -17,6 +17,8 @@ func describeStorageProblem(disk store.Statistics, logError error) string {
 		return "no free file descriptor"
 	case logError != nil:
 		return "message log not writable"
+	case disk.UnreadableRecordCount > 0:
+		return "disk read errors"
 	default:
 		return ""
 	}

@@ -44,6 +44,9 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 			clear(item.Data)
 		}
 	})
+	if s.Replica.HasLostRecord() {
+		return nil, errNotReady // The bindings may be incomplete.
+	}
 	return holdings, nil
 }
 

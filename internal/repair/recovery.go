@@ -151,6 +151,9 @@ func (s session) serveBindingsPage(request *bindingsPageRequest) (bindingsPage, 
 			page.nextPrefix++
 		}
 	})
+	if s.Replica.HasLostRecord() {
+		return bindingsPage{}, errNotReady // An entry may have been unreadable.
+	}
 	return page, nil
 }
 

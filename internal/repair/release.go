@@ -40,10 +40,13 @@ func (s session) serveRelease(ctx context.Context, names []sharing.WriteName) []
 }
 
 // serveConfirmCopies succeeds for each write of which this member durably holds an item.
+// The requester then erases its copy, so each item is read and verified.
 func (s session) serveConfirmCopies(ctx context.Context, names []sharing.WriteName) ([]result, error) {
-	results := make([]result, len(names))
-	s.runEachWrite(len(names), func(index int) sharing.WriteName { return names[index] }, itemTables, func(index int) {
-		results[index].isSuccess = s.Replica.HasItem(names[index].WriteID)
+	results, itemBuffer := make([]result, len(names)), make([]byte, replica.ItemBufferSize)
+	getName := func(index int) sharing.WriteName { return names[index] }
+	s.readAhead(ctx, replica.TableItems, len(names), getName)
+	s.runEachWrite(len(names), getName, itemTables, func(index int) {
+		results[index].isSuccess = s.Replica.VerifyItem(names[index].Key, names[index].WriteID, itemBuffer)
 	})
 	return results, s.Sync(ctx)
 }

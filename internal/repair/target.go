@@ -19,7 +19,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	if _, err := io.ReadFull(s.Random, repairID[:]); err != nil {
 		return nil, err
 	}
-	results := make([]result, len(orders))
+	results, itemBuffer := make([]result, len(orders)), make([]byte, replica.ItemBufferSize)
 	isRequested, requestedCount, commit := make([]bool, len(orders)), 0, new(msglog.RepairCommit)
 	s.runEachOrder(orders, itemTables, func(index int) {
 		order := &orders[index]
@@ -28,7 +28,8 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.mayReceive(order) || s.setSpec(&commit.Spec, order).Validate() != nil {
 			return
 		}
-		if results[index].isSuccess = s.Replica.HasItem(order.WriteID); !results[index].isSuccess {
+		results[index].isSuccess = s.Replica.VerifyItem(order.Key, order.WriteID, itemBuffer)
+		if !results[index].isSuccess {
 			isRequested[index], requestedCount = true, requestedCount+1
 		}
 	})
@@ -68,7 +69,6 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
-	itemBuffer := make([]byte, replica.ItemBufferSize)
 	s.runEachOrder(orders, storeTables, func(index int) {
 		if item := computeItem(index, itemBuffer); item != nil {
 			if results[index].isSuccess = s.Replica.AddRebuiltItem(item) == nil; results[index].isSuccess {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync"
 
 	"sharevault/internal/codec"
@@ -83,14 +84,27 @@ func (b *Bindings) Code(c *codec.Codec) {
 // ErrNotCurrent reports bindings for a write that this node does not hold.
 var ErrNotCurrent = errors.New("write is not the committed value on this node")
 
-// GetBindings returns the node's record of the spares of writeID. An unreadable
+// GetBindings returns the node's record of the spares of writeID. A corrupt
 // record counts as empty, because 6 other members hold it too.
 func (r *Replica) GetBindings(writeID sharing.WriteID) Bindings {
+	bindings, _ := r.loadBindings(writeID) // An error has stopped the replica.
+	return bindings
+}
+
+// loadBindings stops the replica after a transient read error, which all members may have at once.
+func (r *Replica) loadBindings(writeID sharing.WriteID) (Bindings, error) {
 	data, err := r.Storage.Get(TableBindings, store.ID(writeID))
-	if err != nil {
-		return Bindings{} // Before the declaration of bindings, which is a heap allocation.
+	if isTransient(err) {
+		r.ReportRecordLoss(fmt.Errorf("read bindings: %w", err))
+		return Bindings{}, err
 	}
-	var bindings Bindings
+	if err != nil {
+		return Bindings{}, nil //nolint:nilerr // The record is absent or corrupt.
+	}
+	return decodeBindings(data), nil
+}
+
+func decodeBindings(data []byte) (bindings Bindings) {
 	if codec.Decode(data, &bindings) != nil {
 		return Bindings{}
 	}
@@ -160,7 +174,10 @@ func (r *Replica) mergeBindings(keys *keyRange, name sharing.WriteName, bindings
 	shard := r.lockBindings(writeID)
 	defer shard.mutex.Unlock()
 	// Erasure removes the item first, and then the bindings with the range locked.
-	stored := r.GetBindings(writeID)
+	stored, err := r.loadBindings(writeID)
+	if err != nil {
+		return Bindings{}, err
+	}
 	merged := stored.Merge(bindings, current)
 	if !hasItem || !merged.Covers(stored) {
 		if state, err := r.loadKey(keys, key); err != nil || !isValid(&state.record) {
@@ -174,7 +191,6 @@ func (r *Replica) mergeBindings(keys *keyRange, name sharing.WriteName, bindings
 	if *entry = (recentBindings{writeID, merged}); merged == stored {
 		return merged, nil
 	}
-	var err error
 	codec.UseEncoding(
 		&entry.bindings,
 		func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) },

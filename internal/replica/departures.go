@@ -25,7 +25,7 @@ type Departure struct {
 
 // addDeparture must be called with the range of key locked.
 func (r *Replica) addDeparture(key placement.KeyID, writeID sharing.WriteID) {
-	if !r.HasItem(writeID) {
+	if !r.isItemStored(writeID) {
 		r.retireWrite(key, writeID)
 		return
 	}

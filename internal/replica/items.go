@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -16,16 +17,43 @@ import (
 var (
 	errMisplacedItem = errors.New("item does not belong to this node's position")
 	errSecondSlot    = errors.New("node holds another slot of the write")
+	errInvalidItem   = errors.New("stored item cannot be decoded")
 	errWrongDigest   = errors.New("item differs from the writer's digest")
 )
 
-// HasItem reports whether the node stores an item of writeID.
+// HasItem reports whether the node stores an item of writeID that is not known to be
+// unreadable. It does not read the disk, so it cannot justify the erasure of another copy.
 func (r *Replica) HasItem(writeID sharing.WriteID) bool {
+	return r.Storage.HasIntact(TableItems, store.ID(writeID))
+}
+
+// isItemStored is [Replica.HasItem], but is also true for an unreadable item.
+func (r *Replica) isItemStored(writeID sharing.WriteID) bool {
 	return r.Storage.Has(TableItems, store.ID(writeID))
 }
 
-// GetItem returns the node's item of writeID. It removes an unreadable item, so
-// that repair replaces it.
+// VerifyItem reads the item of writeID into buffer, and reports whether it matches its writer's digest.
+func (r *Replica) VerifyItem(key placement.KeyID, writeID sharing.WriteID, buffer []byte) bool {
+	item, isPresent := r.ReadItem(key, writeID, buffer)
+	if !isPresent {
+		return false
+	}
+	defer clear(item.Data)
+	return item.MatchesDigest()
+}
+
+// isTransient reports whether err is a read error that is not proved permanent.
+func isTransient(err error) bool {
+	return errors.Is(err, store.ErrUnreadable) && !errors.Is(err, store.ErrCorrupt)
+}
+
+// isItemCorrupt reports whether an error of loadItem proves that the item was read and is invalid.
+func isItemCorrupt(err error) bool {
+	return errors.Is(err, errInvalidItem) || errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrUnreadable)
+}
+
+// GetItem returns the node's item of writeID. It removes a corrupt item, keeps an
+// unreadable one, and requests the repair of either.
 func (r *Replica) GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool) {
 	return r.ReadItem(key, writeID, nil)
 }
@@ -36,11 +64,20 @@ func (r *Replica) ReadItem(key placement.KeyID, writeID sharing.WriteID, buffer 
 	return item, err == nil && item.Key == key
 }
 
-// readItem is loadItem, and removes an unreadable item.
+// readItem is loadItem with the effects of [Replica.GetItem].
 func (r *Replica) readItem(key placement.KeyID, writeID sharing.WriteID, options store.ReadOptions) (*register.Item, error) {
 	item, err := r.loadItem(writeID, options)
-	if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrNotCached) {
-		_ = r.deleteItem(key, writeID) // The next read retries.
+	if isItemCorrupt(err) {
+		// The next read retries after an error.
+		_ = r.trackItem(key, func(state *keyState) error {
+			// Repair may have replaced the item since the read.
+			if _, err := r.loadItem(writeID, store.ReadOptions{}); !isItemCorrupt(err) {
+				return nil
+			}
+			return r.deleteItem(state, writeID)
+		})
+	}
+	if isItemCorrupt(err) || errors.Is(err, store.ErrUnreadable) {
 		r.OnItemLoss(key)
 	}
 	return item, err
@@ -60,7 +97,10 @@ func (r *Replica) decodeItem(writeID sharing.WriteID, data []byte) (*register.It
 	if err == nil && !item.IsShare() {
 		item.Data, err = r.Pieces.OpenPiece(writeID[:], item.Data)
 	}
-	return item, err
+	if err != nil {
+		return nil, errors.Join(errInvalidItem, err)
+	}
+	return item, nil
 }
 
 // addItem stores item unless the node already has it.
@@ -84,6 +124,9 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 			return errWrongDigest
 		}
 		return nil
+	}
+	if isTransient(err) && !state.record.Committed.State.IsCurrent(item.WriteID) {
+		return err // The stored item may be intact, and may have another slot.
 	}
 	stored := *item
 	if !item.IsShare() {
@@ -165,43 +208,53 @@ func (r *Replica) AddRebuiltItem(item *register.Item) error {
 
 // RemoveItem erases a spare's copy of an item that its home holds.
 func (r *Replica) RemoveItem(key placement.KeyID, writeID sharing.WriteID) error {
-	if r.isItemOfOtherKey(key, writeID) {
-		return errMisplacedItem
+	if isForeign, err := r.isItemOfOtherKey(key, writeID); err != nil || isForeign {
+		return cmp.Or(err, errMisplacedItem)
 	}
-	return r.deleteItem(key, writeID)
+	return r.trackItem(key, func(state *keyState) error { return r.deleteItem(state, writeID) })
 }
 
-// deleteItem removes an item that may be current.
-func (r *Replica) deleteItem(key placement.KeyID, writeID sharing.WriteID) error {
-	return r.trackItem(key, func(state *keyState) error {
-		if !r.HasItem(writeID) {
-			return nil
-		}
-		err := r.Storage.Delete(TableItems, store.ID(writeID))
-		if err == nil {
-			r.summarizeItemChange(state, writeID)
-		}
-		return err
-	})
+// deleteItem removes an item that may be current. The caller has locked state.
+func (r *Replica) deleteItem(state *keyState, writeID sharing.WriteID) error {
+	if !r.isItemStored(writeID) {
+		return nil
+	}
+	err := r.Storage.Delete(TableItems, store.ID(writeID))
+	if err == nil {
+		r.summarizeItemChange(state, writeID)
+	}
+	return err
 }
 
 // isItemOfOtherKey guards each erasure. A writer chooses the write IDs in the
 // states of its own paths, so such a state can name the write of another path.
-func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID) bool {
+// It fails after a transient read error.
+func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID) (bool, error) {
 	scratch := acquireScratch()
 	defer releaseScratch(scratch)
 	data, err := r.Storage.Read(TableItems, store.ID(writeID), store.ReadOptions{Buffer: scratch.buffer[:]})
 	defer clear(data)
+	if isTransient(err) {
+		return false, err
+	}
 	var item register.Item
-	return err == nil && codec.Decode(data, &item) == nil && item.Key != key
+	return err == nil && codec.Decode(data, &item) == nil && item.Key != key, nil
+}
+
+// RescanItem classifies an item that has become readable, which [Replica.ScanItems] may have skipped.
+func (r *Replica) RescanItem(writeID sharing.WriteID) {
+	if item, err := r.loadItem(writeID, store.ReadOptions{}); err == nil {
+		r.classifyScannedItem(item)
+	}
 }
 
 // ScanItems classifies the stored items. It finds what was undecided or retired
-// before a restart, and removes unreadable items, whose number it returns.
+// before a restart, and removes corrupt items, whose number it returns.
 func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 	var removedCount atomic.Int64
 	// Half of the processors remain for requests.
 	options := store.VisitOptions{WorkerCount: min(runtime.GOMAXPROCS(0)/2, maxOpenWorkerCount), IsBackground: true}
+	options.SkipsUnreadable = true
 	err := r.Storage.VisitValues(ctx, TableItems, options, func(id store.ID, data []byte, err error) error {
 		defer clear(data)
 		var item *register.Item
@@ -209,12 +262,7 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 			item, err = r.decodeItem(sharing.WriteID(id), data)
 		}
 		if err == nil {
-			clear(item.Data)
-			// A record that cannot be read has already stopped the replica.
-			_ = r.trackItem(item.Key, func(state *keyState) error {
-				r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
-				return nil
-			})
+			r.classifyScannedItem(item)
 		} else if r.Storage.Delete(TableItems, id) == nil {
 			removedCount.Add(1)
 		}
@@ -222,4 +270,13 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 	})
 	r.hasScannedItems.Store(err == nil)
 	return int(removedCount.Load()), err
+}
+
+func (r *Replica) classifyScannedItem(item *register.Item) {
+	clear(item.Data)
+	// A record that cannot be read has already stopped the replica.
+	_ = r.trackItem(item.Key, func(state *keyState) error {
+		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
+		return nil
+	})
 }

@@ -33,6 +33,7 @@ type Storage interface {
 	Read(table store.Table, id store.ID, options store.ReadOptions) ([]byte, error)
 	Count(table store.Table) int
 	Has(table store.Table, id store.ID) bool
+	HasIntact(table store.Table, id store.ID) bool
 	HasEach(table store.Table, ids []store.ID, results []bool)
 	Prefetch(table store.Table, ids []store.ID)
 	ReadAhead(ctx context.Context, table store.Table, ids []store.ID)
@@ -70,7 +71,7 @@ type Options struct {
 	OnCommit func(key placement.KeyID, stripe Stripe, isNotice bool)
 	// OnStripeChange, if set, reports a change of a key's committed value or bindings.
 	OnStripeChange func(key placement.KeyID)
-	// OnItemLoss reports that a stored item of key was unreadable and is removed.
+	// OnItemLoss reports that a stored item of key is unreadable, or was corrupt and is removed.
 	OnItemLoss func(key placement.KeyID)
 	// OnRecordLoss reports an unreadable record. The replica has stopped serving,
 	// and the node must restart, because it may have lost a vote.
@@ -167,11 +168,14 @@ func Open(options Options) (*Replica, error) {
 	return r, nil
 }
 
-// indexRecord adds a record to the digests. It removes an unreadable
+// indexRecord adds a record to the digests. It removes a corrupt
 // record, which catch-up then restores.
 func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byte, readError error) error {
 	if readError != nil {
-		return errors.Join(r.SetComplete(false), r.Storage.Delete(TableRecords, id))
+		if err := r.SetComplete(false); err != nil {
+			return err
+		}
+		return r.Storage.Delete(TableRecords, id)
 	}
 	key := placement.KeyID(id)
 	scratch := acquireScratch()

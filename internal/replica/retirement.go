@@ -87,8 +87,9 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 }
 
 func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err error) {
-	mayErase := !r.isItemOfOtherKey(key, writeID)
-	if mayErase && r.HasItem(writeID) {
+	isForeign, err := r.isItemOfOtherKey(key, writeID)
+	mayErase := err == nil && !isForeign
+	if mayErase && r.isItemStored(writeID) {
 		err = r.Storage.Delete(TableItems, store.ID(writeID))
 	}
 	keys := r.lockRange(key)

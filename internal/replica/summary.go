@@ -102,8 +102,8 @@ func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool)
 // summarizeCommit replaces previous with current in the summary.
 func (r *Replica) summarizeCommit(keys *keyRange, key placement.KeyID, previous, current *register.Value) {
 	stripe, isHeld := r.findStripe(previous)
-	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe, r.HasItem(stripe.WriteID))
-	if stripe, isHeld = r.findStripe(current); wasIrregular != (isHeld && r.isIrregular(key, &stripe, r.HasItem(stripe.WriteID))) {
+	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe, r.isItemStored(stripe.WriteID))
+	if stripe, isHeld = r.findStripe(current); wasIrregular != (isHeld && r.isIrregular(key, &stripe, r.isItemStored(stripe.WriteID))) {
 		keys.toggleIrregular(key)
 	}
 }

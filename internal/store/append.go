@@ -137,6 +137,9 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 	s.queuedBytes += int(header.getEncodedSize())
 	active.records = append(active.records, appended)
 	s.applyRecord(active, &appended)
+	if !header.isCommitMarker() {
+		delete(s.suspects, recordKey{header.table, header.id})
+	}
 	s.hasRecentAppend = true
 	if s.lazySyncTimer == nil {
 		s.lazySyncTimer = time.AfterFunc(lazySyncDelay, s.handleLazySyncTimeout)

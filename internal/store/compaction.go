@@ -12,6 +12,9 @@ import (
 // disk time for which a commit queues behind compaction.
 const stepsPerSmallSegment = 2
 
+// readRetryInterval separates the attempts to compact a segment with unreadable bytes.
+const readRetryInterval = 5 * time.Second
+
 // runCompactor sleeps until a segment is due for compaction.
 func (s *Store) runCompactor() {
 	for s.lifetime.Err() == nil {
@@ -26,10 +29,12 @@ func (s *Store) runCompactor() {
 		var timeout <-chan time.Time
 		switch {
 		case isSealed:
-			err := s.compactSegments(victims)
-			if errors.Is(err, ErrFull) {
+			switch err := s.compactSegments(victims); {
+			case errors.Is(err, ErrFull):
 				s.sleepFor(spaceRetryInterval)
-			} else if err != nil && s.lifetime.Err() == nil && !errors.Is(err, ErrClosed) {
+			case errors.Is(err, ErrUnreadable):
+				s.options.Logger.Debug("compaction is postponed", "error", err)
+			case err != nil && s.lifetime.Err() == nil && !errors.Is(err, ErrClosed):
 				s.stopWithError(err)
 			}
 			continue
@@ -87,7 +92,11 @@ func (s *Store) moveRecords(victims []victim) error {
 		defer outputBufferPool.Put(created.memory)
 	}
 	for index := 0; index < len(victims) && err == nil; index++ {
-		err = s.copyRecords(&victims[index], outputs)
+		if err = s.copyRecords(&victims[index], outputs); errors.Is(err, ErrUnreadable) {
+			s.mutex.Lock()
+			victims[index].retryTime = time.Now().Add(readRetryInterval)
+			s.mutex.Unlock()
+		}
 	}
 	outputs = slices.DeleteFunc(outputs, (*output).isEmpty)
 	for index := 0; index < len(outputs) && err == nil; index++ {
@@ -113,12 +122,17 @@ func (s *Store) copyRecords(source *victim, outputs []*output) error {
 	if err != nil {
 		return err
 	}
-	reader := segmentReader{file: source.file, size: source.size}
+	reader := s.createReader(source.segment)
 	isNeeded := func(r *record) bool { return !r.isTombstone || r.deletionSegment > source.horizon }
+	var readError error
 	for group := range s.selectCurrentRecords(source.segment, records, isNeeded) {
 		s.options.Gate.RunEach(len(group), func(index int) {
 			if original := &group[index]; err == nil {
 				err = outputs[s.getClass(&original.recordHeader)].appendCopy(source.segment, &reader, original)
+				if errors.Is(err, ErrUnreadable) {
+					s.markUnreadable(source.segment, original)
+					readError, err = err, nil // One attempt finds all unreadable records.
+				}
 			}
 		})
 		for _, target := range outputs {
@@ -130,7 +144,7 @@ func (s *Store) copyRecords(source *victim, outputs []*output) error {
 			return err
 		}
 	}
-	return nil
+	return readError
 }
 
 // runStep flushes target. Unless compaction is urgent, it then pauses for as long as the step took.

@@ -247,13 +247,17 @@ func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func TestUnreadablePageLosesOnlyItsRecords(t *testing.T) {
+	synctest.Test(t, testUnreadablePageLosesOnlyItsRecords)
+}
+
+func testUnreadablePageLosesOnlyItsRecords(t *testing.T) {
 	const valueSize = 1024 - recordOverhead
 	fs := storetest.NewFS()
 	s := openStore(t, store.Options{Directory: "/data", FS: fs})
 	for number := range 12 {
 		putDurably(t, s, number, makeValue(number, valueSize))
 	}
-	s = openStore(t, store.Options{Directory: "/data", FS: badSectorFS{fs.LosePower(nil)}})
+	s = openAfterBadSectorDelay(t, store.Options{Directory: "/data", FS: badSectorFS{fs.LosePower(nil)}})
 	for number := range 12 {
 		if number/4 == 1 {
 			requireGetError(t, s, number, store.ErrNotFound)

@@ -82,7 +82,7 @@ func FuzzScanSegment(f *testing.F) {
 	f.Add(encoded)
 	f.Add(encoded[:headerSize+2])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		result, err := scanSegment(bytesFile{data: data}, target.cipher, int64(len(data)))
+		result, err := scanSegment(&segmentReader{file: bytesFile{data: data}, size: int64(len(data))}, target.cipher)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -124,12 +124,6 @@ func openOSFile(path string, flags int) (File, error) {
 	return osFile{file}, nil
 }
 
-func (f osFile) DropCache() error {
-	return f.RunSystemCall("fadvise", func(descriptor int) error {
-		return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
-	})
-}
-
 func (f osFile) AllocateSpace(offset, size int64) error {
 	return f.RunSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, size) })
 }

@@ -9,13 +9,15 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"sharevault/internal/diskio"
 )
 
 // Open locks the directory, creating it if needed, and rebuilds the index. It
 // tolerates a torn tail and damaged records. With a wrong node key it returns
-// [ErrWrongKey] and changes no file.
+// [ErrWrongKey] and changes no file. After [ErrUnreadable], the caller should try
+// again in the same process: a sector that stays unreadable then counts as damage.
 func Open(options Options) (*Store, error) { return openStore(options, false) }
 
 // OpenReadOnly opens an existing directory for offline recovery and changes no
@@ -41,6 +43,8 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		pacer:           newSyncPacer(),
 		compactorSignal: make(chan struct{}, 1),
 		segments:        make(map[segmentNumber]*segment),
+		suspects:        make(map[recordKey]bool),
+		createProbe:     newProbeFactory(options.FS),
 		handles:         make([]*segment, 1),
 	}
 	if err := s.lockDirectory(); err != nil {
@@ -152,7 +156,7 @@ func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, er
 		return err
 	}
 	records, err := loadSummary()
-	if diskio.IsDescriptorError(err) {
+	if diskio.IsDescriptorError(err) || err != nil && !s.isSummaryLost(err) {
 		return err
 	}
 	hasSummary := err == nil
@@ -172,7 +176,10 @@ func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, er
 		return nil
 	}
 	current.records = records
-	if !s.isReadOnly {
+	if !current.retryTime.IsZero() {
+		// Without truncation and a summary, the next Open attempts the unreadable pages again.
+		current.isSealed = true
+	} else if !s.isReadOnly {
 		s.finishSegment(current)
 	}
 	return nil
@@ -191,9 +198,14 @@ func (s *Store) recoverRecords(source *segment) ([]record, error) {
 			return nil, err
 		}
 	}
-	result, err := scanSegment(source.file, source.cipher, source.fileSize)
+	reader := s.createScanReader(source, source.fileSize)
+	result, err := scanSegment(reader, source.cipher)
 	if err != nil {
 		return nil, err
+	}
+	if reader.damagedPageCount > 0 {
+		// An unreadable page may hold acknowledged records, also after the last readable one.
+		result.damagedCount, source.retryTime = max(result.damagedCount, 1), time.Now().Add(s.options.ErasureDelay)
 	}
 	s.statistics.DamagedRecordCount += result.damagedCount
 	if result.damagedCount > 0 && source.rewriteTime.IsZero() {

@@ -196,6 +196,9 @@ func (s *Store) publishCopies(owner *segment, copies []record, origins []locatio
 			s.countRecord(owner, copied)
 		} else if current, _ := s.tables[copied.table].findLocation(copied.id); current == origins[index] {
 			s.applyRecord(owner, copied)
+			if copied.isCorrupt {
+				s.addSuspect(recordKey{copied.table, copied.id})
+			}
 		} else {
 			s.countRecord(owner, copied)
 			owner.rewriteTime = s.getErasureDeadline(owner)

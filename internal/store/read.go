@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"sharevault/internal/diskio"
 )
 
 // ReadOptions modify [Store.Read].
@@ -30,9 +32,14 @@ func (s *Store) Read(table Table, id ID, options ReadOptions) ([]byte, error) {
 	if err := checkTable(table); err != nil {
 		return nil, err
 	}
-	var failedSource *segment
-	var failedLocation location
-	var readError error
+	value, _, _, err := s.readCurrentValue(table, id, options)
+	return value, err
+}
+
+// readCurrentValue also returns the location of a record that is corrupt or unreadable.
+func (s *Store) readCurrentValue(
+	table Table, id ID, options ReadOptions,
+) (value []byte, failedSource *segment, failedLocation location, err error) {
 	for {
 		s.mutex.Lock()
 		current, exists := s.tables[table].findLocation(id)
@@ -40,29 +47,38 @@ func (s *Store) Read(table Table, id ID, options ReadOptions) ([]byte, error) {
 			isClosed := s.isClosed
 			s.mutex.Unlock()
 			if isClosed {
-				return nil, ErrClosed
+				return nil, nil, location{}, ErrClosed
 			}
-			return nil, ErrNotFound
+			return nil, nil, location{}, ErrNotFound
 		}
 		source := s.handles[current.segment]
 		file, encoded := source.file, s.copyQueuedRecord(options.Buffer, source, current)
+		hasFailed := source == failedSource && current == failedLocation
+		if hasFailed && errors.Is(err, ErrUnreadable) {
+			s.addSuspect(recordKey{table, id})
+		}
 		s.mutex.Unlock()
-		if source == failedSource && current == failedLocation {
-			return nil, fmt.Errorf("%w: segment %d, offset %d: %w", ErrCorrupt, source.number, current.offset, readError)
-		}
-		if readError = nil; encoded == nil {
-			encoded, readError = readRecord(file, current, options)
-		}
-		if readError == nil {
-			var value []byte
-			if value, readError = source.cipher.openValue(encoded, current.offset); readError == nil {
-				return value, nil
+		if hasFailed {
+			kind := ErrUnreadable
+			if s.isDamage(err) {
+				kind = ErrCorrupt
 			}
-		} else if errors.Is(readError, ErrNotCached) {
-			return nil, readError
+			err = fmt.Errorf("%w: segment %d, offset %d: %w", kind, source.number, current.offset, err)
+			return nil, source, current, err
+		}
+		if err = nil; encoded == nil {
+			encoded, err = readRecord(file, current, options)
+			err = s.newCheckedReader(file, source.logPath).ClassifyResult(int64(current.offset), len(encoded), err)
+		}
+		if err == nil {
+			if value, err = source.cipher.openValue(encoded, current.offset); err == nil {
+				return value, nil, location{}, nil
+			}
+		} else if errors.Is(err, ErrNotCached) {
+			return nil, nil, location{}, err
 		}
 		// Compaction may have moved the record and closed the file, so only a
-		// failure at the record's current location is corruption.
+		// failure at the record's current location counts.
 		failedSource, failedLocation = source, current
 	}
 }
@@ -75,6 +91,27 @@ func readRecord(file File, at location, options ReadOptions) (encoded []byte, er
 		_, err = file.ReadAt(encoded, int64(at.offset))
 	}
 	return encoded, err
+}
+
+// isDamage reports whether err, from reading or authenticating bytes, proves them lost. A
+// read-only store erases nothing, so it reads around every I/O error.
+func (s *Store) isDamage(err error) bool {
+	return s.isReadOnly || !errors.Is(err, ErrUnreadable) || errors.Is(err, diskio.ErrBadSector)
+}
+
+func (s *Store) newCheckedReader(file File, path string) diskio.CheckedReader {
+	return diskio.CheckedReader{File: file, Path: path, CreateProbe: s.createProbe}
+}
+
+// newProbeFactory returns the [diskio.CheckedReader.CreateProbe] of fileSystem.
+func newProbeFactory(fileSystem FS) func(path string) (diskio.ProbeFile, error) {
+	return func(path string) (diskio.ProbeFile, error) {
+		file, err := fileSystem.CreateFile(path)
+		if err == nil {
+			_ = fileSystem.RemoveFile(path) // The next probe reuses a file that remains.
+		}
+		return file, err
+	}
 }
 
 // copyQueuedRecord returns nil if the record is no longer queued. The caller holds mutex.

@@ -31,7 +31,7 @@ type recordHeader struct {
 	// before this record was written.
 	isBatchStart bool
 	// isCorrupt marks an empty value with an invalid tag. Compaction uses it to
-	// carry a corrupt record forward until Scrub reports it.
+	// carry a corrupt record forward until CheckSuspects or Scrub reports it.
 	isCorrupt bool
 }
 
@@ -56,6 +56,12 @@ func (r *record) getEndOffset() int64 { return int64(r.offset) + int64(r.getEnco
 
 func (r *record) getLocation(owner *segment) location {
 	return location{segment: owner.handle, offset: r.offset, size: r.getEncodedSize()}
+}
+
+// getRecord returns the record of the value of key at l.
+func (l location) getRecord(key recordKey) record {
+	valueSize := l.size - uint32(headerSize) - tagSize
+	return record{recordHeader{table: key.table, id: key.id, valueSize: valueSize}, l.offset}
 }
 
 // appendHeader appends the plaintext of h. Its size is fixed, so that a scan can

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"syscall"
 )
 
 const (
@@ -13,12 +12,23 @@ const (
 )
 
 // segmentReader reads a segment file at ascending offsets through a buffer.
-// Unreadable and missing bytes read as zeros, which fail authentication.
+// Bytes beyond the end of the file read as zeros, which fail authentication.
 type segmentReader struct {
-	file         File
+	file         io.ReaderAt
 	size         int64 // limits the read-ahead
 	buffer       []byte
 	bufferOffset int64
+	// failedPages lists the unreadable parts of buffer.
+	failedPages []failedPage
+	// isDamage, if set, selects the errors whose pages read as zeros. damagedPageCount counts those.
+	isDamage         func(error) bool
+	damagedPageCount int64
+}
+
+// failedPage is a range of file offsets within one page, and the error of reading it.
+type failedPage struct {
+	start, end int64
+	err        error
 }
 
 // readBytes returns a slice that is valid until the next call.
@@ -26,28 +36,42 @@ func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 	if offset < r.bufferOffset || offset+int64(size) > r.bufferOffset+int64(len(r.buffer)) {
 		bufferSize := max(size, int(min(readAheadSize, r.size-offset)))
 		r.buffer, r.bufferOffset = slices.Grow(r.buffer[:0], bufferSize)[:bufferSize], offset
-		if err := r.fillBuffer(); err != nil {
-			r.buffer = nil
-			return nil, err
+		r.fillBuffer()
+	}
+	for _, page := range r.failedPages {
+		if page.start < offset+int64(size) && offset < page.end {
+			return nil, page.err
 		}
 	}
 	return r.buffer[offset-r.bufferOffset:][:size], nil
 }
 
-func (r *segmentReader) fillBuffer() error {
-	for start := 0; start < len(r.buffer); {
-		count, err := r.file.ReadAt(r.buffer[start:], r.bufferOffset+int64(start))
-		clear(r.buffer[start+count:])
-		if err == nil || errors.Is(err, io.EOF) {
-			break
-		}
-		if !errors.Is(err, syscall.EIO) {
-			return err
-		}
-		start += count
-		start += pageSize - int((r.bufferOffset+int64(start))%pageSize)
+// fillBuffer reads page by page after an error, so that a page affects only its own records.
+func (r *segmentReader) fillBuffer() {
+	r.failedPages = r.failedPages[:0]
+	bufferEnd := r.bufferOffset + int64(len(r.buffer))
+	if r.fillRange(r.bufferOffset, bufferEnd) == nil {
+		return
 	}
-	return nil
+	for start := r.bufferOffset; start < bufferEnd; {
+		end := min(start-start%pageSize+pageSize, bufferEnd)
+		if err := r.fillRange(start, end); err != nil && r.isDamage != nil && r.isDamage(err) {
+			r.damagedPageCount++
+		} else if err != nil {
+			r.failedPages = append(r.failedPages, failedPage{start, end, err})
+		}
+		start = end
+	}
+}
+
+// fillRange reads the file offsets from start to end into the buffer, and zeroes what it could not read.
+func (r *segmentReader) fillRange(start, end int64) error {
+	target := r.buffer[start-r.bufferOffset : end-r.bufferOffset]
+	count, err := r.file.ReadAt(target, start)
+	if clear(target[count:]); errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 // readValue returns the value of r, valid until the next call, and whether it is
@@ -85,21 +109,20 @@ type scanResult struct {
 	damagedCount int64
 }
 
-// scanSegment finds the records in the first size bytes of file, and resumes
+// scanSegment finds the records in the first reader.size bytes, and resumes
 // after damage at the next offset that has an authentic header.
 //
 // Damage that precedes the start of a batch was durable, so it is bit rot and
 // affects only its own records. Damage in the last batch is a torn write, and
 // the records after it are discarded so that the log remains a prefix.
-func scanSegment(file File, c recordCipher, size int64) (scanResult, error) {
+func scanSegment(reader *segmentReader, c recordCipher) (scanResult, error) {
 	var (
 		result       scanResult
 		scratch      headerScratch
-		reader       = segmentReader{file: file, size: size}
 		previousEnd  int64
 		batchDamages int64 // since the last batch start
 	)
-	for offset := int64(0); offset+int64(headerSize) <= size && offset < maxSegmentSize; {
+	for offset := int64(0); offset+int64(headerSize) <= reader.size && offset < maxSegmentSize; {
 		encoded, err := reader.readBytes(offset, headerSize)
 		if err != nil {
 			return result, err

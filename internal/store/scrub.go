@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -15,7 +17,9 @@ import (
 
 // Scrub authenticates every current record that was durable before the call, and
 // every summary. It deletes each corrupt record and then calls onCorrupt, which
-// may use the store. bytesPerSecond limits the read rate; 0 means no limit.
+// may use the store. It leaves unreadable records, and the corrupt ones that compaction
+// moves meanwhile, to [Store.CheckSuspects]. An unreadable segment does not end it,
+// but makes it return [ErrUnreadable]. bytesPerSecond limits the read rate; 0 means no limit.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(Table, ID)) error {
 	limiter := rate.NewLimiter(rate.Inf, readAheadSize+maxRecordSize)
 	if bytesPerSecond > 0 {
@@ -28,25 +32,33 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(
 	if err != nil {
 		return err
 	}
+	var readError error
 	for _, current := range segments {
 		if err := s.scrubSegment(ctx, current, limiter, onCorrupt); err != nil {
 			s.mutex.Lock()
 			isRemoved := s.segments[current.number] == nil
 			s.mutex.Unlock()
 			// Compaction has authenticated the values of a segment that it removed.
-			if !isRemoved || ctx.Err() != nil {
+			if !isRemoved && errors.Is(err, ErrUnreadable) {
+				readError = err
+			} else if !isRemoved || ctx.Err() != nil {
 				return err
 			}
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), readError)
+}
+
+// createScanReader returns a reader of the first size bytes of source, in which bad sectors read as zeros.
+func (s *Store) createScanReader(source *segment, size int64) *segmentReader {
+	return &segmentReader{file: s.newCheckedReader(source.file, source.logPath), size: size, isDamage: s.isDamage}
 }
 
 // createReader returns a reader of the durable part of source.
 func (s *Store) createReader(source *segment) segmentReader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	reader := segmentReader{file: source.file, size: source.size}
+	reader := segmentReader{file: s.newCheckedReader(source.file, source.logPath), size: source.size}
 	if i := slices.IndexFunc(s.queue, func(queued *batch) bool { return queued.segment == source }); i >= 0 {
 		reader.size = s.queue[i].offset
 	}
@@ -76,6 +88,10 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 			}
 		}
 		isAuthentic, err := reader.verifyRecord(source.cipher, current)
+		if errors.Is(err, ErrUnreadable) {
+			s.markUnreadable(source, current)
+			continue
+		}
 		if err == nil && !isAuthentic {
 			err = s.deleteCorruptRecord(source, current, onCorrupt)
 		}
@@ -125,7 +141,10 @@ func (s *Store) listRecords(ctx context.Context, source *segment) ([]record, err
 	if isObsolete {
 		return nil, nil
 	}
-	result, err := scanSegment(source.file, source.cipher, source.size)
+	if !s.isSummaryLost(summaryError) {
+		return nil, fmt.Errorf("%w: summary of segment %d: %w", ErrUnreadable, source.number, summaryError)
+	}
+	result, err := scanSegment(s.createScanReader(source, source.size), source.cipher)
 	if err != nil {
 		return nil, err
 	}
@@ -151,8 +170,7 @@ func (s *Store) listIndexedRecords(source *segment) (records []record) {
 			s.mutex.Lock()
 			for _, id := range s.tables[table].listIDs(uint16(prefix)) {
 				if at, _ := s.tables[table].findLocation(id); s.handles[at.segment] == source {
-					header := recordHeader{table: table, id: id, valueSize: at.size - uint32(headerSize) - tagSize}
-					records = append(records, record{header, at.offset})
+					records = append(records, at.getRecord(recordKey{table, id}))
 				}
 			}
 			s.mutex.Unlock()

@@ -104,6 +104,8 @@ type segment struct {
 	// rewriteTime is when compaction of the segment is due. It is zero unless the
 	// segment has obsolete values, a corrupt summary or a previous node key.
 	rewriteTime time.Time
+	// retryTime postpones compaction of a segment that has unreadable bytes.
+	retryTime time.Time
 }
 
 // newSegment derives the keys and key check of a segment. It performs no I/O.

@@ -39,8 +39,11 @@ const (
 var (
 	// ErrNotFound reports that the table has no record with the ID.
 	ErrNotFound = errors.New("record not found")
-	// ErrCorrupt reports a record that is unreadable or fails authentication.
+	// ErrCorrupt reports a record that fails authentication, or lies in a bad sector. The
+	// error of a bad sector matches [ErrUnreadable] too.
 	ErrCorrupt = errors.New("record is corrupt")
+	// ErrUnreadable reports an I/O error. The bytes may be intact, and a later read may succeed.
+	ErrUnreadable = diskio.ErrUnreadable
 	// ErrNotCached reports a read that [ReadOptions.IsCachedOnly] prevented.
 	ErrNotCached = diskio.ErrNotCached
 	// ErrFull reports a write that was rejected without effect and may be retried.
@@ -95,6 +98,8 @@ type Statistics struct {
 	// DamagedRecordCount is a lower bound on the damaged records that Open found.
 	// Open verifies only segments without a summary; Scrub verifies all.
 	DamagedRecordCount int64
+	// UnreadableRecordCount is the number of current records whose last read failed.
+	UnreadableRecordCount int
 	// CompactedBytes is the size of the records that compaction copied since Open.
 	CompactedBytes int64
 	// IsDiskFull is true while Put fails for lack of disk space.
@@ -107,6 +112,7 @@ type Statistics struct {
 type Store struct {
 	options       Options
 	directoryLock io.Closer
+	createProbe   func(path string) (diskio.ProbeFile, error)
 
 	writerSignal    chan struct{}
 	pacer           *syncPacer
@@ -133,11 +139,12 @@ type Store struct {
 	queue             []*batch      // not yet durable, in log order
 	idleBatches       []*batch      // nil while the store is idle
 	queuedBytes       int
-	usedBytes         int64       // sum over segments
-	lazySyncTimer     *time.Timer // nil while the store is idle
-	hasRecentAppend   bool        // since lazySyncTimer last expired
-	statistics        Statistics  // DiskBytes is computed on demand
-	visitCount        int         // calls of VisitValues in progress
+	usedBytes         int64              // sum over segments
+	lazySyncTimer     *time.Timer        // nil while the store is idle
+	hasRecentAppend   bool               // since lazySyncTimer last expired
+	statistics        Statistics         // DiskBytes is computed on demand
+	visitCount        int                // calls of VisitValues in progress
+	suspects          map[recordKey]bool // true once reported as unreadable
 	isReadOnly        bool
 	isClosed          bool
 	fatalError        error
@@ -225,6 +232,7 @@ func (s *Store) GetStatistics() Statistics {
 	defer s.mutex.Unlock()
 	statistics := s.statistics
 	statistics.IsOutOfDescriptors = s.descriptorWaiterCount.Load() > 0
+	statistics.UnreadableRecordCount = len(s.suspects)
 	for _, current := range s.segments {
 		statistics.DiskBytes += current.fileSize + current.summarySize
 	}

@@ -3,7 +3,10 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
+
+	"sharevault/internal/diskio"
 )
 
 // A summary file lists the records of a sealed segment, so that Open need not
@@ -62,14 +65,20 @@ func (s *Store) loadSummary(source *segment) (records []record, err error) {
 		return nil, errInvalidSummary
 	}
 	ciphertext := make([]byte, size)
-	if _, err := file.ReadAt(ciphertext, 0); err != nil {
+	if _, err := s.newCheckedReader(file, source.summaryPath).ReadAt(ciphertext, 0); err != nil {
 		return nil, err
 	}
 	plaintext, err := source.summaryCipher.Open(ciphertext[:0], nil, ciphertext, nil)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(errInvalidSummary, err)
 	}
 	return parseSummary(plaintext)
+}
+
+// isSummaryLost reports whether an error of loadSummary proves that a scan must replace the summary.
+func (s *Store) isSummaryLost(err error) bool {
+	return s.isReadOnly || errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalidSummary) ||
+		errors.Is(err, io.EOF) || errors.Is(err, diskio.ErrBadSector)
 }
 
 func (s *Store) saveSummary(target *segment, records []record, needsSync bool) error {

@@ -76,6 +76,10 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 			candidate.copiedBytes += current.tombstoneBytes
 			retainedBytes += current.tombstoneBytes
 		}
+		if s.isPostponed(current, now) {
+			nextRewriteTime = now.Add(readRetryInterval)
+			continue
+		}
 		if candidate.copiedBytes == 0 && current.isSealed {
 			candidate.horizon = horizon
 			return []victim{candidate}, time.Time{} // needs no space, so it works on a full disk
@@ -107,7 +111,7 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 	switch {
 	case earliest.segment != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentMarginPercent):
 		first = earliest
-	case hasExcess && retainedBytes > (s.usedBytes-s.statistics.LiveBytes)/2:
+	case hasExcess && oldest.segment != nil && retainedBytes > (s.usedBytes-s.statistics.LiveBytes)/2:
 		first = oldest // makes the retained tombstones removable
 	case hasExcess:
 		first = sparsest
@@ -115,13 +119,23 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 		first = mixed
 	case smallCount > maxSmallSegmentCount:
 		first = smallest
-	case earliest.segment != nil:
+	case earliest.segment != nil && nextRewriteTime.IsZero():
 		return nil, earliest.rewriteTime
 	}
 	if first.segment == nil {
-		return nil, time.Time{}
+		return nil, nextRewriteTime
 	}
 	return s.addMergeableSegments(first, candidates, smallCount > maxSmallSegmentCount), time.Time{}
+}
+
+// isPostponed reports whether compaction must keep candidate, because some of its bytes were unreadable.
+func (s *Store) isPostponed(candidate *segment, now time.Time) bool {
+	if !candidate.retryTime.IsZero() && !now.Before(candidate.retryTime) {
+		if candidate.retryTime = (time.Time{}); s.hasSuspect(candidate) {
+			candidate.retryTime = now.Add(readRetryInterval)
+		}
+	}
+	return !candidate.retryTime.IsZero()
 }
 
 // addMergeableSegments returns first and the short segments that share its outputs, which

@@ -23,6 +23,9 @@ type VisitOptions struct {
 	WorkerCount int
 	// IsBackground runs the visitor as a task of [Options.Gate].
 	IsBackground bool
+	// SkipsUnreadable leaves each unreadable record to [Store.CheckSuspects]. Otherwise, an
+	// [ErrUnreadable] ends the visit, unless it is also an [ErrCorrupt].
+	SkipsUnreadable bool
 }
 
 // VisitValues calls visit once for each record of table that no Put or Delete
@@ -50,8 +53,17 @@ func (s *Store) VisitValues(ctx context.Context, table Table, options VisitOptio
 	if options.IsBackground {
 		gate = s.options.Gate
 	}
+	visitReadable := func(id ID, value []byte, readError error) error {
+		switch {
+		case options.SkipsUnreadable && errors.Is(readError, ErrUnreadable), errors.Is(readError, ErrNotFound):
+			return nil
+		case readError != nil && !errors.Is(readError, ErrCorrupt):
+			return readError
+		}
+		return visit(id, value, readError)
+	}
 	for _, source := range segments {
-		workers.Go(func() error { return s.visitSegment(ctx, source, table, gate, visit) })
+		workers.Go(func() error { return s.visitSegment(ctx, source, table, gate, visitReadable) })
 	}
 	return workers.Wait()
 }
@@ -122,13 +134,7 @@ func (s *Store) visitRecord(source *segment, reader *segmentReader, visited *rec
 			return visit(visited.id, value, nil)
 		}
 	}
-	// The record is queued, corrupt or superseded, and Get distinguishes these.
+	// The record is queued, corrupt, unreadable or superseded, and Get distinguishes these.
 	value, err := s.Get(visited.table, visited.id)
-	switch {
-	case errors.Is(err, ErrNotFound):
-		return nil
-	case err != nil && !errors.Is(err, ErrCorrupt):
-		return err
-	}
 	return visit(visited.id, value, err)
 }
