@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -130,7 +132,8 @@ func (c *Client) requestVoters(ctx context.Context) error {
 		hasState = hasState || len(status.Voters) > 0
 	}
 	if !hasState {
-		return c.callAnyServer(ctx, 1, bootstrapPath, members, &struct{}{})
+		iterateFirstAddress := func(context.Context) iter.Seq[string] { return slices.Values(c.addresses[:1]) }
+		return c.callAnyServer(ctx, iterateFirstAddress, bootstrapPath, members, &struct{}{})
 	}
 	if !slices.ContainsFunc(statuses, func(status ServerStatus) bool { return !status.HasVoters(members) }) {
 		return nil
@@ -175,29 +178,56 @@ func (c *Client) callLeader(ctx context.Context, path string, request, reply any
 	if len(c.addresses) == 0 {
 		return fmt.Errorf("%w: map_service_addresses is empty", ErrUnavailable)
 	}
-	return c.callAnyServer(ctx, len(c.addresses), path, request, reply)
+	return c.callAnyServer(ctx, c.iterateLeaderCandidates, path, request, reply)
 }
 
-// callAnyServer repeats request at the first serverCount addresses, until one answers it or
-// operationTimeout has passed.
-func (c *Client) callAnyServer(ctx context.Context, serverCount int, path string, request, reply any) error {
+// iterateLeaderCandidates yields the client's addresses, and then those of the other voters that
+// they know. One of those leads while its replacement awaits [Client.ConfigureServers].
+func (c *Client) iterateLeaderCandidates(ctx context.Context) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		firstIndex := c.leaderIndex.Load()
+		addresses := slices.Concat(c.addresses[firstIndex:], c.addresses[:firstIndex])
+		for _, address := range addresses {
+			if !yield(address) {
+				return
+			}
+		}
+		for _, status := range c.ListServers(ctx) {
+			for _, voter := range status.Voters {
+				if slices.Contains(addresses, voter.Address) {
+					continue
+				}
+				if addresses = append(addresses, voter.Address); !yield(voter.Address) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// callAnyServer repeats request at the addresses that iterateAddresses yields, until one answers it
+// or operationTimeout has passed.
+func (c *Client) callAnyServer(ctx context.Context, iterateAddresses func(context.Context) iter.Seq[string], path string, request, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	failures := make([]error, serverCount)
-	for firstIndex := int(c.leaderIndex.Load()); ; {
-		for offset := range serverCount {
-			index := (firstIndex + offset) % serverCount
-			err := c.callServer(ctx, c.addresses[index], path, request, reply)
+	failures := map[string]error{}
+	for {
+		for address := range iterateAddresses(ctx) {
+			err := c.callServer(ctx, address, path, request, reply)
 			if _, isFinal := errors.AsType[*refusalError](err); err == nil || isFinal {
-				c.leaderIndex.Store(int64(index))
+				c.leaderIndex.Store(int64(max(slices.Index(c.addresses, address), 0)))
 				return err
 			}
-			if ctx.Err() == nil || failures[index] == nil {
-				failures[index] = err
+			if ctx.Err() == nil || failures[address] == nil {
+				failures[address] = err
 			}
 		}
 		if timing.SleepFor(ctx, retryDelay) != nil {
-			return fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(failures...))
+			var err error
+			for _, address := range slices.Sorted(maps.Keys(failures)) {
+				err = errors.Join(err, failures[address])
+			}
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
 }

@@ -155,6 +155,17 @@ func (s *Server) bootstrapService(members []Member) error {
 	return nil
 }
 
+// addVoter first connects to member. It counts toward the majority at once, so an unreachable
+// member could leave the service without a leader to remove it.
+func (s *Server) addVoter(member Member) error {
+	conn, err := s.layer.Dial(member.getRaftAddress(), attemptTimeout)
+	if err != nil {
+		return fmt.Errorf("%w: the leader %s cannot reach %s: %w", errInvalidRequest, s.self.Address, member.Address, err)
+	}
+	_ = conn.Close() // The handshake has shown that member is reachable.
+	return s.consensus.AddVoter(raft.ServerID(member.ID), member.getRaftAddress(), 0, raftTimeout).Error()
+}
+
 // setVoters changes one voter at a time. It adds first: all of members are
 // running, so a reachable majority remains after each step.
 func (s *Server) setVoters(members []Member) error {
@@ -164,7 +175,7 @@ func (s *Server) setVoters(members []Member) error {
 	voters, err := s.listVoters()
 	for _, member := range members {
 		if err == nil && !slices.Contains(voters, member) {
-			err = s.consensus.AddVoter(raft.ServerID(member.ID), member.getRaftAddress(), 0, raftTimeout).Error()
+			err = s.addVoter(member)
 		}
 	}
 	for _, voter := range voters {

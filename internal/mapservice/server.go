@@ -56,11 +56,12 @@ type Server struct {
 	self       Member
 	machine    *stateMachine
 	database   *raftboltdb.BoltStore
+	layer      *streamLayer
 	transport  *trackedTransport
 	consensus  *raft.Raft
 	httpServer *http.Server
 	denylist   *revocation.Denylist
-	// cancelPulls ends the goroutine of pulls, which runs pullRevocations.
+	// cancelPulls ends the goroutines of pulls, which run pullRevocations and stopConsensusOnFailure.
 	cancelPulls context.CancelFunc
 	pulls       sync.WaitGroup
 	// appliedTerm is the latest term in which this server, as the leader, has applied
@@ -82,6 +83,10 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	if err := s.openDatabase(options.DataDirectory); err != nil {
 		return nil, fmt.Errorf("open %s: %w", filepath.Join(options.DataDirectory, databaseFileName), err)
 	}
+	entries := checksumStore{s.database, s.machine.setFailure}
+	if err := entries.verifyEntries(); err != nil {
+		return nil, fmt.Errorf("verify %s: %w", filepath.Join(options.DataDirectory, databaseFileName), err)
+	}
 	if s.denylist, err = revocation.OpenDenylist(options.Credentials, filepath.Join(options.DataDirectory, revocation.DenylistFileName)); err != nil {
 		return nil, err
 	}
@@ -91,10 +96,10 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	layer := newStreamLayer(options.Credentials, s.self)
-	s.transport = &trackedTransport{NetworkTransport: raft.NewNetworkTransportWithLogger(layer, 2, raftTimeout, raftLogger)}
+	s.layer = newStreamLayer(options.Credentials, s.self)
+	s.transport = &trackedTransport{NetworkTransport: raft.NewNetworkTransportWithLogger(s.layer, 2, raftTimeout, raftLogger)}
 	config := newRaftConfig(s.self, cmp.Or(options.electionTimeout, defaultElectionTimeout), raftLogger)
-	if s.consensus, err = raft.NewRaft(config, s.machine, s.database, s.database, snapshots, s.transport); err != nil {
+	if s.consensus, err = raft.NewRaft(config, s.machine, entries, s.database, snapshots, s.transport); err != nil {
 		return nil, err
 	}
 	s.httpServer = &http.Server{
@@ -102,7 +107,7 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 
 		ReadHeaderTimeout: raftTimeout, IdleTimeout: time.Minute,
 		ErrorLog:     slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){raftProtocol: layer.serveConnection},
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){raftProtocol: s.layer.serveConnection},
 	}
 	listener := tls.NewListener(options.Listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		_ = options.Credentials.ReloadFiles() // The previous certificate stays after an error.
@@ -112,8 +117,18 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancelPulls = cancel
 	s.pulls.Go(func() { s.pullRevocations(ctx, options) })
+	s.pulls.Go(func() { s.stopConsensusOnFailure(ctx, options.Logger) })
 	options.Logger.Info("map server started", "id", s.self.ID, "address", s.self.Address)
 	return s, nil
+}
+
+// stopConsensusOnFailure keeps a server that cannot answer from leading. Its status names the failure.
+func (s *Server) stopConsensusOnFailure(ctx context.Context, logger *slog.Logger) {
+	select {
+	case <-ctx.Done():
+	case <-s.machine.usable.Done():
+		logger.Error("map server stopped voting", "error", errors.Join(context.Cause(s.machine.usable), s.consensus.Shutdown().Error()))
+	}
 }
 
 func newRaftConfig(self Member, electionTimeout time.Duration, logger hclog.Logger) *raft.Config {

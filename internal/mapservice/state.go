@@ -6,6 +6,7 @@
 package mapservice
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -75,20 +76,22 @@ func (*state) Release() {}
 // stateMachine implements [raft.FSM].
 type stateMachine struct {
 	current atomic.Pointer[state]
-	// failure is set by an undecodable entry. Skipping one would make servers
-	// diverge, so the machine then applies and answers nothing.
-	failure atomic.Pointer[error]
+	// usable ends at a damaged or undecodable entry, with the error as its cause. Skipping the
+	// entry would make servers diverge, so the machine then applies and answers nothing.
+	usable     context.Context
+	setFailure context.CancelCauseFunc
 }
 
 func newStateMachine() *stateMachine {
 	machine := new(stateMachine)
+	machine.usable, machine.setFailure = context.WithCancelCause(context.Background())
 	machine.current.Store(&state{FormatVersion: formatVersion})
 	return machine
 }
 
 func (m *stateMachine) getState() (*state, error) {
-	if failure := m.failure.Load(); failure != nil {
-		return nil, *failure
+	if failure := context.Cause(m.usable); failure != nil {
+		return nil, failure
 	}
 	return m.current.Load(), nil
 }
@@ -102,7 +105,7 @@ func (m *stateMachine) Apply(entry *raft.Log) any {
 	var decoded update
 	if err := checkDecoding(json.Unmarshal(entry.Data, &decoded), &decoded.FormatVersion); err != nil {
 		err = fmt.Errorf("log entry %d: %w", entry.Index, err)
-		m.failure.Store(&err)
+		m.setFailure(err)
 		return err
 	}
 	next, err := current.applyUpdate(&decoded)
@@ -119,7 +122,6 @@ func (m *stateMachine) Restore(snapshot io.ReadCloser) error {
 		return fmt.Errorf("snapshot: %w", err)
 	}
 	m.current.Store(&decoded)
-	m.failure.Store(nil)
 	return nil
 }
 

@@ -1,0 +1,30 @@
+package mapservice
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/addresstest"
+	"sharevault/internal/identity"
+)
+
+func TestRunningLeaderIsReplaceable(t *testing.T) {
+	s := startTestService(t)
+	s.servers, s.addresses, s.directories = append(s.servers, nil), append(s.addresses, addresstest.ReserveAddress(t)), append(s.directories, t.TempDir())
+	s.startServer(3)
+	leader := s.waitForLeader()
+	operator := NewClient(s.issueCredentials(identity.RoleOperator), slices.Delete(slices.Clone(s.addresses), leader, leader+1))
+	require.NoError(t, operator.ConfigureServers(t.Context()))
+	require.NoError(t, operator.CompareAndSet(t.Context(), 0, []byte("map")))
+}
+
+func TestServerThatTheLeaderCannotReachBecomesNoVoter(t *testing.T) {
+	s := startTestService(t)
+	s.stopServer(2)
+	s.requireDocument(0, "")
+	unreachable := Member{ID: "member-unreachable", Address: addresstest.ReserveAddress(t)}
+	require.Error(t, s.servers[s.waitForLeader()].setVoters([]Member{s.servers[0].self, s.servers[1].self, unreachable}))
+	s.requireDocument(0, "")
+}
