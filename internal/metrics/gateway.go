@@ -15,6 +15,7 @@ import (
 
 // Names of the gateway's metrics that the monitor reads.
 const (
+	ReadinessName    = "sharevault_gateway_ready"
 	DurationName     = "sharevault_gateway_request_duration_seconds"
 	RequestCountName = "sharevault_gateway_requests_total"
 )
@@ -101,7 +102,7 @@ func InstrumentGateway(api http.Handler, options GatewayOptions) http.Handler {
 		}
 		return series
 	}
-	readiness := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sharevault_gateway_ready", Help: "1 if /readyz succeeds."},
+	readiness := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: ReadinessName, Help: "1 if /readyz succeeds."},
 		func() float64 { return ConvertBool(options.GetReadinessProblem() == "") })
 	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "sharevault_gateway_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the gateway's HTTPS and client certificates.",

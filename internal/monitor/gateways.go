@@ -36,11 +36,14 @@ type traffic struct {
 type gatewayResult struct {
 	URL string
 	Err error
+	// IsReady is true if the scrape succeeded, and the gateway accepts requests.
+	IsReady bool
 }
 
 // gatewayTotals are the counters of one gateway process.
 type gatewayTotals struct {
 	startTime     float64
+	isReady       bool
 	reads, writes requestCounts
 }
 
@@ -92,6 +95,7 @@ func (s *gatewayScraper) scrapeGateways(ctx context.Context, now time.Time) traf
 		scrapes.Go(func() {
 			result.gateways[index].URL = url
 			totals[index], result.gateways[index].Err = s.fetchTotals(ctx, url)
+			result.gateways[index].IsReady = totals[index] != nil && totals[index].isReady
 		})
 	}
 	scrapes.Wait()
@@ -152,6 +156,9 @@ func parseTotals(text io.Reader) (*gatewayTotals, error) {
 	totals := &gatewayTotals{reads: sumOperation(families, metrics.OperationRead), writes: sumOperation(families, metrics.OperationWrite)}
 	for _, metric := range families["process_start_time_seconds"].GetMetric() {
 		totals.startTime = metric.GetGauge().GetValue()
+	}
+	for _, metric := range families[metrics.ReadinessName].GetMetric() {
+		totals.isReady = metric.GetGauge().GetValue() == 1
 	}
 	return totals, nil
 }

@@ -123,7 +123,7 @@ func (m *Monitor) logChanges(previous, current *snapshot) {
 			m.logger.Info("node is reachable", "node", node.id.String(), "site", node.group.Site)
 		}
 	}
-	if state := getClusterState(current.report); previous.report == nil || state != getClusterState(previous.report) {
+	if state := getClusterState(current); previous.report == nil || state != getClusterState(previous) {
 		m.logger.Info("cluster state changed", "state", state.Label, "fewest_shares_lower_bound", current.report.MinShareCount)
 	}
 }

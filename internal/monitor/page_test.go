@@ -46,7 +46,7 @@ func TestPageShows600NodesInABrowser(t *testing.T) {
 			c.removeNode(group, member)
 		}
 	}
-	m.latest.Store(&snapshot{polledAt: now, report: c.newReport(), traffic: traffic{gateways: []gatewayResult{{"https://gateway:8200", errors.New("connection refused")}}}})
+	m.latest.Store(&snapshot{polledAt: now, report: c.newReport(), traffic: traffic{gateways: []gatewayResult{{URL: "https://gateway:8200", Err: errors.New("connection refused")}}}})
 	page.WaitUntil(`state.innerText == "Action required" && shares.innerText.includes("at least 11") && problems.innerText.includes("All 50 nodes")`)
 	page.SaveScreenshot("600-site-loss")
 	verifyLayout(t, page)

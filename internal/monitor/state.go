@@ -75,6 +75,15 @@ func countReachable(group *status.Group) (count int) {
 	return count
 }
 
+func countCaughtUp(group *status.Group) (count int) {
+	for _, node := range group.Nodes {
+		if node != nil && node.IsCaughtUp {
+			count++
+		}
+	}
+	return count
+}
+
 func getGroupState(group *status.Group) state {
 	switch reachableCount := countReachable(group); {
 	case reachableCount < placement.MinActiveMemberCount:
@@ -83,10 +92,14 @@ func getGroupState(group *status.Group) state {
 		return state{levelCritical, "rebuild"}
 	case reachableCount-group.UnwritableNodeCount < placement.SlotsPerStripe:
 		return state{levelCritical, "read-only"}
+	case countCaughtUp(group) < placement.MinActiveMemberCount:
+		return state{levelCritical, "recovering"}
 	case !group.IsServing:
 		return state{levelWarning, "joining"}
 	case !group.IsScanComplete:
 		return state{levelBusy, "scanning"}
+	case group.AwaitingReplacementCount > 0 && group.AwaitingReplacementCount >= group.AwaitingRepairCount:
+		return state{levelCritical, "blocked"}
 	case group.IncompleteStripeCount > 0:
 		return state{levelBusy, "repairing"}
 	case group.LacksSpares():
@@ -98,7 +111,8 @@ func getGroupState(group *status.Group) state {
 	}
 }
 
-func getClusterState(report *status.Report) state {
+func getClusterState(latest *snapshot) state {
+	report, gateways := latest.report, latest.traffic.gateways
 	hasLevel := map[string]bool{levelCritical: len(report.Accusations) > 0, levelWarning: report.NodeWithoutWorkerCount > 0}
 	for index := range report.Groups {
 		hasLevel[getGroupState(&report.Groups[index]).Level] = true
@@ -106,8 +120,13 @@ func getClusterState(report *status.Report) state {
 	for node := range iterateNodes(report) {
 		hasLevel[levelWarning] = hasLevel[levelWarning] || node.getProblem() != ""
 	}
+	hasReadyGateway := false
+	for _, gateway := range gateways {
+		hasReadyGateway = hasReadyGateway || gateway.IsReady
+		hasLevel[levelWarning] = hasLevel[levelWarning] || !gateway.IsReady
+	}
 	switch {
-	case hasLevel[levelCritical]:
+	case hasLevel[levelCritical] || len(gateways) > 0 && !hasReadyGateway:
 		return state{levelCritical, "Action required"}
 	case hasLevel[levelBusy] || !report.IsHealthy && report.IsServing && report.UnwritableNodeCount == 0:
 		return state{levelBusy, "Repairing"}

@@ -64,7 +64,7 @@ func newPageView(latest *snapshot) *pageView {
 		return &pageView{State: state{levelWarning, "No data"}, Error: latest.pollError}
 	}
 	view := &pageView{
-		State: getClusterState(report), PolledAt: latest.polledAt, Report: report, Shares: newShareView(report.MinShareCount), Repair: latest.repair,
+		State: getClusterState(latest), PolledAt: latest.polledAt, Report: report, Shares: newShareView(report.MinShareCount), Repair: latest.repair,
 		Latency: []latencyView{
 			{"Read latency", latest.traffic.reads, newChart(latest.traffic.reads.history, latest.polledAt)},
 			{"Write latency", latest.traffic.writes, newChart(latest.traffic.writes.history, latest.polledAt)},
@@ -77,9 +77,12 @@ func newPageView(latest *snapshot) *pageView {
 	}
 	view.Problems = append(view.Problems, listCollectorProblems(report.LogCollectors)...)
 	for _, gateway := range latest.traffic.gateways {
-		if gateway.Err == nil {
+		switch {
+		case gateway.IsReady:
 			view.ReachableGatewayCount++
-		} else {
+		case gateway.Err == nil:
+			view.Problems = append(view.Problems, problemView{levelWarning, gateway.URL, "This gateway is not ready; its /readyz names the cause."})
+		default:
 			view.Problems = append(view.Problems, problemView{levelWarning, gateway.URL, "No metrics from this gateway: " + gateway.Err.Error() + "."})
 		}
 	}
