@@ -44,9 +44,9 @@ func runWithNodes(flags *clientFlags, selectors []string, run func(nodeSelection
 }
 
 // waitUntilPassing returns the result of check for the first report that passes, or the last.
-func (s nodeSelection) waitUntilPassing(ctx context.Context, timeout time.Duration, check func(*status.Report, []placement.NodeID) error) (obstacles, err error) {
+func (s nodeSelection) waitUntilPassing(ctx context.Context, timeout time.Duration, check func(*placement.Map, *status.Report, []placement.NodeID) error) (obstacles, err error) {
 	_, err = s.collector.WaitUntil(ctx, timeout, func(report *status.Report) bool {
-		obstacles = check(report, s.nodes)
+		obstacles = check(s.collector.GetMap(), report, s.nodes)
 		return obstacles == nil
 	})
 	return obstacles, err
@@ -57,7 +57,7 @@ type nodeCheck struct {
 	// verdict describes nodes that pass check.
 	verdict        string
 	defaultTimeout time.Duration
-	check          func(*status.Report, []placement.NodeID) error
+	check          func(*placement.Map, *status.Report, []placement.NodeID) error
 }
 
 func (c nodeCheck) completeCommand(command *cobra.Command) *cobra.Command {
@@ -96,15 +96,16 @@ func newNodeDrainCommand() *cobra.Command {
 	return nodeCheck{verdict: "safe to stop", defaultTimeout: 10 * time.Minute, check: maintenance.CheckDrain}.completeCommand(&cobra.Command{
 		Use:   "drain NODE...",
 		Short: "Wait until nodes can stop together without a refused request",
-		Long: "Wait until each of their groups is whole and would keep 8 working members. The command\n" +
-			"stops nothing: on exit code 0, send SIGTERM, and the node finishes its operations in progress.\n\n" + nodeSelectorHelp,
+		Long: "Wait until each of their groups is whole and would keep 8 working members, and every path a\n" +
+			"write quorum. The command stops nothing: on exit code 0, send SIGTERM, and the node finishes\n" +
+			"its operations in progress.\n\n" + nodeSelectorHelp,
 		Example: "  sharevault node drain n3.west-1.example.com && ssh n3.west-1.example.com reboot",
 	})
 }
 
 func newNodeWaitCommand() *cobra.Command {
 	var expected maintenance.Expectation
-	check := func(report *status.Report, nodes []placement.NodeID) error {
+	check := func(_ *placement.Map, report *status.Report, nodes []placement.NodeID) error {
 		return maintenance.CheckServing(report, nodes, expected)
 	}
 	command := nodeCheck{verdict: "serving", defaultTimeout: time.Hour, check: check}.completeCommand(&cobra.Command{

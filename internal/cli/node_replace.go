@@ -81,7 +81,7 @@ func (s nodeSelection) replaceNodes(ctx context.Context, replacement maintenance
 
 // waitForReplacements takes one result for each of s.nodes.
 func (s nodeSelection) waitForReplacements(ctx context.Context, timeout time.Duration, results []*maintenance.Result) error {
-	obstacles, err := s.waitUntilPassing(ctx, timeout, func(report *status.Report, nodes []placement.NodeID) (err error) {
+	obstacles, err := s.waitUntilPassing(ctx, timeout, func(_ *placement.Map, report *status.Report, nodes []placement.NodeID) (err error) {
 		for index, result := range results {
 			err = errors.Join(err, maintenance.CheckServing(report, nodes[index:index+1], maintenance.Expectation{Incarnation: result.Incarnation}))
 		}

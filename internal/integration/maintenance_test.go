@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -106,12 +107,21 @@ func TestRollingUpgradeRefusesNoRequest(t *testing.T) {
 	l := d.bootstrapAndStartLoad()
 	d.expectExitCode(exitFailure, "node", "wait", "0/0", "--version", release.Version, "--timeout", "0")
 	d.expectExitCode(exitFailure, "node", "drain", "0/0", "0/1", "0/2", "--timeout", "0")
+	d.expectExitCode(exitFailure, "node", "drain", "0/0", "0/1", "1/0", "1/1", "2/0", "2/1", "3/0", "3/1", "--timeout", "0")
 
-	// Two members of every group at a time, which is the most that a drain permits.
-	for member := 0; member < placement.GroupSize; member += 2 {
+	// Two members of three groups and one of the fourth at a time, which is the most that a drain permits.
+	upgradedCounts := make([]int, len(d.hosts.Sites))
+	for step := 0; slices.Min(upgradedCounts) < placement.GroupSize; step++ {
 		var names []string
-		for site := range d.hosts.Sites {
-			names = append(names, fmt.Sprintf("node-%d-0-%d", site, member), fmt.Sprintf("node-%d-0-%d", site, member+1))
+		for site, firstMember := range upgradedCounts {
+			memberCount := 2
+			if site == step%len(upgradedCounts) {
+				memberCount = 1
+			}
+			upgradedCounts[site] = min(firstMember+memberCount, placement.GroupSize)
+			for member := firstMember; member < upgradedCounts[site]; member++ {
+				names = append(names, fmt.Sprintf("node-%d-0-%d", site, member))
+			}
 		}
 		d.expectExitCode(exitSuccess, append([]string{"node", "drain", "--timeout", waitTimeout.String()}, names...)...)
 		var stops sync.WaitGroup

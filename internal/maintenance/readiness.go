@@ -16,7 +16,7 @@ const minRemainingMemberCount = placement.MinActiveMemberCount + 1
 
 // CheckDrain returns nil if nodes can stop together without a refused request or a
 // stripe beyond one more failure. Otherwise it names each obstacle.
-func CheckDrain(report *status.Report, nodes []placement.NodeID) error {
+func CheckDrain(clusterMap *placement.Map, report *status.Report, nodes []placement.NodeID) error {
 	var obstacles []error
 	for _, group := range report.Groups {
 		var stopping, remaining placement.MemberSet
@@ -36,7 +36,40 @@ func CheckDrain(report *status.Report, nodes []placement.NodeID) error {
 			obstacles = append(obstacles, fmt.Errorf("group %d: %s", group.ID, group.Problem))
 		}
 	}
-	return errors.Join(obstacles...)
+	return errors.Join(append(obstacles, checkWriteQuorums(clusterMap, report, nodes))...)
+}
+
+// checkWriteQuorums returns an error if one of nodes votes for a key that would have no write
+// quorum without them.
+func checkWriteQuorums(clusterMap *placement.Map, report *status.Report, nodes []placement.NodeID) error {
+	remaining, losesVoter := map[placement.GroupID]placement.MemberSet{}, map[placement.GroupID]bool{}
+	for _, group := range report.Groups {
+		for member := range placement.AllMembers.All() {
+			switch node := group.Nodes[member]; {
+			case node == nil || node.StorageProblem != "" || !node.IsCaughtUp || node.Members.Count() < placement.MinActiveMemberCount:
+			case slices.Contains(nodes, placement.NodeID{Group: group.ID, Member: member}):
+				losesVoter[group.ID] = true
+			default:
+				remaining[group.ID] = remaining[group.ID].Add(member)
+			}
+		}
+	}
+	for index, primaries := range clusterMap.Ranges {
+		var voters placement.VoterSet
+		var voterCounts [placement.StripeCount]int
+		// The new group of an unfinished move may still abstain.
+		move, isMoving := clusterMap.FindMove(placement.RangeIndex(index))
+		for stripe, group := range primaries {
+			if !isMoving || int(move.Stripe) != stripe {
+				voters[stripe], voterCounts[stripe] = remaining[group], remaining[group].Count()
+			}
+		}
+		isAffected := slices.ContainsFunc(primaries[:], func(group placement.GroupID) bool { return losesVoter[group] })
+		if isAffected && !placement.IsWriteQuorumOfEveryKey(voters) {
+			return fmt.Errorf("groups %v would keep %v voters, which are no write quorum for some of their paths", primaries, voterCounts)
+		}
+	}
+	return nil
 }
 
 // Expectation describes the process that must serve at a node. A zero field accepts any value.

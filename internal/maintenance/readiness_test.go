@@ -31,7 +31,7 @@ func TestChecksNameEachObstacle(t *testing.T) {
 			report.Groups[1].Nodes[member] = &status.Node{Incarnation: 2, Version: "v2"}
 		}
 		testCase.change(report.Groups)
-		actualDrain, actualServing := fmt.Sprint(CheckDrain(report, nodes)), fmt.Sprint(CheckServing(report, nodes, Expectation{"v2", 2}))
+		actualDrain, actualServing := fmt.Sprint(CheckDrain(new(placement.Map), report, nodes)), fmt.Sprint(CheckServing(report, nodes, Expectation{"v2", 2}))
 		if !strings.Contains(actualDrain, testCase.expectedDrain) || !strings.Contains(actualServing, testCase.expectedServing) {
 			t.Errorf("%s: results are %q and %q, expected %q and %q", testCase.name, actualDrain, actualServing, testCase.expectedDrain, testCase.expectedServing)
 		}

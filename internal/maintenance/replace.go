@@ -147,7 +147,7 @@ func loadRecord(file string) (saved record, err error) {
 func (r Replacement) fenceOldMachine(ctx context.Context, collector *status.Collector, incarnation placement.Incarnation, evidence *x509.Certificate) error {
 	nodes := []placement.NodeID{r.Node}
 	report, err := collector.WaitUntil(ctx, drainTimeout, func(report *status.Report) bool {
-		return report.FindNode(r.Node) == nil || CheckDrain(report, nodes) == nil
+		return report.FindNode(r.Node) == nil || CheckDrain(collector.GetMap(), report, nodes) == nil
 	})
 	if err != nil {
 		return err
@@ -164,7 +164,7 @@ func (r Replacement) fenceOldMachine(ctx context.Context, collector *status.Coll
 		return fmt.Errorf("node %v has incarnation %d, but %s has only incarnation %d; use the latest copy of the cluster directory",
 			r.Node, old.Incarnation, r.Files.Directory, incarnation)
 	}
-	if err := CheckDrain(report, nodes); err != nil {
+	if err := CheckDrain(collector.GetMap(), report, nodes); err != nil {
 		return fmt.Errorf("node %v is running and cannot stop safely; see `sharevault node drain`: %w", r.Node, err)
 	}
 	if err := revocation.DeliverCertificate(ctx, collector.GetPool(), r.Node, evidence); err != nil {
