@@ -7,7 +7,9 @@
  * donor is atomic; a catch-up is not.
  *
  * By default the 4 nodes are the members of one group: 3 stand for 7 of 10, and
- * 2 for 4 of 10. With WITH_PARTNER_RECOVERY another group recovers from them.
+ * 2 for 4 of 10. With WITH_PARTNER_RECOVERY another group recovers from them, and
+ * counts them as complete (3 complete disks), or with ACKNOWLEDGED_ONLY as current
+ * (2 ready nodes, which stand for 6 of 10).
  * With GROUP_LEVEL each node stands for a whole primary group.
  *
  * Assertions, which are what register.pml requires of acceptors:
@@ -20,9 +22,9 @@
  *
  * configuration: -DMAX_RESTART_COUNT=2
  * configuration: -DWITH_PARTNER_RECOVERY -DMAX_RESTART_COUNT=2
+ * configuration: -DWITH_PARTNER_RECOVERY -DACKNOWLEDGED_ONLY
  * configuration: -DGROUP_LEVEL -DMAX_RESTART_COUNT=2
- * configuration: -DGROUP_LEVEL -DMAX_RESTART_COUNT=2 -DACKNOWLEDGED_ONLY -DMAX_LOST_COUNT=2
- * configuration: -DGROUP_LEVEL -DMAX_RESTART_COUNT=1 -DACKNOWLEDGED_ONLY -DWITH_GROUP_ROLLBACK
+ * configuration: -DGROUP_LEVEL -DMAX_RESTART_COUNT=2 -DACKNOWLEDGED_ONLY -DMAX_LOST_COUNT=2 -DWITH_GROUP_ROLLBACK
  * seeded-bug: SKIP_CATCH_UP a restarted node is ready at once
  * seeded-bug: TOO_FEW_DONORS a catch-up ends one donor early
  * seeded-bug: MERGE_WITHOUT_PROMISES a donor's promises are not merged
@@ -33,6 +35,9 @@
  * seeded-bug: INHERITED_IS_VOTE a merged proposal is reported as a vote
  * seeded-bug: TRUST_RESTORED_VOTE -DMAX_RESTART_COUNT=2 a proposal on disk at a start is reported as a vote
  * seeded-bug: SKIP_LIFE_CONFIRMATION -DWITH_PARTNER_RECOVERY a recovery counts a donor that has restarted
+ * seeded-bug: RESTARTED_DONOR_IS_CURRENT -DWITH_PARTNER_RECOVERY -DACKNOWLEDGED_ONLY a member that has not caught up makes its group current
+ * seeded-bug: RESTARTED_DONOR_IS_CURRENT -DGROUP_LEVEL -DMAX_RESTART_COUNT=2 -DACKNOWLEDGED_ONLY -DWITH_GROUP_ROLLBACK -DMAX_LOST_COUNT=0 any 3 complete groups suffice
+ * seeded-bug: SKIP_LIFE_CONFIRMATION -DGROUP_LEVEL -DMAX_RESTART_COUNT=2 -DACKNOWLEDGED_ONLY -DWITH_GROUP_ROLLBACK -DMAX_LOST_COUNT=0 a group's lives are confirmed before the pulls from other groups
  * seeded-bug: IGNORE_GENERATIONS -DGROUP_LEVEL votes from before a recovery still count
  * seeded-bug: REUSE_GENERATION -DGROUP_LEVEL -DMAX_RESTART_COUNT=2 two recoveries select the same generation
  * seeded-bug: IGNORE_RAISED_GENERATION -DGROUP_LEVEL -DMAX_RESTART_COUNT=2 a recovery ends although a donor knows a later generation
@@ -97,11 +102,35 @@ Disk disks[NODE_COUNT + 1];
 byte epoch[NODE_COUNT];        /* restart number i starts epoch i */
 byte first_epoch[NODE_COUNT];  /* the first epoch that contains the node's life */
 byte unready;
-byte donors[NODE_COUNT], complete_donors[NODE_COUNT];
+byte donors[NODE_COUNT], complete_donors[NODE_COUNT], current_donors[NODE_COUNT];
 byte restart_count;
 byte snapshot_owner = NODE_COUNT;
 
 #define IS_READY(n) (!CONTAINS(unready, n))
+
+/* groupEvidence */
+#ifdef EMPTY_GROUP_IS_COMPLETE
+#define IS_COMPLETE(n) true
+#else
+#define IS_COMPLETE(n) (!disks[n].is_incomplete)
+#endif
+#ifdef RESTARTED_DONOR_IS_CURRENT
+#define IS_CURRENT(n) IS_COMPLETE(n)
+#else
+#define IS_CURRENT(n) IS_READY(n)
+#endif
+
+/* findRangeGap */
+#define IS_RANGE_RECOVERED(n) (SIZE(complete_donors[n]) >= WRITE_QUORUM && SIZE(current_donors[n]) >= ACCEPT_QUORUM || \
+	SIZE(complete_donors[n]) >= ACCEPT_QUORUM && SIZE(donors[n]) == NODE_COUNT)
+
+/* A restored snapshot looks complete. If a partner counts it toward a complete group, that group has
+ * rolled back, which WITH_GROUP_ROLLBACK covers. The one-group runs exclude that recovery with this mark. */
+#if defined(GROUP_LEVEL) || defined(ACKNOWLEDGED_ONLY)
+#define MARK_ROLLBACK(n) skip
+#else
+#define MARK_ROLLBACK(n) disks[n].is_incomplete = 1
+#endif
 
 /* tally.go. A proposer or reader may have any subset of the replies that nodes
  * could have sent so far. The model therefore collects every possible vote, under
@@ -196,7 +225,7 @@ inline copy_disk(target, source) {
 
 inline mark_ready(n) {
 	unready = unready & ~BIT(n); disks[n].is_incomplete = 0;
-	donors[n] = 0; complete_donors[n] = 0; first_epoch[n] = 0
+	donors[n] = 0; complete_donors[n] = 0; current_donors[n] = 0; first_epoch[n] = 0
 }
 
 #ifdef WITH_PARTNER_RECOVERY
@@ -204,18 +233,27 @@ inline mark_ready(n) {
 byte pulled;
 bit is_partner_recovered;
 
+/* A complete donor need not be ready. */
+#ifdef ACKNOWLEDGED_ONLY
+#define PARTNER_DONOR_COUNT 2
+#define IS_PARTNER_DONOR(n) IS_CURRENT(n)
+#else
+#define PARTNER_DONOR_COUNT WRITE_QUORUM
+#define IS_PARTNER_DONOR(n) IS_COMPLETE(n)
+#endif
+
 /* Only a recovery that misses ballot 1 is followed. It confirms the donors' lives
  * at the earliest time, directly after the last pull. */
 inline pull_for_partner(n) {
 	disks[n].generations[0] = 1;
-	is_partner_recovered = SIZE(pulled) + 1 == WRITE_QUORUM;
+	is_partner_recovered = SIZE(pulled) + 1 == PARTNER_DONOR_COUNT;
 	pulled = (is_partner_recovered -> 0 : pulled | BIT(n))
 }
 #endif
 
 inline start_life(n) {
 	restart_count++;
-	unready = unready | BIT(n); donors[n] = 0; complete_donors[n] = 0;
+	unready = unready | BIT(n); donors[n] = 0; complete_donors[n] = 0; current_donors[n] = 0;
 #ifndef TRUST_RESTORED_VOTE
 	disks[n].is_inherited = disks[n].is_accepted;
 #endif
@@ -226,6 +264,16 @@ inline start_life(n) {
 #endif
 #if defined(WITH_PARTNER_RECOVERY) && !defined(SKIP_LIFE_CONFIRMATION)
 	pulled = (CONTAINS(pulled, n) -> 0 : pulled);   /* The attempt fails, and the next begins. */
+#endif
+#if defined(GROUP_LEVEL) && !defined(SKIP_LIFE_CONFIRMATION)
+	/* The other recovery drops this donor, unless it has made its last pull and confirmed the lives. */
+	if
+	:: !IS_RANGE_RECOVERED(1 - n) ->
+		donors[1 - n] = donors[1 - n] & ~BIT(n);
+		complete_donors[1 - n] = complete_donors[1 - n] & ~BIT(n);
+		current_donors[1 - n] = current_donors[1 - n] & ~BIT(n)
+	:: else
+	fi;
 #endif
 #ifdef SKIP_CATCH_UP
 	mark_ready(n);
@@ -250,20 +298,13 @@ byte has_used_generation;
 #else
 #define IS_GENERATION_CURRENT(n) (disks[n].generations[n] == recovery_generation[n])
 #endif
-#ifdef EMPTY_GROUP_IS_COMPLETE
-#define IS_COMPLETE(n) true
-#else
-#define IS_COMPLETE(n) !disks[n].is_incomplete
-#endif
 #define NEEDS_ATTEMPT(n) (recovery_generation[n] == 0 || recovery_generation[n] != disks[n].generations[n])
 #define IS_LOST(n, x, y) disks[n].is_incomplete
-#define IS_RANGE_RECOVERED(n) (SIZE(complete_donors[n]) >= WRITE_QUORUM || \
-	SIZE(complete_donors[n]) >= ACCEPT_QUORUM && SIZE(donors[n]) == NODE_COUNT)
 
 inline start_recovery(n, generation) {
 	has_used_generation = has_used_generation | BIT(n);
 	recovery_generation[n] = generation; disks[n].generations[n] = generation;
-	donors[n] = BIT(n); complete_donors[n] = (IS_COMPLETE(n) -> BIT(n) : 0)
+	donors[n] = BIT(n); complete_donors[n] = (IS_COMPLETE(n) -> BIT(n) : 0); current_donors[n] = 0
 }
 #else
 /* AttemptCatchUp */
@@ -303,7 +344,7 @@ active proctype run_restart() {
 #ifndef WITH_PARTNER_RECOVERY
 		:: d_step { IS_READY(n) && !disks[n].is_promised -> disks[n].is_promised = 1 }
 #else
-		:: d_step { !is_partner_recovered && !CONTAINS(pulled, n) && IS_READY(n) && !disks[n].is_accepted -> pull_for_partner(n) }
+		:: d_step { !is_partner_recovered && !CONTAINS(pulled, n) && IS_PARTNER_DONOR(n) && !disks[n].is_accepted -> pull_for_partner(n) }
 #endif
 
 		/* Faults */
@@ -316,11 +357,11 @@ active proctype run_restart() {
 			EMPTY_DISK(n); disks[n].is_incomplete = 1; start_life(n)
 		}
 #if !defined(GROUP_LEVEL) || defined(WITH_GROUP_ROLLBACK)
-		:: d_step { CAN_RESTART(n) -> EMPTY_DISK(n); disks[n].is_incomplete = 0; start_life(n) }
+		:: d_step { CAN_RESTART(n) -> EMPTY_DISK(n); disks[n].is_incomplete = 0; MARK_ROLLBACK(n); start_life(n) }
 		:: d_step { n < MAX_RESTART_COUNT && restart_count < MAX_RESTART_COUNT && snapshot_owner == NODE_COUNT && (disks[n].is_accepted || disks[n].is_promised) ->
 			snapshot_owner = n; copy_disk(SNAPSHOT, n)
 		}
-		:: d_step { CAN_RESTART(n) && snapshot_owner == n -> copy_disk(n, SNAPSHOT); start_life(n) }
+		:: d_step { CAN_RESTART(n) && snapshot_owner == n -> copy_disk(n, SNAPSHOT); MARK_ROLLBACK(n); start_life(n) }
 #endif
 
 		/* Catch-up */
@@ -331,7 +372,13 @@ active proctype run_restart() {
 			:: d_step { NEEDS_ATTEMPT(n) && m > disks[n].generations[n] && CAN_SELECT(n, m) -> start_recovery(n, m) }
 			:: d_step { recovery_generation[n] != 0 && !CONTAINS(donors[n], m) ->
 				merge_donor(n, m);
-				complete_donors[n] = complete_donors[n] | (IS_COMPLETE(m) -> BIT(m) : 0)
+				complete_donors[n] = complete_donors[n] | (IS_COMPLETE(m) -> BIT(m) : 0);
+				current_donors[n] = current_donors[n] | (IS_CURRENT(m) -> BIT(m) : 0);
+				/* Which donors sufficed no longer matters, so those states are merged. */
+				if
+				:: IS_RANGE_RECOVERED(n) -> complete_donors[n] = BIT(NODE_COUNT) - 1; current_donors[n] = BIT(NODE_COUNT) - 1
+				:: else
+				fi
 			}
 			:: d_step { m == 0 && IS_RANGE_RECOVERED(n) && IS_GENERATION_CURRENT(n) ->
 				mark_ready(n); recovery_generation[n] = 0

@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -193,8 +195,8 @@ func (s *scenario) killSites() {
 	s.restoreCluster()
 }
 
-// crashCluster kills every process under load. Four sites must restart without the fifth, which
-// then returns with the disks from the start of the run.
+// crashCluster kills every process under load. Four sites must wait for the fifth, and serve once the
+// operator has run the command that the status names. The fifth then returns with the disks from the start of the run.
 func (s *scenario) crashCluster() {
 	var burst sync.WaitGroup
 	burst.Go(func() {
@@ -214,6 +216,13 @@ func (s *scenario) crashCluster() {
 	for site := range rolledBackSite {
 		s.requireCommand("dev", "restart", formatSiteTarget(site))
 	}
+	remedy := fmt.Sprint("node force-recovery --without-group ", rolledBackSite)
+	s.waitForStatus("4 groups wait for the fifth", "", func(sample statusSample) bool {
+		return !slices.ContainsFunc(sample.Groups[:rolledBackSite], func(group groupStatus) bool {
+			return group.IsServing || !strings.Contains(group.Problem, "`sharevault "+remedy+"`")
+		})
+	})
+	s.requireCommand(strings.Fields(remedy)...)
 	s.waitForStatus("4 groups serve", "", func(sample statusSample) bool {
 		servingCount := 0
 		for _, group := range sample.Groups {

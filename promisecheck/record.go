@@ -162,6 +162,7 @@ type groupStatus struct {
 	KeyFingerprint    string `json:"key_fingerprint"`
 	Members           []int  `json:"members"`
 	IsServing         bool   `json:"is_serving"`
+	Problem           string `json:"problem"`
 	IsScanComplete    bool   `json:"is_scan_complete"`
 	AwaitingCount     int    `json:"items_awaiting_repair"`
 	RebuiltCount      int    `json:"rebuilt_items"`

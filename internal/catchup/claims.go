@@ -167,12 +167,24 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 		}
 	}
 	if !isSettled {
-		p.unsettledCount++
-	}
-	if p.unsettledCount > maxUnsettledCount {
-		return errTooManyUnsettled
+		if err := p.countUnsettledRecord(&proved); err != nil {
+			return err
+		}
 	}
 	return p.Replica.MergeRecord(&proved)
+}
+
+// countUnsettledRecord counts proved only if it changes this node's record. A commit without a witness
+// is a claim again in every pull, which would otherwise end at the same record each time.
+func (p *pull) countUnsettledRecord(proved *register.Record) error {
+	local, err := p.Replica.GetRecord(p.Map.HashPath(proved.Path))
+	if err != nil || !local.Merge(proved) {
+		return err
+	}
+	if p.unsettledCount++; p.unsettledCount > maxUnsettledCount {
+		return errTooManyUnsettled
+	}
+	return nil
 }
 
 func (p *pull) isSigned(path string, proposal *register.Proposal) bool {

@@ -61,29 +61,30 @@ func newEmptyService(t *testing.T, clusterMap *placement.Map, self placement.Nod
 func recoverEmptyGroup(t *testing.T, life uint64, getLife func(placement.NodeID) uint64) (generation uint64, err error) {
 	t.Helper()
 	service := newEmptyService(t, newFourSiteMap(t), placement.NodeID{}, life, getLife)
-	service.HandleRecover()
+	require.NoError(t, service.HandleRecover())
 	err = service.AttemptGroupRecovery(t.Context())
 	return service.Replica.GetGenerations()[0], err
 }
 
-// Each recovery raises the generation and so aborts the others of its group.
-func TestOneMemberRecoversTheVotesOfAFinishedMove(t *testing.T) {
+// A member that raised the generation again would abort the recoveries of the others.
+func TestRecoveriesOfAFinishedMoveShareOneGeneration(t *testing.T) {
 	clusterMap := newFourSiteMap(t).CreateSuccessor()
 	clusterMap.StartMove(0, slices.Index(clusterMap.Ranges[0][:], 0), 0)
 	clusterMap.Moves = nil
-	var recovered placement.MemberSet
+	var firstGenerations []uint64
 	for member := range placement.AllMembers.All() {
 		service := newEmptyService(t, clusterMap, placement.NodeID{Member: member}, 1, func(placement.NodeID) uint64 { return 1 })
 		require.NoError(t, service.CompleteCatchUp(t.Context()))
+		require.NoError(t, service.Replica.MergeGenerations(firstGenerations))
 		require.ErrorContains(t, service.AttemptInheritance(t.Context(), true), "has finished")
-		service.HandleRecover()
-		if service.AttemptGroupRecovery(t.Context()) == nil && service.Replica.GetGenerations()[0] != 0 {
-			require.False(t, service.NeedsInheritance())
-			recovered = recovered.Add(member)
+		require.NoError(t, service.HandleRecover())
+		require.NoError(t, service.AttemptGroupRecovery(t.Context()))
+		require.False(t, service.NeedsInheritance())
+		if member == 0 {
+			firstGenerations = service.Replica.GetGenerations()
+			require.NotZero(t, firstGenerations[0])
 		}
-	}
-	if recovered.Count() != 1 {
-		t.Errorf("the members %010b recovered the group, expected one", recovered)
+		require.Equal(t, firstGenerations, service.Replica.GetGenerations(), "generations of member %d", member)
 	}
 }
 

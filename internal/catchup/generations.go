@@ -22,7 +22,7 @@ func (v *View) getTag() (tag uint64) {
 
 // hasGeneration reports whether a recovery in v chose generation.
 func (v *View) hasGeneration(generation uint64) bool {
-	return generation&(1<<viewTagBitCount-1) == v.getTag()
+	return generation != 0 && generation&(1<<viewTagBitCount-1) == v.getTag()
 }
 
 // selectGeneration returns a generation above known for a recovery in view.

@@ -24,6 +24,31 @@ func getSettledVersion(clusterMap *placement.Map) uint64 {
 	return version
 }
 
+// getJoinVersion returns the map version at which group, a present or previous primary group of a key range, joined it.
+func getJoinVersion(clusterMap *placement.Map, index placement.RangeIndex, group placement.GroupID) uint64 {
+	if stripe := slices.Index(clusterMap.Ranges[index][:], group); stripe >= 0 {
+		return clusterMap.GetJoinVersion(index, stripe)
+	}
+	move, _ := clusterMap.FindMove(index)
+	return move.FromJoinVersion
+}
+
+// isMovingTo reports whether an unfinished move gives a key range to group.
+func isMovingTo(clusterMap *placement.Map, index placement.RangeIndex, group placement.GroupID) bool {
+	move, isMoving := clusterMap.FindMove(index)
+	return isMoving && clusterMap.Ranges[index][move.Stripe] == group
+}
+
+// hasLostRanges reports whether the node has caught up without the votes of a finished move to its group.
+func (s *Service) hasLostRanges() bool {
+	clusterMap := s.Map.Get()
+	if !s.Replica.IsReady() {
+		return false
+	}
+	ranges, _ := s.listJoinedRanges(clusterMap, s.Replica.GetInheritedVersion())
+	return slices.ContainsFunc(ranges, func(index placement.RangeIndex) bool { return !isMovingTo(clusterMap, index, s.Self.Group) })
+}
+
 func (s *Service) markInherited(version uint64) {
 	s.inheritanceMutex.Lock()
 	defer s.inheritanceMutex.Unlock()
@@ -121,29 +146,29 @@ func (s *Service) completeInheritance(ctx context.Context, version uint64) error
 func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, clusterMap *placement.Map, ranges []placement.RangeIndex) error {
 	shared := make([][]placement.RangeIndex, len(clusterMap.Groups))
 	for _, index := range ranges {
-		if move, isMoving := clusterMap.FindMove(index); !isMoving || clusterMap.Ranges[index][move.Stripe] != s.Self.Group {
+		if !isMovingTo(clusterMap, index, s.Self.Group) {
 			// A group that lost its disks can have recovered under a map without the range.
 			// The other members merge those that recover it.
-			if view.GetSourceRank(s.Self.Member) == 0 {
-				s.hasLostRanges.Store(true)
-				_ = s.requestRecovery(ctx, view) // The next attempt repeats it.
-			}
+			_ = s.requestRecovery(ctx, view) // The next attempt repeats it.
 			return fmt.Errorf("the move of key range %d has finished, and too few members that have its votes answer", index)
 		}
 		for _, group := range clusterMap.GetPreviousPrimaries(index) {
 			shared[group] = append(shared[group], index)
 		}
 	}
-	donors := make([]placement.MemberSet, len(shared))
+	donors := make([]groupEvidence, len(shared))
 	s.RunAll(len(shared), func(index int) {
 		if group := placement.GroupID(index); len(shared[group]) > 0 && !clusterMap.IsRemoved(group) {
 			donors[group] = s.pullVoters(ctx, clusterMap, partner{group: group, ranges: shared[group]})
 		}
 	})
+	// A donor that restarted before the last pull from any group may have lost the new map,
+	// and caught up from nodes that had not installed it yet.
+	s.RunAll(len(donors), func(index int) { s.removeRestartedDonors(ctx, placement.GroupID(index), &donors[index]) })
 	for _, index := range ranges {
 		var voters placement.VoterSet
 		for stripe, group := range clusterMap.GetPreviousPrimaries(index) {
-			voters[stripe] = donors[group]
+			voters[stripe] = donors[group].merged
 		}
 		if !placement.IsWriteQuorumOfEveryKey(voters) {
 			return fmt.Errorf("too few members of the previous primary groups %v of key range %d answer", clusterMap.GetPreviousPrimaries(index), index)
@@ -153,31 +178,17 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 }
 
 // pullVoters merges every member of source that votes on its ranges, and returns them.
-func (s *Service) pullVoters(ctx context.Context, clusterMap *placement.Map, source partner) placement.MemberSet {
+func (s *Service) pullVoters(ctx context.Context, clusterMap *placement.Map, source partner) groupEvidence {
 	var joinVersion uint64
 	for _, index := range source.ranges {
-		if stripe := slices.Index(clusterMap.Ranges[index][:], source.group); stripe >= 0 {
-			joinVersion = max(joinVersion, clusterMap.GetJoinVersion(index, stripe))
-		} else {
-			move, _ := clusterMap.FindMove(index)
-			joinVersion = max(joinVersion, move.FromJoinVersion)
-		}
+		joinVersion = max(joinVersion, getJoinVersion(clusterMap, index, source.group))
 	}
 	isVoter := func(status DonorStatus) bool { return status.IsReady && status.InheritedVersion >= joinVersion }
-	var lives [placement.GroupSize]uint64
-	var donors placement.MemberSet
+	var donors groupEvidence
 	for member := range placement.AllMembers.All() {
 		donor := placement.NodeID{Group: source.group, Member: member}
 		if status, err := s.pullRecords(ctx, donor, source.ranges, replica.ScopeAll, isVoter); err == nil && isVoter(status) {
-			donors, lives[member] = donors.Add(member), status.Life
-		}
-	}
-	// A donor that restarted during these pulls may have lost the new map, and caught up
-	// from members that had not installed it yet.
-	for member := range donors.All() {
-		donor := placement.NodeID{Group: source.group, Member: member}
-		if status, err := s.pullStatus(ctx, donor); err != nil || status.Life != lives[member] {
-			donors = donors.Remove(member)
+			donors.addDonor(member, status)
 		}
 	}
 	return donors

@@ -80,6 +80,10 @@ func TestLyingPartnerCannotBlockARecovery(t *testing.T) {
 			}
 			return nil
 		}
-		require.Equal(t, evidenceComplete, service.pullPartner(t.Context(), partner{group: 1}), name)
+		service.RunAll = runSequentially
+		evidence := make([]groupEvidence, placement.StripeCount)
+		(&recovery{Service: service}).pullPartners(t.Context(), []partner{{group: 1}}, evidence)
+		require.GreaterOrEqual(t, evidence[1].countCompleteDisks(), placement.MinActiveMemberCount, name)
+		require.True(t, evidence[1].isCurrent(0), name)
 	}
 }

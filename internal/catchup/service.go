@@ -4,14 +4,13 @@
 // Every start counts as a possible rollback of the disk. The node joins a new
 // epoch, and merges records, promises included, from 7 caught-up members of that
 // epoch. Any 4 votes that included its earlier life intersect them. If fewer are
-// caught up, up to 4 members each merge the disks of the whole epoch and of the other
+// caught up, at least 4 members each merge the disks of the whole epoch and of the other
 // primary groups, and every member merges 3 of those.
 package catchup
 
 import (
 	"context"
 	"log/slog"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -40,13 +39,11 @@ func (v *View) containsLife(member placement.MemberIndex, life uint64) bool {
 // inheritance. Two of them are honest, and so confirm each other's records.
 const sourceCount = register.WitnessCount + 1
 
-// getLeader returns the one member that raises the generation in a group recovery. Several would
-// abort each other's recoveries.
-func (v *View) getLeader() placement.MemberIndex {
-	return placement.MemberIndex(bits.TrailingZeros16(uint16(v.Members)))
-}
+// maxStalledAttemptCount is the number of attempts for which a catch-up waits for members that are in
+// its epoch but fail to donate, as with a full disk. It then requests a group recovery, as if they were dead.
+const maxStalledAttemptCount = 10
 
-// GetSourceRank returns 0 for the members that are the first to run a recovery or an inheritance,
+// GetSourceRank returns 0 for the members that are the first to run an inheritance,
 // of which one may fail, and 1, 2 and so on for the others.
 func (v *View) GetSourceRank(member placement.MemberIndex) int {
 	return max((v.Members&(1<<member-1)).Count()-sourceCount, 0)
@@ -95,11 +92,19 @@ type Service struct {
 	inheritanceMutex sync.Mutex
 	// isRecoveryRequested is set by a member that lacks 7 caught-up donors.
 	isRecoveryRequested atomic.Bool
-	// hasLostRanges is true from a failed inheritance until the next attempt to recover the group.
-	hasLostRanges atomic.Bool
 	// recoveredView is the latest epoch for which this node recovered the group.
 	recoveredView atomic.Pointer[View]
-	merged        mergedBuckets
+	// failedRecoveryCount counts the consecutive failed attempts to recover the group.
+	failedRecoveryCount atomic.Int64
+	// blockingGap is what the latest such attempt lacked, and acceptedGap what an operator lets it lack.
+	blockingGap, acceptedGap atomic.Pointer[viewGap]
+	// recoveredGeneration and skippedAttemptCount belong to [Service.AttemptGroupRecovery].
+	recoveredGeneration uint64
+	skippedAttemptCount int64
+	// stalledAttemptCount counts the calls of [Service.AttemptCatchUp] in stalledView that had 7 candidates.
+	stalledView         View
+	stalledAttemptCount int
+	merged              mergedBuckets
 }
 
 // New returns the service of one life of a node.
@@ -157,10 +162,19 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 	if s.donors.Count() >= placement.MinActiveMemberCount || s.mergeRecoverers(ctx, recoverers) {
 		return s.CompleteCatchUp(ctx)
 	}
-	if candidates.Count() >= placement.MinActiveMemberCount {
+	if candidates.Count() >= placement.MinActiveMemberCount && s.countStalledAttempt(view) <= maxStalledAttemptCount {
 		return nil
 	}
 	return s.requestRecovery(ctx, view)
+}
+
+// countStalledAttempt records an unsuccessful attempt in view, and returns their number.
+func (s *Service) countStalledAttempt(view *View) int {
+	if s.stalledView != *view {
+		s.stalledView, s.stalledAttemptCount = *view, 0
+	}
+	s.stalledAttemptCount++
+	return s.stalledAttemptCount
 }
 
 // prefetchRecords pulls a part of the ranges from each of members at once. It

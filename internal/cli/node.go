@@ -31,6 +31,6 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&configFile, "config", "", "node configuration file")
 	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
-	command.AddCommand(newNodeDrainCommand(), newNodeWaitCommand(), newNodeReplaceCommand())
+	command.AddCommand(newNodeDrainCommand(), newNodeWaitCommand(), newNodeReplaceCommand(), newNodeForceRecoveryCommand())
 	return command
 }

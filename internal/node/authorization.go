@@ -77,7 +77,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return peer.Role == identity.RoleOperator
 	case protocol.TypeRevocationOrders:
 		return isNode || peer.Role == identity.RoleOperator
-	case protocol.TypeStatus, protocol.TypeBootstrap:
+	case protocol.TypeStatus, protocol.TypeBootstrap, protocol.TypeForceRecovery:
 		return peer.Role == identity.RoleOperator
 	default:
 		// The rebuild service checks the role for each of its types.

@@ -113,8 +113,16 @@ func (n *node) handleRequest(request *transport.Request) {
 			return n.agent.HandleDescribe(ctx, message)
 		})
 	case protocol.TypeRecoverGroup:
-		n.catchUp.HandleRecover()
+		if err := n.catchUp.HandleRecover(); err != nil {
+			request.Fail(err.Error())
+			return
+		}
 		request.Reply(nil)
+	case protocol.TypeForceRecovery:
+		decodeRequest(n, request, func(message *catchup.ForceRequest) {
+			n.catchUp.HandleForce(message)
+			request.Reply(nil)
+		})
 	case protocol.TypeRevocations:
 		serveTask(n, request, func(_ context.Context, message *revocation.Request) (codec.Message, error) {
 			if message.NeedsConfirmation {

@@ -36,6 +36,7 @@ func (n *node) getStatus() *status.Node {
 	report.WorkerCount, report.FalseEvidence = uint64(n.broker.CountWorkers()), n.listFalseEvidence()
 	lostStripeCount, lostGroupCount := n.replica.CountLostStripes()
 	report.LostStripeCount, report.MaxLostGroupCount = uint64(lostStripeCount), uint8(min(lostGroupCount, placement.StripeCount))
+	report.RecoveryGap = n.catchUp.GetEvidenceGap()
 	report.Resources = n.resources.readResources(n.pool.GetCredentials())
 	for missingCount, stripeCount := range repairs.CountsByMissingShares {
 		if stripeCount > 0 {

@@ -21,6 +21,7 @@ const (
 	TypeCompareRanges Type = 16
 	TypeFetchRecords  Type = 17
 	TypeRecoverGroup  Type = 18
+	TypeForceRecovery Type = 156
 
 	TypeInventory  Type = 32
 	TypeBind       Type = 33

@@ -2,6 +2,7 @@
 package status
 
 import (
+	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 )
@@ -100,6 +101,8 @@ type Node struct {
 	Version     string                `json:"version"`
 	Incarnation placement.Incarnation `json:"incarnation"`
 	IsCaughtUp  bool                  `json:"is_caught_up"`
+	// RecoveryGap is what blocks the node's recovery of its group.
+	RecoveryGap catchup.EvidenceGap `json:"recovery_gap,omitzero"`
 	// Epoch, Members and KeyFingerprint are zero between epochs.
 	Epoch          placement.Epoch     `json:"-"`
 	Members        placement.MemberSet `json:"-"`

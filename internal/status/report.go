@@ -145,7 +145,7 @@ func (g *Group) evaluateNodes() int {
 	case agreeing != reachable || largest.Members != reachable:
 		g.Problem = "the reachable nodes are not the members of one epoch"
 	case caughtUp != reachable:
-		g.Problem = fmt.Sprintf("%d nodes are catching up", (reachable &^ caughtUp).Count())
+		g.Problem = g.describeCatchUp((reachable &^ caughtUp).Count())
 	default:
 		g.IsScanComplete = scanned == reachable
 		g.IsServing, g.Problem = true, g.describeRepair((reachable &^ scanned).Count())

@@ -20,6 +20,7 @@ type version2Reply struct{ node *Node }
 func (r version2Reply) Code(c *codec.Codec) {
 	r.node.Code(c)
 	c.String(&r.node.StorageProblem)
+	r.node.RecoveryGap.Code(c)
 	codec.Uint(c, &r.node.WorkerCount)
 	codec.List(c, &r.node.FalseEvidence, (*FalseEvidence).Code)
 	codec.Uint(c, &r.node.LostStripeCount)
