@@ -31,6 +31,7 @@ type Condition struct {
 }
 
 // PutIf is [Client.Put] if path meets condition. Otherwise it returns a [*ConflictError].
+// Once it has succeeded, no write of path that had returned [ErrIndeterminate] before the call takes effect later.
 func (c *Client) PutIf(ctx context.Context, path string, value []byte, condition Condition) (Metadata, error) {
 	if condition.State > StatePurgedAsUnwritten {
 		return Metadata{}, fmt.Errorf("condition state is %d, expected at most %d", condition.State, StatePurgedAsUnwritten)

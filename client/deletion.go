@@ -82,7 +82,7 @@ func (c *Client) ApplyAction(ctx context.Context, path string, action Action, ex
 	command := actionCommands[action]
 	command.HasCondition, command.ExpectedVersion = expectedVersion != 0, expectedVersion
 	if action == ActionDelete {
-		command.RetainedUntil = register.Timestamp(time.Now().Add(c.deleteRetention).UnixMicro())
+		command.Retention = register.Timestamp(c.deleteRetention.Microseconds())
 	}
 	metadata, err := c.runWrite(ctx, path, command, nil)
 	return metadata.Version, err

@@ -15,20 +15,21 @@ type indeterminateError struct {
 }
 
 func (e *indeterminateError) Error() string {
-	return fmt.Sprintf("%v: read %q to learn whether the write took effect", ErrIndeterminate, e.path)
+	return fmt.Sprintf("%v: it may take effect, even later, until a check-and-set of %q succeeds", ErrIndeterminate, e.path)
 }
 
 func (e *indeterminateError) Unwrap() error { return ErrIndeterminate }
 
 // SettleWrite finishes the put, check-and-set or action that failed with writeErr,
 // an [ErrIndeterminate], and returns what that call would have returned. The write
-// takes effect at most once, however often it is settled.
+// takes effect at most once, however often it is settled. If a check-and-set has
+// succeeded instead, the write has no effect, and the error is [ErrUnavailable].
 //
 // It returns writeErr if that is another error, if no write quorum decides before
 // ctx ends, or if the write is so old that its outcome is no longer recorded.
 func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, error) {
 	write, isIndeterminate := errors.AsType[*indeterminateError](writeErr)
-	if !isIndeterminate {
+	if !isIndeterminate || ctx.Err() != nil {
 		return Metadata{}, writeErr
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
@@ -38,6 +39,8 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 		return Metadata{Version: result.Version, CreatedAt: convertTimestamp(write.command.IssuedAt)}, nil
 	case register.StatusConflict:
 		return Metadata{}, newConflictError(&write.command, result.Version)
+	case register.StatusSuperseded:
+		return Metadata{}, fmt.Errorf("%w: the write has no effect, because a check-and-set of %q has settled it", ErrUnavailable, write.path)
 	default:
 		return Metadata{}, writeErr
 	}

@@ -47,6 +47,8 @@ type observationCounts struct {
 type registerState struct {
 	version, value         uint64
 	isDeleted, isDestroyed bool
+	// expiresAt is the earliest expiry of the current soft deletion, and pendingExpiresAt that of any indeterminate delete.
+	expiresAt, pendingExpiresAt time.Duration
 	// The pending counts are of indeterminate operations, which take effect when one is needed.
 	pendingPutCount, pendingDeleteCount, pendingDestroyCount, pendingUndeleteCount int
 	remaining                                                                      observationCounts
@@ -70,7 +72,7 @@ func buildProblem(operations []Operation) (porcupine.Model, []porcupine.Operatio
 		}
 	}
 	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{registerState{remaining: counts[0]}} },
+		Init: func() []any { return []any{registerState{pendingExpiresAt: never, remaining: counts[0]}} },
 		Step: func(state, input, _ any) (results []any) {
 			operation := input.(Operation)
 			for _, next := range state.(registerState).listStatesBefore(operation) {
@@ -96,7 +98,7 @@ func (s registerState) listStatesBefore(operation Operation) (states []registerS
 	}
 	deleted, destroyed := s, s
 	if s.pendingDeleteCount > 0 {
-		deleted.isDeleted, deleted.pendingDeleteCount = true, s.pendingDeleteCount-1
+		deleted.isDeleted, deleted.pendingDeleteCount, deleted.expiresAt = true, s.pendingDeleteCount-1, s.pendingExpiresAt
 		states = append(states, deleted)
 	}
 	if s.pendingDestroyCount > 0 && destroyed.applyDestroy() {
@@ -117,12 +119,13 @@ func (s *registerState) applyOperation(operation Operation, counts map[uint64]ob
 		return true
 	case operation.Kind == Delete && operation.Outcome == Indeterminate:
 		s.pendingDeleteCount++
+		s.pendingExpiresAt = min(s.pendingExpiresAt, operation.getEarliestExpiry())
 		return true
 	case operation.Kind == Destroy && operation.Outcome == Indeterminate:
 		s.pendingDestroyCount++
 		return true
 	case operation.Kind == Delete:
-		s.isDeleted = s.version != 0
+		s.applyDelete(operation.getEarliestExpiry())
 		return true
 	case operation.Kind == Destroy:
 		return s.version == 0 || s.applyDestroy()
@@ -146,7 +149,7 @@ func (s *registerState) applyWrite(operation Operation, counts map[uint64]observ
 	isLegal := operation.Version == s.version+1 && s.remaining.total == 0 &&
 		(operation.Kind == Put || operation.ExpectedVersion == s.version)
 	s.version, s.value, s.remaining = operation.Version, operation.Value, counts[operation.Version]
-	s.isDeleted, s.isDestroyed = false, false
+	s.isDeleted, s.isDestroyed, s.expiresAt = false, false, 0
 	return isLegal
 }
 
@@ -163,9 +166,27 @@ func (s *registerState) applyObservation(operation Operation) bool {
 		s.isDeleted = false
 		return s.version != 0 && !s.isDestroyed
 	default:
-		// The soft deletion has expired before this undelete.
-		return s.version == 0 || s.isDeleted && s.applyDestroy()
+		return s.version == 0 || s.isDeleted && s.applyErasure(operation.ReturnedAt)
 	}
+}
+
+// applyDelete changes the expiry of a deleted version only if a pending undelete can precede it.
+func (s *registerState) applyDelete(expiresAt time.Duration) {
+	if !s.isDeleted {
+		s.isDeleted, s.expiresAt = s.version != 0, expiresAt
+	} else if s.pendingUndeleteCount > 0 {
+		s.expiresAt = min(s.expiresAt, expiresAt)
+	}
+}
+
+// applyErasure reports whether a destroy or an expiry explains an undelete that has failed by returnedAt.
+func (s *registerState) applyErasure(returnedAt time.Duration) bool {
+	// A pending delete may have preceded the acknowledged one.
+	isExpired := returnedAt >= s.expiresAt || s.pendingDeleteCount > 0 && returnedAt >= s.pendingExpiresAt
+	if !s.isDestroyed && !isExpired {
+		s.pendingDestroyCount--
+	}
+	return s.pendingDestroyCount >= 0 && s.applyDestroy()
 }
 
 func (s *registerState) applyDestroy() bool {

@@ -15,7 +15,7 @@ const (
 	Get         Kind = "get"
 	Put         Kind = "put"
 	CheckAndSet Kind = "check-and-set"
-	// Delete is a soft delete, which may expire at any time.
+	// Delete is a soft delete, which may expire once its Retention has passed.
 	Delete Kind = "delete"
 	// Undelete reports the version that it found.
 	Undelete Kind = "undelete"
@@ -50,6 +50,8 @@ type Operation struct {
 	// Version is the version written or read, or the current version of a conflict.
 	Version         uint64 `json:"version,omitempty"`
 	ExpectedVersion uint64 `json:"expected_version,omitempty"`
+	// Retention is the time after its call for which a delete must stay reversible.
+	Retention time.Duration `json:"retention_ns,omitempty"`
 }
 
 func (o Operation) String() string {
@@ -59,6 +61,8 @@ func (o Operation) String() string {
 	}
 	return fmt.Sprintf("%s: %s, version %d, value %d", request, o.Outcome, o.Version, o.Value)
 }
+
+func (o Operation) getEarliestExpiry() time.Duration { return o.CalledAt + o.Retention }
 
 func (o Operation) hasValueToWrite() bool { return o.Kind == Put || o.Kind == CheckAndSet }
 

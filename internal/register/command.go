@@ -68,6 +68,12 @@ type Command struct {
 	Target          StripeLocation
 	Deletion        Deletion
 	RetainedUntil   Timestamp
+	// Retention, in microseconds, makes the proposer of a soft delete set RetainedUntil.
+	Retention Timestamp
+	// VersionLimit, unless 0, is 1 above a version that was chosen while the command's caller still
+	// waited. The command is superseded once [Value.CheckedVersion] reaches it. A successful
+	// check-and-set therefore settles every write that returned before it began, whatever the clocks.
+	VersionLimit uint64
 }
 
 // Code implements [codec.Message].
@@ -79,6 +85,7 @@ func (m *Command) Code(c *codec.Codec) {
 	c.Bool(&m.HasCondition)
 	codec.Uint(c, &m.ExpectedVersion)
 	codec.Index(c, &m.RequiredState, requiredStateCount)
+	codec.Uint(c, &m.VersionLimit)
 	m.Locations.Code(c)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
 	if m.Kind == CommandRefresh {
@@ -90,6 +97,7 @@ func (m *Command) Code(c *codec.Codec) {
 	if m.Kind == CommandDelete || m.Kind == CommandExpire {
 		codec.Index(c, &m.Deletion, deletionCount)
 		codec.Uint(c, &m.RetainedUntil)
+		codec.Uint(c, &m.Retention)
 	}
 }
 
@@ -115,6 +123,8 @@ const (
 	// StatusFenced means that the command can no longer apply. An earlier attempt
 	// may have applied it.
 	StatusFenced
+	// StatusSuperseded means that the command never applied, and never will with its VersionLimit.
+	StatusSuperseded
 	statusCount
 )
 
@@ -154,11 +164,18 @@ func (s *State) applyOnce(command *Command) Outcome {
 		isConflict := s.hasConflict(command) || command.Kind == CommandRefresh && !s.IsCurrent(command.PreviousWriteID)
 		switch {
 		case isConflict:
+		case command.VersionLimit != 0 && s.CheckedVersion >= command.VersionLimit:
+			return Outcome{Status: StatusSuperseded}
 		case command.Kind == CommandRefresh:
 			s.OriginalWriteID = s.GetPayloadWriteID()
 			s.WriteID, s.RefreshedAt, s.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
 		case command.Kind == CommandPut:
-			s.Value = Value{Version: s.Version + 1, WriteID: command.WriteID, CreatedAt: command.IssuedAt, Locations: command.Locations}
+			s.Value = Value{
+				Version: s.Version + 1, WriteID: command.WriteID, CreatedAt: command.IssuedAt, Locations: command.Locations, CheckedVersion: s.CheckedVersion,
+			}
+			if command.HasCondition {
+				s.CheckedVersion = s.Version
+			}
 		case command.Kind == CommandUndelete:
 			s.DeletedAt, s.Deletion, s.RetainedUntil = 0, DeletionErased, 0
 		default:

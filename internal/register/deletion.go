@@ -1,6 +1,12 @@
 package register
 
-import "sharevault/internal/placement"
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"sharevault/internal/placement"
+)
 
 // Deletion is the kind of a deleted [Value].
 type Deletion uint8
@@ -59,6 +65,10 @@ func (v *Value) NewExpiry(now Timestamp) Command {
 // group, so that the wrong time source of one site erases nothing early.
 const minClockCount = placement.GroupSize + 1
 
+// overridingClockCount is the number of voters whose clocks expire a deletion although the proposer's
+// clock is behind. It exceeds two groups.
+const overridingClockCount = 2*placement.GroupSize + 1
+
 // voterClocks holds the wall clocks in the promises of one ballot.
 type voterClocks map[placement.NodeID]Timestamp
 
@@ -72,7 +82,24 @@ func (c *voterClocks) addVote(node placement.NodeID, vote *Vote) {
 	(*c)[node] = vote.WallTime
 }
 
+// getQuorumTime returns the latest time that minClockCount clocks have reached, or 0 if there are
+// fewer. In a write quorum, one group moves it in neither direction.
+func (c voterClocks) getQuorumTime() Timestamp {
+	if len(c) < minClockCount {
+		return 0
+	}
+	return slices.Sorted(maps.Values(c))[len(c)-minClockCount]
+}
+
+// startRetention counts the Retention of a soft delete from quorumTime, because the same clocks end it.
+func (m *Command) startRetention(quorumTime Timestamp) {
+	if m.Retention != 0 {
+		m.RetainedUntil = cmp.Or(quorumTime, m.IssuedAt) + m.Retention
+	}
+}
+
 // limitExpiry disables a [CommandExpire] unless minClockCount clocks have reached its RetainedUntil.
+// With overridingClockCount such clocks, it enables the command whatever its IssuedAt.
 func (c voterClocks) limitExpiry(command *Command) {
 	if command.Kind != CommandExpire {
 		return
@@ -85,5 +112,7 @@ func (c voterClocks) limitExpiry(command *Command) {
 	}
 	if count < minClockCount {
 		command.IssuedAt = 0
+	} else if count >= overridingClockCount {
+		command.IssuedAt = max(command.IssuedAt, command.RetainedUntil)
 	}
 }

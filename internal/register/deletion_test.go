@@ -1,6 +1,7 @@
 package register
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,6 +99,11 @@ func TestExpiryNeedsTheClocksOfTwoGroups(t *testing.T) {
 		cluster.wallTimes[group] = 500
 		require.True(t, runCommand(makeExpiry(1, 100, 500)).IsSoftDeleted(), "group %d has a fast clock", group)
 	}
-	cluster.wallTimes = [...]Timestamp{100, 100, 100, 1}
+	cluster.wallTimes = [...]Timestamp{100, 100, 1, 1}
+	require.True(t, runCommand(makeExpiry(1, 100, 99)).IsSoftDeleted(), "two groups are ahead of the proposer")
+	cluster.wallTimes = [...]Timestamp{100, 100, 100, 100}
+	records := maps.Clone(cluster.records)
+	require.False(t, runCommand(makeExpiry(1, 100, 99)).HasSecret(), "all voters are ahead of the proposer")
+	cluster.records, cluster.wallTimes = records, [...]Timestamp{100, 100, 100, 1}
 	require.False(t, runCommand(makeExpiry(1, 100, 100)).HasSecret())
 }

@@ -72,7 +72,7 @@ type Vote struct {
 	// has accepted a committed proposal, so other promises witness it.
 	Certificate []byte
 	Progress    Progress
-	// WallTime is the voter's wall clock in a granted promise for a soft-deleted value.
+	// WallTime is the voter's wall clock in a granted promise.
 	WallTime Timestamp
 }
 

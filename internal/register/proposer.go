@@ -36,12 +36,14 @@ type ProposerResult struct {
 	Proposal Proposal
 	// Outcomes holds the outcome of each command in Proposal, once an accept is sent.
 	Outcomes []Outcome
+	// QuorumTime is the wall time that more than one group's voters had reached when they promised.
+	QuorumTime Timestamp
 }
 
 // GetReply returns the reply for the command at index. r.IsChosen must be true.
 func (r *ProposerResult) GetReply(index int, kind CommandKind) *SubmitReply {
 	state := &r.Proposal.State
-	reply := &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
+	reply := &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence, QuorumTime: r.QuorumTime}
 	if kind.IsMaintenance() {
 		reply.Proposal = &r.Proposal
 	}
@@ -180,7 +182,9 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 func (p *Proposer) sendAccept() {
 	proposal := Proposal{Ballot: p.prepare.Ballot, State: p.reported.adopted.State}
 	commands := p.getCommands()
+	p.result.QuorumTime = p.voterClocks.getQuorumTime()
 	for index := range commands {
+		commands[index].startRetention(p.result.QuorumTime)
 		p.voterClocks.limitExpiry(&commands[index])
 		commands[index].limitFence(p.progress.abandonedBirth.getWitnessed())
 		p.result.Outcomes = append(p.result.Outcomes, proposal.State.Apply(&commands[index]))

@@ -58,6 +58,8 @@ type Value struct {
 	// RefreshedAt is nonzero if WriteID names a refresh of the write OriginalWriteID.
 	RefreshedAt     Timestamp
 	OriginalWriteID sharing.WriteID
+	// CheckedVersion is the highest version that a put with a condition wrote, or 0. See [Command.VersionLimit].
+	CheckedVersion uint64
 }
 
 // GetPayloadWriteID returns the write ID that the payload of v is bound to.
@@ -78,7 +80,8 @@ func (v *Value) Code(c *codec.Codec) {
 	codec.Uint(c, &v.CreatedAt)
 	// Format 1 has no third flag, so its tombstones decode as [DeletionErased].
 	isDeleted, isRefreshed, hasKind := v.DeletedAt != 0, v.RefreshedAt != 0, v.Deletion != DeletionErased
-	if c.Flags(&isDeleted, &isRefreshed, &hasKind); isDeleted {
+	isChecked := v.CheckedVersion != 0 // Format 2 has no fourth flag.
+	if c.Flags(&isDeleted, &isRefreshed, &hasKind, &isChecked); isDeleted {
 		codec.Uint(c, &v.DeletedAt)
 	}
 	if hasKind {
@@ -92,6 +95,10 @@ func (v *Value) Code(c *codec.Codec) {
 		codec.Uint(c, &v.RefreshedAt)
 		c.Array(v.OriginalWriteID[:])
 		c.Require(v.RefreshedAt != 0)
+	}
+	if isChecked {
+		codec.Uint(c, &v.CheckedVersion)
+		c.Require(v.CheckedVersion != 0)
 	}
 	v.Locations.Code(c)
 }

@@ -100,6 +100,11 @@ func (s *submission) selectRelay(available placement.VoterSet) placement.NodeID 
 // isSubmission reports whether call belongs to a [submission].
 func isSubmission(call Call) bool { return call.GetType() == protocol.TypeSubmit }
 
+// hasSent reports whether call belongs to s, and not to an earlier submission of its command.
+func (s *submission) hasSent(call Call) bool {
+	return call == &s.request || call == LocalSubmission{&s.request}
+}
+
 // handleReply records the reply to call, which is nil if the call failed.
 func (s *submission) handleReply(node placement.NodeID, call Call, message codec.Message) {
 	s.pendingCount--

@@ -79,6 +79,9 @@ func NewCommandWriter(environment Environment, clusterMap *placement.Map, path s
 func (w *Writer) GetResult() WriterResult {
 	result := w.result
 	result.Command = w.command
+	if w.isNewCommand && w.command.VersionLimit == 0 {
+		result.Command.VersionLimit = w.proposer.progress.version.getWitnessed() + 1
+	}
 	result.HasAvoidedNode = w.dispersal != nil && w.dispersal.hasReplacedLateHome
 	return result
 }
@@ -119,8 +122,10 @@ func (w *Writer) sendItem(node placement.NodeID, stripe int, slot sharing.Slot) 
 // HandleReply implements [Operation].
 func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
 	if isSubmission(call) {
-		w.submission.handleReply(node, call, reply)
-		w.advanceWrite()
+		if w.submission.hasSent(call) {
+			w.submission.handleReply(node, call, reply)
+			w.advanceWrite()
+		}
 		return
 	}
 	store, isStore := call.(*StoreRequest)
@@ -198,6 +203,11 @@ func (w *Writer) advanceWrite() {
 		w.finishWrite(w.proposer.result.GetReply(0, w.command.Kind))
 	case w.submission == nil:
 		w.startSubmission()
+	case w.submission.decision != nil && w.submission.decision.Status == StatusSuperseded && w.isNewCommand:
+		// The caller still waits, so the check-and-set was concurrent. No earlier attempt can apply.
+		decision := w.submission.decision
+		w.failedBallots = failedBallots{}
+		w.submitCommand(decision.Value.Version, decision.Fence, decision.Ballot.Time)
 	case w.submission.decision != nil:
 		// A pending delegate can still turn a fence into a definite result.
 		if w.submission.decision.Status != StatusFenced || w.submission.pendingCount == 0 {
@@ -208,21 +218,31 @@ func (w *Writer) advanceWrite() {
 	}
 }
 
-// startSubmission passes the command to a delegate, unless it is known to be fenced. After that
-// step, a fence on a busy key could not show that the command never applied.
 func (w *Writer) startSubmission() {
 	w.failedBallots.addResult(&w.proposer.result, 0)
 	w.result.IsContended = w.proposer.result.IsPreempted
 	progress := &w.proposer.progress
-	fence := progress.fence.getWitnessed()
+	w.submitCommand(progress.version.getWitnessed(), progress.fence.getWitnessed(), progress.floor.getWitnessed())
+}
+
+// submitCommand passes the command to a delegate, unless it is known to be fenced. After that
+// step, a fence on a busy key could not show that the command never applied. version and fence
+// are from chosen states.
+//
+// The ballot of the first writer needs no VersionLimit: a ballot that begins after its accept
+// either adopts that proposal or prevents it from being chosen.
+func (w *Writer) submitCommand(version uint64, fence, floor Timestamp) {
 	if w.command.Birth <= fence && w.isNewCommand && !w.failedBallots.mayHaveApplied {
 		w.isDone, w.result.Status, w.result.Fence = true, StatusFenced, fence
 		return
 	}
 	if w.split != nil {
-		w.lowestVersion = progress.version.getWitnessed() + 1
+		w.lowestVersion = version + 1
 	}
-	w.submission = newSubmission(w.environment, w.layout, w.path, &w.command, max(w.floor, progress.floor.getWitnessed()))
+	if w.isNewCommand {
+		w.command.VersionLimit = version + 1
+	}
+	w.submission = newSubmission(w.environment, w.layout, w.path, &w.command, max(w.floor, floor))
 	w.submission.sendToNextDelegate()
 }
 

@@ -71,7 +71,7 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 		if record.Accepted != nil {
 			vote.Certificate = r.GetCertificate(record.Accepted)
 		}
-		if vote.Latest.State.IsSoftDeleted() && r.GetWallTime != nil {
+		if r.GetWallTime != nil {
 			vote.WallTime = r.GetWallTime()
 		}
 	}

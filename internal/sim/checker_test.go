@@ -50,6 +50,8 @@ type pathRecord struct {
 	versions map[uint64][]register.Proposal
 	// mayBeErased is true once a client has issued a destroy, or a delete with a short retention time.
 	mayBeErased bool
+	// abandonedCommands holds the commands that their callers left indeterminate.
+	abandonedCommands []abandonedCommand
 }
 
 // recipient is one incarnation of a node.
@@ -180,6 +182,7 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
 	c.checkDeletion(path, state)
+	path.recordLateCommands(state)
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
 	c.checkQuorums(path)
 	if write != nil {
@@ -273,6 +276,7 @@ func (c *checker) checkSecret(path *pathRecord, result *register.ReaderResult) u
 }
 
 func (c *checker) checkHistory(path *pathRecord) {
+	c.checkSettlement(path)
 	operations := make([]history.Operation, len(path.operations))
 	for index, operation := range path.operations {
 		operations[index] = *operation

@@ -87,6 +87,10 @@ func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Du
 	} else {
 		command = c.newActionCommand(path, kind)
 	}
+	// A short retention can end at any time, because the clocks of the voters jump.
+	if command.Retention == register.Timestamp(longRetention.Microseconds()) {
+		operation.Retention = longRetention
+	}
 	if kind == history.CheckAndSet {
 		command.HasCondition, command.ExpectedVersion, operation.ExpectedVersion = true, path.knownVersion, path.knownVersion
 	}
@@ -125,7 +129,8 @@ func (c *client) writePath(path *pathRecord, command register.Command, value uin
 	if result.Status == register.StatusIndeterminate && w.now < faultPeriod && w.drawEvent(0.5) {
 		ctx, cancel := c.WithTimeout(context.Background(), timeout)
 		defer cancel()
-		if settled := c.coordinator.SettleCommand(ctx, path.name, result.Command); settled.Status == register.StatusApplied || settled.Status == register.StatusConflict {
+		if settled := c.coordinator.SettleCommand(ctx, path.name, result.Command); settled.Status == register.StatusApplied ||
+			settled.Status == register.StatusConflict || settled.Status == register.StatusSuperseded {
 			w.counters[counterSettledWrites]++
 			result = settled
 		}
@@ -143,6 +148,7 @@ func (c *client) writePath(path *pathRecord, command register.Command, value uin
 	case result.Status == register.StatusConflict:
 		return history.Conflict, result.Version
 	case result.Status == register.StatusIndeterminate:
+		path.addAbandonedCommand(&result.Command, w.now)
 		return history.Indeterminate, 0
 	default:
 		return history.Refused, 0

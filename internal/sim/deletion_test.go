@@ -55,8 +55,7 @@ func (c *client) newActionCommand(path *pathRecord, kind history.Kind) register.
 	if c.world.seed%2 == 0 {
 		retention, path.mayBeErased = c.world.drawLogDuration(time.Millisecond, 10*time.Second), true
 	}
-	retainedUntil := register.Timestamp((c.getWallClock() + retention).Microseconds())
-	return register.Command{Kind: register.CommandDelete, Deletion: register.DeletionSoft, RetainedUntil: retainedUntil}
+	return register.Command{Kind: register.CommandDelete, Deletion: register.DeletionSoft, Retention: register.Timestamp(retention.Microseconds())}
 }
 
 // checkDeletion inspects the chosen state that follows path.chosen.
