@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"sharevault/client"
@@ -14,7 +15,11 @@ import (
 	"sharevault/internal/timing"
 )
 
-const maxRetryDelay = 100 * time.Millisecond
+const (
+	maxRetryDelay = 100 * time.Millisecond
+	// quorumTimeTimeout leaves most of a command's timeout for the change itself.
+	quorumTimeTimeout = 2 * time.Second
+)
 
 // ErrNoAccessor reports a revocation of a token that the table does not hold.
 var ErrNoAccessor = errors.New("no token has this accessor")
@@ -74,7 +79,7 @@ func (r Registry) SignTable(ctx context.Context) error {
 // ListTokens returns the tokens that have not expired, oldest first.
 func (r Registry) ListTokens(ctx context.Context) ([]Record, error) {
 	current, _, err := r.readTable(ctx)
-	current.removeExpiredRecords()
+	current.removeExpiredRecords(r.newQuorumClock(ctx))
 	return current.records, err
 }
 
@@ -82,9 +87,21 @@ func (t *table) findAccessor(accessor string) int {
 	return slices.IndexFunc(t.records, func(record Record) bool { return record.Accessor == accessor })
 }
 
-func (t *table) removeExpiredRecords() {
+// newQuorumClock returns a function that asks the nodes for their time once. If they do not
+// answer, it returns the zero time, at which no token has expired.
+func (r Registry) newQuorumClock(ctx context.Context) func() time.Time {
+	return sync.OnceValue(func() time.Time {
+		ctx, cancel := context.WithTimeout(ctx, quorumTimeTimeout)
+		defer cancel()
+		now, _ := r.Store.GetQuorumTime(ctx, TablePath) // now is zero after an error.
+		return now
+	})
+}
+
+// removeExpiredRecords needs the nodes to agree, because the operator's clock may be fast.
+func (t *table) removeExpiredRecords(getQuorumTime func() time.Time) {
 	now := time.Now()
-	t.records = slices.DeleteFunc(t.records, func(record Record) bool { return record.IsExpired(now) })
+	t.records = slices.DeleteFunc(t.records, func(record Record) bool { return record.IsExpired(now) && record.IsExpired(getQuorumTime()) })
 }
 
 // updateTable applies the idempotent function change until a write of its result
@@ -92,8 +109,9 @@ func (t *table) removeExpiredRecords() {
 func (r Registry) updateTable(ctx context.Context, change func(*table) (isChanged bool)) error {
 	// A later refusal does not prove that an indeterminate write has no effect.
 	var indeterminateErr error
+	getQuorumTime := r.newQuorumClock(ctx)
 	for {
-		err := r.attemptUpdate(ctx, change)
+		err := r.attemptUpdate(ctx, getQuorumTime, change)
 		switch {
 		case err == nil:
 			return nil

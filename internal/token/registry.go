@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"sharevault/client"
 	"sharevault/internal/codec"
@@ -17,12 +18,16 @@ const (
 	tableFormatVersion = 1
 	// signatureLabel separates the table from every other use of an operator's key.
 	signatureLabel = "sharevault token table v1\x00"
+	// signerReserveSize stays free after a creation, so that an operator with a larger
+	// certificate can revoke any token and sign the table.
+	signerReserveSize = 256
 )
 
 // Store is the part of [client.Client] that holds the table.
 type Store interface {
 	Get(ctx context.Context, path string) (client.Secret, error)
-	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
+	PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error)
+	GetQuorumTime(ctx context.Context, path string) (time.Time, error)
 }
 
 // Registry reads and changes the table in Store.
@@ -92,43 +97,67 @@ func decodeTable(authorities *x509.CertPool, value []byte, version uint64) (curr
 	return current, err
 }
 
+// tableState is the state of TablePath. A deletion changes it, but keeps the version.
+type tableState struct {
+	version uint64
+	// isErased is true after an irreversible deletion.
+	isReadable, isErased bool
+}
+
+// isBefore reports whether s cannot follow other.
+func (s tableState) isBefore(other tableState) bool {
+	return s.version < other.version || s.version == other.version && other.isErased && !s.isErased
+}
+
+func (s tableState) getCondition() client.Condition {
+	if s.isReadable {
+		return client.Condition{Version: s.version, State: client.StateReadable}
+	}
+	return client.Condition{Version: s.version, State: client.StateUnreadable}
+}
+
 // readTable returns an empty table if none exists.
-func (r Registry) readTable(ctx context.Context) (current table, version uint64, err error) {
+func (r Registry) readTable(ctx context.Context) (current table, state tableState, err error) {
 	secret, err := r.Store.Get(ctx, TablePath)
 	if deleted, isDeleted := errors.AsType[*client.DeletedError](err); isDeleted {
-		return table{}, deleted.Version, nil
+		return table{}, tableState{version: deleted.Version, isErased: deleted.Kind != client.DeletionSoft}, nil
 	}
 	if errors.Is(err, client.ErrNotFound) {
-		return table{}, 0, nil
+		return table{}, tableState{}, nil
 	}
 	if err != nil {
-		return table{}, 0, fmt.Errorf("read token table: %w", err)
+		return table{}, tableState{}, fmt.Errorf("read token table: %w", err)
 	}
 	// Invalid files leave the previous authorities in use.
 	reloadErr := r.Credentials.ReloadFiles()
 	if current, err = decodeTable(r.Credentials.GetAuthorities(), secret.Value, secret.Version); err != nil {
-		return table{}, 0, fmt.Errorf("%s is not a token table that an operator signed: %w", TablePath, errors.Join(err, reloadErr))
+		return table{}, tableState{}, fmt.Errorf("%s is not a token table that an operator signed: %w", TablePath, errors.Join(err, reloadErr))
 	}
-	return current, secret.Version, nil
+	return current, tableState{version: secret.Version, isReadable: true}, nil
 }
 
 // attemptUpdate makes one read-modify-write attempt.
-func (r Registry) attemptUpdate(ctx context.Context, change func(*table) (isChanged bool)) error {
+func (r Registry) attemptUpdate(ctx context.Context, getQuorumTime func() time.Time, change func(*table) (isChanged bool)) error {
 	signer := r.Credentials.GetSnapshot()
 	if signer.Peer.Role != identity.RoleOperator {
 		return fmt.Errorf("%w: certificate names %v, expected an operator", client.ErrPermissionDenied, signer.Peer)
 	}
-	current, version, err := r.readTable(ctx)
+	current, state, err := r.readTable(ctx)
+	previousCount := len(current.records)
 	if err != nil || !change(&current) {
 		return err
 	}
-	current.removeExpiredRecords()
-	value := encodeTable(signer, &current, version+1)
-	if len(value) > client.MaxSecretSize {
-		return fmt.Errorf("token table would have %d tokens in %d bytes, the limit is %d bytes; revoke unused tokens",
-			len(current.records), len(value), client.MaxSecretSize)
+	reservedSize := 0
+	if len(current.records) > previousCount {
+		reservedSize = signerReserveSize
 	}
-	if _, err := r.Store.CheckAndSet(ctx, TablePath, value, version); err != nil {
+	current.removeExpiredRecords(getQuorumTime)
+	value := encodeTable(signer, &current, state.version+1)
+	if size := len(value) + reservedSize; size > client.MaxSecretSize {
+		return fmt.Errorf("token table would have %d tokens in %d bytes, the limit is %d bytes; revoke unused tokens",
+			len(current.records), size, client.MaxSecretSize)
+	}
+	if _, err := r.Store.PutIf(ctx, TablePath, value, state.getCondition()); err != nil {
 		return fmt.Errorf("write token table: %w", err)
 	}
 	return nil

@@ -39,8 +39,8 @@ func (s *faultyStore) Get(ctx context.Context, path string) (client.Secret, erro
 	return secret, err
 }
 
-func (s *faultyStore) CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	metadata, err := s.MemoryStore.CheckAndSet(ctx, path, value, expectedVersion)
+func (s *faultyStore) PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error) {
+	metadata, err := s.MemoryStore.PutIf(ctx, path, value, condition)
 	if err == nil && s.afterWrite != nil {
 		err = s.afterWrite()
 	}

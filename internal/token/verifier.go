@@ -35,7 +35,7 @@ var (
 type snapshot struct {
 	// A lookup's duration depends on the digest, which reveals nothing about a token.
 	records map[digest]*Record
-	version uint64
+	state   tableState
 	// readAt is the start of the read, so the copy reflects every earlier change.
 	readAt time.Time
 }
@@ -88,18 +88,19 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 
 func (v *Verifier) refreshSnapshot(ctx context.Context) error {
 	previous, readAt := v.current.Load(), time.Now()
-	latest, version, err := v.registry.readTable(admission.WithExemption(ctx))
+	latest, state, err := v.registry.readTable(admission.WithExemption(ctx))
 	if err != nil {
 		return err
 	}
-	if version < previous.version {
-		return fmt.Errorf("token table has version %d, expected at least %d", version, previous.version)
+	if state.isBefore(previous.state) {
+		return fmt.Errorf("token table has version %d, which is older than version %d (erased: %t) of an earlier read",
+			state.version, previous.state.version, previous.state.isErased)
 	}
 	records := make(map[digest]*Record, len(latest.records))
 	for index := range latest.records {
 		records[latest.records[index].digest] = &latest.records[index]
 	}
-	v.current.Store(&snapshot{records: records, version: version, readAt: readAt})
+	v.current.Store(&snapshot{records: records, state: state, readAt: readAt})
 	return nil
 }
 
