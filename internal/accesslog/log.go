@@ -58,6 +58,8 @@ type Log struct {
 	isLimited   bool
 	logger      *slog.Logger
 	rotations   sync.WaitGroup
+	syncFile    func(*os.File) error
+	queue       batchQueue
 
 	mutex sync.Mutex
 	// file is nil after a failed rotation.
@@ -66,33 +68,46 @@ type Log struct {
 	// fileNumber never decreases, so a new file does not take the name of an archived one.
 	fileNumber int64
 	fileSize   int64
-	isFailing  bool
-	isClosed   bool
+	// isNameDurable is true once the directory entries that lead to file are synced.
+	isNameDurable bool
+	isFailing     bool
+	isClosed      bool
 }
 
 // Open starts a new file in directory, which it creates if needed. Unless maxSize
 // is 0, the oldest files are removed so that all files together stay below maxSize bytes.
 func Open(directory string, maxSize int64, logger *slog.Logger) (*Log, error) {
 	log := &Log{directory: directory, maxFileSize: cmp.Or(maxSize/maxFileCount, defaultMaxFileSize), isLimited: maxSize > 0, logger: logger}
+	log.syncFile = (*os.File).Sync
 	if err := log.startFile(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
 	}
 	return log, nil
 }
 
-// Append passes record to the kernel, so that it survives a crash of the process.
-// It does not wait for the disk.
+// Append returns once record is durable. Concurrent calls share one write and one sync.
 func (l *Log) Append(record *Record) error {
 	line, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
+	batch, isFirst := l.queue.addLine(append(line, '\n'), l.maxFileSize)
+	if isFirst {
+		batch.err = l.writeBatch(batch)
+		close(batch.done)
+	}
+	<-batch.done
+	return batch.err
+}
+
+func (l *Log) writeBatch(batch *lineBatch) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	lines := l.queue.takeLines(batch)
 	if l.isClosed {
 		return os.ErrClosed
 	}
-	err = l.writeLine(append(line, '\n'))
+	err := l.writeLines(lines)
 	if err != nil && !l.isFailing {
 		l.logger.Error("access log is not writable; requests are refused", "error", err)
 	}
@@ -100,22 +115,50 @@ func (l *Log) Append(record *Record) error {
 	return err
 }
 
-func (l *Log) writeLine(line []byte) error {
+func (l *Log) writeLines(lines []byte) error {
 	isDetached := l.file != nil && !l.isFileInPlace()
 	if isDetached {
 		l.logger.Warn("the active access log file was removed, renamed or changed; starting a new one", "file",
 			l.file.Name())
 	}
-	if isDetached || l.file == nil || l.fileSize > 0 && l.fileSize+int64(len(line)) > l.maxFileSize {
+	if isDetached || l.file == nil || l.fileSize > 0 && l.fileSize+int64(len(lines)) > l.maxFileSize {
 		if err := l.startFile(); err != nil {
 			return err
 		}
 	}
-	if _, err := l.file.Write(line); err != nil {
+	_, err := l.file.Write(lines)
+	if err == nil {
+		err = l.syncActiveFile()
+	}
+	if err != nil {
 		return errors.Join(err, l.file.Truncate(l.fileSize))
 	}
-	l.fileSize += int64(len(line))
+	l.fileSize += int64(len(lines))
 	return nil
+}
+
+// syncActiveFile also syncs the name of a new file, and that of its directory, which may be as new.
+func (l *Log) syncActiveFile() error {
+	if err := l.syncFile(l.file); err != nil || l.isNameDurable {
+		return err
+	}
+	if err := l.syncDirectory(l.directory); err != nil {
+		return err
+	}
+	// A parent that this user cannot read belongs to whoever has created the directory.
+	if err := l.syncDirectory(filepath.Join(l.directory, "..")); err != nil && !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	l.isNameDurable = true
+	return nil
+}
+
+func (l *Log) syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.syncFile(directory), directory.Close())
 }
 
 // isFileInPlace reports whether the name of the active file still leads to it, and
@@ -125,12 +168,12 @@ func (l *Log) isFileInPlace() bool {
 	return err == nil && os.SameFile(info, l.fileInfo) && info.Size() == l.fileSize
 }
 
-// startFile never continues a file, whose last line may be torn. Syncing and
-// removal run in the background, because they can take long.
+// startFile never continues a file, whose last line may be torn. Removal
+// runs in the background, because it can take long.
 func (l *Log) startFile() error {
 	if previous := l.file; previous != nil {
 		l.file = nil
-		l.rotations.Go(func() { l.reportFailure(errors.Join(previous.Sync(), previous.Close())) })
+		l.reportFailure(previous.Close())
 	}
 	if err := os.MkdirAll(l.directory, 0o700); err != nil {
 		return err
@@ -161,7 +204,7 @@ func (l *Log) createFile(number int64) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.file, l.fileInfo, l.fileNumber, l.fileSize = file, info, number, 0
+	l.file, l.fileInfo, l.fileNumber, l.fileSize, l.isNameDurable = file, info, number, 0, false
 	return nil
 }
 
@@ -201,7 +244,7 @@ func (l *Log) reportFailure(err error) {
 	}
 }
 
-// Close syncs and closes the log.
+// Close closes the log.
 func (l *Log) Close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -210,5 +253,5 @@ func (l *Log) Close() error {
 	if l.file == nil {
 		return nil
 	}
-	return errors.Join(l.file.Sync(), l.file.Close())
+	return l.file.Close()
 }
