@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -31,6 +32,9 @@ const (
 	// which the transport would close its connection.
 	maxConnectionWait = time.Second
 )
+
+// errMalformedValue is a wrong answer, not a refusal.
+var errMalformedValue = errors.New("value_base64 of a successful response is invalid")
 
 // HTTPOptions locates a Vault KV version 2 mount.
 type HTTPOptions struct {
@@ -86,8 +90,10 @@ func (s *HTTPStore) Close() error {
 func (s *HTTPStore) Get(ctx context.Context, path string) (secret client.Secret, err error) {
 	err = s.sendRequest(ctx, http.MethodGet, path, nil, func(data gjson.Result) (err error) {
 		secret.Version = data.Get("metadata.version").Uint()
-		secret.Value, err = base64.StdEncoding.DecodeString(data.Get("data.value_base64").Str)
-		return err
+		if secret.Value, err = base64.StdEncoding.DecodeString(data.Get("data.value_base64").Str); err != nil {
+			return fmt.Errorf("%w: %w", errMalformedValue, err)
+		}
+		return nil
 	})
 	return secret, err
 }

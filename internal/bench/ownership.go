@@ -31,6 +31,8 @@ func (r *runner) checkOwnership(ctx context.Context, index int) error {
 			problem = &erasedError{deleted.Version}
 		case errors.Is(err, client.ErrNotFound):
 			problem = errors.New("the secret is deleted, lost or not preloaded")
+		case errors.Is(err, errMalformedValue):
+			problem = err
 		case err != nil:
 			return err
 		default:

@@ -85,7 +85,7 @@ func (r *runner) executeRead(ctx context.Context, request request, path string, 
 	case err == nil:
 		answer.version = secret.Version
 		answer.value, err = r.verifier.verifyRead(request.index, path, knownVersion, secret)
-	case !errors.Is(err, client.ErrNotFound):
+	case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, errMalformedValue):
 		return completedAt, outcomeRefused, err
 	}
 	// Every secret in use is preloaded and never deleted, so "not found" is wrong.
