@@ -77,7 +77,7 @@ func (c *Coordinator) NotifyNode(node placement.NodeID, notice protocol.Request)
 func (c *Coordinator) GetMessageLog() *msglog.Writer { return c.messageLog }
 
 // CheckMessageLog returns an error while the log cannot be written, so no item can be sent.
-func (c *Coordinator) CheckMessageLog() error { return c.messageLog.CheckAvailability() }
+func (c *Coordinator) CheckMessageLog() error { return c.messageLog.CheckHealth() }
 
 // GetLogBacklogBytes returns the size of the message log that a collector lacks.
 func (c *Coordinator) GetLogBacklogBytes() int64 { return c.shippedLog.GetBacklogBytes() }

@@ -11,7 +11,7 @@ import (
 // newLatestHandler returns the handler that applies action to the latest version.
 func newLatestHandler(action client.Action) func(*exchange) error {
 	return func(e *exchange) error {
-		version, err := e.store.ApplyAction(getWriteContext(e.request), e.path, action, 0)
+		version, err := e.store.ApplyAction(e.request.Context(), e.path, action, 0)
 		return e.finishAction(version, err)
 	}
 }
@@ -26,7 +26,7 @@ func newVersionsHandler(action client.Action) func(*exchange) error {
 		}
 		// Each conflict names the current version, which only rises.
 		for candidate := slices.Max(versions); candidate != 0 && slices.Contains(versions, candidate); {
-			version, err := e.store.ApplyAction(getWriteContext(e.request), e.path, action, candidate)
+			version, err := e.store.ApplyAction(e.request.Context(), e.path, action, candidate)
 			conflict, isConflict := errors.AsType[*client.ConflictError](err)
 			if !isConflict {
 				return e.finishAction(version, err)

@@ -42,8 +42,9 @@ type responseError struct {
 func (e *responseError) Error() string { return e.message }
 
 var (
-	errLogFailed  = &responseError{http.StatusServiceUnavailable, classUnavailable, "gateway cannot write its access log"}
-	errOverloaded = &responseError{http.StatusTooManyRequests, classOverloaded, "gateway is at its limit of concurrent requests"}
+	errLogFailed    = &responseError{http.StatusServiceUnavailable, classUnavailable, "gateway cannot write its access log"}
+	errStartTimeout = fmt.Errorf("%w: the request was canceled or did not start within %v; it has no effect", client.ErrUnavailable, client.DefaultTimeout)
+	errOverloaded   = &responseError{http.StatusTooManyRequests, classOverloaded, "gateway is at its limit of concurrent requests"}
 )
 
 func newDeniedError(reason string) error {

@@ -24,9 +24,10 @@ const (
 // passes through writeResponse.
 type exchange struct {
 	*Handler
-	writer  http.ResponseWriter
-	request *http.Request
-	query   query
+	writer    http.ResponseWriter
+	request   *http.Request
+	arrivedAt time.Time
+	query     query
 	// path is empty unless the request names a valid path.
 	path   string
 	token  token.Record
@@ -53,7 +54,8 @@ func (e *exchange) authenticateRequest() (err error) {
 	case errors.Is(err, token.ErrUnavailable):
 		return &responseError{http.StatusServiceUnavailable, classUnavailable, err.Error()}
 	default:
-		return newDeniedError(err.Error())
+		// Vault Agent and Vault Proxy authenticate again only after the text "invalid token".
+		return newDeniedError(err.Error() + " (invalid token)")
 	}
 }
 

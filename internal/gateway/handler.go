@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -24,7 +25,7 @@ const DefaultMaxInFlightCount = 2048
 type Store interface {
 	Get(ctx context.Context, path string) (client.Secret, error)
 	Put(ctx context.Context, path string, value []byte) (client.Metadata, error)
-	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
+	PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error)
 	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
@@ -71,7 +72,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			return
 		}
 	}
-	e := &exchange{Handler: h, writer: writer, request: request}
+	e := &exchange{Handler: h, writer: writer, request: request, arrivedAt: time.Now()}
 	e.record = accesslog.Record{Request: string(appendRequestID(nil)), RemoteAddress: request.RemoteAddr, Operation: "other"}
 	if err := e.routeRequest(); err != nil {
 		response := classifyError(err, request.Method != http.MethodGet)
@@ -133,6 +134,10 @@ func (e *exchange) runOperation(selected operation) error {
 	if selected.required != access.Read {
 		if err := e.logStart(); err != nil {
 			return err
+		}
+		// The caller may have repeated the request elsewhere, and written the path again.
+		if e.request.Context().Err() != nil || time.Since(e.arrivedAt) > client.DefaultTimeout {
+			return errStartTimeout
 		}
 	}
 	return selected.serve(e)

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"os"
 	"sync/atomic"
 	"time"
 
+	"sharevault/client"
 	"sharevault/internal/accesslog"
 )
 
@@ -11,11 +13,16 @@ import (
 // does not fit in a remainder of the disk that is too small for ordinary records.
 const outcomeLogFailed = "access-log-write-failed-earlier"
 
+// appendTimeout is the wait after which a stalled disk counts as unwritable.
+const appendTimeout = client.DefaultTimeout
+
 // MonitoredLog is an [AccessLog] that knows whether it is writable.
 type MonitoredLog struct {
 	log AccessLog
 	// failedRecord is nil unless the latest append has failed.
 	failedRecord atomic.Pointer[accesslog.Record]
+	// stalledCount is the number of appends that still run after their timeout.
+	stalledCount atomic.Int64
 }
 
 // NewMonitoredLog returns a log that appends to log.
@@ -23,13 +30,33 @@ func NewMonitoredLog(log AccessLog) *MonitoredLog { return &MonitoredLog{log: lo
 
 // Append implements [AccessLog].
 func (m *MonitoredLog) Append(record *accesslog.Record) error {
-	err := m.log.Append(record)
+	err := m.appendWithTimeout(*record)
 	if err != nil {
 		m.failedRecord.Store(new(*record))
 	} else if m.failedRecord.Load() != nil {
 		m.failedRecord.Store(nil)
 	}
 	return err
+}
+
+// appendWithTimeout fails at once during a stall, so that blocked appends do not accumulate.
+func (m *MonitoredLog) appendWithTimeout(record accesslog.Record) error {
+	if m.stalledCount.Load() > 0 {
+		return os.ErrDeadlineExceeded
+	}
+	result := make(chan error, 1)
+	go func() { result <- m.log.Append(&record) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(appendTimeout):
+	}
+	m.stalledCount.Add(1)
+	go func() {
+		<-result
+		m.stalledCount.Add(-1)
+	}()
+	return os.ErrDeadlineExceeded
 }
 
 // IsWritable reports whether records can be appended. After a failure it logs that failure
@@ -41,7 +68,7 @@ func (m *MonitoredLog) IsWritable() bool {
 	}
 	record := *failed
 	record.Time, record.Outcome, record.Status, record.OmittedCount = time.Now().UTC(), outcomeLogFailed, 0, 0
-	if m.log.Append(&record) != nil {
+	if m.appendWithTimeout(record) != nil {
 		return false
 	}
 	m.failedRecord.CompareAndSwap(failed, nil)

@@ -20,6 +20,8 @@ const (
 	// After patchBurstCount patches of one path, a gateway pauses for 2 to 4 times the last
 	// attempt. Otherwise the gateway nearest to the nodes would win every check-and-set.
 	patchBurstCount = 8
+	// maxAttemptTime keeps one stalled attempt from prolonging the next pause.
+	maxAttemptTime = 500 * time.Millisecond
 )
 
 var errPatchTimeout = fmt.Errorf("%w: other writes of the path delayed the patch for %v",
@@ -73,7 +75,7 @@ func (p *patchQueues) runAttempts(ctx context.Context, path string, attempt func
 	for ctx.Err() == nil && timing.SleepFor(ctx, delay) == nil {
 		startedAt := time.Now()
 		isDone := attempt()
-		if queue.attemptTime = time.Since(startedAt); isDone {
+		if queue.attemptTime = min(time.Since(startedAt), maxAttemptTime); isDone {
 			return nil
 		}
 		delay = rand.N(queue.attemptTime/4 + 1)
@@ -96,7 +98,9 @@ func (e *exchange) servePatch() error {
 	var state versionState
 	timeoutErr := e.patches.runAttempts(ctx, e.path, func() bool {
 		state, err = e.applyPatch(patch)
-		return !errors.Is(err, client.ErrConflict) || patch.hasExpectedVersion
+		// A conflict with the expected version is a deletion, which the next read reports.
+		conflict, isConflict := errors.AsType[*client.ConflictError](err)
+		return !isConflict || patch.hasExpectedVersion && conflict.CurrentVersion != patch.expectedVersion
 	})
 	switch {
 	case timeoutErr != nil:
@@ -134,6 +138,6 @@ func (e *exchange) applyPatch(patch writeRequest) (versionState, error) {
 		return state, err
 	}
 	defer clear(patched)
-	state.Metadata, err = e.store.Replace(getWriteContext(e.request), e.path, patched, state.Version)
+	state.Metadata, err = e.store.Replace(e.request.Context(), e.path, patched, state.Version)
 	return state, err
 }

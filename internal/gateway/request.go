@@ -115,14 +115,14 @@ func (e *exchange) readWriteRequest() (writeRequest, error) {
 	if err != nil {
 		return writeRequest{}, err
 	}
-	request, err := parseWriteRequest(fields)
+	request, err := parseWriteRequest(fields, e.request.Method == http.MethodPatch)
 	if err != nil {
 		clear(fields["data"])
 	}
 	return request, err
 }
 
-func parseWriteRequest(fields members) (request writeRequest, err error) {
+func parseWriteRequest(fields members, isPatch bool) (request writeRequest, err error) {
 	accepted := []string{"data", "options"}
 	if fields["options"].Kind() == '{' {
 		// Terraform's vault_kv_secret_v2 always sends both "options" and "cas".
@@ -138,6 +138,9 @@ func parseWriteRequest(fields members) (request writeRequest, err error) {
 	if text, hasOptions := fields["options"]; hasOptions && json.Unmarshal(text, &options) != nil {
 		return request, newInvalidError("options is not a JSON object")
 	}
+	if isPatch && string(options["method"]) == `"patch"` {
+		delete(options, "method") // Vault's Go API also sends this option of its own.
+	}
 	if err := options.checkNames("option", "cas"); err != nil {
 		return request, err
 	}
@@ -148,7 +151,6 @@ func parseWriteRequest(fields members) (request writeRequest, err error) {
 	if text, hasField := fields["cas"]; hasField && err == nil {
 		err = request.addTerraformCondition(text)
 	}
-	request.allowsCreation = request.allowsCreation || request.hasExpectedVersion && request.expectedVersion == 0
 	return request, err
 }
 
@@ -186,7 +188,12 @@ func (e *exchange) readVersions() ([]uint64, error) {
 		return nil, err
 	}
 	var elements []jsontext.Value
-	if json.Unmarshal(fields["versions"], &elements) != nil || len(elements) == 0 {
+	if text := fields["versions"]; text.Kind() == '0' || text.Kind() == '"' {
+		// Vault also accepts one number, and a string of numbers with commas.
+		for element := range bytes.SplitSeq(bytes.Trim(text, `"`), []byte(",")) {
+			elements = append(elements, bytes.TrimSpace(element))
+		}
+	} else if json.Unmarshal(text, &elements) != nil || len(elements) == 0 {
 		return nil, newInvalidError("no version number provided: versions must be a non-empty array")
 	}
 	versions := make([]uint64, len(elements))

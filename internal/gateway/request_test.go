@@ -67,7 +67,7 @@ func TestInexactRequestsChangeNothing(t *testing.T) {
 		for _, body := range []string{
 			"", `{}`, `{"versions":null}`, `{"versions":[]}`, `{"versions":[1,null]}`,
 			`{"versions":[1,-1]}`, `{"versions":[1.5]}`,
-			`{"versions":"1,2"}`, `{"Versions":[1]}`, `{"versions":[2],"versions":[1]}`, `{"versions":[1],"options":{"cas":2}}`,
+			`{"versions":"1,x"}`, `{"versions":""}`, `{"Versions":[1]}`, `{"versions":[2],"versions":[1]}`, `{"versions":[1],"options":{"cas":2}}`,
 		} {
 			steps = append(steps, step{"POST", route, body, 400, ""})
 		}

@@ -75,12 +75,6 @@ func (e *exchange) serveMetadata() error {
 	return nil
 }
 
-// getWriteContext outlives a disconnect of the caller: a write abandoned between
-// its two rounds would delay reads of its path until nodes resolve it.
-func getWriteContext(request *http.Request) context.Context {
-	return context.WithoutCancel(request.Context())
-}
-
 func (e *exchange) servePut() error {
 	body, err := e.readWriteRequest()
 	if err != nil {
@@ -91,7 +85,7 @@ func (e *exchange) servePut() error {
 		return err
 	}
 	defer clear(value)
-	metadata, err := e.storeValue(getWriteContext(e.request), value, body)
+	metadata, err := e.storeValue(e.request.Context(), value, body)
 	if err != nil {
 		return err
 	}
@@ -113,22 +107,15 @@ func (e *exchange) storeValue(ctx context.Context, value []byte, body writeReque
 	if !body.hasExpectedVersion {
 		return e.store.Put(ctx, e.path, value)
 	}
-	metadata, err := e.store.CheckAndSet(ctx, e.path, value, body.expectedVersion)
-	conflict, isConflict := errors.AsType[*client.ConflictError](err)
-	if !isConflict || !body.allowsCreation {
-		return metadata, err
-	}
-	// A purged path counts as never written. Only a put ends that, and it changes the version.
-	if conflict.CurrentVersion != 0 {
-		secret, readErr := e.store.Get(ctx, e.path)
-		clear(secret.Value)
-		if client.IsTransient(readErr) {
-			return metadata, readErr
+	for version := body.expectedVersion; ; {
+		metadata, err := e.store.PutIf(ctx, e.path, value, client.Condition{Version: version, State: client.StatePurgedAsUnwritten})
+		conflict, isConflict := errors.AsType[*client.ConflictError](err)
+		if !isConflict || !body.allowsCreation {
+			return metadata, err
 		}
-		deleted, isDeleted := errors.AsType[*client.DeletedError](readErr)
-		if !isDeleted || deleted.Kind != client.DeletionPurged {
+		// Versions only rise, so a path leaves the two accepted ones after at most 3 changes.
+		if version = conflict.CurrentVersion; version != 0 && version != body.expectedVersion {
 			return metadata, err
 		}
 	}
-	return e.store.CheckAndSet(ctx, e.path, value, conflict.CurrentVersion)
 }

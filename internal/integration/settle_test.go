@@ -75,12 +75,12 @@ func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
 		return err
 	}))
 	err := c.loseVotes(func(ctx context.Context) error {
-		_, err := store.CheckAndSet(ctx, "gateway", []byte("other"), 0)
+		_, err := store.PutIf(ctx, "gateway", []byte("other"), client.Condition{Version: 0})
 		return err
 	})
 	// A ballot in which the command conflicts cannot apply it, so the loss of its votes is a refusal.
 	if errors.Is(err, client.ErrUnavailable) {
-		_, err = store.CheckAndSet(ctx, "gateway", []byte("other"), 0)
+		_, err = store.PutIf(ctx, "gateway", []byte("other"), client.Condition{Version: 0})
 	}
 	if conflict, isConflict := errors.AsType[*client.ConflictError](err); metadata.Version != 1 || !isConflict || conflict.CurrentVersion != 1 {
 		t.Fatalf("the put returned version %d and the check-and-set %v, expected version 1 and a conflict", metadata.Version, err)
@@ -88,7 +88,7 @@ func TestIndeterminateWritesAreSettledOnce(t *testing.T) {
 	c.verifySecrets(c.client, secretSet{"gateway": []byte("value")})
 	// A check-and-set that has applied must not be settled as a conflict with its own version.
 	require.NoError(t, c.loseVotes(func(ctx context.Context) (err error) {
-		metadata, err = store.CheckAndSet(ctx, "gateway", []byte("next"), 1)
+		metadata, err = store.PutIf(ctx, "gateway", []byte("next"), client.Condition{Version: 1})
 		return err
 	}))
 	require.EqualValues(t, 2, metadata.Version)

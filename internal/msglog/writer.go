@@ -3,6 +3,7 @@ package msglog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"syscall"
@@ -27,6 +28,8 @@ const (
 	flushSize = 256 << 10
 	// maxBacklogSize bounds the records in memory while the disk is full or stalled.
 	maxBacklogSize = 8 << 20
+	// stallTimeout is the duration of one write or sync after which the disk counts as stalled.
+	stallTimeout = 5 * time.Second
 )
 
 // ErrUnavailable reports that records cannot be made durable, so the caller must
@@ -85,6 +88,8 @@ type Writer struct {
 	isClosed    bool
 	// failure is not nil from a failed write until one succeeds.
 	failure error
+	// writeStartedAt is zero unless a block is being written.
+	writeStartedAt time.Time
 }
 
 // Open starts a chain. It creates the first segment in the background, so that a
@@ -237,6 +242,20 @@ func (w *Writer) CheckAvailability() error {
 	return w.checkAvailabilityLocked()
 }
 
+// CheckHealth is [Writer.CheckAvailability], but also fails while the disk is stalled. Material
+// then still waits for its sync.
+func (w *Writer) CheckHealth() error {
+	if w == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.writeStartedAt.IsZero() && time.Since(w.writeStartedAt) > stallTimeout {
+		return fmt.Errorf("%w: a write or sync has not returned for %v", ErrUnavailable, stallTimeout)
+	}
+	return w.checkAvailabilityLocked()
+}
+
 func (w *Writer) checkAvailabilityLocked() error {
 	switch {
 	case w.failure != nil:
@@ -325,11 +344,13 @@ func (w *Writer) runFlushes(files *chainFiles) {
 			lazyWaiters, w.lazyWaiters = append(lazyWaiters, w.lazyWaiters...), w.lazyWaiters[:0]
 		}
 		peers := w.peers
+		w.writeStartedAt = time.Now()
 		w.mutex.Unlock()
 
 		needsSync := len(waiters) > 0 || isClosed || isCheckpointDue
 		err := files.writeBlock(payload, peers, needsSync, isClosed)
 		w.mutex.Lock()
+		w.writeStartedAt = time.Time{}
 		if w.failure = err; err != nil {
 			waiters, w.waiters = append(waiters, w.waiters...), nil
 		}

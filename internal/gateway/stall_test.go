@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"sharevault/client"
+	"sharevault/internal/accesslog"
+	"sharevault/internal/clienttest"
+	"sharevault/internal/gateway/gatewaytest"
+)
+
+// hookedLog calls itself for each record.
+type hookedLog func()
+
+func (l hookedLog) Append(*accesslog.Record) error {
+	l()
+	return nil
+}
+
+func sendCancelableRequest(ctx context.Context, handler http.Handler, change step) int {
+	request := httptest.NewRequestWithContext(ctx, change.method, "/v1/"+change.path, strings.NewReader(change.body))
+	request.Header.Set("X-Vault-Token", testToken)
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, request)
+	return response.Code
+}
+
+func TestAbandonedOrLateChangeIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &clienttest.MemoryStore{}
+		_, err := store.Put(t.Context(), "a", []byte("value"))
+		require.NoError(t, err)
+		for _, change := range []step{
+			{method: "PUT", path: dataRoute, body: `{"data":{}}`}, {method: "PATCH", path: dataRoute, body: `{"data":{}}`},
+			{method: "DELETE", path: dataRoute}, {method: "DELETE", path: metadataRoute},
+			{method: "POST", path: destroyRoute, body: `{"versions":[1]}`},
+		} {
+			ctx, cancel := context.WithCancel(t.Context())
+			for _, log := range []hookedLog{func() { time.Sleep(client.DefaultTimeout + time.Second) }, hookedLog(cancel)} {
+				require.Equal(t, http.StatusServiceUnavailable, sendCancelableRequest(ctx, NewHandler(store, testTokens, log, 1), change), change)
+				secret, err := store.Get(t.Context(), "a")
+				require.NoError(t, err)
+				require.EqualValues(t, 1, secret.Version)
+			}
+		}
+	})
+}
+
+// slowClient has puts that are indeterminate after writeTime, or refused if their context ends earlier.
+type slowClient struct {
+	Store
+	writeTime time.Duration
+}
+
+func (c slowClient) Put(ctx context.Context, _ string, _ []byte) (client.Metadata, error) {
+	select {
+	case <-ctx.Done():
+		return client.Metadata{}, client.ErrUnavailable
+	case <-time.After(c.writeTime):
+		return client.Metadata{}, client.ErrIndeterminate
+	}
+}
+
+func (slowClient) SettleWrite(ctx context.Context, writeErr error) (client.Metadata, error) {
+	if ctx.Err() != nil {
+		return client.Metadata{}, writeErr
+	}
+	return client.Metadata{Version: 1}, nil
+}
+
+func TestWriteEndsWithItsCallerAndItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sendPut := func(writeTime, callerTimeout time.Duration) int {
+			ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
+			defer cancel()
+			handler := NewHandler(NewSettlingStore(t.Context(), slowClient{writeTime: writeTime}), testTokens, &gatewaytest.Log{}, 1)
+			return sendCancelableRequest(ctx, handler, step{method: "PUT", path: dataRoute, body: `{"data":{}}`})
+		}
+		require.Equal(t, http.StatusOK, sendPut(client.DefaultTimeout, time.Hour))
+		require.Equal(t, http.StatusServiceUnavailable, sendPut(client.DefaultTimeout, time.Second))
+		require.Equal(t, StatusIndeterminate, sendPut(time.Minute, time.Hour), "a paused gateway submitted its command again")
+	})
+}
+
+func TestStalledAccessLogRefusesRequestsAndReadiness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resumesAt := time.Now().Add(time.Minute)
+		log := NewMonitoredLog(hookedLog(func() { time.Sleep(time.Until(resumesAt)) }))
+		handler, startedAt := NewHandler(&clienttest.MemoryStore{}, testTokens, log, 1), time.Now()
+		runSteps(t, handler, []step{{"PUT", dataRoute, `{"data":{}}`, 503, "access log"}, {"GET", dataRoute, "", 503, "access log"}})
+		require.False(t, log.IsWritable())
+		require.Equal(t, appendTimeout, time.Since(startedAt), "only the first append waits")
+		time.Sleep(time.Minute)
+		require.True(t, log.IsWritable())
+		runSteps(t, handler, []step{{"GET", dataRoute, "", 404, ""}})
+	})
+}
+
+func TestStalledPatchDoesNotDelayLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallTime = 9 * time.Second
+		queues, startedAt := patchQueues{queues: map[string]*patchQueue{}}, time.Now()
+		var patches sync.WaitGroup
+		attemptCount := 0
+		for range patchBurstCount {
+			patches.Go(func() {
+				assert.NoError(t, queues.runAttempts(t.Context(), "a", func() bool {
+					if attemptCount++; attemptCount == patchBurstCount-1 {
+						time.Sleep(stallTime)
+					}
+					time.Sleep(time.Millisecond)
+					return true
+				}))
+			})
+		}
+		patches.Wait()
+		require.Less(t, time.Since(startedAt), stallTime+3*time.Second)
+	})
+}
