@@ -74,6 +74,8 @@ type Command struct {
 	// waited. The command is superseded once [Value.CheckedVersion] reaches it. A successful
 	// check-and-set therefore settles every write that returned before it began, whatever the clocks.
 	VersionLimit uint64
+	// IsResubmitted is true if the command was superseded with a lower VersionLimit.
+	IsResubmitted bool
 }
 
 // Code implements [codec.Message].
@@ -86,6 +88,7 @@ func (m *Command) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ExpectedVersion)
 	codec.Index(c, &m.RequiredState, requiredStateCount)
 	codec.Uint(c, &m.VersionLimit)
+	c.Bool(&m.IsResubmitted)
 	m.Locations.Code(c)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
 	if m.Kind == CommandRefresh {

@@ -1,6 +1,11 @@
 package register
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"sharevault/internal/sharing"
+)
 
 const (
 	maxBallotCount = 6
@@ -39,12 +44,24 @@ type DelegateEnvironment interface {
 // answers the queued commands. A ballot applies all that arrived before its prepare phase ended.
 // It returns the floor for the next batch.
 func DecideBatch(environment DelegateEnvironment, floor Timestamp) Timestamp {
+	queue := &fairQueue{DelegateEnvironment: environment}
+	for {
+		var starved []sharing.WriteID
+		if floor, starved = decideCommands(queue, floor); !queue.finishBatch(starved) {
+			return floor
+		}
+	}
+}
+
+// decideCommands also returns the commands that were superseded more than once.
+func decideCommands(environment DelegateEnvironment, floor Timestamp) (nextFloor Timestamp, starved []sharing.WriteID) {
 	batch := environment.TakeCommands()
 	for index := range batch {
 		floor = max(floor, batch[index].Floor)
 	}
 	getCommands := func() []Command {
 		batch = append(batch, environment.TakeCommands()...)
+		slices.SortStableFunc(batch, compareResubmissions)
 		commands := make([]Command, len(batch))
 		for index := range batch {
 			commands[index] = batch[index].Command
@@ -57,8 +74,11 @@ func DecideBatch(environment DelegateEnvironment, floor Timestamp) Timestamp {
 		if result.IsChosen {
 			for index, queued := range batch {
 				queued.Reply(queued.failedBallots.resolveReply(result.GetReply(index, queued.Command.Kind)))
+				if queued.Command.IsResubmitted && result.Outcomes[index].Status == StatusSuperseded {
+					starved = append(starved, queued.Command.WriteID)
+				}
 			}
-			return result.Proposal.Ballot.Time
+			return result.Proposal.Ballot.Time, starved
 		}
 		for index := range batch {
 			batch[index].failedBallots.addResult(result, index)
@@ -75,5 +95,5 @@ func DecideBatch(environment DelegateEnvironment, floor Timestamp) Timestamp {
 	for _, queued := range append(batch, environment.TakeCommands()...) {
 		queued.Reply(queued.failedBallots.resolveReply(nil))
 	}
-	return floor
+	return floor, nil
 }

@@ -206,7 +206,7 @@ func (w *Writer) advanceWrite() {
 	case w.submission.decision != nil && w.submission.decision.Status == StatusSuperseded && w.isNewCommand:
 		// The caller still waits, so the check-and-set was concurrent. No earlier attempt can apply.
 		decision := w.submission.decision
-		w.failedBallots = failedBallots{}
+		w.failedBallots, w.command.IsResubmitted = failedBallots{}, true
 		w.submitCommand(decision.Value.Version, decision.Fence, decision.Ballot.Time)
 	case w.submission.decision != nil:
 		// A pending delegate can still turn a fence into a definite result.

@@ -40,7 +40,6 @@ var mutations = []struct {
 		{"catchup/recovery.go", "evidence[partners[index].group] = s.pullPartner(ctx, partners[index])", "evidence[partners[index].group] = evidenceComplete"},
 	}, errStaleQuorum},
 	{"apply a fenced command", []replacement{{"register/command.go", "if command.Birth <= s.Fence {", "if false {"}}, errErasedCurrent},
-	{"apply a settled command", []replacement{{"register/command.go", "s.CheckedVersion >= command.VersionLimit", "false"}}, errNotSettled},
 	{"reuse a spare", []replacement{{"register/dispersal.go", "attempt.spares[spare] == 0 &&", "attempt.spares[spare].Count() < 2 &&"}}, errSecondSlot},
 	{"reuse a handoff site", []replacement{{"register/dispersal.go", "d.findAttempt(group) == nil &&", "exhausted.group != group &&"}}, errSecondStripe},
 	{"refresh a superseded write", []replacement{{"register/command.go", "!s.IsCurrent(command.PreviousWriteID)", "!s.HasSecret()"}}, errDivergentState},

@@ -3,7 +3,11 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/history"
 	"sharevault/internal/register"
@@ -45,4 +49,54 @@ func (c *checker) checkSettlement(path *pathRecord) {
 			}
 		}
 	}
+}
+
+// startFaultlessWorld returns a running cluster, its workers, and idle clients whose clocks differ by up to 10 s.
+func startFaultlessWorld(t *testing.T, seed uint64) (w *world, workers []*endpoint, clients []*client) {
+	const clientCount = 6
+	w = newWorld(runOptions{seed: seed})
+	t.Cleanup(w.stopTasks)
+	w.stopRandomFaults()
+	w.deathRate, w.clockRate = 0, 1
+	w.startCluster()
+	workers = slices.Clone(w.endpoints[len(w.endpoints)-workerCount:])
+	for index := range clientCount {
+		clients = append(clients, &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines) + index))})
+	}
+	w.runFor(faultPeriod)
+	return w, workers, clients
+}
+
+// runConcurrently makes one request of kind from each client, and returns their outcomes.
+func (w *world) runConcurrently(clients []*client, kind history.Kind, timeout time.Duration) (outcomes []history.Outcome) {
+	for _, c := range clients {
+		c.runRequest(w.paths[0], kind, timeout, func(outcome history.Outcome) { outcomes = append(outcomes, outcome) })
+	}
+	w.runUntil(2*timeout, func() bool { return len(outcomes) == len(clients) })
+	return outcomes
+}
+
+func TestCheckAndSetSettlesCommandsAtPausedWorkers(t *testing.T) {
+	t.Parallel()
+	const pauseTime = 6 * time.Second
+	settledCount := 0
+	for seed := range uint64(12) {
+		w, workers, clients := startFaultlessWorld(t, seed)
+		w.runConcurrently(clients[:1], history.Put, defaultTimeout)
+		for _, worker := range workers {
+			worker.pausedUntil = w.now + pauseTime
+		}
+		for _, c := range clients[1:] {
+			w.clockOffsets[c.host] += time.Minute
+		}
+		outcomes := w.runConcurrently(clients[1:], []history.Kind{history.Put, history.Destroy}[seed%2], time.Second)
+		w.runConcurrently(clients[:1], history.Get, defaultTimeout)
+		if w.runConcurrently(clients[:1], history.CheckAndSet, defaultTimeout)[0] == history.Succeeded && slices.Contains(outcomes, history.Indeterminate) {
+			settledCount++
+		}
+		w.runFor(2 * pauseTime)
+		w.checker.checkHistory(w.paths[0])
+		require.NoError(t, w.checker.violation, "seed %d", seed)
+	}
+	require.Positive(t, settledCount)
 }
