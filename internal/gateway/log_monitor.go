@@ -53,7 +53,7 @@ func (m *MonitoredLog) appendWithTimeout(record accesslog.Record) error {
 	}
 	m.stalledCount.Add(1)
 	go func() {
-		<-result
+		_ = <-result // The request has already failed.
 		m.stalledCount.Add(-1)
 	}()
 	return os.ErrDeadlineExceeded
