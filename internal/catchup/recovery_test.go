@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -44,6 +45,21 @@ func TestOneRolledBackGroupRecoversWhileAnotherIsDown(t *testing.T) {
 	c.stopNodes(slices.Concat(listGroupNodes(2), listNodes(0b111, 1, 3)))
 	c.rollBackNodes(listGroupNodes(0))
 	c.verifyRecovery(listGroupNodes(0))
+}
+
+// While groups 2 and 3 are down, a read returns a proposal that only groups 0 and 1 have accepted.
+func TestRollbackRevertsAProposalOfTwoGroups(t *testing.T) {
+	c := newTestCluster(t)
+	for _, node := range listGroupNodes(0, 1) {
+		require.NoError(t, c.services[node].Replica.MergeRecord(&register.Record{Path: c.path, Accepted: &register.Proposal{Ballot: writeBallot}}))
+	}
+	c.stopNodes(listGroupNodes(1))
+	c.rollBackNodes(listGroupNodes(0))
+	c.runAttempts()
+	voters := listGroupNodes(0, 2, 3)
+	staleVoters := slices.DeleteFunc(c.listReadyNodes(voters), func(node placement.NodeID) bool { return c.getRecord(node).Accepted != nil })
+	knownbugtest.ExpectSymptom(t, "rollback-reverts-unacknowledged-read", len(staleVoters) == len(voters),
+		"%d ready nodes lack the chosen proposal", len(staleVoters))
 }
 
 // The 4 lost disks and the absent group may have been an accept quorum.

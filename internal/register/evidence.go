@@ -7,6 +7,9 @@ import (
 	"sharevault/internal/placement"
 )
 
+// writeBackPollCount is the number of polls that a write-back takes: one fetches the whole proposal, and the next sends it.
+const writeBackPollCount = 2
+
 // evidence decides, from replies received after a read began, which values the
 // read may return.
 type evidence struct {
@@ -26,6 +29,11 @@ type candidate struct {
 	ballot   Ballot
 	value    Value
 	isChosen bool
+	// isReplicated is true once 3 groups are known to hold the proposal. It then survives the
+	// rollback of one group that recovers while another is down.
+	isReplicated bool
+	// pollCount counts the polls of every node that have begun since the proposal was reported.
+	pollCount int
 	// isFresh is true once no higher ballot can have been chosen before the read began.
 	isFresh bool
 	// votes is allocated at the first vote.
@@ -48,7 +56,8 @@ func (e *evidence) addCandidate(ballot Ballot, value *Value) *candidate {
 			return e.candidates[index]
 		}
 	}
-	added := &candidate{ballot: ballot, value: *value, isChosen: ballot == Ballot{} && *value == Value{}}
+	isInitial := ballot == Ballot{} && *value == Value{}
+	added := &candidate{ballot: ballot, value: *value, isChosen: isInitial, isReplicated: isInitial}
 	e.candidates = slices.Insert(e.candidates, index, added)
 	return added
 }
@@ -90,7 +99,7 @@ func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *
 
 // addVote records that node, a voter, has durably accepted accepted.
 func (e *evidence) addVote(accepted *candidate, node placement.NodeID, voter *Voter) {
-	if accepted.isChosen || voter.Epoch.IsZero() {
+	if accepted.isReplicated || voter.Epoch.IsZero() {
 		return
 	}
 	if accepted.votes == nil {
@@ -104,15 +113,18 @@ func (e *evidence) addVote(accepted *candidate, node placement.NodeID, voter *Vo
 // updateChoice believes a commit that two members of a group report. A single report counts as a
 // vote: if it is true the proposal is chosen, and a liar could as well claim the vote.
 func (e *evidence) updateChoice(c *candidate) {
-	c.isChosen = c.isChosen || isWitnessed(c.committers)
-	if c.isChosen || c.votes == nil {
+	if isWitnessed(c.committers) {
+		c.isChosen, c.isReplicated = true, true
+	}
+	if c.isReplicated || c.votes == nil {
 		return
 	}
 	voters := c.votes.getAcceptVoters()
 	for stripe, members := range c.committers {
 		voters[stripe] |= members
 	}
-	c.isChosen = e.layout.IsAcceptQuorum(voters)
+	c.isChosen = e.layout.IsAcceptQuorum(voters) || c.isChosen
+	c.isReplicated = e.layout.IsReplicationQuorum(voters)
 }
 
 // addWriteBack ignores a request without a certificate, which nodes would take for the reader's own proposal.
@@ -128,13 +140,13 @@ func (c *candidate) addWriteBack(request *AcceptRequest) {
 // isReturnable reports whether c is chosen and no higher ballot was chosen
 // before the read began. Such a ballot would have been promised by a write
 // quorum, which intersects every read quorum, and accepted by an accept quorum,
-// which intersects every write quorum.
+// which intersects every write quorum. c must also be replicated, unless its write-back has timed out.
 func (e *evidence) isReturnable(c *candidate) bool {
 	if c.isChosen && !c.isFresh {
 		c.isFresh = e.layout.IsReadQuorum(e.getReadVoters(c)) ||
 			e.layout.IsWriteQuorum(e.getVotersAtOrBelow(&e.latest, c.ballot))
 	}
-	return c.isChosen && c.isFresh
+	return c.isChosen && c.isFresh && (c.isReplicated || c.pollCount > writeBackPollCount)
 }
 
 // getReadVoters returns the voters that count toward a read quorum for c.

@@ -197,7 +197,7 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			// The delegate may have prepared before the read began, but a write quorum
 			// accepted after that, so no higher ballot was chosen before it.
 			resolved := r.evidence.addCandidate(decision.Ballot, &decision.Value)
-			resolved.isChosen, resolved.isFresh = true, true
+			resolved.isChosen, resolved.isReplicated, resolved.isFresh = true, true, true
 		}
 	}
 	r.advanceRead(hasFailed)
@@ -254,6 +254,9 @@ func (r *Reader) advanceRead(hasFailed bool) {
 func (r *Reader) finishOrFindTarget() (target *candidate) {
 	for _, c := range r.evidence.candidates {
 		if !r.evidence.isReturnable(c) {
+			if c.isFresh {
+				break // It awaits its write-back. A lower value could rest on the votes of liars.
+			}
 			continue
 		}
 		needsShares := c.value.IsReadable() || r.IncludesSoftDeleted && c.value.IsSoftDeleted()
@@ -313,6 +316,11 @@ func (r *Reader) escalateRead(now time.Duration) {
 	r.evidence.hasPollExpired = r.escalationCount > 1 // The second escalation is the first poll.
 	r.escalationCount++
 	r.failedShareCount = 0
+	if r.escalationCount > 1 {
+		for _, c := range r.evidence.candidates {
+			c.pollCount++
+		}
+	}
 	target := r.finishOrFindTarget()
 	if r.isDone {
 		return
@@ -337,14 +345,14 @@ func (r *Reader) escalateRead(now time.Duration) {
 	r.resetTimer()
 }
 
-// resolveBallots writes back the proposals above the highest chosen one, which needs two groups
+// resolveBallots writes back the proposals above the highest replicated one. Choosing one needs two groups
 // only. Nodes refuse a forged one. If a higher promise prevents it, a delegate must run a new ballot.
 func (r *Reader) resolveBallots() {
 	if len(r.evidence.candidates) == 0 {
 		return
 	}
 	for _, c := range r.evidence.candidates {
-		if c.isChosen {
+		if c.isReplicated {
 			break
 		}
 		for _, request := range c.writeBacks[c.writtenBackCount:] {
