@@ -12,7 +12,7 @@ import (
 // The fault model for rollbacks and wipes.
 const (
 	// maxLostDiskCount members of each group may have lost data and not caught up.
-	// One group at a time may exceed it.
+	// One group at a time may exceed it, or two while every proposal is decided.
 	maxLostDiskCount = placement.GroupSize - placement.MinActiveMemberCount
 	// maxDestroyedGroupCount groups may lose stripes beyond local repair, which
 	// leaves the 8 shares of two stripes.
@@ -54,8 +54,8 @@ func (w *world) loseDisksInRounds() {
 // loseSiteAfterOutage isolates one site, so that it misses writes, and then
 // destroys the disks of another as the first returns.
 func (w *world) loseSiteAfterOutage() {
-	hosts, duration := getHosts(w.drawGroup(), placement.AllMembers), time.Second+w.drawDuration(time.Second)
-	w.addLinkFaults(duration, &linkFault{senders: hosts, receivers: ^hosts}, &linkFault{senders: ^hosts, receivers: hosts})
+	group, duration := w.drawGroup(), time.Second+w.drawDuration(time.Second)
+	w.isolateGroup(group, duration)
 	w.scheduleEvent(duration-w.drawDuration(100*time.Millisecond), func() {
 		w.loseDisks(w.listMachines(w.drawGroup(), placement.AllMembers), w.drawDuration(10*time.Millisecond))
 	})
@@ -65,15 +65,20 @@ func (w *world) loseSiteAfterOutage() {
 // permits, it also rolls back or wipes their disks, or replaces them.
 func (w *world) loseDisks(machines []*machine, downtime time.Duration) {
 	w.restartMachines(machines, downtime)
-	group, isWipe, keptCounts := machines[0].id.Group, w.drawEvent(0.4), make([]int, len(machines))
+	isWipe, keptCounts := w.drawEvent(0.4), make([]int, len(machines))
 	for index, m := range machines {
 		if !isWipe {
 			keptCounts[index] = max(len(m.disk.log)-1-w.random.IntN(drawElement(w, []int{4, 16, 256})), 0)
 		}
 	}
-	destroyed := w.listDestroyedSlots(machines, keptCounts)
+	w.truncateDisks(machines, keptCounts, isWipe)
+}
+
+// truncateDisks cuts the logs of machines, which are stopped, to keptCounts. It reports whether the fault model permits that.
+func (w *world) truncateDisks(machines []*machine, keptCounts []int, isWipe bool) bool {
+	group, destroyed := machines[0].id.Group, w.listDestroyedSlots(machines, keptCounts)
 	if !w.admitLoss(machines, destroyed) {
-		return
+		return false
 	}
 	for write, slots := range destroyed {
 		write.groups[group].destroyed = slots
@@ -87,6 +92,7 @@ func (w *world) loseDisks(machines []*machine, downtime time.Duration) {
 			m.incarnation++
 		}
 	}
+	return true
 }
 
 // listDestroyedSlots returns, for each affected write that is not superseded, the
@@ -113,7 +119,8 @@ func (w *world) admitLoss(machines []*machine, destroyed map[*writeRecord]sharin
 			lostCounts[m.id.Group]++
 		}
 	}
-	if slices.Sort(lostCounts[:]); lostCounts[maxSiteCount-2] > maxLostDiskCount {
+	if slices.Sort(lostCounts[:]); lostCounts[maxSiteCount-3] > maxLostDiskCount ||
+		lostCounts[maxSiteCount-2] > maxLostDiskCount && w.hasUndecidedProposal() {
 		return false
 	}
 	group, isBeyondRepair := machines[0].id.Group, false

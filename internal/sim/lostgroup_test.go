@@ -21,7 +21,7 @@ const (
 )
 
 // lostGroup is the group that a seed loses. The fault model reserves for it, from the start,
-// the one loss of more than maxLostDiskCount disks and one of the destroyed groups.
+// one loss of more than maxLostDiskCount disks and one of the destroyed groups.
 type lostGroup struct {
 	id placement.GroupID
 	// isDestroyed is true once its machines have stopped permanently.

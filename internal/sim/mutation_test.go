@@ -33,13 +33,15 @@ var mutations = []struct {
 	}, errSupersededEpoch},
 	{"read without proof of freshness", []replacement{{"register/evidence.go", "return c.isChosen && c.isFresh", "return c.isChosen"}}, errNotLinearizable},
 	{"read an unchosen proposal", []replacement{
-		{"register/evidence.go", "c.isChosen = e.layout.IsAcceptQuorum(voters)", "c.isChosen = true"},
+		{"register/evidence.go", "c.isReplicated = e.layout.IsReplicationQuorum(voters)", "c.isChosen, c.isReplicated = true, true"},
 	}, errStaleQuorum},
 	{"catch up without accepted proposals", []replacement{{"catchup/claims.go", "proved.Accepted = proposal", ""}}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{
-		{"catchup/recovery.go", "evidence[partners[index].group] = s.pullPartner(ctx, partners[index])", "evidence[partners[index].group] = evidenceComplete"},
+		{"catchup/donors.go", "listPartners(clusterMap, r.Self.Group)", "nil"},
+		{"catchup/recovery.go", "!accepted.ContainsGap(gap)", "false"},
 	}, errStaleQuorum},
 	{"apply a fenced command", []replacement{{"register/command.go", "if command.Birth <= s.Fence {", "if false {"}}, errErasedCurrent},
+	{"rollback: count a restarted group as current", []replacement{{"catchup/evidence.go", " && status.IsReady", ""}}, errStaleQuorum},
 	{"reuse a spare", []replacement{{"register/dispersal.go", "attempt.spares[spare] == 0 &&", "attempt.spares[spare].Count() < 2 &&"}}, errSecondSlot},
 	{"reuse a handoff site", []replacement{{"register/dispersal.go", "d.findAttempt(group) == nil &&", "exhausted.group != group &&"}}, errSecondStripe},
 	{"refresh a superseded write", []replacement{{"register/command.go", "!s.IsCurrent(command.PreviousWriteID)", "!s.HasSecret()"}}, errDivergentState},
@@ -53,7 +55,7 @@ var mutations = []struct {
 	}, errStaleQuorum},
 	{"map change: ignore the sites of a write", []replacement{{"register/move.go", "case location.OtherSites.Contains(site), other", "case other"}}, errSecondStripe},
 	{"lost group: count it as a donor", []replacement{
-		{"catchup/inherit.go", "voters[stripe] = donors[group]", "if voters[stripe] = donors[group]; clusterMap.IsRemoved(group) { voters[stripe] = placement.AllMembers }"},
+		{"catchup/inherit.go", "voters[stripe] = donors[group].merged", "if voters[stripe] = donors[group].merged; clusterMap.IsRemoved(group) { voters[stripe] = placement.AllMembers }"},
 	}, errStaleQuorum},
 	{"soft delete: erase the items", []replacement{
 		{"replica/retirement.go", "!current.IsCurrent(previous.WriteID)", "!current.IsReadable() || !current.IsCurrent(previous.WriteID)"},
@@ -115,7 +117,7 @@ func TestMutationsAreCaught(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			class := mutation.expected.Error()
 			scenario, _, _ := strings.Cut(mutation.name, ":")
-			firstSeed := map[string]int{"map change": firstMoveSeed, "lost group": firstLossSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed}[scenario]
+			firstSeed := map[string]int{"rollback": firstRollbackSeed, "map change": firstMoveSeed, "lost group": firstLossSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed}[scenario]
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation.replacements), "-vet=off", "-run", "^TestSeeds$", ".",
 				"-seeds", fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount), "-max-failures", "1", "-class", class).CombinedOutput()
 			if failure := regexp.MustCompile(`seed \d+: ` + class + ".*").Find(output); failure != nil {

@@ -212,6 +212,8 @@ func (n *node) handleRequest(x *exchange) {
 		w.deliveredRequest = n.beginRebuild(decodeRequest[repair.Envelope](x))
 	case protocol.TypeSubmit:
 		w.replaySubmission(n, decodeRequest[register.SubmitRequest](x))
+	case protocol.TypeAccept:
+		w.recordProposal(decodeRequest[register.AcceptRequest](x))
 	case protocol.TypeRecoverGroup:
 		w.counters[counterGroupRecoveries]++
 	case protocol.TypeTaskResult:

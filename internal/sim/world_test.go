@@ -105,6 +105,7 @@ type world struct {
 
 	clockOffsets         [maxHostCount]time.Duration
 	highestTimestamp     register.Timestamp
+	highestProposed      map[string]register.Ballot
 	corruptingMachine    *machine
 	destroyedGroups      []placement.GroupID
 	isDetectionScheduled bool
@@ -163,6 +164,9 @@ func runSeed(options runOptions) (result runResult) {
 	if options.getScenario() >= firstMoveSeed {
 		w.startOperator()
 	}
+	if scenario := options.getScenario(); scenario >= firstRollbackSeed && scenario < firstMoveSeed {
+		w.scheduleEvent(w.drawDuration(time.Second), w.rollBackTwoSites)
+	}
 	w.scheduleFaults()
 	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
@@ -207,7 +211,7 @@ func (w *world) stopTasks() {
 }
 
 func newWorld(options runOptions) *world {
-	w := &world{runOptions: options, counters: map[counter]int{}}
+	w := &world{runOptions: options, counters: map[counter]int{}, highestProposed: map[string]register.Ballot{}}
 	w.entropy = rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, options.seed)))
 	w.random = rand.New(rand.NewPCG(w.entropy.Uint64(), w.entropy.Uint64()))
 	w.checker = checker{world: w, writes: map[sharing.WriteID]*writeRecord{}, proposals: map[register.Ballot]*register.State{}}
