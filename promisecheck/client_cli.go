@@ -9,10 +9,10 @@ import (
 
 var outcomeByExitCode = map[int]outcome{
 	0: outcomeSuccess,
-	2: outcomeNotFound,
 	3: outcomeConflict,
 	4: outcomeRefused,
 	5: outcomeIndeterminate,
+	9: outcomeNotFound,
 }
 
 // executeOperation runs o as a command of a client in o.Site, and stores its result in o.

@@ -13,16 +13,16 @@ import (
 	"sharevault/client"
 )
 
-// exitNotFound is the exit code of both programs for an absent secret.
-const exitNotFound = 2
+// The exit codes of sharevault and of Vault for an absent secret.
+const exitNotFound, vaultExitNotFound = 9, 2
 
 // runJSONCommand returns the parsed standard output of a new process.
-func runJSONCommand(ctx context.Context, input []byte, binary string, arguments ...string) (gjson.Result, error) {
+func runJSONCommand(ctx context.Context, input []byte, notFoundCode int, binary string, arguments ...string) (gjson.Result, error) {
 	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Stdin = bytes.NewReader(input)
 	output, err := command.Output()
 	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
-		if exit.ExitCode() == exitNotFound {
+		if exit.ExitCode() == notFoundCode {
 			err = client.ErrNotFound
 		}
 		err = fmt.Errorf("%w: %s", err, exit.Stderr)
@@ -39,7 +39,7 @@ func decodeSecret(version, value gjson.Result, commandErr error) (client.Secret,
 type commandStore struct{ binary, configFile string }
 
 func (s commandStore) Get(ctx context.Context, path string) (client.Secret, error) {
-	output, err := runJSONCommand(ctx, nil, s.binary, "get", path, "--json", "--config", s.configFile)
+	output, err := runJSONCommand(ctx, nil, exitNotFound, s.binary, "get", path, "--json", "--config", s.configFile)
 	return decodeSecret(output.Get("version"), output.Get("value_base64"), err)
 }
 
@@ -52,12 +52,12 @@ func (s commandStore) CheckAndSet(ctx context.Context, path string, value []byte
 }
 
 func (s commandStore) writeValue(ctx context.Context, value []byte, arguments ...string) (client.Metadata, error) {
-	output, err := runJSONCommand(ctx, value, s.binary, append([]string{"put", "--json", "--config", s.configFile}, arguments...)...)
+	output, err := runJSONCommand(ctx, value, exitNotFound, s.binary, append([]string{"put", "--json", "--config", s.configFile}, arguments...)...)
 	return client.Metadata{Version: output.Get("version").Uint()}, err
 }
 
 func (s commandStore) Delete(ctx context.Context, path string) error {
-	_, err := runJSONCommand(ctx, nil, s.binary, "delete", path, "--config", s.configFile)
+	_, err := runJSONCommand(ctx, nil, exitNotFound, s.binary, "delete", path, "--config", s.configFile)
 	return err
 }
 
@@ -65,7 +65,7 @@ func (s commandStore) Delete(ctx context.Context, path string) error {
 type vaultCommandStore struct{ binary string }
 
 func (s vaultCommandStore) Get(ctx context.Context, path string) (client.Secret, error) {
-	output, err := runJSONCommand(ctx, nil, s.binary, "kv", "get", "-mount=secret", "-format=json", path)
+	output, err := runJSONCommand(ctx, nil, vaultExitNotFound, s.binary, "kv", "get", "-mount=secret", "-format=json", path)
 	if err == nil && output.Get("data.metadata.deletion_time").Str != "" {
 		err = client.ErrNotFound
 	}
@@ -82,11 +82,11 @@ func (s vaultCommandStore) CheckAndSet(ctx context.Context, path string, value [
 
 func (s vaultCommandStore) writeValue(ctx context.Context, value []byte, arguments ...string) (client.Metadata, error) {
 	input := base64.StdEncoding.AppendEncode(nil, value)
-	output, err := runJSONCommand(ctx, input, s.binary, append([]string{"kv", "put", "-mount=secret", "-format=json"}, arguments...)...)
+	output, err := runJSONCommand(ctx, input, vaultExitNotFound, s.binary, append([]string{"kv", "put", "-mount=secret", "-format=json"}, arguments...)...)
 	return client.Metadata{Version: output.Get("data.version").Uint()}, err
 }
 
 func (s vaultCommandStore) Delete(ctx context.Context, path string) error {
-	_, err := runJSONCommand(ctx, nil, s.binary, "kv", "delete", "-mount=secret", path)
+	_, err := runJSONCommand(ctx, nil, vaultExitNotFound, s.binary, "kv", "delete", "-mount=secret", path)
 	return err
 }

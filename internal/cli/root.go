@@ -18,16 +18,16 @@ import (
 	"sharevault/internal/token"
 )
 
-// Exit codes of the binary.
+// Exit codes of the binary. Go's runtime exits with 2 after a crash, also before main can prevent that.
 const (
 	exitFailure          = 1
-	exitNotFound         = 2
 	exitConflict         = 3
 	exitUnavailable      = 4
 	exitIndeterminate    = 5
 	exitPermissionDenied = 6
 	exitReplaced         = 7
 	exitStale            = 8
+	exitNotFound         = 9
 )
 
 // Run executes the command in arguments and returns its exit code.

@@ -15,9 +15,9 @@ import (
 	"sharevault/internal/heap"
 )
 
-const exitCodeHelp = "\n\nExit codes: 0 success, 1 invalid input or other failure, 2 not found, 3 check-and-set\n" +
+const exitCodeHelp = "\n\nExit codes: 0 success, 1 invalid input or other failure, 2 crash, 3 check-and-set\n" +
 	"conflict, 4 unavailable (no effect), 5 indeterminate (the write may take effect),\n" +
-	"6 permission denied."
+	"6 permission denied, 9 not found."
 
 // operationFlags are the flags of a command that makes one client operation.
 type operationFlags struct {

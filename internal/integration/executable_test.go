@@ -25,7 +25,7 @@ import (
 const (
 	exitSuccess     = 0
 	exitFailure     = 1
-	exitNotFound    = 2
+	exitNotFound    = 9
 	exitConflict    = 3
 	exitUnavailable = 4
 )

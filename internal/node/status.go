@@ -27,7 +27,7 @@ func (n *node) getStatus() *status.Node {
 		},
 	}
 	report.LogBacklogBytes = uint64(n.shippedLog.GetBacklogBytes())
-	logError := n.messageLog.CheckAvailability()
+	logError := n.messageLog.CheckHealth()
 	report.IsDiskFull = disk.IsDiskFull || diskio.IsSpaceError(logError)
 	report.StorageProblem = describeStorageProblem(disk, logError)
 	margins, hasMargins := n.scheduler.GetMarginCounts()
