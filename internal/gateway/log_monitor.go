@@ -44,16 +44,20 @@ func (m *MonitoredLog) appendWithTimeout(record accesslog.Record) error {
 	if m.stalledCount.Load() > 0 {
 		return os.ErrDeadlineExceeded
 	}
-	result := make(chan error, 1)
-	go func() { result <- m.log.Append(&record) }()
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err = m.log.Append(&record)
+	}()
 	select {
-	case err := <-result:
+	case <-done:
 		return err
 	case <-time.After(appendTimeout):
 	}
 	m.stalledCount.Add(1)
 	go func() {
-		_ = <-result // The request has already failed.
+		<-done
 		m.stalledCount.Add(-1)
 	}()
 	return os.ErrDeadlineExceeded
