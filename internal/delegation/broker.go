@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"sharevault/internal/access"
 	"sharevault/internal/register"
 )
 
@@ -215,9 +216,22 @@ func (b *Broker) ApplyTimeouts() {
 	}
 }
 
-// CountWorkers returns the number of workers that poll the node.
-func (b *Broker) CountWorkers() int {
+// CountWorkers returns the number of polling workers that may decide for every path.
+func (b *Broker) CountWorkers() (workerCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.workers)
+	for _, w := range b.workers {
+		// Only all rights on all paths include the ballots of the reserved paths.
+		if w.decider.MayDecide(access.ReservedPrefix) {
+			workerCount++
+		}
+	}
+	return workerCount
+}
+
+// IsPolled reports whether any worker polls the node, whatever its rights.
+func (b *Broker) IsPolled() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.workers) > 0
 }

@@ -107,7 +107,10 @@ func (n *node) runSweeps() {
 	for n.waitForWakeup(sweepInterval, nil) {
 		n.broker.ApplyTimeouts()
 		// Without a worker, an attempt would only postpone the next.
-		limit := min(n.broker.CountWorkers(), 1) * (maxResolutionCount - int(resolvingCount.Load()))
+		limit := 0
+		if n.broker.IsPolled() {
+			limit = maxResolutionCount - int(resolvingCount.Load())
+		}
 		resolutions, overdueCount := n.replica.Sweep(limit)
 		n.progress.overdueKeyCount.Store(uint64(overdueCount))
 		for _, resolution := range resolutions {
