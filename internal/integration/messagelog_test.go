@@ -131,6 +131,7 @@ func TestBothEndsLogEveryKindOfMaterial(t *testing.T) {
 func TestClientWithoutLogReadsAndSendsNoItem(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	secrets := c.createSecrets("accounts", 1, smallSecretSize)
+	c.waitUntilSettled(secrets) // On a slow machine, createSecrets leaves superseded writes.
 	settings := c.createClientConfig(identity.RoleClient, "")
 	// A regular file in place of the directory makes each attempt to create a segment fail.
 	settings.MessageLogDirectory = c.getFile("blocked")

@@ -67,11 +67,11 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList, protocol.TypeRefreshMargins,
 		protocol.TypeRefreshFetch, protocol.TypeWorkerHeartbeat:
 		return peer.Role == identity.RoleOperator || peer.Role == identity.RoleClient
-	case protocol.TypeWitnessSends:
+	case protocol.TypeWitnessSends, protocol.TypeQueryVotes:
 		return isNode
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords:
 		return isNode
-	case protocol.TypeDescribeItems:
+	case protocol.TypeDescribeItems, protocol.TypeCheckItem:
 		return true // The request must name a write ID, which is random.
 	case protocol.TypeScanMoves, protocol.TypeMeasureRoundTrips:
 		return peer.Role == identity.RoleOperator

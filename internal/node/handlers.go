@@ -63,6 +63,14 @@ func (n *node) handleRequest(request *transport.Request) {
 		serveVote(n, request, n.replica.HandlePrepare)
 	case protocol.TypeAccept:
 		decodeRequest(n, request, func(message *register.AcceptRequest) { n.serveAccept(request, message) })
+	case protocol.TypeCheckItem:
+		decodeRequest(n, request, func(message *register.ItemCheckRequest) {
+			n.parked.serveOrPark(n.canAnswerVote, func() { codec.UseEncoding(n.replica.HandleItemCheck(message), request.Reply) })
+		})
+	case protocol.TypeQueryVotes:
+		serveTask(n, request, func(_ context.Context, message *register.VoteQuery) (codec.Message, error) {
+			return n.replica.HandleVoteQuery(message), nil
+		})
 	case protocol.TypeCommit:
 		decodeRequest(n, request, func(notice *register.CommitNotice) {
 			if notice.Proposal != nil {

@@ -49,6 +49,11 @@ const (
 
 	TypeReadTerms Type = 130
 
+	TypeCheckItem      Type = 138
+	TypeQueryVotes     Type = 139
+	TypeCompareDigests Type = 140
+	TypeFindSuccessors Type = 141
+
 	TypeReplicateCheckpoint Type = 52
 	TypeWitnessSends        Type = 53
 
@@ -83,7 +88,8 @@ const (
 
 // IsRepair reports whether messages of type t belong to local repair.
 func (t Type) IsRepair() bool {
-	return t >= TypeInventory && t <= TypeRelease || t == TypeSurvey || t == TypeClaim || t == TypeListBindings || t == TypeConfirmCopies
+	return t >= TypeInventory && t <= TypeRelease || t == TypeSurvey || t == TypeCompareDigests || t == TypeFindSuccessors ||
+		t == TypeClaim || t == TypeListBindings || t == TypeConfirmCopies
 }
 
 // IsOperatorRebuild reports whether messages of type t belong to the operator's

@@ -36,6 +36,7 @@ type stripeAttempt struct {
 	positions placement.Positions
 	spares    SpareSlots
 	stored    sharing.SlotSet
+	reports   stripeReports
 	// holders holds the member that most recently was sent each slot.
 	holders [placement.SlotsPerStripe]placement.MemberIndex
 	sentAt  [placement.SlotsPerStripe]time.Duration
@@ -154,12 +155,14 @@ func (d *dispersal) findAttempt(group placement.GroupID) *stripeAttempt {
 	return nil
 }
 
-func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, isStored bool) {
+// handleStoreReply records vote, which is nil if the call failed.
+func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, vote *Vote) {
 	attempt := d.findAttempt(node.Group)
 	attempt.pending = attempt.pending.Remove(node.Member)
 	switch {
 	case d.completed[attempt.stripe] != nil:
-	case isStored:
+	case vote != nil && vote.IsReady:
+		attempt.reports[node.Member] = ItemReport{Epoch: vote.Epoch, Slots: sharing.SlotSet(0).Add(slot)}
 		if attempt.stored = attempt.stored.Add(slot); attempt.stored == sharing.AllSlots {
 			d.completed[attempt.stripe] = attempt
 		}
@@ -234,4 +237,13 @@ func (d *dispersal) getLocations() Locations {
 		}
 	}
 	return locations
+}
+
+// createItemCheck returns the evidence in the replies to the stores. The dispersal must be complete.
+func (d *dispersal) createItemCheck(command *Command) *itemCheck {
+	check := newItemCheck(d.environment, d.clusterMap, sharing.WriteName{Key: d.layout.Key, WriteID: command.WriteID}, &command.Locations)
+	for stripe, attempt := range d.completed {
+		check.reports[stripe] = attempt.reports
+	}
+	return check
 }

@@ -44,6 +44,8 @@ type candidate struct {
 	writeBacks []*AcceptRequest
 	// writtenBackCount is the length of the prefix of writeBacks that has been sent.
 	writtenBackCount int
+	// check is the evidence of the items for the next write-back, or nil.
+	check *itemCheck
 }
 
 // addCandidate keeps different values under one ballot apart, because one of them is a lie.

@@ -29,6 +29,8 @@ type scriptedCluster struct {
 	// wallTimes holds the wall clock of each group.
 	wallTimes [placement.StripeCount]Timestamp
 	budget    ReadBudget
+	// epochChangeCounts holds the number of epochs that each group has ended.
+	epochChangeCounts map[placement.GroupID]uint64
 }
 
 type scriptedMessage struct {
@@ -107,7 +109,7 @@ func (c *scriptedCluster) runOperation(operation Operation) {
 }
 
 func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.Request) codec.Message {
-	record, voter := c.records[node], Voter{Epoch: placement.Epoch{Number: 1}}
+	record, voter := c.records[node], Voter{Epoch: placement.Epoch{Number: 1 + c.epochChangeCounts[node.Group]}}
 	defer func() { c.records[node] = record }()
 	switch request := request.(type) {
 	case *StoreRequest:
@@ -118,7 +120,19 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()),
 			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1},
 		}
+	case *ItemCheckRequest:
+		report := &ItemReport{Epoch: voter.Epoch}
+		for _, item := range c.items[node] {
+			if item.WriteID == request.WriteID {
+				report.Slots = report.Slots.Add(item.Slot)
+			}
+		}
+		return report
 	case *AcceptRequest:
+		stripe, isPrimary := c.clusterMap.FindStripe(c.clusterMap.HashPath(request.Path), node.Group)
+		if isPrimary && request.ItemEpochs.IsOutdated(stripe, voter.Epoch) {
+			return &Vote{Voter: voter, IsReady: true}
+		}
 		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Accept(&request.Proposal)}
 	case *CommitNotice:
 		if request.Proposal != nil {

@@ -133,6 +133,7 @@ type AcceptRequest struct {
 	// Certificate is set in a write-back, whose sender did not make the proposal. The node must
 	// then verify the proposal's signature.
 	Certificate []byte
+	ItemEpochs  ItemEpochs
 }
 
 // GetType implements [protocol.Request].
@@ -146,6 +147,7 @@ func (m *AcceptRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Proposal.Code(c)
 	c.Bytes(&m.Certificate)
+	m.ItemEpochs.Code(c)
 }
 
 // CommitNotice announces that the proposal of Ballot is chosen.

@@ -4,6 +4,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
+	"sharevault/internal/sharing"
 )
 
 // Proposer runs one Paxos ballot that applies a list of commands in order.
@@ -14,8 +15,14 @@ type Proposer struct {
 	prepare     PrepareRequest
 	// getCommands is called once, when a write quorum has promised.
 	getCommands func() []Command
+	commands    []Command
 	// isHeld delays the accept until a writer's items are durable.
 	isHeld bool
+	// check is the evidence of the items of the write to propose, and lostWrites holds those that failed it.
+	check      *itemCheck
+	lostWrites []sharing.WriteID
+	// grantedPromises holds the last promise of each voter, whether or not it counts.
+	grantedPromises [placement.StripeCount][placement.GroupSize]*Vote
 
 	promises, accepts *round
 	reported          reportedProposals
@@ -78,14 +85,22 @@ func (p *Proposer) Start() {
 
 // HandleReply implements [Operation].
 func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
+	if request, isCheck := call.(*ItemCheckRequest); isCheck {
+		if p.accepts == nil && p.check.handleReply(node, request, reply) {
+			p.advanceBallot(false)
+		}
+		return
+	}
 	vote := p.observeVote(node, reply)
 	if _, isAccept := call.(*AcceptRequest); isAccept {
 		p.accepts.handleVote(node, vote)
 	} else if p.accepts == nil {
 		vote = p.addPromise(node, vote)
-		p.promises.handleVote(node, vote)
+		if p.promises.handleVote(node, vote); len(p.lostWrites) > 0 {
+			p.recountPromises()
+		}
 	}
-	p.advanceBallot(vote == nil || !vote.IsGranted)
+	p.advanceBallot(vote == nil || !vote.IsGranted || len(p.lostWrites) > 0)
 }
 
 // observeVote records the progress in reply, and returns the vote that it casts in the layout.
@@ -112,6 +127,7 @@ func (p *Proposer) addPromise(node placement.NodeID, vote *Vote) *Vote {
 		return nil
 	}
 	stripe, _ := p.layout.FindStripe(node.Group)
+	p.grantedPromises[stripe][node.Member] = vote
 	p.reported.addPromise(stripe, node, vote)
 	p.voterClocks.addVote(node, vote)
 	return vote
@@ -169,7 +185,7 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 		p.Abort()
 	case p.isHeld:
 	case hasQuorum:
-		p.sendAccept()
+		p.proposeState()
 	default:
 		current.askVoters(placement.MinActiveMemberCount)
 		if current.pending == (placement.VoterSet{}) {
@@ -179,19 +195,11 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	}
 }
 
-func (p *Proposer) sendAccept() {
-	proposal := Proposal{Ballot: p.prepare.Ballot, State: p.reported.adopted.State}
-	commands := p.getCommands()
-	p.result.QuorumTime = p.voterClocks.getQuorumTime()
-	for index := range commands {
-		commands[index].startRetention(p.result.QuorumTime)
-		p.voterClocks.limitExpiry(&commands[index])
-		commands[index].limitFence(p.progress.abandonedBirth.getWitnessed())
-		p.result.Outcomes = append(p.result.Outcomes, proposal.State.Apply(&commands[index]))
-	}
+func (p *Proposer) sendAccept(state *State, outcomes []Outcome, epochs ItemEpochs) {
+	proposal := Proposal{Ballot: p.prepare.Ballot, State: *state}
 	proposal.Sign(p.environment.GetAuthenticator(), p.prepare.Path)
-	p.result.Proposal = proposal
-	p.accepts = newRound(p.environment, p.layout, &AcceptRequest{Path: p.prepare.Path, Proposal: proposal})
+	p.result.Proposal, p.result.Outcomes = proposal, outcomes
+	p.accepts = newRound(p.environment, p.layout, &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, ItemEpochs: epochs})
 	p.accepts.askWithReserve()
 }
 

@@ -184,13 +184,10 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			r.handlePromise()
 		}
 	case *AcceptRequest:
-		if vote, _ := reply.(*Vote); vote != nil && vote.IsGranted && vote.Role.IsVoterOf(&r.layout) {
-			r.evidence.addVote(
-				r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value),
-				node,
-				&vote.Voter,
-			)
-		}
+		vote, _ := reply.(*Vote)
+		r.handleWriteBackVote(node, request, vote)
+	case *ItemCheckRequest:
+		r.handleItemReport(node, request, reply)
 	default:
 		r.resolution.handleReply(node, call, reply)
 		if decision := r.resolution.decision; decision != nil {
@@ -355,10 +352,7 @@ func (r *Reader) resolveBallots() {
 		if c.isReplicated {
 			break
 		}
-		for _, request := range c.writeBacks[c.writtenBackCount:] {
-			newRound(r.environment, &r.layout, request).askVoters(placement.GroupSize)
-		}
-		c.writtenBackCount = len(c.writeBacks)
+		r.startWriteBacks(c)
 	}
 	if r.escalationCount <= resolvePollCount {
 		return

@@ -143,7 +143,7 @@ func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			w.Abort()
 			return
 		}
-		w.dispersal.handleStoreReply(node, store.Item.Slot, vote != nil && vote.IsReady)
+		w.dispersal.handleStoreReply(node, store.Item.Slot, vote)
 	}
 	w.advanceWrite()
 }
@@ -192,6 +192,7 @@ func (w *Writer) advanceWrite() {
 			w.Abort()
 			return
 		}
+		w.proposer.check = w.dispersal.createItemCheck(&w.command)
 		w.dispersal, w.proposer.isHeld = nil, false
 		if !w.proposer.isDone {
 			w.proposer.advanceBallot(true)

@@ -55,6 +55,10 @@ type Options struct {
 	Gate *background.Gate
 	// Submit applies command to the register of path and reports success.
 	Submit func(ctx context.Context, path string, command register.Command) bool
+	// HasWorker reports whether a worker resolves the ballots of this node.
+	HasWorker func() bool
+	// OnLearnedCommit, if set, precedes the commit of a proposal that this node found to be chosen.
+	OnLearnedCommit func(path string, proposal *register.Proposal)
 	// SynchronizeMembers merges the committed records of the epoch's members. A scan
 	// needs them: a member reports no missing item for a commit that it learned
 	// during catch-up.
@@ -79,6 +83,8 @@ type Agent struct {
 	intake   *intakePacer
 	lease    lease
 	recovery bindingRecovery
+	// comparison is that of the last scan.
+	comparison atomic.Pointer[recordComparison]
 	// getOwnKey returns the key of the attestations that this member gives to itself as a helper.
 	getOwnKey func() (key [32]byte, err error)
 }
@@ -110,6 +116,10 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 		return nil, errNotReady
 	}
 	switch envelope.Type {
+	case protocol.TypeCompareDigests:
+		return serveBatch(s, requester, envelope, s.serveDigests)
+	case protocol.TypeFindSuccessors:
+		return serveBatch(s, requester, envelope, func(names []sharing.WriteName) ([]successorReply, error) { return s.serveSuccessors(ctx, names), nil })
 	case protocol.TypeSurvey:
 		return serveBatch(s, requester, envelope, s.serveSurvey)
 	case protocol.TypeInventory:

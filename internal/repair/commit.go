@@ -28,7 +28,8 @@ func (a *Agent) ClassifyCommit(key placement.KeyID, stripe replica.Stripe, isNot
 	isHome := position < placement.SlotsPerStripe
 	needsInspection := isHome && !hasItem || !isHome && hasItem && !isNotice
 	isOwner := view != nil && GetOwner(&positions, view.Members) == a.Self.Member
-	if !needsInspection && !isOwner {
+	// The owner may be unable to save the commit, so every member checks the slots of absent homes.
+	if !needsInspection && !isOwner && (view == nil || view.Members == placement.AllMembers || !isNotice) {
 		return CommitRegular
 	}
 	if view == nil {
@@ -47,7 +48,11 @@ func (a *Agent) ClassifyCommit(key placement.KeyID, stripe replica.Stripe, isNot
 		}
 	}
 	switch {
-	case stripe.IsHandoff || absentSlots&^spareSlots != 0:
+	case absentSlots&^spareSlots != 0:
+		return CommitIncomplete
+	case !needsInspection && !isOwner:
+		return CommitRegular
+	case stripe.IsHandoff:
 		return CommitIncomplete
 	case needsInspection || !isNotice || absentSlots != spareSlots:
 		return CommitUnconfirmed

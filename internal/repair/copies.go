@@ -114,6 +114,9 @@ func callDescribe(
 // stripeCopy holds, by position, what the members of one group have reported of a stripe.
 type stripeCopy [placement.GroupSize]ItemDescription
 
+// noPosition is the omittedPosition that omits no member.
+const noPosition = -1
+
 // getSlots returns the slots of the items with fingerprint, without the member at omittedPosition.
 // A home counts only for its own slot.
 func (c *stripeCopy) getSlots(fingerprint [sha256.Size]byte, omittedPosition int) (slots sharing.SlotSet) {
@@ -184,7 +187,6 @@ func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task
 	if !isFound {
 		fingerprint, isFound = target.findFingerprint()
 	}
-	const noPosition = -1
 	copied := target.getSlots(fingerprint, noPosition)
 	isSourceLost := !sharing.IsDecodable(int(stripe), source.getSlots(fingerprint, noPosition))
 	return isFound && sourceAnswerCount >= placement.MinActiveMemberCount &&

@@ -17,6 +17,20 @@ type departureTask struct {
 	stripe uint8
 	holder placement.GroupID
 	copy   stripeCopy
+	// current names the committed write, which differs from that of the item if it has replaced it.
+	current sharing.WriteName
+}
+
+// isRedundant reports whether the answers so far let this member erase its item.
+func (t *departureTask) isRedundant() bool {
+	if t.current == t.WriteName {
+		return t.copy.replacesItem(t.stripe, t.item)
+	}
+	if t.copy[t.item.Slot].IsPresent {
+		return true
+	}
+	fingerprint, isFound := t.copy.findFingerprint()
+	return isFound && sharing.IsDecodable(int(t.stripe), t.copy.getSlots(fingerprint, noPosition))
 }
 
 // ConfirmDepartures erases the items of the stripes that have left this group, each after its
@@ -39,7 +53,7 @@ func (a *Agent) ConfirmDepartures(ctx context.Context) {
 			a.Replica.FinishDeparture(task.Departure, false)
 			// The write may be superseded, of which no commit notice tells a former holder. The
 			// holders of a stripe start at different ages, so that their ballots contend less.
-			if task.Age > int(task.item.Slot) {
+			if task.Age > int(task.item.Slot) && (task.current == task.WriteName || !a.Replica.IsVoter(task.Key.GetRange())) {
 				keys = append(keys, task.Key)
 			}
 		}
@@ -57,8 +71,9 @@ func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*d
 		task.item, task.stripe = a.describeItem(task.WriteName, itemBuffer)
 		record, err := a.Replica.GetRecord(task.Key)
 		value := &record.Committed.State.Value
+		task.current = sharing.WriteName{Key: task.Key, WriteID: value.WriteID}
 		if task.holder = value.Locations[task.stripe].GetHolder(); err != nil || !task.item.IsPresent ||
-			!value.IsCurrent(task.WriteID) {
+			!value.IsCurrent(task.WriteID) && !a.Replica.MustVerifySuccessor(task.Key, value) {
 			a.Replica.FinishDeparture(task.Departure, err == nil)
 		} else {
 			tasks = append(tasks, task)
@@ -83,7 +98,8 @@ func (a *Agent) confirmCopies(
 	for _, task := range tasks {
 		for position, member := range placement.GetPositions(task.Key, task.holder) {
 			node := placement.NodeID{Group: task.holder, Member: member}
-			if !isAsked(task, position) || node.Group == a.Self.Group || !a.Map.HasGroup(node.Group) ||
+			isOwnCopy := node == a.Self || node.Group == a.Self.Group && task.current == task.WriteName
+			if !isAsked(task, position) || isOwnCopy || !a.Map.HasGroup(node.Group) ||
 				!a.IsReachable(node) {
 				continue
 			}
@@ -91,7 +107,7 @@ func (a *Agent) confirmCopies(
 				queries[node], nodes = new(query), append(nodes, node)
 			}
 			q := queries[node]
-			q.names, q.results = append(q.names, task.WriteName), append(q.results, &task.copy[position])
+			q.names, q.results = append(q.names, task.current), append(q.results, &task.copy[position])
 		}
 	}
 	callContext, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
@@ -103,7 +119,7 @@ func (a *Agent) confirmCopies(
 		}
 	})
 	return slices.DeleteFunc(tasks, func(task *departureTask) bool {
-		isRedundant := task.copy.replacesItem(task.stripe, task.item)
+		isRedundant := task.isRedundant()
 		if isRedundant {
 			a.Replica.FinishDeparture(task.Departure, true)
 		}

@@ -20,6 +20,9 @@ type marginTracker struct {
 	index marginIndex
 	// indexed is nil unless index is complete.
 	indexed atomic.Pointer[marginBasis]
+	// comparison selects the keys of index. It is fixed from one scan of the margins to the next,
+	// so that index holds no key whose changes are ignored.
+	comparison *recordComparison
 
 	mutex sync.Mutex
 	// isRecording is false while a later scan will evaluate every key anyway.
@@ -76,7 +79,10 @@ func (s *Scheduler) runMarginUpdates(ctx context.Context) {
 func (s *Scheduler) scanMargins(ctx context.Context, view *View) {
 	basis := &marginBasis{epoch: view.Epoch, generations: s.agent.Replica.GetGenerations()}
 	cursor := keyCursor{bucketCount: s.agent.countBuckets(), gate: s.agent.Gate, locateRecords: s.agent.Replica.Storage.LocateRecords}
-	cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID { return s.agent.ListOwnedKeys(view, bucket) }
+	cursor.listKeys = func(bucket replica.Bucket) []placement.KeyID {
+		return s.selectMarginKeys(view, s.agent.Replica.ListKeys(bucket))
+	}
+	s.margins.comparison = s.agent.comparison.Load()
 	s.margins.index.removeAllKeys()
 	for ctx.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && s.evaluateChangedKeys(ctx, view) {
 		keys := cursor.takeKeys(maxInspectionSize)
@@ -91,10 +97,16 @@ func (s *Scheduler) scanMargins(ctx context.Context, view *View) {
 // evaluateChangedKeys returns false if it has missed a change.
 func (s *Scheduler) evaluateChangedKeys(ctx context.Context, view *View) bool {
 	keys, isComplete := s.margins.takeChangedKeys(true)
-	s.evaluateMargins(ctx, view, slices.DeleteFunc(keys, func(key placement.KeyID) bool {
-		return GetOwner(new(placement.GetPositions(key, s.agent.Self.Group)), view.Members) != s.agent.Self.Member
-	}))
+	s.evaluateMargins(ctx, view, s.selectMarginKeys(view, keys))
 	return isComplete
+}
+
+// selectMarginKeys removes the keys whose margins another member keeps.
+func (s *Scheduler) selectMarginKeys(view *View, keys []placement.KeyID) []placement.KeyID {
+	return slices.DeleteFunc(keys, func(key placement.KeyID) bool {
+		positions := placement.GetPositions(key, s.agent.Self.Group)
+		return s.margins.comparison.selectOwner(view, key, &positions) != s.agent.Self.Member
+	})
 }
 
 func (s *Scheduler) evaluateMargins(ctx context.Context, view *View, keys []placement.KeyID) {

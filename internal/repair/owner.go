@@ -51,6 +51,8 @@ type stripeTask struct {
 	status  taskStatus
 	plan    Plan
 	finding *Finding
+	// isAccepted is that of a [replica.PendingWrite].
+	isAccepted bool
 }
 
 // taskStatus is the part of a [StripeStatus] that outlives the planning.
@@ -154,14 +156,14 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
 		finding.MissingShareCount, finding.UnplacedCount, finding.IsUnverified = plan.GetMissingShareCount(), plan.UnplacedCount, plan.Unknown != 0
-		finding.IsOwned = GetOwner(&task.status.Positions, s.view.Members) == s.Self.Member
+		finding.IsOwned = s.isOwner(s.view, status.Key, &status.Positions)
 		finding.IsHandoff = task.status.Stripe.IsHandoff
 		finding.AwaitsReturn = finding.IsHandoff && plan.Available == sharing.AllSlots
 		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {
 			tasks = append(tasks, task)
 		}
 	})
-	return findings, tasks
+	return findings, s.removeSupersededTasks(ctx, tasks)
 }
 
 // RepairStripes performs one step for each of keys. It returns their findings,

@@ -52,7 +52,8 @@ type Plan struct {
 	UnplacedCount int
 	// IsFinal is true if nothing remains to do once the orders and releases succeed.
 	IsFinal bool
-	// IsUndecodable is true if items are missing and the rest determine none of them.
+	// IsUndecodable is true if items are missing and the rest determine none of them, or only
+	// some that have no target.
 	IsUndecodable bool
 }
 
@@ -94,7 +95,8 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 		canDecode = plan.addSlot(status, slot, preference) || canDecode
 	}
 	plan.deferFourHelperOrders(status)
-	plan.IsUndecodable = plan.GetMissingCount() > 0 && plan.Unknown == 0 && !canDecode
+	plan.IsUndecodable = plan.GetMissingCount() > 0 && plan.Unknown == 0 &&
+		(!canDecode || len(plan.Orders) == 0 && !sharing.IsDecodable(int(status.Stripe.Index), plan.Available))
 	return plan
 }
 

@@ -58,6 +58,7 @@ type Backlog struct {
 	// ReturnCount counts the whole stripes that await the move to their primary group.
 	ReturnCount int
 	// CountsByMissingShares partitions StripeCount by [Finding.MissingShareCount].
+	// It also has the undecided stripes that only lack the items of absent homes.
 	// The status page derives the fewest shares of any secret from it.
 	CountsByMissingShares [placement.SharesPerStripe + 1]int
 	// countsByMissingItems partitions StripeCount by [Finding.MissingCount].

@@ -64,8 +64,8 @@ func (s *Scheduler) takeReturnableKeys(
 				keys = append(keys, key)
 			} else {
 				// Any member that inspects a stripe queues it. Only its owner keeps it, and so counts it.
-				owner := GetOwner(new(placement.GetPositions(key, s.agent.Self.Group)), view.Members)
-				s.returns.finishStep(&Finding{Key: key, IsComplete: owner != s.agent.Self.Member}, now)
+				isOwned := s.agent.isOwner(view, key, new(placement.GetPositions(key, s.agent.Self.Group)))
+				s.returns.finishStep(&Finding{Key: key, IsComplete: !isOwned}, now)
 			}
 		}
 	}

@@ -76,11 +76,16 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time
 	synchronizationContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	s.agent.SynchronizeMembers(synchronizationContext)
 	cancel()
+	comparisonContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
+	comparedByteCount := s.agent.compareRecords(comparisonContext, view)
+	cancel()
+	s.budget.addDeficit(ctx, comparedByteCount)
 	if !isExhaustive {
 		surveyContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 		var byteCount int
 		pass.survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
 		cancel()
+		s.agent.comparison.Load().addSuspects(pass.survey)
 		s.budget.addDeficit(ctx, byteCount)
 	}
 	pass.inspectionSize.Store(initialInspectionSize)

@@ -75,6 +75,8 @@ type Scheduler struct {
 	// isDelayed is true while no spare may take the slot of an absent member yet.
 	isDelayed atomic.Bool
 	margins   marginTracker
+	// pending is nil before the first inspection of the pending writes.
+	pending atomic.Pointer[pendingInspection]
 }
 
 // NewScheduler returns a scheduler that moves at most the current budget for the
@@ -135,6 +137,11 @@ func (s *Scheduler) GetStatistics() Statistics {
 	if active := s.activeScan.Load(); active != nil {
 		backlog.ItemCount += active.estimateRemainingItems()
 	}
+	pending := s.pending.Load()
+	if pending != nil {
+		backlog.addBacklog(&pending.backlog)
+	}
+	isScanComplete = isScanComplete && pending != nil && pending.epoch == view.Epoch
 	return Statistics{
 		IsScanComplete: isScanComplete && backlog.UnverifiedCount == 0, Backlog: backlog, DigestMismatchCount: s.agent.digestMismatchCount.Load(),
 		RebuiltFromThreeCount: s.agent.rebuiltCounts[3].Load(), RebuiltFromFourCount: s.agent.rebuiltCounts[4].Load(),
@@ -146,6 +153,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 	workers := timing.NewTaskGroup(s.runtime)
 	defer workers.WaitForTasks()
 	workers.StartTask(func() { s.runAnnouncements(ctx) })
+	workers.StartTask(func() { s.runPendingRepairs(ctx) })
+	workers.StartTask(func() { s.runCommitLearning(ctx) })
 	workers.StartTask(func() { s.runReturns(ctx) })
 	workers.StartTask(func() { s.runDepartures(ctx) })
 	workers.StartTask(func() { s.runBindingMaintenance(ctx) })

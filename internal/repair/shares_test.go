@@ -39,6 +39,10 @@ func TestStripeWithoutAnInventoryCountsAsNeitherWholeNorMissing(t *testing.T) {
 	})
 	scheduler := NewScheduler(agent, func() Budget { return Budget{Pace: 1, Limit: 1} }, nil)
 	scheduler.scannedEpoch.Store(&view.Epoch)
+	if scheduler.GetStatistics().IsScanComplete {
+		t.Fatal("the scan is complete before an inspection of the pending writes")
+	}
+	scheduler.pending.Store(&pendingInspection{epoch: view.Epoch})
 	if !scheduler.GetStatistics().IsScanComplete {
 		t.Fatal("the scan is incomplete with an empty queue")
 	}

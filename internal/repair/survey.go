@@ -126,7 +126,7 @@ func (a *Agent) ListKeysToInspect(view *View, survey *Survey, bucket replica.Buc
 		}
 		positions := placement.GetPositions(key, a.Self.Group)
 		isAbsent := func(member placement.MemberIndex) bool { return !view.Members.Contains(member) }
-		return GetOwner(&positions, view.Members) != a.Self.Member || !hasSuspects && !slices.ContainsFunc(positions[:placement.SlotsPerStripe], isAbsent)
+		return !a.isOwner(view, key, &positions) || !hasSuspects && !slices.ContainsFunc(positions[:placement.SlotsPerStripe], isAbsent)
 	})
 }
 

@@ -17,6 +17,7 @@ const (
 
 // Departure is an item of the current write whose stripe, by the committed state, has left this
 // group. The state does not prove that the copy exists, so the item stays until [Replica.FinishDeparture].
+// An obsolete item waits likewise while [Replica.MustVerifySuccessor] holds.
 type Departure struct {
 	sharing.WriteName
 	// Age counts the intervals that the item has waited.

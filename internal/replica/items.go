@@ -179,7 +179,7 @@ func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
 		if state.record.Committed.State.IsCurrent(item.header.WriteID) {
 			r.addDeparture(state.key, item.header.WriteID)
 		} else {
-			r.retireWrite(state.key, item.header.WriteID)
+			r.retirePredecessor(state, item.header.WriteID)
 		}
 	case register.ItemCurrent:
 	}

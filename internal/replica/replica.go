@@ -127,6 +127,8 @@ type keyState struct {
 	// unsyncedCount counts the accepts that are not durable yet.
 	unsyncedCount atomic.Int32
 	changedAt     time.Duration
+	// acceptedAt is when the write of the latest proposal last changed, or 0 if that was in an earlier life.
+	acceptedAt time.Duration
 	// reservedUntil ends the period in which low-priority prepares are rejected.
 	reservedUntil time.Duration
 	// resolveAt is the earliest time of the next attempt to resolve the key.
@@ -291,6 +293,9 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		return err
 	}
 	r.reportPresence(record.Path, &state.record, record)
+	if record.Accepted != nil && record.Accepted.State.WriteID != state.record.GetLatest().State.WriteID {
+		state.acceptedAt = r.GetTime()
+	}
 	previous := state.record.Committed
 	state.record = *record
 	if previous.Ballot != record.Committed.Ballot {

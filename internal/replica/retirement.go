@@ -20,7 +20,7 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	current := &state.record.Committed.State.Value
 	hasLeft := previous.Locations.NamesGroup(r.Self.Group) && !current.Locations.NamesGroup(r.Self.Group)
 	if previous.HasSecret() && !current.IsCurrent(previous.WriteID) {
-		r.retireWrite(state.key, previous.WriteID)
+		r.retirePredecessor(state, previous.WriteID)
 	} else if previous.HasSecret() && hasLeft {
 		r.addDeparture(state.key, previous.WriteID)
 	}

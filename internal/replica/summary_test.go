@@ -101,7 +101,7 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 			require.NoError(t, err)
 		}
 		versions[path], f.now = version, f.now+time.Minute
-		f.Sweep(0)
+		f.confirmDepartures()
 
 		writeID, summary := getTestWriteID(path, version), getSummary(f.Replica, key)
 		isHome := placement.GetPositions(key, 0).FindPosition(0) < placement.SlotsPerStripe
@@ -162,6 +162,6 @@ func TestOnlyACurrentItemWithoutWriterSparesIsOrdinary(t *testing.T) {
 	f.addItem("a", 3, 2)
 	sweepAfter(time.Second)
 	verifyItem("superseded", 2, false)
-	sweepAfter(time.Minute)
+	f.confirmDepartures()
 	verifyItem("current again", 3, true)
 }

@@ -117,7 +117,7 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*register.Vote)) {
 	var unsynced *keyState
 	r.castVote(r.Map.HashPath(request.Path), request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
-		if !isVoter {
+		if stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group); !isVoter || !isPrimary || request.ItemEpochs.IsOutdated(stripe, vote.Epoch) {
 			return false, nil
 		}
 		previous := record.Accepted

@@ -98,6 +98,9 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
+		if state.HasSecret() && !state.IsCurrent(write.id) && w.isSlotLost(w.checker.writes[state.WriteID], m.getItem(id)) {
+			continue // The item stays until its successor is verified.
+		}
 		if !state.IsCurrent(write.id) || !state.Locations.NamesGroup(m.id.Group) && !w.isSlotLost(write, m.getItem(id)) {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
 		}

@@ -128,6 +128,7 @@ func (n *node) createServices() {
 	n.replica.GetTime = func() time.Duration { return time.Duration(int64(w.now-startedAt) * w.clockRate) }
 	n.catchUp.ExchangeMap = n.exchangeMap // Only the periodic exchanges fail at random.
 	n.agent.GetView = w.bug.wrapGetView(n.agent.GetView)
+	n.agent.OnLearnedCommit = w.handleLearnedCommit
 	callMember := n.agent.Call
 	n.agent.Call = func(ctx context.Context, peer placement.NodeID, request protocol.Request, reply codec.Message) error {
 		// A node serves its own orders in the calling task.

@@ -167,6 +167,9 @@ func runSeed(options runOptions) (result runResult) {
 	if scenario := options.getScenario(); scenario >= firstRollbackSeed && scenario < firstMoveSeed {
 		w.scheduleEvent(w.drawDuration(time.Second), w.rollBackTwoSites)
 	}
+	if options.isWorkerless() {
+		w.scheduleWorkerlessFaults()
+	}
 	w.scheduleFaults()
 	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
@@ -194,8 +197,8 @@ func (w *world) startCluster() {
 	w.runUntil(faultPeriod, func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
 	})
-	for index := range hostIndex(workerCount) {
-		w.startWorker(firstWorkerHost + index)
+	if !w.isWorkerless() {
+		w.startWorkers()
 	}
 }
 

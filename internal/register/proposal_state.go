@@ -1,0 +1,104 @@
+package register
+
+import (
+	"slices"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
+)
+
+// A chosen write replaces the previous version, so a proposer proposes a write that can still be
+// omitted only on evidence of its items: the replies to its own stores, or else an [itemCheck].
+
+// proposeState sends the accept once the items of the resulting state are verified. A write quorum
+// must have promised.
+func (p *Proposer) proposeState() {
+	for !p.awaitsItemCheck() {
+		state, outcomes := p.applyCommands()
+		isAdopted := p.reported.adopted.State.IsCurrent(state.WriteID)
+		switch {
+		case !state.HasSecret() || isAdopted && !p.canOmitWrite(state.WriteID):
+			p.sendAccept(&state, outcomes, ItemEpochs{})
+			return
+		case p.check == nil || p.check.request.WriteID != state.WriteID:
+			name := sharing.WriteName{Key: p.layout.Key, WriteID: state.WriteID}
+			p.check = newItemCheck(p.environment, p.clusterMap, name, &state.Locations)
+			p.check.askHolders()
+		case p.check.isRecoverable() && (isAdopted || !p.check.hasLostStripe()):
+			p.sendAccept(&state, outcomes, p.check.getEpochs(p.layout))
+			return
+		case isAdopted:
+			p.lostWrites, p.check = append(p.lostWrites, state.WriteID), nil
+			p.recountPromises()
+			p.advanceBallot(true)
+			return
+		case p.check.hasLostStripe():
+			p.lostWrites, p.check = append(p.lostWrites, state.WriteID), nil
+		default:
+			p.Abort() // Too few holders have answered.
+			return
+		}
+	}
+}
+
+// awaitsItemCheck ends the wait for an overdue holder if the other replies permit a decision.
+func (p *Proposer) awaitsItemCheck() bool {
+	check := p.check
+	return check != nil && check.awaitsReply() && (!check.isOverdue() || !check.isRecoverable() && !check.hasLostStripe())
+}
+
+// applyCommands returns the adopted state after the commands. It fences a command whose write is lost.
+func (p *Proposer) applyCommands() (State, []Outcome) {
+	if p.getCommands != nil {
+		p.commands, p.getCommands = p.getCommands(), nil
+	}
+	state, outcomes := p.reported.adopted.State, make([]Outcome, len(p.commands))
+	p.result.QuorumTime = p.voterClocks.getQuorumTime()
+	for index, command := range p.commands {
+		command.startRetention(p.result.QuorumTime)
+		p.voterClocks.limitExpiry(&command)
+		command.limitFence(p.progress.abandonedBirth.getWitnessed())
+		if slices.Contains(p.lostWrites, command.WriteID) {
+			state.Apply(&Command{Kind: CommandFence, Birth: command.Birth})
+		}
+		outcomes[index] = state.Apply(&command)
+	}
+	return state, outcomes
+}
+
+// canOmitWrite reports whether the voters that have not reported writeID can form a write quorum.
+// If they do, no proposal of the write is chosen. Otherwise it may have been acknowledged, and must
+// stay current even without its items.
+func (p *Proposer) canOmitWrite(writeID sharing.WriteID) bool {
+	var others placement.VoterSet
+	for stripe := range others {
+		for member := range placement.AllMembers.All() {
+			if vote := p.grantedPromises[stripe][member]; vote == nil || !vote.Latest.State.IsCurrent(writeID) {
+				others[stripe] = others[stripe].Add(member)
+			}
+		}
+	}
+	return p.layout.IsWriteQuorum(others)
+}
+
+// recountPromises counts only the promises whose proposal has no lost write that can be omitted.
+// Any write quorum of promises is a Paxos quorum, so the choice among them affects no chosen state.
+func (p *Proposer) recountPromises() {
+	p.reported = reportedProposals{}
+	var omitted placement.VoterSet
+	for stripe, group := range p.layout.Primaries {
+		for member := range placement.AllMembers.All() {
+			vote := p.grantedPromises[stripe][member]
+			if vote == nil {
+				continue
+			}
+			if state := &vote.Latest.State; state.HasSecret() && slices.Contains(p.lostWrites, state.WriteID) && p.canOmitWrite(state.WriteID) {
+				omitted[stripe] = omitted[stripe].Add(member)
+			} else {
+				p.reported.addPromise(stripe, placement.NodeID{Group: group, Member: member}, vote)
+				p.promises.tally.addVote(stripe, member, &vote.Voter)
+			}
+		}
+	}
+	p.promises.excludeVoters(omitted)
+}

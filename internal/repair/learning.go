@@ -1,0 +1,102 @@
+package repair
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+const (
+	// learningInterval is the unit of the delays between the vote queries for a pending write, and
+	// maxLearningDelay the longest delay in that unit.
+	learningInterval = time.Second
+	maxLearningDelay = 32
+	voteQueryTimeout = 2 * time.Second
+)
+
+// runCommitLearning commits the chosen writes whose commit notice never came, while no worker does
+// so by a ballot. Only a committed write is repaired onto spares, and lets its predecessor be erased.
+func (s *Scheduler) runCommitLearning(ctx context.Context) {
+	var ages map[sharing.WriteName]uint
+	for s.runtime.SleepFor(ctx, learningInterval) == nil {
+		if s.agent.HasWorker() || !s.agent.Replica.IsReady() {
+			ages = nil
+			continue
+		}
+		writes, _ := s.agent.Replica.ListPendingWrites(s.agent.Replica.GetTime() - minPendingAge)
+		nextAges := make(map[sharing.WriteName]uint, len(writes))
+		var due []sharing.WriteName
+		for _, write := range writes {
+			age := ages[write.WriteName] + 1
+			if nextAges[write.WriteName] = age; bits.OnesCount(age) == 1 || age%maxLearningDelay == 0 {
+				due = append(due, write.WriteName)
+			}
+		}
+		ages = nextAges
+		for names := range slices.Chunk(due, register.MaxVoteQuerySize) {
+			s.agent.learnCommits(ctx, names)
+		}
+	}
+}
+
+// voterQuery is the exchange with one voter. learners has an element for each name of request.
+type voterQuery struct {
+	node     placement.NodeID
+	request  register.VoteQuery
+	reply    register.VoteQueryReply
+	learners []*register.Learner
+}
+
+// learnCommits asks the voters of names, and commits the proposals that their reports prove chosen.
+func (a *Agent) learnCommits(ctx context.Context, names []sharing.WriteName) {
+	learners, queries := a.createVoteQueries(names)
+	ctx, cancel := a.Runtime.WithTimeout(ctx, voteQueryTimeout)
+	defer cancel()
+	a.RunAll(len(queries), func(index int) {
+		if q := queries[index]; q.node == a.Self {
+			q.reply = *a.Replica.HandleVoteQuery(&q.request)
+		} else if !a.IsReachable(q.node) || a.Call(ctx, q.node, &q.request, &q.reply) != nil {
+			q.reply.Reports = nil
+		}
+	})
+	for _, q := range queries {
+		for index, learner := range q.learners[:min(len(q.learners), len(q.reply.Reports))] {
+			stripe, _ := learner.Layout.FindStripe(q.node.Group)
+			learner.AddReport(stripe, q.node.Member, &q.reply.Reports[index])
+		}
+	}
+	for _, learner := range learners {
+		record, err := a.Replica.GetRecord(learner.Layout.Key)
+		if proposal := learner.FindChosenProposal(); proposal != nil && err == nil && record.Path != "" {
+			if a.OnLearnedCommit != nil {
+				a.OnLearnedCommit(record.Path, proposal)
+			}
+			_ = a.Replica.HandleCommit(register.NewCommitNotice(record.Path, proposal)) // The write stays pending.
+		}
+	}
+}
+
+func (a *Agent) createVoteQueries(names []sharing.WriteName) (learners []*register.Learner, queries []*voterQuery) {
+	queriesByNode := map[placement.NodeID]*voterQuery{}
+	for _, name := range names {
+		learner := &register.Learner{Layout: a.Map.Get().GetLayout(name.Key)}
+		learners = append(learners, learner)
+		for _, group := range learner.Layout.Primaries {
+			for member := range placement.AllMembers.All() {
+				node := placement.NodeID{Group: group, Member: member}
+				q := queriesByNode[node]
+				if q == nil {
+					q = &voterQuery{node: node}
+					queriesByNode[node], queries = q, append(queries, q)
+				}
+				q.request.Names, q.learners = append(q.request.Names, name), append(q.learners, learner)
+			}
+		}
+	}
+	return learners, queries
+}

@@ -1,0 +1,122 @@
+package repair
+
+import (
+	"context"
+	"sync/atomic"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/replica"
+)
+
+// digestRequest carries the requester's digest of the committed records in one key range.
+type digestRequest struct {
+	index  placement.RangeIndex
+	digest replica.Digest
+}
+
+func (r *digestRequest) Code(c *codec.Codec) {
+	codec.Index(c, &r.index, placement.RangeCount)
+	codec.Uint(c, &r.digest)
+}
+
+// digestReply holds the member's bucket digests, or nil if its range digest equals the requester's.
+type digestReply struct{ buckets *replica.BucketDigests }
+
+func (r *digestReply) Code(c *codec.Codec) {
+	codec.Optional(c, &r.buckets, func(buckets *replica.BucketDigests, c *codec.Codec) {
+		for index := range buckets {
+			codec.Uint(c, &buckets[index])
+		}
+	})
+}
+
+func (s session) serveDigests(requests []digestRequest) ([]digestReply, error) {
+	if len(requests) > placement.RangeCount {
+		return nil, newBatchSizeError(len(requests), placement.RangeCount)
+	}
+	replies := make([]digestReply, len(requests))
+	for index, request := range requests {
+		if own := s.Replica.GetBucketDigests(request.index, replica.ScopeCommitted); own.GetRangeDigest() != request.digest {
+			replies[index].buckets = new(own)
+		}
+	}
+	return replies, nil
+}
+
+// recordComparison holds the members whose committed records differed from this member's at the
+// start of a scan. Such a member may lack a key, as after a full disk, and then can neither own
+// it nor report its item as missing. In a nil recordComparison, no member differs.
+type recordComparison struct {
+	epoch      placement.Epoch
+	unanswered placement.MemberSet
+	// differing is nil for a range without a difference.
+	differing [placement.RangeCount]*[replica.BucketsPerRange]placement.MemberSet
+}
+
+// selectOwner returns the owner of key among the members of view that have this member's records.
+// Each distinct set of records in a group therefore has an owner for each of its keys.
+func (c *recordComparison) selectOwner(view *View, key placement.KeyID, positions *placement.Positions) placement.MemberIndex {
+	members := view.Members
+	if c != nil && c.epoch == view.Epoch {
+		members &^= c.unanswered
+		if buckets := c.differing[key.GetRange()]; buckets != nil {
+			members &^= buckets[replica.GetBucket(key)%replica.BucketsPerRange]
+		}
+	}
+	return GetOwner(positions, members)
+}
+
+// isOwner reports whether this member owns key in view, by the last comparison.
+func (a *Agent) isOwner(view *View, key placement.KeyID, positions *placement.Positions) bool {
+	return a.comparison.Load().selectOwner(view, key, positions) == a.Self.Member
+}
+
+// compareRecords replaces the agent's comparison, and returns the bytes that this moved.
+func (a *Agent) compareRecords(ctx context.Context, view *View) (byteCount int) {
+	s := session{Agent: a, view: view, wireBytes: new(atomic.Int64)}
+	var requests []digestRequest
+	var own []replica.BucketDigests
+	for index := range placement.RangeIndex(placement.RangeCount) {
+		if a.Replica.HasRecords(index) {
+			buckets := a.Replica.GetBucketDigests(index, replica.ScopeCommitted)
+			requests, own = append(requests, digestRequest{index, buckets.GetRangeDigest()}), append(own, buckets)
+		}
+	}
+	others := view.Members.Remove(a.Self.Member)
+	getRequests := func(placement.MemberIndex) []digestRequest { return requests }
+	replies, answered := callMembers[digestReply](ctx, s, protocol.TypeCompareDigests, others, getRequests)
+	comparison := &recordComparison{epoch: view.Epoch, unanswered: others &^ answered}
+	for member := range answered.All() {
+		for index, reply := range replies[member] {
+			if reply.buckets != nil {
+				comparison.addDifferences(requests[index].index, member, &own[index], reply.buckets)
+			}
+		}
+	}
+	a.comparison.Store(comparison)
+	return int(s.wireBytes.Load())
+}
+
+func (c *recordComparison) addDifferences(index placement.RangeIndex, member placement.MemberIndex, own, other *replica.BucketDigests) {
+	if c.differing[index] == nil {
+		c.differing[index] = new([replica.BucketsPerRange]placement.MemberSet)
+	}
+	for bucket, members := range c.differing[index] {
+		if own[bucket] != other[bucket] {
+			c.differing[index][bucket] = members.Add(member)
+		}
+	}
+}
+
+// addSuspects makes each member a suspect of the buckets in which its records differ.
+func (c *recordComparison) addSuspects(survey *Survey) {
+	for index, buckets := range c.differing {
+		if suspects := survey.suspects[index]; buckets != nil && suspects != nil {
+			for section := range suspects {
+				suspects[section] |= buckets[section/replica.SectionsPerBucket]
+			}
+		}
+	}
+}

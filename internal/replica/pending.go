@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
+)
+
+// PendingWrite is a write that is neither committed nor obsolete on this node, and of which this
+// group holds a stripe. It may have been acknowledged, or may be chosen later.
+type PendingWrite struct {
+	sharing.WriteName
+	StripeIndex uint8
+	// IsAccepted is true if the node's accepted proposal names the write, which therefore had all
+	// its items. Otherwise the node only has an item, and the writer may never have sent the others.
+	IsAccepted bool
+	// Since is the result of GetTime when the write became pending.
+	Since time.Duration
+}
+
+// ListPendingWrites returns the writes that have been pending since limit or earlier, in the
+// order of their names. isComplete is false until [Replica.ScanItems] has found the undecided items.
+func (r *Replica) ListPendingWrites(limit time.Duration) (writes []PendingWrite, isComplete bool) {
+	isComplete = r.hasScannedItems.Load()
+	for index := range r.Map.Get().Ranges {
+		keys := &r.ranges[index]
+		keys.mutex.Lock()
+		for _, state := range keys.active {
+			writes = r.appendPendingWrites(writes, state, limit)
+		}
+		keys.mutex.Unlock()
+	}
+	slices.SortStableFunc(writes, func(a, b PendingWrite) int {
+		return cmp.Or(bytes.Compare(a.Key[:], b.Key[:]), bytes.Compare(a.WriteID[:], b.WriteID[:]))
+	})
+	return slices.CompactFunc(writes, func(a, b PendingWrite) bool { return a.WriteName == b.WriteName }), isComplete
+}
+
+// appendPendingWrites may append a write twice. Its first entry is then that of the accepted proposal.
+func (r *Replica) appendPendingWrites(writes []PendingWrite, state *keyState, limit time.Duration) []PendingWrite {
+	appendWrite := func(writeID sharing.WriteID, stripeIndex uint8, isAccepted bool, since time.Duration) {
+		if since <= limit && !state.record.Committed.State.IsCurrent(writeID) {
+			name := sharing.WriteName{Key: state.key, WriteID: writeID}
+			writes = append(writes, PendingWrite{WriteName: name, StripeIndex: stripeIndex, IsAccepted: isAccepted, Since: since})
+		}
+	}
+	if accepted := state.record.Accepted; accepted != nil {
+		if stripe, isHeld := r.findStripe(&accepted.State.Value); isHeld {
+			appendWrite(stripe.WriteID, stripe.Index, true, state.acceptedAt)
+		}
+	}
+	for _, item := range state.undecided {
+		appendWrite(item.header.WriteID, item.header.Stripe, false, item.storedAt)
+	}
+	return writes
+}
+
+// HandleVoteQuery reports the latest proposal of each key, if that has the write ID of the name.
+// A write ID is random, so a node learns nothing about a key of which it holds no write.
+func (r *Replica) HandleVoteQuery(request *register.VoteQuery) *register.VoteQueryReply {
+	reply := &register.VoteQueryReply{Reports: make([]register.VoteReport, len(request.Names))}
+	for index, name := range request.Names {
+		if r.IsReady() && name.WriteID != (sharing.WriteID{}) {
+			reply.Reports[index] = r.reportVote(name)
+		}
+	}
+	return reply
+}
+
+func (r *Replica) reportVote(name sharing.WriteName) (report register.VoteReport) {
+	keys := r.lockRange(name.Key)
+	defer keys.mutex.Unlock()
+	state, err := r.loadKey(keys, name.Key)
+	if err != nil {
+		return report
+	}
+	switch record, clusterMap := &state.record, r.Map.Get(); name.WriteID {
+	case record.Committed.State.WriteID:
+		report.Proposal, report.IsCommitted = new(record.Committed), true
+	case record.GetLatest().State.WriteID:
+		if !record.IsInherited && state.unsyncedCount.Load() == 0 {
+			report.Proposal = record.Accepted
+			report.Voter, _ = r.getVoter(clusterMap, name.Key)
+			report.Role, _ = r.getRole(clusterMap, name.Key.GetRange())
+		}
+	}
+	return report
+}
+
+// HandleItemCheck reports whether the node has an item of a write that it has just read and verified.
+func (r *Replica) HandleItemCheck(request *register.ItemCheckRequest) *register.ItemReport {
+	// An earlier epoch than that of the read can only make acceptors refuse the evidence.
+	report := new(register.ItemReport)
+	report.Epoch, _ = r.GetEpoch()
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	defer clear(scratch.buffer[:])
+	if item, isPresent := r.ReadItem(request.Key, request.WriteID, scratch.buffer[:]); isPresent {
+		if item.MatchesDigest() {
+			report.Slots = report.Slots.Add(item.Slot)
+		}
+		clear(item.Data)
+	}
+	return report
+}
