@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"sharevault/internal/admission"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
+	"sharevault/internal/identity"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
@@ -56,6 +58,9 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 		return nil, err
 	}
 	opened, err := coordinator.Open(settings)
+	if errors.Is(err, identity.ErrExpired) {
+		return nil, fmt.Errorf("%w: %w", ErrPermissionDenied, err)
+	}
 	if err != nil {
 		return nil, err
 	}

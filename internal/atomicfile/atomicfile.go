@@ -104,7 +104,20 @@ func Replace(file string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(file)
+	return WriteWithAttributes(file, file, data)
+}
+
+// WriteOrReplace is [Replace] if file exists, and otherwise [Write].
+func WriteOrReplace(file string, data []byte) error {
+	if _, err := os.Stat(file); errors.Is(err, os.ErrNotExist) {
+		return Write(file, data)
+	}
+	return Replace(file, data)
+}
+
+// WriteWithAttributes is like [Write], with the owner, group and permissions of referenceFile.
+func WriteWithAttributes(file, referenceFile string, data []byte) error {
+	info, err := os.Stat(referenceFile)
 	if err != nil {
 		return err
 	}

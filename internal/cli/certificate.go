@@ -84,7 +84,7 @@ func newCertificateIssueCommand() *cobra.Command {
 				return err
 			}
 			settings.TLS.CertificateFile, settings.TLS.KeyFile = base+".pem", base+".key"
-			if err := errors.Join(credentials.Save(base+".pem", base+".key"), config.Save(base+".toml", *settings)); err != nil {
+			if err := errors.Join(credentials.Save(base+".pem", base+".key"), saveIssuedConfig(base+".toml", settings)); err != nil {
 				return err
 			}
 			certificate := credentials.GetSnapshot().Certificate
@@ -101,6 +101,18 @@ func newCertificateIssueCommand() *cobra.Command {
 	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "directory of the three files")
 	command.Flags().BoolVar(&mayOverwrite, "force", false, "replace existing files")
 	return command
+}
+
+// saveIssuedConfig changes only the keys that name the cluster and the credentials if file is
+// a valid client configuration, so that settings such as delete_retention_seconds stay.
+func saveIssuedConfig(file string, settings *config.Client) error {
+	if _, err := config.LoadClient(file); err != nil {
+		return config.Save(file, settings)
+	}
+	return config.UpdateKeys(file, settings, []string{
+		"map_file", "writer_key_file", "partition_file", "map_service_addresses", "collector_addresses",
+		"authority_file", "certificate_file", "key_file",
+	})
 }
 
 func parseCertificateHolder(name string, grants []string, isOperator, isMonitor bool) (identity.Peer, error) {

@@ -104,7 +104,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	defer stopTasks()
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	readiness := gatewayReadiness{
-		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens,
+		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens, getHTTPSCertificate: getCertificate,
 	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, readiness.accessLog, maxInFlightCount)
 	routes := drainer.WrapHandler(instrumentGateway(handler, settings, readiness, credentials, getCertificate))

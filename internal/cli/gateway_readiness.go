@@ -5,19 +5,23 @@ import (
 
 	"sharevault/internal/coordinator"
 	"sharevault/internal/gateway"
+	"sharevault/internal/identity"
 	"sharevault/internal/token"
 )
 
 // gatewayReadiness holds the parts of a gateway without which it refuses all reads or all puts.
 type gatewayReadiness struct {
-	accessLog   *gateway.MonitoredLog
-	coordinator *coordinator.Coordinator
-	tokens      *token.Verifier
+	accessLog           *gateway.MonitoredLog
+	coordinator         *coordinator.Coordinator
+	tokens              *token.Verifier
+	getHTTPSCertificate gateway.CertificateSource
 }
 
 // getProblem returns why the gateway is not ready, or "". The text is public, so it names no file.
 func (r gatewayReadiness) getProblem() string {
 	switch {
+	case !r.hasValidHTTPSCertificate():
+		return "the gateway's HTTPS certificate has expired or is not yet valid"
 	case !r.accessLog.IsWritable():
 		return "the gateway cannot write its access log"
 	case r.coordinator.CheckMessageLog() != nil:
@@ -31,4 +35,9 @@ func (r gatewayReadiness) getProblem() string {
 	default:
 		return ""
 	}
+}
+
+func (r gatewayReadiness) hasValidHTTPSCertificate() bool {
+	certificate, err := r.getHTTPSCertificate(nil)
+	return err == nil && identity.IsInValidityPeriod(certificate.Leaf)
 }

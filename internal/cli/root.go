@@ -14,6 +14,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/hardening"
+	"sharevault/internal/identity"
 	"sharevault/internal/node"
 	"sharevault/internal/token"
 )
@@ -89,7 +90,7 @@ func getExitCode(err error) int {
 		return exitUnavailable
 	case errors.Is(err, client.ErrIndeterminate):
 		return exitIndeterminate
-	case errors.Is(err, client.ErrPermissionDenied):
+	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, identity.ErrExpired):
 		return exitPermissionDenied
 	case errors.Is(err, node.ErrReplaced):
 		return exitReplaced

@@ -34,7 +34,7 @@ func UpdateKeys(file string, settings any, keys []string) error {
 	if content, err = toml.Marshal(actual); err != nil {
 		return err
 	}
-	return atomicfile.Write(file, content)
+	return atomicfile.Replace(file, content)
 }
 
 // copyKeys skips the keys that source lacks.

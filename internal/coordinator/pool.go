@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
 	"sharevault/internal/hardening"
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -19,21 +23,34 @@ import (
 	"sharevault/internal/transport"
 )
 
+// reloadWarningInterval is the least time between two warnings about unusable credential files.
+const reloadWarningInterval = time.Minute
+
 // OpenPool loads the cluster map and the credentials that settings names, and
 // returns a connection pool for them. The pool refuses replaced nodes, and keeps
 // the map current.
 func OpenPool(settings *config.Client) (*placement.LiveMap, *transport.Pool, error) {
-	clusterMap, credentials, err := loadFiles(settings)
+	exchanger, err := OpenExchanger(settings)
 	if err != nil {
 		return nil, nil, err
+	}
+	return exchanger.Map, exchanger.Pool, nil
+}
+
+// OpenExchanger returns the exchanger that holds the results of [OpenPool]. Its map may be
+// outdated if the nodes are slow; see [mapsync.Exchanger.AdoptLaterMap].
+func OpenExchanger(settings *config.Client) (*mapsync.Exchanger, error) {
+	clusterMap, credentials, err := loadFiles(settings)
+	if err != nil {
+		return nil, err
 	}
 	pool, err := startPool(settings, clusterMap, credentials, nil)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	exchanger := startExchanger(settings, clusterMap, credentials, pool)
 	fetchLatestMap(context.Background(), exchanger)
-	return clusterMap, pool, nil
+	return exchanger, nil
 }
 
 // Open returns the coordinator of a client, which logs all that it sends.
@@ -106,10 +123,14 @@ func startPool(settings *config.Client, clusterMap *placement.LiveMap, credentia
 			pool.RaiseIncarnation(replacement.Node, replacement.Incarnation)
 		},
 	})
+	reloadWarnings := rate.Sometimes{Interval: reloadWarningInterval}
 	pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
 		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile, Observer: observer,
 		// An unwritable file costs only the knowledge across restarts.
 		OnReplacement: func(certificate *x509.Certificate) { _ = revocations.AddCertificates(certificate.Raw) },
+		OnReloadError: func(err error) {
+			reloadWarnings.Do(func() { slog.Warn("keeping the previous certificate", "error", err) })
+		},
 	})
 	if err := revocations.LoadFile(); err != nil {
 		pool.Close()

@@ -85,10 +85,11 @@ func (a *Authority) IssueWithLifetime(peer Peer, lifetime time.Duration) (*Crede
 	if err != nil {
 		return nil, err
 	}
-	authorities := x509.NewCertPool()
-	authorities.AddCert(a.certificate)
+	authorities := []*x509.Certificate{a.certificate}
 	credentials := new(Credentials)
-	credentials.current.Store(&Snapshot{Peer: peer, Certificate: certificate, key: key, Authorities: authorities})
+	credentials.current.Store(&Snapshot{
+		Peer: peer, Certificate: certificate, key: key, Authorities: newCertificatePool(authorities), AuthorityCertificates: authorities,
+	})
 	return credentials, nil
 }
 

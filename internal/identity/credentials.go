@@ -12,7 +12,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 )
+
+// ErrExpired reports credentials whose certificate has expired.
+var ErrExpired = errors.New("certificate has expired")
 
 // Snapshot is one version of a peer's certificate, key and trusted authorities.
 // It is immutable.
@@ -20,7 +24,9 @@ type Snapshot struct {
 	Peer        Peer
 	Certificate *x509.Certificate
 	Authorities *x509.CertPool
-	key         ed25519.PrivateKey
+	// AuthorityCertificates holds the elements of Authorities, the newest first.
+	AuthorityCertificates []*x509.Certificate
+	key                   ed25519.PrivateKey
 }
 
 // GetTLSCertificate returns the certificate and the key for a [tls.Config].
@@ -109,15 +115,18 @@ func (s fileStamps) isEqual(other fileStamps) bool {
 }
 
 func (f credentialFiles) loadSnapshot() (*Snapshot, error) {
-	authorities, err := LoadAuthorities(f.authorityFile)
+	authorities, err := LoadCertificates(f.authorityFile)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read authority certificate: %w", err)
 	}
 	certificate, key, err := loadKeyPair(f.certificateFile, f.keyFile)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Certificate: certificate, Authorities: authorities}
+	if time.Now().After(certificate.NotAfter) {
+		return nil, fmt.Errorf("%w: %s was valid until %s", ErrExpired, f.certificateFile, certificate.NotAfter.Format(time.RFC3339))
+	}
+	snapshot := &Snapshot{Certificate: certificate, Authorities: newCertificatePool(authorities), AuthorityCertificates: authorities}
 	if snapshot.Peer, err = snapshot.VerifyPeer(certificate, x509.ExtKeyUsageClientAuth); err != nil {
 		return nil, fmt.Errorf("verify certificate %s with authority %s: %w", f.certificateFile, f.authorityFile, err)
 	}
@@ -169,7 +178,8 @@ func (c *Credentials) ReloadFiles() error {
 // GetSnapshot returns the current version. It takes no lock.
 func (c *Credentials) GetSnapshot() *Snapshot { return c.current.Load() }
 
-// Save writes the certificate and the private key as PEM files with mode 0600.
+// Save writes the certificate and the private key as PEM files. A new file has mode
+// 0600, and an existing one keeps its owner and permissions.
 func (c *Credentials) Save(certificateFile, keyFile string) error {
 	snapshot := c.GetSnapshot()
 	return saveKeyPair(certificateFile, keyFile, snapshot.Certificate, snapshot.key)

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"sync"
 	"time"
@@ -11,10 +12,10 @@ import (
 const httpsReloadInterval = time.Second
 
 // LoadHTTPSCertificate returns a [tls.Config.GetCertificate] that serves the
-// current content of the two files. While they are unusable, it serves their last
-// usable content.
+// current content of the two files. While they are damaged or outside their validity
+// period, it serves their last usable content.
 func LoadHTTPSCertificate(certificateFile, keyFile string) (func(*tls.ClientHelloInfo) (*tls.Certificate, error), error) {
-	initial, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	initial, err := loadHTTPSKeyPair(certificateFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load HTTPS certificate: %w", err)
 	}
@@ -24,11 +25,25 @@ func LoadHTTPSCertificate(certificateFile, keyFile string) (func(*tls.ClientHell
 		mutex.Lock()
 		defer mutex.Unlock()
 		if time.Since(loadedAt) >= httpsReloadInterval {
-			if renewed, err := tls.LoadX509KeyPair(certificateFile, keyFile); err == nil {
+			if renewed, err := loadHTTPSKeyPair(certificateFile, keyFile); err == nil && IsInValidityPeriod(renewed.Leaf) {
 				current = &renewed
 			}
 			loadedAt = time.Now()
 		}
 		return current, nil
 	}, nil
+}
+
+// loadHTTPSKeyPair also rejects a chain with a damaged block, which [tls.LoadX509KeyPair] skips.
+func loadHTTPSKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	if _, err := LoadCertificates(certificateFile); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.LoadX509KeyPair(certificateFile, keyFile)
+}
+
+// IsInValidityPeriod reports whether the validity period of certificate includes the current time.
+func IsInValidityPeriod(certificate *x509.Certificate) bool {
+	now := time.Now()
+	return !now.Before(certificate.NotBefore) && !now.After(certificate.NotAfter)
 }

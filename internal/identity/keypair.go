@@ -6,14 +6,15 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
 
 	"sharevault/internal/atomicfile"
 )
 
+const certificateBlockType = "CERTIFICATE"
+
 // EncodeCertificate returns certificate as a PEM block.
 func EncodeCertificate(certificate *x509.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})
 }
 
 // LoadCertificate returns the first certificate in a PEM file, without verifying it.
@@ -27,15 +28,19 @@ func LoadCertificate(file string) (*x509.Certificate, error) {
 
 // LoadAuthorities returns a pool of the PEM certificates in file, which must have one.
 func LoadAuthorities(file string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(file)
+	certificates, err := LoadCertificates(file)
 	if err != nil {
 		return nil, fmt.Errorf("read authority certificate: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("authority file %s contains no PEM certificate", file)
+	return newCertificatePool(certificates), nil
+}
+
+func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
 	}
-	return authorities, nil
+	return pool
 }
 
 func encodeKeyPair(certificate *x509.Certificate, key crypto.Signer) (certificatePEM, keyPEM []byte, err error) {
@@ -51,10 +56,10 @@ func saveKeyPair(certificateFile, keyFile string, certificate *x509.Certificate,
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Write(keyFile, keyPEM); err != nil {
+	if err := atomicfile.WriteOrReplace(keyFile, keyPEM); err != nil {
 		return err
 	}
-	return atomicfile.Write(certificateFile, certificatePEM)
+	return atomicfile.WriteOrReplace(certificateFile, certificatePEM)
 }
 
 func loadKeyPair(certificateFile, keyFile string) (*x509.Certificate, crypto.Signer, error) {

@@ -13,13 +13,18 @@ func LoadAuthoritiesWithRetired(file string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
-	retired, err := LoadCertificates(file + RetiredSuffix)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	retired, err := loadRetiredAuthorities(file)
+	if err != nil {
 		return nil, err
 	}
-	authorities := x509.NewCertPool()
-	for _, certificate := range slices.Concat(current, retired) {
-		authorities.AddCert(certificate)
+	return newCertificatePool(slices.Concat(current, retired)), nil
+}
+
+// loadRetiredAuthorities returns none if their file is absent or empty.
+func loadRetiredAuthorities(authorityFile string) ([]*x509.Certificate, error) {
+	file := authorityFile + RetiredSuffix
+	if info, err := os.Stat(file); errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil, nil
 	}
-	return authorities, nil
+	return LoadCertificates(file)
 }

@@ -1,9 +1,9 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -37,17 +37,18 @@ func AddAuthority(authorityFile, keyFile string) error {
 }
 
 // RetireAuthorities moves all but the first certificate of authorityFile to the
-// file of its retired authorities.
+// file of its retired authorities. It changes nothing if there is only one.
 func RetireAuthorities(authorityFile string) error {
 	trusted, err := LoadCertificates(authorityFile)
+	if err != nil || len(trusted) == 1 {
+		return err
+	}
+	retired, err := loadRetiredAuthorities(authorityFile)
 	if err != nil {
 		return err
 	}
-	retired, err := LoadCertificates(authorityFile + RetiredSuffix)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := atomicfile.Write(authorityFile+RetiredSuffix, encodeCertificates(slices.Concat(trusted[1:], retired))); err != nil {
+	content := encodeCertificates(slices.Concat(trusted[1:], retired))
+	if err := atomicfile.WriteWithAttributes(authorityFile+RetiredSuffix, authorityFile, content); err != nil {
 		return err
 	}
 	return atomicfile.Replace(authorityFile, EncodeCertificate(trusted[0]))
@@ -59,15 +60,23 @@ func LoadCertificates(file string) (certificates []*x509.Certificate, err error)
 	if err != nil {
 		return nil, err
 	}
+	blockCount := 0
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if blockCount++; block.Type != certificateBlockType {
+			continue
+		}
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, fmt.Errorf("certificate file %s: %w", file, err)
 		}
 		certificates = append(certificates, certificate)
 	}
+	// pem.Decode skips a damaged block.
+	if blockCount != bytes.Count(content, []byte("-----BEGIN")) {
+		return nil, fmt.Errorf("certificate file %s has a PEM block that is truncated, damaged, indented or preceded by a byte order mark", file)
+	}
 	if len(certificates) == 0 {
-		return nil, fmt.Errorf("certificate file %s contains no PEM block", file)
+		return nil, fmt.Errorf("certificate file %s contains no PEM certificate", file)
 	}
 	return certificates, nil
 }

@@ -1,0 +1,11 @@
+# A process adopted a truncated authority file
+
+**Found** by a model tester. During a rotation, a gateway whose copy lacked 100 bytes trusted only the new authority and answered 503.
+
+**Cause.** The PEM decoder skips a damaged block.
+
+**Fix.** One loader reads authority files and HTTPS chains, and compares the number of blocks with that of `-----BEGIN`. A file that ends between two blocks cannot be detected.
+
+**Cost.** A process no longer starts with a partly damaged file.
+
+**Test.** `identity.TestTruncatedAuthorityFileIsNotAdopted`.
