@@ -25,7 +25,8 @@ import (
 const (
 	// DenylistFileName is the name of a server's [Denylist] in its data directory.
 	DenylistFileName = "revoked-keys.pem"
-	// MaxOrderCount bounds the orders under the trusted authorities. All fit in one message.
+	// MaxOrderCount bounds the keys that are revoked under the trusted authorities. One order
+	// for each of them fits in one message.
 	MaxOrderCount  = 4096
 	orderBlockType = "SHAREVAULT REVOCATION ORDER V1"
 )
@@ -60,7 +61,7 @@ func (m *OrderReply) Code(c *codec.Codec) {
 }
 
 // Denylist is the set of revoked keys. It only grows, so all copies converge in any
-// order of delivery. It is safe for concurrent use.
+// order of delivery, although their orders may have different signers. It is safe for concurrent use.
 type Denylist struct {
 	credentials *identity.Credentials
 	file        string
@@ -68,11 +69,11 @@ type Denylist struct {
 	subjects atomic.Pointer[map[PublicKey]bool]
 
 	mutex sync.Mutex
-	// orders includes those of retired authorities, which stay in effect. trusted
-	// holds those that authorities certifies, which other processes can verify.
-	orders, trusted map[OrderID]Order
-	authorities     *x509.CertPool
-	isUnsaved       bool
+	// orders includes those of retired authorities, which stay in effect.
+	orders map[OrderID]Order
+	// trusted holds those that other processes can verify.
+	trusted   *trustedOrders
+	isUnsaved bool
 }
 
 // OpenDenylist returns the list in file, which may be absent. It skips damaged
@@ -117,22 +118,22 @@ func (d *Denylist) publishSubjectsLocked() {
 }
 
 // getTrustedLocked verifies all orders again after a change of the authorities.
-func (d *Denylist) getTrustedLocked() map[OrderID]Order {
-	if current := d.credentials.GetAuthorities(); !current.Equal(d.authorities) {
-		d.authorities, d.trusted = current, maps.Clone(d.orders)
-		maps.DeleteFunc(d.trusted, func(_ OrderID, order Order) bool {
-			_, err := order.VerifySigner(current)
-			return err != nil
-		})
+func (d *Denylist) getTrustedLocked() *trustedOrders {
+	current := d.credentials.GetSnapshot().AuthorityCertificates
+	if d.trusted == nil || !slices.EqualFunc(current, d.trusted.authorities, (*x509.Certificate).Equal) {
+		d.trusted = newTrustedOrders(current)
+		for _, order := range d.orders {
+			_, _ = d.trusted.addOrder(order) // An order of a retired authority is not sent.
+		}
 	}
 	return d.trusted
 }
 
-// ListOrders returns the orders under the trusted authorities, sorted by subject.
+// ListOrders returns one order for each key that is revoked under the trusted authorities, sorted by subject.
 func (d *Denylist) ListOrders() []Order {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(d.getTrustedLocked()), func(a, b Order) int { return bytes.Compare(a.Subject[:], b.Subject[:]) })
+	return slices.SortedFunc(maps.Values(d.getTrustedLocked().indexOrders()), func(a, b Order) int { return bytes.Compare(a.Subject[:], b.Subject[:]) })
 }
 
 // AddOrders adds the valid ones among orders, and returns nil only if all are valid
@@ -142,17 +143,11 @@ func (d *Denylist) AddOrders(orders ...Order) (err error) {
 	defer d.mutex.Unlock()
 	trusted := d.getTrustedLocked()
 	for _, order := range orders {
-		id := order.getID()
-		if _, isKnown := trusted[id]; isKnown {
-			continue
-		}
-		if _, cause := order.VerifySigner(d.authorities); cause != nil {
-			err = fmt.Errorf("revocation of key %v is invalid: %w", order.Subject, cause)
-		} else if len(trusted) >= MaxOrderCount {
-			err = fmt.Errorf("the list has %d revocations, which is the limit; rotate the authority", len(trusted))
-		} else {
-			order.Signer = bytes.Clone(order.Signer)
-			d.orders[id], trusted[id], d.isUnsaved = order, order, true
+		order.Signer = bytes.Clone(order.Signer)
+		if isAdded, cause := trusted.addOrder(order); cause != nil {
+			err = cause
+		} else if isAdded {
+			d.orders[order.getID()], d.isUnsaved = order, true
 		}
 	}
 	if d.isUnsaved {
@@ -186,7 +181,7 @@ func (d *Denylist) HandleRequest(request *OrderRequest) (*OrderReply, error) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	missing := maps.Clone(d.getTrustedLocked())
+	missing := d.getTrustedLocked().indexOrders()
 	for _, id := range request.KnownIDs {
 		delete(missing, id)
 	}
@@ -196,7 +191,7 @@ func (d *Denylist) HandleRequest(request *OrderRequest) (*OrderReply, error) {
 // ExchangeWithNode delivers orders, which may be empty, and adds the orders of node.
 func (d *Denylist) ExchangeWithNode(ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority, orders []Order) error {
 	d.mutex.Lock()
-	request := &OrderRequest{KnownIDs: slices.Collect(maps.Keys(d.getTrustedLocked())), Orders: orders}
+	request := &OrderRequest{KnownIDs: slices.Collect(maps.Keys(d.getTrustedLocked().indexOrders())), Orders: orders}
 	d.mutex.Unlock()
 	var reply OrderReply
 	if err := rpc.CallNode(ctx, pool, node, priority, request, &reply); err != nil {

@@ -63,7 +63,8 @@ type Order struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
-// OrderID identifies an order by its subject and signer.
+// OrderID identifies an order by its subject and a certificate: that of its signer in a
+// [Denylist], and that of the signer's authority in an exchange.
 type OrderID [16]byte
 
 // SignOrder returns the revocation of subject by operator.
@@ -83,8 +84,10 @@ func (o *Order) Code(c *codec.Codec) {
 
 func (o *Order) getSignedMessage() []byte { return append([]byte(orderLabel), o.Subject[:]...) }
 
-func (o *Order) getID() OrderID {
-	digest := sha256.Sum256(slices.Concat(o.Subject[:], o.Signer))
+func (o *Order) getID() OrderID { return computeOrderID(o.Subject, o.Signer) }
+
+func computeOrderID(subject PublicKey, certificate []byte) OrderID {
+	digest := sha256.Sum256(slices.Concat(subject[:], certificate))
 	return OrderID(digest[:])
 }
 
