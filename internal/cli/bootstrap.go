@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"sharevault/internal/mapservice"
 	"sharevault/internal/status"
 )
 
@@ -25,7 +24,7 @@ func newBootstrapCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			startTime := time.Now()
-			report, err := bootstrapCluster(command.Context(), flags.getOperatorConfigFile(), timeout)
+			report, err := bootstrapCluster(command.Context(), &flags, timeout)
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "%d nodes are serving after %.1f s\n", report.ReachableNodeCount, time.Since(startTime).Seconds())
 			}
@@ -37,8 +36,8 @@ func newBootstrapCommand() *cobra.Command {
 	return command
 }
 
-func bootstrapCluster(ctx context.Context, configFile string, timeout time.Duration) (*status.Report, error) {
-	collector, err := openCollector(configFile)
+func bootstrapCluster(ctx context.Context, flags *clientFlags, timeout time.Duration) (*status.Report, error) {
+	collector, err := openCollector(flags.getOperatorConfigFile())
 	if err != nil {
 		return nil, err
 	}
@@ -50,11 +49,7 @@ func bootstrapCluster(ctx context.Context, configFile string, timeout time.Durat
 	if err := collector.BootstrapNodes(ctx, report); err != nil && !errors.Is(err, status.ErrClusterHasData) {
 		return nil, err
 	}
-	service, err := mapservice.OpenClient(configFile)
-	if err == nil {
-		err = service.ConfigureServers(ctx)
-	}
-	if err != nil {
+	if _, err := configureMapService(ctx, flags); err != nil {
 		return nil, fmt.Errorf("form the map service: %w", err)
 	}
 	if report, err = collector.WaitUntil(ctx, timeout, func(report *status.Report) bool { return report.IsServing }); err == nil && !report.IsServing {

@@ -59,6 +59,10 @@ func formatInitResult(directory string, result *provision.Result) string {
 	if comparison := result.Placement; comparison != nil {
 		text.WriteString(formatQualities(namedQuality{"by distance", comparison.Target}, namedQuality{"uniform", comparison.Uniform}))
 	}
+	for _, name := range result.RetiredNames {
+		fmt.Fprintf(&text, "%s has left its host's bundle. Install that, and run: sharevault certificate revoke %s --dir %s\n",
+			name, quoteShellWord(provision.GetTLSFiles(directory, name).CertificateFile), quoteShellWord(directory))
+	}
 	if result.IsNewCluster {
 		fmt.Fprintf(&text, "Install each bundle on its host, start its units, and run: sharevault bootstrap --dir %s\n", quoteShellWord(directory))
 	}

@@ -119,11 +119,10 @@ func newMapSetAddressCommand() *cobra.Command {
 
 // signChangedMap publishes the map again, unless it is the first, which has no signature. A
 // process with an earlier map takes only one whose signer it trusts.
-func signChangedMap(command *cobra.Command, flags *clientFlags) error {
-	clusterMap, err := fetchMap(flags)
-	if err != nil || clusterMap.Version == 0 {
-		return err
+func signChangedMap(command *cobra.Command, flags *clientFlags, clusterMap *placement.Map) error {
+	if clusterMap.Version == 0 {
+		return nil
 	}
-	_, err = publishMap(command, flags, func(*placement.Map) error { return nil })
+	_, err := publishMap(command, flags, func(*placement.Map) error { return nil })
 	return err
 }

@@ -66,6 +66,18 @@ func runMapServer(ctx context.Context, settings *config.MapServer, logger *slog.
 	return server.Close()
 }
 
+// configureMapService first gives the servers the nodes' revocations, which an emptied server lacks.
+func configureMapService(ctx context.Context, flags *clientFlags) (*mapservice.Client, error) {
+	service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	if err := flags.runAsOperator(func(operator *keyadmin.Operator) error { return operator.CopyRevocationsToMapServers(ctx) }); err != nil {
+		return nil, err
+	}
+	return service, service.ConfigureServers(ctx)
+}
+
 func newMapServiceConfigureCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
@@ -77,17 +89,8 @@ func newMapServiceConfigureCommand() *cobra.Command {
 		Example: "  sharevault map-service configure --dir cluster",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
+			service, err := configureMapService(command.Context(), &flags)
 			if err != nil {
-				return err
-			}
-			err = flags.runAsOperator(func(operator *keyadmin.Operator) error {
-				return operator.CopyRevocationsToMapServers(command.Context())
-			})
-			if err != nil {
-				return err
-			}
-			if err := service.ConfigureServers(command.Context()); err != nil {
 				return err
 			}
 			version, _, err := service.Get(command.Context())

@@ -117,7 +117,12 @@ func (c *Cluster) getConfigFile(s server) string {
 
 // renewNodeIdentity gives s the identity of the next machine in its position.
 func (c *Cluster) renewNodeIdentity(s server) error {
-	return provision.IssueNextIncarnation(provision.Options{Directory: c.directory}, s.getName(), nil)
+	options := provision.Options{Directory: c.directory}
+	credentials, err := provision.IssueNextIncarnation(options, s.getName())
+	if err != nil {
+		return err
+	}
+	return provision.SaveIncarnation(options, s.getName(), credentials)
 }
 
 func writeJSON(file string, value any) error {

@@ -2,6 +2,7 @@ package keyadmin
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
 	"sharevault/internal/mapservice"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/revocation"
@@ -45,18 +47,17 @@ func (o *Operator) SignRecords(ctx context.Context) (revocationCount int, err er
 	return len(subjects), o.useRegistry(func(registry token.Registry) error { return registry.SignTable(ctx) })
 }
 
-// listSubjects returns the distinct subjects of sorted orders.
 func listSubjects(orders []revocation.Order) (subjects []revocation.PublicKey) {
 	for _, order := range orders {
 		subjects = append(subjects, order.Subject)
 	}
-	return slices.Compact(subjects)
+	return subjects
 }
 
 // CheckAuthorityRetirement returns an error for each thing that depends on an
 // authority other than the first in the authority file: the certificate of a node, a
-// map server or the session, one in certificateFiles, the token table, or a
-// revocation. It uses a second session that trusts only the first authority.
+// map server or the session, one in certificateFiles, the token table, the cluster map
+// or a revocation. It uses a second session that trusts only the first authority.
 func (o *Operator) CheckAuthorityRetirement(ctx context.Context, certificateFiles []string) error {
 	trusted, err := identity.LoadCertificates(o.settings.TLS.AuthorityFile)
 	if err != nil {
@@ -86,7 +87,21 @@ func (o *Operator) CheckAuthorityRetirement(ctx context.Context, certificateFile
 	if err != nil {
 		return err
 	}
-	return checkCluster(ctx, &settings, listSubjects(orders))
+	return errors.Join(checkMapSignature(trusted[0], o.clusterMap), checkCluster(ctx, &settings, listSubjects(orders)))
+}
+
+// checkMapSignature requires that a process with an earlier map, which trusts only authority,
+// can adopt clusterMap. The first map has no signature.
+func checkMapSignature(authority *x509.Certificate, clusterMap *placement.Map) error {
+	if clusterMap.Version == 0 {
+		return nil
+	}
+	authorities := x509.NewCertPool()
+	authorities.AddCert(authority)
+	if err := mapsync.VerifyMap(authorities, clusterMap); err != nil {
+		return fmt.Errorf("cluster map version %d depends on an old authority; run `keys sign`: %w", clusterMap.Version, err)
+	}
+	return nil
 }
 
 // checkCluster requires that settings suffice to verify every server, the token

@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/coordinator"
 	"sharevault/internal/identity"
 	"sharevault/internal/mapservice"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/revocation"
 	"sharevault/internal/transport"
@@ -26,8 +27,10 @@ const exchangeTimeout = 10 * time.Second
 
 // Operator is a session with an operator's certificate.
 type Operator struct {
-	settings    *config.Client
+	settings *config.Client
+	// clusterMap is the map of the latest request to all nodes.
 	clusterMap  *placement.Map
+	exchanger   *mapsync.Exchanger
 	pool        *transport.Pool
 	credentials *identity.Credentials
 	// denylist holds the union of the nodes' lists, in memory.
@@ -36,18 +39,18 @@ type Operator struct {
 
 // OpenOperator returns a session. settings must name an operator's certificate.
 func OpenOperator(settings *config.Client) (*Operator, error) {
-	clusterMap, pool, err := coordinator.OpenPool(settings)
+	exchanger, err := coordinator.OpenExchanger(settings)
 	if err != nil {
 		return nil, err
 	}
-	o := &Operator{settings: settings, clusterMap: clusterMap.Get(), pool: pool, credentials: pool.GetCredentials()}
+	o := &Operator{settings: settings, clusterMap: exchanger.Map.Get(), exchanger: exchanger, pool: exchanger.Pool, credentials: exchanger.Credentials}
 	if peer := o.credentials.GetPeer(); peer.Role != identity.RoleOperator {
 		err = fmt.Errorf("%w: certificate names %v, expected an operator", client.ErrPermissionDenied, peer)
 	} else {
 		o.denylist, err = revocation.OpenDenylist(o.credentials, "")
 	}
 	if err != nil {
-		pool.Close()
+		o.Close()
 		return nil, err
 	}
 	return o, nil
@@ -56,17 +59,47 @@ func OpenOperator(settings *config.Client) (*Operator, error) {
 // Close closes the session's connections.
 func (o *Operator) Close() { o.pool.Close() }
 
-// callAllNodes runs call concurrently for every node, and returns the errors by group and member.
-func (o *Operator) callAllNodes(ctx context.Context, call func(context.Context, placement.NodeID) error) [][placement.GroupSize]error {
+// GetMap returns the map of the latest request to all nodes.
+func (o *Operator) GetMap() *placement.Map { return o.clusterMap }
+
+// nodeCall sends one idempotent request to a node.
+type nodeCall func(context.Context, placement.NodeID) error
+
+// callAllNodes runs call concurrently for every node of the latest map, and returns the errors by group
+// and member. A node whose map is later than o.clusterMap counts as failed, because groups may be missing.
+func (o *Operator) callAllNodes(ctx context.Context, call nodeCall) (failures [][placement.GroupSize]error) {
+	var versions [][placement.GroupSize]uint64
+	getVersion := func(node placement.NodeID) uint64 { return versions[node.Group][node.Member] }
+	for hasOtherGroups := true; hasOtherGroups; {
+		failures, versions = o.callKnownNodes(ctx, call)
+		o.clusterMap, hasOtherGroups = o.exchanger.AdoptLaterMap(ctx, o.clusterMap, getVersion)
+	}
+	for node := range o.clusterMap.AllNodes() {
+		if version := getVersion(node); version > o.clusterMap.Version {
+			failures[node.Group][node.Member] = fmt.Errorf("its cluster map has version %d, which could not be verified; this command has version %d", version, o.clusterMap.Version)
+		}
+	}
+	return failures
+}
+
+// callKnownNodes runs call for the nodes of o.clusterMap, and also returns the versions of their maps.
+func (o *Operator) callKnownNodes(ctx context.Context, call nodeCall) ([][placement.GroupSize]error, [][placement.GroupSize]uint64) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	failures := make([][placement.GroupSize]error, len(o.clusterMap.Groups))
+	versions := make([][placement.GroupSize]uint64, len(o.clusterMap.Groups))
 	var calls sync.WaitGroup
 	for node := range o.clusterMap.AllNodes() {
-		calls.Go(func() { failures[node.Group][node.Member] = call(ctx, node) })
+		calls.Go(func() {
+			err := call(ctx, node)
+			if err == nil {
+				versions[node.Group][node.Member], err = o.exchanger.FetchVersion(ctx, node)
+			}
+			failures[node.Group][node.Member] = err
+		})
 	}
 	calls.Wait()
-	return failures
+	return failures, versions
 }
 
 // Delivery reports which servers have confirmed a set of revocations.

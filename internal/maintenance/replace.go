@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"sync"
 	"time"
 
 	"sharevault/internal/atomicfile"
@@ -51,6 +50,9 @@ type Replacement struct {
 	ChangeID string
 	// IsPoweredOff is the operator's statement that the old machine cannot run.
 	IsPoweredOff bool
+	// IsMajorityWaived is the operator's statement that no other copy of the cluster
+	// directory has replaced the node, which otherwise a majority of the nodes must confirm.
+	IsMajorityWaived bool
 }
 
 // Result reports a replacement.
@@ -88,11 +90,10 @@ func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement
 		return nil, err
 	}
 	// A node that misses the evidence learns it from the others.
-	var deliveries sync.WaitGroup
-	for node := range clusterMap.AllNodes() {
-		deliveries.Go(func() { _ = revocation.DeliverCertificate(ctx, collector.GetPool(), node, certificate) })
+	survey := revocation.SurveyNodes(ctx, collector.GetPool(), clusterMap, r.Node, certificate.Raw)
+	if latest := findLatestEvidence(survey.Evidence); latest.Incarnation > peer.Incarnation {
+		return nil, r.reportConflict(name, latest)
 	}
-	deliveries.Wait()
 	if change != nil {
 		if clusterMap, err = change.publishMap(ctx); err != nil {
 			return nil, err
@@ -108,28 +109,59 @@ func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Co
 	if err != nil {
 		return err
 	}
-	recordFile := filepath.Join(r.Files.Directory, recordDirectory, name, r.ChangeID+".json")
+	recordFile, isFenced := r.getRecordFile(name), false
 	switch saved, err := loadRecord(recordFile); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
 	case saved.Incarnation == current.Incarnation:
-		return nil
+		return r.removePendingCredentials(name, current.Incarnation)
 	case saved.Incarnation == current.Incarnation+1:
-		return provision.IssueNextIncarnation(r.Files, name, nil)
+		isFenced = true
 	default:
 		return fmt.Errorf("--id %s issued incarnation %d of %s, which now has incarnation %d; use a new --id", r.ChangeID, saved.Incarnation, name, current.Incarnation)
 	}
-	return provision.IssueNextIncarnation(r.Files, name, func(evidence *x509.Certificate) error {
-		if err := r.fenceOldMachine(ctx, collector, current.Incarnation, evidence); err != nil {
+	next := current.Incarnation + 1
+	credentials, err := r.prepareCredentials(ctx, collector, name, next)
+	if err != nil {
+		return err
+	}
+	certificate := credentials.GetSnapshot().Certificate
+	if !isFenced {
+		if err := r.fenceOldMachine(ctx, collector, current.Incarnation, certificate); err != nil {
 			return err
 		}
-		content, err := json.Marshal(record{FormatVersion: recordFormatVersion, Incarnation: current.Incarnation + 1})
-		if err != nil {
+		if err := saveRecord(recordFile, next); err != nil {
 			return err
 		}
-		return atomicfile.Write(recordFile, content)
-	})
+	}
+	pending := r.getPendingFiles(name, next)
+	if err := credentials.Save(pending.CertificateFile, pending.KeyFile); err != nil {
+		return err
+	}
+	if err := r.reserveIncarnation(ctx, collector, name, revocation.Evidence{Incarnation: next, Certificate: certificate}); err != nil {
+		return err
+	}
+	if err := provision.SaveIncarnation(r.Files, name, credentials); err != nil {
+		return err
+	}
+	return r.removePendingCredentials(name, next)
+}
+
+func (r Replacement) getRecordPath(name, fileName string) string {
+	return filepath.Join(r.Files.Directory, recordDirectory, name, fileName)
+}
+
+func (r Replacement) getRecordFile(name string) string {
+	return r.getRecordPath(name, r.ChangeID+".json")
+}
+
+func saveRecord(file string, incarnation placement.Incarnation) error {
+	content, err := json.Marshal(record{FormatVersion: recordFormatVersion, Incarnation: incarnation})
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(file, content)
 }
 
 func loadRecord(file string) (saved record, err error) {

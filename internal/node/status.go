@@ -26,6 +26,7 @@ func (n *node) getStatus() *status.Node {
 			AwaitingReplacementCount: uint64(repairs.UnplacedCount), UnverifiedStripeCount: uint64(repairs.UnverifiedCount + repairs.UnconfirmedCount),
 		},
 	}
+	report.MapVersion = n.clusterMap.Get().Version
 	report.LogBacklogBytes = uint64(n.shippedLog.GetBacklogBytes())
 	logError := n.messageLog.CheckHealth()
 	report.IsDiskFull = disk.IsDiskFull || diskio.IsSpaceError(logError)

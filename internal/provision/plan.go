@@ -29,8 +29,9 @@ type Process struct {
 	Name    string            `json:"name"`
 	Kind    Kind              `json:"kind"`
 	Address inventory.Address `json:"address"`
-	// node is set for KindNode, and httpsNames for KindGateway and KindMonitor.
+	// node is set for KindNode, and siteIndex and httpsNames for KindGateway and KindMonitor.
 	node       placement.NodeID
+	siteIndex  int
 	httpsNames []string
 }
 
@@ -125,16 +126,10 @@ func getRoundTrips(hosts *inventory.Inventory, planned *placement.Map) (roundTri
 func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (violations error) {
 	knownGroups := listPresentGroups(planned, siteIndex)
 	for groupIndex, group := range site.Groups {
-		added := placement.Group{Site: siteIndex}
-		for memberIndex, member := range group.Members {
-			added.Addresses[memberIndex] = string(member.Address)
+		if err := checkNotRemoved(planned, site, groupIndex); err != nil {
+			return err
 		}
-		isRemoved := func(known placement.Group) bool {
-			return known.State == placement.GroupRemoved && known.Addresses == added.Addresses
-		}
-		if id := slices.IndexFunc(planned.Groups, isRemoved); id >= 0 {
-			return fmt.Errorf("site %q, group %d: it was removed from the cluster as group %d; delete the entry, or give it other ports to add it as a new group", site.Name, groupIndex, id)
-		}
+		added := placement.Group{Site: siteIndex, Addresses: listAddresses(group)}
 		if groupIndex >= len(knownGroups) {
 			planned.Groups = append(planned.Groups, added)
 			continue
@@ -148,6 +143,39 @@ func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (vio
 		}
 	}
 	return violations
+}
+
+func listAddresses(group inventory.Group) (addresses [placement.GroupSize]string) {
+	for index, member := range group.Members {
+		addresses[index] = string(member.Address)
+	}
+	return addresses
+}
+
+// checkNotRemoved fails if the entry groupIndex of site is that of a removed group.
+func checkNotRemoved(clusterMap *placement.Map, site inventory.Site, groupIndex int) error {
+	isRemoved := func(known placement.Group) bool {
+		return known.State == placement.GroupRemoved && known.Addresses == listAddresses(site.Groups[groupIndex])
+	}
+	if id := slices.IndexFunc(clusterMap.Groups, isRemoved); id >= 0 {
+		return fmt.Errorf("site %q, group %d: it was removed from the cluster as group %d; delete the entry, or give it other ports to add it as a new group", site.Name, groupIndex, id)
+	}
+	return nil
+}
+
+// checkGroupIndex fails if the entries of site are shifted, so that group is not at groupIndex.
+func checkGroupIndex(clusterMap *placement.Map, site inventory.Site, group placement.GroupID, groupIndex int) error {
+	for index, entry := range site.Groups {
+		if err := checkNotRemoved(clusterMap, site, index); err != nil && index <= groupIndex {
+			return err
+		}
+		for _, address := range listAddresses(entry) {
+			if index != groupIndex && slices.Contains(clusterMap.Groups[group].Addresses[:], address) {
+				return fmt.Errorf("site %q, group %d: address %q belongs to the site's group %d in the cluster map; append new groups", site.Name, index, address, groupIndex)
+			}
+		}
+	}
+	return nil
 }
 
 // checkDistinctAddresses detects a renamed site, whose groups would be added again.
@@ -184,6 +212,9 @@ func FindAddress(hosts *inventory.Inventory, clusterMap *placement.Map, node pla
 		if site.Name != name || groupIndex < 0 || groupIndex >= len(site.Groups) {
 			continue
 		}
+		if err := checkGroupIndex(clusterMap, site, node.Group, groupIndex); err != nil {
+			return "", err
+		}
 		address := string(site.Groups[groupIndex].Members[node.Member].Address)
 		for other := range clusterMap.AllNodes() {
 			if other != node && clusterMap.GetAddress(other) == address {
@@ -195,7 +226,8 @@ func FindAddress(hosts *inventory.Inventory, clusterMap *placement.Map, node pla
 	return "", fmt.Errorf("the inventory has no group %d in site %q, which holds node %v", groupIndex, name, node)
 }
 
-// listProcesses returns the processes of hosts, whose map is clusterMap.
+// listProcesses returns the processes of hosts, whose map is clusterMap. Gateways and
+// monitors have the names of a new cluster; see [generator.assignNames].
 func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (processes []Process) {
 	collectors := hosts.ListCollectors()
 	for inventoryIndex, site := range hosts.Sites {
@@ -206,12 +238,9 @@ func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (proce
 			}
 		}
 		for index, address := range site.Gateways {
-			name := fmt.Sprintf("%s-%d", KindGateway, siteIndex)
-			if index > 0 {
-				name = fmt.Sprintf("%s-%d", name, index)
-			}
 			processes = append(processes, Process{
-				Name: name, Kind: KindGateway, Address: address, httpsNames: append([]string{address.GetHost()}, site.GatewayNames...),
+				Name: formatServerName(KindGateway, siteIndex, index), Kind: KindGateway, Address: address, siteIndex: siteIndex,
+				httpsNames: append([]string{address.GetHost()}, site.GatewayNames...),
 			})
 		}
 		if site.MapServer != "" {
@@ -223,7 +252,8 @@ func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (proce
 		}
 		if site.Monitor != "" {
 			processes = append(processes, Process{
-				Name: fmt.Sprintf("%s-%d", KindMonitor, siteIndex), Kind: KindMonitor, Address: site.Monitor, httpsNames: []string{site.Monitor.GetHost()},
+				Name: formatServerName(KindMonitor, siteIndex, 0), Kind: KindMonitor, Address: site.Monitor, siteIndex: siteIndex,
+				httpsNames: []string{site.Monitor.GetHost()},
 			})
 		}
 	}

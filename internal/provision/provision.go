@@ -22,7 +22,7 @@ import (
 const maxParallelism = 64
 
 // createdEntries are the names that a new cluster takes in its directory.
-var createdEntries = []string{MapFile, AuthorityFile, ClientFile, OperatorFile, MonitorFile, MonitoringTokenFile, ConfigDirectory, KeyDirectory, BundleDirectory}
+var createdEntries = []string{MapFile, AuthorityFile, ClientFile, OperatorFile, MonitorFile, MonitoringTokenFile, serverNamesFile, ConfigDirectory, KeyDirectory, BundleDirectory}
 
 // Options configures [WriteFiles].
 type Options struct {
@@ -49,6 +49,8 @@ type Result struct {
 	// AddedGroups are the groups of an existing cluster that had no files.
 	AddedGroups    []placement.GroupID `json:"added_groups"`
 	AddedProcesses []string            `json:"added_processes"`
+	// RetiredNames are the gateways and monitors that have left the inventory or their hosts.
+	RetiredNames []string `json:"retired_names,omitempty"`
 	// ChangedHosts are the hosts whose bundles were created or changed.
 	ChangedHosts []string  `json:"changed_hosts"`
 	Processes    []Process `json:"processes"`
@@ -141,6 +143,11 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		return nil, err
 	}
 	result := &Result{IsNewCluster: current == nil, Processes: listProcesses(g.Inventory, planned)}
+	if g.Local == nil {
+		if result.RetiredNames, err = g.assignNames(result.Processes); err != nil {
+			return nil, err
+		}
+	}
 	result.HasNewRoundTrips = planned.ProposedRoundTrips != nil
 	if current == nil {
 		result.Placement = planned.CompareTarget()

@@ -26,26 +26,21 @@ func LoadNodeCertificate(root, name string) (*x509.Certificate, identity.Peer, e
 	return certificate, peer, err
 }
 
-// IssueNextIncarnation gives the node name a new node key and the certificate of its
-// next incarnation. It first passes that certificate to fence, if that is not nil,
-// and writes nothing if fence fails. It leaves the bundles unchanged. A call after
-// an interruption completes the same incarnation.
-func IssueNextIncarnation(options Options, name string, fence func(*x509.Certificate) error) error {
+// IssueNextIncarnation returns credentials for the next incarnation of the node name, and writes nothing.
+func IssueNextIncarnation(options Options, name string) (*identity.Credentials, error) {
+	_, peer, err := LoadNodeCertificate(options.Directory, name)
+	if err != nil {
+		return nil, err
+	}
+	peer.Incarnation++
+	return newGenerator(options).issueCredentials(peer)
+}
+
+// SaveIncarnation gives the node name a new node key and credentials, which are from
+// [IssueNextIncarnation]. It leaves the bundles unchanged, and may be repeated after an interruption.
+func SaveIncarnation(options Options, name string, credentials *identity.Credentials) error {
 	g := newGenerator(options)
-	_, previous, err := LoadNodeCertificate(g.Directory, name)
-	if err != nil {
-		return err
-	}
-	next := previous
-	next.Incarnation++
-	credentials, err := g.issueCredentials(next)
-	if err == nil && fence != nil {
-		err = fence(credentials.GetSnapshot().Certificate)
-	}
-	if err != nil {
-		return err
-	}
-	retiredFile := g.getPath(retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, previous.Incarnation))
+	retiredFile := g.getPath(retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, credentials.GetPeer().Incarnation-1))
 	if err := os.MkdirAll(filepath.Dir(retiredFile), 0o700); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/logship"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -29,17 +30,20 @@ const (
 type Collector struct {
 	clusterMap    *placement.LiveMap
 	pool          *transport.Pool
+	exchanger     *mapsync.Exchanger
 	history       ScanHistory
 	logCollectors logship.Network
 }
 
 // OpenCollector returns a collector. settings must name an operator or monitor certificate.
 func OpenCollector(settings *config.Client) (*Collector, error) {
-	clusterMap, pool, err := coordinator.OpenPool(settings)
+	exchanger, err := coordinator.OpenExchanger(settings)
 	if err != nil {
 		return nil, err
 	}
-	return &Collector{clusterMap: clusterMap, pool: pool, logCollectors: logship.NewNetwork(settings, pool.GetCredentials())}, nil
+	return &Collector{
+		clusterMap: exchanger.Map, pool: exchanger.Pool, exchanger: exchanger, logCollectors: logship.NewNetwork(settings, exchanger.Credentials),
+	}, nil
 }
 
 // GetMap returns the latest cluster map.
@@ -51,11 +55,33 @@ func (c *Collector) GetPool() *transport.Pool { return c.pool }
 // Close closes the collector's connections.
 func (c *Collector) Close() { c.pool.Close() }
 
-// Collect asks every node once. It fails only if the nodes refuse the request; see [selectRefusal].
+// Collect asks every node, and again if the replies lead to a map with other groups. It fails
+// only if the nodes refuse the request; see [selectRefusal].
 func (c *Collector) Collect(ctx context.Context) (*Report, error) {
+	for {
+		clusterMap := c.clusterMap.Get()
+		nodes, err := c.fetchReplies(ctx, clusterMap)
+		if err != nil {
+			return nil, err
+		}
+		latest, hasOtherGroups := c.exchanger.AdoptLaterMap(ctx, clusterMap, func(id placement.NodeID) uint64 {
+			if node := nodes[id.Group][id.Member]; node != nil {
+				return node.MapVersion
+			}
+			return 0
+		})
+		if !hasOtherGroups {
+			report := NewReport(latest, nodes)
+			c.history.RefineReport(report)
+			return report, nil
+		}
+	}
+}
+
+// fetchReplies returns the replies by group and member, with nil for each unreachable node.
+func (c *Collector) fetchReplies(ctx context.Context, clusterMap *placement.Map) ([][placement.GroupSize]*Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	clusterMap := c.clusterMap.Get()
 	nodes := make([][placement.GroupSize]*Node, len(clusterMap.Groups))
 	refusals := make([][placement.GroupSize]error, len(clusterMap.Groups))
 	var calls sync.WaitGroup
@@ -70,12 +96,7 @@ func (c *Collector) Collect(ctx context.Context) (*Report, error) {
 		})
 	}
 	calls.Wait()
-	if err := selectRefusal(nodes, refusals); err != nil {
-		return nil, err
-	}
-	report := NewReport(clusterMap, nodes)
-	c.history.RefineReport(report)
-	return report, nil
+	return nodes, selectRefusal(nodes, refusals)
 }
 
 // selectRefusal returns a refusal if two members of a group have refused, or no node has replied. Any

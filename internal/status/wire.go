@@ -22,6 +22,7 @@ func (r version2Reply) Code(c *codec.Codec) {
 	c.String(&r.node.StorageProblem)
 	r.node.RecoveryGap.Code(c)
 	codec.Uint(c, &r.node.WorkerCount)
+	codec.Uint(c, &r.node.MapVersion)
 	codec.List(c, &r.node.FalseEvidence, (*FalseEvidence).Code)
 	codec.Uint(c, &r.node.LostStripeCount)
 	codec.Uint(c, &r.node.MaxLostGroupCount)

@@ -1,0 +1,21 @@
+package status
+
+import (
+	"fmt"
+
+	"sharevault/internal/register"
+)
+
+// checkMapVersion sets g.Problem if the members have a later map than version, because the
+// report may then lack groups. A single member may be lying.
+func (g *Group) checkMapVersion(version uint64) {
+	laterCount := 0
+	for _, node := range g.Nodes {
+		if node != nil && node.MapVersion > version {
+			laterCount++
+		}
+	}
+	if laterCount >= register.WitnessCount && g.Problem == "" {
+		g.Problem = fmt.Sprintf("%d nodes have a cluster map after version %d, which could not be verified; this report may lack groups", laterCount, version)
+	}
+}

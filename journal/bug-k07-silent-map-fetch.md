@@ -1,0 +1,13 @@
+# Operator commands skipped the groups of a later map, and `bootstrap` omitted revocations
+
+**Found** by a model that read the code. The tests below confirmed both parts.
+
+**Cause.** A command fetched the map for 1 s, ignored a failure, and then asked only the nodes of its old map. `bootstrap` formed the map service without the first step of `map-service configure`.
+
+**Fix.** Every node that `status`, `certificate revoke`, `keys sign` or `retire` asks also reports its map version. If the command can adopt a later map with other groups, it asks again. Otherwise such nodes count as unconfirmed, and for `status` two of them in one group are a problem. `bootstrap` shares the code of `map-service configure`.
+
+**Rejected.** A longer timeout only narrows the window, and a failing fetch would stop `status` during an outage.
+
+**Cost.** One more small request to each node for the key commands. `map show` still prints the map of the 1 s fetch.
+
+**Test.** `integration.TestOperatorCommandsCoverTheGroupsOfALaterMap`, `TestBootstrapGivesEmptiedMapServersTheRevocations` and `status.TestLaterMapOfTwoMembersIsAProblem`.
