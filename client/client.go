@@ -141,6 +141,9 @@ func (c *Client) readSecret(ctx context.Context, path string, includesSoftDelete
 		return Secret{}, nil, newDeletedError(metadata, value)
 	}
 	envelope, err := c.authenticateValue(path, value.GetPayloadWriteID(), result.Secret)
+	if errors.Is(err, writerkey.ErrUnknownKey) && !c.writerKeys.GetRing().IsCreatedAfter(metadata.CreatedAt) {
+		return Secret{}, nil, fmt.Errorf("%w; writer_key_file may be an outdated copy", err)
+	}
 	if err != nil {
 		return Secret{}, nil, &UnreadableError{Version: value.Version, Cause: err}
 	}

@@ -71,7 +71,7 @@ func newImportCommand() *cobra.Command {
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "list what the import would do to each path, and write nothing")
 	set.StringVar(&flags.csv.PathColumn, "path-column", "path", "CSV column of the path")
 	set.StringVar(&flags.csv.ValueColumn, "value-column", "", "CSV column of the secret; other columns are then ignored")
-	set.StringVar(&flags.csv.ValueEncoding, "value-encoding", "", "text, base64 or json; the default follows the column's name, or is text")
+	set.StringVar(&flags.csv.ValueEncoding, "value-encoding", "", "encoding of the CSV secrets: text, base64 or json; the default follows the column's name, or is text")
 	set.StringVar(&flags.csv.QuotedCRLF, "quoted-crlf", "", "what CR LF in a quoted CSV secret means: keep (both bytes) or lf")
 	command.MarkFlagsMutuallyExclusive("prefix", "into")
 	command.MarkFlagsMutuallyExclusive("dry-run", "check")
@@ -108,6 +108,9 @@ func (f *importFlags) openSource(command *cobra.Command, arguments []string) (*i
 	case (len(arguments) == 0) == (f.vaultLocation == ""):
 		return nil, errors.New(`give either a file, "-" for standard input, or --from-vault`)
 	case f.vaultLocation != "":
+		if err := f.csv.CheckUnused(); err != nil {
+			return nil, err
+		}
 		return f.openVaultSource(command)
 	default:
 		return f.openFileSource(command, arguments[0])

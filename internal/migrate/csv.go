@@ -40,6 +40,14 @@ type CSVOptions struct {
 	QuotedCRLF string
 }
 
+// CheckUnused returns an error if o differs from the defaults, which a source other than CSV would ignore.
+func (o CSVOptions) CheckUnused() error {
+	if o != (CSVOptions{}) && o != (CSVOptions{PathColumn: "path"}) {
+		return errors.New("--path-column, --value-column, --value-encoding and --quoted-crlf apply only to CSV files")
+	}
+	return nil
+}
+
 var columnEncodings = map[string]string{textName: EncodingText, base64Name: EncodingBase64, objectName: EncodingObject}
 
 // Bytes that UTF-8 never uses.

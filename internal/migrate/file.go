@@ -146,6 +146,9 @@ func readFile(input io.Reader, options FileOptions, emit func(Record) error) err
 	case strings.HasPrefix(start, "["):
 		return errors.New("line 1: the file is a JSON array, expected one object per line; convert it with jq -c '.[]'")
 	case strings.HasPrefix(start, "{"):
+		if err := options.CheckUnused(); err != nil {
+			return fmt.Errorf(`the file is JSON Lines, where "value_base64" holds an encoded secret: %w`, err)
+		}
 		return readJSONLines(text, emit)
 	default:
 		return readCSV(text, start, options.CSVOptions, emit)

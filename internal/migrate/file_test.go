@@ -115,6 +115,8 @@ func TestBadInputNamesLineAndCauseButNoSecret(t *testing.T) {
 		{text: `{"path":"a/\ufeffb","value":"SECRET"}`, expected: "line 1: the path contains a byte order mark"},
 		{text: `{"path":"\ufeffb","created_time":"2027-01-01T00:00:00Z","value":"1"}`, expected: "\ufeffb=1|"},
 		{text: "path,value\na\u200cb,\ufeff1\n", expected: "a\u200cb=\ufeff1|"},
+		{text: `{"path":"a","value":"MQ=="}`, options: CSVOptions{ValueEncoding: EncodingBase64}, expected: "apply only to CSV"},
+		{text: `{"path":"a","value":"1"}`, options: CSVOptions{PathColumn: "path"}, expected: "a=1|"},
 		{text: ageMagic + "v1\n", expected: "--identity"},
 	} {
 		actual := describeFile(testCase.text, FileOptions{CSVOptions: testCase.options})

@@ -9,15 +9,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
 	keySize = 32
 	idLabel = "sharevault writer key ID v1"
 	// blockType is the PEM type of each key. It includes the format version.
-	blockType    = "SHAREVAULT WRITER KEY V1"
-	idHeader     = "Key-ID"
-	activeHeader = "Active"
+	blockType     = "SHAREVAULT WRITER KEY V1"
+	idHeader      = "Key-ID"
+	activeHeader  = "Active"
+	createdHeader = "Ring-Created"
 )
 
 // KeyID is the public name of a key.
@@ -52,12 +54,14 @@ func newKey(secret [keySize]byte) key {
 type Ring struct {
 	keys     []key
 	activeID KeyID
+	// createdAt is the time of [NewRing], which rotations keep. It is zero in a ring of an earlier release.
+	createdAt time.Time
 }
 
 // NewRing returns a ring with one random key.
 func NewRing() *Ring {
 	ring, id := new(Ring).AddKey()
-	ring.activeID = id
+	ring.activeID, ring.createdAt = id, time.Now().UTC()
 	return ring
 }
 
@@ -66,6 +70,10 @@ func (Ring) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, "[redacte
 
 // GetActiveID returns the ID of the key that seals values.
 func (r *Ring) GetActiveID() KeyID { return r.activeID }
+
+// IsCreatedAfter reports whether the first key of r is younger than a value of writtenAt. Otherwise
+// r may be an outdated copy of the ring that sealed the value.
+func (r *Ring) IsCreatedAfter(writtenAt time.Time) bool { return r.createdAt.After(writtenAt) }
 
 // ListIDs returns the IDs of all keys, oldest first.
 func (r *Ring) ListIDs() []KeyID {
@@ -90,13 +98,13 @@ func (r *Ring) AddKey() (*Ring, KeyID) {
 	var secret [keySize]byte
 	_, _ = rand.Read(secret[:]) // Never fails.
 	added := newKey(secret)
-	return &Ring{keys: append(slices.Clone(r.keys), added), activeID: r.activeID}, added.id
+	return &Ring{keys: append(slices.Clone(r.keys), added), activeID: r.activeID, createdAt: r.createdAt}, added.id
 }
 
 // RestoreKeys returns r with the keys that only saved has, as its oldest ones, and their IDs.
 func (r *Ring) RestoreKeys(saved *Ring) (*Ring, []KeyID) {
 	missing := Ring{keys: slices.DeleteFunc(slices.Clone(saved.keys), func(k key) bool { return r.findKey(k.id) != nil })}
-	return &Ring{keys: slices.Concat(missing.keys, r.keys), activeID: r.activeID}, missing.ListIDs()
+	return &Ring{keys: slices.Concat(missing.keys, r.keys), activeID: r.activeID, createdAt: r.createdAt}, missing.ListIDs()
 }
 
 // ActivateKey returns r with id as its active key.
@@ -104,7 +112,7 @@ func (r *Ring) ActivateKey(id KeyID) (*Ring, error) {
 	if r.findKey(id) == nil {
 		return nil, fmt.Errorf("%w: key ID is %v", ErrUnknownKey, id)
 	}
-	return &Ring{keys: r.keys, activeID: id}, nil
+	return &Ring{keys: r.keys, activeID: id, createdAt: r.createdAt}, nil
 }
 
 // RemoveKey returns r without id, which must not be the active key.
@@ -115,7 +123,7 @@ func (r *Ring) RemoveKey(id KeyID) (*Ring, error) {
 	case id == r.activeID:
 		return nil, fmt.Errorf("writer key %v is active; activate another key first", id)
 	}
-	return &Ring{keys: slices.DeleteFunc(slices.Clone(r.keys), func(k key) bool { return k.id == id }), activeID: r.activeID}, nil
+	return &Ring{keys: slices.DeleteFunc(slices.Clone(r.keys), func(k key) bool { return k.id == id }), activeID: r.activeID, createdAt: r.createdAt}, nil
 }
 
 func (r *Ring) encodeKeys() (content []byte) {
@@ -123,6 +131,9 @@ func (r *Ring) encodeKeys() (content []byte) {
 		headers := map[string]string{idHeader: k.id.String()}
 		if k.id == r.activeID {
 			headers[activeHeader] = "true"
+		}
+		if !r.createdAt.IsZero() {
+			headers[createdHeader] = r.createdAt.Format(time.RFC3339Nano)
 		}
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: blockType, Headers: headers, Bytes: k.secret[:]})...)
 	}
@@ -140,6 +151,9 @@ func decodeRing(content []byte) (*Ring, error) {
 		decoded := newKey([keySize]byte(block.Bytes))
 		if block.Headers[idHeader] != decoded.id.String() {
 			return nil, fmt.Errorf("PEM block %d is damaged: its key does not match its %s", len(ring.keys)+1, idHeader)
+		}
+		if text, exists := block.Headers[createdHeader]; exists && ring.createdAt.UnmarshalText([]byte(text)) != nil {
+			return nil, fmt.Errorf("PEM block %d is damaged: its %s is not an RFC 3339 time", len(ring.keys)+1, createdHeader)
 		}
 		ring.keys = append(ring.keys, decoded)
 		if block.Headers[activeHeader] == "true" {
