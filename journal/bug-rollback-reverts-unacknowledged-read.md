@@ -10,6 +10,6 @@
 
 That cannot be closed without giving up one of two requirements. The reader must answer, because it cannot tell the proposal from an acknowledged write of which 8 shares survive. The restarted group must recover while one site is down, and cannot tell its snapshot from a plain restart.
 
-**Cost.** A read of a path whose writer stopped in mid-write waits for two polls, about 0.2 s plus their round trips, if only two groups answer. A read that overlaps a write can need one more round trip to a third group. Neither was measured on a cluster.
+**Cost.** A read of a path whose writer stopped in mid-write waits for two polls, about 0.2 s plus their round trips, if only two groups answer. A read that overlaps a write can need one more round trip to a third group. Neither was measured on a cluster. In virtual time, `degraded.TestDegradedReadCoversBothWritesOfAKeyInProgress` went from 38 to 108 ms for an uncommitted value. That case relied on the old rule; two new cases, with the commit in only one near group, still require 38 ms.
 
 **Tests.** `register.TestReadWritesAChosenProposalBackToEveryReachableGroup`. `catchup.TestRollbackRevertsAProposalOfTwoGroups` is expected to fail.

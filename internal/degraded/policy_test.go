@@ -132,15 +132,29 @@ func TestReadOfAnAbsentPathNeedsNoTerms(t *testing.T) {
 }
 
 func TestDegradedReadCoversBothWritesOfAKeyInProgress(t *testing.T) {
-	for acceptedGroupCount, expectedVersion := range map[int]uint64{0: 1, 4: 2} {
+	for _, testCase := range []struct {
+		acceptedGroupCount int
+		committedGroups    []int
+		expectedVersion    uint64
+		expectedLatency    time.Duration
+	}{
+		{0, nil, 1, oneRoundTrip},
+		{4, []int{0}, 2, oneRoundTrip},
+		{4, []int{1}, 2, oneRoundTrip},
+		// Without a commit, the read also needs the votes of a third group.
+		{4, nil, 2, oneRoundTrip + roundTrips[2]},
+	} {
 		c := newCluster(t)
 		s := c.addSecret()
 		proposal := c.newProposal(s, 2)
-		for group := range acceptedGroupCount {
+		for group := range testCase.acceptedGroupCount {
 			s.records[group].Accepted = proposal
 		}
+		for _, group := range testCase.committedGroups {
+			s.records[group].Learn(proposal)
+		}
 		c.getNode(s.getHome(0, 1)).isDead, c.getNode(s.getHome(1, 3)).isDead = true, true
-		require.Equal(t, oneRoundTrip, c.readSecret(s, expectedVersion).latency)
+		require.Equal(t, testCase.expectedLatency, c.readSecret(s, testCase.expectedVersion).latency, "%+v", testCase)
 	}
 }
 
