@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -211,14 +210,24 @@ func (a *auditor) addAnchor(required *anchor) {
 
 // scanChains reads all chains and writes their facts to files.
 func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
-	chains := slices.Collect(maps.Values(a.chains))
-	return runWorkers(ctx, len(chains), func(indexes func(func(int) bool)) error {
+	// The scan of a node's chain reads the state of its other chains, so one worker scans them all.
+	var batches [][]*chain
+	for subject, lives := range a.lives {
+		if subject.isNode() {
+			batches = append(batches, lives)
+		} else {
+			batches = slices.AppendSeq(batches, slices.Chunk(lives, 1))
+		}
+	}
+	return runWorkers(ctx, len(batches), func(indexes func(func(int) bool)) error {
 		s := &scanner{auditor: a, factWriter: factWriter{files: files}}
 		s.contributions.auditor, s.contributions.facts.files = a, files
 		defer s.contributions.worker.Wait()
 		for index := range indexes {
-			if err := s.scanChain(ctx, chains[index]); err != nil {
-				return err
+			for _, current := range batches[index] {
+				if err := s.scanChain(ctx, current); err != nil {
+					return err
+				}
 			}
 		}
 		a.updateReport(func(report *Report) { report.Read.addCounts(&s.totals) })

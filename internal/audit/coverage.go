@@ -157,7 +157,7 @@ func (a *auditor) awaitLog(lacking *deficiency) bool {
 	}
 }
 
-// isOutOfService rests on the logs of 7 other members or on the signed map, never on node itself.
+// isOutOfService rests on the logs of two members or on the signed map, never on node itself.
 func (a *auditor) isOutOfService(node placement.NodeID) bool {
 	return a.isExcluded(node) || a.options.Map.HasGroup(node.Group) && a.options.Map.IsRemoved(node.Group)
 }

@@ -16,12 +16,34 @@ type epochRecord struct {
 	// Event has only its epoch until some log shows an installation, at InstalledAt.
 	Event       msglog.EpochEvent
 	InstalledAt uint64
+	// Unwitnessed holds the installation of each member until two agree. Event is then the first of them,
+	// which can lower a claim, but ends no other epoch and excludes no member: one log may be a lie.
+	Unwitnessed []installation
 	// LoggedAt is the time of the record that created the entry.
 	LoggedAt uint64
 	// Closed holds the members whose log continues from their promise of the epoch to the end of their part in it.
 	Closed placement.MemberSet
 	// IsConcluded is true once no later log can change the result for the epoch.
 	IsConcluded bool
+}
+
+// installation is the claim of one log. Event.Member is the owner of that log.
+type installation struct {
+	Event       msglog.EpochEvent
+	InstalledAt uint64
+}
+
+func (r *epochRecord) isWitnessed() bool { return r.InstalledAt != 0 && len(r.Unwitnessed) == 0 }
+
+func (r *epochRecord) isWitnessedActive() bool { return r.isWitnessed() && r.isActive() }
+
+// hasOneSource reports whether at most one member has logged the epoch.
+func (r *epochRecord) hasOneSource() bool {
+	sources := r.Closed
+	for _, claim := range r.Unwitnessed {
+		sources = sources.Add(claim.Event.Member)
+	}
+	return !r.isWitnessed() && sources.Count() <= 1
 }
 
 func (r *epochRecord) isActive() bool {
@@ -33,7 +55,7 @@ type groupHistory struct {
 	Epochs []*epochRecord
 	// The epochs with numbers up to ForgottenNumber are concluded and removed.
 	ForgottenNumber uint64
-	// ActiveCount counts all active epochs, and ConcludedCount the concluded ones.
+	// ActiveCount counts all witnessed active epochs, and ConcludedCount the concluded ones.
 	ActiveCount, ConcludedCount uint64
 }
 
@@ -65,34 +87,80 @@ func (a *auditor) closeEpoch(node *party, epoch placement.Epoch, instant uint64)
 	})
 }
 
-func (a *auditor) addInstallation(group placement.GroupID, event *msglog.EpochEvent, instant uint64) {
+// addInstallation records claim, which two logs have made if isWitnessed is true.
+func (a *auditor) addInstallation(group placement.GroupID, claim installation, isWitnessed bool) {
 	a.updateReport(func(*Report) {
-		for member := range event.Members.All() {
-			a.addIncarnation(getNodeParty(placement.NodeID{Group: group, Member: member}, event.Incarnations[member]),
-				instant)
-		}
-		record := a.getEpoch(group, event.Epoch, instant)
+		record := a.getEpoch(group, claim.Event.Epoch, claim.InstalledAt)
 		switch {
 		case record == nil:
-		case record.InstalledAt != 0:
-			record.InstalledAt = min(record.InstalledAt, instant)
-		default:
-			if record.Event, record.InstalledAt = *event, instant; record.isActive() {
-				a.Groups[group].ActiveCount++
+			return
+		case record.isWitnessed():
+			record.InstalledAt = min(record.InstalledAt, claim.InstalledAt)
+		case record.addClaim(claim, isWitnessed) && record.isActive():
+			if a.Groups[group].ActiveCount++; record.IsConcluded {
+				a.Groups[group].ConcludedCount++
 			}
 		}
+		if !record.isWitnessed() {
+			return
+		}
+		for member := range record.Event.Members.All() {
+			node := placement.NodeID{Group: group, Member: member}
+			a.addIncarnation(getNodeParty(node, record.Event.Incarnations[member]), record.InstalledAt)
+		}
 	})
+}
+
+// addClaim reports whether the installation of r, which was not witnessed, now is.
+func (r *epochRecord) addClaim(claim installation, isWitnessed bool) bool {
+	isRepeated := false
+	for _, other := range r.Unwitnessed {
+		if other.Event.Member == claim.Event.Member {
+			isRepeated = true
+		} else if other.Event.Members == claim.Event.Members && other.Event.Incarnations == claim.Event.Incarnations {
+			isWitnessed, claim.InstalledAt = true, min(claim.InstalledAt, other.InstalledAt)
+		}
+	}
+	if isWitnessed || r.InstalledAt == 0 {
+		r.Event, r.InstalledAt = claim.Event, claim.InstalledAt
+	}
+	if isWitnessed {
+		r.Unwitnessed = nil
+	} else if !isRepeated {
+		r.Unwitnessed = append(r.Unwitnessed, claim)
+	}
+	return isWitnessed
 }
 
 // addGroups adds the epochs from the logs of another machine.
 func (a *auditor) addGroups(groups map[placement.GroupID]*groupHistory) {
 	for group, added := range groups {
 		for _, record := range added.Epochs {
-			if a.getEpoch(group, record.Event.Epoch, record.LoggedAt).Closed |= record.Closed; record.InstalledAt != 0 {
-				a.addInstallation(group, &record.Event, record.InstalledAt)
+			a.getEpoch(group, record.Event.Epoch, record.LoggedAt).Closed |= record.Closed
+			if record.isWitnessed() {
+				a.addInstallation(group, installation{record.Event, record.InstalledAt}, true)
+			}
+			for _, claim := range record.Unwitnessed {
+				a.addInstallation(group, claim, false)
 			}
 		}
 	}
+}
+
+// removeInventedEpochs removes each epoch of one log that precedes a witnessed active epoch with a
+// lower number. Two active epochs have honest members in common, whose promises only rise.
+func (h *groupHistory) removeInventedEpochs(margin uint64) {
+	var installedAt uint64
+	kept := h.Epochs[:0]
+	for _, record := range h.Epochs {
+		if record.isWitnessedActive() {
+			installedAt = max(installedAt, record.InstalledAt)
+		}
+		if !record.hasOneSource() || installedAt <= record.LoggedAt+margin {
+			kept = append(kept, record)
+		}
+	}
+	h.Epochs = kept
 }
 
 func (h *history) listEpochs(group placement.GroupID) []*epochRecord {
@@ -106,7 +174,7 @@ func (h *history) listEpochs(group placement.GroupID) []*epochRecord {
 // takes no part in repair and stores no item.
 func (h *history) isExcluded(node placement.NodeID) bool {
 	for _, record := range slices.Backward(h.listEpochs(node.Group)) {
-		if record.isActive() {
+		if record.isWitnessedActive() {
 			return !record.Event.Members.Contains(node.Member)
 		}
 	}
@@ -125,7 +193,7 @@ func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
 		case !record.isActive():
 		case record.Event.Members.Contains(member) && record.Event.Incarnations[member] == incarnation:
 			leftAt = 0
-		case leftAt == 0:
+		case leftAt == 0 && record.isWitnessed():
 			leftAt = max(record.InstalledAt, from)
 		}
 	}
@@ -161,7 +229,8 @@ func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochReco
 // to its end. Members exchange material only in an active epoch that contains both.
 func (a *auditor) concludeEpochs() {
 	for group, saved := range a.Groups {
-		// endedAt is the installation of the next active epoch, or else zero.
+		saved.removeInventedEpochs(a.margin)
+		// endedAt is the installation of the next witnessed active epoch, or else zero.
 		var endedAt uint64
 		for _, record := range slices.Backward(saved.Epochs) {
 			isPast := a.round != nil && endedAt != 0 && max(endedAt, record.LoggedAt)+a.margin <= a.round.ProvedUntil
@@ -172,7 +241,9 @@ func (a *auditor) concludeEpochs() {
 			if !record.IsConcluded && record.InstalledAt <= a.until {
 				a.concludeEpoch(group, record, cmp.Or(endedAt, a.until), isPast)
 			}
-			endedAt = record.InstalledAt
+			if record.isWitnessed() {
+				endedAt = record.InstalledAt
+			}
 		}
 	}
 }
@@ -183,7 +254,9 @@ func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, en
 	// An awaited log can add a second member, and an overdue one can remove it.
 	if isPast && (isFinal || (record.Event.Members&^record.Closed).Count() < 2) {
 		target, record.IsConcluded = a.findings, true
-		a.Groups[group].ConcludedCount++
+		if record.isWitnessed() {
+			a.Groups[group].ConcludedCount++
+		}
 	}
 	if len(unlogged) < 2 {
 		return

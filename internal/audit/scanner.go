@@ -184,7 +184,9 @@ func (s *scanner) visitEpochEvent(kind msglog.Kind, event *msglog.EpochEvent) {
 		}
 		derived.isInstalled, derived.isMerge = true, tracker.Installed.Members != 0 && event.Members&^tracker.Installed.Members != 0
 		tracker.Installed, tracker.IsCurrent = *event, true
-		s.addInstallation(owner.Node.Group, event, s.state.EndedAt)
+		claim := installation{*event, s.state.EndedAt}
+		claim.Event.Member = owner.Node.Member
+		s.addInstallation(owner.Node.Group, claim, false)
 	}
 	s.addFact(hashMessage(&epochName{derived.group, event.Epoch}), kindEpochKey, derived)
 }
