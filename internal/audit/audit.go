@@ -91,6 +91,9 @@ type history struct {
 	// Incarnations holds the node incarnations that some record names, with its time.
 	Incarnations map[party]uint64
 	Groups       map[placement.GroupID]*groupHistory
+	// LastMessageTimes holds for each node a lower bound on the arrival of its last message at another node.
+	LastMessageTimes map[placement.NodeID]uint64
+	Operators        operatorAccess
 }
 
 // Run audits the logs. An error means that it could not; a failed claim is in the
@@ -129,7 +132,11 @@ func newAuditor(options Options) (*auditor, error) {
 	a := &auditor{
 		findings: newFindings(), options: options, startedAt: startedAt,
 		until: getMicroseconds(options.Until), margin: uint64(options.TimeMargin.Microseconds()),
-		history:    history{Incarnations: map[party]uint64{}, Groups: map[placement.GroupID]*groupHistory{}},
+		history: history{
+			Incarnations: map[party]uint64{}, Groups: map[placement.GroupID]*groupHistory{},
+			LastMessageTimes: map[placement.NodeID]uint64{},
+			Operators:        operatorAccess{WrittenKeys: map[placement.KeyID]bool{}, Reads: map[placement.KeyID]operatorRead{}},
+		},
 		statements: map[party][]*statement{}, chains: map[msglog.ChainID]*chain{}, lives: map[party][]*chain{},
 	}
 	a.revocable = a.findings
@@ -139,6 +146,7 @@ func newAuditor(options Options) (*auditor, error) {
 // concludeRun is the last phase without a saved state.
 func (a *auditor) concludeRun() *Report {
 	a.concludeStrayDeltas()
+	a.concludeOperatorReads()
 	a.addUnlocatedLosses()
 	a.concludeEpochs()
 	a.concludeGaps()
@@ -167,6 +175,7 @@ func (a *auditor) readLogs(ctx context.Context, files *shardFiles) error {
 	}
 	if a.round != nil {
 		a.locateLogEnds()
+		a.trackRemovedGroups()
 	}
 	a.checkAnchors()
 	return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
 )
 
 // chainState is what the audit has read of one chain. It is part of the saved state.
@@ -25,6 +26,8 @@ type chainState struct {
 	Seal msglog.Seal
 	// The times of the first header, the last signature and the last block, in Unix microseconds.
 	StartedAt, SignedAt, EndedAt uint64
+	// The messages that the chain records after End arrived after ReceivedFrom.
+	ReceivedFrom uint64
 	// IsFinished is true once the chain is known to end at End.
 	IsFinished bool
 	// GrewAt is the time, on the auditor's clock, of the last round that found new records.
@@ -94,10 +97,7 @@ func (a *auditor) verifyHeader(header *msglog.Header) (party, error) {
 	if err != nil {
 		return party{}, fmt.Errorf("verify the certificate of %v: %w", header.Owner, err)
 	}
-	if owner := getParty(peer); !owner.isNode() || a.options.Map.HasGroup(owner.Node.Group) {
-		return owner, nil
-	}
-	return party{}, fmt.Errorf("%v is not in the cluster map", peer)
+	return getParty(peer), a.checkGroupIsKnown(getParty(peer))
 }
 
 // listChains adds the chains in the log directories to a.chains, and sets their anchors.
@@ -125,6 +125,9 @@ func (a *auditor) listChains() error {
 		a.chains[id].segments = append(a.chains[id].segments, copies)
 	}
 	for id, cause := range unidentified {
+		if errors.Is(cause, errUnknownGroup) && !a.isCollectorRound() {
+			return cause
+		}
 		// A sender deletes its copy once a collector has one.
 		if a.round != nil && errors.Is(cause, fs.ErrNotExist) {
 			a.round.hasBacklog = true
@@ -220,7 +223,7 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 		}
 	}
 	return runWorkers(ctx, len(batches), func(indexes func(func(int) bool)) error {
-		s := &scanner{auditor: a, factWriter: factWriter{files: files}}
+		s := &scanner{auditor: a, factWriter: factWriter{files: files}, messageTimes: map[placement.NodeID]uint64{}}
 		s.contributions.auditor, s.contributions.facts.files = a, files
 		defer s.contributions.worker.Wait()
 		for index := range indexes {
@@ -230,7 +233,10 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 				}
 			}
 		}
-		a.updateReport(func(report *Report) { report.Read.addCounts(&s.totals) })
+		a.updateReport(func(report *Report) {
+			report.Read.addCounts(&s.totals)
+			a.addMessageTimes(s.messageTimes)
+		})
 		return errors.Join(s.flushFacts(), s.contributions.flushContributions())
 	})
 }

@@ -49,6 +49,14 @@ type logStatuses struct {
 	silentChains map[party][]*chain
 }
 
+// getStatus adds the status of subject if it has none. Concurrent callers must hold the mutex.
+func (l *logStatuses) getStatus(subject party) *logStatus {
+	if l.nodes[subject] == nil {
+		l.nodes[subject] = &logStatus{awaitedFrom: never, overdueFrom: never, deficientFrom: never}
+	}
+	return l.nodes[subject]
+}
+
 // getBacklogStart returns never if the round has read all that has arrived of the log of subject.
 func (r *round) getBacklogStart(subject party) uint64 {
 	if r == nil {
@@ -131,11 +139,7 @@ func (a *auditor) awaitLog(lacking *deficiency) bool {
 	}
 	r.logs.mutex.Lock()
 	defer r.logs.mutex.Unlock()
-	status := r.logs.nodes[subject]
-	if status == nil {
-		status = &logStatus{awaitedFrom: never, overdueFrom: never, deficientFrom: never}
-		r.logs.nodes[subject] = status
-	}
+	status := r.logs.getStatus(subject)
 	isTail, signedAt := !lacking.IsDamage, uint64(0)
 	if lives := a.lives[subject]; len(lives) > 0 {
 		last := lives[len(lives)-1]
@@ -146,7 +150,8 @@ func (a *auditor) awaitLog(lacking *deficiency) bool {
 		status.overdueFrom = min(status.overdueFrom, from)
 		return true
 	case isTail || r.mayBeUnread(&lacking.Gap):
-		status.awaitedFrom = min(status.awaitedFrom, from, signedAt)
+		// A group receives no material before the map has it.
+		status.awaitedFrom = min(status.awaitedFrom, max(min(from, signedAt), a.getGroup(subject.Node.Group).AddedAt))
 		return !r.hasDeadline || a.until <= r.ProvedUntil
 	case !r.hasDeadline && !r.isPersistent(subject):
 		status.isDeficient, status.awaitedFrom = true, min(status.awaitedFrom, from)
@@ -155,6 +160,21 @@ func (a *auditor) awaitLog(lacking *deficiency) bool {
 		status.isDeficient, status.deficientFrom = true, min(status.deficientFrom, from)
 		return false
 	}
+}
+
+// listOverdueGaps returns the undeclared tails that the proof has passed. It follows [auditor.advanceProof].
+func (a *auditor) listOverdueGaps() (gaps []gap) {
+	if a.round == nil {
+		return nil
+	}
+	for subject, status := range a.round.logs.nodes {
+		if from := min(status.overdueFrom, status.awaitedFrom); from < a.round.ProvedUntil {
+			overdue := gap{Subject: subject, From: from, Until: a.until, IsOverdue: true}
+			a.setActiveEnd(&overdue)
+			gaps = append(gaps, overdue)
+		}
+	}
+	return gaps
 }
 
 // isOutOfService rests on the logs of two members or on the signed map, never on node itself.

@@ -57,6 +57,20 @@ type groupHistory struct {
 	ForgottenNumber uint64
 	// ActiveCount counts all witnessed active epochs, and ConcludedCount the concluded ones.
 	ActiveCount, ConcludedCount uint64
+	// AbsentFrom holds for each member the time from which no forgotten active epoch contains it, or else 0.
+	AbsentFrom [placement.GroupSize]uint64
+	// AddedAt is the end of the logs that were audited before the map had the group.
+	AddedAt uint64
+	// RemovedAt, unless it is zero, ends the last epoch of a group that the map has removed.
+	RemovedAt uint64
+}
+
+// getGroup returns an empty history for an unknown group.
+func (h *history) getGroup(group placement.GroupID) *groupHistory {
+	if saved := h.Groups[group]; saved != nil {
+		return saved
+	}
+	return new(groupHistory)
 }
 
 // getEpoch creates the record if needed. It returns nil for an epoch that is zero or forgotten.
@@ -164,10 +178,7 @@ func (h *groupHistory) removeInventedEpochs(margin uint64) {
 }
 
 func (h *history) listEpochs(group placement.GroupID) []*epochRecord {
-	if h.Groups[group] == nil {
-		return nil
-	}
-	return h.Groups[group].Epochs
+	return h.getGroup(group).Epochs
 }
 
 // isExcluded reports whether the latest active epoch of its group lacks node. Such a node
@@ -188,7 +199,11 @@ func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
 		return 0
 	}
 	member, incarnation := subject.Node.Member, a.findIncarnation(subject, from)
-	for _, record := range a.listEpochs(subject.Node.Group) {
+	saved := a.getGroup(subject.Node.Group)
+	if absentFrom := saved.AbsentFrom[member]; absentFrom != 0 {
+		leftAt = max(absentFrom, from)
+	}
+	for _, record := range saved.Epochs {
 		switch {
 		case !record.isActive():
 		case record.Event.Members.Contains(member) && record.Event.Incarnations[member] == incarnation:
@@ -196,6 +211,9 @@ func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
 		case leftAt == 0 && record.isWitnessed():
 			leftAt = max(record.InstalledAt, from)
 		}
+	}
+	if leftAt == 0 && saved.RemovedAt != 0 {
+		return max(saved.RemovedAt, from)
 	}
 	return leftAt
 }
@@ -230,8 +248,8 @@ func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochReco
 func (a *auditor) concludeEpochs() {
 	for group, saved := range a.Groups {
 		saved.removeInventedEpochs(a.margin)
-		// endedAt is the installation of the next witnessed active epoch, or else zero.
-		var endedAt uint64
+		// endedAt is the installation of the next witnessed active epoch, the group's removal, or else zero.
+		endedAt := saved.RemovedAt
 		for _, record := range slices.Backward(saved.Epochs) {
 			isPast := a.round != nil && endedAt != 0 && max(endedAt, record.LoggedAt)+a.margin <= a.round.ProvedUntil
 			if !record.isActive() {
@@ -250,6 +268,11 @@ func (a *auditor) concludeEpochs() {
 
 func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, endedAt uint64, isPast bool) {
 	unlogged, isFinal := a.listUnloggedMembers(group, record)
+	var remote *gap
+	if len(unlogged) >= 2 {
+		remote = a.findRemoteLoss(group, record.InstalledAt, endedAt)
+		isFinal = isFinal && (remote == nil || !remote.IsOverdue)
+	}
 	target := a.revocable
 	// An awaited log can add a second member, and an overdue one can remove it.
 	if isPast && (isFinal || (record.Event.Members&^record.Closed).Count() < 2) {
@@ -264,28 +287,29 @@ func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, en
 	target.addOverlap(nodeClaims, endedAt,
 		"%v and %v both lack a log of epoch %v near %s, so an exchange between them could be in neither",
 		unlogged[0], unlogged[1], record.Event.Epoch, formatTime(getTime(endedAt)))
-	if remote, isFound := a.findRemoteLoss(group, record.InstalledAt, endedAt); isFound {
+	if remote != nil {
 		target.addOverlap(siteClaims, endedAt,
 			"%v lacks a log together with %v and %v near %s, so an exchange between their sites could have no witness",
-			remote, unlogged[0], unlogged[1], formatTime(getTime(endedAt)))
+			remote.Subject, unlogged[0], unlogged[1], formatTime(getTime(endedAt)))
 	}
 }
 
-// findRemoteLoss returns a node of another site whose gap overlaps one of group between from and until.
-func (a *auditor) findRemoteLoss(group placement.GroupID, from, until uint64) (remote party, isFound bool) {
-	for _, own := range a.Gaps {
+// findRemoteLoss returns a gap in another site that overlaps one of group between from and until, or else nil.
+func (a *auditor) findRemoteLoss(group placement.GroupID, from, until uint64) *gap {
+	gaps := slices.Concat(a.Gaps, a.listOverdueGaps())
+	for _, own := range gaps {
 		if !own.Subject.isNode() || own.Subject.Node.Group != group || own.From > until || own.Until+a.margin < from {
 			continue
 		}
-		for _, other := range a.Gaps {
+		for _, other := range gaps {
 			isRemote := a.isClusterNode(&other.Subject) &&
 				a.options.Map.GetSite(other.Subject.Node.Group) != a.options.Map.GetSite(group)
 			if isRemote && other.From <= own.getActiveEnd()+a.margin && own.From <= other.getActiveEnd()+a.margin {
-				return other.Subject, true
+				return &other
 			}
 		}
 	}
-	return party{}, false
+	return nil
 }
 
 // closeFinishedLives closes the last epoch of each chain that ended without a loss, so that
@@ -306,6 +330,13 @@ func (h *groupHistory) forgetEpochs() {
 		if !record.IsConcluded {
 			break
 		}
+		for member := range placement.AllMembers.All() {
+			if record.isActive() && record.Event.Members.Contains(member) {
+				h.AbsentFrom[member] = 0
+			} else if record.isWitnessedActive() {
+				h.AbsentFrom[member] = cmp.Or(h.AbsentFrom[member], record.InstalledAt)
+			}
+		}
 		h.ForgottenNumber, h.Epochs = record.Event.Epoch.Number, h.Epochs[1:]
 	}
 }
@@ -325,5 +356,6 @@ func (h *history) getMaskExpiry(use *maskUse) maskExpiry {
 }
 
 func (h *history) isExpired(expiry maskExpiry) bool {
-	return h.Groups[expiry.group] != nil && h.Groups[expiry.group].ConcludedCount > expiry.epochCount
+	saved := h.getGroup(expiry.group)
+	return saved.ConcludedCount > expiry.epochCount || saved.RemovedAt != 0 && saved.ConcludedCount == saved.ActiveCount
 }

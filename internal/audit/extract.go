@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	extractFormatVersion = 2
+	extractFormatVersion = 3
 	// summaryFile, in an extract, holds an extractSummary.
 	summaryFile = "summary"
 	// MaxPartCount bounds the files that [Extract] holds open.
@@ -34,6 +34,8 @@ type extractSettings struct {
 	UntilMicroseconds int64
 	TimeMargin        time.Duration
 	PartCount         int
+	// GroupCount is that of the cluster map.
+	GroupCount int
 }
 
 // extractSummary is the result of the first phase on one machine, apart from the facts.
@@ -77,8 +79,11 @@ func Extract(ctx context.Context, options Options, partCount int, directory stri
 		return nil, err
 	}
 	summary := &extractSummary{
-		Settings: extractSettings{extractFormatVersion, sha256.Sum256(options.Map.Salt), options.Until.UnixMicro(), a.options.TimeMargin, partCount},
-		Chains:   map[msglog.ChainID]chainState{}, History: a.history, Report: a.report,
+		Settings: extractSettings{
+			extractFormatVersion, sha256.Sum256(options.Map.Salt), options.Until.UnixMicro(), a.options.TimeMargin, partCount,
+			len(options.Map.Groups),
+		},
+		Chains: map[msglog.ChainID]chainState{}, History: a.history, Report: a.report,
 	}
 	for id, current := range a.chains {
 		summary.Chains[id] = current.chainState

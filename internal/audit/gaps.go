@@ -61,7 +61,9 @@ func (a *auditor) resolveDeficiency(lacking deficiency) (isDeclared bool) {
 	if !a.round.mayBeUnread(&lacking.Gap) && a.addDeclaredGap(lacking.Gap, lacking.ExistedAt) {
 		return true
 	}
-	if a.round == nil || !a.awaitLog(&lacking) {
+	if a.round == nil && !lacking.IsDamage && a.isUndeclaredReplacement(&lacking.Gap) {
+		a.addOverlap(allClaims, lacking.Gap.Until, "%v was replaced, and no statement describes its log: %s", subject, lacking.Description)
+	} else if a.round == nil || !a.awaitLog(&lacking) {
 		a.revocable.addViolation(ClaimLogIntegrity, "%v: %s", subject, lacking.Description)
 		a.revocable.extendAffectedPeriod(min(lacking.Gap.Until, a.until))
 	}
@@ -168,6 +170,12 @@ func (a *auditor) addDeclaredGap(lost gap, existedAt uint64) (isDeclared bool) {
 	return isDeclared
 }
 
+func (a *auditor) setActiveEnd(lost *gap) {
+	if leftAt := a.findExclusion(lost.Subject, lost.From); leftAt != 0 && leftAt < lost.Until {
+		lost.ActiveUntil = leftAt
+	}
+}
+
 func (a *auditor) addGap(lost gap) {
 	lost.Until = max(lost.From, lost.Until)
 	a.updateReport(func(*Report) {
@@ -176,9 +184,7 @@ func (a *auditor) addGap(lost gap) {
 			slices.ContainsFunc(a.Gaps, lost.isWithin) {
 			return
 		}
-		if leftAt := a.findExclusion(lost.Subject, lost.From); leftAt != 0 && leftAt < lost.Until {
-			lost.ActiveUntil = leftAt
-		}
+		a.setActiveEnd(&lost)
 		// A lost log yields one gap for each record that refers to it.
 		if a.Gaps = append(a.Gaps, lost); len(a.Gaps) == cap(a.Gaps) {
 			a.mergeGaps()
@@ -253,6 +259,7 @@ func (a *auditor) checkContinuity() {
 			}
 			a.checkChainEnd(life, successor)
 		}
+		a.checkLaterLife(subject)
 	}
 	for named, namedAt := range a.Incarnations {
 		subject, existedAt := named.getSubject(), a.subtractMargin(namedAt)
@@ -292,6 +299,39 @@ func (a *auditor) findLastEvidence(subject party, instant uint64) (last uint64) 
 		}
 	}
 	return last
+}
+
+// findTailDeclaration returns the time of the last declared loss after the end of the logs of subject, or else never.
+func (a *auditor) findTailDeclaration(subject party) (declaredAt uint64) {
+	for _, declared := range a.statements[subject] {
+		if declared.isLoss && declared.unixMicroseconds > a.findLastEvidence(subject, never) {
+			declaredAt = max(declaredAt, declared.unixMicroseconds)
+		}
+	}
+	return cmp.Or(declaredAt, never)
+}
+
+// isUndeclaredReplacement reports whether lost ends with the start of a later incarnation, and no statement
+// describes it. The certificate names no end of the earlier log, so only a saved state lets it excuse the loss.
+func (a *auditor) isUndeclaredReplacement(lost *gap) bool {
+	lives := a.lives[lost.Subject]
+	index := slices.IndexFunc(lives, func(life *chain) bool { return life.StartedAt == lost.Until })
+	if index < 0 || lives[index].Owner.Incarnation <= 1 || index > 0 && lives[index-1].Owner == lives[index].Owner {
+		return false
+	}
+	return lives[index].Predecessor == nil && !slices.ContainsFunc(a.statements[lost.Subject], func(declared *statement) bool {
+		return declared.unixMicroseconds >= lost.From
+	})
+}
+
+// mayBeInReplacedTail reports whether sender was replaced, and its log may lack a send near receivedAt.
+func (a *auditor) mayBeInReplacedTail(sender *party, receivedAt uint64) bool {
+	for _, life := range slices.Backward(a.lives[sender.getSubject()]) {
+		if life.Owner == *sender {
+			return a.isReplaced(sender) && !life.IsFinished && life.Seal != msglog.SealClosed && life.EndedAt <= receivedAt+a.margin
+		}
+	}
+	return a.isReplaced(sender)
 }
 
 // isStopped reports whether an operator signed that life ends where its log does.

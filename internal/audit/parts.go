@@ -46,8 +46,9 @@ func mergeExtracts(options Options, directories []string) (m *mergedExtracts, er
 		}
 		expected := m.summaries[0].Settings
 		expected.FormatVersion, expected.SaltDigest, expected.PartCount = extractFormatVersion, sha256.Sum256(options.Map.Salt), max(expected.PartCount, 1)
+		expected.GroupCount = len(options.Map.Groups)
 		if summary.Settings != expected || len(summary.PartDigests) != expected.PartCount {
-			return nil, fmt.Errorf("extract %s differs in format version, cluster, end time, time margin or part count from the map and from %s", directory, directories[0])
+			return nil, fmt.Errorf("extract %s differs in format version, cluster, group count, end time, time margin or part count from the map and from %s", directory, directories[0])
 		}
 		subtle.XORBytes(m.digest[:], m.digest[:], digest[:])
 	}
@@ -86,6 +87,8 @@ func (a *auditor) addSummary(summary *extractSummary) error {
 	}
 	a.Gaps = append(a.Gaps, summary.History.Gaps...)
 	a.addGroups(summary.History.Groups)
+	a.addMessageTimes(summary.History.LastMessageTimes)
+	a.Operators.addAll(&summary.History.Operators)
 	a.report.addReport(&summary.Report)
 	return nil
 }

@@ -28,7 +28,7 @@ func (s *scanner) checkReadTerm(material *msglog.Material) {
 			t.sender, material.WriteID, t.receiver)
 		return
 	}
-	if !s.isPermittedReader(&party{Role: material.ReaderRole}, material.Key) {
+	if !s.admitReader(material.ReaderRole) {
 		s.addViolation(ClaimSecrecy, "%v sent a read term of write %x with a pad from role %v, expected a client",
 			t.sender, material.WriteID, material.ReaderRole)
 	}

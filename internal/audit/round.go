@@ -14,7 +14,11 @@ import (
 	"sharevault/internal/msglog"
 )
 
-const stateFormatVersion = 2
+const (
+	stateFormatVersion = 3
+	// A progress of minProgressVersion decodes as the current one, without its later fields.
+	minProgressVersion = 2
+)
 
 // progress is the saved state apart from the records of writes and masks. Each round
 // rewrites it, and its size is proportional to the number of nodes. Times are in Unix microseconds.
@@ -100,9 +104,11 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	case !isSaved:
 		r.FormatVersion, r.SaltDigest, r.Claims = stateFormatVersion, saltDigest, a.report.Claims
 		err = c.loadFormat1State(r)
-	case r.FormatVersion != stateFormatVersion || r.SaltDigest != saltDigest:
+	case r.FormatVersion < minProgressVersion || r.FormatVersion > stateFormatVersion || r.SaltDigest != saltDigest:
 		err = fmt.Errorf("state has format version %d or another cluster map, expected version %d", r.FormatVersion,
 			stateFormatVersion)
+	case r.FormatVersion == minProgressVersion:
+		r.FormatVersion, err = stateFormatVersion, r.importOperatorWrites()
 	}
 	a.history, a.affectedUntil = r.History, r.AffectedUntil
 	a.report.Claims, a.report.History, a.report.Worst = r.Claims, r.Counts, r.Worst
@@ -133,6 +139,7 @@ func (c *Continuous) runRound(
 		return nil, err
 	}
 	a.concludeStrayDeltas()
+	a.concludeOperatorReads()
 	a.preserveEvidence()
 	a.selectCarriedFacts()
 	// The remaining steps read what the evaluation wrote. Each commit leaves a consistent state.
@@ -165,6 +172,9 @@ func (c *Continuous) runRound(
 // collectFacts writes to files the facts of the new blocks, and the saved ones that need an evaluation.
 func (a *auditor) collectFacts(ctx context.Context, files *shardFiles) error {
 	r := a.round
+	if err := a.trackAddedGroups(); err != nil {
+		return err
+	}
 	if err := a.readLogs(ctx, files); err != nil {
 		return err
 	}
@@ -217,10 +227,8 @@ func (a *auditor) preserveSegment(name segmentName) {
 // reportRound adds to the report what is not saved.
 func (a *auditor) reportRound() {
 	r, report := a.round, &a.report
-	for subject, status := range r.logs.nodes {
-		if from := min(status.overdueFrom, status.awaitedFrom); from < r.ProvedUntil {
-			a.addGap(gap{Subject: subject, From: from, Until: a.until, IsOverdue: true})
-		}
+	for _, overdue := range a.listOverdueGaps() {
+		a.addGap(overdue)
 	}
 	report.addReport(&a.revocable.report)
 	a.extendAffectedPeriod(a.revocable.affectedUntil)

@@ -5,7 +5,6 @@ import (
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
-	"sharevault/internal/token"
 )
 
 // scanner is one worker of the first phase. It turns records into facts, and
@@ -20,6 +19,8 @@ type scanner struct {
 	transfer      transfer
 	erasure       erasure
 	contributions contributionWriter
+	// messageTimes is this worker's part of [history.LastMessageTimes].
+	messageTimes map[placement.NodeID]uint64
 }
 
 func (s *scanner) visitRecord() {
@@ -27,6 +28,7 @@ func (s *scanner) visitRecord() {
 	record, owner := &s.record, &s.state.Owner
 	switch record.Kind {
 	case msglog.KindMessage:
+		s.trackSender(&record.Message)
 		if message := &record.Message; message.Type.IsRepair() && message.IsSent && !message.IsFailure && owner.isNode() && !s.isInGroup(&message.Peer) {
 			s.addViolation(ClaimRepairLocality, "%v sent a repair message of type %d to %v", owner, message.Type, getParty(message.Peer))
 		}
@@ -39,7 +41,7 @@ func (s *scanner) visitRecord() {
 	case msglog.KindRepairCommit:
 		s.visitCommit(&record.RepairCommit)
 	case msglog.KindCheckpoint:
-		if s.state.SignedAt = s.state.EndedAt; owner.isNode() {
+		if s.state.setSignatureTime(record.Checkpoint.Seal); owner.isNode() {
 			s.addCheckpoint(&checkpoint{owner: *owner, position: record.Checkpoint.Position})
 		}
 	case msglog.KindReplicatedCheckpoint:
@@ -67,11 +69,6 @@ func (a *auditor) isClusterNode(peer *party) bool {
 	return peer.isNode() && a.options.Map.HasGroup(peer.Node.Group)
 }
 
-// isPermittedReader permits an operator only the token table, which it maintains.
-func (a *auditor) isPermittedReader(reader *party, key placement.KeyID) bool {
-	return reader.Role == identity.RoleClient || reader.Role == identity.RoleOperator && key == a.options.Map.HashPath(token.TablePath)
-}
-
 // visitMaterial takes a record of owner, which may be in the log of a witness.
 func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 	if material.IsAbbreviated && s.path == nil {
@@ -90,7 +87,7 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 		t.evidence |= evidenceRecovered
 	}
 	switch {
-	case t.purpose == msglog.PurposeRead && s.isPermittedReader(&t.receiver, t.key):
+	case t.purpose == msglog.PurposeRead && s.admitReader(t.receiver.Role):
 		s.counts.ClientShareCount++
 		s.path.addRead(material, t)
 		return
@@ -107,6 +104,8 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 		s.checkRepairContribution(material)
 	case t.purpose == msglog.PurposeRefresh:
 		s.addPreviousItem(material)
+	case t.purpose == msglog.PurposeStore && t.sender.Role == identity.RoleOperator && !material.IsSent:
+		s.updateReport(func(*Report) { s.Operators.WrittenKeys[t.key] = true })
 	}
 	if t.purpose.IsContribution() {
 		s.contributions.addContribution(material, t)

@@ -55,7 +55,7 @@ func (s *signedStatement) Code(c *codec.Codec) {
 
 // Declaration describes a statement for [Declare].
 type Declaration struct {
-	// Subject is a node, whose incarnation is ignored, or a client.
+	// Subject is a node, whose incarnation is ignored, a client or an operator.
 	Subject identity.Peer
 	// IsLoss declares that all of the log that LogDirectories lack was lost with a disk.
 	// Otherwise the subject's process has ended, and LogDirectories hold its last record.

@@ -104,7 +104,13 @@ func (e *evaluator) isWriteObsolete(value []byte) (bool, error) {
 		}
 	}
 	isIncomplete := func(node *party) bool {
-		return e.round.getLogState(*node, quietAt) != logComplete && !e.isReplaced(node)
+		subject := node.getSubject()
+		if e.isReplaced(node) {
+			return e.round.getBacklogStart(subject) <= quietAt
+		}
+		// A tail that is declared lost can still arrive, until the next incarnation has a log.
+		return e.round.getLogState(*node, quietAt) != logComplete ||
+			e.findTailDeclaration(subject) != never && e.findLastEvidence(subject, never) < quietAt
 	}
 	return !slices.ContainsFunc(w.holdings, func(held holding) bool { return isIncomplete(&held.holder) }) &&
 		!slices.ContainsFunc(w.transfers, func(t transfer) bool { return isIncomplete(&t.receiver) }), nil

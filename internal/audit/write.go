@@ -226,6 +226,9 @@ func (e *evaluator) checkTransfer(t *transfer) {
 	case e.addGapForSend(t.sender, t.unixMicroseconds):
 		e.counts.UnsentCount++
 		t.evidence |= evidenceSent
+	case e.round == nil && e.mayBeInReplacedTail(&t.sender, t.unixMicroseconds):
+		e.addOverlap(allClaims[:len(allClaims)-1], t.unixMicroseconds,
+			"%v received material of write %x from %v, whose log is incomplete", t.receiver, e.write.id, t.sender)
 	default:
 		e.addWriteViolation(ClaimMatching,
 			"%v received stripe %d slot %d of write %x from %v, whose log has no equal send",

@@ -16,14 +16,17 @@ import (
 
 func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
 	var declaration audit.Declaration
-	var nodeName, clientName, configFile string
+	var nodeName, clientName, operatorName, configFile string
 	command := &cobra.Command{
-		Use:     "declare {--node GROUP/MEMBER | --client NAME} {--stopped | --lost}",
+		Use:     "declare {--node GROUP/MEMBER | --client NAME | --operator NAME} {--stopped | --lost}",
 		Short:   "Sign, as the operator, that a log has ended or was lost with its disk",
 		Example: "  sharevault audit declare --node 0/3 --lost\n  sharevault audit declare --client billing --stopped",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			declaration.Subject = identity.Peer{Role: identity.RoleClient, Name: clientName}
+			if command.Flags().Changed("operator") {
+				declaration.Subject = identity.Peer{Role: identity.RoleOperator, Name: operatorName}
+			}
 			if command.Flags().Changed("node") {
 				var node placement.NodeID
 				if _, err := fmt.Sscanf(nodeName, "%d/%d", &node.Group, &node.Member); err != nil || node.String() != nodeName || node.Member >= placement.GroupSize {
@@ -53,12 +56,13 @@ func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
 	set := command.Flags()
 	set.StringVar(&nodeName, "node", "", "node whose log the statement describes, as the audit names it")
 	set.StringVar(&clientName, "client", "", "name in the certificate of the client whose log the statement describes")
+	set.StringVar(&operatorName, "operator", "", "name in the certificate of the operator whose log the statement describes")
 	set.Bool("stopped", false, "the process has ended, and the log directories hold its last record")
 	set.BoolVar(&declaration.IsLoss, "lost", false, "all of the log that the log directories lack was lost with a disk")
 	set.StringVar(&configFile, "config", "", "operator configuration file; overrides --dir")
-	for _, pair := range [][]string{{"node", "client"}, {"stopped", "lost"}} {
-		command.MarkFlagsOneRequired(pair...)
-		command.MarkFlagsMutuallyExclusive(pair...)
+	for _, alternatives := range [][]string{{"node", "client", "operator"}, {"stopped", "lost"}} {
+		command.MarkFlagsOneRequired(alternatives...)
+		command.MarkFlagsMutuallyExclusive(alternatives...)
 	}
 	return command
 }

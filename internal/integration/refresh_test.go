@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"sharevault/internal/msglog"
 
 	"github.com/stretchr/testify/require"
 
@@ -172,9 +168,6 @@ func TestRefreshSelectsExposedSecrets(t *testing.T) {
 	verifyRefreshedPaths("no fault", nil)
 
 	failed := placement.NodeID{Group: 2, Member: 3}
-	// The audit needs the node's log if it has helped to repair a write that used a spare.
-	c.killNodes(failed)
-	require.NoError(t, os.Rename(filepath.Join(c.nodes[failed].settings.DataDirectory, msglog.NodeDirectoryName), c.getFile("failed-log")))
 	c.replaceNode(failed)
 	c.waitUntilSettled(secrets)
 	verifyRefreshedPaths("a replacement", listPathsOn(failed))

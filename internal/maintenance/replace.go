@@ -53,6 +53,8 @@ type Replacement struct {
 	// IsMajorityWaived is the operator's statement that no other copy of the cluster
 	// directory has replaced the node, which otherwise a majority of the nodes must confirm.
 	IsMajorityWaived bool
+	// LogDirectories hold the surviving message logs. The default without collectors is Files.Directory.
+	LogDirectories []string
 }
 
 // Result reports a replacement.

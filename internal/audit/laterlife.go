@@ -1,0 +1,117 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
+)
+
+const (
+	// receiptTolerance is the time, in microseconds, by which the receipt of a message may follow the
+	// end of its sender's chain. It is below the time margin, because a restart takes only seconds.
+	receiptTolerance = uint64(msglog.DefaultCheckpointInterval / time.Microsecond)
+	// A process with more than maxCheckpointDistance between two checkpoints was paused.
+	maxCheckpointDistance = 3 * receiptTolerance
+)
+
+// setSignatureTime applies a checkpoint in the last block of the chain.
+func (s *chainState) setSignatureTime(seal msglog.Seal) {
+	previous := max(s.SignedAt, s.StartedAt)
+	// Only a periodic checkpoint follows the counts of all earlier messages.
+	if s.SignedAt = s.EndedAt; seal != msglog.SealNone {
+		return
+	}
+	// After a pause, a process reads the messages that arrived during it.
+	if s.ReceivedFrom = s.EndedAt; s.EndedAt > previous+maxCheckpointDistance {
+		s.ReceivedFrom = previous
+	}
+}
+
+// trackSender records the earliest time at which a message from a node can have arrived.
+func (s *scanner) trackSender(message *msglog.Message) {
+	if message.IsSent || message.Peer.Role != identity.RoleNode || !s.state.Owner.isNode() {
+		return
+	}
+	sender, arrivedAt := message.Peer.Node, max(s.state.ReceivedFrom, s.state.StartedAt)
+	if arrivedAt > s.messageTimes[sender] && (s.round != nil || arrivedAt <= s.until) && s.options.Map.HasGroup(sender.Group) {
+		s.messageTimes[sender] = arrivedAt
+	}
+}
+
+func (h *history) addMessageTimes(added map[placement.NodeID]uint64) {
+	for node, arrivedAt := range added {
+		h.LastMessageTimes[node] = max(h.LastMessageTimes[node], arrivedAt)
+	}
+}
+
+// findLaterActivity returns a time at which other logs show that the node subject ran after the
+// end of its last chain, or else 0. Messages count if they arrived more than tolerance after that end.
+func (a *auditor) findLaterActivity(subject party, tolerance uint64) (activeAt uint64) {
+	arrivedAt := a.LastMessageTimes[subject.Node]
+	activeAt = arrivedAt - min(tolerance, arrivedAt)
+	lives := a.lives[subject]
+	if len(lives) == 0 {
+		return activeAt
+	}
+	last := lives[len(lives)-1]
+	activeAt = max(activeAt, a.findUnpromisedEpoch(last))
+	if activeAt <= last.EndedAt || slices.ContainsFunc(a.statements[subject], func(declared *statement) bool {
+		return !declared.isLoss && declared.unixMicroseconds >= activeAt && slices.Contains(declared.ends, last.End)
+	}) {
+		return 0
+	}
+	return activeAt
+}
+
+// findUnpromisedEpoch returns the installation time of the latest epoch that contains the owner of the
+// closed chain life, and follows its last promise. It returns 0 if there is none.
+func (a *auditor) findUnpromisedEpoch(life *chain) uint64 {
+	node, promised := life.Owner.Node, life.Epochs.Promised.Epoch.Number
+	if life.Seal != msglog.SealClosed || promised == 0 {
+		return 0
+	}
+	for _, record := range slices.Backward(a.listEpochs(node.Group)) {
+		if record.isWitnessed() && record.Event.Epoch.Number > promised && record.Event.Members.Contains(node.Member) &&
+			record.Event.Incarnations[node.Member] == life.Owner.Incarnation {
+			return record.InstalledAt
+		}
+	}
+	return 0
+}
+
+// checkLaterLife withholds the proof if other logs show a life of the node subject after its last chain.
+func (a *auditor) checkLaterLife(subject party) {
+	tolerance, isOutOfService := receiptTolerance, a.isOutOfService(subject.Node)
+	if isOutOfService {
+		tolerance = max(tolerance, a.margin)
+	}
+	activeAt := a.findLaterActivity(subject, tolerance)
+	if activeAt == 0 || a.round.getBacklogStart(subject) != never {
+		return
+	}
+	from := a.findLastEvidence(subject, never)
+	if a.addDeclaredGap(gap{Subject: subject, From: from, Until: never}, activeAt) {
+		return
+	}
+	if r := a.round; r != nil {
+		status := r.logs.getStatus(subject)
+		if isOutOfService {
+			status.overdueFrom = min(status.overdueFrom, activeAt)
+			return
+		}
+		// The rounds that advanced the proof to NodesUntil found no such evidence.
+		from = max(from, r.NodesUntil)
+		if status.awaitedFrom = min(status.awaitedFrom, from); !r.hasDeadline {
+			return
+		}
+	} else if activeAt > a.until {
+		return
+	}
+	if from < a.until {
+		a.revocable.addOverlap(allClaims, a.until, "%v has no log after %s, but other logs show that it ran near %s",
+			subject, formatTime(getTime(from)), formatTime(getTime(activeAt)))
+	}
+}

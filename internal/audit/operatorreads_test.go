@@ -1,0 +1,52 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
+)
+
+func TestOperatorMayReadOnlyKeysThatAnOperatorStored(t *testing.T) {
+	t.Parallel()
+	operator := party{Role: identity.RoleOperator, Name: "test"}
+	logRead := func(c *collector, stored payload) {
+		read := c.createItem(stored.WriteID, int(stored.Stripe), int(stored.Slot), operator)
+		read.sender, read.Purpose, read.Key = stored.receiver, msglog.PurposeRead, stored.Key
+		c.logSend(read)
+	}
+	for name, isFormat2 := range map[string]bool{"current state": false, "state of format 2": true} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			c.openLog(operator)
+			stored := c.createItem(generateID(), 1, 0, c.getNode(1, 0))
+			stored.sender, stored.Key = operator, c.options.Map.HashPath("sys/canary")
+			c.logPayloads(stored)
+			id := c.storeWrite()
+			for _, delta := range c.createRefresh(id) {
+				delta.sender = operator
+				c.logPayloads(delta)
+			}
+			c.runSteps(4 * stepDuration)
+			c.reopenState()
+			if isFormat2 {
+				var saved progress
+				database := c.continuous.database
+				_, err := loadProgress(database, &saved)
+				require.NoError(t, err)
+				saved.FormatVersion, saved.History.Operators = 2, operatorAccess{}
+				require.NoError(t, (&transaction{database: database, batch: database.NewBatch()}).commitChanges(&saved))
+			}
+			logRead(c, stored)
+			checkReport(t, c.runSteps(stepDuration), proved)
+
+			// An operator may refresh every key, which permits no read.
+			logRead(c, c.createItem(id, 1, 0, c.getNode(1, 0)))
+			report := c.runSteps(4 * stepDuration)
+			checkReport(t, report, statuses{ClaimSecrecy: StatusViolated})
+			require.Len(t, report.EvidenceFiles, 1)
+			require.True(t, report.hasLaterProof())
+		})
+	}
+}
