@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -18,9 +19,13 @@ func TestLossesWithinOneMarginCountAsSimultaneous(t *testing.T) {
 		c.runSteps(stepDuration)
 		c.destroyDisk(c.getNode(1, 1))
 		c.killNode(c.getNode(1, 2))
+		c.runSteps(stepDuration)
+		for _, dead := range []party{c.getNode(2, 1), c.getNode(1, 1), c.getNode(1, 2)} {
+			c.startReplacement(dead)
+		}
 		claim := c.settleAudit().GetClaim(ClaimSecrecy)
 		knownbugtest.ExpectSymptom(t, "k24-losses-within-one-margin", claim.Status == StatusGap, "secrecy is %s", claim.Status)
-		require.Contains(t, claim.Findings[0], "could have no witness")
+		require.Contains(t, strings.Join(claim.Findings, " "), "could have no witness")
 	})
 }
 

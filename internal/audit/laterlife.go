@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// receiptTolerance is the time, in microseconds, by which the receipt of a message may follow the
-	// end of its sender's chain. It is below the time margin, because a restart takes only seconds.
-	receiptTolerance = uint64(msglog.DefaultCheckpointInterval / time.Microsecond)
-	// A process with more than maxCheckpointDistance between two checkpoints was paused.
-	maxCheckpointDistance = 3 * receiptTolerance
+	// checkpointInterval is that of a node, in microseconds.
+	checkpointInterval = uint64(msglog.DefaultCheckpointInterval / time.Microsecond)
+	// receiptTolerance is the time by which [chainState.ReceivedFrom] may follow the end of a
+	// sender's chain. It is below the time margin, because a restart takes only seconds.
+	receiptTolerance = checkpointInterval
 )
 
 // setSignatureTime applies a checkpoint in the last block of the chain.
@@ -24,10 +24,8 @@ func (s *chainState) setSignatureTime(seal msglog.Seal) {
 	if s.SignedAt = s.EndedAt; seal != msglog.SealNone {
 		return
 	}
-	// After a pause, a process reads the messages that arrived during it.
-	if s.ReceivedFrom = s.EndedAt; s.EndedAt > previous+maxCheckpointDistance {
-		s.ReceivedFrom = previous
-	}
+	// A late checkpoint can follow a pause, after which the process reads older messages.
+	s.ReceivedFrom = min(s.EndedAt, previous+checkpointInterval)
 }
 
 // trackSender records the earliest time at which a message from a node can have arrived.

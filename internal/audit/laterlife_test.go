@@ -39,9 +39,9 @@ func TestLifeWithoutALog(t *testing.T) {
 		}
 	}
 	// restartSite returns the end of the proof, which the logs of the restarted site do not reach.
-	restartSite := func(t *testing.T, c *collector) time.Time {
+	restartSite := func(c *collector) time.Time {
 		stopSite(c)
-		heldAt := c.runSteps(stepDuration).Until
+		heldAt := c.runSteps(3 * stepDuration).Until
 		for member := range placement.GroupSize {
 			node := c.getNode(3, member)
 			c.isDelayed[node.getSubject()] = true
@@ -52,7 +52,7 @@ func TestLifeWithoutALog(t *testing.T) {
 		return heldAt
 	}
 	runWithCollector(t, "holds the proof until its log arrives", func(t *testing.T, c *collector) {
-		heldAt := restartSite(t, c)
+		heldAt := restartSite(c)
 		c.eraseWrite(c.storeWrite())
 		report := c.settleAudit()
 		require.Equal(t, heldAt, report.Until)
@@ -66,7 +66,7 @@ func TestLifeWithoutALog(t *testing.T) {
 		checkIsCurrent(t, report)
 	})
 	runWithCollector(t, "is a gap once it is declared lost", func(t *testing.T, c *collector) {
-		restartSite(t, c)
+		restartSite(c)
 		c.runSteps(stepDuration)
 		for member := range placement.GroupSize {
 			c.destroyDisk(c.getNode(3, member))

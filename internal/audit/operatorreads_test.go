@@ -7,6 +7,7 @@ import (
 
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
 )
 
 func TestOperatorMayReadOnlyKeysThatAnOperatorStored(t *testing.T) {
@@ -20,9 +21,13 @@ func TestOperatorMayReadOnlyKeysThatAnOperatorStored(t *testing.T) {
 	for name, isFormat2 := range map[string]bool{"current state": false, "state of format 2": true} {
 		runWithCollector(t, name, func(t *testing.T, c *collector) {
 			c.openLog(operator)
-			stored := c.createItem(generateID(), 1, 0, c.getNode(1, 0))
-			stored.sender, stored.Key = operator, c.options.Map.HashPath("sys/canary")
-			c.logPayloads(stored)
+			var stored payload
+			systemWriteID := generateID()
+			for slot := range placement.SlotsPerStripe {
+				stored = c.createItem(systemWriteID, 1, slot, c.getNode(1, slot))
+				stored.sender, stored.Key = operator, c.options.Map.HashPath("sys/canary")
+				c.logPayloads(stored)
+			}
 			id := c.storeWrite()
 			for _, delta := range c.createRefresh(id) {
 				delta.sender = operator

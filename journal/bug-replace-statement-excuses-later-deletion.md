@@ -1,0 +1,13 @@
+# The statement of `node replace` excuses a later deletion
+
+**Found by** a model tester: script `replace-statement-excuses-later-deletion`. Without collectors, deleting a replaced node's whole log left the audit proved.
+
+**Cause.** The command searched no directory, so its statement named no end.
+
+**Fix.** Without collectors it names the segments in the cluster directory, as `audit declare` does, or those in `--logs`. With collectors, and so in local clusters, it names none by default: a local tail may never be shipped, and a collector evaluates what it has within seconds.
+
+**Cost.** Named segments must be archived before their disk is reused.
+
+**Open.** Without a saved state, the deletion of a segment that the signer could not see leaves the same files as its loss: `TestStatementWithoutEndsExcusesALaterDeletion`. Refusing statements without ends would leave a destroyed disk unexplained forever.
+
+**Tests.** `TestReplacementStatementExcusesNoLaterDeletion`.
