@@ -4,9 +4,11 @@
 
 **Cause.** The command searched no directory, so its statement named no end.
 
-**Fix.** Without collectors it names the segments in the cluster directory, as `audit declare` does, or those in `--logs`. With collectors, and so in local clusters, it names none by default: a local tail may never be shipped, and a collector evaluates what it has within seconds.
+**Fix.** Without collectors it names the segments in the cluster directory, as `audit declare` does, or those in `--logs`. A statement for collectors, as in local clusters, names none by default: a local tail may never be shipped, and a collector evaluates what it has within seconds. If shipping fails, a local statement with ends replaces the queued one.
 
-**Cost.** Named segments must be archived before their disk is reused.
+**Failed attempt.** Naming ends only if no collector is configured left the script failing: `init` configures two by default.
+
+**Cost.** Named segments must be archived before their disk is reused. A collector that is down during the command learns of the loss only from the replacement's log.
 
 **Open.** Without a saved state, the deletion of a segment that the signer could not see leaves the same files as its loss: `TestStatementWithoutEndsExcusesALaterDeletion`. Refusing statements without ends would leave a destroyed disk unexplained forever.
 

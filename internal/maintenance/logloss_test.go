@@ -18,6 +18,12 @@ import (
 
 func TestReplacementStatementExcusesNoLaterDeletion(t *testing.T) {
 	t.Parallel()
+	t.Run("without collectors", func(t *testing.T) { verifyDeletionIsViolation(t, nil) })
+	// Shipping fails before it dials, because the operator's configuration has no map file.
+	t.Run("after failed shipping", func(t *testing.T) { verifyDeletionIsViolation(t, []string{"127.0.0.1:0"}) })
+}
+
+func verifyDeletionIsViolation(t *testing.T, collectorAddresses []string) {
 	directory := t.TempDir()
 	files := provision.GetTLSFiles(directory, provision.OperatorName)
 	require.NoError(t, os.Mkdir(filepath.Dir(files.KeyFile), 0o700))
@@ -45,7 +51,9 @@ func TestReplacementStatementExcusesNoLaterDeletion(t *testing.T) {
 
 	replacement := Replacement{
 		Files: provision.Options{Directory: directory}, Node: placement.NodeID{Group: 2, Member: 7},
-		Operator: &config.Client{TLS: files, MessageLogDirectory: filepath.Join(directory, "statements")},
+		Operator: &config.Client{
+			TLS: files, MessageLogDirectory: filepath.Join(directory, "message-logs"), CollectorAddresses: collectorAddresses,
+		},
 	}
 	require.NoError(t, replacement.declareLogLoss(t.Context()))
 	getIntegrity := func() audit.Status {
