@@ -159,6 +159,8 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.store, err = store.Open(store.Options{
 		Directory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous, FS: options.FS, OnFatal: n.stop, Logger: logger,
 		Gate: n.gate, BulkTables: []store.Table{replica.TableItems},
+		// A request that is refused its receipt adds no register record either.
+		GrowthTables: []store.Table{replica.TableItems, msglog.ReceiptTable},
 	})
 	if err != nil {
 		return err
@@ -176,6 +178,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if err := n.openReplica(); err != nil {
 		return err
 	}
+	n.logFailure("mark the record format", n.store.MarkRecordFormat(replica.FormatVersion))
 	if err := n.openMessageLog(settings, credentials); err != nil {
 		return err
 	}

@@ -160,6 +160,9 @@ func (s *Store) checkAdmission(header *recordHeader) error {
 	if s.queuedBytes >= maxQueuedBytes {
 		return ErrFull
 	}
+	if s.isInReserve.Load() && !header.isTombstone && slices.Contains(s.options.GrowthTables, header.table) {
+		return ErrFull
+	}
 	if s.statistics.IsDiskFull {
 		// A tombstone can free space, so it may use the preallocated remainder.
 		active := s.activeSegment

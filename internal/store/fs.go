@@ -114,6 +114,10 @@ func (osFS) OpenFile(path string, isReadOnly bool) (File, error) {
 
 func (osFS) RemoveFile(path string) error { return os.Remove(path) }
 
+func (osFS) GetSpace(directory string) (availableBytes, totalBytes int64, err error) {
+	return diskio.GetSpace(directory)
+}
+
 type osFile struct{ *diskio.File }
 
 func openOSFile(path string, flags int) (File, error) {

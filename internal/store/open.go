@@ -56,6 +56,8 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", options.Directory, err), s.Close())
 	}
 	if !isReadOnly {
+		s.space, _ = options.FS.(spaceReporter)
+		s.checkReserve()
 		s.options.FS = retryingFS{FS: options.FS, store: s}
 		s.workers.Go(s.runWriter)
 		s.workers.Go(s.runCompactor)

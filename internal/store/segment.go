@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -57,8 +58,11 @@ func (n segmentName) formatFileName(extension string) string {
 	return fmt.Sprintf("segment-v%d-%08x-%x-%x%s", formatVersion, n.number, n.salt, n.keyCheck, extension)
 }
 
-// parseFileName returns an empty extension for a file that is not the store's.
+// parseFileName returns an empty extension for a file that is no segment or summary.
 func parseFileName(fileName string) (name segmentName, extension string, err error) {
+	if strings.HasSuffix(fileName, formatMarkSuffix) {
+		return name, "", nil
+	}
 	if match := versionPattern.FindStringSubmatch(fileName); match != nil && match[1] != strconv.Itoa(formatVersion) {
 		return name, "", fmt.Errorf("file %s has format version %s, expected %d", fileName, match[1], formatVersion)
 	}

@@ -83,6 +83,9 @@ type Options struct {
 	// BulkTables have large values. Compaction moves these to segments of their own, so
 	// that the other tables occupy few pages on disk and in the page cache.
 	BulkTables []Table
+	// GrowthTables are those that fill the disk. They cannot use its last quarter or 256 MiB,
+	// whichever is less, which remains for the other tables and for compaction.
+	GrowthTables []Table
 
 	minSegmentSize int64 // 0 selects defaultMinSegmentSize
 }
@@ -102,7 +105,7 @@ type Statistics struct {
 	UnreadableRecordCount int
 	// CompactedBytes is the size of the records that compaction copied since Open.
 	CompactedBytes int64
-	// IsDiskFull is true while Put fails for lack of disk space.
+	// IsDiskFull is true while Put fails for lack of disk space, at least in [Options.GrowthTables].
 	IsDiskFull bool
 	// IsOutOfDescriptors is true while an operation waits for a free file descriptor.
 	IsOutOfDescriptors bool
@@ -125,6 +128,9 @@ type Store struct {
 	readAheadMutex sync.Mutex
 
 	descriptorWaiterCount atomic.Int32
+	// space may be nil. isInReserve is true while Options.GrowthTables may not grow.
+	space       spaceReporter
+	isInReserve atomic.Bool
 
 	// mutex guards the fields below and the mutable fields of segments and
 	// batches. It is never held during I/O. Lookups are too short to gain from a
@@ -232,6 +238,7 @@ func (s *Store) GetStatistics() Statistics {
 	defer s.mutex.Unlock()
 	statistics := s.statistics
 	statistics.IsOutOfDescriptors = s.descriptorWaiterCount.Load() > 0
+	statistics.IsDiskFull = statistics.IsDiskFull || s.isInReserve.Load()
 	statistics.UnreadableRecordCount = len(s.suspects)
 	for _, current := range s.segments {
 		statistics.DiskBytes += current.fileSize + current.summarySize

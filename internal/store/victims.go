@@ -44,6 +44,9 @@ type victim struct {
 func (s *Store) hasExcessGarbage(marginPercent int64) bool {
 	liveBytes := s.statistics.LiveBytes
 	limit := min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
+	if s.isInReserve.Load() {
+		limit = liveBytes * reserveGarbagePercent / 100
+	}
 	return s.usedBytes-liveBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
 }
 
@@ -117,7 +120,7 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 		first = sparsest
 	case mixedBytes > maxMixedSegments*s.options.minSegmentSize:
 		first = mixed
-	case smallCount > maxSmallSegmentCount:
+	case smallCount > maxSmallSegmentCount && !s.isInReserve.Load():
 		first = smallest
 	case earliest.segment != nil && nextRewriteTime.IsZero():
 		return nil, earliest.rewriteTime
@@ -149,6 +152,9 @@ func (s *Store) addMergeableSegments(first victim, candidates []victim, mergesSm
 	slices.SortFunc(candidates, func(a, b victim) int { return cmp.Compare(a.size, b.size) })
 	// The minimum limit admits more small segments than there are outputs.
 	victims, remainingBytes := []victim{first}, min(max(targetSize, 4*s.options.minSegmentSize), maxSegmentSize)-first.copiedBytes
+	if s.isInReserve.Load() {
+		remainingBytes = targetSize - first.copiedBytes // The outputs must fit into the reserve.
+	}
 	for _, candidate := range candidates {
 		if remainingBytes -= candidate.copiedBytes; remainingBytes < 0 {
 			break

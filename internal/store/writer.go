@@ -33,6 +33,7 @@ var errNoSpace = errors.New("no disk space")
 
 // runWriter commits the due batches in order. It alone writes records.
 func (s *Store) runWriter() {
+	var retry <-chan time.Time
 	for {
 		// Close makes the last batch due before it cancels lifetime.
 		isStopping := s.lifetime.Err() != nil
@@ -44,15 +45,16 @@ func (s *Store) runWriter() {
 		if isStopping {
 			return
 		}
-		var retry <-chan time.Time
-		if s.isDiskFull() {
+		if retry == nil && (s.isDiskFull() || s.isInReserve.Load()) {
 			retry = time.After(spaceRetryInterval)
 		}
 		select {
 		case <-s.writerSignal:
 		case <-s.lifetime.Done():
 		case <-retry:
-			if err == nil {
+			retry = nil
+			s.checkReserve()
+			if err == nil && s.isDiskFull() {
 				if err := s.probeDiskSpace(); err != nil && !errors.Is(err, errNoSpace) {
 					s.stopWithError(err)
 					return
@@ -82,9 +84,12 @@ func (s *Store) commitDueBatches() error {
 		s.mutex.Unlock()
 
 		if len(current.data) > 0 {
-			startedAt := time.Now()
+			startedAt, fileSize := time.Now(), current.segment.fileSize
 			if err := s.writeBatch(current); err != nil {
 				return err
+			}
+			if current.segment.fileSize != fileSize {
+				s.checkReserve()
 			}
 			s.pacer.recordSync(startedAt, time.Since(startedAt), len(current.data), waiterCount)
 		}
