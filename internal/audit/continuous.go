@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,11 +21,16 @@ const (
 	roundDuration = 10 * time.Second
 	// pollInterval is the pause of [Run] while it waits for logs.
 	pollInterval = 500 * time.Millisecond
+	// flushTimeout makes a round fail whose state cannot be written.
+	flushTimeout = 2 * time.Minute
 )
 
 // Continuous audits logs as they arrive, and keeps its result in a state directory.
 // A crash loses at most the last round. It is not safe for concurrent use.
 type Continuous struct {
+	// IsUploading, if set, reports the files that a round must not prune yet.
+	IsUploading func(file string) bool
+
 	directory string
 	// previewDirectory, if set, holds the database instead of directory, and is temporary.
 	previewDirectory string
@@ -55,10 +61,17 @@ func (c *Continuous) openFiles(isPreview bool) (err error) {
 		return err
 	}
 	if !isPreview {
-		if c.lock, err = lockFile(c.directory, os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		if c.lock, err = lockFile(c.directory, os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+			return err
+		}
+		if err = createPreviewLock(c.directory); err == nil {
 			c.database, err = openDatabase(filepath.Join(c.directory, databaseDirectory), false)
 		}
 		return err
+	}
+	if lock, err := lockPreviews(c.directory, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		removePreviews(c.directory)
+		_ = lock.Close() // The file was only locked.
 	}
 	if c.lock, err = lockPreviews(c.directory, syscall.LOCK_SH); err != nil {
 		return err
@@ -111,8 +124,13 @@ func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) e
 	// On a full disk, the database logs the failure and retries.
 	select {
 	case <-flushed:
+	case <-time.After(flushTimeout):
+		return fmt.Errorf("the audit state was not saved within %v; check the disk of %s", flushTimeout, c.directory)
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if c.IsUploading != nil {
+		prunableFiles = slices.DeleteFunc(slices.Clone(prunableFiles), c.IsUploading)
 	}
 	return publishSnapshot(c.database, c.directory, c.roundCount, prunableFiles)
 }

@@ -50,6 +50,26 @@ func lockPreviews(directory string, operation int) (*os.File, error) {
 	return lockFile(filepath.Join(directory, previewLockFile), os.O_RDONLY|os.O_CREATE, operation)
 }
 
+// createPreviewLock gives the owner of directory a lock file that it can open. A preview
+// by root would otherwise create the file, or has already done so.
+func createPreviewLock(directory string) error {
+	name := filepath.Join(directory, previewLockFile)
+	err := os.WriteFile(name, nil, 0o600)
+	if errors.Is(err, fs.ErrPermission) {
+		return atomicfile.Write(name, nil)
+	}
+	return err
+}
+
+// removePreviews removes the directories of killed previews. The caller holds the exclusive lock.
+// That of another user affects no result, and stays until that user's next preview.
+func removePreviews(directory string) {
+	previews, _ := listEntries(directory, previewPrefix)
+	for _, preview := range previews {
+		_ = os.RemoveAll(preview)
+	}
+}
+
 // listEntries returns the sorted paths of the entries of directory that have one of prefixes.
 func listEntries(directory string, prefixes ...string) (paths []string, err error) {
 	entries, err := os.ReadDir(directory)
@@ -73,8 +93,8 @@ func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, p
 		return err
 	}
 	defer lock.Close()
-	obsolete, err := listEntries(directory, snapshotPrefix, previewPrefix, spillPrefix, format1StateFile,
-		format1ShardPrefix)
+	removePreviews(directory)
+	obsolete, err := listEntries(directory, snapshotPrefix, spillPrefix, format1StateFile, format1ShardPrefix)
 	if err != nil {
 		return err
 	}

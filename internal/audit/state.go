@@ -7,6 +7,8 @@ import (
 	"log"
 	"runtime"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +40,8 @@ const (
 	maxManifestSize    = 1 << 20
 	maxCompactionCount = 4
 	bloomBitCount      = 10
+
+	backgroundRetryDelay = 250 * time.Millisecond
 )
 
 // databaseLogger drops informational messages.
@@ -47,6 +51,14 @@ func (databaseLogger) Infof(string, ...any)                   {}
 func (databaseLogger) Errorf(format string, arguments ...any) { log.Printf(format, arguments...) }
 func (databaseLogger) Fatalf(format string, arguments ...any) { log.Panicf(format, arguments...) }
 
+// delayRetry pauses a flush or compaction that has failed, which the database would repeat at once.
+func delayRetry(err error) {
+	log.Printf("background error of the audit state: %v", err)
+	if errors.As(err, new(syscall.Errno)) || pebble.IsCorruptionError(err) {
+		time.Sleep(backgroundRetryDelay)
+	}
+}
+
 // openDatabase returns a database whose batches are atomic, and durable after the next flush.
 // The message logs stand in for its write-ahead log.
 func openDatabase(directory string, isPreview bool) (*pebble.DB, error) {
@@ -55,8 +67,11 @@ func openDatabase(directory string, isPreview bool) (*pebble.DB, error) {
 		FormatMajorVersion: pebble.FormatColumnarBlocks, CacheSize: blockCacheSize, MemTableSize: memtableSize,
 		MaxManifestFileSize: maxManifestSize, L0CompactionThreshold: 2, LBaseMaxBytes: 16 * tableSize,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
-		// A failed read returns the error. The default would end the process.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+		EventListener: &pebble.EventListener{
+			// A failed read returns the error. The default would end the process.
+			DataCorruption:  func(pebble.DataCorruptionInfo) {},
+			BackgroundError: delayRetry,
+		},
 	}
 	options.DisableTableStats = isPreview
 	options.TargetFileSizes[0] = tableSize

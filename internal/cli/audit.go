@@ -87,7 +87,9 @@ func newAuditCommand() *cobra.Command {
 			if err := awaitRunningLogs(command.Context(), &options); err != nil {
 				return err
 			}
-			report, err := audit.Run(command.Context(), options)
+			ctx, stopNotifying := notifyOnHangup(command.Context())
+			defer stopNotifying()
+			report, err := audit.Run(ctx, options)
 			if err != nil {
 				return err
 			}

@@ -21,19 +21,22 @@ func (s *server) runAudits(
 	ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap, authorityFile string,
 ) {
 	var loggedFailure string
-	for hasBacklog := false; hasBacklog || timing.SleepFor(ctx, roundInterval) == nil; {
+	for pause := roundInterval; timing.SleepFor(ctx, pause) == nil; {
 		s.auditedMap.Store(clusterMap.Get())
 		report, err := s.runRound(ctx, state, authorityFile)
 		if ctx.Err() != nil {
 			return
 		}
-		status := *s.status.Load()
-		if hasBacklog = err == nil && report.HasBacklog; err == nil {
-			status = describeReport(report)
+		switch {
+		case err == nil && report.HasBacklog:
+			pause = 0
+		case s.storage.pacer.advanceWindow():
+			pause = pacedRoundInterval
+		default:
+			pause = roundInterval
 		}
-		if status.LogBytes = measureSegments(s.storage.directory); err != nil {
-			status.IsProved, status.Failure = false, "the last round failed: "+err.Error()
-		}
+		status := describeRound(*s.status.Load(), report, err)
+		status.LogBytes = measureSegments(s.storage.directory)
 		s.status.Store(&status)
 		if status.Failure != loggedFailure && !status.IsProved {
 			s.logger.Error("the logs are not proved", "cause", status.Failure)
@@ -45,6 +48,9 @@ func (s *server) runAudits(
 }
 
 func (s *server) runRound(ctx context.Context, state *audit.Continuous, authorityFile string) (*audit.Report, error) {
+	if err := s.storage.space.checkAuditSpace(s.storage.directory); err != nil {
+		return nil, err
+	}
 	authorities, err := identity.LoadAuthoritiesWithRetired(authorityFile)
 	if err != nil {
 		return nil, err
@@ -52,6 +58,21 @@ func (s *server) runRound(ctx context.Context, state *audit.Continuous, authorit
 	return state.RunRound(ctx, audit.Options{
 		Map: s.auditedMap.Load(), Authorities: authorities, LogDirectories: []string{s.storage.directory},
 	})
+}
+
+// describeRound returns the successor of status. report is nil if the round failed before its verdict.
+func describeRound(status logship.Status, report *audit.Report, err error) logship.Status {
+	if status.Failure = ""; report != nil {
+		status = describeReport(report)
+	}
+	if err != nil {
+		if status.Failure != "" {
+			status.Failure += "; "
+		}
+		status.Failure += "the last round failed: " + err.Error()
+		status.IsProved, status.HasFailedRound = false, true
+	}
+	return status
 }
 
 func describeReport(report *audit.Report) logship.Status {

@@ -94,7 +94,16 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 	if int(groupCount) > len(audited.Groups) || isUnknownNode {
 		return nil, errStaleMap
 	}
+	if query.Has(logship.BacklogParameter) && s.storage.pacer != nil && s.storage.space.needsPacing(s.storage.directory) {
+		var err error
+		if body, err = s.storage.pacer.selectFrames(body, int64(offset)); err != nil {
+			return nil, err
+		}
+	}
 	size, err := s.storage.appendFrames(sender, segment, int64(offset), body)
+	if senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64); err == nil && sizeErr == nil {
+		s.storage.uploads.recordRequest(s.storage.getCopyFile(sender, segment), 0 < size && size < senderSize)
+	}
 	return logship.AppendReply{Size: size}, err
 }
 

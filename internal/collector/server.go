@@ -65,7 +65,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (
 	defer pool.Close()
 	s := &server{
 		credentials: pool.GetCredentials(), logger: logger,
-		storage: &storage{directory: logDirectory, senders: map[string]*senderLog{}},
+		storage: &storage{directory: logDirectory, senders: map[string]*senderLog{}, pacer: new(backlogPacer)},
 	}
 	if peer := s.credentials.GetPeer(); peer.Role != identity.RoleCollector {
 		return fmt.Errorf("the certificate names %v, expected the role %v", peer, identity.RoleCollector)
@@ -78,11 +78,15 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
 	s.auditedMap.Store(clusterMap.Get())
 	s.status.Store(new(logship.Status))
+	if err := s.storage.space.checkAuditSpace(logDirectory); err != nil {
+		return err
+	}
 	state, err := audit.OpenContinuous(filepath.Join(settings.DataDirectory, msglog.AuditStateDirectoryName))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
+	state.IsUploading = s.storage.uploads.isUploading
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return err

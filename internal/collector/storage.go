@@ -47,6 +47,10 @@ type senderLog struct {
 // storage holds the copies of segments. A copy only grows, by frames that continue its hash chain.
 type storage struct {
 	directory string
+	space     spaceGuard
+	// pacer is nil without an audit, whose rounds advance it.
+	pacer   *backlogPacer
+	uploads uploadTable
 
 	mutex   sync.Mutex
 	senders map[string]*senderLog
@@ -70,17 +74,25 @@ func (s *storage) getSenderLog(name string) *senderLog {
 	return s.senders[name]
 }
 
+func (s *storage) getCopyFile(sender identity.Peer, segment msglog.Segment) string {
+	return filepath.Join(s.directory, getSenderName(sender), segment.GetName())
+}
+
 // appendFrames stores data if offset is the size of the sender's copy of segment. It returns
 // the durable size of the copy.
 func (s *storage) appendFrames(sender identity.Peer, segment msglog.Segment, offset int64, data []byte) (int64, error) {
-	name := getSenderName(sender)
-	log := s.getSenderLog(name)
+	log := s.getSenderLog(getSenderName(sender))
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if log.incarnation = max(log.incarnation, sender.Incarnation); sender.Incarnation < log.incarnation {
 		return 0, fmt.Errorf("%w: %v is replaced by incarnation %d", errForbidden, sender, log.incarnation)
 	}
-	segment.File = filepath.Join(s.directory, name, segment.GetName())
+	segment.File = s.getCopyFile(sender, segment)
+	releaseSpace, err := s.space.admitFrames(s.directory, int64(len(data)))
+	defer releaseSpace()
+	if err != nil {
+		return 0, err
+	}
 	// After an error, the next request verifies the file again.
 	known := log.copies[segment.File]
 	if delete(log.copies, segment.File); len(log.copies) >= maxCopyCount {

@@ -20,13 +20,17 @@ const (
 )
 
 type fileCopies struct {
-	addresses  []string
-	isDamaged  bool
-	modifiedAt time.Time
+	addresses []string
+	// markedCount is the length of the prefix of addresses that has marks.
+	markedCount int
+	isDamaged   bool
+	modifiedAt  time.Time
 }
 
 // copyTable records which collectors have each finished file, and deletes the local file.
 type copyTable struct {
+	// holder names the sender, because several may share a directory.
+	holder         string
 	collectorCount int
 	getFileSystem  func(path string, result *syscall.Statfs_t) error
 
@@ -48,10 +52,16 @@ func (t *copyTable) addCopy(file, address string, isDamaged bool) {
 	copies.addresses, copies.isDamaged = append(copies.addresses, address), copies.isDamaged || isDamaged
 }
 
+// hasCopy reports whether address has confirmed file to this process, or to an earlier one.
 func (t *copyTable) hasCopy(file, address string) bool {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.files[file] != nil && slices.Contains(t.files[file].addresses, address)
+	isKnown := t.files[file] != nil && slices.Contains(t.files[file].addresses, address)
+	t.mutex.Unlock()
+	if !isKnown && t.hasMark(file, address) {
+		t.addCopy(file, address, false)
+		return true
+	}
+	return isKnown
 }
 
 // deleteShippedFiles deletes the files that every collector has, except keptFile. One copy
@@ -63,6 +73,9 @@ func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 		isAwaited := len(copies.addresses) < t.collectorCount && time.Since(copies.modifiedAt) < maxRetention
 		// Names sort in the order of segments, and keptFile may be from an earlier listing.
 		if keptFile != "" && file >= keptFile || isAwaited && !t.isSpaceLow(file) {
+			if isAwaited {
+				t.saveMarks(file, copies)
+			}
 			continue
 		}
 		var removeErr error
@@ -72,6 +85,7 @@ func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 			removeErr = os.Remove(file)
 		}
 		if removeErr = ignoreAbsence(removeErr); removeErr == nil {
+			t.removeMarks(file, copies)
 			delete(t.files, file)
 		}
 		err = errors.Join(err, removeErr)

@@ -36,6 +36,8 @@ type destination struct {
 	// progress is indexed by file, and holds the files of the last round.
 	progress     map[string]*progress
 	backlogBytes atomic.Int64
+	// willRetry is true if another round follows this one.
+	willRetry bool
 }
 
 // runRound ships the segments, oldest first, and then the statements. It sends nothing after an
@@ -48,7 +50,15 @@ func (d *destination) runRound(ctx context.Context) error {
 	current, backlogBytes := make(map[string]*progress, len(segments)), int64(0)
 	for _, segment := range segments {
 		state := d.progress[segment.File]
-		if state == nil {
+		switch {
+		case state != nil:
+		case d.shipper.copies.hasCopy(segment.File, d.address):
+			state = &progress{isComplete: true}
+		case err != nil:
+			// Verifying the header of each retained segment would delay every command.
+			backlogBytes += getFileSize(segment.File)
+			continue
+		default:
 			var readErr error
 			state, readErr = d.shipper.newProgress(segment)
 			if err = cmp.Or(err, ignoreAbsence(readErr)); readErr != nil {
@@ -143,8 +153,11 @@ func (d *destination) sendFrames(
 		if len(frames.Data) == 0 {
 			return err
 		}
-		path := fmt.Sprintf("%s%s?%s=%d&%s=%d", SegmentPath, segment.GetName(),
+		path := fmt.Sprintf("%s%s?%s=%d&%s=%d&%s=%d", SegmentPath, segment.GetName(), SizeParameter, fileSize,
 			OffsetParameter, state.size, GroupCountParameter, len(d.shipper.Map.Get().Groups))
+		if d.willRetry {
+			path += "&" + BacklogParameter
+		}
 		var reply AppendReply
 		if err := d.callCollector(ctx, http.MethodPut, path, frames.Data, &reply); err != nil {
 			return err

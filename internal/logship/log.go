@@ -73,6 +73,8 @@ func (l *Log) runRounds(ctx context.Context, d *destination) {
 		case <-ctx.Done():
 			return
 		}
+		// A client may have no later process.
+		d.willRetry = !isLast || l.shipper.self.Role == identity.RoleNode
 		switch err := d.runRound(ctx); {
 		case err == nil:
 			if hasWarned {

@@ -14,6 +14,11 @@ const (
 	SegmentPath = "/v1/segments/"
 	// OffsetParameter is the offset of the frames in the segment.
 	OffsetParameter = "offset"
+	// SizeParameter is the size of the sender's file. It is optional, and delays the pruning of a shorter copy.
+	SizeParameter = "size"
+	// BacklogParameter marks a request of a sender that will retry. The
+	// collector may then store only a prefix of the frames.
+	BacklogParameter = "backlog"
 	// GroupCountParameter is the number of groups in the sender's cluster map. A collector whose
 	// map has fewer defers the frames, because its audit would not know the nodes that they name.
 	GroupCountParameter = "groups"
@@ -46,6 +51,8 @@ type Status struct {
 	// IsProved is true if every claim holds up to AuditedUntil. Otherwise Failure says why not.
 	IsProved bool   `json:"is_proved"`
 	Failure  string `json:"failure,omitempty"`
+	// HasFailedRound is true if the last round ended with an error, which Failure names.
+	HasFailedRound bool `json:"has_failed_round,omitempty"`
 	// AffectedUntil is the end of the last gap or violation, if there is one.
 	AffectedUntil time.Time `json:"affected_until,omitzero"`
 	// AwaitedLogs names logs that keep AuditedUntil from advancing.

@@ -66,6 +66,7 @@ func newShipper(options Options) *shipper {
 			&destination{client: options.newClient(address), shipper: s, wakeups: make(chan struct{}, 1)})
 	}
 	s.copies = copyTable{
+		holder:         s.self.String(),
 		collectorCount: len(s.destinations), getFileSystem: syscall.Statfs, files: map[string]*fileCopies{},
 	}
 	return s

@@ -2,8 +2,10 @@ package msglog
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 )
 
 // MaxFrameSize bounds one frame, and also the magic with the header's frame.
@@ -40,4 +42,21 @@ func ReadFrames(file io.ReaderAt, offset int64, source io.Reader, sizeLimit int)
 		frames.Data = append(frames.Data, r.frame...)
 	}
 	return frames, nil
+}
+
+// FindFrameAfter returns the index in data and the time of its first frame that is later than limit,
+// or else len(data). data starts at a frame boundary, at offset of its segment. Nothing is verified.
+func FindFrameAfter(data []byte, offset int64, limit time.Time) (index int, frameTime time.Time) {
+	frameStart := 0
+	if offset == 0 {
+		frameStart = len(segmentMagic)
+	}
+	for frameStart+framePrefixSize <= len(data) {
+		if frameTime = time.UnixMicro(int64(binary.BigEndian.Uint64(data[frameStart+4:]))); frameTime.After(limit) {
+			return index, frameTime
+		}
+		frameStart += framePrefixSize + int(binary.BigEndian.Uint32(data[frameStart:])) + len(Hash{})
+		index = frameStart
+	}
+	return len(data), time.Time{}
 }
