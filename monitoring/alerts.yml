@@ -26,7 +26,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has a backlog and rebuilds nothing."}
       - alert: SharevaultSparesExhausted
-        expr: max by (site, group) (sharevault_group_spare_margin) == 0
+        # The margin is NaN during a scan, so the last known value counts.
+        expr: max by (site, group) (last_over_time((sharevault_group_spare_margin >= 0)[30m:1m])) == 0
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has stripes without a spare; the next death may not be repaired."}
@@ -105,11 +106,12 @@ groups:
         annotations: {summary: "The write p99 of gateway {{ $labels.instance }} is above 1 s."}
       - alert: SharevaultAuditNotProved
         expr: >-
-          max by (collector) (sharevault_collector_proved) == 0
-          unless max by (collector) (sharevault_collector_affected_timestamp_seconds > 0) < time() - 86400
+          (max by (collector) (sharevault_collector_proved) == 0
+          unless max by (collector) (sharevault_collector_affected_timestamp_seconds > 0) < time() - 86400)
+          or max by (collector) (sharevault_collector_round_failed) == 1
         for: 10m
         labels: {severity: critical}
-        annotations: {summary: "The audit of collector {{ $labels.collector }} has a violation or a gap."}
+        annotations: {summary: "The audit of collector {{ $labels.collector }} fails, or has a violation or a gap."}
       - alert: SharevaultAuditBehind
         expr: min(sharevault_collector_audit_lag_seconds) > 300 or absent(sharevault_collector_audit_lag_seconds)
         for: 10m

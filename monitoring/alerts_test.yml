@@ -230,7 +230,31 @@ tests:
         eval_time: 100m
         exp_alerts:
           - exp_labels: {severity: critical, collector: "0"}
-            exp_annotations: {summary: "The audit of collector 0 has a violation or a gap."}
+            exp_annotations: {summary: "The audit of collector 0 fails, or has a violation or a gap."}
+  - interval: 1m
+    input_series:
+      # The last gap is over a day old when the rounds start to fail.
+      - {series: 'sharevault_collector_proved{collector="0"}', values: 0+0x1500}
+      - {series: 'sharevault_collector_affected_timestamp_seconds{collector="0"}', values: 1+0x1500}
+      - {series: 'sharevault_collector_round_failed{collector="0"}', values: 0+0x1459 1+0x40}
+    alert_rule_test:
+      - {alertname: SharevaultAuditNotProved, eval_time: 1455m}
+      - alertname: SharevaultAuditNotProved
+        eval_time: 1475m
+        exp_alerts:
+          - exp_labels: {severity: critical, collector: "0"}
+            exp_annotations: {summary: "The audit of collector 0 fails, or has a violation or a gap."}
+  - interval: 1m
+    input_series:
+      # Each scan makes the margin unknown.
+      - {series: 'sharevault_group_spare_margin{site="a",group="0"}', values: 0+0x27 NaN NaN 0+0x27 NaN NaN 0+0x9 1+0x9}
+    alert_rule_test:
+      - alertname: SharevaultSparesExhausted
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a has stripes without a spare; the next death may not be repaired."}
+      - {alertname: SharevaultSparesExhausted, eval_time: 72m}
   - interval: 1m
     input_series:
       - {series: 'sharevault_collector_audit_lag_seconds{collector="0"}', values: 60+0x59 60+60x90}

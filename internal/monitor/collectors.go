@@ -15,10 +15,16 @@ var collectorFamilies = []family[*logship.Status]{
 		func(s *logship.Status) float64 { return metrics.ConvertBool(s.Error == "") }},
 }
 
-// auditFamilies have no series for a collector that is unreachable, or has not completed a round.
-var auditFamilies = []family[*logship.Status]{
+// verdictFamilies have no series for a collector that is unreachable, or has neither a proof nor a failure.
+var verdictFamilies = []family[*logship.Status]{
 	{"collector_proved", "1 if the audit proves every claim.", gauge,
 		func(s *logship.Status) float64 { return metrics.ConvertBool(s.IsProved) }},
+	{"collector_round_failed", "1 if the last round of the audit ended with an error.", gauge,
+		func(s *logship.Status) float64 { return metrics.ConvertBool(s.HasFailedRound) }},
+}
+
+// auditFamilies have no series for a collector that is unreachable, or has not completed a round.
+var auditFamilies = []family[*logship.Status]{
 	{"collector_audit_lag_seconds", "Age of the time up to which the logs are audited.", gauge,
 		func(s *logship.Status) float64 { return time.Since(s.AuditedUntil).Seconds() }},
 	{"collector_affected_timestamp_seconds", "End of the last gap or violation, or 0.", gauge,
@@ -31,9 +37,13 @@ var auditFamilies = []family[*logship.Status]{
 
 func emitCollectors(samples chan<- prometheus.Metric, statuses []logship.Status) {
 	emitCollector := newEmitFunc(samples, collectorFamilies, "collector")
+	emitVerdict := newEmitFunc(samples, verdictFamilies, "collector")
 	emitAudit := newEmitFunc(samples, auditFamilies, "collector")
 	for index := range statuses {
 		emitCollector(&statuses[index], strconv.Itoa(index))
+		if !statuses[index].AuditedUntil.IsZero() || statuses[index].Failure != "" {
+			emitVerdict(&statuses[index], strconv.Itoa(index))
+		}
 		if !statuses[index].AuditedUntil.IsZero() {
 			emitAudit(&statuses[index], strconv.Itoa(index))
 		}
