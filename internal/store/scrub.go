@@ -88,14 +88,12 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 			}
 		}
 		isAuthentic, err := reader.verifyRecord(source.cipher, current)
-		if errors.Is(err, ErrUnreadable) {
-			s.markUnreadable(source, current)
-			continue
-		}
 		if err == nil && !isAuthentic {
 			err = s.deleteCorruptRecord(source, current, onCorrupt)
 		}
-		if err != nil {
+		if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrFull) {
+			s.markUnreadable(source, current)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -207,3 +207,19 @@ func TestCorruptionThatCompactionFindsIsReportedWithoutAScrub(t *testing.T) {
 		require.False(t, f.Has(bulkTable, makeID(0)))
 	})
 }
+
+func TestFullDiskDoesNotEndAScrub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newReadFaultFixture(t, bulkTable, true)
+		f.openStore()
+		f.disk.FlipBit(f.logPath, headerSize)
+		f.disk.FlipBit(f.logPath, faultPageSize+headerSize)
+		f.disk.SetFull(true)
+		require.NoError(t, f.Put(0, makeID(0), nil)) // Its commit finds the disk full.
+		time.Sleep(time.Minute)
+		require.Empty(t, scrubStore(t, f.Store))
+		require.False(t, f.HasIntact(bulkTable, makeID(recordCountInPage)))
+		f.disk.SetFull(false)
+		require.Equal(t, map[store.Condition]int{store.ConditionDeleted: 2}, f.checkSuspectsFor(time.Second))
+	})
+}
