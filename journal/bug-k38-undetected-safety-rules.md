@@ -17,4 +17,6 @@
 
 **The simulation** allowed one group at a time to lose more than 3 disks. It now allows two while every proposal is decided, and the seeds from 900,000 restore two sites behind a partition.
 
+The seeds moved with these changes. The mutation "lost group: count it as a donor", formerly caught at seed 2000024, then survived a search of 6 minutes. `catchup.TestRemovedGroupIsNoDonorOfAnInheritance` catches it. The new mutation "rollback: count a restarted group as current" was caught at seed 900010.
+
 **Cost.** `restart.pml` took 110 CPU-s instead of 77, on a shared machine.

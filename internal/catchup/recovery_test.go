@@ -254,3 +254,16 @@ func TestDonorLivesAreConfirmedAfterThePullsFromAllGroups(t *testing.T) {
 		require.ErrorContains(t, attempt(service), "too few members", name)
 	}
 }
+
+func TestRemovedGroupIsNoDonorOfAnInheritance(t *testing.T) {
+	c := newTestCluster(t)
+	c.removeGroup(2)
+	service, clusterMap := c.services[placement.NodeID{}], c.liveMap.Get().CreateSuccessor()
+	clusterMap.StartMove(0, slices.Index(clusterMap.Ranges[0][:], 0), 0)
+	for _, node := range listGroupNodes(0) {
+		c.services[node].Replica.MarkInherited(clusterMap.Version)
+	}
+	require.NoError(t, service.pullPreviousPrimaries(t.Context(), service.GetView(), clusterMap, service.allRanges))
+	c.stopNodes(listGroupNodes(1))
+	require.ErrorContains(t, service.pullPreviousPrimaries(t.Context(), service.GetView(), clusterMap, service.allRanges), "too few members")
+}
