@@ -33,7 +33,7 @@ var ErrReplaced = errors.New("node is replaced")
 // openRevocationLists must precede the creation of the pool, which reports to them.
 func (n *node) openRevocationLists(credentials *identity.Credentials, dataDirectory string) (err error) {
 	n.revocations = revocation.NewList(revocation.Options{
-		Map: n.clusterMap, Credentials: credentials, File: filepath.Join(dataDirectory, revocationFileName), OnRevocation: n.applyRevocation,
+		Credentials: credentials, File: filepath.Join(dataDirectory, revocationFileName), OnRevocation: n.applyRevocation,
 	})
 	n.denylist, err = revocation.OpenDenylist(credentials, filepath.Join(dataDirectory, revocation.DenylistFileName))
 	return err

@@ -99,7 +99,7 @@ func NewMember(d Dependencies) (*Member, error) {
 	n := newNode(d.Map, d.Self, d.Logger, d.Runtime, 1)
 	n.ctx, n.stop, n.hooks, n.random, n.verifier = context.Background(), d.OnFatal, d.Hooks, d.Random, d.Verifier
 	n.caller, n.storage, n.epochs, n.maps, n.receipts = d.Caller, d.Storage, d.Epochs, d.Maps, discardedReceipts{}
-	n.revocations = revocation.NewList(revocation.Options{Map: d.Map})
+	n.revocations = revocation.NewList(revocation.Options{})
 	if err := n.openReplica(); err != nil {
 		return nil, err
 	}

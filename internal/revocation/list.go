@@ -26,6 +26,7 @@ import (
 
 // Options are the dependencies of a [List].
 type Options struct {
+	// Map is ignored: the list keeps the evidence of every group.
 	Map         *placement.LiveMap
 	Credentials *identity.Credentials
 	// File holds the evidence as PEM certificates. Several processes may share it.
@@ -123,7 +124,7 @@ func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
 		}
 		// A peer that is not a node has incarnation 0.
 		peer, err := identity.ParsePeer(certificate)
-		if err != nil || peer.Incarnation <= max(entries[peer.Node].incarnation, 1) || !l.options.Map.HasGroup(peer.Node.Group) {
+		if err != nil || peer.Incarnation <= max(entries[peer.Node].incarnation, 1) {
 			continue
 		}
 		if _, err := identity.VerifyIssuer(l.options.Credentials.GetAuthorities(), certificate); err != nil {

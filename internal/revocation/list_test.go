@@ -47,7 +47,7 @@ func (f *fixture) openList() *List {
 	credentials, err := f.authority.Issue(identity.Peer{Role: identity.RoleClient})
 	f.checkError(err)
 	list := NewList(Options{
-		Map: placement.NewLiveMap(&placement.Map{Groups: make([]placement.Group, 1)}), Credentials: credentials, File: f.file,
+		Credentials: credentials, File: f.file,
 		OnRevocation: func(identity.Peer, *x509.Certificate) {},
 	})
 	f.checkError(list.LoadFile())
