@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,6 +37,8 @@ type Continuous struct {
 	previewDirectory string
 	lock             *os.File
 	database         *pebble.DB
+	// corruptFile is set once a read or a compaction has found a corrupt block. No round starts after that.
+	corruptFile atomic.Pointer[string]
 	// cursors lets a round continue inside a segment without reading its start again.
 	cursors map[msglog.ChainID]*msglog.Cursor
 	// noticedAt is described at [round.isPersistent].
@@ -65,7 +68,7 @@ func (c *Continuous) openFiles(isPreview bool) (err error) {
 			return err
 		}
 		if err = createPreviewLock(c.directory); err == nil {
-			c.database, err = openDatabase(filepath.Join(c.directory, databaseDirectory), false)
+			c.database, err = c.openDatabase(filepath.Join(c.directory, databaseDirectory), false)
 		}
 		return err
 	}
@@ -81,7 +84,7 @@ func (c *Continuous) openFiles(isPreview bool) (err error) {
 	}
 	target := filepath.Join(c.previewDirectory, databaseDirectory)
 	if err = copySnapshot(c.directory, target); err == nil {
-		c.database, err = openDatabase(target, true)
+		c.database, err = c.openDatabase(target, true)
 	}
 	return err
 }

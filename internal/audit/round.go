@@ -83,6 +83,9 @@ func (r *round) isPersistent(key any) bool {
 
 // startRound returns an auditor with the saved state. A failed round therefore leaves no trace.
 func (c *Continuous) startRound(options Options) (*auditor, error) {
+	if file := c.corruptFile.Load(); file != nil {
+		return nil, fmt.Errorf("%s has a corrupt block; replace the state", *file)
+	}
 	a, err := newAuditor(options)
 	if err != nil {
 		return nil, err

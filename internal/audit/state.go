@@ -61,15 +61,15 @@ func delayRetry(err error) {
 
 // openDatabase returns a database whose batches are atomic, and durable after the next flush.
 // The message logs stand in for its write-ahead log.
-func openDatabase(directory string, isPreview bool) (*pebble.DB, error) {
+func (c *Continuous) openDatabase(directory string, isPreview bool) (*pebble.DB, error) {
 	options := &pebble.Options{
 		DisableWAL: true, Logger: databaseLogger{}, FS: privateFS{vfs.Default},
 		FormatMajorVersion: pebble.FormatColumnarBlocks, CacheSize: blockCacheSize, MemTableSize: memtableSize,
 		MaxManifestFileSize: maxManifestSize, L0CompactionThreshold: 2, LBaseMaxBytes: 16 * tableSize,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
 		EventListener: &pebble.EventListener{
-			// A failed read returns the error. The default would end the process.
-			DataCorruption:  func(pebble.DataCorruptionInfo) {},
+			// The default would end the process.
+			DataCorruption:  func(information pebble.DataCorruptionInfo) { c.corruptFile.Store(&information.Path) },
 			BackgroundError: delayRetry,
 		},
 	}
