@@ -61,14 +61,30 @@ func findPathsInFirstBucket(service *Service, count int) (paths []string) {
 	return paths
 }
 
-// pullAllRecords requires equal digests after a pull from donor, which also stands for its witnesses.
+// pullAllRecords requires equal digests after a pull from donor.
 func pullAllRecords(t *testing.T, requester, donor *Service) (recordCount, pageCount int) {
+	t.Helper()
+	recordCount, pageCount = pullRecordsFrom(t, requester, donor)
+	require.Equal(t, donor.Replica.GetBucketDigests(0, replica.ScopeAll),
+		requester.Replica.GetBucketDigests(0, replica.ScopeAll))
+	return recordCount, pageCount
+}
+
+// pullRecordsFrom pulls from donor, which also stands for its witnesses.
+func pullRecordsFrom(t *testing.T, requester, donor *Service) (recordCount, pageCount int) {
+	t.Helper()
+	return pullRecordsWithHook(t, requester, donor, func() {})
+}
+
+// pullRecordsWithHook calls onCompared after donor has computed its digests, and before requester receives them.
+func pullRecordsWithHook(t *testing.T, requester, donor *Service, onCompared func()) (recordCount, pageCount int) {
 	t.Helper()
 	requester.Call = func(ctx context.Context, _ placement.NodeID, request protocol.Request, reply codec.Message) (err error) {
 		var answer codec.Message
 		switch request := request.(type) {
 		case *CompareRequest:
 			answer, err = donor.HandleCompare(ctx, placement.NodeID{}, request)
+			onCompared()
 		case *ConfirmRequest:
 			answer, err = donor.HandleConfirm(request)
 		case *FetchRequest:
@@ -80,7 +96,6 @@ func pullAllRecords(t *testing.T, requester, donor *Service) (recordCount, pageC
 	}
 	_, err := requester.pullRecords(t.Context(), placement.NodeID{}, requester.allRanges, replica.ScopeAll, func(DonorStatus) bool { return true })
 	require.NoError(t, err)
-	require.Equal(t, donor.Replica.GetBucketDigests(0, replica.ScopeAll), requester.Replica.GetBucketDigests(0, replica.ScopeAll))
 	return recordCount, pageCount
 }
 

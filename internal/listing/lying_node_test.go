@@ -12,6 +12,7 @@ import (
 
 	"sharevault/internal/access"
 	"sharevault/internal/codec"
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -65,4 +66,29 @@ func TestListingSurvivesOneLyingNodeInEachGroup(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Members 0 to 2 of each group have missed the write, and member 3 denies it.
+func TestLiarAndUninformedMembersCannotHideAPath(t *testing.T) {
+	const path = "path"
+	c := newTestCluster(t, placement.StripeCount, placement.StripeCount)
+	committed := register.Proposal{
+		Ballot: register.Ballot{Time: 1},
+		State:  register.State{Value: register.Value{Version: 1}},
+	}
+	for node := range c.clusterMap.AllNodes() {
+		if node.Member >= placement.AcceptMemberCount {
+			c.setRecord(node, register.Record{Path: path, Committed: committed})
+		}
+	}
+	c.hasSecret[path] = true
+	c.startNodes()
+	// Each listing starts at a random member.
+	isHidden := false
+	for count := 0; count < 1000 && !isHidden; count++ {
+		names, err := c.listAll(t.Context(), Scope{IsRecursive: true}, "", 10)
+		require.NoError(t, err)
+		isHidden = len(names) == 0
+	}
+	knownbugtest.ExpectSymptom(t, "liar-hides-a-listed-path", isHidden, "a listing omits %q", path)
 }

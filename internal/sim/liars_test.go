@@ -29,7 +29,7 @@ func TestLyingNodes(t *testing.T) {
 }
 
 // A liar keeps an honest replica, and falsifies its messages throughout the run. It never denies
-// a vote that only it may hold, which docs/threat-model.md states as the remaining bound.
+// a vote, because random partitions exceed the bound for that in docs/threat-model.md; see denial_test.go.
 
 func (w *world) selectLiars() {
 	for group := 0; group < len(w.clusterMap.Groups) && w.seed >= firstLiarSeed; group++ {
@@ -69,6 +69,9 @@ func (w *world) forgeProposal(path *pathRecord, floor register.Ballot, ceiling r
 
 // falsifyReply returns the reply that the target of x sends in place of honest.
 func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
+	if reply, isRead := honest.(*register.ReadReply); isRead && w.deniers.containsHost(getHost(x.target)) {
+		return &register.ReadReply{Voter: reply.Voter, Role: reply.Role, IsReady: reply.IsReady}
+	}
 	if !w.liars.containsHost(getHost(x.target)) || w.drawEvent(0.3) {
 		return honest
 	}

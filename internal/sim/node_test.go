@@ -265,7 +265,7 @@ func (n *node) handleResult(x *exchange, body []byte, isSuccess bool) {
 	reply := newReply(x.messageType)
 	_, isVote := reply.(*register.Vote)
 	w.countDegradedShares(x, body)
-	if isFaulty := w.corruptingMachine == n.machine || w.liars.containsHost(n.host); reply != nil && (isFaulty || isVote) {
+	if isFaulty := w.corruptingMachine == n.machine || (w.liars | w.deniers).containsHost(n.host); reply != nil && (isFaulty || isVote) {
 		decodeMessage(body, reply)
 		if read, isRead := reply.(*register.ReadReply); isRead && w.corruptingMachine == n.machine {
 			for _, share := range read.Shares {

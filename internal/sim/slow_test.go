@@ -60,6 +60,25 @@ func (c *client) measureSlowestOperation(t *testing.T, kind history.Kind, count 
 	return longest
 }
 
+// startQuietWorld starts a cluster without faults, and returns the layout of its first path. The first
+// client host is in the site of stripe 0, and later stripes are farther. The scenario of seed must
+// select 5 sites, so that a stripe can avoid one.
+func startQuietWorld(seed uint64) (*world, *placement.Layout) {
+	w := newWorld(runOptions{seed: seed})
+	w.stopRandomFaults()
+	w.syncTime, w.congestion, w.contentionHintRate, w.clockRate = time.Millisecond, 0, 0, 1
+	w.latencies = [maxSiteCount][maxSiteCount]time.Duration{}
+	layout := w.clusterMap.GetLayout(w.paths[0].key)
+	for distance, group := range append(layout.Primaries[:], w.clusterMap.ListHandoffGroups(layout.Key)...) {
+		latency := time.Duration(1+distance) * time.Millisecond
+		w.latencies[layout.Primaries[0]][group], w.latencies[group][layout.Primaries[0]] = latency, latency
+	}
+	w.sites[len(w.machines)] = int(layout.Primaries[0])
+	w.startCluster()
+	w.runFor(2 * time.Second)
+	return w, &layout
+}
+
 func TestOperationsStopWaitingForSlowNodes(t *testing.T) {
 	t.Parallel()
 	// The delay is below every timeout, so only the selection by reply times can avoid it.
@@ -73,20 +92,9 @@ func TestOperationsStopWaitingForSlowNodes(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The scenario of the seed selects 5 sites, so that a stripe can avoid one.
-			w := newWorld(runOptions{seed: firstMoveSeed})
+			w, layout := startQuietWorld(firstMoveSeed)
 			defer w.stopTasks()
-			w.stopRandomFaults()
-			w.syncTime, w.congestion, w.contentionHintRate, w.clockRate = time.Millisecond, 0, 0, 1
-			w.latencies = [maxSiteCount][maxSiteCount]time.Duration{}
-			layout, host := w.clusterMap.GetLayout(w.paths[0].key), hostIndex(len(w.machines))
-			for distance, group := range append(layout.Primaries[:], w.clusterMap.ListHandoffGroups(layout.Key)...) {
-				latency := time.Duration(1+distance) * time.Millisecond
-				w.latencies[layout.Primaries[0]][group], w.latencies[group][layout.Primaries[0]] = latency, latency
-			}
-			w.sites[host] = int(layout.Primaries[0])
-			w.startCluster()
-			w.runFor(2 * time.Second)
+			host := hostIndex(len(w.machines))
 			c := &client{endpoint: w.newClientEndpoint(host)}
 			c.measureSlowestOperation(t, history.Put, 5)
 			c.measureSlowestOperation(t, history.Get, 5)
@@ -95,7 +103,7 @@ func TestOperationsStopWaitingForSlowNodes(t *testing.T) {
 			for _, kind := range kinds {
 				quiet[kind] = c.measureSlowestOperation(t, kind, 10)
 			}
-			inject(w, &layout)
+			inject(w, layout)
 			for _, kind := range kinds {
 				first := c.measureSlowestOperation(t, kind, 10)
 				later := c.measureSlowestOperation(t, kind, 10)

@@ -99,9 +99,11 @@ type world struct {
 	clients    []*endpoint
 	endpoints  []*endpoint
 	liars      hostSet
-	paths      []*pathRecord
-	epochs     epochSource
-	checker    checker
+	// deniers vote honestly, and answer each read with an empty record.
+	deniers hostSet
+	paths   []*pathRecord
+	epochs  epochSource
+	checker checker
 
 	clockOffsets         [maxHostCount]time.Duration
 	highestTimestamp     register.Timestamp

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/history"
+	"sharevault/internal/knownbugtest"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/replica"
+)
+
+func getHostsAt(layout *placement.Layout, stripe int, positions ...int) (hosts hostSet) {
+	for _, position := range positions {
+		hosts |= 1 << getHost(layout.GetNode(stripe, position))
+	}
+	return hosts
+}
+
+// runUntilReturn performs one operation on the first path, and returns its record.
+func (c *client) runUntilReturn(kind history.Kind) *history.Operation {
+	path, isDone := c.world.paths[0], false
+	c.runRequest(path, kind, defaultTimeout, func(history.Outcome) { isDone = true })
+	c.world.runUntil(2*defaultTimeout, func() bool { return isDone })
+	return path.operations[len(path.operations)-1]
+}
+
+// In each group, one member denies the write, and 3 others receive the writer's messages late. The
+// remaining 6 answer the reader late. No link is cut.
+func TestLiarsAndLateMembersCannotHideAWrite(t *testing.T) {
+	t.Parallel()
+	isHidden := false
+	for seed := uint64(firstMoveSeed); seed < firstMoveSeed+40; seed++ {
+		w, layout := startQuietWorld(seed)
+		writerHost := hostIndex(len(w.machines))
+		readerHost := writerHost + 1
+		w.sites[readerHost] = w.sites[writerHost]
+		for stripe := range placement.StripeCount {
+			// The 4 positions are those of shares, of homes, or any.
+			positionCount := []int{placement.SharesPerStripe, placement.SlotsPerStripe, placement.GroupSize}[seed%3]
+			positions := w.random.Perm(positionCount)[:4]
+			w.deniers |= getHostsAt(layout, stripe, positions[0])
+			if stripe >= 2 && w.drawEvent(0.8) {
+				positions = positions[:1]
+			}
+			members := getHosts(layout.Primaries[stripe], placement.AllMembers)
+			informed := members &^ getHostsAt(layout, stripe, positions...)
+			w.addLinkFaults(time.Hour,
+				&linkFault{
+					senders: 1 << writerHost, receivers: getHostsAt(layout, stripe, positions[1:]...),
+					delay: 900*time.Millisecond - w.drawDuration(300*time.Millisecond),
+				},
+				&linkFault{senders: informed, receivers: 1 << readerHost, delay: w.drawDuration(900 * time.Millisecond)})
+		}
+		write := (&client{endpoint: w.newClientEndpoint(writerHost)}).runUntilReturn(history.Put)
+		isHidden = isWriteHidden(t, &client{endpoint: w.newClientEndpoint(readerHost)}, write) || isHidden
+	}
+	knownbugtest.ExpectSymptom(t, "k28-liars-hide-a-write", isHidden, "a read misses an acknowledged write")
+}
+
+// A strict write quorum needs one of the 3 homes only if a second group lacks 3 homes too.
+func TestWriteWaitsOnlyForLateHomesThatItNeeds(t *testing.T) {
+	t.Parallel()
+	const lateDelay, silentDelay = 600 * time.Millisecond, time.Minute
+	for name, test := range map[string]struct {
+		stripeCount int
+		// delay is 0 for homes that are cut off.
+		delay, maxDuration time.Duration
+	}{
+		"late in one group":      {1, lateDelay, 50 * time.Millisecond},
+		"cut off in two groups":  {2, 0, 50 * time.Millisecond},
+		"cut off in every group": {4, 0, 50 * time.Millisecond},
+		"silent in two groups":   {2, silentDelay, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, layout := startQuietWorld(firstMoveSeed)
+			defer w.stopTasks()
+			host := hostIndex(len(w.machines))
+			for stripe := range test.stripeCount {
+				homes := getHostsAt(layout, stripe, 3, 4, 5)
+				w.addLinkFaults(time.Hour, &linkFault{senders: 1 << host, receivers: homes, delay: test.delay})
+			}
+			w.runFor(time.Second)
+			c := &client{endpoint: w.newClientEndpoint(host)}
+			c.measureSlowestOperation(t, history.Put, 10)
+			require.LessOrEqual(t, c.measureSlowestOperation(t, history.Put, 10), test.maxDuration)
+			require.NoError(t, w.checker.violation)
+		})
+	}
+}
+
+// A competing writer's promises make 3 homes in each of two groups reject a write, and are withdrawn
+// after its acknowledgement. No message is late.
+func TestLiarsAndWithdrawnPromisesCannotHideAWrite(t *testing.T) {
+	t.Parallel()
+	isHidden := false
+	for seed := uint64(firstMoveSeed); seed < firstMoveSeed+20; seed++ {
+		w, layout := startQuietWorld(seed)
+		c := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
+		prepare := register.PrepareRequest{Path: w.paths[0].name}
+		prepare.Ballot.Time = register.Timestamp((startOfTime + w.now + time.Hour).Microseconds())
+		var replicas []*replica.Replica
+		for stripe := range placement.AcceptGroupCount {
+			w.deniers |= getHostsAt(layout, stripe, 0)
+			for position := 1; position < placement.SharesPerStripe; position++ {
+				home := w.getMachine(layout.GetNode(stripe, position)).life.replica
+				home.HandlePrepare(&prepare, func(vote *register.Vote) { require.True(t, vote.IsGranted) })
+				replicas = append(replicas, home)
+			}
+		}
+		write := c.runUntilReturn(history.Put)
+		w.runFor(5 * time.Millisecond) // All calls of the write arrive.
+		for _, home := range replicas {
+			require.NoError(t, home.HandleWithdraw(&register.WithdrawNotice{Path: prepare.Path, Ballot: prepare.Ballot}))
+		}
+		isHidden = isWriteHidden(t, c, write) || isHidden
+	}
+	knownbugtest.ExpectSymptom(t, "k28-liars-hide-a-write", isHidden, "a read misses an acknowledged write")
+}
+
+// The second group is absent and the third lacks 3 homes, so no strict write quorum exists. One of
+// those homes may be a liar, and the third group then hides nothing. The first must not either.
+func TestWriteWithoutAStrictQuorumWaitsForLateHomes(t *testing.T) {
+	t.Parallel()
+	w, layout := startQuietWorld(firstMoveSeed)
+	writerHost := hostIndex(len(w.machines))
+	w.sites[writerHost+1], w.deniers = w.sites[writerHost], getHostsAt(layout, 0, 0)
+	cutOffHosts := getHosts(layout.Primaries[1], placement.AllMembers) | getHostsAt(layout, 2, 4, 5, 6)
+	w.addLinkFaults(time.Hour,
+		&linkFault{senders: 1 << writerHost, receivers: getHostsAt(layout, 0, 1, 2, 3), delay: 900 * time.Millisecond},
+		&linkFault{senders: 1 << writerHost, receivers: cutOffHosts})
+	w.runFor(time.Second)
+	write := (&client{endpoint: w.newClientEndpoint(writerHost)}).runUntilReturn(history.Put)
+	isHidden := isWriteHidden(t, &client{endpoint: w.newClientEndpoint(writerHost + 1)}, write)
+	knownbugtest.ExpectSymptom(t, "k28-liars-hide-a-write", isHidden, "a read misses an acknowledged write")
+}
+
+// The writer reaches neither 3 homes of the first group nor the second group. The reader reaches only
+// those nodes and the liar, so it ends with an ordinary quorum.
+func TestLiarHidesAWriteInAPartition(t *testing.T) {
+	t.Parallel()
+	w, layout := startQuietWorld(firstMoveSeed)
+	writerHost := hostIndex(len(w.machines))
+	readerHost := writerHost + 1
+	w.sites[readerHost], w.deniers = w.sites[writerHost], getHostsAt(layout, 0, 0)
+	minority := getHostsAt(layout, 0, 1, 2, 3) | getHosts(layout.Primaries[1], placement.AllMembers) | 1<<readerHost
+	majority := ^minority &^ w.deniers
+	w.addLinkFaults(time.Hour, &linkFault{senders: minority, receivers: majority}, &linkFault{senders: majority, receivers: minority})
+	w.runFor(10 * time.Second)
+	write := (&client{endpoint: w.newClientEndpoint(writerHost)}).runUntilReturn(history.Put)
+	isHidden := isWriteHidden(t, &client{endpoint: w.newClientEndpoint(readerHost)}, write)
+	knownbugtest.ExpectSymptom(t, "k28-liar-in-a-partition", isHidden, "the read misses %v", write)
+}
+
+// isWriteHidden reports whether reader answers without the value of write. It then stops the world.
+func isWriteHidden(t *testing.T, reader *client, write *history.Operation) bool {
+	t.Helper()
+	w := reader.world
+	defer w.stopTasks()
+	require.Equal(t, history.Succeeded, write.Outcome, "seed %d", w.seed)
+	require.NoError(t, w.checker.violation, "seed %d", w.seed)
+	read := reader.runUntilReturn(history.Get)
+	require.Equal(t, history.Succeeded, read.Outcome, "seed %d: %v", w.seed, read)
+	if read.Value == write.Value {
+		require.NoError(t, w.checker.violation, "seed %d", w.seed)
+	}
+	return read.Value != write.Value
+}

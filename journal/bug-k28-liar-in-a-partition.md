@@ -1,0 +1,7 @@
+# A liar hides a write in a partition
+
+**Found.** A model reviewer found it by reading the code; see [lying-nodes.md](lying-nodes.md). The simulation shows it.
+
+**Cause.** The writer reaches neither 3 members of one group nor a second group, and the reader reaches only those and the liar. Their replies equal those of 8 surviving share holders after the loss of all other nodes, which the brief requires to be readable. No rule of the reader can tell the cases apart. A write quorum of 8 members would, but it allows no write with 3 dead members in a group and one site down.
+
+**Open.** Expected to fail: `sim.TestLiarHidesAWriteInAPartition`.

@@ -1,0 +1,7 @@
+# A revoked or expired key works through a liar
+
+**Found.** A model reviewer found it by reading the code; see [lying-nodes.md](lying-nodes.md). The test shows a worker that runs the delete of an expired signer.
+
+**Cause.** A worker checks neither expiry nor revocation of a relayed command. A proposer also adopts any signed proposal of one node, because an unresolved proposal outlives its certificate.
+
+**Open.** Expected to fail: `delegation.TestWorkerRunsACommandOfAnExpiredSigner`.
