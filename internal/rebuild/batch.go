@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"slices"
 	"time"
 
 	"sharevault/internal/identity"
@@ -16,6 +17,8 @@ import (
 type batch struct {
 	order     Order
 	byteCount int
+	// soleSurvivorTasks holds the indexes of the tasks of order whose digests only one member reports.
+	soleSurvivorTasks []int
 }
 
 func (b *batch) getHome(task *Task, slot sharing.Slot) placement.NodeID {
@@ -103,19 +106,20 @@ func (b *batch) countOutcomes(taskIndex int, replies map[placement.NodeID]*Resul
 	return count
 }
 
-// collectDigests returns the digests to store with the items of a task: those of
-// the survivors, or else those that all 7 homes computed, or else nil.
+// collectDigests returns the digests to store with the items of a task: those on which two
+// survivors agree, or else those that the home of each slot has computed or holds, or else nil.
 func (b *batch) collectDigests(taskIndex int, sums map[placement.NodeID]*Results) *sharing.StripeDigests {
-	if digests := b.order.Tasks[taskIndex].Digests; digests != nil {
-		return digests
+	task := &b.order.Tasks[taskIndex]
+	isWitnessed := task.Digests != nil && !slices.Contains(b.soleSurvivorTasks, taskIndex)
+	if !isWitnessed && b.countOutcomes(taskIndex, sums, OutcomeVerified) < task.Slots.Count() {
+		return nil
+	}
+	if task.Digests != nil {
+		return task.Digests
 	}
 	digests := new(sharing.StripeDigests)
 	for slot := range sharing.AllSlots.All() {
-		result := b.getResult(taskIndex, slot, sums)
-		if result.Outcome != OutcomeVerified {
-			return nil
-		}
-		digests[slot] = result.Digest
+		digests[slot] = b.getResult(taskIndex, slot, sums).Digest
 	}
 	return digests
 }

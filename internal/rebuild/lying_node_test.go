@@ -36,3 +36,23 @@ func TestLyingNodeCannotHideALostStripe(t *testing.T) {
 		})
 	}
 }
+
+// getStoredSlots fails the test if a home stores a false digest.
+func TestSoleSurvivorCannotPlantFalseDigests(t *testing.T) {
+	c := newMemoryCluster(t)
+	for _, survivor := range []sharing.Slot{0, placement.SlotsPerStripe - 1} {
+		for falsified := range sharing.AllSlots.Remove(survivor).All() {
+			w := c.writeSecret("path", 1)
+			c.removeItems(w, 0, sharing.AllSlots)
+			item, liar := w.getItem(0, int(survivor)), c.replicas[w.layout.GetNode(0, int(survivor))]
+			item.Digests[falsified][0]++
+			require.NoError(t, liar.AddRebuiltItem(item))
+			require.Equal(t, map[Reason]int{ReasonMismatch: 1}, c.runPass(defaultOptions).IncompleteStripeCounts)
+
+			clear(liar.items) // The liar is replaced.
+			require.Zero(t, c.getStoredSlots(w, 0), "slot %d reports a false digest of slot %d", survivor, falsified)
+			c.runPass(defaultOptions)
+			require.Equal(t, sharing.AllSlots, c.getStoredSlots(w, 0))
+		}
+	}
+}

@@ -101,6 +101,9 @@ func (p *pass) addTasks(ctx context.Context, tasks []*plannedTask) {
 			b = &batch{order: Order{TargetGroup: task.group, AllowsUnverified: p.AllowsUnverified}}
 			p.pending[task.group] = b
 		}
+		if task.hasSoleSurvivor {
+			b.soleSurvivorTasks = append(b.soleSurvivorTasks, len(b.order.Tasks))
+		}
 		b.order.Tasks, b.byteCount = append(b.order.Tasks, task.Task), b.byteCount+task.byteCount
 	}
 }

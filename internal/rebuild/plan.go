@@ -175,6 +175,9 @@ type plannedTask struct {
 	Task
 	group     placement.GroupID
 	byteCount int
+	// hasSoleSurvivor is true if only one member reports the digests. No target may then store its
+	// item unless all have verified theirs.
+	hasSoleSurvivor bool
 }
 
 // planner turns the descriptions of one key into tasks.
@@ -214,7 +217,9 @@ func (p planner) planStripe(stripe uint8) stripePlan {
 func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason) {
 	task := &plannedTask{group: view.group, Task: Task{WriteName: p.getWriteName(), Stripe: stripe}}
 	var homes sharing.SlotSet
-	hasRecords, hasEqualDigests := true, true
+	// holders holds the slots of the homes that report an item.
+	var holders sharing.SlotSet
+	survivorCount, hasRecords, hasEqualDigests := 0, true, true
 	for position, entry := range view.entries {
 		if entry == nil {
 			continue
@@ -225,7 +230,8 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 		}
 		if entry.Item != nil {
 			hasEqualDigests = hasEqualDigests && (task.Digests == nil || *task.Digests == entry.Item.Digests)
-			task.Digests = &entry.Item.Digests
+			task.Digests, survivorCount = &entry.Item.Digests, survivorCount+1
+			holders |= homes & sharing.SlotSet(1<<position)
 		}
 	}
 	switch {
@@ -239,11 +245,12 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 		return nil, ReasonLocalRepair
 	case !mayRebuild(p.clusterMap, p.key, &p.latest.Value.Locations, stripe):
 		return nil, ReasonMisplaced
-	case task.Digests != nil:
+	case survivorCount >= register.WitnessCount:
 		task.Slots = chooseSlots(stripe, view.stored, homes)
 	case homes == sharing.AllSlots:
-		// Only the home of a slot may see its item, so only it can compute the digest.
-		task.Slots = sharing.AllSlots
+		// Only the home of a slot may see its item, so only it can compute the digest, or check the
+		// one that a sole survivor reports.
+		task.Slots, task.hasSoleSurvivor = sharing.AllSlots&^holders, survivorCount == 1
 	}
 	if task.Slots == 0 {
 		return nil, ReasonHomeDown

@@ -44,8 +44,13 @@ func TestEveryLossPatternBecomesDecodableWithFewestItems(t *testing.T) {
 		if !sharing.IsDecodable(int(stripe), stored) {
 			t.Errorf("loss %07b: slots %07b are not decodable", lost, stored)
 		}
+		// Without two survivors, only the home of each slot can confirm its digest.
+		isWitnessed := (sharing.AllSlots &^ lost).Count() >= register.WitnessCount
+		if !isWitnessed && stored != sharing.AllSlots {
+			t.Errorf("loss %07b: slots are %07b, expected all", lost, stored)
+		}
 		for slot := range (stored & lost).All() {
-			if lost != sharing.AllSlots && sharing.IsDecodable(int(stripe), stored.Remove(slot)) {
+			if isWitnessed && sharing.IsDecodable(int(stripe), stored.Remove(slot)) {
 				t.Errorf("loss %07b: slot %d was rebuilt although local repair can restore it", lost, slot)
 			}
 		}
@@ -208,8 +213,8 @@ func TestPassResumesAfterPartialStore(t *testing.T) {
 	}
 	checkReasons(t, c.runPass(defaultOptions), map[Reason]int{ReasonInterrupted: 1})
 	c.intercept = nil
-	if report := c.runPass(defaultOptions); report.RebuiltItemCount != 3 || !sharing.IsDecodable(0, c.getStoredSlots(w, 0)) {
-		t.Fatalf("report = %+v, expected 3 more items", report)
+	if report := c.runPass(defaultOptions); report.RebuiltItemCount != 6 || c.getStoredSlots(w, 0) != sharing.AllSlots {
+		t.Fatalf("report = %+v, expected 6 more items", report)
 	}
 }
 
