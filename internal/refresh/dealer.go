@@ -45,6 +45,9 @@ type Target struct {
 	Path string
 	// WriteID, unless it is zero, restricts the refresh to that write.
 	WriteID sharing.WriteID
+	// DealtBefore extends the refresh to any other write whose items are older. WriteID may come
+	// from a stale node, and its successor may be due too.
+	DealtBefore register.Timestamp
 	// RequiresHomes defers the refresh while an item is on a spare or in a handoff group.
 	// The new item would be there too, so the new write would have a history again.
 	RequiresHomes bool
@@ -90,10 +93,13 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 		return "", err
 	}
 	value := &s.latest.Value
-	switch isSuperseded := target.WriteID != (sharing.WriteID{}) && !value.IsCurrent(target.WriteID); {
+	isDue := value.HasSecret() && getDealTime(value) < target.DealtBefore
+	switch isSuperseded := target.WriteID != (sharing.WriteID{}) && !value.IsCurrent(target.WriteID) && !isDue; {
 	case !s.isFresh && (isSuperseded || !value.HasSecret()):
 		// Any other stale value ends in a conflict.
 		return "", fmt.Errorf("%w: no read quorum votes under cluster map version %d", errRetry, d.Map.Version)
+	case isSuperseded && !s.latest.IsCommitted && s.committedDealTime < target.DealtBefore:
+		return "", fmt.Errorf("%w: the successor of the write is not known to be chosen", errRetry)
 	case isSuperseded:
 		return OutcomeSuperseded, nil
 	case !value.HasSecret():

@@ -35,7 +35,7 @@ func TestGroupNamedForAllStripesReceivesNoDelta(t *testing.T) {
 				return nil
 			}
 			// The zero locations name group 0 for each stripe, and its homes claim each in turn.
-			*located = LocateReply{IsReady: true, IsCommitted: true, Ballot: register.Ballot{Time: 1}, Value: register.Value{Version: 1, WriteID: sharing.WriteID{1}}}
+			*located = LocateReply{IsReady: true, IsActive: true, IsCommitted: true, Ballot: register.Ballot{Time: 1}, Value: register.Value{Version: 1, WriteID: sharing.WriteID{1}}}
 			if position := positions.FindPosition(node.Member); node.Group == 0 && position < placement.SlotsPerStripe {
 				located.ItemSize, located.Stripe, located.Slot = uint32(sharing.GetItemSize(100)), replyCounts[node]%placement.StripeCount, sharing.Slot(position)
 				replyCounts[node]++

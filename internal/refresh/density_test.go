@@ -30,7 +30,7 @@ func TestListAtTheDensityOf400MillionSecrets(t *testing.T) {
 			return replicatest.CreateRecord(fmt.Sprintf("%0512d", index), key, clusterMap.Ranges[0])
 		})}
 	// The node is the only member that answers, so it reports every key.
-	request := &ListRequest{DealtBefore: 2, DiskTimes: [placement.GroupSize]register.Timestamp{1}}
+	request := &ListRequest{DealtBefore: 2, Members: placement.MemberSet(0).Add(self.Member)}
 	paths := map[string]bool{}
 	require.NoError(t, keyscan.ScanPages(keyscan.SelectAll(), func(span keyscan.Span) (keyscan.Position, error) {
 		request.Span = span

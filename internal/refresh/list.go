@@ -1,8 +1,10 @@
 package refresh
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"sharevault/internal/access"
@@ -70,9 +72,14 @@ type ListRequest struct {
 	Span keyscan.Span
 	// DealtBefore selects the writes that have [ReasonAge].
 	DealtBefore register.Timestamp
-	// DiskTimes holds the DiskCreatedAt of each member that the dealer asks, and zero for the others.
-	DiskTimes [placement.GroupSize]register.Timestamp
+	// Members holds the members of the node's group that the dealer asks.
+	Members placement.MemberSet
+	// DiskTimes is indexed by group.
+	DiskTimes []GroupDiskTimes
 }
+
+// GroupDiskTimes holds the DiskCreatedAt of each member of a group, or zero if it is unknown.
+type GroupDiskTimes [placement.GroupSize]register.Timestamp
 
 // GetType implements [protocol.Request].
 func (*ListRequest) GetType() protocol.Type { return protocol.TypeRefreshList }
@@ -81,9 +88,12 @@ func (*ListRequest) GetType() protocol.Type { return protocol.TypeRefreshList }
 func (m *ListRequest) Code(c *codec.Codec) {
 	m.Span.Code(c)
 	codec.Uint(c, &m.DealtBefore)
-	for member := range m.DiskTimes {
-		codec.Uint(c, &m.DiskTimes[member])
-	}
+	codec.Index(c, &m.Members, placement.AllMembers+1)
+	codec.List(c, &m.DiskTimes, func(times *GroupDiskTimes, c *codec.Codec) {
+		for member := range times {
+			codec.Uint(c, &times[member])
+		}
+	})
 }
 
 // ListReply is one page.
@@ -96,6 +106,8 @@ type ListReply struct {
 	MapVersion uint64
 	// IsJoining is true if the node may have lacked the records of one of its key ranges.
 	IsJoining bool
+	// IsCatchingUp is true if the node can list no keys yet.
+	IsCatchingUp bool
 }
 
 // Code implements [codec.Message].
@@ -104,7 +116,7 @@ func (m *ListReply) Code(c *codec.Codec) {
 	m.Next.Code(c)
 	codec.List(c, &m.Candidates, (*Candidate).Code)
 	codec.Uint(c, &m.MapVersion)
-	c.Bool(&m.IsJoining)
+	c.Flags(&m.IsJoining, &m.IsCatchingUp)
 }
 
 type diskRecord struct{ createdAt register.Timestamp }
@@ -127,27 +139,31 @@ func LoadDiskCreationTime(storage replica.Storage, now time.Time) register.Times
 // HandleList answers request, with the candidates whose paths isVisible accepts.
 func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bool) (*ListReply, error) {
 	if !h.Replica.IsReady() {
-		return nil, errNotReady
+		return &ListReply{DiskCreatedAt: h.DiskCreatedAt, IsCatchingUp: true}, nil
 	}
 	mapVersion := h.Replica.Map.Get().Version
 	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, IsJoining: h.Replica.IsJoining()}
 	var err error
 	reply.Next, err = keyscan.VisitPage(h.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
-		positions := placement.GetPositions(key, h.Replica.Self.Group)
-		isReporter := request.getReporter(&positions) == h.Replica.Self.Member
-		if !isReporter && positions.FindPosition(h.Replica.Self.Member) < placement.SlotsPerStripe {
+		if !request.isReporter(key, h.Replica.Self) {
 			return keyscan.Cost{}, nil
 		}
 		record, err := h.Replica.GetRecord(key)
 		if err != nil {
 			return keyscan.Cost{}, err
 		}
-		candidate := h.examineRecord(request, key, &record, isReporter)
-		if candidate.Reasons == 0 || !isVisible(candidate.Path) {
-			return keyscan.Cost{ReadCount: 1}, nil
+		cost, values := keyscan.Cost{ReadCount: 1}, []*register.Value{&record.Committed.State.Value}
+		// An acknowledged write is only accepted until its commit notice arrives.
+		if latest := &record.GetLatest().State.Value; !values[0].IsCurrent(latest.WriteID) {
+			values = append(values, latest)
 		}
-		reply.Candidates = append(reply.Candidates, candidate)
-		return keyscan.Cost{ReadCount: 1, ByteCount: len(candidate.Path) + candidateOverhead}, nil
+		for _, value := range values {
+			if reasons := h.findReasons(request, key, value); reasons != 0 && isVisible(record.Path) {
+				reply.Candidates = append(reply.Candidates, Candidate{Path: record.Path, WriteID: value.WriteID, DealtAt: getDealTime(value), Reasons: reasons})
+				cost.ByteCount += len(record.Path) + candidateOverhead
+			}
+		}
+		return cost, nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("list the writes to refresh: %w", err)
@@ -157,49 +173,58 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 	return reply, nil
 }
 
-// getReporter returns the member that reports a key for its group: the last in position
-// order that the dealer asks.
-func (m *ListRequest) getReporter(positions *placement.Positions) placement.MemberIndex {
-	position := placement.GroupSize - 1
-	for position > 0 && m.DiskTimes[positions[position]] == 0 {
-		position--
-	}
-	return positions[position]
-}
-
-// examineRecord returns a candidate without reasons if this node has nothing to report.
-// Every spare reports bindings, because only the bound one is certain to have them.
-func (h *Holder) examineRecord(request *ListRequest, key placement.KeyID, record *register.Record, isReporter bool) Candidate {
-	value, self := &record.Committed.State.Value, h.Replica.Self
-	if !value.HasSecret() {
-		return Candidate{}
-	}
-	candidate := Candidate{Path: record.Path, WriteID: value.WriteID, DealtAt: value.CreatedAt}
-	if value.RefreshedAt != 0 {
-		candidate.DealtAt = value.RefreshedAt
-	}
-	if h.Replica.GetBindings(value.WriteID) != (replica.Bindings{}) {
-		candidate.Reasons |= ReasonRepairSpare
-	}
-	stripe, isPrimary := h.Replica.Map.FindStripe(key, self.Group)
-	if !isReporter || !isPrimary {
-		return candidate
-	}
-	location, positions := &value.Locations[stripe], placement.GetPositions(key, self.Group)
-	if location.PrimarySpares != (register.SpareSlots{}) {
-		candidate.Reasons |= ReasonWriterSpare
-	}
-	if location.OtherSites != 0 {
-		candidate.Reasons |= ReasonHandoff
-	}
-	for _, home := range positions[:placement.SlotsPerStripe] {
-		if request.DiskTimes[home] > candidate.DealtAt {
-			candidate.Reasons |= ReasonReplacedDisk
+// isReporter reports whether node is among the last 7 of m.Members in the position order of key.
+// These intersect the 4 members of an accept quorum, and the 6 that grant a binding.
+func (m *ListRequest) isReporter(key placement.KeyID, node placement.NodeID) bool {
+	positions, laterCount := placement.GetPositions(key, node.Group), 0
+	for _, member := range positions[positions.FindPosition(node.Member)+1:] {
+		if m.Members.Contains(member) {
+			laterCount++
 		}
 	}
-	// One group suffices for the reason that all four would report.
-	if candidate.DealtAt < request.DealtBefore && stripe == 0 {
-		candidate.Reasons |= ReasonAge
+	return laterCount < placement.MinActiveMemberCount
+}
+
+// getDealTime returns the time of the put or refresh that created the items of value.
+func getDealTime(value *register.Value) register.Timestamp {
+	return cmp.Or(value.RefreshedAt, value.CreatedAt)
+}
+
+// findReasons covers all four stripes, because the group of another stripe may lack the record.
+func (h *Holder) findReasons(request *ListRequest, key placement.KeyID, value *register.Value) (reasons Reasons) {
+	if !value.HasSecret() {
+		return 0
 	}
-	return candidate
+	if h.Replica.GetBindings(value.WriteID) != (replica.Bindings{}) {
+		reasons |= ReasonRepairSpare
+	}
+	if _, isPrimary := h.Replica.Map.FindStripe(key, h.Replica.Self.Group); !isPrimary {
+		return reasons
+	}
+	dealtAt := getDealTime(value)
+	if dealtAt < request.DealtBefore {
+		reasons |= ReasonAge
+	}
+	for _, location := range value.Locations {
+		if location.PrimarySpares != (register.SpareSlots{}) {
+			reasons |= ReasonWriterSpare
+		}
+		if location.OtherSites != 0 {
+			reasons |= ReasonHandoff
+		}
+		if request.hasNewerHomeDisk(key, location.PrimaryGroup, dealtAt) {
+			reasons |= ReasonReplacedDisk
+		}
+	}
+	return reasons
+}
+
+func (m *ListRequest) hasNewerHomeDisk(key placement.KeyID, group placement.GroupID, dealtAt register.Timestamp) bool {
+	if int(group) >= len(m.DiskTimes) {
+		return false
+	}
+	positions := placement.GetPositions(key, group)
+	return slices.ContainsFunc(positions[:placement.SlotsPerStripe], func(home placement.MemberIndex) bool {
+		return m.DiskTimes[group][home] > dealtAt
+	})
 }

@@ -20,11 +20,13 @@ type survey struct {
 	latest LocateReply
 	// isFresh is true if a read quorum votes under the dealer's map, and has no higher ballot.
 	isFresh bool
+	// committedDealTime is the highest CommittedDealTime that two members of a group agree on.
+	committedDealTime register.Timestamp
 	// holders holds the node that stores each slot of found.
 	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
 	found    [placement.StripeCount]sharing.SlotSet
 	itemSize int
-	// vacant holds the members that answered and hold no slot of found, in the groups of incomplete stripes.
+	// vacant holds the active members that hold no slot of found, in the groups of incomplete stripes.
 	vacant [placement.StripeCount]placement.MemberSet
 	// restored holds the items that the dealer has computed for the other slots.
 	restored [placement.StripeCount][placement.SlotsPerStripe][]byte
@@ -46,7 +48,7 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 		}
 		var replies []LocateReply
 		replies, callErr = d.callLocate(ctx, nodes, &LocateRequest{Path: path})
-		s.latest = selectLatest(nodes, replies)
+		s.latest, s.committedDealTime = selectLatest(nodes, replies), selectCommittedDealTime(nodes, replies)
 		var answered, voters placement.VoterSet
 		for index, reply := range replies {
 			if stripe := index / positionCount; reply.IsReady {
@@ -88,6 +90,16 @@ func selectLatest(nodes []placement.NodeID, replies []LocateReply) (latest Locat
 	return latest
 }
 
+func selectCommittedDealTime(nodes []placement.NodeID, replies []LocateReply) (highest register.Timestamp) {
+	witnesses := register.Witnesses[register.Timestamp]{}
+	for index := range replies {
+		if dealtAt := replies[index].CommittedDealTime; witnesses.AddClaim(nodes[index], dealtAt) {
+			highest = max(highest, dealtAt)
+		}
+	}
+	return highest
+}
+
 // locateItems completes s.holders from all members of each group that holds an incomplete stripe.
 func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) error {
 	var nodes []placement.NodeID
@@ -107,7 +119,7 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 		if !isSpare || isSpareConfirmed(replies[index-position:][:placement.GroupSize], position) {
 			s.addHolder(nodes[index], &reply)
 		}
-		if reply.IsReady && (reply.ItemSize == 0 || isSpare) && !s.isHolder(stripes[index], nodes[index]) {
+		if reply.IsActive && (reply.ItemSize == 0 || isSpare) && !s.isHolder(stripes[index], nodes[index]) {
 			s.vacant[stripes[index]] = s.vacant[stripes[index]].Add(nodes[index].Member)
 		}
 	}
@@ -173,11 +185,11 @@ func (s *survey) getGroup(stripe int) placement.GroupID {
 }
 
 // addHolder records the item of reply if it is the first of its slot, has the size of
-// the others, and is on a node that may hold the slot and reported no other.
+// the others, and is on a node that may hold the slot, can store its successor and reported no other.
 func (s *survey) addHolder(node placement.NodeID, reply *LocateReply) {
 	stripe, size := int(reply.Stripe), int(reply.ItemSize)
 	position := placement.GetPositions(s.layout.Key, node.Group).FindPosition(node.Member)
-	if size == 0 || s.itemSize != 0 && size != s.itemSize || node.Group != s.getGroup(stripe) || s.found[stripe].Contains(reply.Slot) ||
+	if !reply.IsActive || size == 0 || s.itemSize != 0 && size != s.itemSize || node.Group != s.getGroup(stripe) || s.found[stripe].Contains(reply.Slot) ||
 		position < placement.SlotsPerStripe && position != int(reply.Slot) || s.isHolder(stripe, node) {
 		return
 	}

@@ -30,12 +30,16 @@ func (m *LocateRequest) Code(c *codec.Codec) {
 type LocateReply struct {
 	// IsReady is false while the node is catching up. All else is then zero.
 	IsReady bool
-	Role    register.Role
+	// IsActive is true if the node is in an active epoch, without which it stores no item.
+	IsActive bool
+	Role     register.Role
 	// Ballot, Value and Fence are from the proposal with the highest ballot.
 	Ballot      register.Ballot
 	Value       register.Value
 	Fence       register.Timestamp
 	IsCommitted bool
+	// CommittedDealTime is the time at which the items of the committed value were created.
+	CommittedDealTime register.Timestamp
 	// ItemSize is zero unless the node has an item that matches its digest.
 	ItemSize uint32
 	Stripe   uint8
@@ -46,7 +50,8 @@ type LocateReply struct {
 
 // Code implements [codec.Message].
 func (m *LocateReply) Code(c *codec.Codec) {
-	c.Flags(&m.IsReady, &m.IsCommitted)
+	c.Flags(&m.IsReady, &m.IsCommitted, &m.IsActive)
+	codec.Uint(c, &m.CommittedDealTime)
 	m.Role.Code(c)
 	m.Ballot.Code(c)
 	m.Value.Code(c)

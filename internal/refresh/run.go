@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +34,11 @@ const (
 	maxBatchSize = 1 << 19
 	// batchTimeFactor is the least ratio of the time of a batch to that of the scan before it.
 	batchTimeFactor = 4
+	// The failed refreshes of a batch are repeated up to maxRetryCount times, after retryDelay. Overload
+	// is a likely cause, so a retry has a lower concurrency.
+	maxRetryCount           = 3
+	retryDelay              = time.Second
+	maxConcurrentRetryCount = 16
 )
 
 // Options control a run.
@@ -154,12 +161,19 @@ func convertTime(instant time.Time) register.Timestamp {
 	return register.Timestamp(max(instant.UnixMicro(), 0))
 }
 
+// getCutoff returns the DealtAt from which a write lacks [ReasonAge].
+func (p *pass) getCutoff() register.Timestamp {
+	return max(convertTime(p.startTime.Add(-p.MaxAge)), convertTime(p.DealtBefore))
+}
+
 func (p *pass) refreshDueSecrets(ctx context.Context) {
 	due := newBacklog(p.batchSize)
-	cutoff := max(convertTime(p.startTime.Add(-p.MaxAge)), convertTime(p.DealtBefore))
+	var diskTimes []GroupDiskTimes
 	for end := convertTime(p.startTime); ctx.Err() == nil; {
 		scanStartTime := time.Now()
-		failures := (&scan{dealer: p.getDealer(), cutoff: cutoff, end: end, backlog: due}).scanGroups(ctx)
+		s := &scan{dealer: p.getDealer(), cutoff: p.getCutoff(), end: end, diskTimes: diskTimes, backlog: due}
+		failures := s.scanGroups(ctx)
+		diskTimes = s.diskTimes
 		if len(failures) > 0 && ctx.Err() == nil {
 			p.updateReport(func(report *Report) {
 				report.FailedScanCount, report.LastError = report.FailedScanCount+len(failures), failures[0].Error()
@@ -180,21 +194,60 @@ func (p *pass) refreshDueSecrets(ctx context.Context) {
 
 func (p *pass) refreshBatch(ctx context.Context, batch []Candidate) {
 	p.updateReport(func(report *Report) { report.SelectedCount += len(batch) })
+	failed := p.attemptRefreshes(ctx, batch, false)
+	for range maxRetryCount {
+		if len(failed) == 0 || timing.SleepFor(ctx, retryDelay) != nil {
+			return
+		}
+		failed = p.attemptRefreshes(ctx, failed, true)
+	}
+}
+
+// attemptRefreshes returns the candidates of batch that have no outcome. A retry ends early once
+// its failures exceed its successes by maxConcurrentRetryCount, so an outage delays a pass little.
+func (p *pass) attemptRefreshes(ctx context.Context, batch []Candidate, isRetry bool) []Candidate {
 	var tasks errgroup.Group
-	tasks.SetLimit(maxConcurrentCount)
-	for _, candidate := range batch {
-		if timing.SleepFor(ctx, p.limiter.Reserve().Delay()) != nil {
+	if tasks.SetLimit(maxConcurrentCount); isRetry {
+		tasks.SetLimit(maxConcurrentRetryCount)
+	}
+	var failed []Candidate
+	var excessFailureCount atomic.Int64
+	for ; len(batch) > 0; batch = batch[1:] {
+		if isRetry && excessFailureCount.Load() >= maxConcurrentRetryCount || timing.SleepFor(ctx, p.limiter.Reserve().Delay()) != nil {
 			break
 		}
+		candidate := batch[0]
 		tasks.Go(func() error {
-			outcome, err := p.getDealer().RefreshPath(ctx, Target{Path: candidate.Path, WriteID: candidate.WriteID, RequiresHomes: candidate.Reasons.requiresHomes()})
-			if err == nil || ctx.Err() == nil {
-				p.updateReport(func(report *Report) { report.addResult(&candidate, outcome, err) })
+			outcome, err := p.getDealer().RefreshPath(ctx, Target{
+				Path: candidate.Path, WriteID: candidate.WriteID, DealtBefore: max(p.getCutoff(), candidate.DealtAt+1),
+				RequiresHomes: candidate.Reasons.requiresHomes(),
+			})
+			if err != nil && ctx.Err() != nil {
+				return ctx.Err()
 			}
+			p.updateReport(func(report *Report) {
+				if isRetry {
+					report.removeFailure()
+				}
+				if report.addResult(&candidate, outcome, err); err == nil {
+					excessFailureCount.Add(-1)
+					return
+				}
+				excessFailureCount.Add(1)
+				failed = append(failed, candidate)
+			})
 			return nil
 		})
 	}
-	_ = tasks.Wait() // No task returns an error.
+	_ = tasks.Wait() // The only error is that of ctx, which the callers check.
+	return slices.Concat(batch, failed)
+}
+
+// removeFailure takes back the result of a refresh that has been repeated.
+func (r *Report) removeFailure() {
+	if r.FailedCount--; r.FailedCount+r.FailedScanCount == 0 {
+		r.LastError, r.lastCause = "", nil
+	}
 }
 
 func (r *Report) addResult(candidate *Candidate, outcome Outcome, err error) {

@@ -1,9 +1,10 @@
 package refresh
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"sharevault/internal/keyscan"
@@ -11,11 +12,17 @@ import (
 	"sharevault/internal/register"
 )
 
-// scan collects the candidates of all groups once.
+// maxScanAttemptCount lets a second attempt give the keys of a member that has just failed to another.
+const maxScanAttemptCount = 2
+
+// scan collects the candidates of all groups once. It is complete if 7 members of each group have
+// reported each key: a node that was partitioned or paused is ready, but lacks recent records.
 type scan struct {
 	dealer *Dealer
 	// cutoff is the DealtAt from which a write lacks [ReasonAge], and end that from which it is ignored.
 	cutoff, end register.Timestamp
+	// diskTimes starts with the result of the previous scan, so that an absent member hides no reason.
+	diskTimes []GroupDiskTimes
 
 	mutex   sync.Mutex
 	backlog *backlog
@@ -24,15 +31,26 @@ type scan struct {
 // scanGroups returns the error of each group that it could not scan completely.
 func (s *scan) scanGroups(ctx context.Context) (failures []error) {
 	errs := make([]error, len(s.dealer.Map.Groups))
-	s.dealer.RunAll(len(errs), func(group int) {
-		if s.dealer.Map.IsRemoved(placement.GroupID(group)) {
-			return
+	s.diskTimes = append(s.diskTimes, make([]GroupDiskTimes, len(errs)-len(s.diskTimes))...)
+	members := make([]placement.MemberSet, len(errs))
+	var pending []placement.GroupID
+	for group := range placement.GroupID(len(errs)) {
+		if !s.dealer.Map.IsRemoved(group) {
+			pending = append(pending, group)
 		}
-		// A second attempt gives the keys of a member that has just failed to another.
-		if errs[group] = s.scanGroup(ctx, placement.GroupID(group)); errs[group] != nil {
-			errs[group] = s.scanGroup(ctx, placement.GroupID(group))
-		}
-	})
+	}
+	for range maxScanAttemptCount {
+		s.dealer.RunAll(len(pending), func(index int) {
+			group := pending[index]
+			members[group], errs[group] = s.findReadyMembers(ctx, group)
+		})
+		s.dealer.RunAll(len(pending), func(index int) {
+			// Fewer than 7 members may still know a binding that no other group does.
+			group := pending[index]
+			errs[group] = cmp.Or(errs[group], s.scanGroup(ctx, group, members[group]))
+		})
+		pending = slices.DeleteFunc(pending, func(group placement.GroupID) bool { return errs[group] == nil })
+	}
 	for group, err := range errs {
 		if err != nil {
 			failures = append(failures, fmt.Errorf("scan group %d: %w", group, err))
@@ -41,31 +59,41 @@ func (s *scan) scanGroups(ctx context.Context) (failures []error) {
 	return failures
 }
 
-func (s *scan) scanGroup(ctx context.Context, group placement.GroupID) error {
-	var diskTimes [placement.GroupSize]register.Timestamp
+// findReadyMembers updates the disk times of group. It also returns an error if members has fewer than 7.
+func (s *scan) findReadyMembers(ctx context.Context, group placement.GroupID) (members placement.MemberSet, err error) {
 	var errs [placement.GroupSize]error
-	getNode := func(member int) placement.NodeID {
-		return placement.NodeID{Group: group, Member: placement.MemberIndex(member)}
-	}
 	s.dealer.RunAll(placement.GroupSize, func(member int) {
 		var reply ListReply
-		if errs[member] = s.dealer.Call(ctx, getNode(member), new(ListRequest), &reply); errs[member] == nil {
-			diskTimes[member] = reply.DiskCreatedAt
+		node := placement.NodeID{Group: group, Member: placement.MemberIndex(member)}
+		if errs[member] = s.dealer.Call(ctx, node, new(ListRequest), &reply); errs[member] != nil {
+			return
+		}
+		if s.diskTimes[group][member] = reply.DiskCreatedAt; reply.IsCatchingUp {
+			errs[member] = errNotReady
 		}
 	})
-	if diskTimes == [placement.GroupSize]register.Timestamp{} {
-		return fmt.Errorf("no member answered: %w", errs[0])
+	for member := range placement.AllMembers.All() {
+		if errs[member] == nil {
+			members = members.Add(member)
+		}
 	}
-	s.dealer.RunAll(placement.GroupSize, func(member int) {
-		if errs[member] = nil; diskTimes[member] != 0 {
-			errs[member] = s.scanNode(ctx, getNode(member), &ListRequest{DiskTimes: diskTimes})
-		}
-	})
-	return errors.Join(errs[:]...)
+	if members.Count() < placement.MinActiveMemberCount {
+		err = fmt.Errorf("%d members are ready, expected %d: %w", members.Count(), placement.MinActiveMemberCount, cmp.Or(errs[:]...))
+	}
+	return members, err
 }
 
-// scanNode adds all that node reports, also if it returns that a map change may have hidden
-// some keys: only one group reports the age of a key, and a move changes that group.
+func (s *scan) scanGroup(ctx context.Context, group placement.GroupID, members placement.MemberSet) error {
+	var errs [placement.GroupSize]error
+	s.dealer.RunAll(placement.GroupSize, func(member int) {
+		if node := (placement.NodeID{Group: group, Member: placement.MemberIndex(member)}); members.Contains(node.Member) {
+			errs[member] = s.scanNode(ctx, node, &ListRequest{Members: members, DiskTimes: s.diskTimes})
+		}
+	})
+	return cmp.Or(errs[:]...)
+}
+
+// scanNode adds all that node reports, also if it returns that a map change may have hidden some keys.
 func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *ListRequest) (mapErr error) {
 	request.DealtBefore = s.addCandidates(nil)
 	err := keyscan.ScanPages(keyscan.SelectAll(), func(remainder keyscan.Span) (keyscan.Position, error) {
@@ -73,6 +101,9 @@ func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *Lis
 		request.Span = remainder
 		if err := s.dealer.Call(ctx, node, request, &reply); err != nil {
 			return 0, err
+		}
+		if reply.IsCatchingUp {
+			return 0, errNotReady
 		}
 		request.DealtBefore = s.addCandidates(reply.Candidates)
 		if reply.IsJoining || reply.MapVersion != s.dealer.Map.Version {

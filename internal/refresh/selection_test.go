@@ -39,7 +39,7 @@ func TestBacklogYieldsExposedCandidatesAndThenTheOldest(t *testing.T) {
 				if report := reports[index]; report.Reasons.isExposed() || report.DealtAt < due.aged.limitCutoff(100) {
 					due.addCandidate(report)
 				}
-				if count := max(len(due.exposed.byPath), len(due.aged.byPath)); count >= 2*batchSize {
+				if count := max(len(due.exposed.byIdentity), len(due.aged.byIdentity)); count >= 2*batchSize {
 					t.Fatalf("a selection holds %d candidates, expected fewer than %d", count, 2*batchSize)
 				}
 			}
@@ -61,5 +61,28 @@ func TestBacklogYieldsAnOldAndExposedWriteOnce(t *testing.T) {
 	due.addCandidate(Candidate{Path: "a", WriteID: sharing.WriteID{1}, DealtAt: 4, Reasons: ReasonHandoff}) // From a stale node.
 	if batch, _, isLast := due.takeBatch(); len(batch) != 1 || batch[0].Reasons != ReasonAge|ReasonWriterSpare || !isLast {
 		t.Errorf("batch = %v, isLast = %t; expected only the exposed write 2", batch, isLast)
+	}
+}
+
+// Every candidate stays due, as if each refresh failed.
+func TestBacklogYieldsAnOldWriteThatBecomesExposedBehindTheCursor(t *testing.T) {
+	candidates := []Candidate{
+		{Path: "a", DealtAt: 1, Reasons: ReasonAge},
+		{Path: "b", DealtAt: 2, Reasons: ReasonAge},
+		{Path: "c", DealtAt: 3, Reasons: ReasonAge | ReasonWriterSpare},
+	}
+	var actual []string
+	for due, isLast := newBacklog(1), false; !isLast; candidates[1].Reasons |= ReasonRepairSpare {
+		for _, candidate := range candidates {
+			due.addCandidate(candidate)
+		}
+		var batch []Candidate
+		batch, _, isLast = due.takeBatch()
+		for _, candidate := range batch {
+			actual = append(actual, candidate.Path)
+		}
+	}
+	if expected := []string{"c", "a", "b"}; !slices.Equal(actual, expected) {
+		t.Errorf("batches yield %v, expected %v", actual, expected)
 	}
 }

@@ -1,0 +1,11 @@
+# One failed link stopped renewal and `refresh`
+
+**Found by** a model tester. A failed link excluded a member from its epoch, and gateways still reached it. `refresh` failed for half of the secrets, and over 100 stripes stayed without a spare.
+
+**Cause.** The dealer preferred that home to the spare, but a node outside an active epoch stores nothing.
+
+**Fix.** A node reports whether it is active. The dealer takes no inactive node as a holder, or as the receiver of a restored item. A home that stays in its epoch and cannot write is still selected.
+
+**Cost.** None.
+
+**Test.** `TestRefreshAvoidsAHomeOutsideTheEpoch`.

@@ -1,0 +1,19 @@
+# `refresh` omitted secrets after a partition
+
+**Found by** a model tester. One second after a site's partition ended, `refresh --before` refreshed 350 to 393 of 400 secrets and exited with 0.
+
+**Cause.** One node reported each key's age, from its committed record. A node that was cut off is ready, but lacks the records until it synchronizes. One answering member made a group's scan complete.
+
+**Fix.** 7 members of every primary group report each key, from their committed and accepted values, with the reasons of all four stripes. A group with fewer ready members is a failed scan. The same mistake had three more forms:
+
+- A stale write counted as `superseded` although its successor was due too. The dealer now refreshes any successor from before the cutoff.
+- A proposal that was never chosen also counted as a successor. Now one must be committed.
+- A replacement that was catching up did not report its new disk. Now it does.
+
+**The other scans,** by reading: `rebalance` ends with a scan by 7 members of 3 groups that includes accepted values; `rebuild` asks 7 members of every group and awaits undecided writes; `keys writer` uses the listing's read quorum and a cursor of paths; renewal has neither a cursor nor a verdict.
+
+**Limits.** A put that no node has accepted at the time of the scan is not selected. The disk of a member that answers no scan of a pass has no known age; repair then exposes its secrets by binding spares.
+
+**Cost.** A scan reads each record on 7 members of a group instead of 3, and a candidate is reported 28 times instead of 1 to 3. Not measured.
+
+**Tests.** `TestPassFindsAWriteThatOneGroupHasMissed`, `TestPassFindsAWriteThatOnlyAnAcceptQuorumKnows`, `TestPassFindsTheWritesOfAReplacementThatIsCatchingUp`, `TestScanNeedsSevenMembersOfEachGroup`, `TestSuccessorOfAStaleWriteIsRefreshedIfItIsDue`, `TestProposalThatIsNotChosenSupersedesNoWrite`.
