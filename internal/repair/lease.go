@@ -17,7 +17,7 @@ import (
 // closed the latest recorded lease therefore has every binding that the member ever granted.
 const (
 	witnessGroupCount = 3
-	// Two sets of witnessQuorum groups share one.
+	// witnessQuorum groups record a lease if they answer. One suffices, so a starting member asks all.
 	witnessQuorum = 2
 )
 
@@ -75,8 +75,8 @@ func (a *Agent) listReachableWitnesses() (nodes []placement.NodeID) {
 }
 
 // exchangeLeases merges the known leases with those of witnesses, in both directions. It returns
-// the number of groups, up to witnessQuorum, in which 7 caught-up members hold them durably.
-func (a *Agent) exchangeLeases(ctx context.Context, witnesses []placement.NodeID) (groupCount int) {
+// the number of groups, up to groupLimit, in which 7 caught-up members hold them durably.
+func (a *Agent) exchangeLeases(ctx context.Context, witnesses []placement.NodeID, groupLimit int) (groupCount int) {
 	ctx, cancel := a.Runtime.WithCancel(ctx)
 	defer cancel()
 	// A comparison of no key range carries the leases.
@@ -92,11 +92,11 @@ func (a *Agent) exchangeLeases(ctx context.Context, witnesses []placement.NodeID
 				a.GetUnixSeconds(),
 			) == nil && getNumber(reply.Leases) >= getNumber(request.Leases)
 		if isRecorded && memberCounts[witnesses[index].Group].Add(1) == placement.MinActiveMemberCount &&
-			completeCount.Add(1) == witnessQuorum {
+			int(completeCount.Add(1)) == groupLimit {
 			cancel()
 		}
 	})
-	return min(int(completeCount.Load()), witnessQuorum)
+	return min(int(completeCount.Load()), groupLimit)
 }
 
 // acquireLease returns nil once this member may grant the claims of spare. Whatever the result,
@@ -117,7 +117,7 @@ func (s session) acquireLease(ctx context.Context, spare placement.MemberIndex) 
 	}
 	// One group suffices if no second one answers: reads with two sites down depend on repair.
 	// Catch-up and synchronization then carry the lease to the others.
-	if s.exchangeLeases(ctx, witnesses) == 0 {
+	if s.exchangeLeases(ctx, witnesses, witnessQuorum) == 0 {
 		return errNoWitnesses
 	}
 	s.lease.mutex.Lock()

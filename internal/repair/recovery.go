@@ -25,6 +25,9 @@ const (
 	donorQuorum = 6
 	// maxLostMemberCount members can lose their bindings and still find donorQuorum donors.
 	maxLostMemberCount = placement.GroupSize - donorQuorum
+	// absentDonorTimeout is the wait for an absent member without which too few donors remain.
+	// Its return spares the group a refresh of all its secrets.
+	absentDonorTimeout = 15 * time.Second
 	// prefixCount is the number of prefixes by which a store lists write IDs.
 	prefixCount         = 1 << 16
 	maxPageBindingCount = 8192
@@ -49,6 +52,8 @@ type bindingRecovery struct {
 	// nextPrefixes holds the first prefix that has yet to be merged from each donor.
 	nextPrefixes [placement.GroupSize]uint32
 	attemptCount int
+	// shortageStartTime is nil unless the epoch has too few members that may become donors.
+	shortageStartTime *time.Time
 	// writes is sorted by write ID, and is nil until a donor has a binding that this member lacks.
 	writes []sharing.WriteName
 }
@@ -112,7 +117,7 @@ func (a *Agent) MaintainBindings(ctx context.Context) error {
 	case s.view == nil || !a.Replica.IsReady():
 		return nil
 	case a.getBindingState() == bindingsUnverified:
-		if a.exchangeLeases(ctx, a.listReachableWitnesses()) < witnessQuorum {
+		if !a.mergeLeasesOfAllWitnesses(ctx) {
 			break
 		}
 		if _, isClosed := a.Replica.GetOwnLease(); isClosed {
@@ -123,6 +128,17 @@ func (a *Agent) MaintainBindings(ctx context.Context) error {
 	}
 	// Donors suffice also while the witnesses are unreachable.
 	return s.recoverBindings(ctx)
+}
+
+// mergeLeasesOfAllWitnesses reports whether each witness group has answered. Any of them may be
+// the only one that recorded the latest lease.
+func (a *Agent) mergeLeasesOfAllWitnesses(ctx context.Context) bool {
+	groups := ListWitnessGroups(a.Map.Get(), a.Self.Group)
+	isUnreachable := func(group placement.GroupID) bool {
+		return a.findReachableMembers(group).Count() < placement.MinActiveMemberCount
+	}
+	witnesses := a.listReachableWitnesses()
+	return !slices.ContainsFunc(groups, isUnreachable) && a.exchangeLeases(ctx, witnesses, len(groups)) == len(groups)
 }
 
 // recordFirstLease makes the loss of the bindings detectable that a release without leases stored.
@@ -174,12 +190,12 @@ func (s session) fetchPages(
 }
 
 // recoverBindings merges the bindings of donorQuorum members. If too many members have lost
-// theirs for that, it marks all spares as used.
+// theirs or are absent, it marks all spares as used.
 func (s session) recoverBindings(ctx context.Context) error {
 	known, _ := s.Replica.GetOwnLease()
 	pages, answered := s.fetchPages(ctx, s.view.Members, prefixCount)
 	var donors []placement.MemberIndex
-	lostCount := 0
+	lostCount, possibleDonors := 0, s.view.Members
 	for member := range answered.All() {
 		state := pages[member][0].state
 		if state >= bindingsComplete {
@@ -188,13 +204,17 @@ func (s session) recoverBindings(ctx context.Context) error {
 		if state == bindingsLost || state == bindingsExhausted {
 			lostCount++
 		}
+		if state == bindingsLost {
+			possibleDonors = possibleDonors.Remove(member)
+		}
 	}
+	shortageDuration := s.measureDonorShortage(possibleDonors)
 	var err error
 	var result bindingState
 	switch {
 	case len(donors) >= donorQuorum:
 		result, err = bindingsComplete, s.mergeDonors(ctx, donors)
-	case lostCount > maxLostMemberCount && s.getBindingState() == bindingsLost:
+	case (lostCount > maxLostMemberCount || shortageDuration >= absentDonorTimeout) && s.getBindingState() == bindingsLost:
 		result, err = bindingsExhausted, s.exhaustSpares(ctx)
 	default:
 		err = fmt.Errorf("%d members have complete bindings, expected %d", len(donors), donorQuorum)
@@ -207,6 +227,18 @@ func (s session) recoverBindings(ctx context.Context) error {
 		s.recovery.state.Store(uint32(result))
 	}
 	return err
+}
+
+// measureDonorShortage returns how long possibleDonors has had fewer than donorQuorum members.
+func (s session) measureDonorShortage(possibleDonors placement.MemberSet) time.Duration {
+	if possibleDonors.Count() >= donorQuorum {
+		s.recovery.shortageStartTime = nil
+		return 0
+	}
+	if s.recovery.shortageStartTime == nil {
+		s.recovery.shortageStartTime = new(s.Runtime.GetTime())
+	}
+	return s.Runtime.GetTimeSince(*s.recovery.shortageStartTime)
 }
 
 // mergeDonors returns nil once this life has merged all bindings of donorQuorum members.
