@@ -90,10 +90,16 @@ func (noticelessEnvironment) Notify(placement.NodeID, protocol.Request) {}
 
 // No node learns of the commit before the worker of the rebuild runs a ballot.
 func TestRebuildRestoresAWriteThatIsDecidedAfterItsScan(t *testing.T) {
+	for name, writerSkew := range map[string]time.Duration{"equal_clocks": 0, "fast_writer_clock": 50 * time.Second} {
+		t.Run(name, func(t *testing.T) { verifyRebuildOfUndecidedWrite(t, writerSkew) })
+	}
+}
+
+func verifyRebuildOfUndecidedWrite(t *testing.T, writerSkew time.Duration) {
 	c := startCluster(t, clusterOptions{lacksWorker: true})
 	const path = "undecided/0"
 	c.getCoordinator()
-	c.runWriter(t.Context(), path, generateValue(smallSecretSize), time.Now(),
+	c.runWriter(t.Context(), path, generateValue(smallSecretSize), time.Now().Add(writerSkew),
 		func(environment register.Environment) register.Environment { return noticelessEnvironment{environment} })
 	c.replaceNodes(listSiteNodes(0)...)
 	c.waitForReport("every group serves", func(report *status.Report) bool { return report.IsServing })

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,8 +31,8 @@ type memoryReplica struct {
 	records    map[placement.KeyID]register.Record
 	items      map[sharing.WriteID]register.Item
 	spareSlots register.SpareSlots
-	// undecidedBirth applies to every key.
-	undecidedBirth register.Timestamp
+	// undecidedStoreTime, unless it is zero, is when an undecided item of every key was stored.
+	undecidedStoreTime time.Time
 }
 
 func (*memoryReplica) IsReady() bool { return true }
@@ -53,8 +54,8 @@ func (r *memoryReplica) GetRecord(key placement.KeyID) (register.Record, error) 
 	return r.records[key], nil
 }
 
-func (r *memoryReplica) GetUndecidedBirth(placement.KeyID) register.Timestamp {
-	return r.undecidedBirth
+func (r *memoryReplica) HasUndecidedItem(_ placement.KeyID, minAge time.Duration) bool {
+	return !r.undecidedStoreTime.IsZero() && time.Since(r.undecidedStoreTime) >= minAge
 }
 
 func (r *memoryReplica) getSpareSlots(sharing.WriteName) register.SpareSlots { return r.spareSlots }

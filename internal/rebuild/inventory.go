@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"fmt"
+	"time"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/keyscan"
@@ -18,13 +19,13 @@ func (s *Service) getEntry(key placement.KeyID) (Entry, error) {
 }
 
 func (s *Service) listEntries(request *ListRequest) (codec.Message, error) {
-	inventory := &Inventory{Incarnation: s.self.Incarnation}
+	inventory := &Inventory{Incarnation: s.self.Incarnation, LifeID: s.lifeID}
 	var err error
 	inventory.Next, err = keyscan.VisitPage(s.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
 		// A write that is decided between these two reads shows in the record.
-		birth := s.Replica.GetUndecidedBirth(key)
+		isUndecided := s.Replica.HasUndecidedItem(key, time.Duration(request.MinUndecidedMicroseconds)*time.Microsecond)
 		entry, err := s.getEntry(key)
-		entry.UndecidedBirth = birth
+		entry.IsUndecided = isUndecided
 		cost := keyscan.Cost{ReadCount: 1}
 		// A home stores no slot but its own, so only a spare reads its item.
 		if s.Replica.HasItem(entry.Value.WriteID) {
@@ -60,7 +61,7 @@ func (s *Service) describeWrites(request *DescribeRequest) (codec.Message, error
 	if len(request.Writes) > maxDescribeCount {
 		return nil, fmt.Errorf("request names %d writes, expected at most %d", len(request.Writes), maxDescribeCount)
 	}
-	inventory := &Inventory{Incarnation: s.self.Incarnation}
+	inventory := &Inventory{Incarnation: s.self.Incarnation, LifeID: s.lifeID}
 	for _, name := range request.Writes {
 		// The item precedes the record: if a newer write erased it, the record shows that write.
 		stripe, slots, summary := s.summarizeItem(name)

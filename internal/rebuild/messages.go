@@ -10,7 +10,18 @@ import (
 )
 
 // ListRequest asks a node for a page with an [Entry] of each key of a span.
-type ListRequest struct{ keyscan.Span }
+type ListRequest struct {
+	keyscan.Span
+	// MinUndecidedMicroseconds is the age from which an undecided item is reported. The node's
+	// monotonic clock measures it, so the clocks of writers and of the operator may have any skew.
+	MinUndecidedMicroseconds uint64
+}
+
+// Code implements [codec.Message].
+func (m *ListRequest) Code(c *codec.Codec) {
+	m.Span.Code(c)
+	codec.Uint(c, &m.MinUndecidedMicroseconds)
+}
 
 // GetType implements [protocol.Request].
 func (*ListRequest) GetType() protocol.Type { return protocol.TypeRebuildList }
@@ -32,9 +43,8 @@ type Entry struct {
 	Value  register.Value
 	// Slots has at most one slot.
 	Slots sharing.SlotSet
-	// UndecidedBirth is that of the earliest write that may still replace Value. It is 0 if there
-	// is none, and in a description.
-	UndecidedBirth register.Timestamp
+	// IsUndecided is true if a write of the requested age may still replace Value. It is false in a description.
+	IsUndecided bool
 	// Item and SpareSlots are nil in a list. Item is also nil if Slots is empty.
 	Item       *ItemSummary
 	SpareSlots *register.SpareSlots
@@ -47,7 +57,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	e.Value.Code(c)
 	codec.Index(c, &e.Slots, sharing.AllSlots+1)
 	c.Require(e.Slots.Count() <= 1)
-	codec.Uint(c, &e.UndecidedBirth)
+	c.Bool(&e.IsUndecided)
 	codec.Optional(c, &e.Item, (*ItemSummary).Code)
 	codec.Optional(c, &e.SpareSlots, (*register.SpareSlots).Code)
 }
@@ -72,9 +82,13 @@ func codeDigests(digests *sharing.StripeDigests, c *codec.Codec) {
 	}
 }
 
+// LifeID is random, and changes with each start of a node.
+type LifeID [8]byte
+
 // Inventory is the reply to a [ListRequest] or a [DescribeRequest].
 type Inventory struct {
 	Incarnation placement.Incarnation
+	LifeID      LifeID
 	Entries     []Entry
 	// Next is the position at which the page of a list ended.
 	Next keyscan.Position
@@ -83,6 +97,7 @@ type Inventory struct {
 // Code implements [codec.Message].
 func (m *Inventory) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Incarnation)
+	c.Array(m.LifeID[:])
 	codec.List(c, &m.Entries, (*Entry).Code)
 	m.Next.Code(c)
 }

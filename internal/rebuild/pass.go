@@ -25,6 +25,8 @@ const (
 type rangeResult struct {
 	isWhole     bool
 	stripeCount int
+	// hasOtherHolder is true if a stripe is outside the primary groups of the range.
+	hasOtherHolder bool
 }
 
 // pass is one scan of the key ranges that no earlier pass found whole. In a large cluster, some
@@ -142,8 +144,11 @@ func (p *pass) listWindow(ctx context.Context, windows *keyscan.Windows) map[pla
 	window, errs := windows.ScanNext(len(nodes), func(index int, span keyscan.Span) (keyscan.Position, error) {
 		var page Inventory
 		startTime := time.Now()
-		err := p.callNode(ctx, nodes[index], &ListRequest{span}, &page)
+		err := p.callNode(ctx, nodes[index], &ListRequest{span, uint64(time.Since(p.lastLossTime).Microseconds())}, &page)
 		durations[index] += time.Since(startTime)
+		if err == nil {
+			p.lives.recordLife(nodes[index], page.LifeID)
+		}
 		inventories[index].Entries = append(inventories[index].Entries, page.Entries...)
 		return page.Next, err
 	})

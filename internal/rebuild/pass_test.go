@@ -174,9 +174,9 @@ func TestLaterPassesScanOnlyIncompleteRanges(t *testing.T) {
 func TestRebuildAwaitsAnEarlierWriteThatHasLostAStripe(t *testing.T) {
 	c := newMemoryCluster(t)
 	w := c.writeSecret("account", 1)
-	setUndecided := func(birth time.Time, memberCount int) {
+	setUndecided := func(storeTime time.Time, memberCount int) {
 		for position := range memberCount {
-			c.replicas[w.layout.GetNode(1, position)].undecidedBirth = register.Timestamp(birth.UnixMicro())
+			c.replicas[w.layout.GetNode(1, position)].undecidedStoreTime = storeTime
 		}
 	}
 	setUndecided(time.Now().Add(time.Hour), placement.SlotsPerStripe)
@@ -191,7 +191,7 @@ func TestRebuildAwaitsAnEarlierWriteThatHasLostAStripe(t *testing.T) {
 
 	w = c.writeSecret("account", 2)
 	c.removeItems(w, 0, sharing.AllSlots)
-	setUndecided(time.UnixMicro(0), placement.SlotsPerStripe)
+	setUndecided(time.Time{}, placement.SlotsPerStripe)
 	r.runPass(t.Context())
 	require.Equal(t, sharing.AllSlots, c.getStoredSlots(w, 0))
 }

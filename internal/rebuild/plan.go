@@ -86,12 +86,12 @@ func (v *keyView) isCurrent(entry *Entry) bool {
 	return entry != nil && entry.Value.IsCurrent(v.latest.Value.WriteID)
 }
 
-// awaitsDecision reports whether two members of a group hold an undecided write that was born
-// before startedAt. It may have lost a stripe, and commit after the scan.
-func (v *keyView) awaitsDecision(startedAt register.Timestamp) bool {
+// awaitsDecision reports whether two members of a group hold an undecided write from
+// before the last possible loss. It may have lost a stripe, and commit after the scan.
+func (v *keyView) awaitsDecision() bool {
 	var witnesses register.Witnesses[struct{}]
 	for node, entry := range v.entries {
-		if entry.UndecidedBirth == 0 || entry.UndecidedBirth >= startedAt {
+		if !entry.IsUndecided {
 			continue
 		}
 		if witnesses == nil {

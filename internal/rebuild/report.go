@@ -4,7 +4,8 @@ import "sharevault/internal/placement"
 
 // Report is the state of a run.
 type Report struct {
-	// IsWhole is true if the last scan of each key range found all 7 items of every stripe.
+	// IsWhole is true if the last scan of each key range found all 7 items of every stripe,
+	// and no node that may hold one has stopped since.
 	IsWhole bool `json:"is_whole"`
 	Pass
 	PassCount int `json:"passes"`

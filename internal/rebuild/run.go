@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"sharevault/internal/register"
-
 	"golang.org/x/time/rate"
 
 	"sharevault/internal/codec"
@@ -63,6 +61,9 @@ type runner struct {
 	call        CallFunc
 	limiter     *rate.Limiter
 	startTime   time.Time
+	// lastLossTime is the start of the run, or the time at which it last noticed that a node had stopped.
+	lastLossTime time.Time
+	lives        lifeTable
 
 	mutex  sync.Mutex
 	report Report
@@ -102,7 +103,8 @@ func Run(ctx context.Context, settings *config.Client, options Options) (_ *Repo
 func newRunner(options Options, liveMap *placement.LiveMap, credentials *identity.Credentials, call CallFunc) *runner {
 	return &runner{
 		Options: options, Map: liveMap.Get(), liveMap: liveMap, Credentials: credentials, call: call, startTime: time.Now(),
-		limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(min(options.BytesPerSecond, maxBatchBytes))),
+		lastLossTime: time.Now(),
+		limiter:      rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(min(options.BytesPerSecond, maxBatchBytes))),
 	}
 }
 
@@ -128,7 +130,7 @@ func (r *runner) recordFailures(failures map[placement.NodeID]error) {
 }
 
 func (r *runner) runPasses(ctx context.Context) (*Report, error) {
-	progressTime, lowestCount := r.startTime, math.MaxInt
+	progressTime, lowestCount, invalidationCount := r.startTime, math.MaxInt, 0
 	for report := &r.report; ; {
 		previousItemCount := report.RebuiltItemCount
 		r.runPass(ctx)
@@ -136,12 +138,19 @@ func (r *runner) runPasses(ctx context.Context) (*Report, error) {
 			return report, context.Cause(ctx)
 		}
 		incompleteCount := report.GetIncompleteCount()
-		if report.IsWhole = incompleteCount == 0 && len(report.UnavailableGroups) == 0; report.IsWhole {
-			return report, nil
-		}
-		if report.RebuiltItemCount > previousItemCount || incompleteCount < lowestCount {
+		switch {
+		case incompleteCount == 0 && len(report.UnavailableGroups) == 0:
+			isOutdated := r.invalidateOutdatedRanges(ctx)
+			if ctx.Err() != nil {
+				return report, context.Cause(ctx)
+			}
+			if report.IsWhole = !isOutdated; report.IsWhole || invalidationCount == maxInvalidationCount {
+				return report, nil
+			}
+			progressTime, lowestCount, invalidationCount = time.Now(), math.MaxInt, invalidationCount+1
+		case report.RebuiltItemCount > previousItemCount || incompleteCount < lowestCount:
 			progressTime, lowestCount = time.Now(), incompleteCount
-		} else if time.Since(progressTime) >= r.StallTimeout {
+		case time.Since(progressTime) >= r.StallTimeout:
 			return report, nil
 		}
 		_ = timing.SleepFor(ctx, passInterval)
@@ -160,14 +169,19 @@ func (r *runner) waitForBudget(ctx context.Context, byteCount int) error {
 // planPage returns the tasks for the keys of lists.
 func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inventory) (tasks []*plannedTask) {
 	var suspects []*keyView
-	var keys, undecidedKeys []placement.KeyID
+	var keys, undecidedKeys, displacedKeys []placement.KeyID
 	for key, view := range groupEntries(lists) {
-		if view.awaitsDecision(register.Timestamp(r.startTime.UnixMicro())) {
+		if view.awaitsDecision() {
 			undecidedKeys = append(undecidedKeys, key)
 		}
 		if view.latest.Value.HasSecret() {
 			if keys = append(keys, key); !view.isListedWhole() {
 				suspects = append(suspects, view)
+			}
+			for stripe, primary := range r.Map.GetPrimaries(key) {
+				if view.getHolderGroup(uint8(stripe)) != primary {
+					displacedKeys = append(displacedKeys, key)
+				}
 			}
 		}
 	}
@@ -175,6 +189,9 @@ func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inven
 		report.StripeCount += len(keys) * placement.StripeCount
 		for _, key := range keys {
 			r.ranges[key.GetRange()].stripeCount += placement.StripeCount
+		}
+		for _, key := range displacedKeys {
+			r.ranges[key.GetRange()].hasOtherHolder = true
 		}
 		for _, key := range undecidedKeys {
 			report.IncompleteStripeCounts[ReasonUndecided] += placement.StripeCount

@@ -38,7 +38,7 @@ type Replica interface {
 	IsReady() bool
 	ListKeys(bucket replica.Bucket) []placement.KeyID
 	GetRecord(key placement.KeyID) (register.Record, error)
-	GetUndecidedBirth(key placement.KeyID) register.Timestamp
+	HasUndecidedItem(key placement.KeyID, minAge time.Duration) bool
 	HasItem(writeID sharing.WriteID) bool
 	GetItem(key placement.KeyID, writeID sharing.WriteID) (*register.Item, bool)
 	AddRebuiltItem(item *register.Item) error
@@ -73,6 +73,7 @@ type ServiceOptions struct {
 type Service struct {
 	ServiceOptions
 	self        identity.Peer
+	lifeID      LifeID
 	storedCount atomic.Uint64
 
 	mutex    sync.Mutex
@@ -99,7 +100,9 @@ type participant struct {
 
 // NewService returns the service of one life of a node.
 func NewService(options ServiceOptions) *Service {
-	return &Service{ServiceOptions: options, self: options.Credentials.GetPeer(), sessions: map[OrderID]*session{}}
+	s := &Service{ServiceOptions: options, self: options.Credentials.GetPeer(), sessions: map[OrderID]*session{}}
+	_, _ = rand.Read(s.lifeID[:]) // It never returns an error.
+	return s
 }
 
 // GetStoredCount returns the number of items that the service has stored.

@@ -276,7 +276,7 @@ func (r *Replica) classifyScannedItem(item *register.Item) {
 	clear(item.Data)
 	// A record that cannot be read has already stopped the replica.
 	_ = r.trackItem(item.Key, func(state *keyState) error {
-		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime()})
+		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime(), isFromEarlierLife: true})
 		return nil
 	})
 }

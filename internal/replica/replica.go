@@ -140,6 +140,8 @@ type undecidedItem struct {
 	storedAt time.Duration
 	// mapVersion is that of the node when it stored the item, or 0 if that was in an earlier life.
 	mapVersion uint64
+	// isFromEarlierLife is true if storedAt is the time at which this life found the item.
+	isFromEarlierLife bool
 }
 
 // Several workers overlap the disk reads of Open. Each needs a few MiB.

@@ -89,23 +89,19 @@ func (r *Replica) CountEarlierItems(mapVersion uint64) (itemCount int) {
 	return itemCount
 }
 
-// GetUndecidedBirth returns the earliest birth among the items of key whose writes may still
-// commit, or 0 if there is none. Until [Replica.ScanItems] has classified the items of earlier
-// lives, any birth is possible.
-func (r *Replica) GetUndecidedBirth(key placement.KeyID) (birth register.Timestamp) {
+// HasUndecidedItem reports whether the node stored an item of key at least minAge ago, whose write
+// may still commit. The items of earlier lives may have any age, and any key until
+// [Replica.ScanItems] has classified them.
+func (r *Replica) HasUndecidedItem(key placement.KeyID, minAge time.Duration) bool {
 	if !r.hasScannedItems.Load() {
-		return 1
+		return true
 	}
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
-	if state := keys.active[key]; state != nil {
-		for _, item := range state.undecided {
-			if !state.record.Committed.State.IsCurrent(item.header.WriteID) && (birth == 0 || item.header.Birth < birth) {
-				birth = item.header.Birth
-			}
-		}
-	}
-	return birth
+	state := keys.active[key]
+	return state != nil && slices.ContainsFunc(state.undecided, func(item undecidedItem) bool {
+		return (item.isFromEarlierLife || r.GetTime()-item.storedAt >= minAge) && !state.record.Committed.State.IsCurrent(item.header.WriteID)
+	})
 }
 
 // minShrunkKeyCount is the peak size above which an active map is worth replacing.
