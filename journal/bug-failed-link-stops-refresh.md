@@ -4,8 +4,8 @@
 
 **Cause.** The dealer preferred that home to the spare, but a node outside an active epoch stores nothing.
 
-**Fix.** A node reports whether it is active. The dealer takes no inactive node as a holder, or as the receiver of a restored item. A home that stays in its epoch and cannot write is still selected.
+**Fix.** A node reports whether it is active. The dealer takes no inactive node as a holder, or as the receiver of a restored item. A member with a full or stalled disk may stay in its epoch, so renewal repeats a failed refresh without the holder that failed, and restores its item on a spare. `sharevault refresh` restores no items, and counts such a secret as failed.
 
-**Cost.** None.
+**Cost.** A holder that times out once during renewal uses one spare of the new write.
 
-**Test.** `TestRefreshAvoidsAHomeOutsideTheEpoch`.
+**Tests.** `TestRefreshAvoidsAHomeOutsideTheEpoch`, `TestRenewalReplacesAHomeWithAFullDisk`.

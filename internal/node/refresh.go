@@ -79,6 +79,7 @@ func (n *node) serveFetch(request *transport.Request, message *refresh.FetchRequ
 		return
 	}
 	defer clear(item.Data)
+	// The log records the whole item, of which the term reveals no more.
 	n.messageLog.AppendSentShare(request.Peer, item.Key, &register.Share{
 		WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Digest: &item.Digests[item.Slot], Data: item.Data,
 	})

@@ -63,7 +63,7 @@ func (n *node) createServices(settings *config.Node) {
 			return peer == n.self.Node || n.caller.GetPeerState(peer).IsReachable
 		},
 	})
-	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots}
+	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots, GetView: n.agent.GetView}
 	n.degraded = n.newDegradedService()
 	getBudget := func() repair.Budget {
 		return repair.GetDefaultBudget(n.storage.Count(replica.TableRecords), n.storage.GetStatistics().LiveBytes)

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,15 +51,20 @@ func TestRunFailsIfAHolderDiesAfterItsScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newMemoryCluster(t)
 		_, report := c.runWithLateFault(func(w *write) {
+			// The dead node holds no item of the key range that the second pass scans.
+			nodes := slices.Collect(c.clusterMap.AllNodes())
+			dead := nodes[slices.IndexFunc(nodes, func(node placement.NodeID) bool {
+				return c.replicas[node].HasItem(w.WriteID) && len(c.replicas[node].items) == 1
+			})]
 			c.intercept = func(call exchange) error {
-				if call.receiver == w.layout.GetNode(0, 0) {
+				if call.receiver == dead {
 					return errors.New("node is dead")
 				}
 				return nil
 			}
 		})
 		require.False(t, report.IsWhole)
-		require.Equal(t, map[Reason]int{ReasonLocalRepair: report.GetIncompleteCount()}, report.IncompleteStripeCounts)
+		require.Equal(t, map[Reason]int{ReasonLocalRepair: 1}, report.IncompleteStripeCounts)
 	})
 }
 

@@ -1,7 +1,6 @@
 package refresh
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +24,14 @@ var ErrUnavailable = errors.New("refresh is unavailable")
 
 // errRetry marks a failure that a concurrent change of the register or of a holder explains.
 var errRetry = fmt.Errorf("%w", ErrUnavailable)
+
+// holderError is the failure of one node to add its delta or to store the sum.
+type holderError struct {
+	error
+	node placement.NodeID
+}
+
+func (e holderError) Unwrap() error { return e.error }
 
 // Outcome is the result of a refresh that did not fail.
 type Outcome string
@@ -54,7 +61,7 @@ type Target struct {
 	// IsBeforeMove makes each holder the primary group of its stripe, so that the new write
 	// has no history in other sites. A stripe in a removed group gets no new items.
 	IsBeforeMove bool
-	// MayRestoreItems lets the dealer compute missing items from up to 7 others, and send their
+	// MayRestoreItems lets the dealer compute up to 7 missing items from masked terms, and send their
 	// successors to vacant members. It needs the right to read Path.
 	MayRestoreItems bool
 }
@@ -221,5 +228,10 @@ func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount
 	for _, role := range roles {
 		mapCheck.AddRole(role)
 	}
-	return &digests, cmp.Or(failures[:]...)
+	for index, err := range failures {
+		if err != nil {
+			return nil, holderError{err, getHolder(&requests[index])}
+		}
+	}
+	return &digests, nil
 }

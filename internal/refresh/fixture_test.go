@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/replica/replicatest"
 	"sharevault/internal/rpc"
@@ -33,6 +34,16 @@ func (plaintextCipher) SealPiece(_, plaintext []byte) ([]byte, error) {
 }
 
 func (plaintextCipher) OpenPiece(_, ciphertext []byte) ([]byte, error) { return ciphertext, nil }
+
+// fixedKeys gives each pair of members another key.
+type fixedKeys struct {
+	repair.EpochKeys
+	self placement.MemberIndex
+}
+
+func (k fixedKeys) GetPairwiseKey(member placement.MemberIndex) [32]byte {
+	return [32]byte{byte(min(k.self, member)), byte(max(k.self, member))}
+}
 
 // memoryCluster connects a dealer to 40 holders of testPath by function calls.
 type memoryCluster struct {
@@ -65,6 +76,9 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 		records.MarkReady()
 		c.holders[node] = &Holder{
 			Replica: records, DiskCreatedAt: 1,
+			GetView: func() *repair.View {
+				return &repair.View{Members: placement.AllMembers, Keys: fixedKeys{self: node.Member}}
+			},
 			GetSpareSlots: func(sharing.WriteName) register.SpareSlots { return c.spareSlots[node.Group] },
 		}
 	}

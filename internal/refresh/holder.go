@@ -5,6 +5,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/repair"
 	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
@@ -15,6 +16,8 @@ type Holder struct {
 	Replica *replica.Replica
 	// GetSpareSlots returns the slots that this node knows to be assigned to each spare.
 	GetSpareSlots func(name sharing.WriteName) register.SpareSlots
+	// GetView returns the active epoch, or nil.
+	GetView func() *repair.View
 	// DiskCreatedAt is the result of [LoadDiskCreationTime].
 	DiskCreatedAt register.Timestamp
 }

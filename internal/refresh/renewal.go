@@ -2,6 +2,7 @@ package refresh
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -14,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/rpc"
 	"sharevault/internal/timing"
 )
@@ -129,7 +132,7 @@ func (s *Session) RenewSpares(ctx context.Context, assigned NodeAssignment, opti
 				break
 			}
 			tasks.Go(func() error {
-				outcome, err := dealer.RefreshPath(ctx, target)
+				outcome, err := dealer.renewPath(ctx, target)
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
 				r.report.addResult(&Candidate{Path: target.Path}, outcome, err)
@@ -141,6 +144,25 @@ func (s *Session) RenewSpares(ctx context.Context, assigned NodeAssignment, opti
 		}
 	}
 	return tasks.Wait()
+}
+
+// renewPath is [Dealer.RefreshPath], but then treats a holder that has failed as dead, and restores its
+// item on a spare. A member with a full or stalled disk may stay in its epoch, so repair moves nothing.
+func (d *Dealer) renewPath(ctx context.Context, target Target) (Outcome, error) {
+	outcome, err := d.RefreshPath(ctx, target)
+	failure, isHolderError := errors.AsType[holderError](err)
+	if !isHolderError || ctx.Err() != nil {
+		return outcome, err
+	}
+	restricted := *d
+	restricted.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		if node == failure.node {
+			return errUnreachable
+		}
+		return d.Call(ctx, node, request, reply)
+	}
+	target.MayRestoreItems = true
+	return restricted.RefreshPath(ctx, target)
 }
 
 func (r *renewal) pollNodes(ctx context.Context, dealer *Dealer) (needs []nodeNeed) {

@@ -61,14 +61,16 @@ func TestRenewalTakesTheFewestSparesFirst(t *testing.T) {
 }
 
 func TestRestorationNeverFetchesEnoughForTheSecret(t *testing.T) {
-	for damagedCount := 1; damagedCount <= placement.StripeCount; damagedCount++ {
+	for missingCount := 1; missingCount <= 2*placement.StripeCount; missingCount++ {
 		s := new(survey)
 		for stripe := range s.found {
-			if s.found[stripe] = sharing.AllSlots; stripe < damagedCount {
-				s.found[stripe], s.vacant[stripe] = sharing.AllSlots.Remove(0), placement.AllMembers
-			}
+			s.found[stripe], s.vacant[stripe] = sharing.AllSlots, placement.AllMembers
+		}
+		for index := range missingCount {
+			stripe := index % placement.StripeCount
+			s.found[stripe] = s.found[stripe].Remove(sharing.Slot(index / placement.StripeCount))
 		}
 		_, err := s.planRestorations()
-		require.Equal(t, damagedCount > 2, err != nil, "%d damaged stripes gave the error %v", damagedCount, err)
+		require.Equal(t, missingCount >= placement.ShareThreshold, err != nil, "%d missing items gave the error %v", missingCount, err)
 	}
 }

@@ -5,51 +5,67 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
 )
 
-var errWrongItem = errors.New("the result differs from its digest")
+var (
+	errWrongItem    = errors.New("the result differs from its digest")
+	errTooManyItems = errors.New("which could determine the secret")
+)
 
-// FetchRequest asks a node for its item of a write. It needs the right to read Path.
-// The reply is a [register.Item].
-type FetchRequest struct{ ListedWrite }
+// FetchRequest asks a helper for its masked term of a missing item. It needs the right to read Path.
+// The reply is the helper's [register.Item], with the term as its Data.
+type FetchRequest struct {
+	ListedWrite
+	// Spec names the members and slots. The helper sets the write ID and its own epoch.
+	Spec sharing.RepairSpec
+}
+
+// Code implements [codec.Message].
+func (m *FetchRequest) Code(c *codec.Codec) {
+	m.ListedWrite.Code(c)
+	m.Spec.Code(c)
+}
 
 // GetType implements [protocol.Request].
 func (*FetchRequest) GetType() protocol.Type { return protocol.TypeRefreshFetch }
 
-// HandleFetch returns the item that request names, whose Data the caller must zero.
+// HandleFetch returns the reply to request, whose Data the caller must zero.
 func (h *Holder) HandleFetch(request *FetchRequest) (*register.Item, error) {
 	if !h.Replica.IsReady() {
 		return nil, errNotReady
+	}
+	// A helper outside the epoch has no pairwise key.
+	view, spec := h.GetView(), request.Spec
+	if view == nil || slices.ContainsFunc(spec.Helpers, func(helper sharing.Helper) bool { return !view.Members.Contains(helper.Member) }) {
+		return nil, errors.New("node has no active epoch with all helpers")
 	}
 	item, isPresent := h.loadItem(h.Replica.Map.HashPath(request.Path), request.WriteID)
 	if !isPresent {
 		return nil, fmt.Errorf("node has no item of write %x", request.WriteID)
 	}
-	return item, nil
-}
-
-// restoration is the plan for the missing slots of one stripe.
-type restoration struct {
-	// helpers holds the slots that determine each missing slot, and fetched their union.
-	helpers [placement.SlotsPerStripe]sharing.SlotSet
-	fetched sharing.SlotSet
+	defer clear(item.Data)
+	term := *item
+	term.Data, spec.Epoch, spec.WriteID = make([]byte, len(item.Data)), view.Epoch, request.WriteID
+	_, err := sharing.NewContributor(h.Replica.Self.Member, view.Keys.GetPairwiseKey).WriteDealerTerm(&spec, item.Data, term.Data)
+	return &term, err
 }
 
 // planRestorations assigns each missing slot to its home, or else to a spare that holds no slot.
 // The new write may use a spare that the old one has used up.
-func (s *survey) planRestorations() (plans [placement.StripeCount]restoration, err error) {
-	rank := 0
-	for stripe := range plans {
-		plan, group := &plans[stripe], s.getGroup(stripe)
+func (s *survey) planRestorations() (specs []sharing.RepairSpec, err error) {
+	for stripe := range placement.StripeCount {
+		group := s.getGroup(stripe)
 		positions := placement.GetPositions(s.layout.Key, group)
 		for slot := range s.getMissingSlots(stripe).All() {
-			var isDecodable, hasReceiver bool
-			plan.helpers[slot], isDecodable = sharing.ChooseHelpers(stripe, slot, s.found[stripe], 0)
+			hasReceiver := false
+			helpers, isDecodable := sharing.ChooseHelpers(stripe, slot, s.found[stripe], 0)
 			for position, member := range positions {
 				if !hasReceiver && (position == int(slot) || position >= placement.SlotsPerStripe) && s.vacant[stripe].Contains(member) {
 					s.holders[stripe][slot], hasReceiver = placement.NodeID{Group: group, Member: member}, true
@@ -57,68 +73,63 @@ func (s *survey) planRestorations() (plans [placement.StripeCount]restoration, e
 				}
 			}
 			if !isDecodable || !hasReceiver {
-				return plans, s.newMissingItemError(stripe)
+				return nil, s.newMissingItemError(stripe)
 			}
-			plan.fetched |= plan.helpers[slot]
+			spec := sharing.RepairSpec{WriteID: s.latest.Value.WriteID, Stripe: stripe, TargetSlot: slot, Target: sharing.Participant{Member: positions[slot]}}
+			for helper := range helpers.All() {
+				spec.Helpers = append(spec.Helpers, sharing.Helper{Participant: sharing.Participant{Member: s.holders[stripe][helper].Member}, Slot: helper})
+			}
+			specs = append(specs, spec)
 		}
-		rank += min(plan.fetched.Count(), placement.SharesPerStripe)
 	}
-	if rank >= placement.ShareThreshold {
-		return plans, fmt.Errorf("%w: the missing items need %d independent ones, which would determine the secret", ErrUnavailable, rank)
+	if len(specs) >= placement.ShareThreshold {
+		return nil, fmt.Errorf("%w: %d items are missing, %w", ErrUnavailable, len(specs), errTooManyItems)
 	}
-	return plans, nil
+	return specs, nil
 }
 
-// restoreItems computes s.restored from items that together do not determine the secret.
+// restoreItems computes s.restored. The masks of the terms hide all other items from the dealer.
 func (d *Dealer) restoreItems(ctx context.Context, path string, s *survey) error {
-	plans, err := s.planRestorations()
+	specs, err := s.planRestorations()
 	if err != nil {
 		return err
 	}
-	var items [itemCount]register.Item
-	var failures [itemCount]error
-	defer func() {
-		for index := range items {
-			clear(items[index].Data)
-		}
-	}()
-	writeID := s.latest.Value.WriteID
-	d.RunAll(itemCount, func(index int) {
-		if stripe, slot := index/placement.SlotsPerStripe, sharing.Slot(index%placement.SlotsPerStripe); plans[stripe].fetched.Contains(slot) {
-			failures[index] = d.Call(ctx, s.holders[stripe][slot], &FetchRequest{ListedWrite{Path: path, WriteID: writeID}}, &items[index])
+	failures := make([]error, len(specs))
+	d.RunAll(len(specs), func(index int) {
+		spec := &specs[index]
+		item, err := d.restoreItem(ctx, s, &FetchRequest{ListedWrite{Path: path, WriteID: spec.WriteID}, *spec})
+		if s.restored[spec.Stripe][spec.TargetSlot] = item; err != nil {
+			failures[index] = fmt.Errorf("%w: restore slot %d of stripe %d: %w", ErrUnavailable, spec.TargetSlot, spec.Stripe, err)
 		}
 	})
-	if err := cmp.Or(failures[:]...); err != nil {
-		return fmt.Errorf("%w: fetch the items that determine a missing one: %w", ErrUnavailable, err)
-	}
-	for stripe := range plans {
-		stripeItems := items[stripe*placement.SlotsPerStripe:][:placement.SlotsPerStripe]
-		for slot := range s.getMissingSlots(stripe).All() {
-			s.restored[stripe][slot], err = computeItem(writeID, stripe, slot, plans[stripe].helpers[slot], stripeItems)
-			if err != nil || len(s.restored[stripe][slot]) != s.itemSize {
-				return fmt.Errorf("%w: restore slot %d of stripe %d: %w", ErrUnavailable, slot, stripe, cmp.Or(err, errWrongItem))
-			}
-		}
-	}
-	return nil
+	return cmp.Or(failures...)
 }
 
-// computeItem returns the item at target if it matches the digest that each of its helpers stores.
-func computeItem(writeID sharing.WriteID, stripe int, target sharing.Slot, helpers sharing.SlotSet, items []register.Item) ([]byte, error) {
-	var data [placement.SlotsPerStripe][]byte
-	for slot := range helpers.All() {
-		data[slot] = items[slot].Data
+// restoreItem returns the sum of the terms of request if it matches the digest that each helper stores.
+func (d *Dealer) restoreItem(ctx context.Context, s *survey, request *FetchRequest) ([]byte, error) {
+	spec := &request.Spec
+	terms, digests, failures := make([][]byte, len(spec.Helpers)), make([]sharing.Digest, len(spec.Helpers)), make([]error, len(spec.Helpers))
+	defer func() {
+		for _, term := range terms {
+			clear(term)
+		}
+	}()
+	d.RunAll(len(terms), func(index int) {
+		var reply register.Item
+		failures[index] = d.Call(ctx, s.holders[spec.Stripe][spec.Helpers[index].Slot], request, &reply)
+		terms[index], digests[index] = reply.Data, reply.Digests[spec.TargetSlot]
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
 	}
-	restored, err := sharing.RestoreItem(stripe, target, helpers, &data)
+	restored, err := sharing.SumContributions(terms)
 	if err != nil {
 		return nil, err
 	}
-	digest := sharing.HashItem(writeID, stripe, target, restored)
-	for slot := range helpers.All() {
-		if items[slot].Digests[target] != digest {
-			clear(restored)
-			return nil, errWrongItem
-		}
+	actual := sharing.HashItem(spec.WriteID, spec.Stripe, spec.TargetSlot, restored)
+	if len(restored) != s.itemSize || slices.ContainsFunc(digests, func(digest sharing.Digest) bool { return digest != actual }) {
+		clear(restored)
+		return nil, errWrongItem
 	}
 	return restored, nil
 }

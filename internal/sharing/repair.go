@@ -9,7 +9,10 @@ import (
 	"sharevault/internal/placement"
 )
 
-const repairLabel = "sharevault repair mask v1"
+const (
+	repairLabel     = "sharevault repair mask v1"
+	dealerMaskLabel = "sharevault dealer mask v1"
+)
 
 // Participant is one incarnation of a member of the repairing group.
 type Participant struct {
@@ -116,6 +119,12 @@ func (c *Contributor) WriteContribution(spec *RepairSpec, item, output []byte) (
 // has. The target of spec is the absent home. The caller must add a [Pad] before it sends output.
 func (c *Contributor) WriteReadTerm(spec *RepairSpec, item, output []byte) (Form, error) {
 	return c.writeTerm(readMaskLabel, spec, item, output)
+}
+
+// WriteDealerTerm is [Contributor.WriteContribution] for a dealer that restores an item, with masks
+// that no repair or read has. The target of spec is the home of the item.
+func (c *Contributor) WriteDealerTerm(spec *RepairSpec, item, output []byte) (Form, error) {
+	return c.writeTerm(dealerMaskLabel, spec, item, output)
 }
 
 func (c *Contributor) writeTerm(label string, spec *RepairSpec, item, output []byte) (Form, error) {
