@@ -11,3 +11,5 @@
 **Cost.** If fewer than 6 members of a group keep running while a witness site is unreachable, as in a power loss, the group repairs onto no spare until that site returns or is removed. Until then it also confirms no repaired spare to `refresh` or `rebuild`.
 
 **Test.** `TestRollbackIsDetectedByTheOnlyWitnessOfALease`.
+
+The bug script now stops in its set-up, because three restarted sites wait for the fourth. A copy that first runs `node force-recovery --without-group 1` shows the bug before the fix, and passes after it.
