@@ -7,6 +7,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/sharing"
 )
 
 // announcementBatchSize bounds the concurrent ballots of the announcements.
@@ -18,28 +19,57 @@ type announcement struct {
 	group placement.GroupID
 }
 
+// announcementState holds the recovery generations and the epoch's members of one listing.
+type announcementState struct {
+	generations []uint64
+	members     placement.MemberSet
+	// hasPending is true while a handoff group has yet to confirm an announcement.
+	hasPending bool
+}
+
+// coversView reports whether no group has recovered and no member has left since the listing.
+func (a *announcementState) coversView(view *View, generations []uint64) bool {
+	return slices.Equal(generations, a.generations) && a.members&^view.Members == 0
+}
+
 // runAnnouncements restores the records of handoff groups. Catch-up restores a
 // record only to its primary groups, so a handoff group that lost its disks would
 // never report the stripes that it lost. Every such loss raises the group's
 // recovery generation.
 func (s *Scheduler) runAnnouncements(ctx context.Context) {
-	for ; ctx.Err() == nil; _ = s.runtime.SleepFor(ctx, idleInterval) {
-		view, generations := s.agent.GetView(), s.agent.Replica.GetGenerations()
-		if view == nil || !s.agent.Replica.IsReady() || s.hasAnnounced(generations) {
+	var pending []announcement
+	for delay := idleInterval; ctx.Err() == nil; _ = s.runtime.SleepFor(ctx, delay) {
+		view := s.agent.GetView()
+		if view == nil || !s.agent.Replica.IsReady() {
 			continue
 		}
-		pending := s.listAnnouncements(view, generations)
-		for len(pending) > 0 && ctx.Err() == nil {
-			var failed []announcement
-			for batch := range slices.Chunk(pending, announcementBatchSize) {
-				failed = append(failed, s.sendAnnouncements(ctx, batch)...)
-			}
-			if pending = failed; len(pending) > 0 {
-				_ = s.runtime.SleepFor(ctx, minRetryDelay<<maxRetryShift)
-			}
+		delay = min(2*delay, minRetryDelay<<maxRetryShift)
+		if pending = s.advanceAnnouncements(ctx, view, pending); len(pending) == 0 {
+			delay = idleInterval
 		}
-		s.announcedGenerations.Store(&generations)
 	}
+}
+
+// advanceAnnouncements adds the announcements that are due to pending, sends those that are not
+// confirmed, and returns them.
+func (s *Scheduler) advanceAnnouncements(ctx context.Context, view *View, pending []announcement) []announcement {
+	state := announcementState{generations: s.agent.Replica.GetGenerations(), members: view.Members}
+	var recovered, inherited []announcement
+	if !s.announcements.Load().coversView(view, state.generations) {
+		recovered, inherited = s.listAnnouncements(view, state.generations)
+	}
+	isListed := map[announcement]bool{}
+	pending = slices.DeleteFunc(append(s.selectUnconfirmed(ctx, append(pending, inherited...)), recovered...), func(entry announcement) bool {
+		isDuplicate := isListed[entry]
+		isListed[entry] = true
+		return isDuplicate
+	})
+	state.hasPending = len(pending) > 0
+	s.announcements.Store(&state)
+	for batch := range slices.Chunk(pending, announcementBatchSize) {
+		s.sendAnnouncements(ctx, batch)
+	}
+	return pending
 }
 
 // getGeneration returns 0 for a group that was added after generations was read.
@@ -50,17 +80,26 @@ func getGeneration(generations []uint64, group placement.GroupID) uint64 {
 	return generations[group]
 }
 
-func (s *Scheduler) hasAnnounced(generations []uint64) bool {
-	return slices.Equal(generations, *s.announcedGenerations.Load())
+func (s *Scheduler) hasAnnounced(view *View) bool {
+	state := s.announcements.Load()
+	return !state.hasPending && state.coversView(view, s.agent.Replica.GetGenerations())
 }
 
-// listAnnouncements returns the owned keys with a stripe in a group that has recovered
-// since the last announcements. Of a key's primary groups, the first that holds its own
-// stripe announces it.
-func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (announcements []announcement) {
-	announced := *s.announcedGenerations.Load()
+// listAnnouncements returns the owned keys with a stripe in a group that has recovered since
+// the last listing, and those inherited from an owner that may have left without announcing
+// them. Of a key's primary groups, the first that holds its own stripe announces it.
+func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (recovered, inherited []announcement) {
+	if !slices.ContainsFunc(generations, func(generation uint64) bool { return generation != 0 }) {
+		return nil, nil
+	}
+	listed := s.announcements.Load()
+	hasRecovery := !slices.Equal(generations, listed.generations)
 	for bucket := range s.agent.countBuckets() {
 		for _, key := range s.agent.ListOwnedKeys(view, replica.Bucket(bucket)) {
+			isInherited := GetOwner(new(placement.GetPositions(key, s.agent.Self.Group)), listed.members) != s.agent.Self.Member
+			if !hasRecovery && !isInherited {
+				continue
+			}
 			record, err := s.agent.Replica.GetRecord(key)
 			value := &record.Committed.State.Value
 			stripe := max(slices.IndexFunc(value.Locations[:], func(location register.StripeLocation) bool { return !location.IsHandedOff }), 0)
@@ -68,33 +107,88 @@ func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (announc
 				continue
 			}
 			for _, location := range value.Locations {
-				if group := location.HandoffGroup; location.IsHandedOff && getGeneration(generations, group) != getGeneration(announced, group) && !s.agent.Map.Get().IsRemoved(group) {
-					announcements = append(announcements, announcement{path: record.Path, group: group})
+				entry := announcement{path: record.Path, group: location.HandoffGroup}
+				switch generation := getGeneration(generations, entry.group); {
+				case !location.IsHandedOff || generation == 0:
+				case generation != getGeneration(listed.generations, entry.group):
+					recovered = append(recovered, entry)
+				case isInherited:
+					inherited = append(inherited, entry)
 				}
 			}
 		}
 	}
-	return announcements
+	return recovered, inherited
 }
 
 // sendAnnouncements runs a ballot without effect for each of batch. Its commit notice
 // carries the current state to the handoff group; this node's record may be older.
-func (s *Scheduler) sendAnnouncements(ctx context.Context, batch []announcement) (failed []announcement) {
-	isSent := make([]bool, len(batch))
+func (s *Scheduler) sendAnnouncements(ctx context.Context, batch []announcement) {
 	s.agent.RunAll(len(batch), func(index int) {
-		reachableCount := 0
-		for member := range placement.AllMembers.All() {
-			if s.agent.IsReachable(placement.NodeID{Group: batch[index].group, Member: member}) {
-				reachableCount++
-			}
-		}
-		isSent[index] = reachableCount >= placement.MinActiveMemberCount &&
+		if s.agent.findReachableMembers(batch[index].group).Count() >= placement.MinActiveMemberCount {
 			s.agent.Submit(ctx, batch[index].path, register.Command{Kind: register.CommandFence})
+		}
 	})
-	for index := range batch {
-		if !isSent[index] {
-			failed = append(failed, batch[index])
+}
+
+// selectUnconfirmed omits each announcement whose group is removed, no longer holds a stripe of
+// the key, or has the record. A commit notice has no reply, so a ballot alone proves nothing.
+func (s *Scheduler) selectUnconfirmed(ctx context.Context, announcements []announcement) (unconfirmed []announcement) {
+	if len(announcements) == 0 {
+		return nil
+	}
+	clusterMap, pathsByKey := s.agent.Map.Get(), map[placement.KeyID]string{}
+	namesByGroup := make([][]sharing.WriteName, len(clusterMap.Groups))
+	for _, entry := range announcements {
+		if !clusterMap.HasGroup(entry.group) || clusterMap.IsRemoved(entry.group) {
+			continue
+		}
+		key := clusterMap.HashPath(entry.path)
+		record, err := s.agent.Replica.GetRecord(key)
+		if value := &record.Committed.State.Value; err != nil {
+			unconfirmed = append(unconfirmed, entry)
+		} else if isHandedOffTo(value, entry.group) {
+			pathsByKey[key] = entry.path
+			namesByGroup[entry.group] = append(namesByGroup[entry.group], sharing.WriteName{Key: key, WriteID: value.WriteID})
 		}
 	}
-	return failed
+	for group := range placement.GroupID(len(namesByGroup)) {
+		for names := range slices.Chunk(namesByGroup[group], register.MaxVoteQuerySize) {
+			for index, memberCount := range s.agent.countInformedMembers(ctx, group, names) {
+				if memberCount < placement.MinActiveMemberCount {
+					unconfirmed = append(unconfirmed, announcement{path: pathsByKey[names[index].Key], group: group})
+				}
+			}
+		}
+	}
+	return unconfirmed
+}
+
+func isHandedOffTo(value *register.Value, group placement.GroupID) bool {
+	return value.HasSecret() && slices.ContainsFunc(value.Locations[:], func(location register.StripeLocation) bool {
+		return location.IsHandedOff && location.HandoffGroup == group
+	})
+}
+
+// countInformedMembers returns, for each of names, the number of members of group that have
+// committed a state in which the write is handed off to group.
+func (a *Agent) countInformedMembers(ctx context.Context, group placement.GroupID, names []sharing.WriteName) []int {
+	ctx, cancel := a.Runtime.WithTimeout(ctx, voteQueryTimeout)
+	defer cancel()
+	var replies [placement.GroupSize]register.VoteQueryReply
+	a.RunAll(len(replies), func(member int) {
+		node := placement.NodeID{Group: group, Member: placement.MemberIndex(member)}
+		if !a.IsReachable(node) || a.Call(ctx, node, &register.VoteQuery{Names: names}, &replies[member]) != nil {
+			replies[member].Reports = nil
+		}
+	})
+	memberCounts := make([]int, len(names))
+	for _, reply := range replies {
+		for index, report := range reply.Reports[:min(len(reply.Reports), len(names))] {
+			if report.IsCommitted && report.Proposal != nil && isHandedOffTo(&report.Proposal.State.Value, group) {
+				memberCounts[index]++
+			}
+		}
+	}
+	return memberCounts
 }

@@ -69,9 +69,9 @@ type Scheduler struct {
 	isScanRequested atomic.Bool
 	// activeScan is nil between scans.
 	activeScan atomic.Pointer[scan]
-	// announcedGenerations holds the recovery generations that runAnnouncements has handled.
-	announcedGenerations atomic.Pointer[[]uint64]
-	absences             plannedAbsences
+	// announcements is the progress of runAnnouncements.
+	announcements atomic.Pointer[announcementState]
+	absences      plannedAbsences
 	// isDelayed is true while no spare may take the slot of an absent member yet.
 	isDelayed atomic.Bool
 	margins   marginTracker
@@ -87,7 +87,7 @@ func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members p
 	s.budget.limiter = rate.NewLimiter(rate.Limit(getBudget().Pace/placement.GroupSize), budgetBurstBytes)
 	agent.intake = newIntakePacer(s.runtime, getBudget().Limit)
 	agent.lease.turn = timing.NewSemaphore(1)
-	s.announcedGenerations.Store(new(make([]uint64, len(agent.Replica.GetGenerations()))))
+	s.announcements.Store(&announcementState{generations: make([]uint64, len(agent.Replica.GetGenerations()))})
 	return s
 }
 
@@ -128,8 +128,7 @@ type Statistics struct {
 // GetStatistics returns the current statistics.
 func (s *Scheduler) GetStatistics() Statistics {
 	view, scanned := s.agent.GetView(), s.scannedEpoch.Load()
-	isScanComplete := view != nil && scanned != nil && *scanned == view.Epoch && !s.isScanRequested.Load() &&
-		s.hasAnnounced(s.agent.Replica.GetGenerations())
+	isScanComplete := view != nil && scanned != nil && *scanned == view.Epoch && !s.isScanRequested.Load() && s.hasAnnounced(view)
 	// A key moves between the queues by entering one before it leaves the other.
 	returnCount := s.returns.getBacklog().StripeCount
 	backlog := s.queue.getBacklog()
