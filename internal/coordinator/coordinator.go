@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/logship"
 	"sharevault/internal/mapsync"
@@ -53,6 +55,9 @@ type Coordinator struct {
 	// connections is nil in the simulation, and exchanger unless the coordinator is from [Open].
 	connections *transport.Pool
 	exchanger   *mapsync.Exchanger
+	// mapSearches guards mapSearchedAt.
+	mapSearches   singleflight.Group
+	mapSearchedAt time.Time
 	// exchangeMap is nil if the map never changes.
 	exchangeMap func(context.Context, placement.NodeID) error
 	startedAt   time.Time

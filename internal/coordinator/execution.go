@@ -300,6 +300,7 @@ func (e *execution) SetTimer(delay time.Duration) {
 		return
 	}
 	e.timer = e.coordinator.runtime.StartTimer(delay, func() {
+		e.checkSlowOperation()
 		e.stepOperation(func() {
 			// A callback can already be running when the timer is reset.
 			if e.hasTimer && e.GetElapsedTime() >= e.timerAt {

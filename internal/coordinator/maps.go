@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
@@ -21,6 +23,10 @@ const (
 	fetchTimeout = time.Second
 	// mapRetryDelay separates the attempts of a write while a new map spreads.
 	mapRetryDelay = 20 * time.Millisecond
+	// An operation that lasts mapSearchDelay starts a search for a later map, and a failed
+	// write waits for one for up to mapSearchTimeout.
+	mapSearchDelay   = 250 * time.Millisecond
+	mapSearchTimeout = 5 * time.Second
 )
 
 // startExchanger installs the cached map of a client, and keeps clusterMap current.
@@ -54,6 +60,18 @@ func fetchLatestMap(ctx context.Context, exchanger *mapsync.Exchanger) *placemen
 	return exchanger.Map.Get()
 }
 
+// startMapSearch asks all nodes of the map in turn if none is connected: the groups that an
+// outdated map gives to a path may have left the cluster. The result signals the end.
+func (c *Coordinator) startMapSearch() <-chan singleflight.Result {
+	return c.mapSearches.DoChan("", func() (any, error) {
+		if len(c.connections.ListConnectedNodes()) == 0 && time.Since(c.mapSearchedAt) >= mapsync.Interval {
+			c.exchanger.FetchLatest(context.Background())
+			c.mapSearchedAt = time.Now()
+		}
+		return nil, nil
+	})
+}
+
 // mapUse is what an execution knows about the map of its operation.
 type mapUse struct {
 	clusterMap   *placement.Map
@@ -61,6 +79,7 @@ type mapUse struct {
 	rangeVersion uint64
 	// otherVersionNode is a node that answered with another range version or a later map, or nil.
 	otherVersionNode atomic.Pointer[placement.NodeID]
+	hasReply         atomic.Bool
 }
 
 func (u *mapUse) getRangeVersion(clusterMap *placement.Map) uint64 {
@@ -87,6 +106,7 @@ func getRole(reply codec.Message) (role register.Role, hasRole bool) {
 // operation. It ends a read whose map is superseded, so that its caller starts again. A
 // reply alone ends nothing, because the node may be lying.
 func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
+	e.hasReply.Store(true)
 	role, hasRole := getRole(reply)
 	if !hasRole || e.coordinator.exchangeMap == nil ||
 		role.RangeVersion == e.rangeVersion && role.MapVersion <= e.clusterMap.Version {
@@ -106,6 +126,20 @@ func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
 	})
 }
 
+// checkSlowOperation looks for a later map, and ends a read whose map is superseded. It needs no reply.
+func (e *execution) checkSlowOperation() {
+	c := e.coordinator
+	if c.exchanger == nil || e.clusterMap == nil || c.runtime.GetTimeSince(e.startedAt) < mapSearchDelay {
+		return
+	}
+	if !e.hasReply.Load() {
+		c.startMapSearch()
+	}
+	if e.isRead && e.hasRangeMoved(c.clusterMap.Get()) {
+		e.stepOperation(e.operation.Abort)
+	}
+}
+
 // useMap selects the latest map for the operation on path.
 func (e *execution) useMap(path string) *placement.Map {
 	clusterMap := e.coordinator.clusterMap.Get()
@@ -120,6 +154,13 @@ func (e *execution) useMap(path string) *placement.Map {
 func (e *execution) awaitMapChange(ctx context.Context) bool {
 	node := e.otherVersionNode.Load()
 	if node == nil {
+		if e.coordinator.exchanger != nil && !e.hasReply.Load() {
+			select {
+			case <-e.coordinator.startMapSearch():
+			case <-time.After(mapSearchTimeout):
+			case <-ctx.Done():
+			}
+		}
 		return e.hasRangeMoved(e.coordinator.clusterMap.Get())
 	}
 	_ = e.coordinator.exchangeMap(ctx, *node) // The next attempt meets other nodes.
