@@ -70,10 +70,8 @@ func formatMap(clusterMap *placement.Map) string {
 // publishMap publishes the next version of the map, with the changes of edit.
 func publishMap(command *cobra.Command, flags *clientFlags, edit func(*placement.Map) error) (version uint64, err error) {
 	err = runMapSession(command, flags, func(session *rebalance.Session) error {
-		next, err := session.CreateSuccessor()
-		if err == nil {
-			err = edit(next)
-		}
+		next := session.GetMap().CreateSuccessor()
+		err := edit(next)
 		if err == nil {
 			err = session.Publish(command.Context(), next)
 		}

@@ -23,22 +23,24 @@ func (r Replacement) prepareAddressChange(ctx context.Context, clusterMap *place
 		return nil, nil
 	}
 	address, err := provision.FindAddress(r.Files.Inventory, clusterMap, r.Node)
-	if err != nil || address == clusterMap.GetAddress(r.Node) {
+	if err != nil {
 		return nil, err
+	}
+	if address == clusterMap.GetAddress(r.Node) {
+		// An interrupted replacement may have published the address without saving the map.
+		return nil, rebalance.SaveMapFile(r.Operator.MapFile, r.Files.Directory, clusterMap, nil)
 	}
 	session, err := rebalance.OpenSession(ctx, r.Operator, nil)
 	if err != nil {
 		return nil, fmt.Errorf("a new address needs the map service: %w", err)
 	}
+	session.LockedDirectory = r.Files.Directory
 	return &addressChange{node: r.Node, address: address, session: session}, nil
 }
 
 // publishMap returns the latest map, which has the new address.
 func (c *addressChange) publishMap(ctx context.Context) (*placement.Map, error) {
-	next, err := c.session.CreateSuccessor()
-	if err != nil {
-		return nil, err
-	}
+	next := c.session.GetMap().CreateSuccessor()
 	if err := next.SetAddress(c.node, c.address); err != nil {
 		return nil, err
 	}

@@ -142,7 +142,7 @@ func (m *Map) validateMoves() error {
 }
 
 // CheckSuccessor returns an error unless next is a map of the same cluster that
-// keeps the sites and groups of m.
+// keeps the sites and groups of m, and reverts neither a removal nor a move.
 func (m *Map) CheckSuccessor(next *Map) error {
 	if !slices.Equal(m.Salt, next.Salt) {
 		return fmt.Errorf("cluster map version %d has the salt of another cluster", next.Version)
@@ -150,6 +150,17 @@ func (m *Map) CheckSuccessor(next *Map) error {
 	for index, group := range m.Groups {
 		if index >= len(next.Groups) || next.Groups[index].Site != group.Site {
 			return fmt.Errorf("cluster map version %d lacks group %d of site %d", next.Version, index, group.Site)
+		}
+		if group.State == GroupRemoved && next.Groups[index].State != GroupRemoved {
+			return fmt.Errorf("cluster map version %d restores group %d, which is removed in version %d", next.Version, index, m.Version)
+		}
+	}
+	for index := range RangeIndex(min(len(m.Ranges), len(next.Ranges))) {
+		for stripe, group := range m.Ranges[index] {
+			joinVersion := next.GetJoinVersion(index, stripe)
+			if joinVersion <= m.Version && (joinVersion != m.GetJoinVersion(index, stripe) || next.Ranges[index][stripe] != group) {
+				return fmt.Errorf("cluster map version %d does not derive from version %d: they differ in stripe %d of key range %d", next.Version, m.Version, stripe, index)
+			}
 		}
 	}
 	return nil

@@ -85,7 +85,7 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 		}
 		violations = errors.Join(violations, planGroups(&planned, siteIndex, site))
 	}
-	if violations = errors.Join(violations, checkDistinctAddresses(&planned)); violations != nil {
+	if violations = errors.Join(violations, checkDistinctAddresses(&planned), checkAdditionsListed(hosts, &planned)); violations != nil {
 		return nil, violations
 	}
 	roundTrips, err := getRoundTrips(hosts, &planned)
@@ -176,6 +176,21 @@ func checkGroupIndex(clusterMap *placement.Map, site inventory.Site, group place
 		}
 	}
 	return nil
+}
+
+// checkAdditionsListed fails if hosts lacks an unpublished group of planned, or gives it other addresses.
+// Machines may have the group's certificates, so its index is never given to another group.
+func checkAdditionsListed(hosts *inventory.Inventory, planned *placement.Map) (violations error) {
+	for index := len(planned.GetPublished().Groups); index < len(planned.Groups); index++ {
+		added := planned.Groups[index]
+		isAdded := func(group inventory.Group) bool { return listAddresses(group) == added.Addresses }
+		if !slices.ContainsFunc(hosts.Sites, func(site inventory.Site) bool { return slices.ContainsFunc(site.Groups, isAdded) }) {
+			violations = errors.Join(violations, fmt.Errorf(
+				"site %q: the inventory lacks the unpublished group %d, whose member 0 is %q; restore its entry, or first withdraw it with `sharevault rebalance --lost-group %[2]d`",
+				planned.Sites[added.Site].Name, index, added.Addresses[0]))
+		}
+	}
+	return violations
 }
 
 // checkDistinctAddresses detects a renamed site, whose groups would be added again.

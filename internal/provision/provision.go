@@ -143,6 +143,9 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		return nil, err
 	}
 	result := &Result{IsNewCluster: current == nil, Processes: listProcesses(g.Inventory, planned)}
+	if err := g.checkAddedNodes(current, result.Processes); err != nil {
+		return nil, err
+	}
 	if g.Local == nil {
 		if result.RetiredNames, err = g.assignNames(result.Processes); err != nil {
 			return nil, err
@@ -187,6 +190,23 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		err = errors.Join(err, pruneErr)
 	}
 	return result, err
+}
+
+// checkAddedNodes fails if a node of processes that current lacks has the certificate of another
+// node. Names count within a site, but group indexes follow the order of addition.
+func (g *generator) checkAddedNodes(current *placement.Map, processes []Process) (violations error) {
+	for _, process := range processes {
+		file := GetTLSFiles(g.Directory, process.Name).CertificateFile
+		if process.Kind != KindNode || current == nil || current.HasGroup(process.node.Group) || !hasFile(file) {
+			continue
+		}
+		_, peer, err := LoadNodeCertificate(g.Directory, process.Name)
+		if err == nil && peer.Node != process.node {
+			err = fmt.Errorf("%s names node %v, expected %v; restore the latest %s, or remove the certificate if no machine has it", file, peer.Node, process.node, MapFile)
+		}
+		violations = errors.Join(violations, err)
+	}
+	return violations
 }
 
 func (g *generator) writeProcess(process Process, needsKeys bool) error {

@@ -92,9 +92,7 @@ func (r *runner) checkLostGroups(ctx context.Context, next *placement.Map) error
 	}
 	probeContext, cancel := context.WithTimeout(ctx, lossProbeTimeout)
 	defer cancel()
-	lost := slices.DeleteFunc(listGroupsInState(next, placement.GroupRemoved), func(group placement.GroupID) bool {
-		return !r.current.HasGroup(group) || r.current.IsRemoved(group)
-	})
+	lost := r.listLostGroups(next)
 	answerCounts := make([]atomic.Int32, len(r.current.Groups))
 	r.callNodes(listMembers(lost), func(node placement.NodeID) {
 		// A member with another map version, or one that refuses while it catches up, is not lost.
@@ -105,10 +103,21 @@ func (r *runner) checkLostGroups(ctx context.Context, next *placement.Map) error
 	})
 	for _, group := range lost {
 		if answerCounts[group].Load() >= placement.MinActiveMemberCount {
-			return fmt.Errorf("group %d is serving, expected a lost one; drain it, or pass --force to remove it permanently with its data", group)
+			return newServingGroupError(group)
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// listLostGroups returns the groups of the current map that next removes.
+func (r *runner) listLostGroups(next *placement.Map) []placement.GroupID {
+	return slices.DeleteFunc(listGroupsInState(next, placement.GroupRemoved), func(group placement.GroupID) bool {
+		return !r.current.HasGroup(group) || r.current.IsRemoved(group)
+	})
+}
+
+func newServingGroupError(group placement.GroupID) error {
+	return fmt.Errorf("group %d is serving, expected a lost one; drain it, or pass --force to remove it permanently with its data", group)
 }
 
 // selectLostMoves returns the moves from removed groups that can start beside the unfinished ones.

@@ -8,13 +8,14 @@ import (
 )
 
 // getKnownRoundTrips returns the round trips that `sharevault init` has proposed, or else those of
-// the cluster's plan, or else nil.
-func (r *runner) getKnownRoundTrips() (placement.RoundTrips, error) {
+// the cluster's plan, or else nil. A proposal with sites that next lacks is left to the run that adds them.
+func (r *runner) getKnownRoundTrips(next *placement.Map) (placement.RoundTrips, error) {
 	local, err := config.LoadMapWithAdditions(r.settings.MapFile)
 	switch {
 	case err != nil:
 		return nil, err
-	case local.ProposedRoundTrips != nil:
+	case local.ProposedRoundTrips != nil && len(local.ProposedRoundTrips) <= len(next.Sites):
+		r.appliedRoundTrips = local.ProposedRoundTrips
 		return local.ProposedRoundTrips, nil
 	case r.current.Distance != nil:
 		return r.current.Distance.RoundTrips, nil
@@ -26,7 +27,7 @@ func (r *runner) getKnownRoundTrips() (placement.RoundTrips, error) {
 // updatePlacement gives next, a successor of the current map, its plan of the placement by distance,
 // if the cluster uses that placement. It changes nothing if it would have to measure unpublished sites.
 func (r *runner) updatePlacement(ctx context.Context, next *placement.Map) error {
-	known, err := r.getKnownRoundTrips()
+	known, err := r.getKnownRoundTrips(next)
 	if err != nil || known == nil && !r.MeasuresRoundTrips {
 		return err
 	}

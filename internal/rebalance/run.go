@@ -79,6 +79,9 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 	if err := r.checkLostGroups(ctx, next); err != nil {
 		return nil, err
 	}
+	if err := r.checkLossEvidence(ctx, next); err != nil {
+		return nil, err
+	}
 	r.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), refreshItemCount*sharing.MaxItemSize)
 	if err := r.updatePlacement(ctx, next); err != nil {
 		return &r.report, err
@@ -115,6 +118,10 @@ func (r *runner) convergeMap(ctx context.Context) error {
 		if err := r.loadLatestMap(ctx); err != nil {
 			return err
 		}
+		r.appliedRoundTrips = nil // The conflict may have prevented their publication.
+		if err := r.saveMap(); err != nil {
+			return err
+		}
 	}
 }
 
@@ -146,7 +153,7 @@ func (r *runner) publishChange(ctx context.Context, next *placement.Map) error {
 		return r.Publish(ctx, next)
 	}
 	r.distributeMap(ctx, current)
-	return nil
+	return r.saveMap()
 }
 
 // moveRanges starts and finishes batches until none is left. Lost stripes come first.
@@ -176,7 +183,11 @@ func (r *runner) moveRanges(ctx context.Context) error {
 		if len(plan) == 0 && finishedCount == 0 {
 			return r.moveAllSecrets(ctx)
 		}
-		if err := r.startMoves(ctx, nil, selectBatch(plan, r.BatchRangeCount)); err != nil {
+		batch := selectBatch(plan, r.BatchRangeCount)
+		if err := r.moveLateSecrets(ctx, batch); err != nil {
+			return err
+		}
+		if err := r.startMoves(ctx, nil, batch); err != nil {
 			return err
 		}
 		r.updateReport(func(report *Report) {
@@ -184,6 +195,31 @@ func (r *runner) moveRanges(ctx context.Context) error {
 			report.RemainingMoveCount -= finishedCount
 		})
 	}
+}
+
+// moveLateSecrets moves the late writes of each key range of batch in which two stripes have
+// moved. A further move could give each of two stripes of such a write the site that holds the
+// other, and neither could then leave.
+func (r *runner) moveLateSecrets(ctx context.Context, batch []placement.PlannedMove) error {
+	var ranges []placement.RangeIndex
+	for _, move := range batch {
+		movedCount := 0
+		for stripe := range placement.StripeCount {
+			if r.current.GetJoinVersion(move.Range, stripe) > 0 {
+				movedCount++
+			}
+		}
+		if movedCount > 1 {
+			ranges = append(ranges, move.Range)
+		}
+	}
+	if len(ranges) == 0 {
+		return nil
+	}
+	if err := r.waitForEarlierWrites(ctx); err != nil {
+		return err
+	}
+	return r.moveSecrets(ctx, ranges)
 }
 
 func listAllRanges() (ranges []placement.RangeIndex) {

@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 	"sharevault/internal/mapservice"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
+	"sharevault/internal/provision"
 )
 
 const (
@@ -41,6 +44,9 @@ type MapService interface {
 
 // Session is an operator's connection to a cluster and its map service.
 type Session struct {
+	// LockedDirectory, if set, is a directory whose lock the caller holds throughout the session.
+	LockedDirectory string
+
 	settings    *config.Client
 	service     MapService
 	coordinator *coordinator.Coordinator
@@ -49,6 +55,8 @@ type Session struct {
 	// after the service was formed anew.
 	serviceVersion uint64
 	current        *placement.Map
+	// appliedRoundTrips is the proposal of the map file that a run has used.
+	appliedRoundTrips placement.RoundTrips
 }
 
 // OpenSession finds the latest map, in the map service or on the nodes. settings must name
@@ -88,7 +96,9 @@ func (s *Session) loadLatestMap(ctx context.Context) error {
 	s.coordinator.FetchLatestMap(ctx)
 	if s.serviceVersion == 0 {
 		// A service that was formed anew has no say, so ask every node.
-		s.callNodes(slices.Collect(s.maps.Map.AllNodes()), func(node placement.NodeID) { _ = s.maps.ExchangeMap(ctx, node) })
+		if err := s.adoptMapOfNodes(ctx); err != nil {
+			return fmt.Errorf("the map service is empty, and the latest cluster map of the nodes is unknown: %w", err)
+		}
 	} else if stored, err := config.DecodeMap(document); err != nil || stored.Version > s.maps.Map.Get().Version {
 		if err := s.maps.InstallDocument(document); err != nil {
 			return fmt.Errorf("the map service has an unusable cluster map: %w", err)
@@ -111,31 +121,20 @@ func (s *Session) callNodes(nodes []placement.NodeID, call func(placement.NodeID
 }
 
 // CreateSuccessor returns a modifiable next version of the map. It has the groups that
-// `sharevault init` has added to the map file.
+// `sharevault init` has added to the map file, which only a rebalancing publishes.
 func (s *Session) CreateSuccessor() (*placement.Map, error) {
 	next := s.current.CreateSuccessor()
 	local, err := config.LoadMapWithAdditions(s.settings.MapFile)
-	if err != nil || local.Published == nil {
-		return next, err
+	if err != nil {
+		return nil, err
 	}
-	for index := local.Published.SiteCount; index < len(local.Sites); index++ {
-		if index == len(next.Sites) {
-			next.Sites = append(next.Sites, local.Sites[index])
-		} else if index > len(next.Sites) || next.Sites[index] != local.Sites[index] {
-			return nil, fmt.Errorf("%s adds site %q with index %d, which the cluster has given to another site", s.settings.MapFile, local.Sites[index].Name, index)
-		}
-	}
-	for index := local.Published.GroupCount; index < len(local.Groups); index++ {
-		if index == len(next.Groups) {
-			next.Groups = append(next.Groups, local.Groups[index])
-		} else if index > len(next.Groups) || next.Groups[index].Addresses != local.Groups[index].Addresses {
-			return nil, fmt.Errorf("%s adds group %d, but the cluster has another group with that index", s.settings.MapFile, index)
-		}
+	if err := next.AppendAdditions(local); err != nil {
+		return nil, fmt.Errorf("%s: %w", s.settings.MapFile, err)
 	}
 	return next, nil
 }
 
-// Publish signs next, a result of [Session.CreateSuccessor], and stores it in the map
+// Publish signs next, a successor of [Session.GetMap], and stores it in the map
 // service. Only then does it send it to the nodes and write it to the map file.
 func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 	if s.maps.Map.Get() != s.current {
@@ -144,6 +143,10 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 	mapsync.SignMap(s.maps.Credentials, next)
 	document := mapsync.EncodeMap(next)
 	if _, err := config.DecodeMap(document); err != nil {
+		return err
+	}
+	// A map file that contradicts the cluster fails here, before any effect.
+	if err := SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.current, nil); err != nil {
 		return err
 	}
 	serviceContext, cancel := context.WithTimeout(ctx, serviceTimeout)
@@ -163,7 +166,25 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 		return ErrConcurrentChange
 	}
 	s.distributeMap(ctx, previous)
-	return config.SaveMap(s.settings.MapFile, s.current)
+	return s.saveMap()
+}
+
+func (s *Session) saveMap() error {
+	return SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.current, s.appliedRoundTrips)
+}
+
+// SaveMapFile calls [provision.UpdateMapFile]. It locks the directory of file, unless that is
+// lockedDirectory, which may be empty.
+func SaveMapFile(file, lockedDirectory string, latest *placement.Map, appliedRoundTrips placement.RoundTrips) error {
+	updateFile := func() error { return provision.UpdateMapFile(file, latest, appliedRoundTrips) }
+	directory, err := os.Stat(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	if locked, err := os.Stat(lockedDirectory); err == nil && os.SameFile(directory, locked) {
+		return updateFile()
+	}
+	return provision.RunLocked(filepath.Dir(file), updateFile)
 }
 
 // distributeMap sends the map to its nodes and those of previous. The others get it from their peers.

@@ -1,0 +1,19 @@
+# Stripes that cannot reach their primary groups
+
+**Found by** the simulation, and by an integration test that failed now and then.
+
+## Two stripes wait for each other
+
+**Cause.** A write that commits late can miss the scans of several moves of its key range. After three, each of two stripes can have the other's site as its target.
+
+**Fix.** Before it moves a key range in which two stripes have moved, `rebalance` waits for the writes of earlier maps and moves them. No secret is then three such moves behind. A secret that an earlier program left in a cycle still needs a put.
+
+**Cost.** Such a batch takes one more scan, and waits up to about 35 s if a client has abandoned a write.
+
+**Test.** `rebalance.TestThirdMoveOfARangeFollowsItsLateWrites`. The simulated operator still omits the wait, and so checks that a cycle loses nothing.
+
+## A writer has used all spares (open)
+
+A writer that has yet to notice an outage sends three slots to the spares of the primary group before it hands the stripe off. If the group returns without the home of another slot, no member may take that slot: each spare may have seen one. The stripe stays whole in its handoff group until the node is replaced, or a put or refresh replaces the write. An automatic refresh would end it, and was not built.
+
+`register.TestHandoffReturnsAfterItsWriterUsedAllSpares` is expected to fail.
