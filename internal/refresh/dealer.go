@@ -115,6 +115,9 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, er
 		// The deltas of two stripes determine all deltas.
 		return "", fmt.Errorf("%w: the value names a site for two stripes, or a group that cluster map version %d lacks", ErrUnavailable, d.Map.Version)
 	}
+	if target.IsBeforeMove {
+		value.Locations = value.Locations.OmitBlockingStripe(d.Map, s.layout.Key)
+	}
 	for stripe := range s.isSkipped {
 		group := s.getGroup(stripe)
 		s.isSkipped[stripe] = target.IsBeforeMove && d.Map.HasGroup(group) && d.Map.IsRemoved(group)
@@ -225,8 +228,8 @@ func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount
 		}
 		digests[request.Header.Stripe][request.Header.Slot], roles[index] = reply.Digest, reply.Role
 	})
-	for _, role := range roles {
-		mapCheck.AddRole(role)
+	for index, role := range roles {
+		mapCheck.AddRole(getHolder(&requests[index]).Group, role)
 	}
 	for index, err := range failures {
 		if err != nil {

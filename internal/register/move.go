@@ -1,6 +1,8 @@
 package register
 
 import (
+	"slices"
+
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
 )
@@ -40,7 +42,31 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 			step, command.Stripe = stripeStep, uint8(stripe)
 		}
 	}
+	if step == MoveAfterReturn && value.Locations.OmitBlockingStripe(clusterMap, key) != value.Locations {
+		step = MoveAfterRefresh
+	}
 	return step, command
+}
+
+// OmitBlockingStripe returns the locations that a refresh before a move covers. A stripe whose
+// primary group is removed cannot leave its holder, and gets no other group until the present
+// move of its key range ends. If that move needs the holder's site, the result assigns the stripe
+// to the removed group, so that the refresh omits it and a rebuild restores it.
+func (l *Locations) OmitBlockingStripe(clusterMap *placement.Map, key placement.KeyID) Locations {
+	isLost := func(location StripeLocation) bool { return clusterMap.IsRemoved(location.GetHolder()) }
+	targets := clusterMap.GetPrimaries(key)
+	blocking := slices.IndexFunc(targets[:], clusterMap.IsRemoved)
+	if blocking < 0 || !l.areInMap(clusterMap) || slices.ContainsFunc(l[:], isLost) {
+		return *l
+	}
+	site, result := clusterMap.GetSite(l[blocking].GetHolder()), *l
+	result[blocking] = StripeLocation{PrimaryGroup: targets[blocking]}
+	for stripe, target := range targets {
+		if stripe != blocking && clusterMap.GetSite(target) == site && result.HasDistinctSites(clusterMap) {
+			return result
+		}
+	}
+	return *l
 }
 
 // NewHandoffEnd returns the [CommandEndHandoff] of a stripe of v. It applies only while the stripe

@@ -137,7 +137,7 @@ func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	if isStore && w.dispersal != nil {
 		vote, _ := reply.(*Vote)
 		if vote != nil {
-			w.mapCheck.AddRole(vote.Role)
+			w.mapCheck.AddRole(node.Group, vote.Role)
 		}
 		if w.mapCheck.HasRangeMoved() {
 			w.Abort()
