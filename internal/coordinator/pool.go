@@ -118,7 +118,7 @@ func loadFiles(settings *config.Client) (*placement.LiveMap, *identity.Credentia
 func startPool(settings *config.Client, clusterMap *placement.LiveMap, credentials *identity.Credentials, observer transport.Observer) (*transport.Pool, error) {
 	var pool *transport.Pool
 	revocations := revocation.NewList(revocation.Options{
-		Map: clusterMap, Credentials: credentials, File: settings.GetRevocationFile(),
+		Credentials: credentials, File: settings.GetRevocationFile(),
 		OnRevocation: func(replacement identity.Peer, _ *x509.Certificate) {
 			pool.RaiseIncarnation(replacement.Node, replacement.Incarnation)
 		},

@@ -26,8 +26,6 @@ import (
 
 // Options are the dependencies of a [List].
 type Options struct {
-	// Map is ignored: the list keeps the evidence of every group.
-	Map         *placement.LiveMap
 	Credentials *identity.Credentials
 	// File holds the evidence as PEM certificates. Several processes may share it.
 	File string
