@@ -4,12 +4,11 @@ package provision
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
+	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 )
 
@@ -54,15 +53,7 @@ func GetConfigFile(root, name string) string {
 
 // RunLocked calls operation while it holds the lock of directory.
 func RunLocked(directory string, operation func() error) error {
-	lock, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", directory, err)
-	}
-	return operation()
+	return atomicfile.RunLocked(directory, operation)
 }
 
 // hasFile is also true after an error other than absence, which keeps the file from being replaced.

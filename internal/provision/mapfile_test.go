@@ -36,7 +36,7 @@ func TestMapFileKeepsWhatIsUnpublished(t *testing.T) {
 	options, published := createGrownExample(t)
 	file := filepath.Join(options.Directory, MapFile)
 	updateFile := func(latest *placement.Map, applied placement.RoundTrips) *placement.Map {
-		require.NoError(t, UpdateMapFile(file, latest, applied))
+		require.NoError(t, config.UpdateMapFile(file, latest, applied))
 		local, err := config.LoadMapWithAdditions(file)
 		require.NoError(t, err)
 		return local
@@ -67,7 +67,7 @@ func TestInventoryMustListEachUnpublishedGroup(t *testing.T) {
 
 	next := published.CreateSuccessor()
 	next.Groups = append(next.Groups, placement.Group{Site: 2, Addresses: addresses, State: placement.GroupRemoved})
-	require.NoError(t, UpdateMapFile(file, next, nil))
+	require.NoError(t, config.UpdateMapFile(file, next, nil))
 	appendGroup(&options.Inventory.Sites[1])
 	result, err := WriteFiles(options)
 	require.NoError(t, err)

@@ -17,13 +17,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sharevault/internal/atomicfile"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/identity"
 	"sharevault/internal/mapservice"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
-	"sharevault/internal/provision"
 )
 
 const (
@@ -173,10 +173,10 @@ func (s *Session) saveMap() error {
 	return SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.current, s.appliedRoundTrips)
 }
 
-// SaveMapFile calls [provision.UpdateMapFile]. It locks the directory of file, unless that is
+// SaveMapFile calls [config.UpdateMapFile]. It locks the directory of file, unless that is
 // lockedDirectory, which may be empty.
 func SaveMapFile(file, lockedDirectory string, latest *placement.Map, appliedRoundTrips placement.RoundTrips) error {
-	updateFile := func() error { return provision.UpdateMapFile(file, latest, appliedRoundTrips) }
+	updateFile := func() error { return config.UpdateMapFile(file, latest, appliedRoundTrips) }
 	directory, err := os.Stat(filepath.Dir(file))
 	if err != nil {
 		return err
@@ -184,7 +184,7 @@ func SaveMapFile(file, lockedDirectory string, latest *placement.Map, appliedRou
 	if locked, err := os.Stat(lockedDirectory); err == nil && os.SameFile(directory, locked) {
 		return updateFile()
 	}
-	return provision.RunLocked(filepath.Dir(file), updateFile)
+	return atomicfile.RunLocked(filepath.Dir(file), updateFile)
 }
 
 // distributeMap sends the map to its nodes and those of previous. The others get it from their peers.

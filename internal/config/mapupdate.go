@@ -1,10 +1,9 @@
-package provision
+package config
 
 import (
 	"fmt"
 	"slices"
 
-	"sharevault/internal/config"
 	"sharevault/internal/placement"
 )
 
@@ -12,7 +11,7 @@ import (
 // It keeps the unpublished sites and groups, and the proposed round trips unless they equal
 // appliedRoundTrips. The caller holds the lock of the directory of file.
 func UpdateMapFile(file string, latest *placement.Map, appliedRoundTrips placement.RoundTrips) error {
-	local, err := config.LoadMapWithAdditions(file)
+	local, err := LoadMapWithAdditions(file)
 	if err != nil {
 		return err
 	}
@@ -31,5 +30,5 @@ func UpdateMapFile(file string, latest *placement.Map, appliedRoundTrips placeme
 	if len(merged.Sites) > len(latest.Sites) || len(merged.Groups) > len(latest.Groups) || merged.ProposedRoundTrips != nil {
 		merged.Published = &placement.Extent{SiteCount: len(latest.Sites), GroupCount: len(latest.Groups)}
 	}
-	return config.SaveMap(file, &merged)
+	return SaveMap(file, &merged)
 }
