@@ -111,6 +111,8 @@ const (
 	evidenceRepeated
 	// evidenceRecovered marks a receipt that a later life of the receiver logged.
 	evidenceRecovered
+	// evidenceAssumed marks a recovered receipt of a dropped write. No fact shows its send.
+	evidenceAssumed
 )
 
 func (e evidence) containsAll(other evidence) bool { return e&other == other }

@@ -57,7 +57,10 @@ func (e *evaluator) settleItem(t *transfer) {
 		if !t.sender.isNode() && (w.sentAt == 0 || t.unixMicroseconds < w.sentAt) {
 			w.client, w.sentAt = t.sender, t.unixMicroseconds
 		}
-		held.flags |= getMaterialFlag(t.purpose) | getSenderFlag(&t.sender)
+		held.flags |= getMaterialFlag(t.purpose)
+		if !t.evidence.containsAll(evidenceAssumed) {
+			held.flags |= getSenderFlag(&t.sender)
+		}
 		if t.purpose == msglog.PurposeRefresh {
 			held.flags, held.deltaDigest = held.flags|hasDeltaDigest, digestPrefix(t.digest[:])
 		} else {

@@ -220,7 +220,7 @@ func (e *evaluator) checkTransfer(t *transfer) {
 	case t.evidence.containsAll(evidenceSent):
 	case e.round == nil && t.unixMicroseconds > e.until:
 	case e.round != nil && e.isRecoveredAfterDrop(t):
-		t.evidence |= evidenceSent
+		t.evidence |= evidenceSent | evidenceAssumed
 	case e.round != nil && !e.isLogDecided(t.sender, t.unixMicroseconds):
 		e.write.awaitLog(t.sender, t.unixMicroseconds)
 	case e.addGapForSend(t.sender, t.unixMicroseconds):
