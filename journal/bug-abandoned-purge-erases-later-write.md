@@ -12,6 +12,6 @@
 
 **Limit.** A gateway knows only its own connection. A proxy that holds a request, or hides a disconnect, can still deliver it late; `cas` and `versions` guard against that.
 
-**Cost.** The items of a put whose caller disconnects stay on the nodes until they are fenced. A gateway that pauses for over 15 s in mid-write answers 424 without settling.
+**Cost.** The items of a put whose caller disconnects stay on the nodes until they are fenced. A gateway that pauses for over 15 s in mid-write answers 424 without settling. A client that half-closes its connection after the request gets 503, because TCP shows that like a disconnect.
 
 **Tests.** `gateway.TestAbandonedOrLateChangeIsDropped`, `gateway.TestWriteEndsWithItsCallerAndItsDeadline`.

@@ -19,6 +19,9 @@ const (
 	maxRetryDelay = 100 * time.Millisecond
 	// quorumTimeTimeout leaves most of a command's timeout for the change itself.
 	quorumTimeTimeout = 2 * time.Second
+	// clockPath has the ballots that ask for the time, and never a value. Without a write quorum, an
+	// interrupted ballot on TablePath would keep every gateway from reading the table.
+	clockPath = access.ReservedPrefix + "/clock"
 )
 
 // ErrNoAccessor reports a revocation of a token that the table does not hold.
@@ -93,7 +96,7 @@ func (r Registry) newQuorumClock(ctx context.Context) func() time.Time {
 	return sync.OnceValue(func() time.Time {
 		ctx, cancel := context.WithTimeout(ctx, quorumTimeTimeout)
 		defer cancel()
-		now, _ := r.Store.GetQuorumTime(ctx, TablePath) // now is zero after an error.
+		now, _ := r.Store.GetQuorumTime(ctx, clockPath) // now is zero after an error.
 		return now
 	})
 }
