@@ -25,7 +25,7 @@ type dispersal struct {
 	attempts []*stripeAttempt
 	// completed holds, by stripe, the first attempt that stored all slots.
 	completed [placement.StripeCount]*stripeAttempt
-	// hasReplacedLateHome is true once a spare has taken the slot of an available home.
+	// hasReplacedLateHome is true once a spare or a handoff group has taken the slot of an available home.
 	hasReplacedLateHome bool
 }
 
@@ -44,6 +44,8 @@ type stripeAttempt struct {
 	pending placement.MemberSet
 	// isExhausted is true once a slot needed a spare and none was left.
 	isExhausted bool
+	// isSkipped is true while a slow primary group has been sent nothing.
+	isSkipped bool
 }
 
 func (d *dispersal) startStores() {
@@ -54,9 +56,20 @@ func (d *dispersal) startStores() {
 			d.timeLimit = max(d.timeLimit, paces[stripe].roundTrip+d.environment.GetTolerance())
 		}
 	}
+	// Slow groups come last, so that their optional handoffs take no site from a required one.
+	var slowAttempts []*stripeAttempt
 	for stripe, attempt := range d.attempts[:placement.StripeCount] {
-		if !d.isSlowGroup(&paces, stripe) || !d.handOffWithin(attempt, paces[stripe].getStripeTime()-minHandoffGain) {
+		if d.isSlowGroup(&paces, stripe) {
+			slowAttempts = append(slowAttempts, attempt)
+		} else {
 			d.startAttempt(attempt, paces[stripe])
+		}
+	}
+	for _, attempt := range slowAttempts {
+		if pace := paces[attempt.stripe]; d.handOffWithin(attempt, pace.getStripeTime()-minHandoffGain) {
+			attempt.isSkipped, d.hasReplacedLateHome = true, true
+		} else {
+			d.startAttempt(attempt, pace)
 		}
 	}
 }
@@ -115,12 +128,16 @@ func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot, pace 
 	d.handOff(attempt)
 }
 
-// handOff starts the stripe of exhausted in an unused site, if one is available.
-// Replies to the exhausted attempt can still complete it.
+// handOff starts the stripe of exhausted in an unused site, or else in its primary group if that
+// was skipped. Replies to the exhausted attempt can still complete it.
 func (d *dispersal) handOff(exhausted *stripeAttempt) {
-	if !exhausted.isExhausted {
-		d.handOffWithin(exhausted, math.MaxInt64)
-		exhausted.isExhausted = true
+	if exhausted.isExhausted {
+		return
+	}
+	exhausted.isExhausted = true
+	if primary := d.attempts[exhausted.stripe]; !d.handOffWithin(exhausted, math.MaxInt64) && primary.isSkipped {
+		primary.isSkipped, primary.isExhausted = false, false
+		d.startAttempt(primary, measurePace(d.environment, primary.group))
 	}
 }
 
