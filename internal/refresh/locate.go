@@ -123,6 +123,7 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 			s.vacant[stripes[index]] = s.vacant[stripes[index]].Add(nodes[index].Member)
 		}
 	}
+	d.locateReturnedItems(ctx, target.Path, s)
 	for stripe := range s.found {
 		switch {
 		case s.getMissingSlots(stripe) == 0:
@@ -133,6 +134,30 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 		}
 	}
 	return nil
+}
+
+// locateReturnedItems asks the vacant homes of missing slots again. A spare erases its copy once
+// the home has the item, which can happen between the home's reply and the spare's.
+func (d *Dealer) locateReturnedItems(ctx context.Context, path string, s *survey) {
+	var homes []placement.NodeID
+	var stripes []int
+	for stripe := range s.found {
+		for slot := range s.getMissingSlots(stripe).All() {
+			group := s.getGroup(stripe)
+			if member := placement.GetPositions(s.layout.Key, group)[slot]; s.vacant[stripe].Contains(member) {
+				homes, stripes = append(homes, placement.NodeID{Group: group, Member: member}), append(stripes, stripe)
+			}
+		}
+	}
+	if len(homes) == 0 {
+		return
+	}
+	replies, _ := d.callLocate(ctx, homes, &LocateRequest{Path: path, WriteID: s.latest.Value.WriteID}) // A failure leaves a slot without a holder.
+	for index, home := range homes {
+		if s.addHolder(home, &replies[index]); s.isHolder(stripes[index], home) {
+			s.vacant[stripes[index]] = s.vacant[stripes[index]].Remove(home.Member)
+		}
+	}
 }
 
 // isSpareConfirmed reports whether enough others of replies, which are in position order, know only
