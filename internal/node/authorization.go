@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -101,7 +102,7 @@ func (n *node) authorizeMessage(peer *identity.Peer, message codec.Message) erro
 		if len(m.Certificate) > 0 {
 			return n.authorizeWriteBack(peer, m)
 		}
-		return n.authorizeBallot(peer, m.Path, m.Proposal.Ballot, &m.Proposal)
+		return n.authorizeAccept(peer, m)
 	case *register.CommitNotice:
 		return n.authorizeBallot(peer, m.Path, m.Ballot, m.Proposal)
 	case *register.SubmitRequest:
@@ -215,12 +216,28 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 		return nil
 	}
 	// A failed check-and-set proposes the value that it found. If this node lacks
-	// that value, the writer falls back to a delegate.
+	// that value, the writer needs a [register.Origin] or a delegate.
 	record, err := n.replica.GetRecord(n.clusterMap.HashPath(path))
 	if err != nil || record.GetLatest().State.Value != proposal.State.Value {
 		return newDenial(peer, "%v this path", signing.ChangePermissions&^granted)
 	}
 	return nil
+}
+
+// authorizeAccept also permits a proposer the value of an origin that it could write back, unless
+// a later ballot is committed. It could otherwise replay an old deletion or put.
+func (n *node) authorizeAccept(peer *identity.Peer, request *register.AcceptRequest) error {
+	path, proposal, origin := request.Path, &request.Proposal, request.Origin
+	denial := n.authorizeBallot(peer, path, proposal.Ballot, proposal)
+	if origin == nil || !errors.Is(denial, client.ErrPermissionDenied) || !(signing.Rights{Peer: peer}).MayPropose(path) ||
+		origin.Proposal.State.Value != proposal.State.Value || !proposal.Ballot.IsAbove(origin.Proposal.Ballot) {
+		return denial
+	}
+	record, err := n.replica.GetRecord(n.clusterMap.HashPath(path))
+	if err != nil || !origin.Proposal.Ballot.IsAbove(record.Committed.Ballot) {
+		return denial
+	}
+	return n.authorizeWriteBack(peer, &register.AcceptRequest{Path: path, Proposal: origin.Proposal, Certificate: origin.Certificate})
 }
 
 // authorizeWriteBack permits any peer with a right to the path a proposal that its signer could

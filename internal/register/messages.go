@@ -130,6 +130,8 @@ func (m *StoreRequest) Code(c *codec.Codec) {
 type AcceptRequest struct {
 	Path     string
 	Proposal Proposal
+	// Origin is set if the proposer has adopted a value that it has no right to create.
+	Origin *Origin
 	// Certificate is set in a write-back, whose sender did not make the proposal. The node must
 	// then verify the proposal's signature.
 	Certificate []byte
@@ -146,6 +148,7 @@ func (*AcceptRequest) NewReply() codec.Message { return new(Vote) }
 func (m *AcceptRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Proposal.Code(c)
+	codec.Optional(c, &m.Origin, (*Origin).Code)
 	c.Bytes(&m.Certificate)
 	m.ItemEpochs.Code(c)
 }

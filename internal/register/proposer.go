@@ -199,7 +199,8 @@ func (p *Proposer) sendAccept(state *State, outcomes []Outcome, epochs ItemEpoch
 	proposal := Proposal{Ballot: p.prepare.Ballot, State: *state}
 	proposal.Sign(p.environment.GetAuthenticator(), p.prepare.Path)
 	p.result.Proposal, p.result.Outcomes = proposal, outcomes
-	p.accepts = newRound(p.environment, p.layout, &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, ItemEpochs: epochs})
+	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.findOrigin(&state.Value), ItemEpochs: epochs}
+	p.accepts = newRound(p.environment, p.layout, request)
 	p.accepts.askWithReserve()
 }
 

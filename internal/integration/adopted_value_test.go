@@ -1,0 +1,89 @@
+package integration
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/client"
+	"sharevault/internal/knownbugtest"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/signing"
+	"sharevault/internal/transport"
+)
+
+func (s *targetSecret) signOrigin(proposal register.Proposal, grants string) *register.Origin {
+	certificate := proposal.Sign(signing.NewAuthenticator(s.issueCredentials(s.createRestrictedPeer(grants))), s.path)
+	return &register.Origin{Proposal: proposal, Certificate: certificate}
+}
+
+// acceptInTwoGroups leaves in every write quorum a group with the proposal, and one without it.
+func (s *targetSecret) acceptInTwoGroups(pool *transport.Pool, request *register.AcceptRequest) {
+	for stripe := range 2 {
+		for position := range placement.GroupSize {
+			waitUntil(s.t, "the voter accepts", func() error {
+				var vote register.Vote
+				if s.callForReply(pool, s.layout.GetNode(stripe, position), request, &vote); !vote.IsGranted {
+					return fmt.Errorf("vote is %+v", vote)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+func TestWriterCompletesAnInterruptedDeleteWithoutAWorker(t *testing.T) {
+	c := startCluster(t, clusterOptions{lacksWorker: true})
+	s := c.createTargetSecret("app", hasLiarsAtShares)
+	origin := s.signOrigin(s.forgeDeletion(), "delete:app")
+	s.acceptInTwoGroups(s.clientPool, &register.AcceptRequest{Path: s.path, Proposal: origin.Proposal, Certificate: origin.Certificate})
+	writer := c.openRestrictedClient("read+write:app")
+	waitUntil(t, "the check-and-set conflicts", func() error {
+		_, err := writer.PutIf(t.Context(), s.path, []byte("value"), client.Condition{Version: 1})
+		if _, isConflict := errors.AsType[*client.ConflictError](err); !isConflict {
+			return fmt.Errorf("PutIf returned %w, expected a conflict", err)
+		}
+		return nil
+	})
+	c.verifySecrets(writer, secretSet{s.path: nil})
+}
+
+func TestOriginPermitsOnlyItsOwnUnresolvedValue(t *testing.T) {
+	c := startCluster(t, clusterOptions{lacksWorker: true})
+	s := c.createTargetSecret("app", hasLiarsAtShares)
+	writer, voter := c.openPeerPool(c.createRestrictedPeer("write:app")), s.layout.GetNode(0, 0)
+	request := &register.AcceptRequest{Path: s.path, Proposal: s.forgeDeletion()}
+	request.Proposal.Ballot.Time++
+	otherValue, overwritten, later := s.forgeDeletion(), s.forgeDeletion(), request.Proposal
+	otherValue.State.DeletedAt++
+	overwritten.Ballot = s.previous.Ballot
+	later.Ballot.Time++
+	falseSignature := s.signOrigin(s.forgeDeletion(), "delete:app")
+	falseSignature.Proposal.Signature.Value[0] ^= 1
+	for _, request.Origin = range []*register.Origin{
+		nil, falseSignature, s.signOrigin(s.forgeDeletion(), "write:app"), s.signOrigin(s.forgeDeletion(), "delete:other"),
+		s.signOrigin(otherValue, "delete:app"), s.signOrigin(overwritten, "delete:app"), s.signOrigin(later, "delete:app"),
+	} {
+		c.verifyFailure(writer, voter, request, denialMessage)
+	}
+	var vote register.Vote
+	request.Origin = s.signOrigin(s.forgeDeletion(), "delete:app")
+	c.callForReply(writer, voter, request, &vote)
+	require.True(t, vote.IsGranted)
+}
+
+func TestTwiceInterruptedDeleteBlocksAWriterWithoutAWorker(t *testing.T) {
+	c := startCluster(t, clusterOptions{lacksWorker: true})
+	s := c.createTargetSecret("app", hasLiarsAtShares)
+	repeated := s.forgeDeletion()
+	repeated.Ballot.Time++
+	s.acceptInTwoGroups(c.openPeerPool(c.createRestrictedPeer("write:app")), &register.AcceptRequest{
+		Path: s.path, Proposal: repeated, Origin: s.signOrigin(s.forgeDeletion(), "delete:app"),
+	})
+	_, err := c.openRestrictedClient("read+write:app").PutIf(t.Context(), s.path, []byte("value"), client.Condition{Version: 1})
+	isBlocked := errors.Is(err, client.ErrIndeterminate) || errors.Is(err, client.ErrUnavailable)
+	knownbugtest.ExpectSymptom(t, "interrupted-delete-blocks-read-write-client", isBlocked, "PutIf returned %v", err)
+}

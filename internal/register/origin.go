@@ -1,0 +1,40 @@
+package register
+
+import "sharevault/internal/codec"
+
+// Origin is an earlier signed proposal with the value of an [AcceptRequest]. Paxos makes a
+// proposer repeat the value that it adopts, even if only that signer has the right to create it.
+type Origin struct {
+	Proposal    Proposal
+	Certificate []byte
+}
+
+// Code implements [codec.Message].
+func (o *Origin) Code(c *codec.Codec) {
+	o.Proposal.Code(c)
+	c.Bytes(&o.Certificate)
+}
+
+// findOrigin returns the lowest authentic uncommitted proposal of value in the promises. It
+// returns nil if there is none, or if this client has the right to create value.
+func (p *Proposer) findOrigin(value *Value) (origin *Origin) {
+	authenticator, command := p.environment.GetAuthenticator(), Command{Kind: CommandDelete}
+	if value.IsReadable() {
+		command.Kind = CommandPut
+	}
+	if authenticator.GetRights().MaySubmit(p.prepare.Path, &command) {
+		return nil
+	}
+	for stripe := range p.grantedPromises {
+		for _, vote := range p.grantedPromises[stripe] {
+			if vote == nil || len(vote.Certificate) == 0 || vote.Latest.State.Value != *value {
+				continue
+			}
+			isLowest := origin == nil || origin.Proposal.Ballot.IsAbove(vote.Latest.Ballot)
+			if isLowest && vote.Latest.VerifySignature(authenticator, p.prepare.Path, vote.Certificate) == nil {
+				origin = &Origin{Proposal: *vote.Latest, Certificate: vote.Certificate}
+			}
+		}
+	}
+	return origin
+}
