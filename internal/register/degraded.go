@@ -57,8 +57,9 @@ func (g *sourceGroup) findDegradedOption(slot sharing.Slot, writeID sharing.Writ
 		}
 	}
 	usable := g.getUsableMembers() &^ g.overdue &^ g.lacking
+	candidates := g.selectCombiners(slot, usable, busyCombiners)
 	for helpers := range sharing.AllHelperSets(g.heldStripe, slot) {
-		homes, combiners := g.getHomes(helpers), helpers&^shareSlots&^busyCombiners
+		homes, combiners := g.getHomes(helpers), helpers&candidates
 		if homes&^usable != 0 || combiners == 0 {
 			continue
 		}
@@ -76,6 +77,53 @@ func (g *sourceGroup) findDegradedOption(slot sharing.Slot, writeID sharing.Writ
 		}
 	}
 	return option, isFound
+}
+
+// selectCombiners returns the combiners of slot, outside busyCombiners, that leave one for the most
+// later slots whose homes are outside usable. A reader assigns the combiners in slot order.
+func (g *sourceGroup) selectCombiners(slot sharing.Slot, usable placement.MemberSet,
+	busyCombiners sharing.SlotSet,
+) (selected sharing.SlotSet) {
+	var laterCandidates []sharing.SlotSet
+	for later := slot + 1; later.IsShare(); later++ {
+		if !usable.Contains(g.positions[later]) && g.degradedReads[later] == nil {
+			laterCandidates = append(laterCandidates, g.findCombiners(later, usable))
+		}
+	}
+	maxCount := 0
+	for combiner := range (g.findCombiners(slot, usable) &^ busyCombiners).All() {
+		count := countAssignableSlots(laterCandidates, busyCombiners.Add(combiner))
+		if count > maxCount {
+			maxCount, selected = count, 0
+		}
+		if count == maxCount {
+			selected = selected.Add(combiner)
+		}
+	}
+	return selected
+}
+
+// findCombiners returns the pieces in those helper sets of slot whose homes are all in usable.
+func (g *sourceGroup) findCombiners(slot sharing.Slot, usable placement.MemberSet) (combiners sharing.SlotSet) {
+	for helpers := range sharing.AllHelperSets(g.heldStripe, slot) {
+		if g.getHomes(helpers)&^usable == 0 {
+			combiners |= helpers &^ shareSlots
+		}
+	}
+	return combiners
+}
+
+// countAssignableSlots returns the most elements of candidates that can each have a distinct
+// combiner outside busyCombiners.
+func countAssignableSlots(candidates []sharing.SlotSet, busyCombiners sharing.SlotSet) int {
+	if len(candidates) == 0 {
+		return 0
+	}
+	count := countAssignableSlots(candidates[1:], busyCombiners)
+	for combiner := range (candidates[0] &^ busyCombiners).All() {
+		count = max(count, 1+countAssignableSlots(candidates[1:], busyCombiners.Add(combiner)))
+	}
+	return count
 }
 
 // startDegradedRead sends request with an order to each helper of option, and returns them.
