@@ -63,12 +63,15 @@ func (s *expirySchedule) listDueKeys(now register.Timestamp) (due []placement.Ke
 
 // appendExpiries adds resolutions for soft deletions whose retention time has passed, up to
 // limit in all. It erases nothing: only a chosen [register.CommandExpire] does.
-func (r *Replica) appendExpiries(resolutions []Resolution, limit int) []Resolution {
+func (r *Replica) appendExpiries(resolutions []Resolution, limit int, rangeOrder []int) []Resolution {
 	if r.GetWallTime == nil || !r.IsReady() {
 		return resolutions
 	}
 	now := r.GetWallTime()
-	for index := 0; index < len(r.Map.Get().Ranges) && len(resolutions) < limit; index++ {
+	for _, index := range rangeOrder {
+		if len(resolutions) >= limit {
+			break
+		}
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		if len(keys.expiries.dueAt) > 0 && r.IsVoter(placement.RangeIndex(index)) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -38,7 +39,8 @@ type Resolution struct {
 func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) {
 	now := r.GetTime()
 	r.eraseRetiredItems(now)
-	for index := range r.Map.Get().Ranges {
+	rangeOrder := r.drawRangeOrder(now)
+	for _, index := range rangeOrder {
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		var due []*keyState
@@ -64,7 +66,15 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 		}
 		keys.mutex.Unlock()
 	}
-	return r.appendExpiries(resolutions, limit), overdueCount
+	return r.appendExpiries(resolutions, limit, rangeOrder), overdueCount
+}
+
+// drawRangeOrder returns the indexes of all ranges, in an order that is pseudorandom in the node and
+// now. The keys of a backlog are due at all their voters, which would select the same ones in a
+// common order.
+func (r *Replica) drawRangeOrder(now time.Duration) []int {
+	seed := uint64(r.Self.Group)*placement.GroupSize + uint64(r.Self.Member)
+	return rand.New(rand.NewPCG(uint64(now), seed)).Perm(len(r.Map.Get().Ranges))
 }
 
 // CountEarlierItems returns the number of items that the node stored before it had mapVersion, and
