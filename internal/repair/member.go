@@ -23,9 +23,11 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 	s.readAhead(ctx, replica.TableBindings, len(names), getName)
 	// A home stores no slot but its own, so only a spare reads its item.
 	var spareIndexes []int
+	cannotHelp := s.MessageLog.CheckHealth() != nil
+	cannotStore := cannotHelp || s.Replica.Storage.GetStatistics().IsDiskFull
 	s.runEachWrite(len(names), getName, holdingTables, func(index int) {
 		name, holding := &names[index], &holdings[index]
-		holding.Bindings = s.Replica.GetBindings(name.WriteID)
+		holding.Bindings, holding.CannotHelp, holding.CannotStore = s.Replica.GetBindings(name.WriteID), cannotHelp, cannotStore
 		if !s.Replica.HasItem(name.WriteID) {
 			return
 		}

@@ -53,6 +53,9 @@ type Holding struct {
 	HasItem  bool
 	Slot     sharing.Slot
 	Bindings replica.Bindings
+	// CannotHelp is true while the member's message log refuses contributions, and CannotStore
+	// while that log or its disk refuses items.
+	CannotHelp, CannotStore bool
 }
 
 // Code implements [codec.Message].
@@ -60,6 +63,9 @@ func (h *Holding) Code(c *codec.Codec) {
 	c.Bool(&h.HasItem)
 	codec.Index(c, &h.Slot, placement.SlotsPerStripe)
 	h.Bindings.Code(c)
+	if c.Bool(&h.CannotStore); h.CannotStore {
+		c.Bool(&h.CannotHelp)
+	}
 }
 
 // bindRequest asks a member to merge the bindings of one write.

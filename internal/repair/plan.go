@@ -31,6 +31,16 @@ type StripeStatus struct {
 	Holdings [placement.GroupSize]Holding
 }
 
+// getWritableMembers returns the members that answered and can store an item.
+func (s *StripeStatus) getWritableMembers() (members placement.MemberSet) {
+	for member := range s.Answered.All() {
+		if !s.Holdings[member].CannotStore {
+			members = members.Add(member)
+		}
+	}
+	return members
+}
+
 // Plan is the next step for one stripe.
 type Plan struct {
 	// Bindings is the union of the members' bindings, and of those that the targets of Orders
@@ -119,20 +129,47 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 		return false
 	}
 	p.AwaitingCount++
-	helperSlots, canDecode := sharing.ChooseHelpers(int(status.Stripe.Index), slot, p.Available&^sharing.SlotSet(0).Add(slot), preference)
-	target, hasTarget := home, status.Answered.Contains(home)
-	if canDecode && !hasTarget {
-		if target, hasTarget = p.bindSpare(status, slot); !hasTarget {
-			if _, isEligible := p.getSpareHistory(status).chooseSpare(slot, status.Awaited); !isEligible {
-				p.UnplacedCount++
-			}
-		}
+	sources := p.Available.Remove(slot)
+	helperSlots, hasHelpers := sharing.ChooseHelpers(int(status.Stripe.Index), slot, p.selectHelperSlots(status, sources), preference)
+	if !hasHelpers {
+		_, canDecode = sharing.ChooseHelpers(int(status.Stripe.Index), slot, sources, preference)
+		p.IsFinal = false
+		return canDecode && !isAvailable
 	}
-	if canDecode && hasTarget {
+	target, hasTarget := p.chooseTarget(status, slot)
+	if hasTarget {
 		p.addOrder(status.Key, &status.Stripe, Holder{Member: target, Slot: slot}, helperSlots)
 	}
-	p.IsFinal = p.IsFinal && canDecode && hasTarget && !isAvailable
-	return canDecode && !isAvailable
+	// An item on a spare has yet to move to a home that answers.
+	p.IsFinal = p.IsFinal && hasTarget && !isAvailable && (target == home || !status.Answered.Contains(home))
+	return !isAvailable
+}
+
+// selectHelperSlots returns those of slots whose holders can contribute.
+func (p *Plan) selectHelperSlots(status *StripeStatus, slots sharing.SlotSet) sharing.SlotSet {
+	for slot := range slots.All() {
+		if status.Holdings[p.Holders[slot]].CannotHelp {
+			slots = slots.Remove(slot)
+		}
+	}
+	return slots
+}
+
+// chooseTarget returns the home of slot if it can store the item, or else a spare if the item is missing.
+func (p *Plan) chooseTarget(status *StripeStatus, slot sharing.Slot) (target placement.MemberIndex, isFound bool) {
+	home, writable := status.Positions[slot], status.getWritableMembers()
+	switch {
+	case writable.Contains(home):
+		return home, true
+	case p.Available.Contains(slot):
+		return 0, false
+	}
+	if target, isFound = p.bindSpare(status, slot, writable); !isFound && !status.Answered.Contains(home) {
+		if _, isEligible := p.getSpareHistory(status).chooseSpare(slot, status.Awaited); !isEligible {
+			p.UnplacedCount++
+		}
+	}
+	return target, isFound
 }
 
 func (p *Plan) addOrder(key placement.KeyID, stripe *replica.Stripe, target Holder, helperSlots sharing.SlotSet) {
@@ -165,8 +202,8 @@ func (p *Plan) isSpareAwaited(status *StripeStatus, slot sharing.Slot) bool {
 	return isFound && history.getSlots(spare) != 0
 }
 
-func (p *Plan) bindSpare(status *StripeStatus, slot sharing.Slot) (placement.MemberIndex, bool) {
-	spare, isFound := p.getSpareHistory(status).chooseSpare(slot, status.Answered)
+func (p *Plan) bindSpare(status *StripeStatus, slot sharing.Slot, candidates placement.MemberSet) (placement.MemberIndex, bool) {
+	spare, isFound := p.getSpareHistory(status).chooseSpare(slot, candidates)
 	if !isFound {
 		return 0, false
 	}

@@ -43,6 +43,7 @@ type Storage interface {
 	ListIDs(table store.Table, prefix uint16) []store.ID
 	VisitValues(ctx context.Context, table store.Table, options store.VisitOptions, visit store.Visitor) error
 	OnDurable(callback func())
+	GetStatistics() store.Statistics
 }
 
 // PieceCipher encrypts repair pieces at rest under keys that the group key wraps.
