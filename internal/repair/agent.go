@@ -83,6 +83,7 @@ type Agent struct {
 	intake   *intakePacer
 	lease    lease
 	recovery bindingRecovery
+	refusals refusalTracker
 	// comparison is that of the last scan.
 	comparison atomic.Pointer[recordComparison]
 	// getOwnKey returns the key of the attestations that this member gives to itself as a helper.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
@@ -46,7 +47,9 @@ func (a *Agent) AddReturnSpares(ctx context.Context, key placement.KeyID) bool {
 	}
 	stripe, isHeld := a.Replica.GetStripe(key)
 	// The members of the other groups count as available, so only this group's stripe changes.
-	isAvailable := func(node placement.NodeID) bool { return node.Group != stripe.PrimaryGroup || a.IsReachable(node) }
+	isAvailable := func(node placement.NodeID) bool {
+		return node.Group != stripe.PrimaryGroup || a.IsReachable(node) && !a.refusals.isRefusing(node, a.Runtime.GetTime())
+	}
 	command, isChanged := register.AddSpares(key, &record.Committed.State.Value, register.Command{}, isAvailable)
 	return isHeld && isChanged && a.Submit(ctx, record.Path, command)
 }
@@ -71,6 +74,15 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 	results, answered := callMembers[result](ctx, s, protocol.TypeReturn, requests.members, requests.getBatch)
 	copyCounts := map[*Finding]int{}
 	byteCount = applyResults(&requestTasks, &results, answered, func(finding *Finding) { copyCounts[finding]++ })
+	// With fewer copies, the fault is not that of single homes, and no spare would help.
+	hasMostCopies := func(task *stripeTask) bool { return copyCounts[task.finding] >= placement.SharesPerStripe }
+	for holder := range answered.All() {
+		for index, task := range requestTasks.batches[holder] {
+			if hasMostCopies(task) {
+				s.recordReturn(&task.status, sharing.Slot(slices.Index(task.plan.Holders[:], holder)), results[holder][index])
+			}
+		}
+	}
 	s.RunAll(len(returning), func(index int) {
 		task := returning[index]
 		task.finding.HasProgressed = false
@@ -82,7 +94,10 @@ func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCo
 			if stripe := &task.status.Stripe; copyCounts[task.finding] == placement.SlotsPerStripe {
 				command = record.Committed.State.NewHandoffEnd(stripe.Index)
 			}
-			s.Submit(ctx, record.Path, command)
+			mayUseSpares := hasMostCopies(task) && command.Kind == register.CommandFence
+			if !mayUseSpares || !s.hasRefusingHome(&task.status) || !s.AddReturnSpares(ctx, task.status.Key) {
+				s.Submit(ctx, record.Path, command)
+			}
 			// The result must be in this node's record, from which the other members
 			// learn it. A full disk can prevent that after a successful ballot.
 			_, isHeld := s.Replica.GetStripe(task.status.Key)
@@ -105,16 +120,28 @@ func (s session) serveReturn(ctx context.Context, names []returnRequest) []resul
 		// Any node can propose a state, so only the signed map may direct an item to a group.
 		value, primary := &record.Committed.State.Value, s.Map.GetPrimaries(name.Key)[item.Stripe]
 		location := &value.Locations[item.Stripe]
-		receiver, isFound := location.PrimarySpares.FindReceiver(name.Key, primary, item.Slot, s.IsReachable)
 		// A member that is behind the owner must not report a copy in a former primary group.
-		if !isFound || !value.IsCurrent(name.WriteID) || primary != name.primaryGroup || primary != location.PrimaryGroup ||
-			s.logReturn(ctx, receiver, item) != nil {
-			return
+		if value.IsCurrent(name.WriteID) && primary == name.primaryGroup && primary == location.PrimaryGroup {
+			results[index] = s.sendReturn(ctx, record.Path, location, item)
 		}
-		request := &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: record.Path}, Item: *item}
-		var vote register.Vote
-		err = s.Call(ctx, receiver, request, &vote)
-		results[index] = result{isSuccess: err == nil && vote.IsReady, byteCount: uint32(len(item.Data))}
 	})
 	return results
+}
+
+// sendReturn sends item to its reachable home and recorded spares in the primary group of location,
+// until one stores it.
+func (s session) sendReturn(ctx context.Context, path string, location *register.StripeLocation, item *register.Item) (outcome result) {
+	var asked placement.MemberSet
+	isCandidate := func(node placement.NodeID) bool { return !asked.Contains(node.Member) && s.IsReachable(node) }
+	for !outcome.isSuccess {
+		receiver, isFound := location.PrimarySpares.FindReceiver(item.Key, location.PrimaryGroup, item.Slot, isCandidate)
+		if !isFound || s.logReturn(ctx, receiver, item) != nil {
+			break
+		}
+		var vote register.Vote
+		err := s.Call(ctx, receiver, &register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: path}, Item: *item}, &vote)
+		outcome = result{isSuccess: err == nil && vote.IsReady, byteCount: outcome.byteCount + uint32(len(item.Data))}
+		asked = asked.Add(receiver.Member)
+	}
+	return outcome
 }

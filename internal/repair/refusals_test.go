@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/knownbugtest"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+)
+
+// handoffGroup is a [surveyGroup] that holds the stripe of key for group 1.
+type handoffGroup struct {
+	*surveyGroup
+	key placement.KeyID
+	// refusing holds the members of group 1 that store nothing, and receivers those that stored an item.
+	refusing, receivers placement.MemberSet
+	isEnded             bool
+}
+
+func newHandoffGroup(t *testing.T) *handoffGroup {
+	g := &handoffGroup{surveyGroup: newSurveyGroup(t)}
+	g.key = g.names[0].Key
+	moved := g.agents[0].Map.Get().CreateSuccessor()
+	stripe, _ := moved.FindStripe(g.key, 0)
+	moved.StartMove(g.key.GetRange(), stripe, 1)
+	commitLocation := func(location register.StripeLocation) {
+		for _, agent := range g.agents {
+			record, err := agent.Replica.GetRecord(g.key)
+			require.NoError(t, err)
+			record.Committed.Ballot.Time++
+			record.Committed.State.Locations[stripe] = location
+			require.NoError(t, agent.Replica.MergeRecord(&register.Record{Path: record.Path, Committed: record.Committed}))
+		}
+	}
+	commitLocation(register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true})
+	for _, agent := range g.agents {
+		callMember := agent.Call
+		agent.Map = placement.NewLiveMap(moved)
+		agent.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+			vote, isStore := reply.(*register.Vote)
+			if !isStore {
+				return callMember(ctx, node, request, reply)
+			}
+			if vote.IsReady = !g.refusing.Contains(node.Member); vote.IsReady {
+				g.receivers = g.receivers.Add(node.Member)
+			}
+			return nil
+		}
+		agent.Submit = func(_ context.Context, _ string, command register.Command) bool {
+			if g.isEnded = g.isEnded || command.Kind == register.CommandEndHandoff; command.Kind == register.CommandMove {
+				commitLocation(command.Target)
+			}
+			return true
+		}
+	}
+	return g
+}
+
+// attemptReturns runs the steps of one minute on the owner.
+func (g *handoffGroup) attemptReturns(ctx context.Context) {
+	owner := g.agents[GetOwner(new(placement.GetPositions(g.key, 0)), g.view.Members)]
+	for step := 0; step < 15 && !g.isEnded; step++ {
+		owner.RepairStripes(ctx, g.view, []placement.KeyID{g.key})
+		time.Sleep(4 * time.Second)
+	}
+}
+
+func TestReturnUsesASpareForAHomeThatKeepsRefusing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, startedAt := newHandoffGroup(t), time.Now()
+		positions := placement.GetPositions(g.key, 1)
+		g.refusing = g.refusing.Add(positions[2]).Add(positions[7])
+		g.attemptReturns(t.Context())
+		require.True(t, g.isEnded)
+		require.Equal(t, placement.AllMembers.Remove(positions[9])&^g.refusing, g.receivers)
+		require.Greater(t, time.Since(startedAt), 2*minReturnSpareDelay)
+	})
+}
+
+func TestHolderWithoutAnUplinkBlocksAReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newHandoffGroup(t)
+		g.agents[placement.GetPositions(g.key, 0)[2]].IsReachable = func(node placement.NodeID) bool { return node.Group == 0 }
+		g.attemptReturns(t.Context())
+		knownbugtest.ExpectSymptom(t, "member-without-uplink-blocks-handoff-returns", !g.isEnded && g.receivers.Count() == 6,
+			"the primary group has %d items; the handoff has ended: %t", g.receivers.Count(), g.isEnded)
+	})
+}
