@@ -69,23 +69,39 @@ func (s *Scheduler) HandleDrainNotice(member placement.MemberIndex) {
 	s.absences.addNotice(member, s.runtime.GetTime())
 }
 
-// applyHoldOff returns the time from which spares may take slots in view: resumeAt, or the later
-// end of a hold-off.
-func (s *Scheduler) applyHoldOff(view *View, resumeAt time.Time) time.Time {
-	maxMissingCount := 0
+// endHoldOff ends the wait for the members that are absent now.
+func (p *plannedAbsences) endHoldOff() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.planned = 0
+}
+
+func (p *plannedAbsences) getPlannedMembers() placement.MemberSet {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.planned
+}
+
+// updateDeferral returns the deferral in view, by the repair delays and the hold-off.
+func (s *Scheduler) updateDeferral(view *View, delays *spareDelays) deferral {
+	maxMissingCount, now := 0, s.runtime.GetTime()
 	// Before the scan ends, the queue still has findings of earlier epochs.
 	if s.hasScanned(view) {
-		for missingCount, stripeCount := range s.queue.getBacklog().countsByMissingItems {
+		backlog := s.queue.getBacklog()
+		for missingCount, stripeCount := range backlog.countsByMissingItems {
 			if stripeCount > 0 {
 				maxMissingCount = missingCount
 			}
 		}
+		if backlog.unexplainedCount > 0 {
+			s.absences.endHoldOff()
+		}
 	}
-	if holdUntil := s.absences.updateMembers(view.Members, maxMissingCount, s.runtime.GetTime()); holdUntil.After(resumeAt) {
-		resumeAt = holdUntil
-	}
-	s.isDelayed.Store(s.runtime.GetTime().Before(resumeAt))
-	return resumeAt
+	holdUntil := s.absences.updateMembers(view.Members, maxMissingCount, now)
+	delays.updateMembers(view.Members, s.getDelay, now)
+	current := delays.getDeferral(s.absences.getPlannedMembers(), holdUntil, now)
+	s.isDelayed.Store(current.members != 0)
+	return current
 }
 
 func (s *Scheduler) hasScanned(view *View) bool {

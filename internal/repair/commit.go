@@ -60,3 +60,17 @@ func (a *Agent) ClassifyCommit(key placement.KeyID, stripe replica.Stripe, isNot
 		return CommitRegular
 	}
 }
+
+// countAbsentShares returns the number of shares of key whose homes are outside the active epoch, or in excluded.
+func (a *Agent) countAbsentShares(key placement.KeyID, excluded placement.MemberSet) (shareCount int) {
+	if view := a.GetView(); view != nil {
+		excluded |= placement.AllMembers &^ view.Members
+	}
+	positions := placement.GetPositions(key, a.Self.Group)
+	for _, home := range positions[:placement.SharesPerStripe] {
+		if excluded.Contains(home) {
+			shareCount++
+		}
+	}
+	return shareCount
+}

@@ -44,6 +44,9 @@ type Finding struct {
 	IsOwned bool
 	// IsHandoff is true in a handoff group, and AwaitsReturn if the stripe is also whole.
 	IsHandoff, AwaitsReturn bool
+	// isDeferred is true if only slots of [StripeStatus.Deferred] await repair, and hasUnexplainedLoss
+	// if there are such members and another slot is missing.
+	isDeferred, hasUnexplainedLoss bool
 }
 
 // stripeTask is the work for one key in one step.
@@ -136,7 +139,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	if answered.Count() < placement.MinActiveMemberCount || s.survey != nil && !answered.Contains(s.Self.Member) {
 		return findings, nil
 	}
-	status := &StripeStatus{Incarnations: s.view.Incarnations, Answered: answered, Awaited: s.view.Members &^ answered}
+	status := &StripeStatus{Incarnations: s.view.Incarnations, Answered: answered, Awaited: s.view.Members &^ answered, Deferred: s.deferred}
 	s.runEach(len(held), func(index int) {
 		task := &held[index]
 		task.status.Answered = answered
@@ -159,6 +162,7 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		finding.IsOwned = s.isOwner(s.view, status.Key, &status.Positions)
 		finding.IsHandoff = task.status.Stripe.IsHandoff
 		finding.AwaitsReturn = finding.IsHandoff && plan.Available == sharing.AllSlots
+		task.classifyLosses(s.view, s.deferred)
 		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {
 			tasks = append(tasks, task)
 		}

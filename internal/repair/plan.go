@@ -27,7 +27,9 @@ type StripeStatus struct {
 	Answered placement.MemberSet
 	// Awaited holds the members that did not answer but are expected back soon.
 	// Their slots do not move to spares.
-	Awaited  placement.MemberSet
+	Awaited placement.MemberSet
+	// Deferred holds the members outside the epoch whose slots count as missing, but do not move to spares yet.
+	Deferred placement.MemberSet
 	Holdings [placement.GroupSize]Holding
 }
 
@@ -65,6 +67,8 @@ type Plan struct {
 	// IsUndecodable is true if items are missing and the rest determine none of them, or only
 	// some that have no target.
 	IsUndecodable bool
+	// hasDeferredSlot is true if a slot has no order only because of [StripeStatus.Deferred].
+	hasDeferredSlot bool
 }
 
 // GetMissingCount returns the number of slots that are known to be on no member.
@@ -163,6 +167,9 @@ func (p *Plan) chooseTarget(status *StripeStatus, slot sharing.Slot) (target pla
 		return home, true
 	case p.Available.Contains(slot):
 		return 0, false
+	case p.getSpareHistory(status).isSlotOf(slot, status.Deferred):
+		p.hasDeferredSlot = true
+		return 0, false
 	}
 	if target, isFound = p.bindSpare(status, slot, writable); !isFound && !status.Answered.Contains(home) {
 		if _, isEligible := p.getSpareHistory(status).chooseSpare(slot, status.Awaited); !isEligible {
@@ -185,7 +192,7 @@ func (p *Plan) addOrder(key placement.KeyID, stripe *replica.Stripe, target Hold
 func (p *Plan) deferFourHelperOrders(status *StripeStatus) {
 	hasFourHelpers := func(order Order) bool { return len(order.Helpers) == placement.SharesPerStripe }
 	hasThreeHelpers := func(order Order) bool { return !hasFourHelpers(order) }
-	if slices.ContainsFunc(p.Orders, hasFourHelpers) && (status.Awaited != 0 || slices.ContainsFunc(p.Orders, hasThreeHelpers)) {
+	if slices.ContainsFunc(p.Orders, hasFourHelpers) && (status.Awaited != 0 || p.hasDeferredSlot || slices.ContainsFunc(p.Orders, hasThreeHelpers)) {
 		p.Orders, p.IsFinal = slices.DeleteFunc(p.Orders, hasFourHelpers), false
 	}
 }
@@ -197,9 +204,7 @@ func (p *Plan) getSpareHistory(status *StripeStatus) spareHistory {
 // isSpareAwaited reports whether an awaited spare was assigned slot, and so may hold it.
 // Binding a second spare to slot would leave one fewer for the next loss.
 func (p *Plan) isSpareAwaited(status *StripeStatus, slot sharing.Slot) bool {
-	history := p.getSpareHistory(status)
-	spare, isFound := history.chooseSpare(slot, status.Awaited)
-	return isFound && history.getSlots(spare) != 0
+	return p.getSpareHistory(status).isSlotOf(slot, status.Awaited.Remove(status.Positions[slot]))
 }
 
 func (p *Plan) bindSpare(status *StripeStatus, slot sharing.Slot, candidates placement.MemberSet) (placement.MemberIndex, bool) {

@@ -23,7 +23,9 @@ type queue struct {
 	ready   [urgencyCount][]placement.KeyID
 	// delayed holds the keys to retry, by backoff; each list is in order of time.
 	delayed [maxRetryShift + 1][]delayedKey
-	totals  Backlog
+	// deferred holds the keys whose entries have isDeferred, and may hold others.
+	deferred []placement.KeyID
+	totals   Backlog
 }
 
 type queueEntry struct {
@@ -35,6 +37,9 @@ type queueEntry struct {
 	isUnconfirmed bool
 	// isRequeued is true if the key was added again, perhaps during its step.
 	isRequeued bool
+	// isDeferred is true while the key gets no step until [queue.resumeDeferredKeys], or until it is added again.
+	isDeferred         bool
+	hasUnexplainedLoss bool
 }
 
 type delayedKey struct {
@@ -63,6 +68,8 @@ type Backlog struct {
 	CountsByMissingShares [placement.SharesPerStripe + 1]int
 	// countsByMissingItems partitions StripeCount by [Finding.MissingCount].
 	countsByMissingItems [placement.SlotsPerStripe + 1]int
+	// unexplainedCount counts the stripes whose last finding has hasUnexplainedLoss.
+	unexplainedCount int
 }
 
 func (b *Backlog) addEntry(entry queueEntry, sign int) {
@@ -80,6 +87,9 @@ func (b *Backlog) addEntry(entry queueEntry, sign int) {
 	if entry.isUndecodable {
 		b.UndecodableCount += sign
 	}
+	if entry.hasUnexplainedLoss {
+		b.unexplainedCount += sign
+	}
 	b.StripeCount += sign
 	b.CountsByMissingShares[entry.missingShareCount] += sign
 	b.countsByMissingItems[entry.missingCount] += sign
@@ -90,8 +100,9 @@ func (q *queue) updateEntry(entry queueEntry, finding *Finding) queueEntry {
 	entry.missingCount, entry.awaitingCount = uint8(finding.MissingCount), uint8(finding.AwaitingCount)
 	entry.missingShareCount = max(entry.missingShareCount, uint8(finding.MissingShareCount))
 	entry.unplacedCount, entry.isUnverified = uint8(finding.UnplacedCount), finding.IsUnverified
+	entry.isUndecodable, entry.hasUnexplainedLoss = finding.IsUndecodable && finding.IsOwned, finding.hasUnexplainedLoss
 	// Several members may keep a stripe queued that none can repair, so only its owner counts it.
-	if entry.isUndecodable = finding.IsUndecodable && finding.IsOwned; (finding.IsUndecodable || finding.UnplacedCount > 0) && !finding.IsOwned {
+	if (finding.IsUndecodable || finding.UnplacedCount > 0 || finding.isDeferred) && !finding.IsOwned {
 		entry.awaitingCount, entry.unplacedCount = 0, 0
 	}
 	if previous, isPresent := q.entries[finding.Key]; isPresent {
@@ -114,9 +125,37 @@ func (q *queue) addKey(finding *Finding) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	previous, isPresent := q.entries[finding.Key]
-	if entry := q.updateEntry(queueEntry{isRequeued: isPresent, missingShareCount: previous.missingShareCount}, finding); !isPresent {
+	if !isPresent && finding.isDeferred && !finding.HasProgressed {
+		q.deferKey(finding)
+		return
+	}
+	entry := q.updateEntry(queueEntry{isRequeued: isPresent, missingShareCount: previous.missingShareCount}, finding)
+	if !isPresent || previous.isDeferred {
 		q.markReady(finding.Key, entry)
 	}
+}
+
+func (q *queue) deferKey(finding *Finding) {
+	q.updateEntry(queueEntry{isDeferred: true}, finding)
+	q.deferred = append(q.deferred, finding.Key)
+}
+
+// resumeKey makes key ready if it is deferred.
+func (q *queue) resumeKey(key placement.KeyID) {
+	if entry := q.entries[key]; entry.isDeferred {
+		entry.isDeferred = false
+		q.entries[key] = entry
+		q.markReady(key, entry)
+	}
+}
+
+func (q *queue) resumeDeferredKeys() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, key := range q.deferred {
+		q.resumeKey(key)
+	}
+	q.deferred = nil
 }
 
 // addUnconfirmedKey queues key without changing the counts of incomplete stripes.
@@ -126,6 +165,7 @@ func (q *queue) addUnconfirmedKey(key placement.KeyID) {
 	if entry, isPresent := q.entries[key]; isPresent {
 		entry.isRequeued = true
 		q.entries[key] = entry
+		q.resumeKey(key)
 	} else {
 		q.markReady(key, q.updateEntry(queueEntry{isUnconfirmed: true}, &Finding{Key: key}))
 	}
@@ -183,6 +223,8 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 		}
 	case finding.HasProgressed:
 		q.markReady(finding.Key, q.updateEntry(queueEntry{isUnconfirmed: entry.isUnconfirmed && finding.MissingCount == 0}, finding))
+	case finding.isDeferred:
+		q.deferKey(finding)
 	default:
 		shift := entry.failureCount
 		isUnconfirmed := entry.isUnconfirmed && finding.MissingCount == 0 && shift < maxRetryShift

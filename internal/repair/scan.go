@@ -30,8 +30,9 @@ type scan struct {
 	view   *View
 	survey *Survey
 	cursor keyCursor
-	// resumeAt is the time before which the scan repairs nothing.
+	// resumeAt is the time before which the scan repairs nothing, because of the members in deferred.
 	resumeAt       time.Time
+	deferred       placement.MemberSet
 	inspectionSize atomic.Int64
 	// awaitingCount counts the items that the scan has found awaiting repair, and
 	// multiLossCount the decodable stripes that lacked several.
@@ -44,8 +45,8 @@ type scan struct {
 // scanKeys repairs or queues every owned key whose stripe is not known to be
 // complete. Unless isExhaustive is true, it relies on the members' summaries. It reports
 // whether it finished before the epoch ended.
-func (s *Scheduler) scanKeys(ctx context.Context, view *View, resumeAt time.Time, isExhaustive bool) (isFinished bool) {
-	pass := &scan{Scheduler: s, view: view, resumeAt: resumeAt}
+func (s *Scheduler) scanKeys(ctx context.Context, view *View, current deferral, isExhaustive bool) (isFinished bool) {
+	pass := &scan{Scheduler: s, view: view, resumeAt: current.endAt, deferred: current.members}
 	pass.cursor = keyCursor{
 		bucketCount: s.agent.countBuckets(), gate: s.agent.Gate,
 		locateRecords: s.agent.Replica.Storage.LocateRecords, startFraction: uint16(view.Epoch.Nonce),
@@ -126,6 +127,7 @@ func (s *scan) inspectKeys(ctx context.Context, keys []placement.KeyID) {
 	cancel()
 	step, findings, tasks := inspection.step, inspection.Findings, inspection.tasks
 	for _, task := range tasks {
+		task.classifyLosses(s.view, s.deferred)
 		if finding := task.finding; !finding.IsUndecodable {
 			if s.awaitingCount.Add(int64(finding.AwaitingCount)); finding.MissingCount > 1 {
 				s.multiLossCount.Add(1)

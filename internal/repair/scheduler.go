@@ -91,17 +91,22 @@ func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members p
 	return s
 }
 
-// AddKey queues key for inspection and repair. It does not block. Until the
-// inspection, the stripe counts as lacking one share.
+// AddKey queues key, whose stripe has lost an item, and ends a hold-off. It does not block. Until the
+// inspection, the stripe counts as lacking one share besides those of its absent homes.
 func (s *Scheduler) AddKey(key placement.KeyID) {
-	s.queue.addKey(&Finding{Key: key, MissingShareCount: 1})
+	s.absences.endHoldOff()
+	s.queue.addKey(&Finding{Key: key, MissingShareCount: min(1+s.agent.countAbsentShares(key, 0), placement.SharesPerStripe)})
 }
 
 // HandleCommit queues key if its newly learned stripe needs an inspection. It does not block.
 func (s *Scheduler) HandleCommit(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
 	switch s.agent.ClassifyCommit(key, stripe, isNotice) {
 	case CommitIncomplete:
-		s.AddKey(key)
+		var lacking placement.MemberSet
+		if !s.agent.Replica.HasItem(stripe.WriteID) {
+			lacking = lacking.Add(s.agent.Self.Member)
+		}
+		s.queue.addKey(&Finding{Key: key, MissingShareCount: max(1, s.agent.countAbsentShares(key, lacking))})
 	case CommitUnconfirmed:
 		s.queue.addUnconfirmedKey(key)
 	case CommitRegular:
@@ -158,8 +163,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 	workers.StartTask(func() { s.runDepartures(ctx) })
 	workers.StartTask(func() { s.runBindingMaintenance(ctx) })
 	workers.StartTask(func() { s.runMarginUpdates(ctx) })
-	var members placement.MemberSet
-	var resumeAt time.Time
+	var delays spareDelays
+	var deferred placement.MemberSet
 	var lastEpoch placement.Epoch
 	exhaustiveAt := s.runtime.GetTime().Add(RescanInterval)
 	for ctx.Err() == nil {
@@ -168,39 +173,38 @@ func (s *Scheduler) Run(ctx context.Context) {
 			_ = s.runtime.SleepFor(ctx, idleInterval)
 			continue
 		}
-		switch {
-		case view.Members == placement.AllMembers:
-			resumeAt = time.Time{} // No repair needs a spare.
-		case members == 0:
-			// This node has just started, so the absent members are probably starting too.
-			resumeAt = s.runtime.GetTime().Add(s.getDelay(placement.AllMembers))
-		case members&^view.Members != 0:
-			resumeAt = s.runtime.GetTime().Add(s.getDelay(view.Members))
+		current := s.updateDeferral(view, &delays)
+		if current.members != deferred || view.Epoch != lastEpoch {
+			s.queue.resumeDeferredKeys()
 		}
-		members = view.Members
-		bindAt := s.applyHoldOff(view, resumeAt)
+		deferred = current.members
 		if !lastEpoch.IsZero() && lastEpoch != view.Epoch {
 			s.queue.expireUndecodableStripes()
 		}
 		lastEpoch = view.Epoch
-		s.budget.limiter.SetLimitAt(s.runtime.GetTime(), rate.Limit(budgetFraction*s.getBudget().Pace/float64(min(members.Count(), maxOwnerCount))))
+		s.budget.limiter.SetLimitAt(s.runtime.GetTime(), rate.Limit(budgetFraction*s.getBudget().Pace/float64(min(view.Members.Count(), maxOwnerCount))))
 		isExhaustive := s.runtime.GetTime().After(exhaustiveAt)
 		if !s.hasScanned(view) || s.isScanRequested.Load() || isExhaustive {
-			if s.scanKeys(ctx, view, bindAt, isExhaustive) && isExhaustive {
+			if s.scanKeys(ctx, view, current, isExhaustive) && isExhaustive {
 				exhaustiveAt = s.runtime.GetTime().Add(RescanInterval)
 			}
 			continue
 		}
-		if !s.runtime.GetTime().Before(bindAt) && s.runStep(ctx, view) {
-			s.runFullSteps(ctx, view)
+		if step := (session{Agent: s.agent, view: view, deferred: deferred}); s.runStep(ctx, step) {
+			s.runFullSteps(ctx, step)
 		}
 		_ = s.runtime.SleepFor(ctx, idleInterval)
 	}
 }
 
-// runFullSteps runs concurrent steps until the queue is short or a scan is due.
-func (s *Scheduler) runFullSteps(ctx context.Context, view *View) {
-	s.runWorkers(ctx, view, func() bool { return !s.isScanRequested.Load() && s.runStep(ctx, view) })
+// runFullSteps runs concurrent steps until the queue is short or a scan is due. If step has
+// deferred members, it stops after DefaultDelay, because their delays may have ended.
+func (s *Scheduler) runFullSteps(ctx context.Context, step session) {
+	startedAt := s.runtime.GetTime()
+	s.runWorkers(ctx, step.view, func() bool {
+		isOutdated := step.deferred != 0 && s.runtime.GetTimeSince(startedAt) > DefaultDelay
+		return !isOutdated && !s.isScanRequested.Load() && s.runStep(ctx, step)
+	})
 }
 
 // runWorkers has each worker call work until it returns false.
@@ -244,10 +248,10 @@ func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func
 }
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.
-func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
+func (s *Scheduler) runStep(ctx context.Context, step session) bool {
 	batchSize := s.getBatchSize()
 	keys := s.queue.takeKeys(s.runtime.GetTime(), batchSize)
-	s.runPacedStep(ctx, session{Agent: s.agent, view: view}, func(ctx context.Context, step session) (byteCount, progressCount int) {
+	s.runPacedStep(ctx, step, func(ctx context.Context, step session) (byteCount, progressCount int) {
 		findings, byteCount := step.repairStripes(ctx, keys, false)
 		for index := range findings {
 			if s.finishQueuedStep(&findings[index]); findings[index].HasProgressed {
@@ -260,6 +264,10 @@ func (s *Scheduler) runStep(ctx context.Context, view *View) bool {
 }
 
 func (s *Scheduler) finishQueuedStep(finding *Finding) {
+	if finding.HasProgressed {
+		// A step can overtake the last item of a write, which must not end a hold-off. The next step decides.
+		finding.MissingCount, finding.hasUnexplainedLoss = min(finding.MissingCount, max(finding.AwaitingCount, 1)), false
+	}
 	// Both cases need a ballot, which runReturns paces. That of an undecodable stripe repeats until a
 	// rebuild, so only the owner asks for it.
 	isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0

@@ -16,6 +16,8 @@ type session struct {
 	view *View
 	// survey, if set, limits the inventories to its suspects.
 	survey *Survey
+	// deferred becomes [StripeStatus.Deferred].
+	deferred placement.MemberSet
 	// wireBytes, if set, accumulates the size of the exchanges with other members.
 	wireBytes *atomic.Int64
 	// waitForBudget, if set, is called before the orders of keyCount keys are sent.
