@@ -9,3 +9,11 @@
 **Cost.** A holder that times out once during renewal uses one spare of the new write.
 
 **Tests.** `TestRefreshAvoidsAHomeOutsideTheEpoch`, `TestRenewalReplacesAHomeWithAFullDisk`.
+
+## Handoff returns
+
+A holder also chose the receiver of a return by reachability alone, so such a home kept its stripes handed off. An owner now records the refusals of each node, for stripes of which at least 4 other copies succeed. After 10 s of them it has the register name a spare, and the holder tries the home and then that spare. `repair.TestReturnUsesASpareForAHomeThatKeepsRefusing` fails without this. It was not run on processes.
+
+**Cost.** The refusing home still receives each attempt. A home that catches up for more than 10 s uses a spare of the stripes that return meanwhile, whatever `repair_delay` is.
+
+**Not examined.** A home that neither answers the copy nor counts as unreachable uses up the step's timeout, and then no refusal is recorded.
