@@ -60,8 +60,8 @@ func (c *claim) isConfirmed() bool {
 // mergePage merges what is proved of the records in page, the reply to request.
 func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *FetchReply) error {
 	for _, certificate := range page.Certificates {
-		// A certificate of a retired authority is of no use.
-		if signer, err := p.Verifier.VerifyCertificate(certificate); err == nil {
+		signers, _ := p.Verifier.VerifyCertificate(certificate) // A certificate of a retired authority is of no use.
+		for _, signer := range signers {
 			if err := p.Replica.AddSigner(signer, certificate); err != nil {
 				return err
 			}

@@ -44,8 +44,8 @@ var errUntrusted = errors.New("peer is not trusted")
 
 type distrustingVerifier struct{}
 
-func (distrustingVerifier) VerifyCertificate([]byte) (register.SignerID, error) {
-	return register.SignerID{}, errUntrusted
+func (distrustingVerifier) VerifyCertificate([]byte) ([]register.SignerID, error) {
+	return nil, errUntrusted
 }
 
 func (distrustingVerifier) VerifySignature([]byte, *register.Signature, []byte) (register.Rights, error) {

@@ -66,10 +66,10 @@ func (c *scriptedCluster) SubmitLocally(LocalSubmission)   {}
 // lengthAuthenticator signs with the length of a message, and accepts every signature.
 type lengthAuthenticator struct{}
 
-func (lengthAuthenticator) MayPropose(string) bool                     { return true }
-func (lengthAuthenticator) MaySubmit(string, *Command) bool            { return true }
-func (a lengthAuthenticator) GetRights() Rights                        { return a }
-func (lengthAuthenticator) VerifyCertificate([]byte) (SignerID, error) { return SignerID{}, nil }
+func (lengthAuthenticator) MayPropose(string) bool                       { return true }
+func (lengthAuthenticator) MaySubmit(string, *Command) bool              { return true }
+func (a lengthAuthenticator) GetRights() Rights                          { return a }
+func (lengthAuthenticator) VerifyCertificate([]byte) ([]SignerID, error) { return []SignerID{{}}, nil }
 
 func (lengthAuthenticator) SignMessage(message []byte) (Signature, []byte) {
 	return Signature{Signer: SignerID{byte(len(message))}}, []byte{1}

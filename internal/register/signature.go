@@ -37,8 +37,8 @@ type Rights interface {
 
 // Verifier checks the signatures of clients.
 type Verifier interface {
-	// VerifyCertificate returns the ID of certificate if it is trusted.
-	VerifyCertificate(certificate []byte) (SignerID, error)
+	// VerifyCertificate returns the IDs by which signatures name certificate, if it is trusted.
+	VerifyCertificate(certificate []byte) ([]SignerID, error)
 	// VerifySignature returns the rights of certificate if it is trusted and its key signed
 	// message. If only the signature is wrong, the error is [ErrFalseSignature].
 	VerifySignature(message []byte, signature *Signature, certificate []byte) (Rights, error)

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
-	"sharevault/internal/knownbugtest"
+	"sharevault/internal/register"
 )
 
 // signWithFixedNonce returns the encoding of certificate with the ECDSA signature whose nonce is 1. The
@@ -65,5 +65,22 @@ func TestEqualSignaturePrefixesGiveDistinctSignerIDs(t *testing.T) {
 	first, second := issueCollidingSigners(t)
 	firstSignature, _ := first.SignMessage(nil)
 	secondSignature, _ := second.SignMessage(nil)
-	knownbugtest.ExpectSymptom(t, "signer-id-collision-accuses-honest-nodes", firstSignature.Signer == secondSignature.Signer, "equal signer IDs")
+	require.NotEqual(t, firstSignature.Signer, secondSignature.Signer)
+}
+
+func TestFormat2SignerIDVerifiesAndGivesNoFalseEvidence(t *testing.T) {
+	first, second := issueCollidingSigners(t)
+	message := []byte("proposal")
+	signature, certificate := first.SignMessage(message)
+	currentID := signature.Signer
+	signature.Signer = register.SignerID(first.credentials.GetSnapshot().Certificate.Signature)
+	_, err := second.VerifySignature(message, &signature, certificate)
+	require.NoError(t, err)
+	signerIDs, err := second.VerifyCertificate(certificate)
+	require.NoError(t, err)
+	require.Equal(t, []register.SignerID{currentID, signature.Signer}, signerIDs)
+
+	_, otherCertificate := second.SignMessage(nil)
+	_, err = second.VerifySignature(message, &signature, otherCertificate)
+	require.ErrorIs(t, err, errOtherSigner)
 }

@@ -4,6 +4,7 @@ package signing
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -18,8 +19,15 @@ const maxCachedCount = 1024
 
 var errOtherSigner = errors.New("certificate is not that of the signer")
 
-// GetSignerID returns the name of certificate in signatures: a part of the authority's signature.
-func GetSignerID(certificate *x509.Certificate) (id register.SignerID) {
+// GetSignerID returns the name of certificate in signatures: a prefix of the SHA-256 of its signed part.
+func GetSignerID(certificate *x509.Certificate) register.SignerID {
+	digest := sha256.Sum256(certificate.RawTBSCertificate)
+	return register.SignerID(digest[:])
+}
+
+// getFormat2SignerID returns the name of certificate in the signatures of record format 2. It has
+// as few as 23 random bits, so several certificates can share it.
+func getFormat2SignerID(certificate *x509.Certificate) (id register.SignerID) {
 	copy(id[:], certificate.Signature)
 	return id
 }
@@ -59,12 +67,12 @@ func (a *Authenticator) GetRights() register.Rights { return Rights{&a.credentia
 
 // VerifyCertificate implements [register.Verifier]. The certificate may have expired, because a
 // proposal can stay unresolved for any time.
-func (a *Authenticator) VerifyCertificate(certificate []byte) (register.SignerID, error) {
+func (a *Authenticator) VerifyCertificate(certificate []byte) ([]register.SignerID, error) {
 	verified, err := a.loadSigner(certificate)
 	if err != nil {
-		return register.SignerID{}, err
+		return nil, err
 	}
-	return verified.id, nil
+	return []register.SignerID{verified.id, getFormat2SignerID(verified.certificate)}, nil
 }
 
 // ParseSigner returns the identity in a trusted certificate, which may have expired.
@@ -82,12 +90,15 @@ func (a *Authenticator) VerifySignature(message []byte, signature *register.Sign
 	switch {
 	case err != nil:
 		return nil, err
-	case verified.id != signature.Signer:
+	case signature.Signer != verified.id && signature.Signer != getFormat2SignerID(verified.certificate):
 		return nil, errOtherSigner
-	case !ed25519.Verify(verified.key, message, signature.Value[:]):
+	case ed25519.Verify(verified.key, message, signature.Value[:]):
+		return Rights{&verified.peer}, nil
+	case signature.Signer != verified.id:
+		return nil, errOtherSigner // An honest node may hold another certificate under an ID of format 2.
+	default:
 		return nil, register.ErrFalseSignature
 	}
-	return Rights{&verified.peer}, nil
 }
 
 func (a *Authenticator) loadSigner(encoded []byte) (*signer, error) {

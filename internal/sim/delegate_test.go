@@ -35,11 +35,11 @@ func (hashAuthenticator) SignMessage(message []byte) (register.Signature, []byte
 	return register.Signature{Signer: register.SignerID{1}, Value: sha512.Sum512(message)}, []byte(clientCertificate)
 }
 
-func (hashAuthenticator) VerifyCertificate(certificate []byte) (register.SignerID, error) {
+func (hashAuthenticator) VerifyCertificate(certificate []byte) ([]register.SignerID, error) {
 	if string(certificate) != clientCertificate {
-		return register.SignerID{}, errors.New("certificate is not trusted")
+		return nil, errors.New("certificate is not trusted")
 	}
-	return register.SignerID{1}, nil
+	return []register.SignerID{{1}}, nil
 }
 
 func (a hashAuthenticator) VerifySignature(message []byte, signature *register.Signature, certificate []byte) (register.Rights, error) {
