@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	pollTimeout = 10 * time.Second
 	// workerTimeout is the time within which a live worker polls again.
 	workerTimeout = 2 * time.Second
+	// minProbeInterval bounds the polls that starting workers cause each other.
+	minProbeInterval = 100 * time.Millisecond
 	// taskTimeout ends a task whose worker sends no result.
 	taskTimeout = 10 * time.Second
 	// roundTripStep is the difference below which two workers are equally near.
@@ -59,6 +62,8 @@ type worker struct {
 	changedAt time.Duration
 	queue     []Task
 	isGone    bool
+	// isProbed is true from [Broker.probeWorkers] until the next poll.
+	isProbed bool
 }
 
 type pendingTask struct {
@@ -108,13 +113,21 @@ func (b *Broker) SubmitTask(request *register.SubmitRequest, floor register.Time
 	b.answerPoll(assignment.worker)
 }
 
-// selectWorker returns one of the nearest workers that may decide for path, or nil.
+// getRank orders workers by distance, with those last that have not answered a probe.
+func (w *worker) getRank() time.Duration {
+	if w.isProbed {
+		return math.MaxInt64
+	}
+	return w.roundTrip / roundTripStep
+}
+
+// selectWorker returns a worker of the lowest rank that may decide for path, or nil.
 func (b *Broker) selectWorker(path string) *worker {
 	var nearest []*worker
 	for _, w := range b.workers {
 		order := -1
 		if len(nearest) > 0 {
-			order = cmp.Compare(w.roundTrip/roundTripStep, nearest[0].roundTrip/roundTripStep)
+			order = cmp.Compare(w.getRank(), nearest[0].getRank())
 		}
 		if order > 0 || !w.decider.MayDecide(path) {
 			continue
@@ -150,12 +163,13 @@ func (b *Broker) HandlePoll(decider Decider, request *PollRequest, reply func(*P
 		return errTooManyWorkers
 	}
 	if index < 0 {
+		b.probeWorkers()
 		index, b.workers = len(b.workers), append(b.workers, &worker{id: request.Worker})
 	}
 	w := b.workers[index]
 	b.answerPoll(w) // A worker that has given up a poll receives no result for it.
 	w.decider, w.roundTrip = decider, time.Duration(request.RoundTripMicroseconds)*time.Microsecond
-	w.reply, w.changedAt = reply, b.getTime()
+	w.reply, w.changedAt, w.isProbed = reply, b.getTime(), false
 	if request.IsLeaving {
 		b.removeWorker(w)
 	}
@@ -163,6 +177,17 @@ func (b *Broker) HandlePoll(decider Decider, request *PollRequest, reply func(*P
 		b.answerPoll(w)
 	}
 	return nil
+}
+
+// probeWorkers ends the polls that have been held for minProbeInterval, so that the live workers poll
+// again. A new worker often succeeds a dead one, whose poll would take a task and lose it.
+func (b *Broker) probeWorkers() {
+	for _, w := range b.workers {
+		if w.reply != nil && b.getTime()-w.changedAt >= minProbeInterval {
+			w.isProbed = true
+			b.answerPoll(w)
+		}
+	}
 }
 
 // removeWorker also fails the tasks that w has not received.

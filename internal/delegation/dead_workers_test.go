@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"sharevault/internal/knownbugtest"
+	"github.com/stretchr/testify/require"
 )
 
 // Each dead predecessor of a restarted worker would otherwise cost one command its timeout.
@@ -20,5 +20,15 @@ func TestPollsOfDeadWorkersTakeNoTaskAfterARestart(t *testing.T) {
 		b.submitPath(strings.Repeat("a", index+1))
 		b.startPoll(lastWorker, "", 0)
 	}
-	knownbugtest.ExpectSymptom(t, "dead-workers-take-tasks", len(b.tasks[0]) > 0, "the first dead worker has %d tasks", len(b.tasks[0]))
+	require.Len(t, b.tasks[lastWorker], lastWorker+1)
+}
+
+func TestProbedWorkerTakesTasksAfterItsNextPoll(t *testing.T) {
+	b := newTestBroker(t)
+	b.startPoll(1, "", 0)
+	b.advanceTime(time.Second)
+	b.startPoll(2, "", 10*roundTripStep)
+	b.startPoll(1, "", 0)
+	b.submitPath("app")
+	require.Len(t, b.tasks[1], 1)
 }

@@ -80,8 +80,9 @@ func (p *poller) followMap(ctx context.Context) {
 func (p *poller) pollNode(ctx context.Context, node placement.NodeID) {
 	relayedSlots, maintenanceSlots := timing.NewSemaphore(maxRelayedCount), timing.NewSemaphore(maxMaintenanceCount)
 	for ctx.Err() == nil && !p.Map.Get().IsRemoved(node.Group) {
+		startedAt := p.runtime.GetTime()
 		tasks, err := p.fetchTasks(ctx, node)
-		if err != nil || len(tasks) == 0 {
+		if err != nil || len(tasks) == 0 && p.runtime.GetTimeSince(startedAt) < minProbeInterval {
 			_ = p.runtime.SleepFor(ctx, pollRetryDelay) // The loop ends with ctx.
 		}
 		for index := range tasks {
