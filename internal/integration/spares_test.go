@@ -237,10 +237,12 @@ func TestOnlyADealerThatMayReadHandlesItemsOrTheTokenTable(t *testing.T) {
 	getDealer := func(rights string) *refresh.Dealer {
 		return c.openRefreshSession(c.createPeerConfig(c.createRestrictedPeer(rights))).GetDealer()
 	}
-	c.refreshPath(getDealer("read+write:*"), token.TablePath)
+	c.refreshPath(getDealer("read+write+delete:*"), token.TablePath)
 	c.verifySecrets(operator, table)
-	_, err = getDealer("write:*").RefreshPath(t.Context(), refresh.Target{Path: token.TablePath})
-	require.ErrorContains(t, err, denialMessage)
+	for _, rights := range []string{"write:*", "read+write:*"} {
+		_, err = getDealer(rights).RefreshPath(t.Context(), refresh.Target{Path: token.TablePath})
+		require.ErrorContains(t, err, denialMessage)
+	}
 
 	path := secrets.listPaths()[0]
 	home, write := c.getLayout(path).GetNode(0, 0), refresh.ListedWrite{Path: path, WriteID: c.readValues(secrets)[path].WriteID}

@@ -10,9 +10,9 @@ import (
 	"sharevault/internal/transport"
 )
 
-// workerRegistries keep the workers that may read apart from the others, so that no work falls
+// workerRegistries separate the workers by their rights, so that no work falls
 // only to a worker that lacks the rights for some of it.
-type workerRegistries struct{ readers, others assignment.Registry }
+type workerRegistries struct{ unrestricted, readers, others assignment.Registry }
 
 func (n *node) serveHeartbeat(request *transport.Request) {
 	decodeRequest(n, request, func(heartbeat *assignment.Heartbeat) {
@@ -21,7 +21,9 @@ func (n *node) serveHeartbeat(request *transport.Request) {
 			return
 		}
 		registry := &n.workers.others
-		if request.Peer.Rights.AllowsEverywhere(access.Read) {
+		if request.Peer.Rights.AllowsEverywhere(access.AllPermissions) {
+			registry = &n.workers.unrestricted
+		} else if request.Peer.Rights.AllowsEverywhere(access.Read) {
 			registry = &n.workers.readers
 		}
 		reply, err := registry.HandleHeartbeat(heartbeat, time.Now())

@@ -31,10 +31,10 @@ func (r Rights) MayDecide(path string) bool {
 
 // MayRefresh reports whether the holder may deal for path. A dealer can destroy a secret but
 // not read it, like a writer. A node may not deal, because it would know all 28 deltas.
-// Gateways renew the spares of the token table too, whose signature binds its version.
+// Only a client that runs the ballots of the token table also renews its spares.
 func (r Rights) MayRefresh(path string) bool {
 	return r.Role == identity.RoleOperator || r.Role == identity.RoleClient &&
-		(r.GetPermissions(path)&access.Write != 0 || r.Rights.AllowsEverywhere(access.Read|access.Write))
+		(r.GetPermissions(path)&access.Write != 0 || r.Rights.AllowsEverywhere(access.AllPermissions))
 }
 
 // MaySubmit implements [register.Rights]. Any right to path permits the command that changes

@@ -6,15 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/access"
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/register"
 )
 
 // A dealer whose deltas are no sharing of zero destroys the value.
-func TestClientWithoutWriteAccessMayRefreshAReservedPath(t *testing.T) {
+func TestOnlyAClientWithAllRightsMayRefreshAReservedPath(t *testing.T) {
 	const path = access.ReservedPrefix + "/tokens"
 	rights := Rights{new(newClientPeer(t, "read+write:*"))}
-	require.Zero(t, rights.GetPermissions(path)&ChangePermissions)
-	mayRefresh := rights.MayRefresh(path) && rights.MaySubmit(path, &register.Command{Kind: register.CommandRefresh})
-	knownbugtest.ExpectSymptom(t, "k34-false-refresh-of-the-token-table", mayRefresh, "read+write:* may refresh %s", path)
+	require.False(t, rights.MayRefresh(path))
+	require.False(t, rights.MaySubmit(path, &register.Command{Kind: register.CommandRefresh}))
+	require.True(t, Rights{new(newClientPeer(t, "read+write+delete:*"))}.MayRefresh(path))
 }
