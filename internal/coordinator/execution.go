@@ -223,6 +223,7 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	}
 	return register.PeerState{
 		IsAvailable: state.IsReachable && !isRefusing, Estimate: estimate, RoundTripTime: roundTrip,
+		IsRefusing:   state.IsReachable && isRefusing,
 		MayLackItems: int64(now) < e.coordinator.nodes[node.Group][node.Member].lacksItemsUntil.Load(),
 	}
 }

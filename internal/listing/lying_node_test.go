@@ -12,7 +12,6 @@ import (
 
 	"sharevault/internal/access"
 	"sharevault/internal/codec"
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -84,11 +83,9 @@ func TestLiarAndUninformedMembersCannotHideAPath(t *testing.T) {
 	c.hasSecret[path] = true
 	c.startNodes()
 	// Each listing starts at a random member.
-	isHidden := false
-	for count := 0; count < 1000 && !isHidden; count++ {
+	for range 100 {
 		names, err := c.listAll(t.Context(), Scope{IsRecursive: true}, "", 10)
 		require.NoError(t, err)
-		isHidden = len(names) == 0
+		require.Equal(t, []string{path}, names)
 	}
-	knownbugtest.ExpectSymptom(t, "liar-hides-a-listed-path", isHidden, "a listing omits %q", path)
 }

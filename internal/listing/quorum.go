@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 )
 
 const (
@@ -23,12 +24,12 @@ const (
 	maxQuorumWait = 4 * time.Second
 )
 
-// isReadQuorum reports whether voters intersects the write quorums of every key
-// of a range: 4 members in each of 2 groups.
-func isReadQuorum(voters placement.VoterSet) bool {
+// isReadQuorum reports whether voters has memberCount members in each of 2 groups. With 4 members
+// it intersects the write quorums of every key of a range, and with 5 it does so in an honest member.
+func isReadQuorum(voters placement.VoterSet, memberCount int) bool {
 	groupCount := 0
 	for _, members := range voters {
-		if members.Count() >= placement.AcceptMemberCount {
+		if members.Count() >= memberCount {
 			groupCount++
 		}
 	}
@@ -59,6 +60,8 @@ type quorumCall[Reply any] struct {
 	missingRanges *RangeSet
 
 	states [][placement.GroupSize]callState
+	// memberCount is the number of members that a quorum has in each group.
+	memberCount int
 	// firstMember spreads the load of successive calls over each group.
 	firstMember int
 }
@@ -70,7 +73,8 @@ type callResult[Reply any] struct {
 	err    error
 }
 
-// collectReplies returns the replies, or an error when ctx ends.
+// collectReplies returns the replies, or an error when ctx ends. It ends with 4 members of a group
+// only if no further node can be asked, or after [register.StrictQuorumTimeout].
 func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.NodeID]Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -81,6 +85,7 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	pendingCount, needsPlan, lastFailure, startedAt := 0, true, "", time.Now()
+	q.memberCount = placement.StrictReadMemberCount
 	for {
 		// Ranges that have their quorum keep it, so each is checked about once.
 		for len(q.ranges) > 0 && q.hasQuorum(q.ranges[0]) {
@@ -89,7 +94,7 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 		if len(q.ranges) == 0 {
 			return replies, nil
 		}
-		if elapsed := time.Since(startedAt); q.missingRanges != nil &&
+		if elapsed := time.Since(startedAt); q.missingRanges != nil && q.memberCount == placement.AcceptMemberCount &&
 			(elapsed >= maxQuorumWait || elapsed >= minQuorumWait && pendingCount == 0) && len(replies) > 0 {
 			q.recordMissingRanges()
 			return replies, nil
@@ -102,6 +107,11 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 					results <- callResult[Reply]{node, reply, ranges, err}
 				}()
 			}
+		}
+		if q.memberCount > placement.AcceptMemberCount &&
+			(pendingCount == 0 || time.Since(startedAt) >= register.StrictQuorumTimeout) {
+			q.memberCount, needsPlan = placement.AcceptMemberCount, true
+			continue
 		}
 		select {
 		case <-ctx.Done():
@@ -138,7 +148,7 @@ func (q *quorumCall[Reply]) hasQuorum(index placement.RangeIndex) bool {
 			}
 		}
 	}
-	return isReadQuorum(voters)
+	return isReadQuorum(voters, q.memberCount)
 }
 
 // groupPlan describes what a group can still contribute.
@@ -163,7 +173,7 @@ func (q *quorumCall[Reply]) planGroup(group placement.GroupID, now time.Time) (p
 // countMissingMembers returns how many further members of group the range needs,
 // if the pending calls that are not overdue succeed.
 func (q *quorumCall[Reply]) countMissingMembers(group placement.GroupID, index placement.RangeIndex, now time.Time) int {
-	missingCount := placement.AcceptMemberCount
+	missingCount := q.memberCount
 	for member := range q.states[group] {
 		if state := &q.states[group][member]; state.isPending && now.Before(state.overdueAt) || state.ranges != nil && state.ranges.HasRange(index) {
 			missingCount--

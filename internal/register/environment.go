@@ -13,6 +13,8 @@ import (
 // costs time only.
 type PeerState struct {
 	IsAvailable bool
+	// IsRefusing is true if the node is reachable, and unavailable only because it has refused a recent call.
+	IsRefusing bool
 	// Estimate is the node's delay in recent operations of the same kind, read or write.
 	replytime.Estimate
 	// MayLackItems is true if the node lacked its item in a recent read.

@@ -20,8 +20,8 @@ type evidence struct {
 	floors, latest [placement.StripeCount][placement.GroupSize]Ballot
 	// candidates holds the reported proposals, highest ballot first.
 	candidates []*candidate
-	// hasPollExpired is true once every node has been asked and its reply is overdue.
-	hasPollExpired bool
+	// hasStrictQuorumTimedOut is true once every node has been asked, and StrictQuorumTimeout has passed since.
+	hasStrictQuorumTimedOut bool
 }
 
 // candidate is a proposal that some node reported.
@@ -145,31 +145,20 @@ func (c *candidate) addWriteBack(request *AcceptRequest) {
 // which intersects every write quorum. c must also be replicated, unless its write-back has timed out.
 func (e *evidence) isReturnable(c *candidate) bool {
 	if c.isChosen && !c.isFresh {
-		c.isFresh = e.layout.IsReadQuorum(e.getReadVoters(c)) ||
-			e.layout.IsWriteQuorum(e.getVotersAtOrBelow(&e.latest, c.ballot))
+		c.isFresh = e.hasReadQuorum(c) || e.layout.IsWriteQuorum(e.getVotersAtOrBelow(&e.latest, c.ballot))
 	}
 	return c.isChosen && c.isFresh && (c.isReplicated || c.pollCount > writeBackPollCount)
 }
 
-// getReadVoters returns the voters that count toward a read quorum for c.
+// hasReadQuorum reports whether a read quorum has promised nothing above c.
 //
-// A write omits the 3 spares of a group until its commit notice, so they and a liar are 4 members
-// that deny it. Spares therefore count only beside 2 homes, unless the others do not answer, and
-// never against a higher chosen proposal. See journal/lying-nodes.md.
-func (e *evidence) getReadVoters(c *candidate) placement.VoterSet {
+// An ordinary quorum may meet a write quorum only in liars. It therefore counts only if the other
+// nodes do not answer, and never against a higher chosen proposal.
+func (e *evidence) hasReadQuorum(c *candidate) bool {
 	voters := e.getVotersAtOrBelow(&e.floors, c.ballot)
-	isSuperseded := slices.ContainsFunc(e.candidates, func(other *candidate) bool {
-		return other.isChosen && other.ballot.IsAbove(c.ballot)
-	})
-	for stripe, homes := range voters {
-		for _, spare := range e.layout.Positions[stripe][placement.SlotsPerStripe:] {
-			homes = homes.Remove(spare)
-		}
-		if isSuperseded || homes.Count() < WitnessCount && !e.hasPollExpired {
-			voters[stripe] = homes
-		}
-	}
-	return voters
+	isHigherChoice := func(other *candidate) bool { return other.isChosen && other.ballot.IsAbove(c.ballot) }
+	return e.layout.IsStrictReadQuorum(voters) ||
+		e.hasStrictQuorumTimedOut && e.layout.IsReadQuorum(voters) && !slices.ContainsFunc(e.candidates, isHigherChoice)
 }
 
 func (e *evidence) getVotersAtOrBelow(ballots *[placement.StripeCount][placement.GroupSize]Ballot, limit Ballot) placement.VoterSet {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
 )
 
 // maxAwaitedDelay bounds the known delay of a member that a read awaits before it asks others.
@@ -46,7 +47,8 @@ func (s *shareSources) askReserve(chosen, unchosen []shareOption, request *ReadR
 	reserve, callCount := &unchosen[index], s.callCount
 	s.askMembers(reserve.source, reserve.getVoters()&^reserve.source.pending, request)
 	if exposed.pending.Count() <= placement.SharesPerStripe {
-		for voter := range (exposed.getUsableVoters() &^ exposed.pending &^ exposed.persistent).All() {
+		homes := exposed.getHomes(sharing.AllSlots)
+		for voter := range (homes & exposed.getUsableVoters() &^ exposed.pending &^ exposed.persistent).All() {
 			s.askMembers(exposed, placement.MemberSet(0).Add(voter), request)
 			break
 		}

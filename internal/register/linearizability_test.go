@@ -129,6 +129,9 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 		}
 		return report
 	case *AcceptRequest:
+		if request.IsChosen {
+			record.Learn(&request.Proposal)
+		}
 		stripe, isPrimary := c.clusterMap.FindStripe(c.clusterMap.HashPath(request.Path), node.Group)
 		if isPrimary && request.ItemEpochs.IsOutdated(stripe, voter.Epoch) {
 			return &Vote{Voter: voter, IsReady: true}

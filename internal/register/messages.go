@@ -136,6 +136,8 @@ type AcceptRequest struct {
 	// then verify the proposal's signature.
 	Certificate []byte
 	ItemEpochs  ItemEpochs
+	// IsChosen makes the request a [CommitNotice] too. A write-back must not set it.
+	IsChosen bool
 }
 
 // GetType implements [protocol.Request].
@@ -151,6 +153,8 @@ func (m *AcceptRequest) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Origin, (*Origin).Code)
 	c.Bytes(&m.Certificate)
 	m.ItemEpochs.Code(c)
+	c.Bool(&m.IsChosen)
+	c.Require(!m.IsChosen || len(m.Certificate) == 0)
 }
 
 // CommitNotice announces that the proposal of Ballot is chosen.

@@ -25,16 +25,20 @@ type Proposer struct {
 	grantedPromises [placement.StripeCount][placement.GroupSize]*Vote
 
 	promises, accepts *round
-	reported          reportedProposals
-	progress          witnessedProgress
-	voterClocks       voterClocks
-	result            ProposerResult
-	isDone            bool
+	// origin is that of the accept, which its confirmation repeats.
+	origin *Origin
+	// confirmation is set once the ballot is chosen, unless a strict write quorum knows of it by then.
+	confirmation *confirmation
+	reported     reportedProposals
+	progress     witnessedProgress
+	voterClocks  voterClocks
+	result       ProposerResult
+	isDone       bool
 }
 
 // ProposerResult is the result of a finished [Proposer].
 type ProposerResult struct {
-	// IsChosen is true if a write quorum accepted Proposal.
+	// IsChosen is true if a write quorum accepted Proposal, and its [confirmation] has ended.
 	IsChosen bool
 	// IsPreempted is true if another proposer caused the failure.
 	IsPreempted bool
@@ -92,9 +96,15 @@ func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Mes
 		return
 	}
 	vote := p.observeVote(node, reply)
-	if _, isAccept := call.(*AcceptRequest); isAccept {
+	switch accept, isAccept := call.(*AcceptRequest); {
+	case p.confirmation != nil && accept == &p.confirmation.request:
+		stripe, _ := p.layout.FindStripe(node.Group)
+		p.confirmation.handleVote(stripe, node.Member, vote)
+	case isAccept:
 		p.accepts.handleVote(node, vote)
-	} else if p.accepts == nil {
+	case p.accepts != nil:
+		p.promises.handleVote(node, vote) // A late promise still counts toward a strict quorum.
+	default:
 		vote = p.addPromise(node, vote)
 		if p.promises.handleVote(node, vote); len(p.lostWrites) > 0 {
 			p.recountPromises()
@@ -145,7 +155,7 @@ func (p *Proposer) getFloor() Timestamp {
 // HandleTimer implements [Operation].
 func (p *Proposer) HandleTimer() {
 	p.environment.SetTimer(tickInterval)
-	if current := p.getRound(); !p.isHeld {
+	if current := p.getRound(); !p.isHeld && p.confirmation == nil {
 		current.handleTick()
 	}
 	p.advanceBallot(true)
@@ -169,6 +179,11 @@ func (p *Proposer) getRound() *round {
 // advanceBallot takes the next step. mayHaveFailed is false if the last event cannot
 // have made a quorum impossible.
 func (p *Proposer) advanceBallot(mayHaveFailed bool) {
+	if p.confirmation != nil {
+		p.isDone = p.isConfirmed()
+		p.result.IsChosen = p.isDone
+		return
+	}
 	current := p.getRound()
 	hasQuorum := current.hasQuorum()
 	if hasQuorum && current == p.promises && !p.isHeld {
@@ -179,8 +194,7 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	}
 	switch {
 	case hasQuorum && current == p.accepts:
-		p.isDone, p.result.IsChosen = true, true
-		p.announceCommit()
+		p.finishBallot()
 	case !hasQuorum && mayHaveFailed && !current.canReachQuorum():
 		p.Abort()
 	case p.isHeld:
@@ -195,11 +209,22 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	}
 }
 
+func (p *Proposer) finishBallot() {
+	p.announceCommit()
+	if informed := p.getInformedVoters(); p.layout.IsStrictWriteQuorum(informed) {
+		p.isDone, p.result.IsChosen = true, true
+	} else {
+		p.startConfirmation(informed)
+		p.advanceBallot(false)
+	}
+}
+
 func (p *Proposer) sendAccept(state *State, outcomes []Outcome, epochs ItemEpochs) {
 	proposal := Proposal{Ballot: p.prepare.Ballot, State: *state}
 	proposal.Sign(p.environment.GetAuthenticator(), p.prepare.Path)
 	p.result.Proposal, p.result.Outcomes = proposal, outcomes
-	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.findOrigin(&state.Value), ItemEpochs: epochs}
+	p.origin = p.findOrigin(&state.Value)
+	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.origin, ItemEpochs: epochs}
 	p.accepts = newRound(p.environment, p.layout, request)
 	p.accepts.askWithReserve()
 }

@@ -19,6 +19,8 @@ const (
 	// maxQuickPollCount is the number of times that the nearest share holders are
 	// asked again, without delay, whether a proposal in progress is chosen.
 	maxQuickPollCount = 2
+	// firstPollCount is the escalation that first polls every node.
+	firstPollCount = 2
 	// resolvePollCount is the poll from which a read has a delegate resolve ballots.
 	resolvePollCount = 3
 )
@@ -44,6 +46,8 @@ type Reader struct {
 	// escalateAt is the elapsed time of the next escalation, quorumDueAt the time at which
 	// the replies of a write quorum are expected, and timerAt that of the timer, or 0.
 	escalateAt, quorumDueAt, timerAt time.Duration
+	// polledAt is the elapsed time of the first poll of every node.
+	polledAt time.Duration
 
 	isHedgeRefused                  bool
 	hasAskedWriteQuorum             bool
@@ -310,8 +314,11 @@ func (r *Reader) HandleTimer() {
 }
 
 func (r *Reader) escalateRead(now time.Duration) {
-	r.evidence.hasPollExpired = r.escalationCount > 1 // The second escalation is the first poll.
 	r.escalationCount++
+	if r.escalationCount == firstPollCount {
+		r.polledAt = now
+	}
+	r.evidence.hasStrictQuorumTimedOut = r.escalationCount > firstPollCount && now-r.polledAt >= StrictQuorumTimeout
 	r.failedShareCount = 0
 	if r.escalationCount > 1 {
 		for _, c := range r.evidence.candidates {

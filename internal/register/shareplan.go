@@ -86,7 +86,7 @@ func (o *shareOption) getVoters() placement.MemberSet {
 }
 
 // askShareHolders asks the fastest sources until neededCount shares of target are received or
-// awaited. With a nil target, any write counts, and the sources must also form a read quorum.
+// awaited. With a nil target, any write counts, and the sources must also form a strict read quorum.
 func (s *shareSources) askShareHolders(target *Value, received []Share) {
 	request, missingCount, isFirstStep := s.newRequest(target), s.neededCount, s.callCount == 0
 	var receivedSlots, unsupplied [placement.StripeCount]sharing.SlotSet
@@ -97,7 +97,6 @@ func (s *shareSources) askShareHolders(target *Value, received []Share) {
 		}
 	}
 	groups, options := s.listGroups(target), make([]shareOption, 0, placement.StripeCount*placement.SharesPerStripe)
-	var voters placement.VoterSet
 	for index, source := range groups {
 		options, unsupplied[index] = s.appendOptions(
 			options,
@@ -105,13 +104,9 @@ func (s *shareSources) askShareHolders(target *Value, received []Share) {
 			shareSlots&^receivedSlots[source.heldStripe],
 			request.WriteID,
 		)
-		voters[source.stripe] = source.answered
 	}
 	slices.SortStableFunc(options, func(a, b shareOption) int { return cmp.Compare(a.replyTime, b.replyTime) })
-	count := 0
-	for ; count < len(options) && (count < missingCount || target == nil && !s.layout.IsReadQuorum(voters)); count++ {
-		voters[options[count].source.stripe] |= options[count].getVoters()
-	}
+	count := min(len(options), max(missingCount, 0))
 	for index, source := range groups {
 		if s.askOptions(source, options[:count], request) && index >= 2 && !s.hasAskedThirdSite {
 			s.hasAskedThirdSite = true
@@ -122,6 +117,9 @@ func (s *shareSources) askShareHolders(target *Value, received []Share) {
 		if unsupplied[index] != 0 && isNearer {
 			s.askSpares(source, request)
 		}
+	}
+	if target == nil {
+		s.askReadQuorum(request)
 	}
 	if isFirstStep {
 		s.askReserve(options[:count], options[count:], request)

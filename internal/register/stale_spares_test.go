@@ -77,7 +77,7 @@ func TestSparesDoNotCountAgainstAHigherChosenProposal(t *testing.T) {
 	clusterMap := newScriptedCluster(t).clusterMap
 	layout := clusterMap.GetLayout(clusterMap.HashPath(scenarioPath))
 	for _, position := range []int{1, 7} {
-		e := evidence{layout: &layout, hasPollExpired: true}
+		e := evidence{layout: &layout, hasStrictQuorumTimedOut: true}
 		for stripe := range placement.AcceptGroupCount {
 			for _, uninformed := range []int{0, position, 8, 9} {
 				e.addReply(layout.GetNode(stripe, uninformed), new(ReadRequest), new(ReadReply))

@@ -35,6 +35,59 @@ func (s *shareSources) listVoterGroups(answered placement.VoterSet) [placement.S
 	return groups
 }
 
+// getExpectedVoters returns the voters that have answered or are awaited.
+func (g *sourceGroup) getExpectedVoters() placement.MemberSet {
+	return g.answered&^g.abstained | g.awaited
+}
+
+// readGroupPlan makes one group a part of a strict read quorum.
+type readGroupPlan struct {
+	source    *sourceGroup
+	added     placement.MemberSet
+	replyTime time.Duration
+}
+
+// planReadGroup adds the fastest voters of source, homes first, to the expected ones.
+func (s *shareSources) planReadGroup(source *sourceGroup) (plan readGroupPlan, isFound bool) {
+	plan.source = source
+	expected, members := source.getExpectedVoters(), source.positions
+	candidates := source.getUsableVoters() &^ source.overdue &^ expected
+	slices.SortStableFunc(members[:], func(a, b placement.MemberIndex) int {
+		return cmp.Compare(source.getDelay(a), source.getDelay(b))
+	})
+	for _, member := range members {
+		if candidates.Contains(member) && !s.layout.IsStrictReadGroup(source.stripe, expected|plan.added) {
+			plan.added, plan.replyTime = plan.added.Add(member), source.getDistance()+source.getDelay(member)
+		}
+	}
+	return plan, s.layout.IsStrictReadGroup(source.stripe, expected|plan.added)
+}
+
+// askReadQuorum asks the fastest voters until those that answered or are awaited form a strict read
+// quorum. The sources of 8 shares form one already if they are in two groups.
+func (s *shareSources) askReadQuorum(request *ReadRequest) {
+	var expected placement.VoterSet
+	for stripe := range s.primaries {
+		expected[stripe] = s.primaries[stripe].getExpectedVoters()
+	}
+	if s.layout.IsStrictReadQuorum(expected) {
+		return
+	}
+	plans := make([]readGroupPlan, 0, placement.StripeCount)
+	for stripe := range s.primaries {
+		if plan, isFound := s.planReadGroup(&s.primaries[stripe]); isFound {
+			plans = append(plans, plan)
+		}
+	}
+	slices.SortStableFunc(plans, func(a, b readGroupPlan) int {
+		return cmp.Or(cmp.Compare(a.replyTime, b.replyTime), cmp.Compare(a.added.Count(), b.added.Count()))
+	})
+	for _, plan := range plans[:min(len(plans), placement.AcceptGroupCount)] {
+		s.askMembers(plan.source, plan.added&^plan.source.pending, request)
+		s.awaitMembers(plan.source, plan.added)
+	}
+}
+
 // askWriteQuorum asks the fastest voters until those that answered or are awaited form a write
 // quorum. It asks the late ones too if the others do not suffice.
 func (s *shareSources) askWriteQuorum(answered placement.VoterSet) {

@@ -115,6 +115,11 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 // HandleAccept answers request through reply. It needs no active epoch, so that
 // a reader can write a proposal back to a group with fewer than 7 members.
 func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*register.Vote)) {
+	if request.IsChosen && r.HandleCommit(register.NewCommitNotice(request.Path, &request.Proposal)) != nil {
+		role, _ := r.getRole(r.Map.Get(), r.Map.HashPath(request.Path).GetRange())
+		reply(&register.Vote{Role: role})
+		return
+	}
 	var unsynced *keyState
 	r.castVote(r.Map.HashPath(request.Path), request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
 		if stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group); !isVoter || !isPrimary || request.ItemEpochs.IsOutdated(stripe, vote.Epoch) {

@@ -126,6 +126,9 @@ func (c *checker) checkRequest(x *exchange) {
 			break
 		}
 		c.proposals[request.Proposal.Ballot] = &request.Proposal.State
+		if request.IsChosen {
+			c.checkChosenState(c.world.findPath(request.Path), request.Proposal.Ballot, &request.Proposal.State)
+		}
 		if request.Proposal.State.HasSecret() {
 			c.recordSkippedStripe(&request.Proposal.State)
 			c.checkDispersal(request.Proposal.State.WriteID)

@@ -32,7 +32,6 @@ func (c *client) runUntilReturn(kind history.Kind) *history.Operation {
 // remaining 6 answer the reader late. No link is cut.
 func TestLiarsAndLateMembersCannotHideAWrite(t *testing.T) {
 	t.Parallel()
-	isHidden := false
 	for seed := uint64(firstMoveSeed); seed < firstMoveSeed+40; seed++ {
 		w, layout := startQuietWorld(seed)
 		writerHost := hostIndex(len(w.machines))
@@ -56,9 +55,8 @@ func TestLiarsAndLateMembersCannotHideAWrite(t *testing.T) {
 				&linkFault{senders: informed, receivers: 1 << readerHost, delay: w.drawDuration(900 * time.Millisecond)})
 		}
 		write := (&client{endpoint: w.newClientEndpoint(writerHost)}).runUntilReturn(history.Put)
-		isHidden = isWriteHidden(t, &client{endpoint: w.newClientEndpoint(readerHost)}, write) || isHidden
+		require.False(t, isWriteHidden(t, &client{endpoint: w.newClientEndpoint(readerHost)}, write), "seed %d", seed)
 	}
-	knownbugtest.ExpectSymptom(t, "k28-liars-hide-a-write", isHidden, "a read misses an acknowledged write")
 }
 
 // A strict write quorum needs one of the 3 homes only if a second group lacks 3 homes too.
@@ -96,7 +94,6 @@ func TestWriteWaitsOnlyForLateHomesThatItNeeds(t *testing.T) {
 // after its acknowledgement. No message is late.
 func TestLiarsAndWithdrawnPromisesCannotHideAWrite(t *testing.T) {
 	t.Parallel()
-	isHidden := false
 	for seed := uint64(firstMoveSeed); seed < firstMoveSeed+20; seed++ {
 		w, layout := startQuietWorld(seed)
 		c := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
@@ -116,9 +113,8 @@ func TestLiarsAndWithdrawnPromisesCannotHideAWrite(t *testing.T) {
 		for _, home := range replicas {
 			require.NoError(t, home.HandleWithdraw(&register.WithdrawNotice{Path: prepare.Path, Ballot: prepare.Ballot}))
 		}
-		isHidden = isWriteHidden(t, c, write) || isHidden
+		require.False(t, isWriteHidden(t, c, write), "seed %d", seed)
 	}
-	knownbugtest.ExpectSymptom(t, "k28-liars-hide-a-write", isHidden, "a read misses an acknowledged write")
 }
 
 // The second group is absent and the third lacks 3 homes, so no strict write quorum exists. One of
@@ -134,8 +130,7 @@ func TestWriteWithoutAStrictQuorumWaitsForLateHomes(t *testing.T) {
 		&linkFault{senders: 1 << writerHost, receivers: cutOffHosts})
 	w.runFor(time.Second)
 	write := (&client{endpoint: w.newClientEndpoint(writerHost)}).runUntilReturn(history.Put)
-	isHidden := isWriteHidden(t, &client{endpoint: w.newClientEndpoint(writerHost + 1)}, write)
-	knownbugtest.ExpectSymptom(t, "k28-liars-hide-a-write", isHidden, "a read misses an acknowledged write")
+	require.False(t, isWriteHidden(t, &client{endpoint: w.newClientEndpoint(writerHost + 1)}, write), "seed %d", firstMoveSeed)
 }
 
 // The writer reaches neither 3 homes of the first group nor the second group. The reader reaches only
