@@ -4,4 +4,8 @@
 
 **Cause.** A digest was the XOR of public 64-bit hashes, so any 65 records have a subset that cancels. A first donor withholds such commits, or invents such promises. Later donors then see no difference.
 
-**Open.** Expected to fail: `catchup.TestLyingDonorCannotHideTheRecordsOfOthers`.
+**Fix.** From commit 66d0846, whose reviews list the rejected digests. A digest includes the 84-bit sum of the committed ballot times, which each missing or older commit lowers. Promises and accepted proposals are hashed under a salt of one pull. The node compares a reply with digests that it computed before the request.
+
+**Cost.** Digests double, to at most 18 MB on a node, and so do the comparison messages. Digests are not stored. With a partition, a newer commit that the honest donors lack can still offset a withheld one until they learn it; no test shows that.
+
+**Test.** `catchup.TestLyingDonorCannotHideTheRecordsOfOthers`.

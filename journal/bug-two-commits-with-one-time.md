@@ -4,4 +4,8 @@
 
 **Cause.** A prepare with the time of the latest proposal and a higher proposer number was granted. A sum of times, which is the remedy for [cancelling digests](bug-donor-cancels-digests.md), cannot tell such commits apart.
 
-**Open.** Expected to fail: `catchup.TestLyingDonorCannotHideTheRecordsOfOthers`.
+**Fix.** A prepare needs a later time than the latest proposal.
+
+**Cost.** A proposer that selects the same microsecond repeats its ballot.
+
+**Test.** `catchup.TestLyingDonorCannotHideTheRecordsOfOthers`.

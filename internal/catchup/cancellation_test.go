@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -8,23 +9,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
 )
 
-// computeRecordHash returns the hash of record, which is in bucket 0.
-func computeRecordHash(t *testing.T, record *register.Record) uint64 {
+// computeRecordHash returns the hash under salt of record, which is in bucket 0.
+func computeRecordHash(t *testing.T, salt replica.Salt, record *register.Record) uint64 {
 	scratch := newTestService(t).Replica
 	require.NoError(t, scratch.MergeRecord(record))
-	return uint64(scratch.GetBucketDigests(0, replica.ScopeAll)[0])
+	return scratch.GetBucketDigests(0, replica.ScopeAll, salt)[0].Hash
 }
 
-// selectCancellingRecords is selectCancellingHashes for the hashes.
+// selectCancellingRecords is selectCancellingHashes for the hashes under salt.
 func selectCancellingRecords(
-	t *testing.T, target *register.Record, candidates []*register.Record,
+	t *testing.T, salt replica.Salt, target *register.Record, candidates []*register.Record,
 ) map[*register.Record]bool {
-	getHash := func(record *register.Record) uint64 { return computeRecordHash(t, record) }
+	getHash := func(record *register.Record) uint64 { return computeRecordHash(t, salt, record) }
 	return selectCancellingHashes(t, getHash, target, candidates)
 }
 
@@ -58,6 +61,18 @@ func selectCancellingHashes(
 	return solution.records
 }
 
+// observeSalt returns the salt that a donor of requester learns.
+func observeSalt(t *testing.T, requester *Service) (salt replica.Salt) {
+	requester.Call = func(_ context.Context, _ placement.NodeID, request protocol.Request, _ codec.Message) error {
+		salt = request.(*CompareRequest).Salt
+		return nil
+	}
+	isDonor := func(DonorStatus) bool { return true }
+	_, err := requester.pullRecords(t.Context(), placement.NodeID{}, requester.allRanges, replica.ScopeAll, isDonor)
+	require.NoError(t, err)
+	return salt
+}
+
 func hasPath(t *testing.T, service *Service, path string) bool {
 	_, isEmpty, err := service.Replica.GetRecordInScope(service.Map.HashPath(path), replica.ScopeAll)
 	require.NoError(t, err)
@@ -87,13 +102,13 @@ func TestLyingDonorCannotHideTheRecordsOfOthers(t *testing.T) {
 				require.NoError(t, requester.Replica.MergeRecord(record))
 			}
 		}
-		pullRecordsFrom(t, requester, donor)
-		knownbugtest.ExpectSymptom(t, "donor-cancels-digests", !hasPath(t, requester, commits[0].Path), "the requester lacks a record")
+		pullAllRecords(t, requester, donor)
+		require.True(t, hasPath(t, requester, commits[0].Path))
 	}
 
 	t.Run("withheld commits", func(t *testing.T) {
 		commits := createRecords(1<<50, true)
-		expectFirstCommit(t, commits, selectCancellingRecords(t, commits[0], commits[1:]))
+		expectFirstCommit(t, commits, selectCancellingRecords(t, 0, commits[0], commits[1:]))
 	})
 
 	// Through maintenance ballots, a liar commits any number of records at paths and times that it selects.
@@ -101,7 +116,7 @@ func TestLyingDonorCannotHideTheRecordsOfOthers(t *testing.T) {
 	t.Run("withheld commits whose times sum to a multiple of 2^64", func(t *testing.T) {
 		const wrapCount = 4
 		for commits := createRecords((1<<64)/wrapCount, true); ; commits = commits[1:] {
-			isWithheld := selectCancellingRecords(t, commits[0], commits[1:])
+			isWithheld := selectCancellingRecords(t, 0, commits[0], commits[1:])
 			maps.DeleteFunc(isWithheld, func(_ *register.Record, isIncluded bool) bool { return !isIncluded })
 			if len(isWithheld)%wrapCount == 0 {
 				expectFirstCommit(t, commits, isWithheld)
@@ -115,7 +130,7 @@ func TestLyingDonorCannotHideTheRecordsOfOthers(t *testing.T) {
 		commits := createRecords(1<<50, true)
 		var selected []*register.Record
 		for ; len(selected) == 0 || len(selected)%2 != 0; commits = commits[1:] {
-			isSelected := selectCancellingRecords(t, commits[0], commits[1:])
+			isSelected := selectCancellingRecords(t, 0, commits[0], commits[1:])
 			selected = append([]*register.Record{commits[0]}, slices.DeleteFunc(slices.Clone(commits[1:]),
 				func(record *register.Record) bool { return !isSelected[record] })...)
 		}
@@ -129,7 +144,7 @@ func TestLyingDonorCannotHideTheRecordsOfOthers(t *testing.T) {
 				require.NoError(t, errors.Join(donor.Replica.MergeRecord(record), requester.Replica.MergeRecord(record)))
 			}
 		})
-		knownbugtest.ExpectSymptom(t, "donor-cancels-digests", !hasPath(t, requester, withheld[0].Path), "the requester lacks a record")
+		require.True(t, hasPath(t, requester, withheld[0].Path))
 	})
 
 	// With one floor, a liar obtains a second ballot of the same time, also for a command that it relays.
@@ -144,7 +159,7 @@ func TestLyingDonorCannotHideTheRecordsOfOthers(t *testing.T) {
 			record.Learn(&register.Proposal{Ballot: ballot})
 		}
 		isWithheld := selectCancellingHashes(t, func(record *register.Record) uint64 {
-			return computeRecordHash(t, record) ^ computeRecordHash(t, previous[record])
+			return computeRecordHash(t, 0, record) ^ computeRecordHash(t, 0, previous[record])
 		}, commits[0], commits[1:])
 		donor, requester := newTestService(t), newTestService(t)
 		for _, record := range commits {
@@ -154,22 +169,22 @@ func TestLyingDonorCannotHideTheRecordsOfOthers(t *testing.T) {
 				require.NoError(t, requester.Replica.MergeRecord(record))
 			}
 		}
-		pullRecordsFrom(t, requester, donor)
+		pullAllRecords(t, requester, donor)
 		merged, err := requester.Replica.GetRecord(donor.Map.HashPath(commits[0].Path))
 		require.NoError(t, err)
-		knownbugtest.ExpectSymptom(t, "two-commits-with-one-time", commits[0].Committed.Ballot != merged.Committed.Ballot, "the older commit remains")
+		require.Equal(t, commits[0].Committed.Ballot, merged.Committed.Ballot)
 	})
 
 	t.Run("invented promises", func(t *testing.T) {
 		donor, requester, promises := newTestService(t), newTestService(t), createRecords(1<<50, false)
 		require.NoError(t, donor.Replica.MergeRecord(promises[0]))
-		isSent := selectCancellingRecords(t, promises[0], promises[1:])
+		isSent := selectCancellingRecords(t, observeSalt(t, requester), promises[0], promises[1:])
 		for _, record := range promises[1:] {
 			if isSent[record] {
 				require.NoError(t, requester.Replica.MergeRecord(record))
 			}
 		}
 		pullRecordsFrom(t, requester, donor)
-		knownbugtest.ExpectSymptom(t, "donor-cancels-digests", !hasPath(t, requester, paths[0]), "the requester lacks a record")
+		require.True(t, hasPath(t, requester, paths[0]))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"sharevault/internal/access"
@@ -21,17 +22,18 @@ import (
 //   - It is accepted if that member holds it at all, or if its signature verifies.
 //   - A promise needs no proof. It can only make a proposer repeat a ballot, and dropping a true
 //     one could lose a vote.
+//   - A promise beyond [register.LimitFloor] is the exception: no worker exceeds it on one node's word,
+//     so it would never be resolved. One that a write quorum made has a witness among any 7 members.
 
 const (
 	// maxUnsettledCount bounds the records of one pull that are news and lack a confirmed commit.
 	// They stay in memory until a ballot resolves them. A later pull continues.
 	maxUnsettledCount = 16384
-	// maxClockLeadSeconds bounds the promises and generations of a donor, so that higher ones remain.
-	maxClockLeadSeconds = 50 * 365 * 24 * 3600
 )
 
 var (
 	errTooManyUnsettled = fmt.Errorf("donor sent more than %d records that are not settled", maxUnsettledCount)
+	errTooManyClaims    = fmt.Errorf("donor sent a page with more than %d claims", maxClaimCount)
 	errTooFewWitnesses  = errors.New("too few members of the donor's group answered to refute its claims")
 	errFalseRecord      = errors.New("donor sent a record that was not requested")
 )
@@ -41,10 +43,11 @@ type pull struct {
 	*Service
 	donor          placement.NodeID
 	scope          replica.Scope
+	salt           replica.Salt
 	unsettledCount int
 }
 
-// claim is a proposal of the donor that is above this node's.
+// claim is a proposal of the donor that is above this node's, or a promise that needs a witness.
 type claim struct {
 	Claim
 	recordIndex int
@@ -71,6 +74,9 @@ func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *Fetch
 	if err != nil {
 		return err
 	}
+	if len(claims) > maxClaimCount {
+		return errTooManyClaims
+	}
 	hasRefuters := p.askWitnesses(ctx, claims)
 	p.Gate.RunEach(len(records), func(index int) {
 		count := 0
@@ -89,6 +95,7 @@ func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *Fetch
 // that this node has passed.
 func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []register.Record, claims []claim, err error) {
 	order := pageOrder{request: request, page: page, position: request.Start}
+	now := register.Timestamp(p.GetGenerationHint() * 1_000_000)
 	p.Gate.RunEach(len(page.Records), func(index int) {
 		var record, local register.Record
 		if err = cmp.Or(err, codec.Decode(page.Records[index], &record)); err != nil {
@@ -114,10 +121,26 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 			claims = append(claims, claim{Claim: newClaim(key, record.Accepted), recordIndex: len(records)})
 		}
 		if local.Merge(&record) {
+			claims = appendPromiseClaims(claims, key, &record, len(records), now)
 			records = append(records, record)
 		}
 	})
 	return records, claims, err
+}
+
+// appendPromiseClaims adds a claim for each promise of record that is too far after now.
+func appendPromiseClaims(
+	claims []claim, key placement.KeyID, record *register.Record, recordIndex int, now register.Timestamp,
+) []claim {
+	for _, promises := range [][]register.Ballot{record.Promises, {record.PinnedPromise}} {
+		for _, ballot := range promises {
+			if register.LimitFloor(ballot.Time, now) != ballot.Time {
+				promise := Claim{Key: key, PromiseTime: ballot.Time}
+				claims = append(claims, claim{Claim: promise, recordIndex: recordIndex})
+			}
+		}
+	}
+	return claims
 }
 
 // pageOrder checks that the keys of a page ascend through the part of the key space that it covers.
@@ -138,14 +161,9 @@ func (o *pageOrder) advanceTo(key placement.KeyID) bool {
 	return o.bucketIndex < int(o.page.BucketCount) || o.bucketIndex == int(o.page.BucketCount) && position < o.page.Next
 }
 
-// mergeRecord merges the promises of donated, and those of its proposals that claims establish.
+// mergeRecord merges donated, without the proposals and promises that claims fail to establish.
 func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters bool) error {
-	limit := register.Timestamp((p.GetGenerationHint() + maxClockLeadSeconds) * 1_000_000)
-	proved := register.Record{Path: donated.Path}
-	proved.Promises = slices.DeleteFunc(donated.Promises, func(ballot register.Ballot) bool { return ballot.Time > limit })
-	if donated.PinnedPromise.Time <= limit {
-		proved.PinnedPromise = donated.PinnedPromise
-	}
+	proved, promiseLimit := register.Record{Path: donated.Path}, register.Timestamp(math.MaxUint64)
 	isSettled := donated.IsSettled()
 	for _, c := range claims {
 		proposal := donated.Accepted
@@ -154,6 +172,11 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 		}
 		isSettled = isSettled && c.isConfirmed()
 		switch {
+		case c.PromiseTime != 0 && c.isConfirmed():
+		case c.PromiseTime != 0 && !hasRefuters:
+			return errTooFewWitnesses
+		case c.PromiseTime != 0:
+			promiseLimit = min(promiseLimit, c.PromiseTime-1)
 		case c.isCommitted && c.isConfirmed():
 			proved.Committed = *proposal
 		case p.scope == replica.ScopeCommitted && p.Replica.IsVoter(c.Key.GetRange()):
@@ -165,6 +188,11 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 		case !hasRefuters && p.scope == replica.ScopeAll:
 			return errTooFewWitnesses
 		}
+	}
+	isRefuted := func(ballot register.Ballot) bool { return ballot.Time > promiseLimit }
+	proved.Promises = slices.DeleteFunc(donated.Promises, isRefuted)
+	if !isRefuted(donated.PinnedPromise) {
+		proved.PinnedPromise = donated.PinnedPromise
 	}
 	if !isSettled {
 		if err := p.countUnsettledRecord(&proved); err != nil {

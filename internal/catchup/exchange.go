@@ -3,7 +3,9 @@ package catchup
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -58,7 +60,7 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 		reply.HasRecoveredGroup = recovered.containsLife(requester.Member, request.Life)
 	}
 	for _, known := range request.Ranges {
-		if digests := s.Replica.GetBucketDigests(known.Index, request.Scope); digests.GetRangeDigest() != known.Digest {
+		if digests := s.Replica.GetBucketDigests(known.Index, request.Scope, request.Salt); digests.GetRangeDigest() != known.Digest {
 			reply.Ranges = append(reply.Ranges, RangeBuckets{Index: known.Index, Digests: digests})
 		}
 	}
@@ -85,7 +87,7 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 		var keys []placement.KeyID
 		var err error
 		s.Gate.RunEach(1, func(int) {
-			keys = keyscan.SortKeys(s.Replica.ListDifferingKeys(known.Bucket, request.Scope, &known.Digests), start, keyscan.End)
+			keys = keyscan.SortKeys(s.Replica.ListDifferingKeys(known.Bucket, request.Scope, request.Salt, &known.Digests), start, keyscan.End)
 		})
 		s.Gate.RunEach(len(keys), func(index int) {
 			if reply.Next == 0 && size > maxFetchReplySize && keyscan.IsBoundary(keys, index) {
@@ -128,9 +130,20 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 ) (DonorStatus, error) {
 	mapVersion := s.Map.Get().Version
 	request := &CompareRequest{Life: s.Life, Scope: scope, Generations: s.Replica.GetGenerations()}
+	if scope == replica.ScopeAll {
+		if err := binary.Read(s.Random, binary.BigEndian, &request.Salt); err != nil {
+			return DonorStatus{}, fmt.Errorf("draw the salt of a comparison: %w", err)
+		}
+	}
+	// The reply is compared with these digests, which precede the donor's. In later ones, commits that a
+	// liar requests meanwhile could offset those that it has withheld.
+	known := map[placement.RangeIndex]*replica.BucketDigests{}
 	for _, index := range ranges {
-		digests := s.Replica.GetBucketDigests(index, scope)
+		digests := s.Replica.GetBucketDigests(index, scope, request.Salt)
 		request.Ranges = append(request.Ranges, RangeDigest{Index: index, Digest: digests.GetRangeDigest()})
+		if digests != (replica.BucketDigests{}) {
+			known[index] = new(digests)
+		}
 	}
 	var reply CompareReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
@@ -160,15 +173,15 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 			return DonorStatus{}, errFalseRecord
 		}
 		ranges = ranges[offset+1:]
-		local := s.Replica.GetBucketDigests(remote.Index, scope)
+		local := known[remote.Index]
 		for index, digest := range remote.Digests {
-			if digest != 0 && digest != local[index] {
+			if digest != (replica.Digest{}) && (local == nil || digest != local[index]) {
 				buckets = append(buckets, replica.Bucket(int(remote.Index)*replica.BucketsPerRange+index))
 			}
 		}
 	}
 	var start keyscan.Position
-	transfer, startedAt := &pull{Service: s, donor: donor, scope: scope}, s.GetGenerationHint()
+	transfer, startedAt := &pull{Service: s, donor: donor, scope: scope, salt: request.Salt}, s.GetGenerationHint()
 	for limit := minFetchBucketCount; len(buckets) > 0; {
 		recordCount := uint64(s.Replica.Storage.Count(replica.TableRecords))
 		if s.GetGenerationHint() > startedAt+minPullSeconds+recordCount/minRecordsPerSecond {
@@ -208,9 +221,9 @@ func (s *Service) learnGenerations(ctx context.Context, donor placement.NodeID, 
 
 // fetchBuckets merges a prefix of buckets, from start on.
 func (p *pull) fetchBuckets(ctx context.Context, donorLife uint64, buckets []replica.Bucket, start keyscan.Position) (*FetchReply, error) {
-	request := &FetchRequest{Scope: p.scope, Start: start}
+	request := &FetchRequest{Scope: p.scope, Salt: p.salt, Start: start}
 	for _, bucket := range buckets {
-		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: p.Replica.GetSectionDigests(bucket, p.scope)})
+		request.Buckets = append(request.Buckets, KnownRecords{Bucket: bucket, Digests: p.Replica.GetSectionDigests(bucket, p.scope, p.salt)})
 	}
 	var reply FetchReply
 	if err := p.Call(ctx, p.donor, request, &reply); err != nil {

@@ -65,8 +65,8 @@ func findPathsInFirstBucket(service *Service, count int) (paths []string) {
 func pullAllRecords(t *testing.T, requester, donor *Service) (recordCount, pageCount int) {
 	t.Helper()
 	recordCount, pageCount = pullRecordsFrom(t, requester, donor)
-	require.Equal(t, donor.Replica.GetBucketDigests(0, replica.ScopeAll),
-		requester.Replica.GetBucketDigests(0, replica.ScopeAll))
+	require.Equal(t, donor.Replica.GetBucketDigests(0, replica.ScopeAll, 0),
+		requester.Replica.GetBucketDigests(0, replica.ScopeAll, 0))
 	return recordCount, pageCount
 }
 

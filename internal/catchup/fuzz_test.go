@@ -28,9 +28,9 @@ func FuzzMessages(f *testing.F) {
 		}
 	}
 	codectest.FuzzMessages(f, useMessage,
-		&CompareRequest{Scope: replica.ScopeAll, Generations: []uint64{1}, Ranges: []RangeDigest{{Index: 1, Digest: 2}}},
+		&CompareRequest{Scope: replica.ScopeAll, Generations: []uint64{1}, Ranges: []RangeDigest{{Index: 1, Digest: replica.Digest{Hash: 2}}}},
 		&CompareReply{Generations: []uint64{1}, Ranges: make([]RangeBuckets, 1)},
-		&FetchRequest{Buckets: []KnownRecords{{Bucket: 1, Digests: replica.SectionDigests{2}}}},
+		&FetchRequest{Buckets: []KnownRecords{{Bucket: 1, Digests: replica.SectionDigests{{Hash: 2}}}}},
 		&ConfirmRequest{Claims: make([]Claim, 1)}, &ConfirmReply{Supports: []Support{SupportCommitted}},
 		&FetchReply{BucketCount: 1, Records: [][]byte{codec.Encode(&register.Record{Path: "a", Accepted: &register.Proposal{Ballot: register.Ballot{Time: 1}}, Promises: make([]register.Ballot, 1)})}})
 }

@@ -11,6 +11,9 @@ import (
 // viewTagBitCount is the number of low bits by which a generation names the epoch of its recovery.
 const viewTagBitCount = 28
 
+// maxClockLeadSeconds bounds the generations of a donor, so that higher ones remain.
+const maxClockLeadSeconds = 50 * 365 * 24 * 3600
+
 // getTag returns bits of the random lives of v, so that a generation differs from any that a lost
 // disk held, whatever the hint is. A repeated generation would void no vote.
 func (v *View) getTag() (tag uint64) {

@@ -21,7 +21,7 @@ func pullFromLiar(t *testing.T, service *Service, getPage func() FetchReply) err
 			for _, index := range service.allRanges {
 				buckets := RangeBuckets{Index: index}
 				for bucket := range buckets.Digests {
-					buckets.Digests[bucket] = 1
+					buckets.Digests[bucket].Hash = 1
 				}
 				reply.Ranges = append(reply.Ranges, buckets)
 			}

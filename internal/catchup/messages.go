@@ -17,7 +17,7 @@ type RangeDigest struct {
 // Code implements [codec.Message].
 func (d *RangeDigest) Code(c *codec.Codec) {
 	codec.Index(c, &d.Index, placement.RangeCount)
-	codec.Uint(c, &d.Digest)
+	d.Digest.Code(c)
 }
 
 // CompareRequest asks which of the requester's ranges differ from the donor's.
@@ -25,6 +25,8 @@ type CompareRequest struct {
 	// Life identifies the requester's process.
 	Life  uint64
 	Scope replica.Scope
+	// Salt is drawn for each pull of [replica.ScopeAll], and only its donor learns it.
+	Salt replica.Salt
 	// Generations are merged durably before the donor computes a digest.
 	Generations []uint64
 	// Leases are merged like Generations.
@@ -39,6 +41,7 @@ func (*CompareRequest) GetType() protocol.Type { return protocol.TypeCompareRang
 func (m *CompareRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Life)
 	codec.Index(c, &m.Scope, replica.ScopeCount)
+	codec.Uint(c, &m.Salt)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	m.Leases.Code(c)
 	codec.List(c, &m.Ranges, (*RangeDigest).Code)
@@ -76,7 +79,7 @@ type RangeBuckets struct {
 func (b *RangeBuckets) Code(c *codec.Codec) {
 	codec.Index(c, &b.Index, placement.RangeCount)
 	for index := range b.Digests {
-		codec.Uint(c, &b.Digests[index])
+		b.Digests[index].Code(c)
 	}
 }
 
@@ -113,13 +116,14 @@ type KnownRecords struct {
 func (k *KnownRecords) Code(c *codec.Codec) {
 	codec.Uint(c, &k.Bucket)
 	for index := range k.Digests {
-		codec.Uint(c, &k.Digests[index])
+		k.Digests[index].Code(c)
 	}
 }
 
 // FetchRequest asks for the records in the sections of Buckets that differ.
 type FetchRequest struct {
 	Scope   replica.Scope
+	Salt    replica.Salt
 	Buckets []KnownRecords
 	// Start, the Next of the previous reply, excludes the keys of the first bucket before it.
 	Start keyscan.Position
@@ -131,6 +135,7 @@ func (*FetchRequest) GetType() protocol.Type { return protocol.TypeFetchRecords 
 // Code implements [codec.Message].
 func (m *FetchRequest) Code(c *codec.Codec) {
 	codec.Index(c, &m.Scope, replica.ScopeCount)
+	codec.Uint(c, &m.Salt)
 	codec.List(c, &m.Buckets, (*KnownRecords).Code)
 	m.Start.Code(c)
 	c.Require(len(m.Buckets) <= maxFetchBucketCount)

@@ -9,7 +9,10 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
+	cryptorand "crypto/rand"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -73,7 +76,9 @@ type Options struct {
 	Gate *background.Gate
 	// GetGenerationHint returns the wall clock in seconds. It need only tend to grow.
 	GetGenerationHint func() uint64
-	Logger            *slog.Logger
+	// Random must be cryptographically secure, and defaults to that of the system.
+	Random io.Reader
+	Logger *slog.Logger
 }
 
 // Service has no goroutine or timer of its own. Its owner calls
@@ -109,6 +114,7 @@ type Service struct {
 
 // New returns the service of one life of a node.
 func New(options Options) *Service {
+	options.Random = cmp.Or(options.Random, cryptorand.Reader)
 	s := &Service{Options: options}
 	for index := range s.Map.Get().Ranges {
 		s.allRanges = append(s.allRanges, placement.RangeIndex(index))

@@ -16,10 +16,12 @@ import (
 // maxClaimCount exceeds twice the records of a page.
 const maxClaimCount = 1 << 17
 
-// Claim names one proposal, with its signature, of one key.
+// Claim names one proposal, with its signature, of one key, or else one promise.
 type Claim struct {
 	Key    placement.KeyID
 	Digest [16]byte
+	// PromiseTime is 0 for a proposal. A witness whose floor has reached it answers [SupportAccepted].
+	PromiseTime register.Timestamp
 }
 
 func newClaim(key placement.KeyID, proposal *register.Proposal) Claim {
@@ -35,6 +37,7 @@ func newClaim(key placement.KeyID, proposal *register.Proposal) Claim {
 func (m *Claim) Code(c *codec.Codec) {
 	m.Key.Code(c)
 	c.Array(m.Digest[:])
+	codec.Uint(c, &m.PromiseTime)
 }
 
 // Support is what a witness knows of a claimed proposal.
@@ -78,7 +81,8 @@ func (s *Service) HandleConfirm(request *ConfirmRequest) (*ConfirmReply, error) 
 		err = cmp.Or(err, readError)
 		if newClaim(claimed.Key, &record.Committed) == claimed {
 			reply.Supports[index] = SupportCommitted
-		} else if record.Accepted != nil && newClaim(claimed.Key, record.Accepted) == claimed {
+		} else if record.Accepted != nil && newClaim(claimed.Key, record.Accepted) == claimed ||
+			claimed.PromiseTime != 0 && record.GetFloor().Time >= claimed.PromiseTime {
 			reply.Supports[index] = SupportAccepted
 		}
 	})

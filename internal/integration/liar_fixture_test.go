@@ -186,7 +186,7 @@ func (s *targetSecret) falsifyDonations(record *register.Record) *atomic.Int64 {
 		reply.Ranges = nil
 		if slices.ContainsFunc(request.Ranges, func(known catchup.RangeDigest) bool { return known.Index == index }) {
 			reply.Ranges = []catchup.RangeBuckets{{Index: index}}
-			reply.Ranges[0].Digests[bucket%replica.BucketsPerRange] = 1
+			reply.Ranges[0].Digests[bucket%replica.BucketsPerRange].Hash = 1
 		}
 	}, protocol.TypeCompareRanges)
 	falsifyReplies(s, func(_ *exchange, reply *catchup.FetchReply) {

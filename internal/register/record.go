@@ -70,9 +70,10 @@ func (r *Record) HasUnresolvedPromise() bool { return r.GetFloor() != r.GetLates
 func (r *Record) IsSettled() bool { return r.GetFloor() == r.Committed.Ballot }
 
 // Prepare promises to accept nothing below ballot, unless r has promised or
-// accepted a higher one. It is idempotent.
+// accepted a higher one. It is idempotent. It also refuses the time of the latest proposal,
+// because catch-up detects an older commit by its lower time.
 func (r *Record) Prepare(ballot Ballot) (isGranted bool) {
-	if r.GetFloor().IsAbove(ballot) || !ballot.IsAbove(r.GetLatest().Ballot) {
+	if r.GetFloor().IsAbove(ballot) || ballot.Time <= r.GetLatest().Ballot.Time {
 		return false
 	}
 	r.addPromise(ballot)

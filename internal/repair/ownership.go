@@ -18,7 +18,7 @@ type digestRequest struct {
 
 func (r *digestRequest) Code(c *codec.Codec) {
 	codec.Index(c, &r.index, placement.RangeCount)
-	codec.Uint(c, &r.digest)
+	r.digest.Code(c)
 }
 
 // digestReply holds the member's bucket digests, or nil if its range digest equals the requester's.
@@ -27,7 +27,7 @@ type digestReply struct{ buckets *replica.BucketDigests }
 func (r *digestReply) Code(c *codec.Codec) {
 	codec.Optional(c, &r.buckets, func(buckets *replica.BucketDigests, c *codec.Codec) {
 		for index := range buckets {
-			codec.Uint(c, &buckets[index])
+			buckets[index].Code(c)
 		}
 	})
 }
@@ -38,7 +38,7 @@ func (s session) serveDigests(requests []digestRequest) ([]digestReply, error) {
 	}
 	replies := make([]digestReply, len(requests))
 	for index, request := range requests {
-		if own := s.Replica.GetBucketDigests(request.index, replica.ScopeCommitted); own.GetRangeDigest() != request.digest {
+		if own := s.Replica.GetBucketDigests(request.index, replica.ScopeCommitted, 0); own.GetRangeDigest() != request.digest {
 			replies[index].buckets = new(own)
 		}
 	}
@@ -80,7 +80,7 @@ func (a *Agent) compareRecords(ctx context.Context, view *View) (byteCount int) 
 	var own []replica.BucketDigests
 	for index := range placement.RangeIndex(placement.RangeCount) {
 		if a.Replica.HasRecords(index) {
-			buckets := a.Replica.GetBucketDigests(index, replica.ScopeCommitted)
+			buckets := a.Replica.GetBucketDigests(index, replica.ScopeCommitted, 0)
 			requests, own = append(requests, digestRequest{index, buckets.GetRangeDigest()}), append(own, buckets)
 		}
 	}

@@ -3,8 +3,10 @@ package replica
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
@@ -22,8 +24,34 @@ const (
 // Bucket is the first two bytes of a key.
 type Bucket uint16
 
-// Digest summarizes the ballots of a set of records. The empty set has digest 0.
-type Digest uint64
+// Digest summarizes the ballots of a set of records. The empty set has the zero value.
+type Digest struct {
+	// Hash is the XOR of a hash of each ballot. Any 65 hashes have a subset that cancels, so a lying
+	// donor could withhold records without changing it. Its bits in carryMask count the overflows of TimeSum.
+	Hash uint64
+	// TimeSum is the sum of the times of the committed ballots, which each missing or older commit
+	// lowers. It overflows at about 10,000 records, which a liar can create in one bucket.
+	TimeSum uint64
+}
+
+// carryMask extends the sum of times to 84 bits, or over 3 billion records in one bucket.
+const carryMask = 1<<20 - 1
+
+// Code implements [codec.Message].
+func (d *Digest) Code(c *codec.Codec) {
+	codec.Uint(c, &d.Hash)
+	codec.Uint(c, &d.TimeSum)
+}
+
+func (d *Digest) addDigest(other Digest) {
+	sum, carry := bits.Add64(d.TimeSum, other.TimeSum, 0)
+	d.Hash, d.TimeSum = (d.Hash^other.Hash)&^carryMask|(d.Hash+other.Hash+carry)&carryMask, sum
+}
+
+func (d *Digest) subtractDigest(other Digest) {
+	difference, borrow := bits.Sub64(d.TimeSum, other.TimeSum, 0)
+	d.Hash, d.TimeSum = (d.Hash^other.Hash)&^carryMask|(d.Hash-other.Hash-borrow)&carryMask, difference
+}
 
 // BucketDigests holds the digest of each bucket of one range.
 type BucketDigests [BucketsPerRange]Digest
@@ -31,19 +59,23 @@ type BucketDigests [BucketsPerRange]Digest
 // SectionDigests holds the digest of each section of one bucket.
 type SectionDigests [SectionsPerBucket]Digest
 
-// rangeDigests holds the XOR of the committed digests in each bucket and section.
+// rangeDigests holds the digest of the committed ballots in each bucket and section.
 type rangeDigests struct {
 	buckets  BucketDigests
 	sections [BucketsPerRange]SectionDigests
 }
 
-// GetRangeDigest returns the digest of the whole range.
+// GetRangeDigest returns a hash of d. A range has too many records for a sum of times.
 func (d *BucketDigests) GetRangeDigest() Digest {
-	var sum Digest
-	for _, digest := range d {
-		sum ^= digest
+	if *d == (BucketDigests{}) {
+		return Digest{}
 	}
-	return sum
+	input := make([]byte, 0, BucketsPerRange*16)
+	for _, digest := range d {
+		input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, digest.Hash), digest.TimeSum)
+	}
+	hash := sha256.Sum256(input)
+	return Digest{Hash: binary.BigEndian.Uint64(hash[:]), TimeSum: binary.BigEndian.Uint64(hash[8:])}
 }
 
 // Scope selects the part of a record that a comparison covers.
@@ -59,14 +91,22 @@ const (
 	ScopeCount
 )
 
-func hashBallot(key placement.KeyID, role byte, ballot register.Ballot) Digest {
+// Salt enters the hashes of accepted proposals and promises. A donor can send any promises, and
+// could choose some that cancel a difference if it knew the salt of the comparison with another.
+type Salt uint64
+
+func hashBallot(key placement.KeyID, role byte, ballot register.Ballot, salt Salt) uint64 {
 	if ballot == (register.Ballot{}) {
 		return 0
 	}
-	input := append(append(make([]byte, 0, 40), key[:]...), role)
+	input := binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 48), key[:]...), role), uint64(salt))
 	input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, uint64(ballot.Time)), ballot.Proposer)
 	digest := sha256.Sum256(input)
-	return Digest(binary.BigEndian.Uint64(digest[:]))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func getCommitDigest(key placement.KeyID, ballot register.Ballot) Digest {
+	return Digest{Hash: hashBallot(key, roleCommitted, ballot, 0) &^ carryMask, TimeSum: uint64(ballot.Time)}
 }
 
 // Roles of a ballot in a record.
@@ -77,13 +117,13 @@ const (
 	rolePinned
 )
 
-func hashUnsettled(key placement.KeyID, record *register.Record) Digest {
-	digest := hashBallot(key, rolePinned, record.PinnedPromise)
+func hashUnsettled(key placement.KeyID, record *register.Record, salt Salt) uint64 {
+	digest := hashBallot(key, rolePinned, record.PinnedPromise, salt)
 	if record.Accepted != nil {
-		digest ^= hashBallot(key, roleAccepted, record.Accepted.Ballot)
+		digest ^= hashBallot(key, roleAccepted, record.Accepted.Ballot, salt)
 	}
 	for _, ballot := range record.Promises {
-		digest ^= hashBallot(key, rolePromised, ballot)
+		digest ^= hashBallot(key, rolePromised, ballot, salt)
 	}
 	return digest
 }
@@ -95,18 +135,24 @@ func getBucketIndex(key placement.KeyID) int { return int(GetBucket(key)) % Buck
 
 func getSectionIndex(key placement.KeyID) int { return int(key[2]) % SectionsPerBucket }
 
-// toggleDigest adds or removes the committed ballot of key.
-func (k *keyRange) toggleDigest(key placement.KeyID, ballot register.Ballot) {
+// replaceBallot replaces the committed ballot of key in the digests.
+func (k *keyRange) replaceBallot(key placement.KeyID, previous, current register.Ballot) {
+	change := getCommitDigest(key, current)
+	change.subtractDigest(getCommitDigest(key, previous))
+	k.addDigest(key, change)
+}
+
+func (k *keyRange) addDigest(key placement.KeyID, digest Digest) {
 	if k.digests == nil {
 		k.digests = new(rangeDigests)
 	}
-	digest, bucketIndex := hashBallot(key, roleCommitted, ballot), getBucketIndex(key)
-	k.digests.buckets[bucketIndex] ^= digest
-	k.digests.sections[bucketIndex][getSectionIndex(key)] ^= digest
+	bucketIndex := getBucketIndex(key)
+	k.digests.buckets[bucketIndex].addDigest(digest)
+	k.digests.sections[bucketIndex][getSectionIndex(key)].addDigest(digest)
 }
 
 // GetBucketDigests returns the digests of one range.
-func (r *Replica) GetBucketDigests(rangeIndex placement.RangeIndex, scope Scope) (digests BucketDigests) {
+func (r *Replica) GetBucketDigests(rangeIndex placement.RangeIndex, scope Scope, salt Salt) (digests BucketDigests) {
 	keys := &r.ranges[rangeIndex]
 	keys.mutex.Lock()
 	defer keys.mutex.Unlock()
@@ -115,14 +161,14 @@ func (r *Replica) GetBucketDigests(rangeIndex placement.RangeIndex, scope Scope)
 	}
 	if scope == ScopeAll {
 		for key, state := range keys.active {
-			digests[getBucketIndex(key)] ^= hashUnsettled(key, &state.record)
+			digests[getBucketIndex(key)].Hash ^= hashUnsettled(key, &state.record, salt)
 		}
 	}
 	return digests
 }
 
 // GetSectionDigests returns the digests of one bucket.
-func (r *Replica) GetSectionDigests(bucket Bucket, scope Scope) (digests SectionDigests) {
+func (r *Replica) GetSectionDigests(bucket Bucket, scope Scope, salt Salt) (digests SectionDigests) {
 	keys, bucketIndex := &r.ranges[bucket/BucketsPerRange], int(bucket%BucketsPerRange)
 	keys.mutex.Lock()
 	defer keys.mutex.Unlock()
@@ -132,7 +178,7 @@ func (r *Replica) GetSectionDigests(bucket Bucket, scope Scope) (digests Section
 	if scope == ScopeAll {
 		for key, state := range keys.active {
 			if getBucketIndex(key) == bucketIndex {
-				digests[getSectionIndex(key)] ^= hashUnsettled(key, &state.record)
+				digests[getSectionIndex(key)].Hash ^= hashUnsettled(key, &state.record, salt)
 			}
 		}
 	}
@@ -140,8 +186,8 @@ func (r *Replica) GetSectionDigests(bucket Bucket, scope Scope) (digests Section
 }
 
 // ListDifferingKeys returns the keys in those sections of bucket whose digests differ from known.
-func (r *Replica) ListDifferingKeys(bucket Bucket, scope Scope, known *SectionDigests) []placement.KeyID {
-	local := r.GetSectionDigests(bucket, scope)
+func (r *Replica) ListDifferingKeys(bucket Bucket, scope Scope, salt Salt, known *SectionDigests) []placement.KeyID {
+	local := r.GetSectionDigests(bucket, scope, salt)
 	return slices.DeleteFunc(r.ListKeys(bucket), func(key placement.KeyID) bool {
 		return local[getSectionIndex(key)] == known[getSectionIndex(key)]
 	})

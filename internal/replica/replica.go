@@ -192,7 +192,7 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 	summaries.addValue(key, &record.Committed.State.Value)
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
-	keys.toggleDigest(key, record.Committed.Ballot)
+	keys.addDigest(key, getCommitDigest(key, record.Committed.Ballot))
 	keys.countHolders(&record.Committed.State.Value, 1)
 	r.scheduleExpiry(keys, key, &record.Committed.State.Value)
 	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
@@ -302,8 +302,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	previous := state.record.Committed
 	state.record = *record
 	if previous.Ballot != record.Committed.Ballot {
-		keys.toggleDigest(state.key, previous.Ballot)
-		keys.toggleDigest(state.key, record.Committed.Ballot)
+		keys.replaceBallot(state.key, previous.Ballot, record.Committed.Ballot)
 		keys.countHolders(&previous.State.Value, -1)
 		keys.countHolders(&record.Committed.State.Value, 1)
 		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)

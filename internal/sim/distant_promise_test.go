@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
@@ -45,10 +44,6 @@ func TestDonorCannotPlantAPromiseThatNoBallotResolves(t *testing.T) {
 			isMerged := !promise.IsAbove(getRecord().GetFloor())
 			if test.holderCount == 1 {
 				w.runFor(2 * time.Minute)
-				if !test.isMerged {
-					knownbugtest.ExpectSymptom(t, "donor-plants-distant-promise", isMerged && !getRecord().IsSettled(), "floor %v", getRecord().GetFloor())
-					return
-				}
 				require.True(t, getRecord().IsSettled(), "the record has the floor %v", getRecord().GetFloor())
 			}
 			require.Equal(t, test.isMerged, isMerged)

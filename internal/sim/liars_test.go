@@ -117,6 +117,7 @@ func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
 				record.Committed = w.forgeProposal(w.findPath(record.Path), floor, floor.Time+lead)
 			} else if record.IsSettled() {
 				record.Accepted = new(w.forgeProposal(w.findPath(record.Path), floor, floor.Time+lead))
+				record.PinnedPromise.Time = floor.Time + 365*24*3600*lead
 			}
 			changed.Records = append(changed.Records, codec.Encode(&record))
 		}
