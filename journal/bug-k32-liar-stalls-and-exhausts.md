@@ -4,4 +4,4 @@
 
 **Cause.** Nothing bounds the work that one peer causes. A scan accepts any page that advances by one position, and a node's limits on background requests and its message log are shared by all peers.
 
-**Open.** Expected to fail: `keyscan.TestLyingNodeProlongsAScanWithEmptyPages`.
+**Open.** No fix was built. Expected to fail: `keyscan.TestLyingNodeProlongsAScanWithEmptyPages`.

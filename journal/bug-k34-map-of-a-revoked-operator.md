@@ -4,4 +4,4 @@
 
 **Cause.** A map that 8 nodes in 2 sites hold counts as published before the revocation. Refusing it would strand a node that missed a true map of an operator who was revoked later.
 
-**Open.** Expected to fail: `mapsync.TestUninformedNodesSpreadTheMapOfARevokedOperator`.
+**Open.** No fix was built. Expected to fail: `mapsync.TestUninformedNodesSpreadTheMapOfARevokedOperator`.

@@ -15,5 +15,10 @@ func TestOnlyAClientWithAllRightsMayRefreshAReservedPath(t *testing.T) {
 	rights := Rights{new(newClientPeer(t, "read+write:*"))}
 	require.False(t, rights.MayRefresh(path))
 	require.False(t, rights.MaySubmit(path, &register.Command{Kind: register.CommandRefresh}))
+}
+
+// A gateway may not write the token table either, but runs its ballots and renews its spares.
+func TestClientWithoutWriteAccessMayRefreshAReservedPath(t *testing.T) {
+	const path = access.ReservedPrefix + "/tokens"
 	require.True(t, Rights{new(newClientPeer(t, "read+write+delete:*"))}.MayRefresh(path))
 }
