@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"flag"
 	"log"
 	"os"
 	"runtime"
@@ -24,6 +25,13 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	flag.Parse()
+	if shardCount, arguments := planShards(); shardCount > 1 {
+		if err := runShards(shardCount, arguments); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	var err error
 	if buildDirectory, err = os.MkdirTemp("", "sharevault-integration-"); err != nil {
 		log.Fatal(err)
