@@ -41,7 +41,13 @@ func TestImportReplacesALostSecretOnlyWithOverwrite(t *testing.T) {
 				require.Contains(t, failures[0], "--overwrite")
 
 				importer.ShouldOverwrite = true
-				counts, _, _, err = runImport(t, importer, source, start)
+				if start != (Position{}) {
+					counts, _, failures, err = runImport(t, importer, source, start)
+					require.NoError(t, err)
+					require.Equal(t, []int{0, 1}, []int{counts.Overwritten, counts.Unreadable}, "a finished record may have changed since")
+					require.Contains(t, failures[0], "--state")
+				}
+				counts, _, _, err = runImport(t, importer, source, Position{})
 				require.NoError(t, err)
 				require.Equal(t, 1, counts.Overwritten)
 				secret, err := importer.Store.Get(t.Context(), "a/00001")
@@ -105,7 +111,7 @@ func TestExportSavesWhatAnUnlistableClusterCanRead(t *testing.T) {
 			_, err := exporter.WriteBackup(t.Context(), &backup)
 			require.NoError(t, err)
 			require.Equal(t, expectedRanges, exporter.UnlistedRanges)
-			require.Len(t, omissions, 1+len(expectedRanges))
+			require.Len(t, omissions, 1, "a/00002 is readable, although its key range cannot be listed")
 			for index, omission := range omissions {
 				require.ErrorContains(t, omission, fmt.Sprintf("a/%05d", index+1))
 			}

@@ -145,10 +145,11 @@ type encodedSecret struct {
 
 func (e *Exporter) encodeSecret(ctx context.Context, scanned client.ScannedPath) (encodedSecret, error) {
 	path := scanned.Path
+	retryTimeout := e.RetryTimeout
 	if scanned.IsRangeMissing {
-		return encodedSecret{readErr: fmt.Errorf("read %q: %w", path, errNoReadQuorum)}, nil
+		retryTimeout = 0 // The listing has used the retries, but 8 share holders still suffice for a read.
 	}
-	secret, err := retryOperation(ctx, e.RetryTimeout, func() (client.Secret, error) { return e.Store.Get(ctx, path) })
+	secret, err := retryOperation(ctx, retryTimeout, func() (client.Secret, error) { return e.Store.Get(ctx, path) })
 	if err != nil {
 		return encodedSecret{readErr: fmt.Errorf("read %q: %w", path, err)}, nil
 	}

@@ -271,9 +271,9 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return result, nil
 	}
 	result.failure = &RecordError{Line: record.Line, Path: write.path, Cause: err}
-	if _, isUnreadable := errors.AsType[*client.UnreadableError](err); isUnreadable && !i.ShouldOverwrite && write.action == ActionUnchanged {
+	if _, isUnreadable := errors.AsType[*client.UnreadableError](err); isUnreadable && !write.mayReplaceUnreadable() && write.action == ActionUnchanged {
 		result.Action = ActionKeepUnreadable
-		result.failure.Cause = fmt.Errorf("%w; only --overwrite replaces an unreadable secret", err)
+		result.failure.Cause = fmt.Errorf("%w; only --overwrite replaces an unreadable secret, and none that the --state file has finished", err)
 		return result, nil
 	}
 	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPermissionDenied) {

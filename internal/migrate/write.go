@@ -27,6 +27,9 @@ type secretWrite struct {
 	unreadableVersion uint64
 }
 
+// mayReplaceUnreadable is false for a finished record, whose unreadable secret may be a later put.
+func (w *secretWrite) mayReplaceUnreadable() bool { return w.ShouldOverwrite && !w.isResumed }
+
 // compareDeletion classifies a path that the source has deleted. It changes nothing.
 func (w *secretWrite) compareDeletion(ctx context.Context) (Action, error) {
 	current, err := w.Store.Get(ctx, w.path)
@@ -54,7 +57,7 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			current.Version = deleted.Version
 		}
 		unreadable, isUnreadable := errors.AsType[*client.UnreadableError](err)
-		if isUnreadable && w.ShouldOverwrite && w.acknowledgedVersion == 0 {
+		if isUnreadable && w.mayReplaceUnreadable() && w.acknowledgedVersion == 0 {
 			if w.unreadableVersion != unreadable.Version {
 				w.unreadableVersion = unreadable.Version
 				continue // One slow read must not give an equal secret a new version.
@@ -63,6 +66,7 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 		}
 		// Delete and undelete keep the version, so the condition names the state too.
 		condition := client.Condition{Version: current.Version, State: client.StateUnreadable}
+		previousAction := w.action
 		switch {
 		case isEqual:
 			return w.action, nil
@@ -78,7 +82,7 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			return ActionKeepDifferent, ErrDifferentSecret
 		case isDeleted && !w.ShouldRestore:
 			return ActionKeepDeleted, ErrDeletedSecret
-		case hasSecret && w.isResumed && !isUnreadable:
+		case hasSecret && w.isResumed:
 			return ActionKeepDifferent, ErrChangedSecret
 		case isDeleted && w.isResumed:
 			return ActionKeepDeleted, ErrChangedSecret
@@ -96,6 +100,9 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			return w.action, nil
 		}
 		written, err := w.Store.PutIf(ctx, w.path, w.value, condition)
+		if errors.Is(err, client.ErrUnavailable) {
+			w.action = previousAction // This write has no effect.
+		}
 		if w.acknowledgedVersion = written.Version; err != nil && !errors.Is(err, client.ErrConflict) {
 			return "", err
 		}
