@@ -64,7 +64,8 @@ type ReaderResult struct {
 	Value      Value
 	// Secret is set if Value is readable, and with [Reader.IncludesSoftDeleted] if it is soft-deleted.
 	Secret []byte
-	// UnreadableVersion is nonzero if a refused read established the latest version, but lacked its shares.
+	// UnreadableVersion is nonzero if a refused read established the latest version, but lacked its shares
+	// although a write quorum answered.
 	UnreadableVersion uint64
 	// IsContended is true if a write was in progress on the key.
 	IsContended bool
@@ -267,8 +268,11 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 			return nil
 		}
 		if target == nil {
-			target, r.result.UnreadableVersion = c, c.value.Version
+			target = c
 		}
+	}
+	if target != nil && r.layout.IsWriteQuorum(r.evidence.answered) {
+		r.result.UnreadableVersion = target.value.Version
 	}
 	return target
 }
