@@ -13,7 +13,8 @@ import (
 
 const (
 	checkpointLabel = "sharevault message log checkpoint v1"
-	headerLabel     = "sharevault message log header v1"
+	// A later format must change headerLabel: only that distinguishes it from a damaged version byte.
+	headerLabel = "sharevault message log header v1"
 )
 
 // ChainID names one life of one process. It is the start time in Unix

@@ -117,18 +117,30 @@ func (r *Reader) readHeader() (magic []byte, err error) {
 	if _, err = io.ReadFull(r.source, magic); ignoreEOF(err) != nil {
 		return nil, err
 	}
-	if err := checkMagic(string(magic)); err != nil {
-		return nil, err
+	magicErr := checkMagic(string(magic))
+	if magicErr != nil && !errors.Is(magicErr, ErrUnknownFormat) {
+		return nil, magicErr
 	}
+	switch err = r.readHeaderFrame(); {
+	case magicErr != nil && err == nil:
+		return nil, fmt.Errorf("%w: a header of format 1 or 2 follows the version %d", ErrCorrupt, magic[len(magic)-1])
+	case magicErr != nil && errors.Is(err, ErrCorrupt):
+		return nil, magicErr
+	default:
+		return magic, err
+	}
+}
+
+func (r *Reader) readHeaderFrame() error {
 	payload, err := r.readFrame(maxHeaderSize)
 	if ignoreEOF(err) != nil {
-		return nil, err
+		return err
 	}
 	if err := r.header.parsePayload(slices.Clone(payload)); err != nil {
-		return nil, fmt.Errorf("%w: segment header: %w", ErrCorrupt, err)
+		return fmt.Errorf("%w: segment header: %w", ErrCorrupt, err)
 	}
 	r.summary.End, r.summary.SignedBlockCount = r.header.Start, r.header.Start.BlockCount
-	return magic, nil
+	return nil
 }
 
 func checkMagic(magic string) error {

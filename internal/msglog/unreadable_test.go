@@ -54,11 +54,10 @@ func TestNodeStartsWithAnUnreadableLogAndLinksItLater(t *testing.T) {
 
 func TestLogOfALaterFormatRefusesTheStart(t *testing.T) {
 	options, first := createFirstLife(t)
-	content, err := os.ReadFile(first.File)
-	require.NoError(t, err)
+	content := appendFrame([]byte(segmentMagic), new(Hash), 0, []byte("a header of the next format"))
 	content[len(segmentMagic)-1]++
 	require.NoError(t, os.WriteFile(first.File, content, 0o600))
-	_, err = Open(options)
+	_, err := Open(options)
 	require.ErrorIs(t, err, ErrUnknownFormat)
 	require.Len(t, listSegments(t, options.Directory), 1)
 }
