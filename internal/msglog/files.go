@@ -17,6 +17,7 @@ import (
 	"sharevault/internal/atomicfile"
 	"sharevault/internal/diskio"
 	"sharevault/internal/identity"
+	"sharevault/internal/store"
 )
 
 // Each rotation logs a warning while the available space is below both limits.
@@ -222,10 +223,13 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 	return nil
 }
 
-// IsSpaceLow reports whether the available space of fileSystem is below 4 GiB and below 10%.
+// IsSpaceLow reports whether the available space of fileSystem is below 4 GiB and below 10%, or
+// below 1.5 times the reserve at which a store on it refuses items.
 func IsSpaceLow(fileSystem *syscall.Statfs_t) bool {
-	return fileSystem.Bavail*uint64(fileSystem.Bsize) < lowSpaceBytes &&
-		fileSystem.Bavail*100 < fileSystem.Blocks*lowSpacePercent
+	blockSize := uint64(fileSystem.Bsize)
+	availableBytes, totalBytes := int64(fileSystem.Bavail*blockSize), int64(fileSystem.Blocks*blockSize)
+	return availableBytes < lowSpaceBytes && fileSystem.Bavail*100 < fileSystem.Blocks*lowSpacePercent ||
+		availableBytes < store.GetReserveSize(totalBytes)*3/2
 }
 
 // warnAboutLowSpace precedes the refusals of a full disk. A segment that no collector

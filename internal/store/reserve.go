@@ -9,6 +9,9 @@ const (
 	reserveGarbagePercent = 1
 )
 
+// GetReserveSize returns the available space below which a file system of totalBytes accepts no new value.
+func GetReserveSize(totalBytes int64) int64 { return min(totalBytes/reserveDivisor, maxReserveSize) }
+
 // spaceReporter is an [FS] of a limited size.
 type spaceReporter interface {
 	GetSpace(directory string) (availableBytes, totalBytes int64, err error)
@@ -20,7 +23,7 @@ func (s *Store) checkReserve() {
 		return
 	}
 	availableBytes, totalBytes, err := s.space.GetSpace(s.options.Directory)
-	isInReserve := err == nil && availableBytes < min(totalBytes/reserveDivisor, maxReserveSize)
+	isInReserve := err == nil && availableBytes < GetReserveSize(totalBytes)
 	if s.isInReserve.Swap(isInReserve) == isInReserve {
 		return
 	}
