@@ -146,6 +146,7 @@ type Store struct {
 	idleBatches       []*batch      // nil while the store is idle
 	queuedBytes       int
 	usedBytes         int64              // sum over segments
+	postponedBytes    int64              // garbage that postponed segments retained at the last chooseVictims
 	lazySyncTimer     *time.Timer        // nil while the store is idle
 	hasRecentAppend   bool               // since lazySyncTimer last expired
 	statistics        Statistics         // DiskBytes is computed on demand

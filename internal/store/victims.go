@@ -39,15 +39,15 @@ type victim struct {
 
 // The caller of each function below holds mutex.
 
-// hasExcessGarbage reports whether the bytes of obsolete values and tombstones
-// exceed their limit by marginPercent of the live bytes plus one small segment.
+// hasExcessGarbage reports whether the bytes of obsolete values and tombstones, without
+// postponedBytes, exceed their limit by marginPercent of the live bytes plus one small segment.
 func (s *Store) hasExcessGarbage(marginPercent int64) bool {
 	liveBytes := s.statistics.LiveBytes
 	limit := min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
 	if s.isInReserve.Load() {
 		limit = liveBytes * reserveGarbagePercent / 100
 	}
-	return s.usedBytes-liveBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
+	return s.usedBytes-liveBytes-s.postponedBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
 }
 
 // findTombstoneHorizon returns the number of the oldest segment, other than
@@ -72,6 +72,8 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 		candidates                                  = make([]victim, 0, len(s.segments))
 		oldest, earliest, mixed, sparsest, smallest victim
 		retainedBytes, mixedBytes, smallCount       int64
+		postponedBytes                              int64
+		isHorizonPostponed                          bool
 	)
 	for _, current := range s.segments {
 		candidate := victim{segment: current, copiedBytes: current.liveBytes}
@@ -81,6 +83,8 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 		}
 		if s.isPostponed(current, now) {
 			nextRewriteTime = now.Add(readRetryInterval)
+			postponedBytes += current.usedBytes - candidate.copiedBytes
+			isHorizonPostponed = isHorizonPostponed || current.number == horizon
 			continue
 		}
 		if candidate.copiedBytes == 0 && current.isSealed {
@@ -108,6 +112,9 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 				mixed = candidate // The newest is most likely to be in the page cache.
 			}
 		}
+	}
+	if s.postponedBytes = postponedBytes; isHorizonPostponed {
+		s.postponedBytes += retainedBytes
 	}
 	hasExcess := s.hasExcessGarbage(0)
 	var first victim
