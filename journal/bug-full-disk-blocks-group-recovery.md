@@ -8,7 +8,7 @@
 
 An ordinary catch-up had the same mistake. It counted a failing member among its 7 candidates, and so never asked for a group recovery. It now asks after 10 attempts in one epoch.
 
-A full node is still no donor once it has to store a generation. That is required: its later votes must echo it.
+A full node remained no donor once it had to store a generation, which its later votes must echo. [A later fix](bug-full-site-blocks-cluster-restart.md) lets it donate to a recovery.
 
 **Cost.** A recovery can finish without a member that failed only briefly, as it always could without one that was briefly outside the epoch.
 

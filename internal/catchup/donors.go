@@ -38,7 +38,7 @@ func (r *recovery) collectEvidence(ctx context.Context, clusterMap *placement.Ma
 // unsettled records, so their limit, which bounds the damage of a liar, does not end the pull.
 func (r *recovery) pullDonor(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex, isEligible func(DonorStatus) bool) (DonorStatus, error) {
 	for {
-		status, err := r.pullRecords(ctx, donor, ranges, replica.ScopeAll, isEligible)
+		status, err := r.runPull(ctx, donor, ranges, &CompareRequest{Scope: replica.ScopeAll, AcceptsVolatileGenerations: true}, isEligible)
 		if !r.accepted.LacksDisks || !errors.Is(err, errTooManyUnsettled) {
 			return status, err
 		}
@@ -87,7 +87,7 @@ func (r *recovery) pullPartners(ctx context.Context, partners []partner, evidenc
 // pullPartner merges members of source outside failed, until evidence has 7 that are caught up with complete disks, and
 // returns all that have failed. It stops once too few remain to count, unless an operator has forced the recovery.
 func (r *recovery) pullPartner(ctx context.Context, source partner, evidence *groupEvidence, failed placement.MemberSet) placement.MemberSet {
-	isCaughtUp := func(status DonorStatus) bool { return status.IsReady && status.IsComplete }
+	isCaughtUp := func(status DonorStatus) bool { return status.IsReady && isCompleteAndDurable(status) }
 	for member := range (placement.AllMembers &^ evidence.merged &^ failed).All() {
 		if evidence.countDonors(isCaughtUp) >= placement.MinActiveMemberCount ||
 			failed.Count() > placement.GroupSize-minCoveringCount && r.accepted.IsZero() {

@@ -38,6 +38,12 @@ func (e *groupEvidence) countCompleteDisks() int {
 	return e.countDonors(func(status DonorStatus) bool { return status.IsComplete })
 }
 
+func hasDurableGenerations(status DonorStatus) bool { return !status.HasVolatileGenerations }
+
+func isCompleteAndDurable(status DonorStatus) bool {
+	return status.IsComplete && hasDurableGenerations(status)
+}
+
 // isCurrent reports whether the donors have every acknowledged write that their group recorded in a
 // key range that it joined at joinVersion, whichever disks were rolled back.
 func (e *groupEvidence) isCurrent(joinVersion uint64) bool {
@@ -48,9 +54,8 @@ func (e *groupEvidence) isCurrent(joinVersion uint64) bool {
 
 // hasLostDisks reports whether the group cannot supply 7 complete disks, however long a recovery waits.
 func (e *groupEvidence) hasLostDisks() bool {
-	donorCount := e.merged.Count()
-	return e.isRemoved ||
-		donorCount >= placement.MinActiveMemberCount && donorCount-e.countCompleteDisks() > placement.GroupSize-placement.MinActiveMemberCount
+	return e.isRemoved || e.countDonors(hasDurableGenerations) >= placement.MinActiveMemberCount &&
+		e.merged.Count()-e.countCompleteDisks() > placement.GroupSize-placement.MinActiveMemberCount
 }
 
 // getFinishedJoinVersion returns the map version that a member of group must have inherited to hold its
@@ -67,6 +72,7 @@ func getFinishedJoinVersion(clusterMap *placement.Map, index placement.RangeInde
 // An acknowledged write is in 3 of the 4 groups, so 2 current groups have it. A group that has restarted
 // may have been rolled back, so with fewer current groups the recovery must hear all 4. A proposal that is
 // only chosen is on 4 members of 2 groups. That takes 3 groups with 7 complete disks, or all that exist.
+// Those must also store the generation, so a group with full disks can only be the fourth.
 func findRangeGap(clusterMap *placement.Map, index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID, evidence []groupEvidence) EvidenceGap {
 	var gap EvidenceGap
 	var currentCount, completeCount, coveringCount, heardCount int
@@ -82,16 +88,18 @@ func findRangeGap(clusterMap *placement.Map, index placement.RangeIndex, primari
 		if diskCount >= minCoveringCount || donors.hasLostDisks() {
 			heardCount++
 		}
-		if diskCount >= placement.MinActiveMemberCount {
+		if donors.countDonors(isCompleteAndDurable) >= placement.MinActiveMemberCount {
 			completeCount++
 		} else if !donors.hasLostDisks() {
 			gap.AbsentGroups = append(gap.AbsentGroups, group)
 		}
 	}
-	if completeCount >= placement.WriteGroupCount && (currentCount >= placement.AcceptGroupCount || heardCount == placement.StripeCount) {
+	isFresh := currentCount >= placement.AcceptGroupCount || heardCount == placement.StripeCount
+	if completeCount >= placement.WriteGroupCount && isFresh {
 		return EvidenceGap{}
 	}
-	gap.LacksDisks = coveringCount < placement.AcceptGroupCount
+	// Of 2 covering groups, only one need have a write, so that one rollback loses it.
+	gap.LacksDisks = coveringCount < placement.AcceptGroupCount || coveringCount < placement.WriteGroupCount && !isFresh
 	return gap
 }
 

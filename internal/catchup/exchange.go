@@ -13,6 +13,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/store"
 )
 
 const (
@@ -37,21 +38,33 @@ var (
 	errDonorDamaged   = errors.New("donor has lost a record and is about to restart")
 )
 
+// mergeRequest merges the generations and leases of request. isVolatile reports that a full disk may lack them.
+func (s *Service) mergeRequest(ctx context.Context, requester placement.NodeID, request *CompareRequest) (isVolatile bool, err error) {
+	if _, err := s.mergeGenerations(requester, request.Generations); err != nil {
+		if !request.AcceptsVolatileGenerations || !errors.Is(err, store.ErrFull) {
+			return false, err
+		}
+		believed, _ := s.filterGenerations(requester, request.Generations)
+		s.Replica.MergeVolatileGenerations(believed)
+		isVolatile = true
+	}
+	if err := s.Replica.MergeLeases(request.Leases, s.GetGenerationHint()); err != nil || isVolatile || request.Scope != replica.ScopeAll {
+		return isVolatile, err
+	}
+	if request.AcceptsVolatileGenerations && s.Replica.Storage.GetStatistics().IsWaitingForSpace {
+		return true, nil
+	}
+	return false, s.Sync(ctx)
+}
+
 // HandleCompare answers a requester, which is a member of this group or another.
 func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID, request *CompareRequest) (*CompareReply, error) {
-	if _, err := s.mergeGenerations(requester, request.Generations); err != nil {
+	isVolatile, err := s.mergeRequest(ctx, requester, request)
+	if err != nil {
 		return nil, err
 	}
-	if err := s.Replica.MergeLeases(request.Leases, s.GetGenerationHint()); err != nil {
-		return nil, err
-	}
-	if request.Scope == replica.ScopeAll {
-		if err := s.Sync(ctx); err != nil {
-			return nil, err
-		}
-	}
-	reply := &CompareReply{Generations: s.Replica.GetGenerations(), Leases: s.Replica.GetLeases(), DonorStatus: DonorStatus{
-		Life: s.Life, IsReady: s.Replica.IsReady(), IsComplete: s.Replica.IsComplete(),
+	reply := &CompareReply{Generations: s.Replica.GetEchoedGenerations(), Leases: s.Replica.GetLeases(), DonorStatus: DonorStatus{
+		Life: s.Life, IsReady: s.Replica.IsReady(), IsComplete: s.Replica.IsComplete(), HasVolatileGenerations: isVolatile,
 		MapVersion: s.Map.Get().Version, InheritedVersion: s.Replica.GetInheritedVersion(),
 	}}
 	if requester.Group == s.Self.Group {
@@ -128,8 +141,15 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
 	scope replica.Scope, isEligible func(DonorStatus) bool,
 ) (DonorStatus, error) {
-	mapVersion := s.Map.Get().Version
-	request := &CompareRequest{Life: s.Life, Scope: scope, Generations: s.Replica.GetGenerations()}
+	return s.runPull(ctx, donor, ranges, &CompareRequest{Scope: scope}, isEligible)
+}
+
+// runPull is pullRecords with the Scope and AcceptsVolatileGenerations of request, whose other fields it sets.
+func (s *Service) runPull(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
+	request *CompareRequest, isEligible func(DonorStatus) bool,
+) (DonorStatus, error) {
+	mapVersion, scope := s.Map.Get().Version, request.Scope
+	request.Life, request.Generations = s.Life, s.Replica.GetGenerations()
 	if scope == replica.ScopeAll {
 		if err := binary.Read(s.Random, binary.BigEndian, &request.Salt); err != nil {
 			return DonorStatus{}, fmt.Errorf("draw the salt of a comparison: %w", err)
@@ -200,7 +220,8 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 
 // pullStatus merges only the generations of donor.
 func (s *Service) pullStatus(ctx context.Context, donor placement.NodeID) (DonorStatus, error) {
-	return s.pullRecords(ctx, donor, nil, replica.ScopeCommitted, func(DonorStatus) bool { return false })
+	request := &CompareRequest{Scope: replica.ScopeCommitted, AcceptsVolatileGenerations: true}
+	return s.runPull(ctx, donor, nil, request, func(DonorStatus) bool { return false })
 }
 
 // learnGenerations asks one more member if only donor knows of a generation.

@@ -14,7 +14,8 @@ import (
 type EvidenceGap struct {
 	// AbsentGroups holds, in ascending order, the groups of which too few members answer.
 	AbsentGroups []placement.GroupID `json:"absent_groups,omitempty"`
-	// LacksDisks is true if fewer than 2 primary groups of some key range answer with 6 complete disks.
+	// LacksDisks is true if fewer than 2 primary groups of some key range answer with 6 complete disks,
+	// or if only 2 do, and an absent group may be the only holder of a write.
 	LacksDisks bool `json:"lacks_disks,omitempty"`
 }
 

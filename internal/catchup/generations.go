@@ -55,15 +55,24 @@ func (r *generationReports) addReport(sender placement.NodeID, group placement.G
 	return maximum.Witnessed
 }
 
-// mergeGenerations believes sender about its own group, and about another only with a second
-// member. A raised generation voids votes in progress, so a liar can then delay only its own group.
-// isPending reports a generation that awaits the second member.
+// mergeGenerations stores the result of filterGenerations.
 func (s *Service) mergeGenerations(sender placement.NodeID, reported []uint64) (isPending bool, err error) {
-	known := s.Replica.GetGenerations()
-	if slices.Equal(reported, known) {
+	believed, isPending := s.filterGenerations(sender, reported)
+	if len(believed) == 0 {
 		return false, nil
 	}
-	believed := make([]uint64, min(len(reported), len(s.Map.Get().Groups)))
+	return isPending, s.Replica.MergeGenerations(believed)
+}
+
+// filterGenerations believes sender about its own group, and about another only with a second
+// member. A raised generation voids votes in progress, so a liar can then delay only its own group.
+// isPending reports a generation that awaits the second member.
+func (s *Service) filterGenerations(sender placement.NodeID, reported []uint64) (believed []uint64, isPending bool) {
+	known := s.Replica.GetGenerations()
+	if slices.Equal(reported, known) {
+		return nil, false
+	}
+	believed = make([]uint64, min(len(reported), len(s.Map.Get().Groups)))
 	for index := range believed {
 		group, generation := placement.GroupID(index), reported[index]
 		switch {
@@ -76,5 +85,5 @@ func (s *Service) mergeGenerations(sender placement.NodeID, reported []uint64) (
 			isPending = isPending || believed[index] < generation
 		}
 	}
-	return isPending, s.Replica.MergeGenerations(believed)
+	return believed, isPending
 }

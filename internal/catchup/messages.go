@@ -32,6 +32,8 @@ type CompareRequest struct {
 	// Leases are merged like Generations.
 	Leases replica.Leases
 	Ranges []RangeDigest
+	// AcceptsVolatileGenerations lets a donor with a full disk keep Generations only in memory.
+	AcceptsVolatileGenerations bool
 }
 
 // GetType implements [protocol.Request].
@@ -44,6 +46,7 @@ func (m *CompareRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Salt)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	m.Leases.Code(c)
+	c.Bool(&m.AcceptsVolatileGenerations)
 	codec.List(c, &m.Ranges, (*RangeDigest).Code)
 	c.Require(len(m.Ranges) <= placement.RangeCount)
 }
@@ -67,6 +70,9 @@ type DonorStatus struct {
 	// HasRecoveredGroup is true if the donor has merged the other primary groups
 	// since it shared an epoch with the requester's life.
 	HasRecoveredGroup bool
+	// HasVolatileGenerations is true if the donor's disk is full, so that it may
+	// echo the requester's generations only until it restarts.
+	HasVolatileGenerations bool
 }
 
 // RangeBuckets holds the donor's bucket digests of one range.
@@ -98,6 +104,7 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	c.Bool(&m.IsReady)
 	c.Bool(&m.IsComplete)
 	c.Bool(&m.SharesEpoch)
+	c.Bool(&m.HasVolatileGenerations)
 	c.Bool(&m.HasRecoveredGroup)
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.InheritedVersion)

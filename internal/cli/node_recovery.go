@@ -24,6 +24,7 @@ func newNodeForceRecoveryCommand() *cobra.Command {
 		Short: "Let restarted groups serve without groups or disks that are permanently lost",
 		Long: "Finish the group recoveries that `sharevault status` reports as blocked, and wait until those groups serve.\n\n" +
 			"--without-group loses no acknowledged write unless two other sites have restored or lost their disks.\n" +
+			"Without two groups of one key range, the command also requires --accept-data-loss.\n" +
 			"--accept-data-loss can return any secret to an older version. Neither can be undone, and neither\n" +
 			"applies to a later restart.",
 		Example: "  sharevault node force-recovery --without-group 3",

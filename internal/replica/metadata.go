@@ -48,6 +48,8 @@ func (m *metadataRecord) checkFormat() error {
 type metadata struct {
 	mutex  sync.Mutex
 	record atomic.Pointer[metadataRecord]
+	// volatileGenerations is nil, or holds the generations that a full disk could not store.
+	volatileGenerations atomic.Pointer[[]uint64]
 }
 
 func (r *Replica) loadMetadata() error {
@@ -117,11 +119,34 @@ func (r *Replica) GetGenerations() []uint64 { return r.metadata.record.Load().ge
 // MergeGenerations raises each group's generation to at least that in generations.
 func (r *Replica) MergeGenerations(generations []uint64) error {
 	return r.updateMetadata(func(record *metadataRecord) {
-		record.generations = append(record.generations, make([]uint64, max(0, len(r.Map.Get().Groups)-len(record.generations)))...)
-		for group := range min(len(generations), len(record.generations)) {
-			record.generations[group] = max(record.generations[group], generations[group])
-		}
+		record.generations = r.combineGenerations(record.generations, generations)
 	})
+}
+
+// GetEchoedGenerations returns the maximum of [Replica.GetGenerations] and the arguments of
+// [Replica.MergeVolatileGenerations]. The caller must not modify the result.
+func (r *Replica) GetEchoedGenerations() []uint64 {
+	if volatile := r.metadata.volatileGenerations.Load(); volatile != nil {
+		return r.combineGenerations(r.GetGenerations(), *volatile)
+	}
+	return r.GetGenerations()
+}
+
+// MergeVolatileGenerations makes the votes of this process echo at least generations. It writes nothing.
+func (r *Replica) MergeVolatileGenerations(generations []uint64) {
+	r.metadata.mutex.Lock()
+	defer r.metadata.mutex.Unlock()
+	r.metadata.volatileGenerations.Store(new(r.combineGenerations(r.GetEchoedGenerations(), generations)))
+}
+
+// combineGenerations returns a copy of known, extended to the groups of the map and raised to reported.
+func (r *Replica) combineGenerations(known, reported []uint64) []uint64 {
+	combined := make([]uint64, max(len(known), len(r.Map.Get().Groups)))
+	copy(combined, known)
+	for group := range min(len(reported), len(combined)) {
+		combined[group] = max(combined[group], reported[group])
+	}
+	return combined
 }
 
 // getVoter must be called with the key's range locked. A donor enters the new
@@ -129,7 +154,7 @@ func (r *Replica) MergeGenerations(generations []uint64) error {
 // part of what it donates.
 func (r *Replica) getVoter(clusterMap *placement.Map, key placement.KeyID) (voter register.Voter, isActive bool) {
 	voter.Epoch, isActive = r.GetEpoch()
-	generations := r.GetGenerations()
+	generations := r.GetEchoedGenerations()
 	for stripe, group := range clusterMap.GetPrimaries(key) {
 		if int(group) < len(generations) {
 			voter.Generations[stripe] = generations[group]
