@@ -3,12 +3,14 @@ package integration
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/epochs"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -46,6 +48,9 @@ func (l *lyingMember) waitForEpoch() {
 	)
 	l.waitForReport("the liar's group has one epoch", func(report *status.Report) bool {
 		nodes, servingCount := report.Groups[l.id.Group].Nodes, 0
+		if nodes[l.id.Member] == nil {
+			return false
+		}
 		for _, node := range nodes {
 			if node != nil && node.IsCaughtUp && node.Epoch == nodes[l.id.Member].Epoch &&
 				node.Members.Count() == memberCount {
@@ -64,8 +69,42 @@ func (l *lyingMember) sealBatch(associatedData []byte, element codeFunc) []byte 
 	return codec.Encode(&repair.Envelope{Epoch: l.view.Epoch, Sealed: sealed})
 }
 
-// callMember returns the encoding of the one element of the reply, or nil after a refusal.
-func (l *lyingMember) callMember(member placement.MemberIndex, messageType protocol.Type, request codeFunc) []byte {
+// isTransientRefusal reports whether load alone can cause refusal: a late heartbeat ends the
+// epoch, and a slow disk stalls the message log. The member has then not judged the request.
+func isTransientRefusal(refusal error) bool {
+	return refusal != nil && slices.ContainsFunc([]string{
+		repair.ErrEpochMismatch.Error(), msglog.ErrUnavailable.Error(),
+		"the epoch of the record is no longer current", "member is catching up", "background requests",
+	}, func(text string) bool { return strings.Contains(refusal.Error(), text) })
+}
+
+// runInOneEpoch repeats sendRequests until all of its requests were answered in one epoch.
+func (l *lyingMember) runInOneEpoch(sendRequests func()) {
+	waitUntil(l.t, "the requests share an epoch", func() error {
+		epoch := l.view.Epoch
+		if sendRequests(); l.view.Epoch != epoch {
+			return fmt.Errorf("epoch changed from %v to %v", epoch, l.view.Epoch)
+		}
+		return nil
+	})
+}
+
+// callMember is sendRequest, which it repeats in the latest epoch after a transient refusal.
+func (l *lyingMember) callMember(member placement.MemberIndex, messageType protocol.Type, request codeFunc) (reply []byte, refusal error) {
+	l.t.Helper()
+	waitUntil(l.t, fmt.Sprintf("member %d serves message type %d", member, messageType), func() error {
+		if reply, refusal = l.sendRequest(member, messageType, request); isTransientRefusal(refusal) {
+			l.t.Logf("member %d refused message type %d: %v", member, messageType, refusal)
+			l.waitForEpoch()
+			return refusal
+		}
+		return nil
+	})
+	return reply, refusal
+}
+
+// sendRequest returns the encoding of the one element of the reply, or the refusal of member.
+func (l *lyingMember) sendRequest(member placement.MemberIndex, messageType protocol.Type, request codeFunc) ([]byte, error) {
 	l.t.Helper()
 	associatedData := []byte{byte(messageType), byte(l.id.Member), byte(member), 0}
 	body, refusal := l.callNode(
@@ -75,14 +114,14 @@ func (l *lyingMember) callMember(member placement.MemberIndex, messageType proto
 		l.sealBatch(associatedData, request),
 	)
 	if refusal != nil {
-		return nil
+		return nil, refusal
 	}
 	var envelope repair.Envelope
 	require.NoError(l.t, codec.Decode(body, &envelope))
 	associatedData[3] = 1
 	plaintext, err := l.view.OpenRepairInPlace(associatedData, envelope.Sealed)
 	require.NoError(l.t, err)
-	return plaintext[1:]
+	return plaintext[1:], nil
 }
 
 // testStripe is the stripe of one secret in the liar's group.
@@ -167,7 +206,7 @@ func (s *testStripe) listHelperSets(slot sharing.Slot) (sets []sharing.SlotSet) 
 
 func (l *lyingMember) sendBindings(s *testStripe, members placement.MemberSet, bindings replica.Bindings) {
 	for member := range members.All() {
-		l.callMember(member, protocol.TypeBind, func(c *codec.Codec) {
+		_, _ = l.callMember(member, protocol.TypeBind, func(c *codec.Codec) {
 			s.Code(c)
 			bindings.Code(c)
 		})
@@ -184,7 +223,7 @@ type grants struct {
 func (l *lyingMember) claimSlot(s *testStripe, slot sharing.Slot, members placement.MemberSet) *grants {
 	result := new(grants)
 	for member := range (members & l.view.Members).All() {
-		reply := l.callMember(member, protocol.TypeClaim, func(c *codec.Codec) {
+		reply, _ := l.callMember(member, protocol.TypeClaim, func(c *codec.Codec) {
 			c.Array([]byte{1})
 			s.Code(c)
 			codec.Uint(c, &slot)
@@ -225,17 +264,19 @@ func (s *testStripe) codeOrder(
 }
 
 // obtainSlot reports whether the homes of some set of helpers send the liar terms whose sum is the item at slot.
+// Tags and masks are valid in one epoch, so a false result counts only within runInOneEpoch.
 func (l *lyingMember) obtainSlot(s *testStripe, slot sharing.Slot, presented *grants) bool {
 	return slices.ContainsFunc(s.listHelperSets(slot), func(helpers sharing.SlotSet) bool {
 		var terms [][]byte
 		var digests sharing.StripeDigests
 		for helper := range (s.getHomes(helpers) & l.view.Members).All() {
 			var term []byte
-			reply := l.callMember(
+			reply, refusal := l.callMember(
 				helper,
 				protocol.TypeContribute,
 				s.codeOrder(repair.Holder{Member: l.id.Member, Slot: slot}, helpers, presented, helper),
 			)
+			require.NoError(l.t, refusal, "contribution of member %d", helper)
 			require.NoError(l.t, codec.Decode(reply, codeFunc(func(c *codec.Codec) {
 				codec.Uint(c, new(register.Timestamp))
 				for index := range digests {
@@ -252,19 +293,20 @@ func (l *lyingMember) obtainSlot(s *testStripe, slot sharing.Slot, presented *gr
 }
 
 // claimAndObtainSlot follows the protocol.
-func (l *lyingMember) claimAndObtainSlot(s *testStripe, slot sharing.Slot) bool {
-	return l.obtainSlot(s, slot, l.claimSlot(s, slot, placement.AllMembers))
+func (l *lyingMember) claimAndObtainSlot(s *testStripe, slot sharing.Slot) (isObtained bool) {
+	l.runInOneEpoch(func() { isObtained = isObtained || l.obtainSlot(s, slot, l.claimSlot(s, slot, placement.AllMembers)) })
+	return isObtained
 }
 
 // orderRebuild has the spare at position rebuild slot, as its owner would, and reports its success.
 func (l *lyingMember) orderRebuild(s *testStripe, position int, slot sharing.Slot) bool {
 	target := repair.Holder{Member: s.positions[position], Slot: slot}
-	reply := l.callMember(target.Member, protocol.TypeRebuild, s.codeOrder(target, s.listHelperSets(slot)[0], nil, 0))
+	reply, _ := l.callMember(target.Member, protocol.TypeRebuild, s.codeOrder(target, s.listHelperSets(slot)[0], nil, 0))
 	return reply != nil && reply[0] == 1
 }
 
 func (l *lyingMember) orderRelease(s *testStripe, position int) {
-	l.callMember(s.positions[position], protocol.TypeRelease, s.Code)
+	_, _ = l.callMember(s.positions[position], protocol.TypeRelease, s.Code)
 }
 
 // silenceOwner keeps the liar's own process from repairing, or copying bindings, and passes all

@@ -56,8 +56,8 @@ func TestLyingNodeReceivesOneSlot(t *testing.T) {
 		run  func(*testing.T, *lyingMember)
 	}{
 		{"raised_incarnation", verifyRaisedIncarnation},
-		{"disjoint_helpers", verifyDisjointHelpers},
-		{"forged_grants", verifyForgedGrants},
+		{"disjoint_helpers", repeatAfterEpochChange(verifyDisjointHelpers)},
+		{"forged_grants", repeatAfterEpochChange(verifyForgedGrants)},
 		{"owner_of_an_honest_spare", verifyLyingOwner},
 		{"refused_store", verifyRefusedStore},
 		{"false_slot_for_a_dealer", verifyFalseSlotForDealer},
@@ -72,6 +72,11 @@ func TestLyingNodeReceivesOneSlot(t *testing.T) {
 			test.run(t, l)
 		})
 	}
+}
+
+// repeatAfterEpochChange wraps a test that keeps grants, which a new epoch voids. A failure in any run counts.
+func repeatAfterEpochChange(verify func(*testing.T, *lyingMember)) func(*testing.T, *lyingMember) {
+	return func(t *testing.T, l *lyingMember) { l.runInOneEpoch(func() { verify(t, l) }) }
 }
 
 func verifyRaisedIncarnation(t *testing.T, l *lyingMember) {
@@ -122,8 +127,13 @@ func verifyForgedGrants(t *testing.T, l *lyingMember) {
 				continue
 			}
 			second := s.getHomes(s.listHelperSets(slot)[index])
-			firstGrants := l.claimSlot(s, 0, placement.AllMembers&^second)
-			require.True(t, l.obtainSlot(s, 0, firstGrants), "the first slot")
+			var firstGrants *grants
+			var isObtained bool
+			l.runInOneEpoch(func() {
+				firstGrants = l.claimSlot(s, 0, placement.AllMembers&^second)
+				isObtained = l.obtainSlot(s, 0, firstGrants)
+			})
+			require.True(t, isObtained, "the first slot")
 			overstated := l.claimSlot(s, slot, placement.AllMembers)
 			overstated.members = placement.AllMembers
 			for name, presented := range map[string]*grants{
