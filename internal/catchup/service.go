@@ -42,6 +42,9 @@ func (v *View) containsLife(member placement.MemberIndex, life uint64) bool {
 // inheritance. Two of them are honest, and so confirm each other's records.
 const sourceCount = register.WitnessCount + 1
 
+// SufficientRecovererCount members can finish a group recovery without the others, even if one of them lies.
+const SufficientRecovererCount = sourceCount + 1
+
 // maxStalledAttemptCount is the number of attempts for which a catch-up waits for members that are in
 // its epoch but fail to donate, as with a full disk. It then requests a group recovery, as if they were dead.
 const maxStalledAttemptCount = 10

@@ -39,7 +39,7 @@ func ForceRecovery(ctx context.Context, collector *status.Collector, accepted ca
 			}
 			gap := group.GetRecoveryGap()
 			obstacles = errors.Join(obstacles, describeObstacle(&group, gap, accepted))
-			if !accepted.ContainsGap(gap) {
+			if !accepted.ContainsGap(gap) && !canFinishForcedRecovery(&group, accepted, forced) {
 				continue
 			}
 			if isDone = false; !gap.IsZero() {
@@ -51,6 +51,18 @@ func ForceRecovery(ctx context.Context, collector *status.Collector, accepted ca
 	})
 	slices.Sort(forced)
 	return slices.Compact(forced), errors.Join(err, obstacles)
+}
+
+// canFinishForcedRecovery reports whether group is in forced, and enough of its members lack no more than accepted.
+// Once those have finished, only members without a route to other sites still report a gap.
+func canFinishForcedRecovery(group *status.Group, accepted catchup.EvidenceGap, forced []placement.GroupID) bool {
+	memberCount := 0
+	for _, node := range group.Nodes {
+		if node != nil && accepted.ContainsGap(node.RecoveryGap) {
+			memberCount++
+		}
+	}
+	return memberCount >= catchup.SufficientRecovererCount && slices.Contains(forced, group.ID)
 }
 
 func describeObstacle(group *status.Group, gap, accepted catchup.EvidenceGap) error {

@@ -42,6 +42,29 @@ func (g *Group) GetRecoveryGap() (gap catchup.EvidenceGap) {
 		}
 	}
 	gap.LacksDisks = diskReportCount >= register.WitnessCount
+	return g.narrowRecoveryGap(gap)
+}
+
+// narrowRecoveryGap returns a part of gap that alone blocks enough members to finish the recovery, or else gap.
+func (g *Group) narrowRecoveryGap(gap catchup.EvidenceGap) catchup.EvidenceGap {
+	var reports []catchup.EvidenceGap
+	for _, node := range g.Nodes {
+		if node != nil && !node.RecoveryGap.IsZero() {
+			reports = append(reports, node.RecoveryGap)
+		}
+	}
+	for _, candidate := range reports {
+		memberCount := 0
+		for _, report := range reports {
+			if candidate.ContainsGap(report) {
+				memberCount++
+			}
+		}
+		if memberCount >= catchup.SufficientRecovererCount && gap.ContainsGap(candidate) {
+			gap = catchup.EvidenceGap{}
+			gap.AddGap(candidate)
+		}
+	}
 	return gap
 }
 
