@@ -112,6 +112,8 @@ type Order struct {
 	Stripe   uint8
 	Target   Holder
 	Helpers  []Holder
+	// path is set for a pending write, of whose key the target may have no record.
+	path string
 	// isClaimed is true in a request to a helper if the target claimed the slot for that helper.
 	// grants then holds the members that granted the claim.
 	isClaimed bool
@@ -139,7 +141,11 @@ func (o *Order) Code(c *codec.Codec) {
 	codec.Index(c, &o.Stripe, placement.StripeCount)
 	o.Target.Code(c)
 	codec.List(c, &o.Helpers, (*Holder).Code)
-	if c.Bool(&o.isClaimed); o.isClaimed {
+	hasPath := o.path != ""
+	if c.Flags(&o.isClaimed, &hasPath); hasPath {
+		c.String(&o.path)
+	}
+	if o.isClaimed {
 		codec.Index(c, &o.grants, placement.AllMembers+1)
 		codec.Optional(c, &o.attestations, (*attestations).Code)
 	}

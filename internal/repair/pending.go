@@ -113,6 +113,10 @@ func (s session) planPendingWrite(write *replica.PendingWrite, status *StripeSta
 	}
 	// An item on a spare stays there until the commit.
 	plan.Orders = slices.DeleteFunc(plan.Orders, func(order Order) bool { return plan.Available.Contains(order.Target.Slot) })
+	record, _ := s.Replica.GetRecord(write.Key) // An unreadable record has stopped the replica.
+	for index := range plan.Orders {
+		plan.Orders[index].path = record.Path
+	}
 	// Every holder inspects the stripe, so only that of the highest slot counts its items.
 	owner := GetOwner(&status.Positions, s.view.Members)
 	for slot := range plan.Available.All() {

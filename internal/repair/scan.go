@@ -77,10 +77,7 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, current deferral, 
 	synchronizationContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	s.agent.SynchronizeMembers(synchronizationContext)
 	cancel()
-	comparisonContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
-	comparedByteCount := s.agent.compareRecords(comparisonContext, view)
-	cancel()
-	s.budget.addDeficit(ctx, comparedByteCount)
+	s.updateComparison(ctx, view)
 	if !isExhaustive {
 		surveyContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 		var byteCount int
@@ -96,6 +93,14 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, current deferral, 
 		s.scannedEpoch.Store(&view.Epoch)
 	}
 	return isFinished
+}
+
+// updateComparison compares the records of the members of view, within the budget.
+func (s *Scheduler) updateComparison(ctx context.Context, view *View) {
+	comparisonContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
+	comparedByteCount := s.agent.compareRecords(comparisonContext, view)
+	cancel()
+	s.budget.addDeficit(ctx, comparedByteCount)
 }
 
 // estimateRemainingItems extrapolates to the keys that the scan has not reached.

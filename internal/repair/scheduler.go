@@ -75,6 +75,7 @@ type Scheduler struct {
 	// isDelayed is true while no spare may take the slot of an absent member yet.
 	isDelayed atomic.Bool
 	margins   marginTracker
+	handoffs  recentHandoffs
 	// pending is nil before the first inspection of the pending writes.
 	pending atomic.Pointer[pendingInspection]
 }
@@ -100,6 +101,9 @@ func (s *Scheduler) AddKey(key placement.KeyID) {
 
 // HandleCommit queues key if its newly learned stripe needs an inspection. It does not block.
 func (s *Scheduler) HandleCommit(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
+	if stripe.IsHandoff {
+		s.handoffs.addKey(key)
+	}
 	switch s.agent.ClassifyCommit(key, stripe, isNotice) {
 	case CommitIncomplete:
 		var lacking placement.MemberSet
@@ -190,6 +194,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 			}
 			continue
 		}
+		s.checkHandoffOwners(ctx, view)
 		if step := (session{Agent: s.agent, view: view, deferred: deferred}); s.runStep(ctx, step) {
 			s.runFullSteps(ctx, step)
 		}

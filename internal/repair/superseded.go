@@ -12,7 +12,8 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// successorReply holds the ballot of a member's committed state, or zero if that state has the write.
+// successorReply holds the ballot of a member's committed state, or zero if by that state
+// this group holds a stripe of the write.
 type successorReply struct{ ballot register.Ballot }
 
 func (r *successorReply) Code(c *codec.Codec) { r.ballot.Code(c) }
@@ -22,7 +23,9 @@ func (s session) serveSuccessors(ctx context.Context, names []sharing.WriteName)
 	s.readAhead(ctx, replica.TableRecords, len(names), getName)
 	s.runEachWrite(len(names), getName, recordTables, func(index int) {
 		record, err := s.Replica.GetRecord(names[index].Key)
-		if err == nil && !record.Committed.State.IsCurrent(names[index].WriteID) {
+		value := &record.Committed.State.Value
+		isHeld := slices.ContainsFunc(value.Locations[:], func(location register.StripeLocation) bool { return location.GetHolder() == s.Self.Group })
+		if err == nil && (!value.IsCurrent(names[index].WriteID) || !isHeld) {
 			replies[index].ballot = record.Committed.Ballot
 		}
 	})
@@ -30,7 +33,8 @@ func (s session) serveSuccessors(ctx context.Context, names []sharing.WriteName)
 }
 
 // removeSupersededTasks completes each undecodable task for whose write two members have committed
-// a successor. Its items are erased, not lost, and the members with the later record have their own owner.
+// a successor, or a move of the stripe to another group. Its items are erased, not lost, and the
+// members with the later record have their own owner.
 func (s session) removeSupersededTasks(ctx context.Context, tasks []*stripeTask) []*stripeTask {
 	var names []sharing.WriteName
 	var undecodable []*stripeTask

@@ -71,7 +71,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	}
 	s.runEachOrder(orders, storeTables, func(index int) {
 		if item := computeItem(index, itemBuffer); item != nil {
-			if results[index].isSuccess = s.Replica.AddRebuiltItem(item) == nil; results[index].isSuccess {
+			if results[index].isSuccess = s.Replica.AddRebuiltItemWithPath(item, orders[index].path) == nil; results[index].isSuccess {
 				s.rebuiltCounts[len(orders[index].Helpers)].Add(1)
 			}
 			clear(item.Data)

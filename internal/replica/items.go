@@ -18,6 +18,7 @@ var (
 	errMisplacedItem = errors.New("item does not belong to this node's position")
 	errSecondSlot    = errors.New("node holds another slot of the write")
 	errInvalidItem   = errors.New("stored item cannot be decoded")
+	errWrongPath     = errors.New("path does not hash to the item's key")
 	errWrongDigest   = errors.New("item differs from the writer's digest")
 )
 
@@ -203,7 +204,24 @@ func (r *Replica) trackItem(key placement.KeyID, change func(*keyState) error) e
 // AddRebuiltItem stores an item that repair computed. It never changes which
 // version is current: an item of a superseded write is retired like any other.
 func (r *Replica) AddRebuiltItem(item *register.Item) error {
-	return r.trackItem(item.Key, func(state *keyState) error { return r.addItem(state, item) })
+	return r.AddRebuiltItemWithPath(item, "")
+}
+
+// AddRebuiltItemWithPath is [Replica.AddRebuiltItem], but first saves a non-empty path if the node has
+// no record of the key. Without a path, the node can neither fence nor commit an undecided write.
+func (r *Replica) AddRebuiltItemWithPath(item *register.Item, path string) error {
+	if path != "" && r.Map.HashPath(path) != item.Key {
+		return errWrongPath
+	}
+	return r.trackItem(item.Key, func(state *keyState) error {
+		if record := state.record; record.Path == "" && path != "" {
+			record.Path = path
+			if err := r.saveRecord(&r.ranges[state.key.GetRange()], state, &record); err != nil {
+				return err
+			}
+		}
+		return r.addItem(state, item)
+	})
 }
 
 // RemoveItem erases a spare's copy of an item that its home holds.

@@ -1,0 +1,79 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+	"sharevault/internal/sharing"
+)
+
+const (
+	// minOwnerCheckInterval is also the time that a commit notice has to reach all members.
+	minOwnerCheckInterval = time.Second
+	// ownerCheckIdleFactor limits the checks to a fifth of the scheduler's time.
+	ownerCheckIdleFactor = 4
+)
+
+// recentHandoffs holds the keys of the handoff commits whose owners are yet to be checked.
+type recentHandoffs struct {
+	// dueAt is the time of the next check. Only [Scheduler.Run] uses it.
+	dueAt time.Time
+
+	mutex                     sync.Mutex
+	currentKeys, previousKeys []placement.KeyID
+}
+
+func (h *recentHandoffs) addKey(key placement.KeyID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.currentKeys = append(h.currentKeys, key)
+}
+
+// takeKeys returns the keys that were added before the previous call.
+func (h *recentHandoffs) takeKeys() (keys []placement.KeyID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	keys, h.previousKeys, h.currentKeys = h.previousKeys, h.currentKeys, nil
+	return keys
+}
+
+// checkHandoffOwners queues the recent handoffs that this member owns because a member with a full
+// disk could not save their commits. It may replace the comparison, and so must not run during a scan.
+func (s *Scheduler) checkHandoffOwners(ctx context.Context, view *View) {
+	startedAt := s.runtime.GetTime()
+	if startedAt.Before(s.handoffs.dueAt) {
+		return
+	}
+	keys := s.handoffs.takeKeys()
+	if s.agent.hasUnwritableOwner(ctx, view, keys) {
+		s.updateComparison(ctx, view)
+	}
+	for _, key := range keys {
+		positions := placement.GetPositions(key, s.agent.Self.Group)
+		if GetOwner(&positions, view.Members) != s.agent.Self.Member && s.agent.isOwner(view, key, &positions) {
+			s.queue.addKey(&Finding{Key: key})
+		}
+	}
+	s.handoffs.dueAt = s.runtime.GetTime().Add(max(minOwnerCheckInterval, ownerCheckIdleFactor*s.runtime.GetTimeSince(startedAt)))
+}
+
+// hasUnwritableOwner reports whether another member that owns one of keys answers with [Holding.CannotStore].
+func (a *Agent) hasUnwritableOwner(ctx context.Context, view *View, keys []placement.KeyID) bool {
+	var owners placement.MemberSet
+	for _, key := range keys {
+		owners = owners.Add(a.comparison.Load().selectOwner(view, key, new(placement.GetPositions(key, a.Self.Group))))
+	}
+	if owners = owners.Remove(a.Self.Member); owners == 0 {
+		return false
+	}
+	ctx, cancel := a.Runtime.WithTimeout(ctx, voteQueryTimeout)
+	defer cancel()
+	// CannotStore does not depend on the name.
+	getNames := func(placement.MemberIndex) []sharing.WriteName { return []sharing.WriteName{{Key: keys[0]}} }
+	holdings, answered := callMembers[Holding](ctx, session{Agent: a, view: view}, protocol.TypeInventory, owners, getNames)
+	return slices.ContainsFunc(slices.Collect(answered.All()), func(member placement.MemberIndex) bool { return holdings[member][0].CannotStore })
+}
