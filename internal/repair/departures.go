@@ -72,10 +72,13 @@ func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*d
 		record, err := a.Replica.GetRecord(task.Key)
 		value := &record.Committed.State.Value
 		task.current = sharing.WriteName{Key: task.Key, WriteID: value.WriteID}
-		if task.holder = value.Locations[task.stripe].GetHolder(); err != nil || !task.item.IsPresent ||
-			!value.IsCurrent(task.WriteID) && !a.Replica.MustVerifySuccessor(task.Key, value) {
+		task.holder = value.Locations[task.stripe].GetHolder()
+		switch {
+		case err != nil || !value.IsCurrent(task.WriteID) && !a.Replica.MustVerifySuccessor(task.Key, value):
 			a.Replica.FinishDeparture(task.Departure, err == nil)
-		} else {
+		case !task.item.IsPresent:
+			a.Replica.FinishDeparture(task.Departure, a.Replica.IsItemAbsent(task.WriteName))
+		default:
 			tasks = append(tasks, task)
 		}
 	})

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"math/bits"
 	"time"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
+	"sharevault/internal/store"
 )
 
 const (
@@ -57,4 +59,15 @@ func (r *Replica) FinishDeparture(departure Departure, mayErase bool) {
 	queue.addWrite(
 		retiredWrite{key: departure.Key, writeID: departure.WriteID, retiredAt: r.GetTime(), age: departure.Age},
 	)
+}
+
+// IsItemAbsent reports whether a read proves that the node has no valid item of name. A transient
+// read error proves nothing.
+func (r *Replica) IsItemAbsent(name sharing.WriteName) bool {
+	item, err := r.loadItem(name.WriteID, store.ReadOptions{})
+	if err != nil {
+		return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, errInvalidItem)
+	}
+	clear(item.Data)
+	return item.Key != name.Key
 }
