@@ -1,0 +1,24 @@
+# What the correctness fixes cost together
+
+669c360 and 9ca38a5 ran alternately, three times each, on an otherwise idle guest with 32 AMD EPYC vCPUs and one disk. Each run had a new local cluster of 50 nodes, and then:
+
+```sh
+sharevault bench --secrets 10000 --rate 2000 --duration 8s
+sharevault bench --http --prefix h --secrets 2000 --rate 2000 --duration 8s
+sharevault bench --rate 1000 --duration 4s --kill rack:0/3 --wipe --kill-after 1s
+```
+
+Cells list the three runs, in milliseconds. No request was refused or indeterminate.
+
+|Load|669c360 p50|9ca38a5 p50|669c360 p99|9ca38a5 p99|
+|-|-|-|-|-|
+|Library read|3.3, 2.3, 2.5|3.2, 3.5, 1.7|29, 22, 23|30, 47, 20|
+|Library write|35, 24, 27|31, 33, 17|95, 57, 60|72, 166, 39|
+|HTTP read|2.4, 3.3, 3.5|10.4, 7.1, 5.2|19, 23, 25|41, 30, 23|
+|HTTP write|23, 31, 34|56, 40, 29|50, 72, 86|113, 80, 61|
+|Read, with a lost rack|1.5, 1.7, 2.1|2.0, 1.7, 1.5|6, 8, 75|11, 10, 7|
+|Write, with a lost rack|11, 14, 18|18, 14, 12|37, 60, 192|55, 71, 38|
+
+Only the median of HTTP reads differs in every run: it doubles. The likely cause is the sync of each access record, on a disk that 50 nodes share. The other ranges overlap. The host withheld 5 to 85 vCPU-seconds of a run, which the slower runs follow.
+
+There was no delay between sites, so these runs do not show the added round trips of contended requests. No fix was measured alone, and the repair time was not recorded.
