@@ -11,3 +11,11 @@
 **Test.** `TestReservedAddressesAreNeverSelectedForOtherListeners`.
 
 Two related changes came with it. The integration tests release each stopped cluster, which their cleanup functions kept in memory (`TestFinishedTestDoesNotReferenceItsCluster`). Tests that need namespaces now fail in CI instead of skipping.
+
+Runs of `.ci/run` beside other clusters, at load averages of 300 to 540, showed three more unstable tests:
+
+|Test|Cause|Change|
+|-|-|-|
+|`TestCollectorCatchesUpAfterAnOutageAndATornWrite`|It appended its torn bytes after a seal, where no write occurs|It stops the collector on an unsealed copy|
+|`TestLeaderWithAnUndecodableEntryResigns`|No election finished in 30 s, probably because a sync outlasted the fixture's election timeout of 300 ms|The fixture's servers do not sync; no test of the package loses power|
+|`TestLyingNodeReceivesOneSlot`|A helper refused a call, probably at the end of an epoch|The liar repeats an attempt after a transient refusal|

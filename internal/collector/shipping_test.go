@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -41,11 +42,18 @@ func TestOpenSegmentsAreShippedAndFinishedOnesDeleted(t *testing.T) {
 func TestCollectorCatchesUpAfterAnOutageAndATornWrite(t *testing.T) {
 	f, directory := newFixture(t, 2), t.TempDir()
 	log, failing := f.openLog(testClient, directory), f.collectors[1]
-	f.appendItems(log, 5)
-	f.waitForItems(failing, 5)
-	failing.stopServer()
+	// No write follows a seal, so only an unsealed copy can be torn.
+	itemCount := 5
+	for ; ; itemCount += 5 {
+		f.appendItems(log, 5)
+		f.waitForItems(failing, itemCount)
+		if failing.stopServer(); !f.isLastSegmentSealed(failing.directory) {
+			break
+		}
+		f.startCollector(failing, identity.RoleCollector)
+	}
 	f.appendItems(log, 50)
-	f.waitForItems(f.collectors[0], 55)
+	f.waitForItems(f.collectors[0], itemCount+50)
 	f.waitUntil("the backlog is reported", func() bool { return log.GetBacklogBytes() > 50*50 })
 
 	segments := f.listSegments(failing.directory)
@@ -54,12 +62,24 @@ func TestCollectorCatchesUpAfterAnOutageAndATornWrite(t *testing.T) {
 	require.NoError(t, os.WriteFile(segments[len(segments)-1].File, append(content, 0, 0, 0), 0o600))
 	f.startCollector(failing, identity.RoleCollector)
 	f.waitUntil("the backlog is empty", func() bool { return log.GetBacklogBytes() == 0 })
-	f.waitForItems(failing, 55)
+	f.waitForItems(failing, itemCount+50)
 	require.NoError(t, log.Close())
 	f.waitUntil("no local segment remains", func() bool {
 		require.NoError(t, f.flushDirectory(testClient, directory))
 		return len(f.listSegments(directory)) == 0
 	})
+}
+
+func (f *fixture) isLastSegmentSealed(directory string) bool {
+	segments := f.listSegments(directory)
+	reader, err := msglog.OpenReader(segments[len(segments)-1])
+	require.NoError(f.t, err)
+	defer reader.Close()
+	for err == nil {
+		err = reader.ReadRecord(new(msglog.Record))
+	}
+	require.ErrorIs(f.t, err, io.EOF)
+	return reader.GetSummary().Seal != msglog.SealNone
 }
 
 // flushDirectory runs a process of owner that ships at least once.

@@ -95,7 +95,7 @@ func (c *Client) ListServers(ctx context.Context) []ServerStatus {
 	for index, address := range c.addresses {
 		calls.Go(func() {
 			if err := c.callServer(ctx, address, statusPath, nil, &statuses[index]); err != nil {
-				statuses[index] = ServerStatus{Member: Member{Address: address}, Error: err.Error()}
+				statuses[index] = ServerStatus{Member: Member{Address: address}, Error: err.Error(), isTimedOut: errors.Is(err, context.DeadlineExceeded)}
 			}
 		})
 	}
@@ -121,7 +121,9 @@ func (c *Client) requestVoters(ctx context.Context) error {
 	if len(c.addresses) != 3 && len(c.addresses) != 5 {
 		return fmt.Errorf("map_service_addresses has %d addresses, expected 3 or 5", len(c.addresses))
 	}
-	statuses := c.ListServers(ctx)
+	statuses := c.pollServers(ctx, operationTimeout, func(statuses []ServerStatus) bool {
+		return !slices.ContainsFunc(statuses, func(status ServerStatus) bool { return status.isTimedOut })
+	})
 	var members []Member
 	hasState := false
 	for _, status := range statuses {
@@ -154,9 +156,13 @@ func AreServersHealthy(statuses []ServerStatus) bool {
 // WaitUntilHealthy polls until [AreServersHealthy] holds or timeout has passed, and
 // returns the last statuses. It polls at least once.
 func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) []ServerStatus {
+	return c.pollServers(ctx, timeout, AreServersHealthy)
+}
+
+func (c *Client) pollServers(ctx context.Context, timeout time.Duration, isFinal func([]ServerStatus) bool) []ServerStatus {
 	for deadline := time.Now().Add(timeout); ; {
 		statuses := c.ListServers(ctx)
-		if AreServersHealthy(statuses) || !time.Now().Before(deadline) {
+		if isFinal(statuses) || !time.Now().Before(deadline) {
 			return statuses
 		}
 		if timing.SleepFor(ctx, retryDelay) != nil {

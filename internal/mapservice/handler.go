@@ -42,6 +42,8 @@ type ServerStatus struct {
 	Voters []Member `json:"voters"`
 	// Error is set if the server did not answer.
 	Error string `json:"error,omitempty"`
+	// isTimedOut is true if Error is a timeout.
+	isTimedOut bool
 }
 
 type documentReply struct {

@@ -49,6 +49,8 @@ type ServerOptions struct {
 	Logger  *slog.Logger
 	// electionTimeout replaces defaultElectionTimeout.
 	electionTimeout time.Duration
+	// skipsSync is for tests with a short electionTimeout, within which a busy disk cannot sync a vote.
+	skipsSync bool
 }
 
 // Server is one replica of the document.
@@ -80,7 +82,7 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	if peer := options.Credentials.GetPeer(); peer.Role != identity.RoleMapServer {
 		return nil, fmt.Errorf("the certificate names %v, expected the role %v", peer, identity.RoleMapServer)
 	}
-	if err := s.openDatabase(options.DataDirectory); err != nil {
+	if err := s.openDatabase(options.DataDirectory, options.skipsSync); err != nil {
 		return nil, fmt.Errorf("open %s: %w", filepath.Join(options.DataDirectory, databaseFileName), err)
 	}
 	entries := checksumStore{s.database, s.machine.setFailure}
@@ -143,12 +145,12 @@ func newRaftConfig(self Member, electionTimeout time.Duration, logger hclog.Logg
 }
 
 // openDatabase also reads or generates the member ID.
-func (s *Server) openDatabase(directory string) (err error) {
+func (s *Server) openDatabase(directory string, skipsSync bool) (err error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	s.database, err = raftboltdb.New(raftboltdb.Options{
-		Path: filepath.Join(directory, databaseFileName), BoltOptions: &bbolt.Options{Timeout: time.Second},
+		Path: filepath.Join(directory, databaseFileName), BoltOptions: &bbolt.Options{Timeout: time.Second}, NoSync: skipsSync,
 	})
 	if err != nil {
 		return err

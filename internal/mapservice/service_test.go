@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,7 +67,7 @@ func (s *testService) startServer(index int) {
 	s.addresses[index] = listener.Addr().String()
 	s.servers[index], err = StartServer(ServerOptions{
 		Credentials: s.issueCredentials(identity.RoleMapServer), DataDirectory: s.directories[index], Listener: listener,
-		Address: s.addresses[index], Logger: slog.New(slog.DiscardHandler), electionTimeout: 300 * time.Millisecond,
+		Address: s.addresses[index], Logger: slog.New(slog.DiscardHandler), electionTimeout: 300 * time.Millisecond, skipsSync: true,
 	})
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { s.stopServer(index) })
@@ -118,27 +119,31 @@ func TestConfiguredServiceIsHealthy(t *testing.T) {
 	require.False(t, AreServersHealthy(client.WaitUntilHealthy(t.Context(), 0)))
 }
 
-// bootstrapLosingTransport fails the first bootstrap request.
+// bootstrapLosingTransport fails the first request for path.
 type bootstrapLosingTransport struct {
 	http.RoundTripper
-	isLost bool
+	path   string
+	isLost atomic.Bool
 }
 
 func (l *bootstrapLosingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == bootstrapPath && !l.isLost {
-		l.isLost = true
+	if request.URL.Path == l.path && !l.isLost.Swap(true) {
 		return nil, context.DeadlineExceeded
 	}
 	return l.RoundTripper.RoundTrip(request)
 }
 
 func TestBootstrapIsRepeatedAfterATimeout(t *testing.T) {
-	s := startUnconfiguredService(t)
-	operator := s.newClient(identity.RoleOperator)
-	transport := &bootstrapLosingTransport{RoundTripper: operator.httpClient.Transport}
-	operator.httpClient.Transport = transport
-	require.NoError(t, operator.ConfigureServers(t.Context()))
-	require.True(t, transport.isLost)
+	for _, path := range []string{statusPath, bootstrapPath} {
+		t.Run(path, func(t *testing.T) {
+			s := startUnconfiguredService(t)
+			operator := s.newClient(identity.RoleOperator)
+			transport := &bootstrapLosingTransport{RoundTripper: operator.httpClient.Transport, path: path}
+			operator.httpClient.Transport = transport
+			require.NoError(t, operator.ConfigureServers(t.Context()))
+			require.True(t, transport.isLost.Load())
+		})
+	}
 }
 
 func TestRestartedServerLearnsRevocations(t *testing.T) {
