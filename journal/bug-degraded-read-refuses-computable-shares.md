@@ -8,6 +8,6 @@
 
 **Cost.** A search over at most 3 slots and 3 pieces for each degraded option.
 
-**Not examined.** A started degraded read keeps its combiner, also after a failure, because that node may have sent a share. A loss that the reader learns of only afterwards could therefore still lack one in that attempt.
+**Open.** A started degraded read keeps its combiner, also after a failure, because that node may have sent a share. A loss that the reader learns of only afterwards can therefore still lack one. A search in virtual time, over all decodable losses of up to 3 slots and each subset that the reader knows at its start, found 16 refused combinations, all with 3 lost slots. With homes that are silent but count as available, some losses of 2 slots were refused too. The cause of each was not traced. Where the other groups answer without items, the read also reports its version as unreadable. `degraded.TestFailedDegradedReadLeavesAComputableShareUnused` is expected to fail.
 
 **Test.** `degraded.TestReadComputesEveryShareOfADecodableStripe`, which failed for exactly those two sets.

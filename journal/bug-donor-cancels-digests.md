@@ -6,6 +6,8 @@
 
 **Fix.** From commit 66d0846, whose reviews list the rejected digests. A digest includes the 84-bit sum of the committed ballot times, which each missing or older commit lowers. Promises and accepted proposals are hashed under a salt of one pull. The node compares a reply with digests that it computed before the request.
 
-**Cost.** Digests double, to at most 18 MB on a node, and so do the comparison messages. Digests are not stored. With a partition, a newer commit that the honest donors lack can still offset a withheld one until they learn it; no test shows that.
+**Cost.** Digests double, to at most 18 MB on a node, and so do the comparison messages. Digests are not stored.
+
+**Open.** With a partition, commits that the honest donors lack can still offset withheld ones until they learn them. `catchup.TestCommitsThatADonorLacksOffsetWithheldOnes` is expected to fail. It shows the missing records, not a stale read.
 
 **Test.** `catchup.TestLyingDonorCannotHideTheRecordsOfOthers`.

@@ -16,4 +16,4 @@ A holder also chose the receiver of a return by reachability alone, so such a ho
 
 **Cost.** The refusing home still receives each attempt. A home that catches up for more than 10 s uses a spare of the stripes that return meanwhile, whatever `repair_delay` is.
 
-**Not examined.** A home that neither answers the copy nor counts as unreachable uses up the step's timeout, and then no refusal is recorded.
+**Open.** A home that neither answers the copy nor counts as unreachable uses up the step's timeout, and then no refusal is recorded. The stripe stays handed off: `repair.TestReachableHomeThatNeverAnswersBlocksAReturn` is expected to fail.

@@ -8,6 +8,10 @@
 
 **Rejected.** A longer timeout only narrows the window, and a failing fetch would stop `status` during an outage.
 
-**Cost.** One more small request to each node for the key commands. `map show` still prints the map of the 1 s fetch.
+**Cost.** One more small request to each node for the key commands.
+
+**Open.** `map show` still prints the map of the 1 s fetch, even if no node answered: `cli.TestMapShowPrintsItsMapFileIfNoNodeAnswers` is expected to fail.
+
+**Refuted.** `refresh` starts from that fetch too, but fails each scan whose node has another version: `refresh.TestPassWithAnOutdatedMapIsIncomplete`. `rebuild` does not succeed while a record names a group outside its map: `rebuild.TestRunWithAnOutdatedMapNoticesAStripeOfAnAddedGroup`. By reading, it could miss a secret that lies wholly in added groups, if no record of the old groups names an added one.
 
 **Test.** `integration.TestOperatorCommandsCoverTheGroupsOfALaterMap`, `TestBootstrapGivesEmptiedMapServersTheRevocations` and `status.TestLaterMapOfTwoMembersIsAProblem`.

@@ -8,7 +8,7 @@
 
 **Rejected.** A majority of the nodes would block the new addresses that the loss of two of four sites needs. Failing a publication that no node received would be wrong for `set-address`: the version is stored, and the moved node brings it in its map file.
 
-**Limit.** Maps carry no hash chain. If the service is lost, and every node with the latest version is unreachable while half of the sites answer, two maps can still get one version.
+**Limit.** Maps carry no hash chain. If the service is lost, and every node with the latest version is unreachable while half of the sites answer, two maps can still get one version. That is open: `mapsync.TestTwoMapsWithOneVersionStayUndetected` is expected to fail. It shows that nodes do not notice the fork; that a session creates it is from reading.
 
 **Cost.** The first change after the service was formed needs half of the sites, and waits up to 10 s for silent nodes.
 

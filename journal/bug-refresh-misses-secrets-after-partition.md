@@ -12,7 +12,7 @@
 
 **The other scans,** by reading: `rebalance` ends with a scan by 7 members of 3 groups that includes accepted values; `rebuild` asks 7 members of every group and awaits undecided writes; `keys writer` uses the listing's read quorum and a cursor of paths; renewal has neither a cursor nor a verdict.
 
-**Limits.** A put that no node has accepted at the time of the scan is not selected. The disk of a member that answers no scan of a pass has no known age; repair then exposes its secrets by binding spares.
+**Limits.** A put that no node has accepted at the time of the scan is not selected. That is open: a put that stalls between its stores and its accept keeps shares from before `--before`, although the pass succeeds. `TestPassOmitsAPutThatIsAcceptedAfterItsScan` is expected to fail. The disk of a member that answers no scan of a pass has no known age; repair then exposes its secrets by binding spares.
 
 **Cost.** A scan reads each record on 7 members of a group instead of 3, and a candidate is reported 28 times instead of 1 to 3. Not measured.
 

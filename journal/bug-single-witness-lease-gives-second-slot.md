@@ -6,7 +6,7 @@
 
 **Fix.** A starting member trusts its disk only after all three have answered. Six donors still replace the witnesses. Requiring two witnesses for a lease would also intersect, but would end repair onto spares while two sites are down, when it matters most.
 
-**Limit.** If the only witness also loses its disks before any third site has synchronized with it or with the group, no record of the lease remains. That takes the data of both sites that were running.
+**Limit.** If the only witness also loses its disks before any third site has synchronized with it or with the group, no record of the lease remains. That takes the data of both sites that were running. It is open: `TestRollbackIsUndetectedAfterTheLossOfTheOnlyWitness` is expected to fail. It shows 10 members that trust their empty bindings, not the second slot itself.
 
 **Cost.** If fewer than 6 members of a group keep running while a witness site is unreachable, as in a power loss, the group repairs onto no spare until that site returns or is removed. Until then it also confirms no repaired spare to `refresh` or `rebuild`.
 

@@ -8,6 +8,6 @@
 
 **Rejected.** Inferring the names at every run needs no file, but cannot distinguish a deleted and revoked gateway from one whose bundle was deleted.
 
-**Cost.** A gateway or monitor on another host has a new name, key and default configuration. Map servers and collectors still keep their site's name and key on another host; those keys cannot be revoked.
+**Cost.** A gateway or monitor on another host has a new name, key and default configuration. Map servers and collectors still keep their site's name and key on another host; those keys cannot be revoked. That is open, and only a rotation of the authority ends the former host's identity: `provision.TestMapServerAndCollectorKeepTheirKeysOnAnotherHost` is expected to fail.
 
 **Test.** `provision.TestGatewayNeverReceivesTheKeyOfAnother`, `TestGatewayKeepsItsKeyOnItsHost` and `TestMonitorOnAnotherHostGetsANewName`.

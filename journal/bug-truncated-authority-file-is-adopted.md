@@ -4,7 +4,7 @@
 
 **Cause.** The PEM decoder skips a damaged block.
 
-**Fix.** One loader reads authority files and HTTPS chains, and compares the number of blocks with that of `-----BEGIN`. A file that ends between two blocks cannot be detected.
+**Fix.** One loader reads authority files and HTTPS chains, and compares the number of blocks with that of `-----BEGIN`. A file that ends between two blocks cannot be detected. That is open: `identity.TestAuthorityFileTruncatedBetweenCertificatesIsAdopted` is expected to fail.
 
 **Cost.** A process no longer starts with a partly damaged file.
 
