@@ -32,9 +32,9 @@ func (s *Session) fetchVersions(ctx context.Context, nodes []placement.NodeID) m
 	return versions
 }
 
-// checkAnsweringSites returns an error unless versions has 7 members of a group in at least half
-// of the sites of clusterMap.
-func checkAnsweringSites(clusterMap *placement.Map, versions map[placement.NodeID]uint64) error {
+// checkAnsweringSites returns an error unless versions has memberCount members of a group in at least
+// half of the sites of clusterMap.
+func checkAnsweringSites(clusterMap *placement.Map, versions map[placement.NodeID]uint64, memberCount int) error {
 	var usedSites, answeringSites placement.SiteSet
 	answerCounts := make([]int, len(clusterMap.Groups))
 	for node := range clusterMap.AllNodes() {
@@ -42,7 +42,7 @@ func checkAnsweringSites(clusterMap *placement.Map, versions map[placement.NodeI
 		if _, hasAnswered := versions[node]; hasAnswered {
 			answerCounts[node.Group]++
 		}
-		if answerCounts[node.Group] >= placement.MinActiveMemberCount {
+		if answerCounts[node.Group] >= memberCount {
 			answeringSites = answeringSites.Add(clusterMap.GetSite(node.Group))
 		}
 	}
@@ -58,7 +58,8 @@ func checkAnsweringSites(clusterMap *placement.Map, versions map[placement.NodeI
 func (s *Session) adoptMapOfNodes(ctx context.Context) error {
 	for {
 		used := s.maps.Map.Get()
-		versions := s.fetchVersions(ctx, slices.Collect(used.AllNodes()))
+		nodes := slices.Collect(used.AllNodes())
+		versions := s.fetchVersions(ctx, nodes)
 		if latest, _ := s.maps.AdoptLaterMap(ctx, used, func(node placement.NodeID) uint64 { return versions[node] }); latest != used {
 			continue
 		}
@@ -72,7 +73,12 @@ func (s *Session) adoptMapOfNodes(ctx context.Context) error {
 				return fmt.Errorf("node %v has cluster map version %d, which too few nodes have confirmed", node, versions[node])
 			}
 		}
-		return checkAnsweringSites(used, versions)
+		memberCount := placement.MinActiveMemberCount
+		if 2*len(versions) >= len(nodes) {
+			// The groups may need new addresses to become active. Two members include an honest one.
+			memberCount = 2
+		}
+		return checkAnsweringSites(used, versions, memberCount)
 	}
 }
 
@@ -87,7 +93,7 @@ func (r *runner) checkLossEvidence(ctx context.Context, next *placement.Map) err
 	remaining.Groups = next.Groups[:len(r.current.Groups)]
 	nodes := slices.Collect(remaining.AllNodes())
 	versions := r.fetchVersions(ctx, nodes)
-	if err := checkAnsweringSites(&remaining, versions); err != nil {
+	if err := checkAnsweringSites(&remaining, versions, placement.MinActiveMemberCount); err != nil {
 		return fmt.Errorf("cannot confirm that the groups %v are lost: %w; restore the connections, or pass --force", lost, err)
 	}
 	// Each remaining site has one prober.

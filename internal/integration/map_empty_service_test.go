@@ -1,0 +1,21 @@
+package integration
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/rebalance"
+)
+
+func TestEmptyMapServiceNeedsNoActiveGroup(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	operator := c.newMapOperator()
+	for site := range 3 {
+		c.killNodes(c.listNodes()[site*placement.GroupSize:][:placement.SpareCount+1]...)
+	}
+	session, err := rebalance.OpenSession(t.Context(), operator.settings, new(memoryMapService))
+	require.NoError(t, err)
+	require.NoError(t, session.Close())
+}
