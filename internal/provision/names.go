@@ -19,7 +19,8 @@ import (
 
 const (
 	// serverNamesFile, in a cluster directory, binds the name of each gateway and monitor to its host.
-	serverNamesFile          = "server-names.json"
+	// It is in [KeyDirectory], so that each backup of the keys shows which of them are retired.
+	serverNamesFile          = KeyDirectory + "/server-names.json"
 	serverNamesFormatVersion = 1
 )
 
@@ -43,8 +44,8 @@ func (p Process) canHaveName(name string) bool {
 
 // assignNames gives each gateway and monitor in processes the name that it has on its host, or
 // else an unused one. No host therefore receives the key of another, which may be revoked.
-// It returns the names that are no longer assigned.
-func (g *generator) assignNames(processes []Process) (retiredNames []string, err error) {
+// It returns the assignment for [generator.saveNames], and the names that are no longer assigned.
+func (g *generator) assignNames(processes []Process) (assigned map[string]inventory.Address, retiredNames []string, err error) {
 	var unnamed []*Process
 	for index, process := range processes {
 		if process.Kind == KindGateway || process.Kind == KindMonitor {
@@ -53,10 +54,10 @@ func (g *generator) assignNames(processes []Process) (retiredNames []string, err
 	}
 	previous, err := g.loadNames(unnamed)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	retiredNames = slices.Sorted(maps.Keys(previous))
-	assigned := map[string]inventory.Address{}
+	assigned = map[string]inventory.Address{}
 	for _, mayChangePort := range []bool{false, true} {
 		unnamed = slices.DeleteFunc(unnamed, func(server *Process) bool {
 			index := slices.IndexFunc(retiredNames, func(name string) bool {
@@ -79,11 +80,16 @@ func (g *generator) assignNames(processes []Process) (retiredNames []string, err
 			}
 		}
 	}
+	return assigned, retiredNames, nil
+}
+
+// saveNames permanently retires each name that assigned lacks.
+func (g *generator) saveNames(assigned map[string]inventory.Address) error {
 	content, err := json.MarshalIndent(serverNames{FormatVersion: serverNamesFormatVersion, Addresses: assigned}, "", "  ")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return retiredNames, atomicfile.Write(g.getPath(serverNamesFile), content)
+	return atomicfile.Write(g.getPath(serverNamesFile), content)
 }
 
 func (g *generator) hasKeyFiles(name string) bool {

@@ -35,7 +35,7 @@ func TestGatewayNeverReceivesTheKeyOfAnother(t *testing.T) {
 			first := options.Inventory.Sites[0].Gateways[0]
 			initialKeys := setGateways(t, options, first, second)
 			if !hasNamesFile {
-				require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, "server-names.json")))
+				require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, serverNamesFile)))
 			}
 			require.Equal(t, initialKeys[1:], setGateways(t, options, second))
 			keys := setGateways(t, options, first, second)
@@ -49,7 +49,7 @@ func TestGatewayKeepsItsKeyOnItsHost(t *testing.T) {
 	options := createExample(t)
 	expected := setGateways(t, options, "gateway.west-1.example.com:8200")
 	require.Equal(t, expected, setGateways(t, options, "gateway.west-1.example.com:8300"))
-	for _, entry := range []string{"server-names.json", BundleDirectory} {
+	for _, entry := range []string{serverNamesFile, BundleDirectory} {
 		require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, entry)))
 	}
 	require.Equal(t, expected, setGateways(t, options, "gateway.west-1.example.com:8300"))

@@ -22,7 +22,7 @@ import (
 const maxParallelism = 64
 
 // createdEntries are the names that a new cluster takes in its directory.
-var createdEntries = []string{MapFile, AuthorityFile, ClientFile, OperatorFile, MonitorFile, MonitoringTokenFile, serverNamesFile, ConfigDirectory, KeyDirectory, BundleDirectory}
+var createdEntries = []string{MapFile, AuthorityFile, ClientFile, OperatorFile, MonitorFile, MonitoringTokenFile, ConfigDirectory, KeyDirectory, BundleDirectory}
 
 // Options configures [WriteFiles].
 type Options struct {
@@ -146,8 +146,9 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	if err := g.checkAddedNodes(current, result.Processes); err != nil {
 		return nil, err
 	}
+	var assignedNames map[string]inventory.Address
 	if g.Local == nil {
-		if result.RetiredNames, err = g.assignNames(result.Processes); err != nil {
+		if assignedNames, result.RetiredNames, err = g.assignNames(result.Processes); err != nil {
 			return nil, err
 		}
 	}
@@ -183,13 +184,19 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		!slices.EqualFunc(planned.ProposedRoundTrips, current.ProposedRoundTrips, slices.Equal)) {
 		err = config.SaveMap(g.getPath(MapFile), planned)
 	}
-	if err == nil && g.Local == nil {
-		result.ChangedHosts, err = writeBundles(g.Directory, result.Processes)
-		prunedHosts, pruneErr := pruneBundles(g.Directory, newObsolescenceCheck(planned, result.Processes))
-		result.ChangedHosts = slices.Compact(slices.Sorted(slices.Values(append(result.ChangedHosts, prunedHosts...))))
-		err = errors.Join(err, pruneErr)
+	if err != nil || g.Local != nil {
+		return result, err
 	}
-	return result, err
+	if result.ChangedHosts, err = writeBundles(g.Directory, result.Processes); err != nil {
+		return result, err
+	}
+	prunedHosts, err := pruneBundles(g.Directory, newObsolescenceCheck(planned, result.Processes))
+	if err != nil {
+		return result, err
+	}
+	result.ChangedHosts = slices.Compact(slices.Sorted(slices.Values(append(result.ChangedHosts, prunedHosts...))))
+	// The names are saved last, so a failed run retires none.
+	return result, g.saveNames(assignedNames)
 }
 
 // checkAddedNodes fails if a node of processes that current lacks has the certificate of another
