@@ -195,11 +195,15 @@ func (h *history) isExcluded(node placement.NodeID) bool {
 // findExclusion returns the time from which subject was in no active epoch, after a gap
 // that starts at from. It returns 0 if the incarnation of that time is still a member.
 func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
-	if !subject.isNode() || from == 0 {
+	if !subject.isNode() {
 		return 0
 	}
-	member, incarnation := subject.Node.Member, a.findIncarnation(subject, from)
 	saved := a.getGroup(subject.Node.Group)
+	if from == 0 {
+		// The incarnation is unknown, but the removal of the group applies to all.
+		return saved.RemovedAt
+	}
+	member, incarnation := subject.Node.Member, a.findIncarnation(subject, from)
 	if absentFrom := saved.AbsentFrom[member]; absentFrom != 0 {
 		leftAt = max(absentFrom, from)
 	}
