@@ -10,4 +10,4 @@
 
 **Rejected.** Exempting a group that the collector first sees as removed: it may have served, and lost its logs, while the collector was down. A mark in the signed map needs a new format, and does not suffice while nodes load the unpublished groups of their map files.
 
-**Tests.** `audit.TestGapOfARemovedGroupWithoutLogsEnds`.
+**Tests.** `audit.TestGapOfARemovedGroupWithoutLogsEnds`, and `TestWithdrawnGroupLeavesNoGap`, which is expected to fail.

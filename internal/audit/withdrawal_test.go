@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 )
 
@@ -29,4 +30,17 @@ func TestGapOfARemovedGroupWithoutLogsEnds(t *testing.T) {
 			checkReport(t, c.settleAudit(), statuses{ClaimOneSlotPerNode: StatusViolated})
 		})
 	}
+}
+
+func TestWithdrawnGroupLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "before its nodes start", func(t *testing.T, c *collector) {
+		c.storeWrite()
+		checkReport(t, c.runSteps(stepDuration), proved)
+		next := *c.options.Map
+		next.Groups = append(slices.Clone(next.Groups), placement.Group{Site: 1, State: placement.GroupRemoved})
+		c.options.Map = &next
+		status := c.settleAudit().GetClaim(ClaimOneSlotPerNode).Status
+		knownbugtest.ExpectSymptom(t, "withdrawn-group-stops-audit", status == StatusGap, "claim %s has status %s", ClaimOneSlotPerNode, status)
+	})
 }
