@@ -39,7 +39,7 @@ func (s *scenario) probeInput() {
 	s.addProbe(topicInput, "CLI put above 64 KiB", 1, s.runCommand(make([]byte, maxValueSize+1), "put", path).exitCode)
 	s.addProbe(topicInput, "HTTP put above 64 KiB is invalid", true, strings.HasSuffix(putValue(path, maxValueSize+1), " invalid"))
 	s.addProbe(topicInput, "HTTP put to a path of 513 B", "400 invalid", putValue(strings.Repeat("p", 513), 1))
-	s.addProbe(topicInput, "CLI get after the invalid puts", 2, s.runCommand(nil, "get", path).exitCode)
+	s.addProbe(topicInput, "CLI get after the invalid puts", 9, s.runCommand(nil, "get", path).exitCode)
 	s.addProbe(topicInput, "HTTP put of 1 B", "200", putValue(path, 1))
 }
 
@@ -94,7 +94,7 @@ func (s *scenario) deleteExpiringSecret() {
 func (s *scenario) probeExpiry() {
 	s.probeDeletionState("the secret is destroyed after its retention time", true)
 	result := s.runCommand(nil, "undelete", expiringPath)
-	s.addProbe(topicExpiry, "CLI undelete after the retention time", 2, result.exitCode)
+	s.addProbe(topicExpiry, "CLI undelete after the retention time", 9, result.exitCode)
 }
 
 // probeLocalSegments requires that each node keeps at most its open segment and the one before.
