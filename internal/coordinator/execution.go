@@ -165,10 +165,11 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	}
 }
 
-// selectTracker returns nil for a call that may wait for other nodes.
+// selectTracker returns nil for a call that may wait for other nodes, and for an item check. That needs
+// no sync, so its reply time would hide a slow disk.
 func (e *execution) selectTracker(call register.Call) *replytime.Tracker {
 	switch call := call.(type) {
-	case *register.SubmitRequest:
+	case *register.SubmitRequest, *register.ItemCheckRequest:
 		return nil
 	case *register.ReadRequest:
 		if call.DependsOnOtherNodes() {

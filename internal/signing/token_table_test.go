@@ -18,7 +18,7 @@ func TestOnlyAClientWithAllRightsMayRefreshAReservedPath(t *testing.T) {
 }
 
 // A gateway may not write the token table either, but runs its ballots and renews its spares.
-func TestClientWithoutWriteAccessMayRefreshAReservedPath(t *testing.T) {
+func TestClientWithAllRightsMayRefreshAReservedPath(t *testing.T) {
 	const path = access.ReservedPrefix + "/tokens"
 	require.True(t, Rights{new(newClientPeer(t, "read+write+delete:*"))}.MayRefresh(path))
 }

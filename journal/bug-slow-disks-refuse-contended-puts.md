@@ -1,0 +1,11 @@
+# Slow disks made contended puts fail
+
+**Found by** a model tester, as a regression of 41631ba; it was never released. With one site down and 2 or 3 slow disks in another, about 2% of contended puts were refused.
+
+**Cause.** The replies to item checks counted as vote times. They need no sync, so slow members looked fast and kept their items.
+
+**Fix.** Item checks are not tracked. **Cost:** none known.
+
+**Test.** `TestItemChecksAreNotCountedAsVoteTimes`.
+
+**Open, without a test.** In the tester's build with this fix, about a fifth of the paths still took seconds, and under CPU load 10 of their 46 puts were indeterminate. The probable cause is the wait of up to 1 s for a strict quorum, which the fix for K28 added: queued commands then exceed `minSubmitTimeout`, and delegates compete. That wait prevents a stale read, so it stays.
