@@ -17,3 +17,5 @@ A holder also chose the receiver of a return by reachability alone, so such a ho
 **Cost.** The refusing home still receives each attempt. A home that catches up for more than 10 s uses a spare of the stripes that return meanwhile, whatever `repair_delay` is.
 
 **Open.** A home that neither answers the copy nor counts as unreachable uses up the step's timeout, and then no refusal is recorded. The stripe stays handed off: `repair.TestReachableHomeThatNeverAnswersBlocksAReturn` is expected to fail.
+
+The part for handoff returns does not work on real processes; see [worker-discards-return-spares](bug-worker-discards-return-spares.md).
