@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -13,20 +12,24 @@ import (
 
 func TestLossesWithinOneMarginCountAsSimultaneous(t *testing.T) {
 	t.Parallel()
-	runWithCollector(t, "a remote death before a double loss", func(t *testing.T, c *collector) {
-		c.runSteps(stepDuration)
-		c.killNode(c.getNode(2, 1))
-		c.runSteps(stepDuration)
-		c.destroyDisk(c.getNode(1, 1))
-		c.killNode(c.getNode(1, 2))
-		c.runSteps(stepDuration)
-		for _, dead := range []party{c.getNode(2, 1), c.getNode(1, 1), c.getNode(1, 2)} {
-			c.startReplacement(dead)
-		}
-		claim := c.settleAudit().GetClaim(ClaimSecrecy)
-		knownbugtest.ExpectSymptom(t, "k24-losses-within-one-margin", claim.Status == StatusGap, "secrecy is %s", claim.Status)
-		require.Contains(t, strings.Join(claim.Findings, " "), "could have no witness")
-	})
+	for name, isReplaced := range map[string]bool{"unreplaced nodes": false, "replaced nodes": true} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			c.runSteps(stepDuration)
+			c.killNode(c.getNode(2, 1))
+			c.runSteps(stepDuration)
+			c.destroyDisk(c.getNode(1, 1))
+			c.killNode(c.getNode(1, 2))
+			if isReplaced {
+				c.runSteps(stepDuration)
+				for _, dead := range []party{c.getNode(2, 1), c.getNode(1, 1), c.getNode(1, 2)} {
+					c.startReplacement(dead)
+				}
+			}
+			claim := c.settleAudit().GetClaim(ClaimSecrecy)
+			knownbugtest.ExpectSymptom(t, "k24-losses-within-one-margin", claim.Status == StatusGap, "secrecy is %s", claim.Status)
+			require.Contains(t, claim.Findings[0], "could have no witness", claim.Findings)
+		})
+	}
 }
 
 // No surviving log shows this leak, so no verdict better than a gap is sound after a double loss.
