@@ -8,6 +8,6 @@
 
 **Rejected.** Permitting every operator read would hide a share of a customer's secret.
 
-**Cost.** One scan of the state at the upgrade. A false finding that is already saved stays, and needs `--since`.
+**Cost.** One scan of the state at the upgrade. A false finding that is already saved stays, and needs `--since`. A [denied store also marks its key](bug-denied-operator-store-hides-leak.md).
 
 **Tests.** `TestOperatorMayReadOnlyKeysThatAnOperatorStored`, with a seeded leak.

@@ -17,7 +17,7 @@ func (a *auditor) checkGroupIsKnown(owner party) error {
 	if !owner.isNode() || a.options.Map.HasGroup(owner.Node.Group) {
 		return nil
 	}
-	return fmt.Errorf("%v has a certified log, but %w, which has %d groups; pass the latest map",
+	return fmt.Errorf("%v has a certified log, but %w, which has %d groups; pass the latest map, or publish an added group with rebalance",
 		owner, errUnknownGroup, len(a.options.Map.Groups))
 }
 

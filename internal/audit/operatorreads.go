@@ -17,6 +17,7 @@ const maxOperatorReadCount = 1024
 
 // operatorAccess decides whether operators read only below sys/. A log has no paths, but nodes store an
 // operator's item only below sys/, so such a receipt identifies a key. It is part of the saved state.
+// The receipt of a denied store also marks its key: see the known issues in README.md.
 type operatorAccess struct {
 	WrittenKeys map[placement.KeyID]bool
 	// Reads holds the last read of each key that is not in WrittenKeys.

@@ -6,18 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
-	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 )
 
 func TestOperatorMayReadOnlyKeysThatAnOperatorStored(t *testing.T) {
 	t.Parallel()
 	operator := party{Role: identity.RoleOperator, Name: "test"}
-	logRead := func(c *collector, stored payload) {
-		read := c.createItem(stored.WriteID, int(stored.Stripe), int(stored.Slot), operator)
-		read.sender, read.Purpose, read.Key = stored.receiver, msglog.PurposeRead, stored.Key
-		c.logSend(read)
-	}
 	for name, isFormat2 := range map[string]bool{"current state": false, "state of format 2": true} {
 		runWithCollector(t, name, func(t *testing.T, c *collector) {
 			c.openLog(operator)
@@ -36,18 +30,13 @@ func TestOperatorMayReadOnlyKeysThatAnOperatorStored(t *testing.T) {
 			c.runSteps(4 * stepDuration)
 			c.reopenState()
 			if isFormat2 {
-				var saved progress
-				database := c.continuous.database
-				_, err := loadProgress(database, &saved)
-				require.NoError(t, err)
-				saved.FormatVersion, saved.History.Operators = 2, operatorAccess{}
-				require.NoError(t, (&transaction{database: database, batch: database.NewBatch()}).commitChanges(&saved))
+				c.downgradeStateToFormat2()
 			}
-			logRead(c, stored)
+			c.logOperatorRead(operator, stored)
 			checkReport(t, c.runSteps(stepDuration), proved)
 
 			// An operator may refresh every key, which permits no read.
-			logRead(c, c.createItem(id, 1, 0, c.getNode(1, 0)))
+			c.logOperatorRead(operator, c.createItem(id, 1, 0, c.getNode(1, 0)))
 			report := c.runSteps(4 * stepDuration)
 			checkReport(t, report, statuses{ClaimSecrecy: StatusViolated})
 			require.Len(t, report.EvidenceFiles, 1)

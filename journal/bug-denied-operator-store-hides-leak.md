@@ -1,0 +1,11 @@
+# A denied store hides a later leak to an operator (open)
+
+**Found by** a model tester, by reading the [fix of operators' reads](bug-operator-read-violates-secrecy.md), which introduced it. A unit test confirms it: a share sent to an operator is a violation, but is proved once nodes have logged an operator's item of that key.
+
+**Reach.** It has not shown on real processes. The client refuses an operator's `put accounts/1`, and `audit --path` then lists no payload of that operator. It needs a program with an operator's key that omits this check, and then a node that leaks.
+
+**Cause.** A node logs an item before it authorizes the request, since it has seen the item either way. The record has neither the path nor the decision, and `visitMaterial` marks the key as readable by operators, permanently.
+
+**Rejected.** Not logging denied items would hide shares that a node has seen. Undoing the earlier fix would fail the audit after each permitted read below `sys/`. A fix needs a record of the authorization, and so a new log format; it was not attempted.
+
+**Test.** `audit.TestDeniedOperatorStoreHidesALaterLeak` is expected to fail.

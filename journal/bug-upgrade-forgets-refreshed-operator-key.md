@@ -1,0 +1,11 @@
+# The upgrade omits a refreshed key of an operator (open)
+
+**Found by** a model tester: script `upgrade-forgets-refreshed-operator-key`. On 669c360, an operator stored `sys/canary` and a refresh replaced the write. After the upgrade, the operator's read of it violated `secrecy`. 669c360 reports every such read.
+
+**Cause.** `importOperatorWrites` takes keys from the stored items in a state of format 2. After a refresh, that state has only deltas.
+
+**Rejected.** Accepting deltas would permit reads of every customer's key that an operator refreshed. No other fix was attempted.
+
+**Workaround.** Another `put` of the key by an operator revokes the finding.
+
+**Test.** `audit.TestUpgradeOmitsARefreshedOperatorKey` is expected to fail. It also checks the workaround.
