@@ -13,3 +13,5 @@
 **Open.** Without a saved state, the deletion of a segment that the signer could not see leaves the same files as its loss: `TestStatementWithoutEndsExcusesALaterDeletion`. Refusing statements without ends would leave a destroyed disk unexplained forever.
 
 **Tests.** `TestReplacementStatementExcusesNoLaterDeletion`.
+
+`TestReplacementStatementExcusesNoLaterDeletion` failed once in `.ci/run`. Its fixture writes 40 logs in turn, which took 15 s on a busy disk, so the first logs ended long before the last began. An inserted delay reproduces that gap. The test now runs under virtual time, with the same assertions.

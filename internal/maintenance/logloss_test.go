@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,9 +20,13 @@ import (
 
 func TestReplacementStatementExcusesNoLaterDeletion(t *testing.T) {
 	t.Parallel()
-	t.Run("without collectors", func(t *testing.T) { verifyDeletionIsViolation(t, nil) })
 	// Shipping fails before it dials, because the operator's configuration has no map file.
-	t.Run("after failed shipping", func(t *testing.T) { verifyDeletionIsViolation(t, []string{"127.0.0.1:0"}) })
+	for name, collectorAddresses := range map[string][]string{"without collectors": nil, "after failed shipping": {"127.0.0.1:0"}} {
+		t.Run(name, func(t *testing.T) {
+			// With virtual time, the nodes run simultaneously however slowly the disk syncs their logs.
+			synctest.Test(t, func(t *testing.T) { verifyDeletionIsViolation(t, collectorAddresses) })
+		})
+	}
 }
 
 func verifyDeletionIsViolation(t *testing.T, collectorAddresses []string) {
@@ -48,6 +54,7 @@ func verifyDeletionIsViolation(t *testing.T, collectorAddresses []string) {
 		writer.AppendMessage(0, &msglog.Message{})
 		require.NoError(t, writer.Close())
 	}
+	time.Sleep(time.Second)
 
 	replacement := Replacement{
 		Files: provision.Options{Directory: directory}, Node: placement.NodeID{Group: 2, Member: 7},
