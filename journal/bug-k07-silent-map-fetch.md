@@ -10,7 +10,7 @@
 
 **Cost.** One more small request to each node for the key commands.
 
-**Open.** `map show` still prints the map of the 1 s fetch, even if no node answered: `cli.TestMapShowPrintsItsMapFileIfNoNodeAnswers` is expected to fail.
+**`map show`** printed the result of the 1 s fetch even if no node answered. It now shares the survey of an empty map service (`mapsync.AdoptLatestMap`): it asks every node, and exits with 4 unless a group answers in half of the sites and no two members of a group have a later or another map. Cost: up to 10 s with a silent node, and no output with most sites down. Test: `cli.TestMapShowFailsIfNoNodeAnswers`.
 
 **Refuted.** `refresh` starts from that fetch too, but fails each scan whose node has another version: `refresh.TestPassWithAnOutdatedMapIsIncomplete`. `rebuild` does not succeed while a record names a group outside its map: `rebuild.TestRunWithAnOutdatedMapNoticesAStripeOfAnAddedGroup`. By reading, it could miss a secret that lies wholly in added groups, if no record of the old groups names an added one.
 

@@ -8,6 +8,6 @@
 
 **Cost.** A client that reaches no node dials them again every 2 s while it has requests, and a write can take up to 5 s longer to fail.
 
-**Open.** A map is confirmed at the addresses of the old one, apart from added groups. If those lead to fewer than 8 nodes or only one site, the client needs a newer file. Polling the addresses of the unconfirmed map would let a revoked operator's key direct the poll to 8 replaced machines, of which a new client knows nothing, so it was not done.
+**Moved nodes.** A map was confirmed only at the addresses of the old one, apart from added groups, so an old file with fewer than 8 present addresses was useless. After a failed poll, a process now polls the addresses of the offered map, unless two members of a group have answered without that map. It refuses each incarnation that it knows to be replaced. This had been rejected, because a revoked operator's key could direct the poll to 8 replaced machines. That now needs the keys of 8 nodes, 5 from one group, a lying node at an old address, and no two honest members of a group at theirs. Cost: a second poll of up to 2 s.
 
-**Tests.** `coordinator.TestReadFindsTheMapWithoutItsGroups` and `TestWriteFindsTheMapWithoutItsGroups`. `mapsync.TestOldMapWithTheAddressesOfOneSiteIsUpdated` is expected to fail.
+**Tests.** `coordinator.TestReadFindsTheMapWithoutItsGroups` and `TestWriteFindsTheMapWithoutItsGroups`. `mapsync.TestOldMapWithOnePresentAddressIsUpdated`, `TestNewAddressesConfirmNoMapThatAGroupDenies` and `TestReplacedMachinesAtNewAddressesConfirmNoMap`.

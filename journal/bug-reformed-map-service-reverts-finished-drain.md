@@ -8,7 +8,9 @@
 
 **Rejected.** A majority of the nodes would block the new addresses that the loss of two of four sites needs. Failing a publication that no node received would be wrong for `set-address`: the version is stored, and the moved node brings it in its map file.
 
-**Limit.** Maps carry no hash chain. If the service is lost, and every node with the latest version is unreachable while half of the sites answer, two maps can still get one version. That is open: `mapsync.TestTwoMapsWithOneVersionStayUndetected` is expected to fail. It shows that nodes do not notice the fork; that a session creates it is from reading.
+**Two maps with one version** stayed undetected. Exchanges, status replies and catch-up now carry a fingerprint, the first 8 bytes of the signature. `status` and `map show` report a fork that two members of a group show. While its map has moves, a node refuses a donor with the other map. `CheckSuccessor` also compares the source of each unfinished move, so the other lineage cannot repeat a move from its former source. Tests: `mapsync.TestTwoMapsWithOneVersionAreDetected`, `status.TestForkedMapOfTwoMembersIsAProblem`, `catchup.TestDonorWithAForkedMapIsRefusedDuringAMove` and `placement.TestSuccessorRepeatsNoMoveOfAnotherLineage`.
+
+**Open.** The fork itself cannot be prevented while a change may proceed with two of four sites lost. In one execution those sites are destroyed at version 0; in the other they are cut off with version 1. The operator receives the same answers in both. A hash chain was rejected: it would strand the hidden sites over one address. `mapsync.TestSurveyOfHalfOfTheSitesMissesALaterMap` is expected to fail. Nodes that refuse a later map of the other lineage stay behind; no command merges lineages that differ in a move.
 
 **Cost.** The first change after the service was formed needs half of the sites, and waits up to 10 s for silent nodes.
 

@@ -63,9 +63,10 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 	if err != nil {
 		return nil, err
 	}
+	installed := s.Map.Get()
 	reply := &CompareReply{Generations: s.Replica.GetEchoedGenerations(), Leases: s.Replica.GetLeases(), DonorStatus: DonorStatus{
 		Life: s.Life, IsReady: s.Replica.IsReady(), IsComplete: s.Replica.IsComplete(), HasVolatileGenerations: isVolatile,
-		MapVersion: s.Map.Get().Version, InheritedVersion: s.Replica.GetInheritedVersion(),
+		MapVersion: installed.Version, MapFingerprint: installed.GetFingerprint(), InheritedVersion: s.Replica.GetInheritedVersion(),
 	}}
 	if requester.Group == s.Self.Group {
 		view, recovered := s.GetView(), s.recoveredView.Load()
@@ -148,7 +149,8 @@ func (s *Service) pullRecords(ctx context.Context, donor placement.NodeID, range
 func (s *Service) runPull(ctx context.Context, donor placement.NodeID, ranges []placement.RangeIndex,
 	request *CompareRequest, isEligible func(DonorStatus) bool,
 ) (DonorStatus, error) {
-	mapVersion, scope := s.Map.Get().Version, request.Scope
+	clusterMap := s.Map.Get()
+	mapVersion, scope := clusterMap.Version, request.Scope
 	request.Life, request.Generations = s.Life, s.Replica.GetGenerations()
 	if scope == replica.ScopeAll {
 		if err := binary.Read(s.Random, binary.BigEndian, &request.Salt); err != nil {
@@ -173,7 +175,9 @@ func (s *Service) runPull(ctx context.Context, donor placement.NodeID, ranges []
 		}
 		return DonorStatus{}, err
 	}
-	if reply.MapVersion != mapVersion && scope == replica.ScopeAll {
+	// A donor with another map of this version may not know the moves, and still vote for their ranges.
+	isForked := len(clusterMap.Moves) > 0 && clusterMap.IsForkedFrom(reply.MapVersion, reply.MapFingerprint)
+	if (reply.MapVersion != mapVersion || isForked) && scope == replica.ScopeAll {
 		// The donor must stop voting under an earlier map, and this node must not start to.
 		s.ExchangeMap(ctx, donor)
 		return DonorStatus{}, errOtherMap

@@ -120,3 +120,15 @@ func TestGenerationsDifferWithAnEqualHint(t *testing.T) {
 		t.Errorf("generations are %d (%v) and %d (%v), expected distinct ones", first, firstError, second, secondError)
 	}
 }
+
+func TestDonorWithAForkedMapIsRefusedDuringAMove(t *testing.T) {
+	clusterMap := newFourSiteMap(t).CreateSuccessor()
+	clusterMap.StartMove(0, slices.Index(clusterMap.Ranges[0][:], 0), 0)
+	clusterMap.Signature = &placement.Signature{Value: []byte("signature")} // The donors report fingerprint 0.
+	service := newEmptyService(t, clusterMap, placement.NodeID{}, 1, func(placement.NodeID) uint64 { return 1 })
+	exchangeCount := 0
+	service.ExchangeMap = func(context.Context, placement.NodeID) { exchangeCount++ }
+	require.NoError(t, service.HandleRecover())
+	require.Error(t, service.AttemptGroupRecovery(t.Context()))
+	require.Positive(t, exchangeCount)
+}

@@ -67,6 +67,8 @@ type DonorStatus struct {
 	// MapVersion is the version of a cluster map that the donor had installed, durably,
 	// before it compared. InheritedVersion is its [replica.Replica.GetInheritedVersion].
 	MapVersion, InheritedVersion uint64
+	// MapFingerprint distinguishes the maps of MapVersion.
+	MapFingerprint uint64
 	// HasRecoveredGroup is true if the donor has merged the other primary groups
 	// since it shared an epoch with the requester's life.
 	HasRecoveredGroup bool
@@ -107,6 +109,7 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	c.Bool(&m.HasVolatileGenerations)
 	c.Bool(&m.HasRecoveredGroup)
 	codec.Uint(c, &m.MapVersion)
+	codec.Uint(c, &m.MapFingerprint)
 	codec.Uint(c, &m.InheritedVersion)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	m.Leases.Code(c)

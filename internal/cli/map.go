@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"sharevault/client"
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/inventory"
@@ -24,13 +26,14 @@ func newMapShowCommand() *cobra.Command {
 	var flags clientFlags
 	var isJSON bool
 	command := &cobra.Command{
-		Use:     "show",
-		Short:   "Print the latest cluster map that the nodes have",
-		Long:    "Print the latest cluster map that the nodes have. It needs no map service. The output of --json is a map file.",
+		Use:   "show",
+		Short: "Print the latest cluster map that the nodes have",
+		Long: "Print the latest cluster map that the nodes have. It needs no map service. The output of --json is a map file.\n" +
+			"Exit code 4 means that fewer than half of the sites answered, or that their maps disagree.",
 		Example: "  sharevault map show\n  sharevault map show --json > latest.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			clusterMap, err := fetchMap(&flags)
+			clusterMap, err := fetchMap(command.Context(), &flags)
 			if err != nil {
 				return err
 			}
@@ -43,17 +46,20 @@ func newMapShowCommand() *cobra.Command {
 }
 
 // fetchMap returns the latest map that the nodes have.
-func fetchMap(flags *clientFlags) (*placement.Map, error) {
+func fetchMap(ctx context.Context, flags *clientFlags) (*placement.Map, error) {
 	settings, err := config.LoadClient(flags.getOperatorConfigFile())
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, pool, err := coordinator.OpenPool(settings)
+	exchanger, err := coordinator.OpenExchanger(settings)
 	if err != nil {
 		return nil, err
 	}
-	pool.Close()
-	return clusterMap.Get(), nil
+	defer exchanger.Pool.Close()
+	if err := exchanger.AdoptLatestMap(ctx); err != nil {
+		return nil, fmt.Errorf("%w: the latest cluster map is unknown: %w", client.ErrUnavailable, err)
+	}
+	return exchanger.Map.Get(), nil
 }
 
 func formatMap(clusterMap *placement.Map) string {

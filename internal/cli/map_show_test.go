@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/client"
 	"sharevault/internal/addresstest"
 	"sharevault/internal/config"
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/provision"
 )
 
-func TestMapShowPrintsItsMapFileIfNoNodeAnswers(t *testing.T) {
+func TestMapShowFailsIfNoNodeAnswers(t *testing.T) {
 	directory := createClusterDirectory(t)
 	file := filepath.Join(directory, provision.MapFile)
 	clusterMap, err := config.LoadMap(file)
@@ -26,6 +26,6 @@ func TestMapShowPrintsItsMapFileIfNoNodeAnswers(t *testing.T) {
 	command := newMapShowCommand()
 	command.SetArgs([]string{"--dir", directory})
 	command.SetOut(&output)
-	err = command.ExecuteContext(t.Context())
-	knownbugtest.ExpectSymptom(t, "k07-silent-map-fetch", err == nil && strings.Contains(output.String(), "version 0,"), "the error is %v", err)
+	require.ErrorIs(t, command.ExecuteContext(t.Context()), client.ErrUnavailable)
+	require.NotContains(t, output.String(), "version 0,")
 }

@@ -29,6 +29,7 @@ func startMapServers(t *testing.T, holders []placement.NodeID) *mapServers {
 	require.NoError(t, err)
 	s := &mapServers{t: t, authority: authority}
 	var document atomic.Pointer[[]byte]
+	var fingerprint atomic.Uint64
 	groups := make([]placement.Group, placement.StripeCount)
 	for index := range groups {
 		groups[index].Site = index
@@ -39,7 +40,7 @@ func startMapServers(t *testing.T, holders []placement.NodeID) *mapServers {
 			server, err := transport.Listen("127.0.0.1:0", credentials, func(request *transport.Request) {
 				reply := new(Offer)
 				if slices.Contains(holders, node) {
-					reply = &Offer{Version: 1, Document: *document.Load()}
+					reply = &Offer{Version: 1, Document: *document.Load(), Fingerprint: fingerprint.Load()}
 				}
 				request.Reply(codec.Encode(reply))
 			}, transport.ServerOptions{})
@@ -53,6 +54,7 @@ func startMapServers(t *testing.T, holders []placement.NodeID) *mapServers {
 	s.next = s.initial.CreateSuccessor()
 	SignMap(issueCredentials(t, authority, identity.RoleOperator), s.next)
 	document.Store(new(EncodeMap(s.next)))
+	fingerprint.Store(s.next.GetFingerprint())
 	return s
 }
 
@@ -117,9 +119,10 @@ func TestNodePullsRevocationsBeforeItTrustsASigner(t *testing.T) {
 		answering, informed []placement.NodeID
 		isInstalled         bool
 	}{
-		"valid signer":                  {listNodes(4, 4), nil, true},
-		"one node knows the revocation": {listNodes(4, 4), listNodes(1), false},
-		"7 nodes answer":                {listNodes(4, 3), nil, false},
+		"valid signer":                  {listNodes(5, 3), nil, true},
+		"one node knows the revocation": {listNodes(5, 3), listNodes(1), false},
+		"no group has 5 answers":        {listNodes(4, 4, 4), nil, false},
+		"7 nodes answer":                {listNodes(5, 2), nil, false},
 		"one site answers":              {listNodes(10), nil, false},
 	} {
 		var isKnown atomic.Bool

@@ -38,6 +38,8 @@ type Offer struct {
 	Version uint64
 	// Document is the sender's map if the receiver is known to have an earlier one.
 	Document []byte
+	// Fingerprint is that of the sender's map.
+	Fingerprint uint64
 }
 
 // GetType implements [protocol.Request].
@@ -47,6 +49,7 @@ func (*Offer) GetType() protocol.Type { return protocol.TypeExchangeMap }
 func (m *Offer) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Version)
 	c.Bytes(&m.Document)
+	codec.Uint(c, &m.Fingerprint)
 }
 
 // Exchanger keeps the map of one process current. It is safe for concurrent use.
@@ -127,10 +130,11 @@ func (e *Exchanger) HandleOffer(offer *Offer) (*Offer, error) {
 
 func (e *Exchanger) createOffer(peerVersion uint64) *Offer {
 	current := e.Map.Get()
-	if current.Version <= peerVersion {
-		return &Offer{Version: current.Version}
+	offer := &Offer{Version: current.Version, Fingerprint: current.GetFingerprint()}
+	if current.Version > peerVersion {
+		offer.Document = EncodeMap(current)
 	}
-	return &Offer{Version: current.Version, Document: EncodeMap(current)}
+	return offer
 }
 
 // SendOffer sends the map to node if peerVersion is earlier, and installs a later one from
@@ -149,6 +153,9 @@ func (e *Exchanger) SendOffer(ctx context.Context, node placement.NodeID, peerVe
 	}
 	if len(reply.Document) > 0 && reply.Version > e.Map.Get().Version {
 		err = e.admitDocument(reply.Document)
+	}
+	if current := e.Map.Get(); err == nil && current.IsForkedFrom(reply.Version, reply.Fingerprint) {
+		err = newForkError(node, current.Version)
 	}
 	return reply.Version, err
 }

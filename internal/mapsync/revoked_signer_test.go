@@ -4,16 +4,19 @@ import (
 	"crypto/x509"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/identity"
-	"sharevault/internal/knownbugtest"
 )
 
-// 8 nodes that lack a revocation have installed a map of the revoked key.
-func TestUninformedNodesSpreadTheMapOfARevokedOperator(t *testing.T) {
-	holders := listNodes(4, 4)
-	informed := startMapServers(t, holders).openExchanger(identity.RoleNode)
+// After a confirmed revocation, each group has at most 3 uninformed members and one liar.
+func TestUninformedNodesConfirmNoMapOfARevokedOperator(t *testing.T) {
+	holders := listNodes(4, 4, 4)
+	servers := startMapServers(t, holders)
+	informed, client := servers.openExchanger(identity.RoleNode), servers.openExchanger(identity.RoleClient)
 	informed.IsRevoked = func(identity.Peer, *x509.Certificate) bool { return true }
-	err := informed.ExchangeMap(t.Context(), holders[0])
-	version := informed.Map.Get().Version
-	knownbugtest.ExpectSymptom(t, "k34-map-of-a-revoked-operator", version == 1, "map version %d, error %v", version, err)
+	for _, exchanger := range []*Exchanger{informed, client} {
+		require.ErrorIs(t, exchanger.ExchangeMap(t.Context(), holders[0]), errUnconfirmed)
+		require.Zero(t, exchanger.Map.Get().Version)
+	}
 }

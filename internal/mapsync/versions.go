@@ -13,9 +13,13 @@ import (
 
 // FetchVersion returns the version of the map of node, and transfers no map.
 func (e *Exchanger) FetchVersion(ctx context.Context, node placement.NodeID) (uint64, error) {
-	var reply Offer
-	err := rpc.CallNode(ctx, e.Pool, node, transport.PriorityClient, &Offer{Version: math.MaxUint64}, &reply)
+	reply, err := e.describeMap(ctx, node)
 	return reply.Version, err
+}
+
+func (e *Exchanger) describeMap(ctx context.Context, node placement.NodeID) (reply Offer, err error) {
+	err = rpc.CallNode(ctx, e.Pool, node, transport.PriorityClient, &Offer{Version: math.MaxUint64}, &reply)
+	return reply, err
 }
 
 // AdoptLaterMap follows a request to all nodes of used. getVersion returns the version that a node

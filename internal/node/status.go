@@ -26,7 +26,8 @@ func (n *node) getStatus() *status.Node {
 			AwaitingReplacementCount: uint64(repairs.UnplacedCount), UnverifiedStripeCount: uint64(repairs.UnverifiedCount + repairs.UnconfirmedCount),
 		},
 	}
-	report.MapVersion = n.clusterMap.Get().Version
+	installed := n.clusterMap.Get()
+	report.MapVersion, report.MapFingerprint = installed.Version, installed.GetFingerprint()
 	report.LogBacklogBytes = uint64(n.shippedLog.GetBacklogBytes())
 	logError := n.messageLog.CheckHealth()
 	report.IsDiskFull = disk.IsDiskFull || diskio.IsSpaceError(logError)

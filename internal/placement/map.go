@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -79,6 +80,19 @@ type Signature struct {
 	// Certificate is in DER form.
 	Certificate []byte `json:"certificate"`
 	Value       []byte `json:"value"`
+}
+
+// GetFingerprint distinguishes the signed maps of one version. It is 0 without a signature.
+func (m *Map) GetFingerprint() uint64 {
+	if m.Signature == nil || len(m.Signature.Value) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(m.Signature.Value)
+}
+
+// IsForkedFrom reports whether version and fingerprint name another map with the version of m.
+func (m *Map) IsForkedFrom(version, fingerprint uint64) bool {
+	return version == m.Version && fingerprint != m.GetFingerprint()
 }
 
 // SaltSize is the length of [Map.Salt] in bytes.

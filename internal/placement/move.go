@@ -157,8 +157,11 @@ func (m *Map) CheckSuccessor(next *Map) error {
 	}
 	for index := range RangeIndex(min(len(m.Ranges), len(next.Ranges))) {
 		for stripe, group := range m.Ranges[index] {
-			joinVersion := next.GetJoinVersion(index, stripe)
-			if joinVersion <= m.Version && (joinVersion != m.GetJoinVersion(index, stripe) || next.Ranges[index][stripe] != group) {
+			holder, joinVersion := next.Ranges[index][stripe], next.GetJoinVersion(index, stripe)
+			if move, isMoving := next.FindMove(index); isMoving && int(move.Stripe) == stripe && joinVersion > m.Version {
+				holder, joinVersion = move.From, move.FromJoinVersion
+			}
+			if joinVersion <= m.Version && (joinVersion != m.GetJoinVersion(index, stripe) || holder != group) {
 				return fmt.Errorf("cluster map version %d does not derive from version %d: they differ in stripe %d of key range %d", next.Version, m.Version, stripe, index)
 			}
 		}

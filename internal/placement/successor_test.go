@@ -20,3 +20,14 @@ func TestSuccessorRevertsNoRemovalOrMove(t *testing.T) {
 	require.NoError(t, moved.CheckSuccessor(returned))
 	require.NoError(t, initial.CheckSuccessor(returned))
 }
+
+func TestSuccessorRepeatsNoMoveOfAnotherLineage(t *testing.T) {
+	initial, err := NewMap(make([]byte, SaltSize), make([]Site, 5), []Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}})
+	require.NoError(t, err)
+	moved, forked := initial.CreateSuccessor(), initial.CreateSuccessor().CreateSuccessor()
+	for _, clusterMap := range []*Map{moved, forked} {
+		clusterMap.StartMove(0, 1, initial.ListHandoffGroups(KeyID{})[0])
+	}
+	require.ErrorContains(t, moved.CheckSuccessor(forked), "stripe 1 of key range 0")
+	require.NoError(t, initial.CheckSuccessor(forked))
+}

@@ -96,7 +96,8 @@ func (s *Session) loadLatestMap(ctx context.Context) error {
 	s.coordinator.FetchLatestMap(ctx)
 	if s.serviceVersion == 0 {
 		// A service that was formed anew has no say, so ask every node.
-		if err := s.adoptMapOfNodes(ctx); err != nil {
+		// A successor of an earlier map would revert the changes since. The next version ends a fork.
+		if err := s.maps.AdoptLatestMap(ctx); err != nil && !errors.Is(err, mapsync.ErrForkedMap) {
 			return fmt.Errorf("the map service is empty, and the latest cluster map of the nodes is unknown: %w", err)
 		}
 	} else if stored, err := config.DecodeMap(document); err != nil || stored.Version > s.maps.Map.Get().Version {

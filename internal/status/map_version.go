@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 
+	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
 
@@ -17,5 +18,18 @@ func (g *Group) checkMapVersion(version uint64) {
 	}
 	if laterCount >= register.WitnessCount && g.Problem == "" {
 		g.Problem = fmt.Sprintf("%d nodes have a cluster map after version %d, which could not be verified; this report may lack groups", laterCount, version)
+	}
+}
+
+// checkMapFork sets g.Problem if the members have another map with the version of clusterMap.
+func (g *Group) checkMapFork(clusterMap *placement.Map) {
+	forkedCount := 0
+	for _, node := range g.Nodes {
+		if node != nil && clusterMap.IsForkedFrom(node.MapVersion, node.MapFingerprint) {
+			forkedCount++
+		}
+	}
+	if forkedCount >= register.WitnessCount && g.Problem == "" {
+		g.Problem = fmt.Sprintf("%d nodes have another cluster map with version %d; repeat the last change of the map", forkedCount, clusterMap.Version)
 	}
 }

@@ -103,6 +103,8 @@ type Node struct {
 	IsCaughtUp  bool                  `json:"is_caught_up"`
 	// MapVersion is the version of the node's cluster map.
 	MapVersion uint64 `json:"-"`
+	// MapFingerprint distinguishes the maps of that version.
+	MapFingerprint uint64 `json:"-"`
 	// RecoveryGap is what blocks the node's recovery of its group.
 	RecoveryGap catchup.EvidenceGap `json:"recovery_gap,omitzero"`
 	// Epoch, Members and KeyFingerprint are zero between epochs.

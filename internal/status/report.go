@@ -81,6 +81,7 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 		group.Region = clusterMap.Sites[group.SiteIndex].Region
 		report.ReachableNodeCount += group.evaluateNodes()
 		group.checkMapVersion(clusterMap.Version)
+		group.checkMapFork(clusterMap)
 		report.UnwritableNodeCount += group.UnwritableNodeCount
 		report.addCounters(&group.Counters)
 		report.IsServing, report.IsHealthy = report.IsServing && group.IsServing, report.IsHealthy && group.Problem == ""

@@ -23,6 +23,7 @@ func (r version2Reply) Code(c *codec.Codec) {
 	r.node.RecoveryGap.Code(c)
 	codec.Uint(c, &r.node.WorkerCount)
 	codec.Uint(c, &r.node.MapVersion)
+	codec.Uint(c, &r.node.MapFingerprint)
 	codec.List(c, &r.node.FalseEvidence, (*FalseEvidence).Code)
 	codec.Uint(c, &r.node.LostStripeCount)
 	codec.Uint(c, &r.node.MaxLostGroupCount)

@@ -18,6 +18,14 @@ func (p *Pool) RaiseIncarnation(node placement.NodeID, incarnation placement.Inc
 	p.monitor.requestChecks()
 }
 
+// GetIncarnation returns the highest incarnation of node that p knows, or 0.
+func (p *Pool) GetIncarnation(node placement.NodeID) placement.Incarnation {
+	if peer := p.findPeer(node); peer != nil {
+		return placement.Incarnation(peer.highestIncarnation.Load())
+	}
+	return 0
+}
+
 // ListConnectedNodes returns the reachable nodes that have a connection for
 // PriorityClient. Unlike [Pool.GetPeerState], it does not keep redials active.
 func (p *Pool) ListConnectedNodes() (nodes []placement.NodeID) {

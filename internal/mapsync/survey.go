@@ -1,0 +1,115 @@
+package mapsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sharevault/internal/placement"
+)
+
+const (
+	// surveyTimeout bounds the wait for the map versions of the nodes.
+	surveyTimeout = 10 * time.Second
+	// maxPendingSurveyCount bounds the nodes that a survey calls at once.
+	maxPendingSurveyCount = 1024
+	// witnessCount members of a group include an honest one.
+	witnessCount = 2
+)
+
+// ErrForkedMap reports two maps with one version, which an emptied map service can order.
+var ErrForkedMap = errors.New("the cluster has two maps with one version")
+
+func newForkError(node placement.NodeID, version uint64) error {
+	return fmt.Errorf("%w: node %v has another version %d; repeat the last change of the map", ErrForkedMap, node, version)
+}
+
+// SurveyNodes returns the map version and fingerprint of each of nodes that answers.
+func (e *Exchanger) SurveyNodes(ctx context.Context, nodes []placement.NodeID) map[placement.NodeID]Offer {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	replies := map[placement.NodeID]Offer{}
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(maxPendingSurveyCount)
+	for _, node := range nodes {
+		calls.Go(func() error {
+			reply, err := e.describeMap(ctx, node)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies[node] = reply
+			}
+			return err
+		})
+	}
+	_ = calls.Wait() // replies omits the nodes that failed.
+	return replies
+}
+
+// CheckAnsweringSites returns an error unless replies has memberCount members of a group in at least
+// half of the sites of clusterMap.
+func CheckAnsweringSites(clusterMap *placement.Map, replies map[placement.NodeID]Offer, memberCount int) error {
+	var usedSites, answeringSites placement.SiteSet
+	answerCounts := make([]int, len(clusterMap.Groups))
+	for node := range clusterMap.AllNodes() {
+		usedSites = usedSites.Add(clusterMap.GetSite(node.Group))
+		if _, hasAnswered := replies[node]; hasAnswered {
+			answerCounts[node.Group]++
+		}
+		if answerCounts[node.Group] >= memberCount {
+			answeringSites = answeringSites.Add(clusterMap.GetSite(node.Group))
+		}
+	}
+	siteCount, expectedCount := bits.OnesCount64(uint64(answeringSites)), (bits.OnesCount64(uint64(usedSites))+1)/2
+	if siteCount < expectedCount {
+		return fmt.Errorf("this machine reaches a group in %d sites, expected at least %d", siteCount, expectedCount)
+	}
+	return nil
+}
+
+// AdoptLatestMap asks every node and installs the latest of their maps, or fails if that is unknown.
+// It returns [ErrForkedMap] only if no other error applies.
+func (e *Exchanger) AdoptLatestMap(ctx context.Context) error {
+	for {
+		used := e.Map.Get()
+		nodes := slices.Collect(used.AllNodes())
+		replies := e.SurveyNodes(ctx, nodes)
+		if latest, _ := e.AdoptLaterMap(ctx, used, func(node placement.NodeID) uint64 { return replies[node].Version }); latest != used {
+			continue
+		}
+		if node, isFound := findWitness(used, replies, func(reply Offer) bool { return reply.Version > used.Version }); isFound {
+			return fmt.Errorf("node %v has cluster map version %d, which too few nodes have confirmed", node, replies[node].Version)
+		}
+		memberCount := placement.MinActiveMemberCount
+		if 2*len(replies) >= len(nodes) {
+			memberCount = witnessCount // The groups may need new addresses to become active.
+		}
+		if err := CheckAnsweringSites(used, replies, memberCount); err != nil {
+			return err
+		}
+		if node, isFound := findWitness(used, replies, func(reply Offer) bool { return used.IsForkedFrom(reply.Version, reply.Fingerprint) }); isFound {
+			return newForkError(node, used.Version)
+		}
+		return nil
+	}
+}
+
+// findWitness returns one of witnessCount members of a group whose replies satisfy isMatch.
+func findWitness(clusterMap *placement.Map, replies map[placement.NodeID]Offer, isMatch func(Offer) bool) (placement.NodeID, bool) {
+	matchCounts := make([]int, len(clusterMap.Groups))
+	for node := range clusterMap.AllNodes() {
+		if reply, hasAnswered := replies[node]; hasAnswered && isMatch(reply) {
+			if matchCounts[node.Group]++; matchCounts[node.Group] == witnessCount {
+				return node, true
+			}
+		}
+	}
+	return placement.NodeID{}, false
+}
