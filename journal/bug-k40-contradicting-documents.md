@@ -9,4 +9,4 @@
 **Open.** Where the promise is the sentence that fails, it stays, and the failure is a known issue:
 
 - A liar can cause [a stale read](bug-k28-liar-in-a-partition.md), [use a revoked key](bug-k29-invalid-key-through-a-liar.md), or stall its group. No test shows the last.
-- `init` accepts an inventory whose regions force 3 stripes into one. `provision.TestInitAcceptsRegionsThatForceThreeStripesIntoOne` is expected to fail.
+- `init` accepted an inventory whose regions force 3 stripes into one. That is [fixed](bug-three-stripes-in-one-region.md).

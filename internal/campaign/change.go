@@ -88,7 +88,7 @@ func (r *runner) runChanges(ctx, loadContext context.Context) error {
 			group, err = operator.AddGroup(ctx, change.Site)
 			added, command = append(added, group), func(ctx context.Context) error { return operator.Rebalance(ctx, rebalance.Change{}) }
 		case Drain, Lose:
-			removal := rebalance.Change{Drained: rebalance.Selection{Groups: added}}
+			removal := rebalance.Change{Drained: rebalance.Selection{Groups: added}, IsForced: true}
 			if change.Kind == Lose {
 				removal = rebalance.Change{Lost: removal.Drained, IsForced: true}
 			}

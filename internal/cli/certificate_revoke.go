@@ -17,7 +17,7 @@ func newCertificateRevokeCommand() *cobra.Command {
 	var publicKeys []string
 	command := &cobra.Command{
 		Use:   "revoke (FILE... | --public-key HEX)",
-		Short: "Permanently revoke client, operator and monitor certificates",
+		Short: "Permanently revoke certificates other than those of nodes",
 		Long: "Revoke the key of each certificate FILE, with all its renewals. It needs an operator\n" +
 			"certificate, not the authority's key. Each node that confirms refuses the key at once and\n" +
 			"closes its connections within 1 s. The other nodes learn it from their peers.\n" +
@@ -57,7 +57,7 @@ func parseRevocationSubjects(files, publicKeys []string) (subjects []revocation.
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
 		if !revocation.IsRevocable(peer.Role) {
-			return nil, fmt.Errorf("%s names %v, expected a client, operator or monitor; replace a node to end its identity", file, peer)
+			return nil, fmt.Errorf("%s names %v, expected another role; replace a node to end its identity", file, peer)
 		}
 		subjects = append(subjects, revocation.GetPublicKey(certificate))
 	}

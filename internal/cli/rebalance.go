@@ -81,7 +81,7 @@ func newRebalanceCommand() *cobra.Command {
 	drained.addFlags(command, "drain", "empty and then remove %s")
 	kept.addFlags(command, "keep", "stop draining %s")
 	lost.addFlags(command, "lost", "remove %s, whose data is gone")
-	command.Flags().BoolVar(&options.IsForced, "force", false, "remove a lost group even if it is serving")
+	command.Flags().BoolVar(&options.IsForced, "force", false, "remove a lost group even if it is serving, or drain although one region then holds 3 stripes")
 	command.Flags().BoolVar(&options.MeasuresRoundTrips, "measure", false,
 		"let the nodes measure the round trips between the sites, and place key ranges by them")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"bytes"
+	"crypto/x509"
 	"fmt"
 	"net/http"
 	"os"
@@ -80,4 +81,18 @@ func TestOnlyAValidOperatorStoresStatements(t *testing.T) {
 	require.NoDirExists(t, f.collectors[0].directory+"/"+statementDirectoryName)
 	code, _ := f.sendRequest(operator, http.MethodPut, logship.StatementPath, "statement")
 	require.Equal(t, http.StatusOK, code)
+}
+
+func TestRevokedCollectorIsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, isRevoked := range []bool{false, true} {
+		network := logship.Network{
+			Addresses: []string{f.collectors[0].address}, Credentials: f.issueCredentials(testOperator),
+			IsRevoked: func(peer identity.Peer, _ *x509.Certificate) bool {
+				return isRevoked && revocation.IsRevocable(peer.Role)
+			},
+		}
+		status := network.FetchStatuses(t.Context())[0]
+		require.Equal(t, isRevoked, strings.Contains(status.Error, "is revoked"), "error is %q", status.Error)
+	}
 }

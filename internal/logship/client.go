@@ -3,6 +3,8 @@ package logship
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,6 +35,8 @@ type Network struct {
 	Credentials *identity.Credentials
 	// SourceAddress and PartitionFile have the meaning that they have in [config.Client].
 	SourceAddress, PartitionFile string
+	// IsRevoked, if set, selects the collectors whose replies are refused, and to which no new connection is used.
+	IsRevoked func(identity.Peer, *x509.Certificate) bool
 }
 
 // NewNetwork returns the network of a client.
@@ -49,10 +53,19 @@ type client struct {
 	transport *http.Transport
 	// partitions is nil outside local clusters.
 	partitions *partition.Filter
+	// checkRevocation fails for a connection to a revoked collector.
+	checkRevocation func(*tls.ConnectionState) error
+}
+
+func (n Network) checkRevocation(state *tls.ConnectionState) error {
+	if n.IsRevoked != nil && n.IsRevoked(identity.Peer{Role: identity.RoleCollector}, state.PeerCertificates[0]) {
+		return errors.New("the certificate of the collector is revoked")
+	}
+	return nil
 }
 
 func (n Network) newClient(address string) *client {
-	c := &client{address: address}
+	c := &client{address: address, checkRevocation: n.checkRevocation}
 	dialer := tcp.Dialer{ConnectTimeout: dialTimeout, SourceAddress: n.SourceAddress}
 	if n.PartitionFile != "" {
 		source, _ := netip.ParseAddr(n.SourceAddress) // It is valid or empty.
@@ -62,7 +75,12 @@ func (n Network) newClient(address string) *client {
 		// The transport detaches a dial from the deadline of its request.
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		return dialer.DialTLS(ctx, address, n.Credentials.GetSnapshot().NewDialConfig(address, identity.RoleCollector))
+		settings := n.Credentials.GetSnapshot().NewDialConfig(address, identity.RoleCollector)
+		verifyRole := settings.VerifyConnection
+		settings.VerifyConnection = func(state tls.ConnectionState) error {
+			return errors.Join(verifyRole(state), n.checkRevocation(&state))
+		}
+		return dialer.DialTLS(ctx, address, settings)
 	}}
 	return c
 }
@@ -87,6 +105,10 @@ func (c *client) callCollector(ctx context.Context, method, path string, body []
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return err
+	}
+	if err := c.checkRevocation(response.TLS); err != nil {
+		defer c.closeConnections()
+		return errors.Join(err, response.Body.Close())
 	}
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
 	switch err = errors.Join(err, response.Body.Close()); {

@@ -111,6 +111,9 @@ func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Co
 	if err != nil {
 		return err
 	}
+	if !collector.GetMap().Groups[r.Node.Group].AcceptsCertificateName(current.Name) {
+		return fmt.Errorf("another copy of the cluster directory has added group %d, and %s here belongs to other machines; use that copy", r.Node.Group, name)
+	}
 	recordFile, isFenced := r.getRecordFile(name), false
 	switch saved, err := loadRecord(recordFile); {
 	case errors.Is(err, fs.ErrNotExist):

@@ -49,15 +49,18 @@ type verifiedConn struct {
 	cancel context.CancelFunc
 }
 
-// newVerifiedConn also closes conn when ctx ends.
-func newVerifiedConn(
-	ctx context.Context, credentials *identity.Credentials, conn *tls.Conn, usage x509.ExtKeyUsage,
-) *verifiedConn {
+// isRevoked reports whether the key of the map server at the other end of conn is revoked.
+func (l *streamLayer) isRevoked(conn *tls.Conn) bool {
+	return l.denylist.IsCertificateRevoked(identity.Peer{Role: identity.RoleMapServer}, conn.ConnectionState().PeerCertificates[0])
+}
+
+// newVerifiedConn also closes conn with l.
+func (l *streamLayer) newVerifiedConn(conn *tls.Conn, usage x509.ExtKeyUsage) *verifiedConn {
 	certificate := conn.ConnectionState().PeerCertificates[0]
-	ctx, cancel := context.WithDeadline(ctx, certificate.NotAfter)
+	ctx, cancel := context.WithDeadline(l.ctx, certificate.NotAfter)
 	go func() {
 		for timing.SleepFor(ctx, certificateCheckInterval) == nil {
-			if verifyCertificate(credentials, certificate, usage) != nil {
+			if verifyCertificate(l.credentials, certificate, usage) != nil || l.isRevoked(conn) {
 				cancel()
 			}
 		}

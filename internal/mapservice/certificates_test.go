@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/revocation"
 )
 
 // shortLifetime leaves time for a handshake and a request on a slow machine.
@@ -84,7 +85,7 @@ func TestRaftConnectionEndsWithEitherCertificate(t *testing.T) {
 	s := startTestService(t)
 	expiring, expiresAt := s.issueExpiringCredentials(identity.RoleMapServer)
 	inbound := s.dialMember(expiring, s.servers[0].self, raftProtocol)
-	layer := newStreamLayer(s.issueCredentials(identity.RoleMapServer), Member{})
+	layer := newStreamLayer(s.issueCredentials(identity.RoleMapServer), nil, Member{})
 	defer layer.Close()
 	outbound, err := layer.Dial(s.startSingleServer(expiring).getRaftAddress(), raftTimeout)
 	require.NoError(t, err)
@@ -115,4 +116,20 @@ func TestOpenConnectionsEndWithTheirAuthority(t *testing.T) {
 	installAuthority(successor)
 	require.Equal(t, http.StatusForbidden, sendText(t, apiConn, statusRequest))
 	requireClosure(t, raftConn)
+}
+
+func TestRevokedMapServerTakesNoPartInRaft(t *testing.T) {
+	s := startTestService(t)
+	revoked, server := s.issueCredentials(identity.RoleMapServer), s.servers[0]
+	member := s.startSingleServer(revoked)
+	inbound := s.dialMember(revoked, server.self, raftProtocol)
+	outbound, err := server.layer.Dial(member.getRaftAddress(), raftTimeout)
+	require.NoError(t, err)
+	subject := revocation.GetPublicKey(revoked.GetSnapshot().Certificate)
+	require.NoError(t, server.denylist.AddOrders(revocation.SignOrder(s.issueCredentials(identity.RoleOperator).GetSnapshot(), subject)))
+	_, err = server.layer.Dial(member.getRaftAddress(), raftTimeout)
+	require.ErrorContains(t, err, "is revoked")
+	requireClosure(t, inbound)
+	requireClosure(t, outbound)
+	requireClosure(t, s.dialMember(revoked, server.self, raftProtocol))
 }

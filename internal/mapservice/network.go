@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/revocation"
 	"sharevault/internal/tcp"
 )
 
@@ -52,14 +55,15 @@ func dialServer(ctx context.Context, credentials *identity.Credentials, member M
 // streamLayer implements [raft.StreamLayer] with connections that the HTTP server accepts.
 type streamLayer struct {
 	credentials *identity.Credentials
+	denylist    *revocation.Denylist
 	self        Member
 	accepted    chan net.Conn
 	ctx         context.Context
 	cancel      context.CancelFunc
 }
 
-func newStreamLayer(credentials *identity.Credentials, self Member) *streamLayer {
-	layer := &streamLayer{credentials: credentials, self: self, accepted: make(chan net.Conn)}
+func newStreamLayer(credentials *identity.Credentials, denylist *revocation.Denylist, self Member) *streamLayer {
+	layer := &streamLayer{credentials: credentials, denylist: denylist, self: self, accepted: make(chan net.Conn)}
 	layer.ctx, layer.cancel = context.WithCancel(context.Background())
 	return layer
 }
@@ -69,10 +73,10 @@ func newStreamLayer(credentials *identity.Credentials, self Member) *streamLayer
 func (l *streamLayer) serveConnection(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 	state := conn.ConnectionState()
 	peer, err := identity.ParsePeer(state.PeerCertificates[0])
-	if err != nil || peer.Role != identity.RoleMapServer || state.ServerName != l.self.ID {
+	if err != nil || peer.Role != identity.RoleMapServer || state.ServerName != l.self.ID || l.isRevoked(conn) {
 		return
 	}
-	verified := newVerifiedConn(l.ctx, l.credentials, conn, x509.ExtKeyUsageClientAuth)
+	verified := l.newVerifiedConn(conn, x509.ExtKeyUsageClientAuth)
 	select {
 	case l.accepted <- verified:
 		<-verified.ctx.Done()
@@ -105,7 +109,10 @@ func (l *streamLayer) Dial(address raft.ServerAddress, timeout time.Duration) (n
 		return nil, err
 	}
 	tlsConn, _ := conn.(*tls.Conn)
-	return newVerifiedConn(l.ctx, l.credentials, tlsConn, x509.ExtKeyUsageServerAuth), nil
+	if l.isRevoked(tlsConn) {
+		return nil, errors.Join(fmt.Errorf("the certificate of the map server at %s is revoked", address), conn.Close())
+	}
+	return l.newVerifiedConn(tlsConn, x509.ExtKeyUsageServerAuth), nil
 }
 
 type memberAddress string

@@ -98,7 +98,7 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.layer = newStreamLayer(options.Credentials, s.self)
+	s.layer = newStreamLayer(options.Credentials, s.denylist, s.self)
 	s.transport = &trackedTransport{NetworkTransport: raft.NewNetworkTransportWithLogger(s.layer, 2, raftTimeout, raftLogger)}
 	config := newRaftConfig(s.self, cmp.Or(options.electionTimeout, defaultElectionTimeout), raftLogger)
 	if s.consensus, err = raft.NewRaft(config, s.machine, entries, s.database, snapshots, s.transport); err != nil {

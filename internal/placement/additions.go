@@ -22,5 +22,6 @@ func (m *Map) AppendAdditions(local *Map) error {
 			return fmt.Errorf("the file adds group %d, but the cluster has another group with that index", index)
 		}
 	}
+	m.FormatVersion = m.getFormatVersion()
 	return nil
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 )
@@ -51,4 +52,14 @@ func getRegionLimit(m *Map) int {
 			return limit
 		}
 	}
+}
+
+// CheckRegions returns an error if the regions of the active groups force more than
+// maxPrimariesPerRegion stripes of a key into one region.
+func (m *Map) CheckRegions() error {
+	if limit := getRegionLimit(m); limit > maxPrimariesPerRegion {
+		return fmt.Errorf("one region would hold %d of the %d stripes of each secret, expected at most %d; each region needs groups in 2 sites outside it",
+			limit, StripeCount, maxPrimariesPerRegion)
+	}
+	return nil
 }

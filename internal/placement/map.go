@@ -7,10 +7,12 @@ import (
 	"iter"
 )
 
-// Versions of the serialized [Map]. Version 2 adds [Map.Distance] and [Map.ProposedRoundTrips].
+// Versions of the serialized [Map]. Version 2 adds [Map.Distance] and [Map.ProposedRoundTrips], and
+// version 3 [Group.CertificateName].
 const (
-	MapFormatVersion      = 1
-	distanceFormatVersion = 2
+	MapFormatVersion             = 1
+	distanceFormatVersion        = 2
+	certificateNameFormatVersion = 3
 )
 
 // RangeCount is the number of key ranges.
@@ -40,6 +42,14 @@ type Group struct {
 	// Addresses holds the host:port of each member.
 	Addresses [GroupSize]string `json:"addresses"`
 	State     GroupState        `json:"state,omitempty"`
+	// CertificateName is the name in the certificates of an added group. It distinguishes the groups to
+	// which two copies of a cluster directory gave one index. It is empty in older groups.
+	CertificateName string `json:"certificate_name,omitempty"`
+}
+
+// AcceptsCertificateName reports whether a node certificate with name can belong to g.
+func (g *Group) AcceptsCertificateName(name string) bool {
+	return g.CertificateName == "" || g.CertificateName == name
 }
 
 // Map is the cluster map. It is immutable after [NewMap] or [Map.Validate].

@@ -148,7 +148,7 @@ func (m *Map) CheckSuccessor(next *Map) error {
 		return fmt.Errorf("cluster map version %d has the salt of another cluster", next.Version)
 	}
 	for index, group := range m.Groups {
-		if index >= len(next.Groups) || next.Groups[index].Site != group.Site {
+		if index >= len(next.Groups) || next.Groups[index].Site != group.Site || !group.AcceptsCertificateName(next.Groups[index].CertificateName) {
 			return fmt.Errorf("cluster map version %d lacks group %d of site %d", next.Version, index, group.Site)
 		}
 		if group.State == GroupRemoved && next.Groups[index].State != GroupRemoved {

@@ -13,11 +13,11 @@ import (
 
 func TestInitAddsDefaultCollectorsToAnEarlierCluster(t *testing.T) {
 	options := createExample(t)
-	// An earlier release wrote neither the key nor the files of a collector.
+	// An earlier release wrote neither the key nor the files of a collector, and no names.
 	for file, content := range readFiles(t, options.Directory) {
 		path := filepath.Join(options.Directory, file)
 		content = regexp.MustCompile(`(?m)^collector_addresses.*$`).ReplaceAllString(content, "")
-		if matched, _ := filepath.Match("collector-*", filepath.Base(file)); matched {
+		if matched, _ := filepath.Match("collector-*", filepath.Base(file)); matched || file == serverNamesFile {
 			require.NoError(t, os.Remove(path))
 		} else {
 			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))

@@ -43,7 +43,7 @@ func (g *generator) saveCredentials(name string, credentials *identity.Credentia
 func (g *generator) createKeys(process Process) error {
 	switch process.Kind {
 	case KindNode:
-		credentials, err := g.issueCredentials(identity.Peer{Role: identity.RoleNode, Node: process.node, Incarnation: 1})
+		credentials, err := g.issueCredentials(identity.Peer{Role: identity.RoleNode, Name: process.certificateName, Node: process.node, Incarnation: 1})
 		if err != nil {
 			return err
 		}

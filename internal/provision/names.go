@@ -18,10 +18,11 @@ import (
 )
 
 const (
-	// serverNamesFile, in a cluster directory, binds the name of each gateway and monitor to its host.
+	// serverNamesFile, in a cluster directory, binds the name of each server other than a node to its host.
 	// It is in [KeyDirectory], so that each backup of the keys shows which of them are retired.
-	serverNamesFile          = KeyDirectory + "/server-names.json"
-	serverNamesFormatVersion = 1
+	serverNamesFile = KeyDirectory + "/server-names.json"
+	// Format version 1 lacks the map servers and collectors.
+	serverNamesFormatVersion = 2
 )
 
 // serverNames is the content of [serverNamesFile]. A name that has files but no entry is retired.
@@ -42,13 +43,13 @@ func (p Process) canHaveName(name string) bool {
 	return strings.HasPrefix(name+"-", formatServerName(p.Kind, p.siteIndex, 0)+"-")
 }
 
-// assignNames gives each gateway and monitor in processes the name that it has on its host, or
+// assignNames gives each of processes, except the nodes, the name that it has on its host, or
 // else an unused one. No host therefore receives the key of another, which may be revoked.
 // It returns the assignment for [generator.saveNames], and the names that are no longer assigned.
 func (g *generator) assignNames(processes []Process) (assigned map[string]inventory.Address, retiredNames []string, err error) {
 	var unnamed []*Process
 	for index, process := range processes {
-		if process.Kind == KindGateway || process.Kind == KindMonitor {
+		if process.Kind != KindNode {
 			unnamed = append(unnamed, &processes[index])
 		}
 	}
@@ -101,16 +102,41 @@ func (g *generator) loadNames(servers []*Process) (map[string]inventory.Address,
 	file := g.getPath(serverNamesFile)
 	content, err := os.ReadFile(file)
 	if errors.Is(err, fs.ErrNotExist) {
-		return g.inferNames(servers), nil
+		return g.addInfrastructureNames(g.inferNames(servers), servers), nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	var saved serverNames
-	if err := json.Unmarshal(content, &saved); err != nil || saved.FormatVersion != serverNamesFormatVersion {
-		return nil, fmt.Errorf("%s is not a list of names of format version %d", file, serverNamesFormatVersion)
+	if err := json.Unmarshal(content, &saved); err != nil || saved.FormatVersion < 1 || saved.FormatVersion > serverNamesFormatVersion {
+		return nil, fmt.Errorf("%s is not a list of names of format version 1 to %d", file, serverNamesFormatVersion)
+	}
+	if saved.FormatVersion == 1 {
+		return g.addInfrastructureNames(saved.Addresses, servers), nil
 	}
 	return saved.Addresses, nil
+}
+
+// addInfrastructureNames returns addresses and the map servers and collectors, which an earlier release
+// named after their sites. Each is on the host whose bundle has it, or else on its host in servers.
+func (g *generator) addInfrastructureNames(addresses map[string]inventory.Address, servers []*Process) map[string]inventory.Address {
+	extended := map[string]inventory.Address{}
+	maps.Copy(extended, addresses)
+	isInfrastructure := func(kind Kind) bool { return kind == KindMapServer || kind == KindCollector }
+	bundles, _ := os.ReadDir(g.getPath(BundleDirectory)) // A backup of the keys has none.
+	for _, bundle := range bundles {
+		for _, unit := range readUnitList(GetBundleDirectory(g.Directory, bundle.Name())) {
+			if process := parseUnitName(unit); isInfrastructure(process.Kind) && extended[process.Name] == "" && g.hasKeyFiles(process.Name) {
+				extended[process.Name] = inventory.Address(net.JoinHostPort(bundle.Name(), "0"))
+			}
+		}
+	}
+	for _, server := range servers {
+		if isInfrastructure(server.Kind) && extended[server.Name] == "" && g.hasKeyFiles(server.Name) {
+			extended[server.Name] = server.Address
+		}
+	}
+	return extended
 }
 
 // inferNames returns the names on the hosts of servers, for a directory without [serverNamesFile].

@@ -2,6 +2,8 @@ package provision
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,10 +31,12 @@ type Process struct {
 	Name    string            `json:"name"`
 	Kind    Kind              `json:"kind"`
 	Address inventory.Address `json:"address"`
-	// node is set for KindNode, and siteIndex and httpsNames for KindGateway and KindMonitor.
-	node       placement.NodeID
-	siteIndex  int
-	httpsNames []string
+	// node and certificateName are set for KindNode, siteIndex for the other kinds, and httpsNames
+	// for KindGateway and KindMonitor.
+	node            placement.NodeID
+	certificateName string
+	siteIndex       int
+	httpsNames      []string
 }
 
 // GetNodeName returns node-SITE-GROUP-MEMBER, where GROUP counts within the site. It
@@ -131,6 +135,9 @@ func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (vio
 		}
 		added := placement.Group{Site: siteIndex, Addresses: listAddresses(group)}
 		if groupIndex >= len(knownGroups) {
+			if planned.Published != nil {
+				added.CertificateName = computeCertificateName(site.Name, added.Addresses)
+			}
 			planned.Groups = append(planned.Groups, added)
 			continue
 		}
@@ -143,6 +150,12 @@ func planGroups(planned *placement.Map, siteIndex int, site inventory.Site) (vio
 		}
 	}
 	return violations
+}
+
+// computeCertificateName is deterministic, so copies of a cluster directory agree on the same machines.
+func computeCertificateName(siteName string, addresses [placement.GroupSize]string) string {
+	digest := sha256.Sum256(fmt.Append(nil, siteName, addresses))
+	return hex.EncodeToString(digest[:8])
 }
 
 func listAddresses(group inventory.Group) (addresses [placement.GroupSize]string) {
@@ -216,7 +229,10 @@ func findSite(clusterMap *placement.Map, name string) int {
 }
 
 func newNodeProcess(clusterMap *placement.Map, node placement.NodeID) Process {
-	return Process{Name: GetNodeName(clusterMap, node), Kind: KindNode, Address: inventory.Address(clusterMap.GetAddress(node)), node: node}
+	return Process{
+		Name: GetNodeName(clusterMap, node), Kind: KindNode, Address: inventory.Address(clusterMap.GetAddress(node)),
+		node: node, certificateName: clusterMap.Groups[node.Group].CertificateName,
+	}
 }
 
 // FindAddress returns the address that hosts gives to node of clusterMap.
@@ -241,8 +257,8 @@ func FindAddress(hosts *inventory.Inventory, clusterMap *placement.Map, node pla
 	return "", fmt.Errorf("the inventory has no group %d in site %q, which holds node %v", groupIndex, name, node)
 }
 
-// listProcesses returns the processes of hosts, whose map is clusterMap. Gateways and
-// monitors have the names of a new cluster; see [generator.assignNames].
+// listProcesses returns the processes of hosts, whose map is clusterMap. All but the
+// nodes have the names of a new cluster; see [generator.assignNames].
 func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (processes []Process) {
 	collectors := hosts.ListCollectors()
 	for inventoryIndex, site := range hosts.Sites {
@@ -259,11 +275,10 @@ func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (proce
 			})
 		}
 		if site.MapServer != "" {
-			processes = append(processes, Process{Name: fmt.Sprintf("%s-%d", KindMapServer, siteIndex), Kind: KindMapServer, Address: site.MapServer})
+			processes = append(processes, Process{Name: formatServerName(KindMapServer, siteIndex, 0), Kind: KindMapServer, Address: site.MapServer, siteIndex: siteIndex})
 		}
 		if address := collectors[inventoryIndex]; address != "" {
-			name := fmt.Sprintf("%s-%d", KindCollector, siteIndex)
-			processes = append(processes, Process{Name: name, Kind: KindCollector, Address: address})
+			processes = append(processes, Process{Name: formatServerName(KindCollector, siteIndex, 0), Kind: KindCollector, Address: address, siteIndex: siteIndex})
 		}
 		if site.Monitor != "" {
 			processes = append(processes, Process{

@@ -49,7 +49,7 @@ type Result struct {
 	// AddedGroups are the groups of an existing cluster that had no files.
 	AddedGroups    []placement.GroupID `json:"added_groups"`
 	AddedProcesses []string            `json:"added_processes"`
-	// RetiredNames are the gateways and monitors that have left the inventory or their hosts.
+	// RetiredNames are the servers other than nodes that have left the inventory or their hosts.
 	RetiredNames []string `json:"retired_names,omitempty"`
 	// ChangedHosts are the hosts whose bundles were created or changed.
 	ChangedHosts []string  `json:"changed_hosts"`
@@ -142,6 +142,11 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if current == nil && g.Local == nil {
+		if err := planned.CheckRegions(); err != nil {
+			return nil, err
+		}
+	}
 	result := &Result{IsNewCluster: current == nil, Processes: listProcesses(g.Inventory, planned)}
 	if err := g.checkAddedNodes(current, result.Processes); err != nil {
 		return nil, err
@@ -210,6 +215,8 @@ func (g *generator) checkAddedNodes(current *placement.Map, processes []Process)
 		_, peer, err := LoadNodeCertificate(g.Directory, process.Name)
 		if err == nil && peer.Node != process.node {
 			err = fmt.Errorf("%s names node %v, expected %v; restore the latest %s, or remove the certificate if no machine has it", file, peer.Node, process.node, MapFile)
+		} else if err == nil && peer.Name != process.certificateName {
+			err = fmt.Errorf("%s was issued for a group with other addresses; restore the latest %s, or remove the certificate", file, MapFile)
 		}
 		violations = errors.Join(violations, err)
 	}

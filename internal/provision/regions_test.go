@@ -7,24 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/config"
-	"sharevault/internal/knownbugtest"
 )
 
-func TestInitAcceptsRegionsThatForceThreeStripesIntoOne(t *testing.T) {
+func TestRegionsThatForceThreeStripesIntoOneAreRefusedInANewCluster(t *testing.T) {
 	options := createExample(t)
-	options.Directory = t.TempDir()
+	file := filepath.Join(options.Directory, MapFile)
+	existing, err := config.LoadMap(file)
+	require.NoError(t, err)
 	for index := range options.Inventory.Sites[1:] {
-		options.Inventory.Sites[index].Region = "large"
+		options.Inventory.Sites[index].Region, existing.Sites[index].Region = "large", "large"
 	}
-	_, err := WriteFiles(options)
+	require.NoError(t, config.SaveMap(file, existing))
+	_, err = WriteFiles(options)
 	require.NoError(t, err)
-	clusterMap, err := config.LoadMap(filepath.Join(options.Directory, MapFile))
-	require.NoError(t, err)
-	stripeCount := 0
-	for _, group := range clusterMap.Ranges[0] {
-		if clusterMap.Sites[clusterMap.GetSite(group)].Region == "large" {
-			stripeCount++
-		}
-	}
-	knownbugtest.ExpectSymptom(t, "k40-contradicting-documents", stripeCount == 3, "one region has %d stripes of key range 0", stripeCount)
+
+	options.Directory = t.TempDir()
+	_, err = WriteFiles(options)
+	require.ErrorContains(t, err, "one region would hold 3")
+	require.NoFileExists(t, filepath.Join(options.Directory, MapFile))
 }

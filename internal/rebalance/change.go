@@ -44,12 +44,13 @@ type Change struct {
 	Drained, Kept Selection
 	// Lost groups are removed at once, and their stripes are rebuilt in other groups.
 	Lost Selection
-	// IsForced permits the loss of a group that is serving.
+	// IsForced permits the loss of a group that is serving, and a drain that leaves too few regions.
 	IsForced bool
 }
 
 // applyTo changes next, and refuses a result in which key ranges could not move.
 func (c Change) applyTo(next *placement.Map) error {
+	hadEnoughRegions := next.CheckRegions() == nil
 	for _, part := range []struct {
 		selection Selection
 		state     placement.GroupState
@@ -81,7 +82,14 @@ func (c Change) applyTo(next *placement.Map) error {
 			return fmt.Errorf("key range %d would have lost the groups %v, and so its write quorum; replace the hardware of all but one, and run `sharevault rebuild`", index, lost)
 		}
 	}
-	return next.Validate()
+	if err := next.Validate(); err != nil {
+		return err
+	}
+	// A loss cannot be refused, and its stripes are safer in any region than in none.
+	if err := next.CheckRegions(); err != nil && hadEnoughRegions && !c.IsForced && len(c.Lost.Groups)+len(c.Lost.Sites) == 0 {
+		return fmt.Errorf("after the drain, %w; add a site first", err)
+	}
+	return nil
 }
 
 // checkLostGroups refuses next if it removes a group that is serving. A removal is permanent,

@@ -5,7 +5,7 @@
 // incarnation of the same node. Only the authority can sign one, so evidence is
 // accepted from any peer, and no peer can revoke a node that was not replaced.
 //
-// The key of a client, operator or monitor is revoked by an operator's signed
+// The key of any other peer is revoked by an operator's signed
 // [Order], which servers keep in a [Denylist].
 package revocation
 

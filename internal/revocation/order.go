@@ -49,10 +49,10 @@ func GetPublicKey(certificate *x509.Certificate) (key PublicKey) {
 	return key
 }
 
-// IsRevocable reports whether an [Order] affects certificates of role. A server's
-// identity ends by replacement or with its authority.
+// IsRevocable reports whether an [Order] affects certificates of role. A node's
+// identity ends by replacement.
 func IsRevocable(role identity.Role) bool {
-	return role == identity.RoleClient || role == identity.RoleOperator || role == identity.RoleMonitor
+	return role != identity.RoleNode
 }
 
 // Order is an operator's signed, permanent revocation of one key.
