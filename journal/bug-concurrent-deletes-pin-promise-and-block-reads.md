@@ -1,4 +1,4 @@
-# Concurrent failed deletes pin a promise (open)
+# Concurrent failed deletes pinned a promise
 
 **Found** by a model tester. With two sites paused, 10 or more new clients deleted one path at once. All failed, and the secret was unreadable until a site came back.
 
@@ -11,4 +11,6 @@
 - A longer list only moves the threshold.
 - A full record could refuse a prepare unless its proposer has just had replies from a write quorum. With two sites down nobody could then overflow it, and otherwise one more round trip resolves it. `Merge` can still overflow the list, and copies promises to nodes that get no withdrawal.
 
-**Test**, expected to fail: `register.TestWithdrawnPromisesBlockReadFromTwoSites`, with 8 promises as its control.
+**Fix.** None of those: [reads ignore promises](commit-before-acknowledgement.md), pinned ones included.
+
+**Test.** `register.TestPinnedPromiseLeavesASecretReadable`.

@@ -70,13 +70,13 @@ hidden byte i, j, donated, swapped;
 #define MAY_CLAIM(b) true
 #define KEEPS_VOTE(b) false
 #define MAY_VOTE(m, b) (m == LIAR || FLOOR(m) <= b)
-#define HAS_LOW_FLOOR(m, b) (m == LIAR || FLOOR(m) <= b)
+#define HAS_LOW_FLOOR(m, b) (m == LIAR || latest[m] <= b)
 #define HAS_PROMISE(m, b) (m != LIAR && has_promised[m])
 #else
 #define MAY_CLAIM(b) ((b) == latest[LIAR] || (b) > latest[LIAR] && IS_FORGED(b))
 #define KEEPS_VOTE(b) (latest[LIAR] == b)
 #define MAY_VOTE(m, b) (FLOOR(m) <= b)
-#define HAS_LOW_FLOOR(m, b) (FLOOR(m) <= b)
+#define HAS_LOW_FLOOR(m, b) (latest[m] <= b)
 #define HAS_PROMISE(m, b) has_promised[m]
 #endif
 
@@ -139,7 +139,7 @@ inline restart_member(claim) {
 #ifdef BELIEVE_ONE_COMMIT
 #define IS_KNOWN_CHOSEN(b) (COUNT(REPORTS_COMMIT, b) > 0)
 #else
-#define IS_KNOWN_CHOSEN(b) (b == 0 || COUNT(REPORTS_COMMIT, b) >= WITNESS_COUNT || COUNT(REPORTS_VOTE, b) >= ACCEPT_QUORUM)
+#define IS_KNOWN_CHOSEN(b) (b == 0 || COUNT(REPORTS_COMMIT, b) >= WITNESS_COUNT || COUNT(REPORTS_VOTE, b) >= WRITE_QUORUM)
 #endif
 #define IS_RETURNABLE(b) (IS_KNOWN_CHOSEN(b) && COUNT(HAS_LOW_FLOOR, b) >= READ_QUORUM)
 

@@ -8,8 +8,9 @@
  * Assertions:
  *   1. A chosen proposal is an ancestor of every proposal with a higher ballot.
  *   2. Only a chosen proposal is committed.
- *   3. WITH_READER: a read returns a chosen proposal, at or above every proposal
- *      that was chosen before the read began.
+ *   3. WITH_READER: a read returns a chosen proposal. No higher one with
+ *      another value was acknowledged before the read began, or could have been returned by a read.
+ *      Promises, retracted accepts and accepts that keep the value leave a read quorum an answer.
  *   4. WITH_RETRIES: a command applies at most once; a command reported as
  *      refused never applies; an item classified as obsolete is never current again.
  *
@@ -25,8 +26,13 @@
  * seeded-bug: WITHDRAW_AFTER_ACCEPT a proposer withdraws after it sent its accept
  * seeded-bug: DROP_OVERFLOWING_PROMISE -DBALLOT_COUNT=3 -DMAX_PROMISE_COUNT=1 overflow is not pinned
  * seeded-bug: READ_UNCHOSEN -DWITH_READER a read returns an accepted proposal without write-back
- * seeded-bug: SMALL_ACCEPT_QUORUM -DWITH_READER one vote makes a proposal chosen for a reader
- * seeded-bug: READ_IGNORES_PROMISES -DWITH_READER a read quorum is compared by accepted ballot
+ * seeded-bug: RETURN_ACCEPT_QUORUM -DWITH_READER a read returns a proposal that 2 groups have accepted
+ * seeded-bug: READ_IGNORES_ACCEPTS -DWITH_READER a read quorum is compared by committed ballot
+ * seeded-bug: READ_AWAITS_PROMISES -DWITH_READER a promise blocks a read quorum
+ * seeded-bug: RETRACT_COUNTED_VOTE -DWITH_READER a vote that a reader has counted is retracted
+ * seeded-bug: RETRACT_EARLIER_ACCEPT -DWITH_READER a retraction also hides the accept that it replaced
+ * seeded-bug: COMMIT_AFTER_RETRACTION -DWITH_READER a proposer commits a ballot that it has retracted
+ * seeded-bug: OMIT_ADOPTED_VALUE -DWITH_READER a ballot without a user's command counts as keeping the value
  * seeded-bug: SMALL_READ_QUORUM -DWITH_READER one floor proves freshness
  * seeded-bug: WRITE_BACK_IGNORES_PROMISE -DWITH_READER a write-back bypasses the acceptor's floor
  * seeded-bug: RESOLUTION_BEFORE_READ -DWITH_READER a read trusts an accept sent before it began
@@ -58,10 +64,10 @@
 #else
 #define READ_QUORUM 2
 #endif
-#ifdef SMALL_ACCEPT_QUORUM
-#define READER_VOTE_COUNT 1
-#else
+#ifdef RETURN_ACCEPT_QUORUM
 #define READER_VOTE_COUNT ACCEPT_QUORUM
+#else
+#define READER_VOTE_COUNT WRITE_QUORUM
 #endif
 
 /* Ballots are 1 to BALLOT_COUNT, at most 3. Ballot 0 is the chosen initial state. */
@@ -83,8 +89,9 @@ typedef Acceptor {
 	unsigned counted : 4;      /* ballots whose proposer has this acceptor's promise */
 	unsigned votes : 4;        /* ballots that it ever accepted */
 	bit has_low_floor;         /* the reader saw a floor at or below its candidate */
-	bit has_low_latest;        /* the reader saw a latest ballot at or below its candidate */
-	bit has_read_vote          /* the reader has this acceptor's vote for its candidate */
+	bit is_retractable;        /* Retraction.retractable is latest */
+	bit is_retracted;          /* it is retractable, and Retraction.retracted is latest */
+	unsigned taken : 4         /* ballots for which any reader has counted its vote */
 }
 Acceptor acceptors[ACCEPTOR_COUNT];
 
@@ -92,14 +99,19 @@ Acceptor acceptors[ACCEPTOR_COUNT];
 #define HAS_PROMISED(a, ballot) CONTAINS(acceptors[a].counted, ballot)
 #define HAS_VOTED(a, ballot) CONTAINS(acceptors[a].votes, ballot)
 #define IS_CHOSEN(ballot) (ballot == 0 || COUNT_ACCEPTORS(HAS_VOTED, ballot) >= ACCEPT_QUORUM)
-#define IS_ACKNOWLEDGED(ballot) (COUNT_ACCEPTORS(HAS_VOTED, ballot) >= WRITE_QUORUM)
+#define HAS_WRITE_QUORUM(ballot) (COUNT_ACCEPTORS(HAS_VOTED, ballot) >= WRITE_QUORUM)
 
 #define PREPARING 0
 #define ACCEPTING 1
 #define WITHDRAWN 2
+#define COMMITTING 3
+#define RETRACTED 4
+#define HAS_SENT_ACCEPT(b) (phase[b] != PREPARING && phase[b] != WITHDRAWN)
 byte phase[BALLOT_COUNT + 1];
 byte previous[BALLOT_COUNT + 1];   /* reportedProposals.adopted */
 byte ancestors[BALLOT_COUNT + 1];  /* the ballots whose commands a proposal includes */
+
+byte value[BALLOT_COUNT + 1];      /* the last of them with a command that changes the value */
 
 hidden byte i, j;
 hidden Acceptor swapped;
@@ -107,7 +119,8 @@ hidden Acceptor swapped;
 /* Symmetry reduction: acceptors are interchangeable, so they are kept sorted. */
 #define SORT_KEY(a) (acceptors[a].committed | acceptors[a].latest << 2 | acceptors[a].pinned << 4 | \
 	acceptors[a].promises << 6 | acceptors[a].counted << 10 | acceptors[a].votes << 14 | \
-	acceptors[a].has_low_floor << 18 | acceptors[a].has_low_latest << 19 | acceptors[a].has_read_vote << 20)
+	acceptors[a].has_low_floor << 18 | acceptors[a].taken << 20 | \
+	acceptors[a].is_retractable << 24 | acceptors[a].is_retracted << 25)
 #define SWAP(field) swapped.field = acceptors[j].field; \
 	acceptors[j].field = acceptors[j + 1].field; acceptors[j + 1].field = swapped.field
 
@@ -118,7 +131,8 @@ inline sort_acceptors() {
 			if
 			:: SORT_KEY(j) > SORT_KEY(j + 1) ->
 				SWAP(committed); SWAP(latest); SWAP(pinned); SWAP(promises); SWAP(counted);
-				SWAP(votes); SWAP(has_low_floor); SWAP(has_low_latest); SWAP(has_read_vote)
+				SWAP(votes); SWAP(has_low_floor); SWAP(taken);
+				SWAP(is_retractable); SWAP(is_retracted)
 			:: else
 			fi
 		}
@@ -130,6 +144,8 @@ inline sort_acceptors() {
 /* Acceptor: record.go */
 
 inline raise_latest(a, b) {
+	acceptors[a].is_retractable = acceptors[a].is_retractable && b < acceptors[a].latest;
+	acceptors[a].is_retracted = acceptors[a].is_retracted && acceptors[a].is_retractable;
 	acceptors[a].latest = MAX(acceptors[a].latest, b);
 	acceptors[a].promises = acceptors[a].promises & ~(BIT(acceptors[a].latest + 1) - 1);
 	acceptors[a].pinned = (acceptors[a].pinned > acceptors[a].latest -> acceptors[a].pinned : 0)
@@ -243,41 +259,75 @@ inline apply_command(b) {
 #endif
 
 /* Reader: evidence.go and reader.go. Candidates do not affect each other, so a
- * run follows one, which is selected when the read begins. */
+ * run follows one that is stale when the read begins: a higher ballot with another value is visible. */
 
 #ifdef WITH_READER
 bit is_reading;
 byte candidate;
-bit is_stale;               /* a higher ballot was chosen before the read began */
-bit is_reported_committed;
-bit is_reported_accepted;
 bit can_be_resolution;      /* its accept was not sent before the read began */
 
 #define HAS_LOW_FLOOR(a, ballot) acceptors[a].has_low_floor
-#define HAS_LOW_LATEST(a, ballot) acceptors[a].has_low_latest
-#define HAS_READ_VOTE(a, ballot) acceptors[a].has_read_vote
+#define IS_TAKEN(a, ballot) CONTAINS(acceptors[a].taken, ballot)
+/* A client has been told of the ballot, or can have been. */
+#define IS_VISIBLE(ballot) (phase[ballot] == COMMITTING || COUNT_ACCEPTORS(IS_TAKEN, ballot) >= READER_VOTE_COUNT)
 
+/* retraction.go */
+#ifdef OMIT_ADOPTED_VALUE
+#define PRESERVES_VALUE(a) (acceptors[a].latest == acceptors[a].committed || value[acceptors[a].latest] != acceptors[a].latest)
+#else
+#define PRESERVES_VALUE(a) (value[acceptors[a].latest] == value[acceptors[a].committed])
+#endif
+#define CAN_OMIT_ACCEPTED(a) (acceptors[a].is_retracted || PRESERVES_VALUE(a))
+#if defined(READ_IGNORES_ACCEPTS)
+#define READ_FLOOR(a) acceptors[a].committed
+#elif defined(READ_AWAITS_PROMISES)
+#define READ_FLOOR(a) FLOOR(a)
+#else
+#define READ_FLOOR(a) (CAN_OMIT_ACCEPTED(a) -> acceptors[a].committed : acceptors[a].latest)
+#endif
+
+inline accept_from_proposer(a, b) {
+#ifdef RETRACT_EARLIER_ACCEPT
+	j = b > acceptors[a].latest;
+#else
+	j = b > acceptors[a].latest && CAN_OMIT_ACCEPTED(a);
+#endif
+	accept_proposal(a, b);
+	acceptors[a].is_retractable = acceptors[a].is_retractable || j
+}
+
+/* A write-back, a read that needs the vote, or a vote query. */
+inline take_vote(a, b) {
+#ifdef RETRACT_COUNTED_VOTE
+	j = acceptors[a].is_retractable && b == acceptors[a].latest;
+	accept_proposal(a, b);
+	acceptors[a].is_retractable = acceptors[a].is_retractable || j;
+#else
+	accept_proposal(a, b);
+#endif
+	acceptors[a].taken = acceptors[a].taken | BIT(b)
+}
+
+/* The reader is given every commit and every vote that any reader has. */
 #ifdef READ_UNCHOSEN
-#define IS_KNOWN_CHOSEN (is_reported_committed || is_reported_accepted)
+#define IS_REPLICATED(ballot) (ballot == 0 || HAS_SENT_ACCEPT(ballot))
 #else
-#define IS_KNOWN_CHOSEN (is_reported_committed || COUNT_ACCEPTORS(HAS_READ_VOTE, candidate) >= READER_VOTE_COUNT)
+#define IS_REPLICATED(ballot) (ballot == 0 || IS_VISIBLE(ballot))
 #endif
-#ifdef READ_IGNORES_PROMISES
-#define IS_FRESH (COUNT_ACCEPTORS(HAS_LOW_LATEST, candidate) >= READ_QUORUM)
-#else
-#define IS_FRESH (COUNT_ACCEPTORS(HAS_LOW_FLOOR, candidate) >= READ_QUORUM || \
-	COUNT_ACCEPTORS(HAS_LOW_LATEST, candidate) >= WRITE_QUORUM)
-#endif
-#define IS_RETURNABLE (IS_KNOWN_CHOSEN && (!is_stale || IS_FRESH) || can_be_resolution && IS_ACKNOWLEDGED(candidate))
+#define IS_FRESH (COUNT_ACCEPTORS(HAS_LOW_FLOOR, candidate) >= READ_QUORUM)
+#define IS_SUPERSEDED(ballot, higher) (higher > ballot && higher <= BALLOT_COUNT && IS_VISIBLE(higher) && value[higher] != value[ballot])
+#define IS_STALE(ballot) (IS_SUPERSEDED(ballot, 1) || IS_SUPERSEDED(ballot, 2) || IS_SUPERSEDED(ballot, BALLOT_COUNT))
+#define IS_RETURNABLE (IS_REPLICATED(candidate) && IS_FRESH || can_be_resolution && phase[candidate] == COMMITTING)
+/* The acceptor's accept keeps the committed value, or is retracted. */
+#define MUST_PERMIT_COMMITTED(a) (value[acceptors[a].latest] == value[acceptors[a].committed] || acceptors[a].is_retracted)
 #ifdef WRITE_BACK_IGNORES_PROMISE
-#define CAN_WRITE_BACK(a) (candidate >= acceptors[a].latest)
+#define CAN_WRITE_BACK(a, b) (b >= acceptors[a].latest)
 #else
-#define CAN_WRITE_BACK(a) CAN_ACCEPT(a, candidate)
+#define CAN_WRITE_BACK(a, b) CAN_ACCEPT(a, b)
 #endif
 
 inline start_read(ballot) {
 	is_reading = 1; candidate = ballot;
-	for (i : candidate + 1 .. BALLOT_COUNT) { is_stale = is_stale || IS_CHOSEN(i) }
 #ifdef RESOLUTION_BEFORE_READ
 	can_be_resolution = candidate != 0
 #else
@@ -285,17 +335,6 @@ inline start_read(ballot) {
 #endif
 }
 
-inline add_reply(a) {
-	if
-	:: acceptors[a].committed == candidate -> is_reported_committed = 1
-	:: acceptors[a].committed < candidate && acceptors[a].latest == candidate ->
-		is_reported_accepted = 1; acceptors[a].has_read_vote = 1
-	:: else
-	fi;
-	/* Freshness evidence matters to the assertion only for a stale candidate. */
-	acceptors[a].has_low_floor = acceptors[a].has_low_floor || is_stale && FLOOR(a) <= candidate;
-	acceptors[a].has_low_latest = acceptors[a].has_low_latest || is_stale && acceptors[a].latest <= candidate
-}
 #endif
 
 /* Proposer: proposer.go */
@@ -321,10 +360,21 @@ inline end_prepare(b, next_phase) {
 #define IS_WITHDRAWN(b) (phase[b] == WITHDRAWN)
 #endif
 
+#ifdef WITH_READER
+#define IS_COMMIT_SENT(b) IS_VISIBLE(b)   /* by the proposer, or by a Learner */
+#else
+#define IS_COMMIT_SENT(b) HAS_WRITE_QUORUM(b)
+#endif
+#ifdef COMMIT_AFTER_RETRACTION
+#define MAY_COMMIT(b) (phase[b] == ACCEPTING || phase[b] == RETRACTED)
+#else
+#define MAY_COMMIT(b) (phase[b] == ACCEPTING)
+#endif
+
 inline check_invariants() {
 	for (i : 0 .. BALLOT_COUNT) {
 		for (j : i + 1 .. BALLOT_COUNT) {
-			assert(i == 0 || !IS_CHOSEN(i) || phase[j] != ACCEPTING || CONTAINS(ancestors[j], i));
+			assert(i == 0 || !IS_CHOSEN(i) || !HAS_SENT_ACCEPT(j) || CONTAINS(ancestors[j], i));
 #ifdef WITH_RETRIES
 			assert(!IS_CHOSEN(i) || !IS_OBSOLETE(i) || !states[j].is_current)
 #endif
@@ -334,7 +384,9 @@ inline check_invariants() {
 #endif
 	}
 #ifdef WITH_READER
-	assert(!IS_RETURNABLE || IS_CHOSEN(candidate) && !is_stale)
+	for (i : 0 .. ACCEPTOR_COUNT - 1) { assert(!MUST_PERMIT_COMMITTED(i) || READ_FLOOR(i) == acceptors[i].committed) }
+	for (i : 1 .. BALLOT_COUNT) { assert(!IS_REPLICATED(i) || IS_CHOSEN(i)) }
+	assert(!is_reading || !IS_RETURNABLE)
 #endif
 }
 
@@ -354,22 +406,32 @@ active proctype run_register() {
 #ifdef WITH_RETRIES
 			apply_command(b);
 #endif
+#ifdef WITH_READER
+			if :: value[b] = b :: value[b] = value[previous[b]] fi;
+#endif
 			d_step { end_prepare(b, ACCEPTING) }
-		:: d_step { phase[b] == ACCEPTING && CAN_ACCEPT(a, b) && !HAS_VOTED(a, b) -> accept_proposal(a, b) }
+#ifdef WITH_READER
+		:: d_step { HAS_SENT_ACCEPT(b) && CAN_ACCEPT(a, b) && !HAS_VOTED(a, b) -> accept_from_proposer(a, b) }
+#else
+		:: d_step { HAS_SENT_ACCEPT(b) && CAN_ACCEPT(a, b) && !HAS_VOTED(a, b) -> accept_proposal(a, b) }
+#endif
 #ifdef WITH_RETRIES
-		:: a == 0 && sender[b] != 0 && IS_ACKNOWLEDGED(b) && !MAY_HAVE_APPLIED(b) -> is_refused = 1
+		:: a == 0 && sender[b] != 0 && HAS_WRITE_QUORUM(b) && !MAY_HAVE_APPLIED(b) -> is_refused = 1
 #else
 		:: d_step { a == 0 && phase[b] == PREPARING -> end_prepare(b, WITHDRAWN) }
 		:: d_step { IS_WITHDRAWN(b) && CONTAINS(acceptors[a].promises, b) -> withdraw_promise(a, b) }
-		:: d_step { IS_ACKNOWLEDGED(b) && b > acceptors[a].committed -> learn_proposal(a, b) }
+		:: d_step { IS_COMMIT_SENT(b) && b > acceptors[a].committed -> learn_proposal(a, b) }
 #endif
 #ifdef COMMIT_ANY_ACCEPTED
-		:: IS_ACKNOWLEDGED(b) -> learn_proposal(a, acceptors[a].latest)
+		:: HAS_WRITE_QUORUM(b) -> learn_proposal(a, acceptors[a].latest)
 #endif
 #ifdef WITH_READER
-		:: d_step { !is_reading && b == 1 && a <= BALLOT_COUNT -> start_read(a) }
-		:: d_step { is_reading && b == 1 -> add_reply(a) }
-		:: d_step { is_reported_accepted && b == 1 && CAN_WRITE_BACK(a) -> accept_proposal(a, candidate); acceptors[a].has_read_vote = 1 }
+		:: d_step { !is_reading && b == 1 && a < BALLOT_COUNT && IS_STALE(a) -> start_read(a) }
+		:: d_step { is_reading && b == 1 && READ_FLOOR(a) <= candidate -> acceptors[a].has_low_floor = 1 }
+		:: d_step { HAS_SENT_ACCEPT(b) && CAN_WRITE_BACK(a, b) -> take_vote(a, b) }
+		:: d_step { a == 0 && MAY_COMMIT(b) && HAS_WRITE_QUORUM(b) -> phase[b] = COMMITTING }
+		:: d_step { a == 0 && phase[b] == ACCEPTING -> phase[b] = RETRACTED }
+		:: d_step { phase[b] == RETRACTED && acceptors[a].latest == b && acceptors[a].is_retractable -> acceptors[a].is_retracted = 1 }
 #endif
 		:: else -> goto end_step
 		fi;

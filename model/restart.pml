@@ -45,7 +45,7 @@
  * seeded-bug: SMALL_ACKNOWLEDGEMENT_QUORUM -DGROUP_LEVEL -DMAX_RESTART_COUNT=2 -DACKNOWLEDGED_ONLY -DMAX_LOST_COUNT=2 an accept quorum acknowledges
  *
  * The last run is not a bug, but the limit of the fault model. It shows that a
- * group rollback can lose a chosen proposal that was never acknowledged.
+ * group rollback can lose a proposal that only an accept quorum has. No read returns such a proposal.
  * seeded-bug: WITH_GROUP_ROLLBACK -DGROUP_LEVEL a rolled-back group recovers while a partner is down
  */
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/codec"
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
@@ -47,19 +46,19 @@ func TestOneRolledBackGroupRecoversWhileAnotherIsDown(t *testing.T) {
 	c.verifyRecovery(listGroupNodes(0))
 }
 
-// While groups 2 and 3 are down, a read returns a proposal that only groups 0 and 1 have accepted.
-func TestRollbackRevertsAProposalOfTwoGroups(t *testing.T) {
+// A read returns a proposal without a commit only once a write quorum has accepted it.
+func TestProposalThatAReadCanReturnSurvivesARollback(t *testing.T) {
 	c := newTestCluster(t)
-	for _, node := range listGroupNodes(0, 1) {
+	for _, node := range listNodes(firstSevenMembers, 0, 1, 2) {
 		require.NoError(t, c.services[node].Replica.MergeRecord(&register.Record{Path: c.path, Accepted: &register.Proposal{Ballot: writeBallot}}))
 	}
 	c.stopNodes(listGroupNodes(1))
 	c.rollBackNodes(listGroupNodes(0))
 	c.runAttempts()
-	voters := listGroupNodes(0, 2, 3)
-	staleVoters := slices.DeleteFunc(c.listReadyNodes(voters), func(node placement.NodeID) bool { return c.getRecord(node).Accepted != nil })
-	knownbugtest.ExpectSymptom(t, "rollback-reverts-unacknowledged-read", len(staleVoters) == len(voters),
-		"%d ready nodes lack the chosen proposal", len(staleVoters))
+	require.Len(t, c.listReadyNodes(listGroupNodes(0)), placement.GroupSize)
+	for _, node := range listGroupNodes(0) {
+		require.Equal(t, writeBallot, c.getRecord(node).GetLatest().Ballot, "node %v", node)
+	}
 }
 
 // The 4 lost disks and the absent group may have been an accept quorum.

@@ -169,7 +169,7 @@ func (c *cluster) answerRead(id placement.NodeID, request *register.ReadRequest)
 	}
 	stripe, _ := s.layout.FindStripe(id.Group)
 	slot := sharing.Slot(s.layout.Positions[stripe].FindPosition(id.Member))
-	reply := register.NewReadReply(&s.records[id.Group], request, register.Voter{Epoch: placement.Epoch{Number: 1}})
+	reply := register.NewReadReply(&s.records[id.Group], new(register.Retraction), request, register.Voter{Epoch: placement.Epoch{Number: 1}})
 	for _, writeID := range reply.ListWriteIDs(request) {
 		if slot >= placement.SlotsPerStripe || !slot.IsShare() && request.Degraded == nil {
 			break

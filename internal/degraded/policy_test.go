@@ -141,8 +141,8 @@ func TestDegradedReadCoversBothWritesOfAKeyInProgress(t *testing.T) {
 		{0, nil, 1, oneRoundTrip},
 		{4, []int{0}, 2, oneRoundTrip},
 		{4, []int{1}, 2, oneRoundTrip},
-		// Without a commit, the read also needs the votes of a third group.
-		{4, nil, 2, oneRoundTrip + roundTrips[2]},
+		// Without a commit, the read also needs the votes of a write quorum, which it asks after its first reply.
+		{4, nil, 2, roundTrips[0] + roundTrips[2]},
 	} {
 		c := newCluster(t)
 		s := c.addSecret()
@@ -165,9 +165,9 @@ func TestContendedReadAvoidsSlowMembersAndGroups(t *testing.T) {
 			s := c.addSecret()
 			proposal := c.newProposal(s, 2)
 			for group := range placement.GroupID(placement.StripeCount) {
-				s.records[group].Prepare(proposal.Ballot)
-				// The accepts arrive after the first calls to the two nearest groups.
-				c.scheduleEvent(20*millisecond, func() { s.records[group].Accept(proposal) })
+				s.records[group].Accept(proposal)
+				// The commits arrive after the first calls to the two nearest groups.
+				c.scheduleEvent(20*millisecond, func() { s.records[group].Learn(proposal) })
 				c.getNode(s.getHome(group, position)).setKnownDelay(100 * millisecond)
 			}
 			for member := range c.nodes[slowGroup] {

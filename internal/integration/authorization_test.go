@@ -252,7 +252,7 @@ func TestWriterCannotEraseTheItemsOfAnotherPath(t *testing.T) {
 	c.verifySecrets(c.client, secrets)
 }
 
-func TestReadOnlyClientCompletesAnAbandonedWrite(t *testing.T) {
+func TestReadOnlyClientHasADelegateResolveAPromise(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	reader := c.openRestrictedClient("read:app")
 	oldValue, newValue := generateValue(smallSecretSize), generateValue(smallSecretSize)
@@ -269,19 +269,28 @@ func TestReadOnlyClientCompletesAnAbandonedWrite(t *testing.T) {
 	})
 	c.verifySecrets(reader, secretSet{path: oldValue})
 
-	// With two groups left no delegate can run a ballot, so only the write-back helps.
-	path = c.crashWriter("app", crashPoint{protocol.TypeAccept, 1}, oldValue, newValue)
+}
+
+// Without a worker no delegate runs a ballot. Every read quorum has the accept, so only the write-back helps.
+func TestReadOnlyClientWritesAnAbandonedProposalBack(t *testing.T) {
+	c := startCluster(t, clusterOptions{lacksWorker: true})
+	reader, pool := c.openRestrictedClient("read:app"), c.openPeerPool(c.createRestrictedPeer("read:app"))
+	oldValue, newValue := generateValue(smallSecretSize), generateValue(smallSecretSize)
+	path := c.crashWriter("app", crashPoint{protocol.TypeAccept, 2 * placement.MinActiveMemberCount}, oldValue, newValue)
 	layout := c.getLayout(path)
-	c.killNodes(append(listSiteNodes(int(layout.Primaries[2])), listSiteNodes(int(layout.Primaries[3]))...)...)
+	c.killNodes(listSiteNodes(int(layout.Primaries[3]))...)
 	var reply register.ReadReply
-	waitUntil(t, "the first voter has the proposal", func() error {
-		reply = register.ReadReply{}
-		c.callForReply(pool, layout.GetNode(0, 0), &register.ReadRequest{Key: layout.Key, Path: path, NeedsState: true}, &reply)
-		if reply.Accepted == nil && reply.Committed.Version != 2 {
-			return errors.New("the accept has not arrived")
-		}
-		return nil
-	})
+	for index := range 2 * placement.MinActiveMemberCount {
+		voter := layout.GetNode(index/placement.MinActiveMemberCount, index%placement.MinActiveMemberCount)
+		waitUntil(t, "the voter has the proposal", func() error {
+			reply = register.ReadReply{}
+			c.callForReply(pool, voter, &register.ReadRequest{Key: layout.Key, Path: path, NeedsState: true}, &reply)
+			if reply.Accepted == nil && reply.Committed.Version != 2 {
+				return errors.New("the accept has not arrived")
+			}
+			return nil
+		})
+	}
 	if reply.Accepted != nil {
 		// A write-back with the right ballot and another state must not store that state.
 		forged := &register.AcceptRequest{Path: path, Proposal: *reply.Accepted, Certificate: reply.Certificate}

@@ -84,13 +84,6 @@ func (l *Layout) IsAcceptQuorum(voters VoterSet) bool {
 	return groupCount >= AcceptGroupCount
 }
 
-// IsReplicationQuorum reports whether voters has 4 members in each of 3 groups. Any 7 members
-// in each of 2 groups, which a group recovery merges, include one of them.
-func (l *Layout) IsReplicationQuorum(voters VoterSet) bool {
-	groupCount, _ := l.countVoters(voters, AcceptMemberCount)
-	return groupCount >= WriteGroupCount
-}
-
 // IsReadQuorum reports whether voters is an accept quorum or has 8 share positions.
 func (l *Layout) IsReadQuorum(voters VoterSet) bool {
 	_, shareCount := l.countVoters(voters, 0)

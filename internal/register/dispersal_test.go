@@ -76,9 +76,13 @@ func TestWriteAvoidsFewLateHomes(t *testing.T) {
 		for _, slots := range result.Command.Locations[0].PrimarySpares {
 			spareCount += slots.Count()
 		}
-		if result.Status != StatusApplied || scripted.now != 0 || spareCount != expectedSpareCount {
-			t.Errorf("with %d late homes, write has status %v after %v and used %d spares, expected success before any timer and %d spares",
-				lateCount, result.Status, scripted.now, spareCount, expectedSpareCount)
+		var expectedDuration time.Duration
+		if lateCount == placement.SpareCount {
+			expectedDuration = StrictQuorumTimeout // Without the silent group, a strict quorum needs a late home.
+		}
+		if result.Status != StatusApplied || scripted.now != expectedDuration || spareCount != expectedSpareCount {
+			t.Errorf("with %d late homes, write has status %v after %v and used %d spares, expected success after %v and %d spares",
+				lateCount, result.Status, scripted.now, spareCount, expectedDuration, expectedSpareCount)
 		}
 	}
 }

@@ -7,17 +7,13 @@ import (
 	"sharevault/internal/placement"
 )
 
-// writeBackPollCount is the number of polls that a write-back takes: one fetches the whole proposal, and the next sends it.
-const writeBackPollCount = 2
-
 // evidence decides, from replies received after a read began, which values the
 // read may return.
 type evidence struct {
 	layout   *placement.Layout
 	answered placement.VoterSet
-	// floors and latest hold each voter's first reply. A later reply is at a
-	// ballot at least as high, or has lost a withdrawn promise.
-	floors, latest [placement.StripeCount][placement.GroupSize]Ballot
+	// floors holds the lowest [ReadReply.GetReadFloor] of each voter.
+	floors [placement.StripeCount][placement.GroupSize]Ballot
 	// candidates holds the reported proposals, highest ballot first.
 	candidates []*candidate
 	// hasStrictQuorumTimedOut is true once every node has been asked, and StrictQuorumTimeout has passed since.
@@ -26,15 +22,12 @@ type evidence struct {
 
 // candidate is a proposal that some node reported.
 type candidate struct {
-	ballot   Ballot
-	value    Value
-	isChosen bool
-	// isReplicated is true once 3 groups are known to hold the proposal. It then survives the
-	// rollback of one group that recovers while another is down.
+	ballot Ballot
+	value  Value
+	// isReplicated is true once a write quorum is known to have accepted the proposal irrevocably. Every
+	// later read quorum then reports it, and it survives whatever an acknowledged write survives.
 	isReplicated bool
-	// pollCount counts the polls of every node that have begun since the proposal was reported.
-	pollCount int
-	// isFresh is true once no higher ballot can have been chosen before the read began.
+	// isFresh is true once no other value can have been replicated under a higher ballot before the read began.
 	isFresh bool
 	// votes is allocated at the first vote.
 	votes *tally
@@ -59,14 +52,14 @@ func (e *evidence) addCandidate(ballot Ballot, value *Value) *candidate {
 		}
 	}
 	isInitial := ballot == Ballot{} && *value == Value{}
-	added := &candidate{ballot: ballot, value: *value, isChosen: isInitial, isReplicated: isInitial}
+	added := &candidate{ballot: ballot, value: *value, isReplicated: isInitial}
 	e.candidates = slices.Insert(e.candidates, index, added)
 	return added
 }
 
-// isAboveCandidates reports whether no node has reported a proposal at or above ballot.
-func (e *evidence) isAboveCandidates(ballot Ballot) bool {
-	return len(e.candidates) > 0 && ballot.IsAbove(e.candidates[0].ballot)
+// hasReplicatedFrom reports whether a proposal at or above ballot is known to be replicated.
+func (e *evidence) hasReplicatedFrom(ballot Ballot) bool {
+	return slices.ContainsFunc(e.candidates, func(c *candidate) bool { return c.isReplicated && !ballot.IsAbove(c.ballot) })
 }
 
 func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {
@@ -80,26 +73,21 @@ func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *
 	if !reply.Role.IsVoterOf(e.layout) {
 		return
 	}
-	latest := reply.CommittedBallot
 	if reply.Accepted != nil {
-		latest = reply.Accepted.Ballot
-		accepted := e.addCandidate(latest, &reply.Accepted.State.Value)
+		accepted := e.addCandidate(reply.Accepted.Ballot, &reply.Accepted.State.Value)
 		e.addVote(accepted, node, &reply.Voter)
 		if request.NeedsState {
 			accepted.addWriteBack(&AcceptRequest{Path: request.Path, Proposal: *reply.Accepted, Certificate: reply.Certificate})
 		}
 	}
 	isFirst := !e.answered[stripe].Contains(node.Member)
-	if isFirst {
-		e.answered[stripe] = e.answered[stripe].Add(node.Member)
-		e.latest[stripe][node.Member] = latest
-	}
-	if floor := &e.floors[stripe][node.Member]; isFirst || floor.IsAbove(reply.Floor) {
-		*floor = reply.Floor
+	e.answered[stripe] = e.answered[stripe].Add(node.Member)
+	if floor := &e.floors[stripe][node.Member]; isFirst || floor.IsAbove(reply.GetReadFloor()) {
+		*floor = reply.GetReadFloor()
 	}
 }
 
-// addVote records that node, a voter, has durably accepted accepted.
+// addVote records that node, a voter, has durably and irrevocably accepted accepted.
 func (e *evidence) addVote(accepted *candidate, node placement.NodeID, voter *Voter) {
 	if accepted.isReplicated || voter.Epoch.IsZero() {
 		return
@@ -116,17 +104,16 @@ func (e *evidence) addVote(accepted *candidate, node placement.NodeID, voter *Vo
 // vote: if it is true the proposal is chosen, and a liar could as well claim the vote.
 func (e *evidence) updateChoice(c *candidate) {
 	if isWitnessed(c.committers) {
-		c.isChosen, c.isReplicated = true, true
+		c.isReplicated = true
 	}
 	if c.isReplicated || c.votes == nil {
 		return
 	}
-	voters := c.votes.getAcceptVoters()
+	voters := c.votes.getVoters()
 	for stripe, members := range c.committers {
 		voters[stripe] |= members
 	}
-	c.isChosen = e.layout.IsAcceptQuorum(voters) || c.isChosen
-	c.isReplicated = e.layout.IsReplicationQuorum(voters)
+	c.isReplicated = e.layout.IsWriteQuorum(voters) && (e.hasStrictQuorumTimedOut || e.layout.IsStrictWriteQuorum(voters))
 }
 
 // addWriteBack ignores a request without a certificate, which nodes would take for the reader's own proposal.
@@ -139,33 +126,34 @@ func (c *candidate) addWriteBack(request *AcceptRequest) {
 	}
 }
 
-// isReturnable reports whether c is chosen and no higher ballot was chosen
-// before the read began. Such a ballot would have been promised by a write
-// quorum, which intersects every read quorum, and accepted by an accept quorum,
-// which intersects every write quorum. c must also be replicated, unless its write-back has timed out.
+// isReturnable reports whether c is replicated, and no other value was replicated under a higher ballot
+// before the read began. The write quorum of such a value intersects every read quorum.
 func (e *evidence) isReturnable(c *candidate) bool {
-	if c.isChosen && !c.isFresh {
-		c.isFresh = e.hasReadQuorum(c) || e.layout.IsWriteQuorum(e.getVotersAtOrBelow(&e.latest, c.ballot))
+	if e.hasStrictQuorumTimedOut {
+		e.updateChoice(c)
 	}
-	return c.isChosen && c.isFresh && (c.isReplicated || c.pollCount > writeBackPollCount)
+	if c.isReplicated && !c.isFresh {
+		c.isFresh = e.hasReadQuorum(c)
+	}
+	return c.isReplicated && c.isFresh
 }
 
-// hasReadQuorum reports whether a read quorum has promised nothing above c.
+// hasReadQuorum reports whether a read quorum permits the value of c.
 //
 // An ordinary quorum may meet a write quorum only in liars. It therefore counts only if the other
-// nodes do not answer, and never against a higher chosen proposal.
+// nodes do not answer, and never against a higher replicated proposal.
 func (e *evidence) hasReadQuorum(c *candidate) bool {
-	voters := e.getVotersAtOrBelow(&e.floors, c.ballot)
-	isHigherChoice := func(other *candidate) bool { return other.isChosen && other.ballot.IsAbove(c.ballot) }
+	voters := e.getVotersAtOrBelow(c.ballot)
+	isHigher := func(other *candidate) bool { return other.isReplicated && other.ballot.IsAbove(c.ballot) }
 	return e.layout.IsStrictReadQuorum(voters) ||
-		e.hasStrictQuorumTimedOut && e.layout.IsReadQuorum(voters) && !slices.ContainsFunc(e.candidates, isHigherChoice)
+		e.hasStrictQuorumTimedOut && e.layout.IsReadQuorum(voters) && !slices.ContainsFunc(e.candidates, isHigher)
 }
 
-func (e *evidence) getVotersAtOrBelow(ballots *[placement.StripeCount][placement.GroupSize]Ballot, limit Ballot) placement.VoterSet {
+func (e *evidence) getVotersAtOrBelow(limit Ballot) placement.VoterSet {
 	voters := e.answered
 	for stripe, members := range e.answered {
 		for member := range members.All() {
-			if ballots[stripe][member].IsAbove(limit) {
+			if e.floors[stripe][member].IsAbove(limit) {
 				voters[stripe] = voters[stripe].Remove(member)
 			}
 		}

@@ -103,11 +103,11 @@ func TestLaterBallotKeepsAChosenWriteWithoutItems(t *testing.T) {
 func TestReaderWritesBackOnlyAReadableWrite(t *testing.T) {
 	for lostCount, expectsWriteBack := range map[int]bool{0: true, 3: false} {
 		w := startLateWrite(t)
-		w.deliverAccepts(1)
+		w.deliverAccepts(2)
 		w.loseStripes(lostCount)
-		w.isCutOff = func(node placement.NodeID) bool { return slices.Contains(w.layout.Primaries[2:], node.Group) }
+		w.isCutOff = func(node placement.NodeID) bool { return node.Group == w.layout.Primaries[3] }
 		w.runOperation(NewReader(w, w.clusterMap, scenarioPath, true))
-		require.Equal(t, expectsWriteBack, w.records[w.layout.GetNode(1, 0)].Accepted != nil, "%d lost stripes", lostCount)
+		require.Equal(t, expectsWriteBack, w.records[w.layout.GetNode(2, 0)].Accepted != nil, "%d lost stripes", lostCount)
 	}
 }
 

@@ -33,7 +33,7 @@ func (m *VoteQueryReply) Code(c *codec.Codec) {
 	c.Require(len(m.Reports) <= MaxVoteQuerySize)
 }
 
-// VoteReport is a voter's committed proposal of one write, or else its own durable vote for one.
+// VoteReport is a voter's committed proposal of one write, or else its own durable and irrevocable vote for one.
 type VoteReport struct {
 	// Proposal is nil if the voter has neither.
 	Proposal    *Proposal

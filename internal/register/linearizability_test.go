@@ -16,9 +16,10 @@ const scenarioPath = "scenario"
 // scriptedCluster is an [Environment] of 40 acceptors that answer in order. It
 // holds one path.
 type scriptedCluster struct {
-	clusterMap *placement.Map
-	records    map[placement.NodeID]Record
-	items      map[placement.NodeID][]Item
+	clusterMap  *placement.Map
+	records     map[placement.NodeID]Record
+	items       map[placement.NodeID][]Item
+	retractions [placement.StripeCount][placement.GroupSize]Retraction
 	// isCutOff selects the nodes that are unavailable, and drops the messages to them.
 	isCutOff func(node placement.NodeID) bool
 	// isLost selects further messages to drop, without a failure report.
@@ -111,6 +112,7 @@ func (c *scriptedCluster) runOperation(operation Operation) {
 func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.Request) codec.Message {
 	record, voter := c.records[node], Voter{Epoch: placement.Epoch{Number: 1 + c.epochChangeCounts[node.Group]}}
 	defer func() { c.records[node] = record }()
+	retraction := &c.retractions[node.Group%placement.StripeCount][node.Member]
 	switch request := request.(type) {
 	case *StoreRequest:
 		c.items[node] = append(c.items[node], request.Item)
@@ -136,7 +138,11 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 		if isPrimary && request.ItemEpochs.IsOutdated(stripe, voter.Epoch) {
 			return &Vote{Voter: voter, IsReady: true}
 		}
-		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Accept(&request.Proposal)}
+		return &Vote{Voter: voter, IsReady: true, IsGranted: retraction.AcceptProposal(&record, request)}
+	case *WithdrawNotice:
+		if request.IsRetraction {
+			retraction.RetractBallot(request.Ballot)
+		}
 	case *CommitNotice:
 		if request.Proposal != nil {
 			record.Learn(request.Proposal)
@@ -144,7 +150,7 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 			record.Learn(record.GetLatest())
 		}
 	case *ReadRequest:
-		reply := NewReadReply(&record, request, voter)
+		reply := NewReadReply(&record, retraction, request, voter)
 		reply.Certificate = []byte{1}
 		for _, item := range c.items[node] {
 			if item.IsShare() {

@@ -185,6 +185,8 @@ func (m *CommitNotice) Code(c *codec.Codec) {
 type WithdrawNotice struct {
 	Path   string
 	Ballot Ballot
+	// IsRetraction is true if the accept was sent, and announces only that no commit is. See [Retraction].
+	IsRetraction bool
 }
 
 // GetType implements [protocol.Request].
@@ -194,6 +196,7 @@ func (*WithdrawNotice) GetType() protocol.Type { return protocol.TypeWithdraw }
 func (m *WithdrawNotice) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Ballot.Code(c)
+	c.Bool(&m.IsRetraction)
 }
 
 // ReadRequest asks for a node's record and shares.
@@ -210,6 +213,8 @@ type ReadRequest struct {
 	combination *degradedRead
 	// NeedsState asks for the whole state of the accepted proposal.
 	NeedsState bool
+	// NeedsVote asks for the node's vote for the accepted proposal, which then cannot be retracted.
+	NeedsVote bool
 }
 
 // GetType implements [protocol.Request].
@@ -224,7 +229,7 @@ func (m *ReadRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	c.Array(m.WriteID[:])
 	codec.Optional(c, &m.Degraded, (*DegradedOrder).Code)
-	c.Bool(&m.NeedsState)
+	c.Flags(&m.NeedsState, &m.NeedsVote)
 }
 
 // Share is one share of one write.
@@ -251,7 +256,7 @@ const maxCertificateSize = 32 << 10
 
 // ReadReply is a node's record and shares.
 type ReadReply struct {
-	// Voter has a nonzero epoch only if Accepted is the node's own durable vote.
+	// Voter has a nonzero epoch only if Accepted is the node's own durable vote, and cannot be retracted.
 	Voter
 	Role Role
 	// IsReady is false while the node is catching up. All else is then zero.
@@ -261,6 +266,8 @@ type ReadReply struct {
 	Committed       Value
 	// Accepted holds only the value of its state, unless the request needs more.
 	Accepted *Proposal
+	// CanOmitAccepted is true if Accepted is retracted, or gives a read the same result as Committed.
+	CanOmitAccepted bool
 	// Certificate is that of the signer of Accepted, if the request needs the state.
 	Certificate []byte
 	Shares      []Share
@@ -273,19 +280,28 @@ type ReadReply struct {
 }
 
 // NewReadReply returns the reply of record to request, without shares. voter
-// must be zero unless the record is durable.
-func NewReadReply(record *Record, request *ReadRequest, voter Voter) *ReadReply {
+// must be zero unless the record is durable. If request takes the vote, it updates retraction.
+func NewReadReply(record *Record, retraction *Retraction, request *ReadRequest, voter Voter) *ReadReply {
 	reply := &ReadReply{
 		IsReady: true, Floor: record.GetFloor(), Accepted: record.Accepted,
 		CommittedBallot: record.Committed.Ballot, Committed: record.Committed.State.Value,
 	}
-	if record.Accepted != nil && !record.IsInherited {
+	reply.CanOmitAccepted = record.Accepted != nil && retraction.canOmitAccepted(record)
+	if request.NeedsVote && retraction.TakeVote(record) || retraction.hasIrrevocableVote(record) {
 		reply.Voter = voter
 	}
 	if record.Accepted != nil && !request.NeedsState {
 		reply.Accepted = &Proposal{Ballot: record.Accepted.Ballot, State: State{Value: record.Accepted.State.Value}}
 	}
 	return reply
+}
+
+// GetReadFloor returns the lowest ballot whose value the node permits a read to return.
+func (m *ReadReply) GetReadFloor() Ballot {
+	if m.Accepted == nil || m.CanOmitAccepted {
+		return m.CommittedBallot
+	}
+	return getMaxBallot(m.Accepted.Ballot, m.CommittedBallot)
 }
 
 // ListWriteIDs returns the writes whose shares answer request.
@@ -307,7 +323,7 @@ func (m *ReadReply) ListWriteIDs(request *ReadRequest) []sharing.WriteID {
 func (m *ReadReply) Code(c *codec.Codec) {
 	m.Voter.Code(c)
 	m.Role.Code(c)
-	c.Flags(&m.IsReady, &m.LacksItem)
+	c.Flags(&m.IsReady, &m.LacksItem, &m.CanOmitAccepted)
 	codec.List(c, &m.Sums, (*PaddedShare).Code)
 	c.Require(len(m.Sums) <= 2) // One for each write that the reply lists.
 	m.Floor.Code(c)

@@ -24,21 +24,21 @@ type Proposer struct {
 	// grantedPromises holds the last promise of each voter, whether or not it counts.
 	grantedPromises [placement.StripeCount][placement.GroupSize]*Vote
 
-	promises, accepts *round
+	// Each round is nil until the previous one has its quorum.
+	promises, accepts, confirmations *round
+	strictWait                       strictWait
 	// origin is that of the accept, which its confirmation repeats.
-	origin *Origin
-	// confirmation is set once the ballot is chosen, unless a strict write quorum knows of it by then.
-	confirmation *confirmation
-	reported     reportedProposals
-	progress     witnessedProgress
-	voterClocks  voterClocks
-	result       ProposerResult
-	isDone       bool
+	origin      *Origin
+	reported    reportedProposals
+	progress    witnessedProgress
+	voterClocks voterClocks
+	result      ProposerResult
+	isDone      bool
 }
 
 // ProposerResult is the result of a finished [Proposer].
 type ProposerResult struct {
-	// IsChosen is true if a write quorum accepted Proposal, and its [confirmation] has ended.
+	// IsChosen is true if a write quorum accepted Proposal, and one has confirmed its commit.
 	IsChosen bool
 	// IsPreempted is true if another proposer caused the failure.
 	IsPreempted bool
@@ -97,13 +97,12 @@ func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Mes
 	}
 	vote := p.observeVote(node, reply)
 	switch accept, isAccept := call.(*AcceptRequest); {
-	case p.confirmation != nil && accept == &p.confirmation.request:
-		stripe, _ := p.layout.FindStripe(node.Group)
-		p.confirmation.handleVote(stripe, node.Member, vote)
+	case isAccept && accept.IsChosen:
+		p.handleConfirmation(node, vote)
 	case isAccept:
 		p.accepts.handleVote(node, vote)
 	case p.accepts != nil:
-		p.promises.handleVote(node, vote) // A late promise still counts toward a strict quorum.
+		return // The promise is late.
 	default:
 		vote = p.addPromise(node, vote)
 		if p.promises.handleVote(node, vote); len(p.lostWrites) > 0 {
@@ -155,8 +154,8 @@ func (p *Proposer) getFloor() Timestamp {
 // HandleTimer implements [Operation].
 func (p *Proposer) HandleTimer() {
 	p.environment.SetTimer(tickInterval)
-	if current := p.getRound(); !p.isHeld && p.confirmation == nil {
-		current.handleTick()
+	if !p.isHeld {
+		p.getRound().handleTick()
 	}
 	p.advanceBallot(true)
 }
@@ -164,26 +163,26 @@ func (p *Proposer) HandleTimer() {
 // Abort implements [Operation].
 func (p *Proposer) Abort() {
 	p.isDone, p.result.IsPreempted, p.result.Floor = true, p.getRound().isRejected(), p.getFloor()
-	if p.accepts == nil {
-		p.notifyVoters(p.promises.asked, &WithdrawNotice{Path: p.prepare.Path, Ballot: p.prepare.Ballot})
+	if p.confirmations == nil {
+		notice := &WithdrawNotice{Path: p.prepare.Path, Ballot: p.prepare.Ballot, IsRetraction: p.accepts != nil}
+		p.notifyVoters(p.getRound().asked, notice)
 	}
 }
 
 func (p *Proposer) getRound() *round {
-	if p.accepts != nil {
+	switch {
+	case p.confirmations != nil:
+		return p.confirmations
+	case p.accepts != nil:
 		return p.accepts
+	default:
+		return p.promises
 	}
-	return p.promises
 }
 
 // advanceBallot takes the next step. mayHaveFailed is false if the last event cannot
 // have made a quorum impossible.
 func (p *Proposer) advanceBallot(mayHaveFailed bool) {
-	if p.confirmation != nil {
-		p.isDone = p.isConfirmed()
-		p.result.IsChosen = p.isDone
-		return
-	}
 	current := p.getRound()
 	hasQuorum := current.hasQuorum()
 	if hasQuorum && current == p.promises && !p.isHeld {
@@ -193,8 +192,12 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 		}
 	}
 	switch {
+	case hasQuorum && current != p.promises && p.strictWait.awaitsVotes(current):
+	case hasQuorum && current == p.confirmations:
+		p.isDone, p.result.IsChosen = true, true
 	case hasQuorum && current == p.accepts:
-		p.finishBallot()
+		p.announceCommit()
+		p.startConfirmation()
 	case !hasQuorum && mayHaveFailed && !current.canReachQuorum():
 		p.Abort()
 	case p.isHeld:
@@ -206,16 +209,6 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 			// 7 votes in 3 groups can lack share positions that only a retry reaches.
 			current.askVoters(placement.GroupSize)
 		}
-	}
-}
-
-func (p *Proposer) finishBallot() {
-	p.announceCommit()
-	if informed := p.getInformedVoters(); p.layout.IsStrictWriteQuorum(informed) {
-		p.isDone, p.result.IsChosen = true, true
-	} else {
-		p.startConfirmation(informed)
-		p.advanceBallot(false)
 	}
 }
 

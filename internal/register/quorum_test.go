@@ -86,9 +86,6 @@ func TestTallyCountsOneEpochAndGeneration(t *testing.T) {
 		t.Errorf("voters are %b, expected %b", actual, expected)
 	}
 	addVotes(3, 0b1, Voter{Epoch: first, Generations: Generations{0, 1}})
-	if actual, expected := votes.getAcceptVoters(), (placement.VoterSet{0b1111000, 0, 0, 0b1}); actual != expected {
-		t.Errorf("voters of an accept quorum after the recovery of stripe 1 are %b, expected %b", actual, expected)
-	}
 	if actual := votes.getVoters()[1]; actual != 0b1111111 {
 		t.Errorf("one member's generation left the voters %b of a write quorum, expected all 7", actual)
 	}

@@ -149,9 +149,9 @@ func (r *Reader) askWriteQuorum() {
 	r.quorumDueAt = max(r.quorumDueAt, r.environment.GetElapsedTime()+r.sources.longestReplyTime)
 }
 
-// handlePromise reacts to a promise above every known proposal, which may have been
-// accepted by the groups that the read has not asked.
-func (r *Reader) handlePromise() {
+// handleUnfinishedProposal reacts to an accepted proposal without a commit. A further group may
+// have the commit or lack the proposal, and the first groups may have the commit by then.
+func (r *Reader) handleUnfinishedProposal() {
 	if !r.hasAskedWriteQuorum {
 		r.askWriteQuorum()
 	}
@@ -185,8 +185,8 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			r.sources.handleAbstention(node)
 		}
 		r.result.IsContended = r.result.IsContended || answer.Floor != answer.CommittedBallot
-		if r.evidence.isAboveCandidates(answer.Floor) {
-			r.handlePromise()
+		if floor := answer.GetReadFloor(); floor != answer.CommittedBallot && !r.evidence.hasReplicatedFrom(floor) {
+			r.handleUnfinishedProposal()
 		}
 	case *AcceptRequest:
 		vote, _ := reply.(*Vote)
@@ -199,7 +199,7 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 			// The delegate may have prepared before the read began, but a write quorum
 			// accepted after that, so no higher ballot was chosen before it.
 			resolved := r.evidence.addCandidate(decision.Ballot, &decision.Value)
-			resolved.isChosen, resolved.isReplicated, resolved.isFresh = true, true, true
+			resolved.isReplicated, resolved.isFresh = true, true
 		}
 	}
 	r.advanceRead(hasFailed)
@@ -256,9 +256,6 @@ func (r *Reader) advanceRead(hasFailed bool) {
 func (r *Reader) finishOrFindTarget() (target *candidate) {
 	for _, c := range r.evidence.candidates {
 		if !r.evidence.isReturnable(c) {
-			if c.isFresh {
-				break // It awaits its write-back. A lower value could rest on the votes of liars.
-			}
 			continue
 		}
 		needsShares := c.value.IsReadable() || r.IncludesSoftDeleted && c.value.IsSoftDeleted()
@@ -324,11 +321,6 @@ func (r *Reader) escalateRead(now time.Duration) {
 	}
 	r.evidence.hasStrictQuorumTimedOut = r.escalationCount > firstPollCount && now-r.polledAt >= StrictQuorumTimeout
 	r.failedShareCount = 0
-	if r.escalationCount > 1 {
-		for _, c := range r.evidence.candidates {
-			c.pollCount++
-		}
-	}
 	target := r.finishOrFindTarget()
 	if r.isDone {
 		return
@@ -345,20 +337,19 @@ func (r *Reader) escalateRead(now time.Duration) {
 			r.sources.askRemainingVoters(r.evidence.answered)
 		}
 	} else {
-		r.sources.askAllNodes(value)
-		if target == nil {
+		// A vote ends the proposer's option to retract, so only a read that can reach a write quorum takes votes.
+		needsVotes := target == nil && r.layout.IsWriteQuorum(r.evidence.answered)
+		r.sources.askAllNodes(value, needsVotes)
+		if needsVotes {
 			r.resolveBallots()
 		}
 	}
 	r.resetTimer()
 }
 
-// resolveBallots writes back the proposals above the highest replicated one. Choosing one needs two groups
-// only. Nodes refuse a forged one. If a higher promise prevents it, a delegate must run a new ballot.
+// resolveBallots writes back the proposals above the highest replicated one. Nodes refuse a
+// forged one. If a higher promise prevents it, a delegate must run a new ballot.
 func (r *Reader) resolveBallots() {
-	if len(r.evidence.candidates) == 0 {
-		return
-	}
 	for _, c := range r.evidence.candidates {
 		if c.isReplicated {
 			break

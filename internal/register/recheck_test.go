@@ -58,7 +58,8 @@ func (c *delayedCluster) runUntilDone() {
 func TestReadOfAKeyBeingWrittenEndsWithTheThirdGroup(t *testing.T) {
 	const millisecond = time.Millisecond
 	roundTrips := [...]time.Duration{12 * millisecond, 38 * millisecond, 60 * millisecond, 78 * millisecond}
-	for acceptedAt := time.Duration(0); acceptedAt < roundTrips[3]; acceptedAt += millisecond {
+	// The second call to the nearest group arrives half of its round trip before the third group's reply.
+	for committedAt := time.Duration(0); committedAt < roundTrips[2]-roundTrips[0]/2; committedAt += millisecond {
 		scripted := newScriptedCluster(t)
 		scripted.writeSecret(t, makePut(1, 10), "first")
 		var accepts []scriptedMessage
@@ -72,21 +73,17 @@ func TestReadOfAKeyBeingWrittenEndsWithTheThirdGroup(t *testing.T) {
 
 		scripted.now = 0
 		cluster := &delayedCluster{scriptedCluster: scripted, roundTrips: roundTrips}
-		cluster.events.AddEvent(acceptedAt, func() {
-			for _, accept := range accepts {
-				scripted.serveRequest(accept.node, accept.request)
-			}
-		})
+		for _, accept := range accepts {
+			request := accept.request.(*AcceptRequest)
+			cluster.events.AddEvent(0, func() { scripted.serveRequest(accept.node, request) })
+			cluster.events.AddEvent(committedAt, func() { scripted.serveRequest(accept.node, NewCommitNotice(scenarioPath, &request.Proposal)) })
+		}
 		reader := NewReader(cluster, scripted.clusterMap, scenarioPath, true)
 		cluster.operation = reader
 		cluster.runUntilDone()
 
-		expected := "second"
-		if acceptedAt > roundTrips[2]/2 {
-			expected = "first"
-		}
-		if secret := string(reader.GetResult().Secret); secret != expected || cluster.now > roundTrips[2] {
-			t.Errorf("with accepts at %v, read returned %q after %v, expected %q within %v", acceptedAt, secret, cluster.now, expected, roundTrips[2])
+		if secret := string(reader.GetResult().Secret); secret != "second" || cluster.now > roundTrips[2] {
+			t.Errorf("with commits at %v, read returned %q after %v, expected the new secret within %v", committedAt, secret, cluster.now, roundTrips[2])
 		}
 	}
 }

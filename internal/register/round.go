@@ -30,6 +30,8 @@ type round struct {
 	// asked holds every voter that was sent the call, and pending those of them
 	// whose reply is outstanding.
 	asked, pending placement.VoterSet
+	// granted holds the voters that have granted the call, also if tally has discarded their epoch.
+	granted placement.VoterSet
 	// rejected voters are at a higher ballot; failed ones cannot vote at present.
 	rejected, failed placement.VoterSet
 	// distrusted voters were alone in reporting the newest epoch of their group.
@@ -106,6 +108,7 @@ func (r *round) handleVote(node placement.NodeID, vote *Vote) {
 	case vote == nil || !vote.IsReady:
 		r.failed[stripe] = r.failed[stripe].Add(node.Member)
 	case vote.IsGranted:
+		r.granted[stripe] = r.granted[stripe].Add(node.Member)
 		r.tally.addVote(stripe, node.Member, &vote.Voter)
 		if r.pending[stripe] == 0 {
 			r.discardOlderVotes(stripe)
@@ -166,6 +169,19 @@ func (r *round) handleTick() {
 		r.askedAllAt, r.failed = now, placement.VoterSet{}
 		r.askVoters(placement.GroupSize)
 	}
+}
+
+// getReachableVoters includes the voters outside their epoch.
+func (r *round) getReachableVoters() (voters placement.VoterSet) {
+	for stripe, group := range r.layout.Primaries {
+		for member := range placement.AllMembers.All() {
+			state := r.environment.GetPeerState(placement.NodeID{Group: group, Member: member})
+			if state.IsAvailable || state.IsRefusing {
+				voters[stripe] = voters[stripe].Add(member)
+			}
+		}
+	}
+	return voters
 }
 
 func (r *round) hasQuorum() bool { return r.layout.IsWriteQuorum(r.tally.getVoters()) }

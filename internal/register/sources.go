@@ -256,9 +256,9 @@ func (s *shareSources) newRequest(target *Value) *ReadRequest {
 
 // askAllNodes asks every available node that may hold state or a share of
 // target and has no call pending.
-func (s *shareSources) askAllNodes(target *Value) {
+func (s *shareSources) askAllNodes(target *Value, needsVotes bool) {
 	request := s.newRequest(target)
-	request.NeedsState = target == nil
+	request.NeedsState, request.NeedsVote = target == nil, needsVotes
 	primaries, holders := s.listGroups(nil), s.listGroups(target)
 	for _, source := range append(primaries[:], holders[:]...) {
 		s.measureGroup(source)

@@ -31,22 +31,12 @@ func (t *tally) addVote(stripe int, member placement.MemberIndex, voter *Voter) 
 
 // getVoters returns the votes that count toward a write quorum. Such a quorum has 4 members in
 // common with the donors of a group recovery, so it can ignore a generation that one reports.
+//
+// In each group they are the largest set of votes that share an epoch and are from the current generation.
 func (t *tally) getVoters() placement.VoterSet {
-	return t.selectVoters((*voterMaximum[uint64]).getWitnessed)
-}
-
-// getAcceptVoters returns the votes that count toward an accept quorum, which may have only one
-// member in common with those donors.
-func (t *tally) getAcceptVoters() placement.VoterSet {
-	return t.selectVoters((*voterMaximum[uint64]).getHighest)
-}
-
-// selectVoters returns, for each group, the largest set of votes that share an
-// epoch and are from at least the generation that getGeneration selects.
-func (t *tally) selectVoters(getGeneration func(*voterMaximum[uint64]) uint64) placement.VoterSet {
 	var voters placement.VoterSet
 	for stripe, remaining := range t.granted {
-		generation := getGeneration(&t.generations[stripe])
+		generation := t.generations[stripe].getWitnessed()
 		for remaining != 0 {
 			var epoch placement.Epoch
 			var members placement.MemberSet

@@ -15,7 +15,7 @@ func (r *Reader) startWriteBacks(c *candidate) {
 		return
 	}
 	isWriteChosen := slices.ContainsFunc(r.evidence.candidates, func(other *candidate) bool {
-		return other.isChosen && other.value.IsCurrent(c.value.WriteID)
+		return other.isReplicated && other.value.IsCurrent(c.value.WriteID)
 	})
 	if !c.value.HasSecret() || isWriteChosen {
 		r.sendWriteBacks(c, ItemEpochs{})
@@ -30,7 +30,7 @@ func (r *Reader) startWriteBacks(c *candidate) {
 
 func (r *Reader) handleItemReport(node placement.NodeID, request *ItemCheckRequest, reply codec.Message) {
 	for _, c := range r.evidence.candidates {
-		if c.check.handleReply(node, request, reply) && c.check.isRecoverable() && !c.isChosen {
+		if c.check.handleReply(node, request, reply) && c.check.isRecoverable() && !c.isReplicated {
 			r.sendWriteBacks(c, c.check.getEpochs(&r.layout))
 		}
 	}

@@ -82,7 +82,7 @@ func (r *Replica) reportVote(name sharing.WriteName) (report register.VoteReport
 	case record.Committed.State.WriteID:
 		report.Proposal, report.IsCommitted = new(record.Committed), true
 	case record.GetLatest().State.WriteID:
-		if !record.IsInherited && state.unsyncedCount.Load() == 0 {
+		if state.unsyncedCount.Load() == 0 && state.retraction.TakeVote(record) {
 			report.Proposal = record.Accepted
 			report.Voter, _ = r.getVoter(clusterMap, name.Key)
 			report.Role, _ = r.getRole(clusterMap, name.Key.GetRange())

@@ -68,10 +68,10 @@ func (r *Replica) readRecord(request *register.ReadRequest, isCachedOnly bool) (
 	defer releaseScratch(scratch)
 	keys := r.lockRange(request.Key)
 	defer keys.mutex.Unlock()
-	record, isDurable := &scratch.record, true
+	record, retraction, isDurable := &scratch.record, new(register.Retraction), true
 	var err error
 	if state := keys.active[request.Key]; state != nil {
-		record, isDurable = &state.record, state.unsyncedCount.Load() == 0
+		record, retraction, isDurable = &state.record, &state.retraction, state.unsyncedCount.Load() == 0
 	} else {
 		err = r.decodeRecord(request.Key, store.ReadOptions{Buffer: scratch.buffer[:], IsCachedOnly: isCachedOnly}, record)
 	}
@@ -83,7 +83,7 @@ func (r *Replica) readRecord(request *register.ReadRequest, isCachedOnly bool) (
 	if record.Accepted != nil && isDurable {
 		voter, _ = r.getVoter(clusterMap, request.Key)
 	}
-	reply = register.NewReadReply(record, request, voter)
+	reply = register.NewReadReply(record, retraction, request, voter)
 	if request.NeedsState && record.Accepted != nil {
 		reply.Certificate = r.GetCertificate(record.Accepted)
 	}

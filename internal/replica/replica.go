@@ -123,6 +123,8 @@ type keyRange struct {
 type keyState struct {
 	key    placement.KeyID
 	record register.Record
+	// retraction belongs to record.Accepted, which keeps the key active.
+	retraction register.Retraction
 	// undecided holds the stored items whose write may still commit.
 	undecided []undecidedItem
 	// unsyncedCount counts the accepts that are not durable yet.

@@ -113,7 +113,7 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 }
 
 // HandleAccept answers request through reply. It needs no active epoch, so that
-// a reader can write a proposal back to a group with fewer than 7 members.
+// a home outside the epoch can confirm a commit.
 func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*register.Vote)) {
 	if request.IsChosen && r.HandleCommit(register.NewCommitNotice(request.Path, &request.Proposal)) != nil {
 		role, _ := r.getRole(r.Map.Get(), r.Map.HashPath(request.Path).GetRange())
@@ -126,7 +126,7 @@ func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*regi
 			return false, nil
 		}
 		previous := record.Accepted
-		vote.IsGranted = record.Accept(&request.Proposal)
+		vote.IsGranted = state.retraction.AcceptProposal(record, request)
 		if record.Accepted == previous {
 			return false, nil
 		}
@@ -152,8 +152,17 @@ func (r *Replica) HandleCommit(notice *register.CommitNotice) error {
 	})
 }
 
-// HandleWithdraw removes a promise that its proposer will never use.
+// HandleWithdraw removes a promise that its proposer will never use, or retracts its accept.
 func (r *Replica) HandleWithdraw(notice *register.WithdrawNotice) error {
+	if notice.IsRetraction {
+		key := r.Map.HashPath(notice.Path)
+		keys := r.lockRange(key)
+		defer keys.mutex.Unlock()
+		if state := keys.active[key]; state != nil {
+			state.retraction.RetractBallot(notice.Ballot)
+		}
+		return nil
+	}
 	return r.updateRecord(notice.Path, true, func(record *register.Record) bool { return record.Withdraw(notice.Ballot) })
 }
 

@@ -194,8 +194,8 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 }
 
 // checkQuorums detects a lost vote without waiting for a client to observe it. The
-// serving voters that are below the announced ballot must form no read quorum, and
-// those below a version that a client has seen must form no write quorum.
+// serving voters that are below the announced ballot must form no read quorum. Nor must those that
+// permit a read to return a version below that ballot's, or below one that a client has seen.
 // That holds under every version of the map, because a client may have any of them.
 func (c *checker) checkQuorums(path *pathRecord) {
 	for _, clusterMap := range c.world.maps {
@@ -207,7 +207,7 @@ func (c *checker) checkQuorums(path *pathRecord) {
 
 func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout) {
 	probe := &register.ReadRequest{Key: path.key, WriteID: sharing.WriteID{1}}
-	var belowFloor, belowLatest placement.VoterSet
+	var belowFloor, belowLatest, belowVersion placement.VoterSet
 	for stripe, group := range layout.Primaries {
 		for member := range placement.AllMembers.All() {
 			n := c.world.getMachine(placement.NodeID{Group: group, Member: member}).life
@@ -222,10 +222,15 @@ func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout)
 			if latest := record.GetLatest(); path.chosen.Ballot.IsAbove(latest.Ballot) || path.knownVersion > latest.State.Version {
 				belowLatest[stripe] = belowLatest[stripe].Add(member)
 			}
+			if reply := n.replica.HandleRead(probe); reply.IsReady && reply.GetReadFloor() == reply.CommittedBallot &&
+				reply.Committed.Version < max(path.chosen.State.Version, path.knownVersion) {
+				belowVersion[stripe] = belowVersion[stripe].Add(member)
+			}
 		}
 	}
-	if layout.IsReadQuorum(belowFloor) || layout.IsWriteQuorum(belowLatest) {
-		c.reportViolation(errStaleQuorum, "%s in groups %v: lower floors %010b, lower proposals %010b", path.name, layout.Primaries, belowFloor, belowLatest)
+	if layout.IsReadQuorum(belowFloor) || layout.IsReadQuorum(belowLatest) || layout.IsReadQuorum(belowVersion) {
+		c.reportViolation(errStaleQuorum, "%s in groups %v: lower floors %010b, lower proposals %010b, lower versions %010b",
+			path.name, layout.Primaries, belowFloor, belowLatest, belowVersion)
 	}
 }
 

@@ -183,6 +183,14 @@ func (e *endpoint) callNode(ctx context.Context, peer placement.NodeID, request 
 	return rpc.CallNode(ctx, e, peer, transport.PriorityClient, request, reply)
 }
 
+// getPhase returns the message type, but classifies an accept that carries the commit as a commit.
+func (x *exchange) getPhase() protocol.Type {
+	if x.messageType == protocol.TypeAccept && decodeRequest[register.AcceptRequest](x).IsChosen {
+		return protocol.TypeCommit
+	}
+	return x.messageType
+}
+
 // stragglers receive one type of request of an operation much later than the other
 // hosts, which keeps its ballot incomplete while other operations and faults occur.
 type stragglers struct {

@@ -31,9 +31,9 @@ var mutations = []struct {
 	{"commit a repair without reconfirmation", []replacement{
 		{"repair/target.go", "confirmed.Contains(member) &&", "(confirmed | answered).Contains(member) &&"},
 	}, errSupersededEpoch},
-	{"read without proof of freshness", []replacement{{"register/evidence.go", "return c.isChosen && c.isFresh", "return c.isChosen"}}, errNotLinearizable},
+	{"read without proof of freshness", []replacement{{"register/evidence.go", "return c.isReplicated && c.isFresh", "return c.isReplicated"}}, errNotLinearizable},
 	{"read an unchosen proposal", []replacement{
-		{"register/evidence.go", "c.isReplicated = e.layout.IsReplicationQuorum(voters)", "c.isChosen, c.isReplicated = true, true"},
+		{"register/evidence.go", "c.isReplicated = e.layout.IsWriteQuorum(voters) &&", "c.isReplicated = true ||"},
 	}, errStaleQuorum},
 	{"catch up without accepted proposals", []replacement{{"catchup/claims.go", "proved.Accepted = proposal", ""}}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{

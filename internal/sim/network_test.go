@@ -110,7 +110,7 @@ func (w *world) sendRequest(x *exchange) {
 		w.failExchange(x)
 	}
 	latency := x.batchDelay + w.drawLatency(sender, receiver)
-	if s := &x.caller.stragglers; s.messageType == x.messageType && s.hosts.containsHost(receiver) {
+	if s := &x.caller.stragglers; s.messageType == x.getPhase() && s.hosts.containsHost(receiver) {
 		latency += s.delay
 	}
 	w.scheduleEvent(latency, func() { w.deliverRequest(x) })

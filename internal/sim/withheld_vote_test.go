@@ -7,20 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/history"
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 )
 
-func TestLiarRevertsAnUnacknowledgedRead(t *testing.T) {
+// A writer dies after its accept has reached only the 8 share holders of two groups. The first reader
+// reaches only those. The second reaches one of them, who denies its vote, and all other nodes.
+func TestLiarCannotRevertAReadOfTwoGroups(t *testing.T) {
 	t.Parallel()
-	require.False(t, isUnacknowledgedReadReverted(t, false), "the value is reverted without a liar")
-	knownbugtest.ExpectSymptom(t, "liar-reverts-unacknowledged-read", isUnacknowledgedReadReverted(t, true),
-		"the first read returns version 2, and the second version 1")
-}
-
-// isUnacknowledgedReadReverted kills a writer whose accept has reached only the 8 share holders of two
-// groups. The first reader reaches only those. The second reaches one of them, and all other nodes.
-func isUnacknowledgedReadReverted(t *testing.T, hasLiar bool) bool {
 	w, layout := startQuietWorld(firstMoveSeed)
 	defer w.stopTasks()
 	firstHost := hostIndex(len(w.machines))
@@ -40,13 +33,39 @@ func isUnacknowledgedReadReverted(t *testing.T, hasLiar bool) bool {
 	writer.runRequest(w.paths[0], history.Put, defaultTimeout, func(history.Outcome) {})
 	w.runFor(50 * time.Millisecond)
 	writer.isDead = true
-	require.EqualValues(t, 2, newClient(firstHost).runUntilReturn(history.Get).Version)
+	first := newClient(firstHost).runUntilReturn(history.Get)
 	require.NoError(t, w.checker.violation)
 
-	if hasLiar {
-		w.deniers = liar
-	}
+	w.deniers = liar
 	w.addLinkFaults(time.Hour, &linkFault{senders: 1 << secondHost, receivers: acceptors &^ liar, delay: time.Hour})
-	read := newClient(secondHost).runUntilReturn(history.Get)
-	return read.Outcome == history.Succeeded && read.Version == 1
+	second := newClient(secondHost).runUntilReturn(history.Get)
+	require.Equal(t, history.Succeeded, second.Outcome)
+	require.GreaterOrEqual(t, second.Version, first.Version)
+	require.NoError(t, w.checker.violation)
+}
+
+// In each of two groups, one member denies the write and 3 homes receive it late. The other members
+// answer the second reader late. No link is cut.
+func TestLiarsAndLateHomesCannotRevertAReadOfAWriteInProgress(t *testing.T) {
+	t.Parallel()
+	const lateDelay = 900 * time.Millisecond
+	w, layout := startQuietWorld(firstMoveSeed)
+	defer w.stopTasks()
+	firstHost := hostIndex(len(w.machines))
+	secondHost := firstHost + 1
+	w.sites[secondHost] = w.sites[firstHost]
+	newClient := func(host hostIndex) *client { return &client{endpoint: w.newClientEndpoint(host)} }
+	require.Equal(t, history.Succeeded, newClient(firstHost).runUntilReturn(history.Put).Outcome)
+	w.runFor(time.Second)
+
+	w.deniers = getHostsAt(layout, 0, 0) | getHostsAt(layout, 1, 0)
+	lateHomes := getHostsAt(layout, 0, 1, 2, 3) | getHostsAt(layout, 1, 1, 2, 3)
+	w.addLinkFaults(time.Hour,
+		&linkFault{senders: 1 << firstHost, receivers: lateHomes, delay: lateDelay},
+		&linkFault{senders: ^(lateHomes | w.deniers), receivers: 1 << secondHost, delay: lateDelay})
+	newClient(firstHost).runRequest(w.paths[0], history.Put, defaultTimeout, func(history.Outcome) {})
+	for deadline := w.now + defaultTimeout; newClient(firstHost).runUntilReturn(history.Get).Version != 2; {
+		require.Less(t, w.now, deadline, "no read returns version 2")
+	}
+	require.EqualValues(t, 2, newClient(secondHost).runUntilReturn(history.Get).Version)
 }
