@@ -12,7 +12,7 @@ import (
 // checksumVersion is the first byte of a stored checksum.
 const checksumVersion = 1
 
-var errDamagedLog = errors.New("the Raft log is damaged; empty this server's data directory, start it, and run `sharevault map-service configure`")
+var errDamagedLog = errors.New("the Raft database is damaged; empty this server's data directory, start it, and run `sharevault map-service configure`")
 
 // checksumStore detects damaged log entries, which neither Raft nor bbolt does. It keeps the
 // checksum in the stored entry's Extensions, which the service does not otherwise use.

@@ -85,8 +85,11 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	if err := s.openDatabase(options.DataDirectory, options.skipsSync); err != nil {
 		return nil, fmt.Errorf("open %s: %w", filepath.Join(options.DataDirectory, databaseFileName), err)
 	}
-	entries := checksumStore{s.database, s.machine.setFailure}
-	if err := entries.verifyEntries(); err != nil {
+	entries, votes := checksumStore{s.database, s.machine.setFailure}, checksumStableStore{s.database, s.machine.setFailure}
+	if err = entries.verifyEntries(); err == nil {
+		err = votes.verifyValues(entries)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("verify %s: %w", filepath.Join(options.DataDirectory, databaseFileName), err)
 	}
 	if s.denylist, err = revocation.OpenDenylist(options.Credentials, filepath.Join(options.DataDirectory, revocation.DenylistFileName)); err != nil {
@@ -101,7 +104,7 @@ func StartServer(options ServerOptions) (_ *Server, err error) {
 	s.layer = newStreamLayer(options.Credentials, s.denylist, s.self)
 	s.transport = &trackedTransport{NetworkTransport: raft.NewNetworkTransportWithLogger(s.layer, 2, raftTimeout, raftLogger)}
 	config := newRaftConfig(s.self, cmp.Or(options.electionTimeout, defaultElectionTimeout), raftLogger)
-	if s.consensus, err = raft.NewRaft(config, s.machine, entries, s.database, snapshots, s.transport); err != nil {
+	if s.consensus, err = raft.NewRaft(config, s.machine, entries, votes, snapshots, s.transport); err != nil {
 		return nil, err
 	}
 	s.httpServer = &http.Server{
