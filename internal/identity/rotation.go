@@ -15,6 +15,10 @@ import (
 // authorities. Only the audit trusts them, for the message logs of their time.
 const RetiredSuffix = ".retired"
 
+// countLineFormat is the first line of a file with several authorities. PEM readers ignore it, and
+// [LoadCertificates] detects by it that the file ends between two certificates.
+const countLineFormat = "# sharevault authorities v1: %d certificates\n"
+
 // AddAuthority writes the key of a new authority to keyFile, which must not exist,
 // and then makes its certificate the first one in authorityFile.
 func AddAuthority(authorityFile, keyFile string) error {
@@ -78,10 +82,17 @@ func LoadCertificates(file string) (certificates []*x509.Certificate, err error)
 	if len(certificates) == 0 {
 		return nil, fmt.Errorf("certificate file %s contains no PEM certificate", file)
 	}
+	var expectedCount int
+	if _, err := fmt.Sscanf(string(content), countLineFormat, &expectedCount); err == nil && len(certificates) < expectedCount {
+		return nil, fmt.Errorf("certificate file %s is truncated: it has %d certificates, and its first line states %d", file, len(certificates), expectedCount)
+	}
 	return certificates, nil
 }
 
 func encodeCertificates(certificates []*x509.Certificate) (content []byte) {
+	if len(certificates) > 1 {
+		content = fmt.Appendf(nil, countLineFormat, len(certificates))
+	}
 	for _, certificate := range certificates {
 		content = append(content, EncodeCertificate(certificate)...)
 	}

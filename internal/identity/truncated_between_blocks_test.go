@@ -1,22 +1,24 @@
 package identity
 
 import (
+	"crypto/x509"
+	"os"
+	"path/filepath"
 	"testing"
 
-	"sharevault/internal/atomicfile"
-	"sharevault/internal/knownbugtest"
+	"github.com/stretchr/testify/require"
 )
 
-func TestAuthorityFileTruncatedBetweenCertificatesIsAdopted(t *testing.T) {
+func TestAuthorityFileIsRefusedAtEveryTruncation(t *testing.T) {
 	f := newRenewalFixture(t)
-	f.savePeer(Peer{Role: RoleOperator})
-	first := EncodeCertificate(f.authority.certificate)
-	f.checkError(atomicfile.Write(f.authorityFile, append(first, EncodeCertificate(newRenewalFixture(t).authority.certificate)...)))
-	credentials, err := LoadCredentials(f.authorityFile, f.certificateFile, f.keyFile)
+	f.checkError(AddAuthority(f.authorityFile, filepath.Join(t.TempDir(), "ca.key")))
+	content, err := os.ReadFile(f.authorityFile)
 	f.checkError(err)
-	previous := credentials.GetSnapshot()
-	f.checkError(atomicfile.Write(f.authorityFile, first))
-	err = credentials.ReloadFiles()
-	knownbugtest.ExpectSymptom(t, "truncated-authority-file-is-adopted", err == nil && credentials.GetSnapshot() != previous,
-		"the error of the reload is %v", err)
+	require.True(t, x509.NewCertPool().AppendCertsFromPEM(content))
+	// The file is complete without its final newline.
+	for size := len(content); size >= 0; size-- {
+		f.checkError(os.Truncate(f.authorityFile, int64(size)))
+		_, err := LoadCertificates(f.authorityFile)
+		require.Equal(t, size >= len(content)-1, err == nil, "%d of %d bytes: the error is %v", size, len(content), err)
+	}
 }
