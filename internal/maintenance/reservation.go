@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,12 +37,24 @@ func (r Replacement) removePendingCredentials(name string, incarnation placement
 	return errors.Join(os.RemoveAll(files.CertificateFile), os.RemoveAll(files.KeyFile))
 }
 
+// loadPendingCredentials finds none if they have expired or their authority is retired. No machine has
+// their key, and no renewal covers them, so they would block every later replacement of the node.
+func loadPendingCredentials(files config.TLS) (credentials *identity.Credentials, isFound bool, err error) {
+	if _, err := os.Stat(files.CertificateFile); errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	}
+	credentials, err = files.LoadCredentials()
+	if _, isRetired := errors.AsType[x509.UnknownAuthorityError](err); isRetired || errors.Is(err, identity.ErrExpired) {
+		return nil, false, nil
+	}
+	return credentials, err == nil, err
+}
+
 // prepareCredentials returns the pending credentials of incarnation next, which nodes may already
 // know. If there are none, it verifies that next is unused and issues it, without saving it.
 func (r Replacement) prepareCredentials(ctx context.Context, collector *status.Collector, name string, next placement.Incarnation) (*identity.Credentials, error) {
-	pending := r.getPendingFiles(name, next)
-	if _, err := os.Stat(pending.CertificateFile); !errors.Is(err, fs.ErrNotExist) {
-		return pending.LoadCredentials()
+	if pending, isFound, err := loadPendingCredentials(r.getPendingFiles(name, next)); isFound || err != nil {
+		return pending, err
 	}
 	survey := revocation.SurveyNodes(ctx, collector.GetPool(), collector.GetMap(), r.Node, nil)
 	if latest := findLatestEvidence(survey.Evidence); latest.Incarnation >= next {

@@ -83,3 +83,16 @@ func TestAddedNodeTakesNoCertificateOfAnotherGroup(t *testing.T) {
 	require.ErrorContains(t, err, "names node 5/0, expected 6/0")
 	require.Equal(t, initialFiles, readFiles(t, options.Directory))
 }
+
+func TestUpgradeAcceptsAnUnpublishedGroupThatLeftTheInventory(t *testing.T) {
+	options, published := createGrownExample(t)
+	file := filepath.Join(options.Directory, MapFile)
+	local, err := config.LoadMapWithAdditions(file)
+	require.NoError(t, err)
+	local.FormatVersion, local.Groups[len(published.Groups)].CertificateName = published.FormatVersion, ""
+	require.NoError(t, config.SaveMap(file, local))
+	site := &options.Inventory.Sites[2]
+	site.Groups = site.Groups[:1]
+	_, err = WriteFiles(options)
+	require.NoError(t, err)
+}

@@ -193,11 +193,14 @@ func checkGroupIndex(clusterMap *placement.Map, site inventory.Site, group place
 
 // checkAdditionsListed fails if hosts lacks an unpublished group of planned, or gives it other addresses.
 // Machines may have the group's certificates, so its index is never given to another group.
+// It permits the absence of a group that an earlier release added: that release did, and during
+// the upgrade no cluster runs that could withdraw the group.
 func checkAdditionsListed(hosts *inventory.Inventory, planned *placement.Map) (violations error) {
 	for index := len(planned.GetPublished().Groups); index < len(planned.Groups); index++ {
 		added := planned.Groups[index]
 		isAdded := func(group inventory.Group) bool { return listAddresses(group) == added.Addresses }
-		if !slices.ContainsFunc(hosts.Sites, func(site inventory.Site) bool { return slices.ContainsFunc(site.Groups, isAdded) }) {
+		isListed := slices.ContainsFunc(hosts.Sites, func(site inventory.Site) bool { return slices.ContainsFunc(site.Groups, isAdded) })
+		if !isListed && added.CertificateName != "" {
 			violations = errors.Join(violations, fmt.Errorf(
 				"site %q: the inventory lacks the unpublished group %d, whose member 0 is %q; restore its entry, or first withdraw it with `sharevault rebalance --lost-group %[2]d`",
 				planned.Sites[added.Site].Name, index, added.Addresses[0]))
