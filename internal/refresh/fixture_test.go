@@ -73,6 +73,8 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 			GetTime:  func() time.Duration { return 0 }, OnCommit: func(placement.KeyID, replica.Stripe, bool) {},
 		})
 		require.NoError(t, err)
+		_, err = records.ScanItems(t.Context())
+		require.NoError(t, err)
 		records.MarkReady()
 		c.holders[node] = &Holder{
 			Replica: records, DiskCreatedAt: 1,
@@ -129,7 +131,8 @@ func (c *memoryCluster) mergeRecord(record register.Record, isReceiver func(plac
 	}
 }
 
-// storeWrite gives the homes the items of a successor of c.chosen, and returns its proposal.
+// storeWrite gives the homes the items of a successor of c.chosen, and returns its proposal. The fence
+// stands for the decision of the put, by which a later state makes these items obsolete.
 func (c *memoryCluster) storeWrite(age time.Duration) *register.Proposal {
 	value := register.Value{
 		Version: c.chosen.State.Version + 1, CreatedAt: convertTime(time.Now().Add(-age)),
@@ -145,7 +148,7 @@ func (c *memoryCluster) storeWrite(age time.Duration) *register.Proposal {
 			require.NoError(c.t, c.getReplica(stripe, int(slot)).AddRebuiltItem(item))
 		}
 	}
-	return &register.Proposal{Ballot: register.Ballot{Time: c.chosen.Ballot.Time + 1}, State: register.State{Value: value}}
+	return &register.Proposal{Ballot: register.Ballot{Time: c.chosen.Ballot.Time + 1}, State: register.State{Value: value, Fence: value.CreatedAt}}
 }
 
 // commitWrite returns the ID of a new chosen write, of which the nodes that isReceiver accepts learn.
@@ -168,10 +171,14 @@ func (c *memoryCluster) stopMembers(stripe, memberCount int) {
 
 // runPass refreshes the exposed writes, and those that are older than one hour.
 func (c *memoryCluster) runPass() *Report {
-	p := &pass{
+	p := c.newPass()
+	p.runPass(c.t.Context())
+	return &p.report
+}
+
+func (c *memoryCluster) newPass() *pass {
+	return &pass{
 		Options: &Options{SecretsPerSecond: 1, MaxAge: time.Hour}, getDealer: func() *Dealer { return c.dealer },
 		limiter: rate.NewLimiter(rate.Inf, 1), batchSize: minBatchSize, startTime: time.Now(),
 	}
-	p.runPass(c.t.Context())
-	return &p.report
 }

@@ -72,6 +72,8 @@ type ListRequest struct {
 	Span keyscan.Span
 	// DealtBefore selects the writes that have [ReasonAge].
 	DealtBefore register.Timestamp
+	// UndecidedBefore, unless it is zero, asks for [ListReply.HasUndecidedWrite].
+	UndecidedBefore register.Timestamp
 	// Members holds the members of the node's group that the dealer asks.
 	Members placement.MemberSet
 	// DiskTimes is indexed by group.
@@ -88,6 +90,7 @@ func (*ListRequest) GetType() protocol.Type { return protocol.TypeRefreshList }
 func (m *ListRequest) Code(c *codec.Codec) {
 	m.Span.Code(c)
 	codec.Uint(c, &m.DealtBefore)
+	codec.Uint(c, &m.UndecidedBefore)
 	codec.Index(c, &m.Members, placement.AllMembers+1)
 	codec.List(c, &m.DiskTimes, func(times *GroupDiskTimes, c *codec.Codec) {
 		for member := range times {
@@ -108,6 +111,8 @@ type ListReply struct {
 	IsJoining bool
 	// IsCatchingUp is true if the node can list no keys yet.
 	IsCatchingUp bool
+	// HasUndecidedWrite is true if a write from before [ListRequest.UndecidedBefore] may still commit.
+	HasUndecidedWrite bool
 }
 
 // Code implements [codec.Message].
@@ -116,7 +121,7 @@ func (m *ListReply) Code(c *codec.Codec) {
 	m.Next.Code(c)
 	codec.List(c, &m.Candidates, (*Candidate).Code)
 	codec.Uint(c, &m.MapVersion)
-	c.Flags(&m.IsJoining, &m.IsCatchingUp)
+	c.Flags(&m.IsJoining, &m.IsCatchingUp, &m.HasUndecidedWrite)
 }
 
 type diskRecord struct{ createdAt register.Timestamp }
@@ -143,6 +148,7 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 	}
 	mapVersion := h.Replica.Map.Get().Version
 	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, IsJoining: h.Replica.IsJoining()}
+	reply.HasUndecidedWrite = request.UndecidedBefore != 0 && h.Replica.HasUndecidedWrite(request.UndecidedBefore)
 	var err error
 	reply.Next, err = keyscan.VisitPage(h.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
 		if !request.isReporter(key, h.Replica.Self) {

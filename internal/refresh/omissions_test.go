@@ -2,24 +2,13 @@ package refresh
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
-
-// The homes have the items of a put from before the cutoff, and its accept arrives after the pass.
-func TestPassOmitsAPutThatIsAcceptedAfterItsScan(t *testing.T) {
-	c := newMemoryCluster(t)
-	proposal := c.storeWrite(dueAge)
-	report := c.runPass()
-	knownbugtest.ExpectSymptom(t, "refresh-misses-secrets-after-partition", report.IsComplete() && report.RefreshedCount == 0, "report is %+v", report)
-	c.chosen = *proposal
-	c.mergeRecord(register.Record{Committed: c.chosen}, isAnyNode)
-	c.verifyPassRefreshesSecret()
-}
 
 func TestPassWithAnOutdatedMapIsIncomplete(t *testing.T) {
 	c := newMemoryCluster(t)
@@ -30,4 +19,34 @@ func TestPassWithAnOutdatedMapIsIncomplete(t *testing.T) {
 	report := c.runPass()
 	require.False(t, report.IsComplete())
 	require.Contains(t, report.LastError, "the map is changing")
+}
+
+// The homes have the items of a put from before the cutoff, and its accept arrives after the pass.
+func TestPassIsIncompleteWhileADuePutIsUndecided(t *testing.T) {
+	c := newMemoryCluster(t)
+	proposal := c.storeWrite(dueAge)
+	report := c.runPass()
+	require.False(t, report.IsComplete())
+	require.Contains(t, report.LastError, "undecided write")
+	c.chosen = *proposal
+	c.mergeRecord(register.Record{Committed: c.chosen}, isAnyNode)
+	c.verifyPassRefreshesSecret()
+}
+
+func TestPassAwaitsTheDecisionOfADuePut(t *testing.T) {
+	c := newMemoryCluster(t)
+	proposal, p := c.storeWrite(dueAge), c.newPass()
+	p.decisionTimeout, p.startWorker = time.Minute, func() func() {
+		c.chosen = *proposal
+		c.mergeRecord(register.Record{Committed: c.chosen}, isAnyNode)
+		return func() {}
+	}
+	p.runPass(t.Context())
+	require.True(t, p.report.IsComplete() && p.report.RefreshedCount == 1, "report is %+v", p.report)
+}
+
+func TestPassIgnoresAnUndecidedPutThatIsNotDue(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.storeWrite(0)
+	require.True(t, c.runPass().IsComplete())
 }

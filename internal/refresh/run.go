@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"sharevault/internal/delegation"
 	"sharevault/internal/register"
 	"sharevault/internal/timing"
 )
@@ -117,6 +118,9 @@ type pass struct {
 	limiter   *rate.Limiter
 	batchSize int
 	startTime time.Time
+	// startWorker, if set, runs the ballots that nodes need, until its result is called.
+	startWorker     func() (stop func())
+	decisionTimeout time.Duration
 
 	mutex  sync.Mutex
 	report Report
@@ -133,6 +137,7 @@ func (s *Session) Run(ctx context.Context, options Options) (Report, error) {
 	batchSize := options.getBatchSize(options.ScanInterval)
 	for number := 1; ; number++ {
 		p := &pass{Options: &options, getDealer: s.GetDealer, limiter: limiter, batchSize: batchSize, startTime: time.Now(), report: Report{Pass: number}}
+		p.startWorker, p.decisionTimeout = func() func() { return delegation.StartWorker(s.coordinator) }, defaultDecisionTimeout
 		if p.runPass(ctx); !options.IsContinuous || ctx.Err() != nil {
 			return p.report, ctx.Err()
 		}
@@ -150,7 +155,7 @@ func (p *pass) runPass(ctx context.Context) {
 		}
 		p.refreshBatch(ctx, batch)
 	} else {
-		p.refreshDueSecrets(ctx)
+		p.refreshDecidedSecrets(ctx)
 	}
 	if ctx.Err() == nil {
 		p.updateReport(func(report *Report) { report.IsFinished = true })

@@ -114,6 +114,23 @@ func (r *Replica) HasUndecidedItem(key placement.KeyID, minAge time.Duration) bo
 	})
 }
 
+// HasUndecidedWrite reports whether the node has an item with a birth before limit, whose write may
+// still commit. It is true until [Replica.ScanItems] has classified the items of earlier lives.
+func (r *Replica) HasUndecidedWrite(limit register.Timestamp) bool {
+	isFound := !r.hasScannedItems.Load()
+	for index := 0; index < len(r.ranges) && !isFound; index++ {
+		keys := &r.ranges[index]
+		keys.mutex.Lock()
+		for _, state := range keys.active {
+			for _, item := range state.undecided {
+				isFound = isFound || item.header.Birth < limit && !state.record.Committed.State.IsCurrent(item.header.WriteID)
+			}
+		}
+		keys.mutex.Unlock()
+	}
+	return isFound
+}
+
 // minShrunkKeyCount is the peak size above which an active map is worth replacing.
 const minShrunkKeyCount = 32
 
