@@ -153,6 +153,7 @@ func (c *Coordinator) GetReadCounts() register.ReadCounts { return c.readBudget.
 func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
 	execution := c.newExecution(false)
 	writer := newWriter(execution, execution.useMap(path))
+	execution.applyCallerCheck(ctx, writer)
 	execution.runOperation(ctx, writer)
 	result := writer.GetResult()
 	result.HasMapChanged = result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx)

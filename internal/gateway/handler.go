@@ -14,6 +14,7 @@ import (
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/accesslog"
+	"sharevault/internal/coordinator"
 	"sharevault/internal/token"
 )
 
@@ -139,6 +140,9 @@ func (e *exchange) runOperation(selected operation) error {
 		if e.request.Context().Err() != nil || time.Since(e.arrivedAt) > client.DefaultTimeout {
 			return errStartTimeout
 		}
+		ctx, cancel := coordinator.WithCallerCheck(e.request.Context(), e.checkCaller)
+		defer cancel()
+		e.request = e.request.WithContext(ctx)
 	}
 	return selected.serve(e)
 }

@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"sharevault/internal/tcp"
 )
 
@@ -49,13 +47,10 @@ func (l pacedListener) Accept() (net.Conn, error) {
 }
 
 // getReceiveAge returns the time since conn was established or last received data, or 0 if unknown.
-func getReceiveAge(conn *net.TCPConn) (age time.Duration) {
-	if rawConn, err := conn.SyscallConn(); err == nil {
-		_ = rawConn.Control(func(descriptor uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				age = time.Duration(info.Last_data_recv) * time.Millisecond
-			}
-		})
+func getReceiveAge(conn *net.TCPConn) time.Duration {
+	info, err := getTCPInfo(conn)
+	if err != nil {
+		return 0
 	}
-	return age
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

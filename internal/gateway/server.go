@@ -33,10 +33,11 @@ func ServeHTTPS(ctx context.Context, listener net.Listener, getCertificate Certi
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
+		ConnContext:       attachConnection,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.ServeTLS(listener, "", "") }()
+	go func() { serveErrors <- server.ServeTLS(trackingListener{listener}, "", "") }()
 	select {
 	case err := <-serveErrors:
 		return err

@@ -11,9 +11,12 @@ import (
 // omitted only on evidence of its items: the replies to its own stores, or else an [itemCheck].
 
 // proposeState sends the accept once the items of the resulting state are verified. A write quorum
-// must have promised.
+// must have promised. getCommands can hold the proposer.
 func (p *Proposer) proposeState() {
-	for !p.awaitsItemCheck() {
+	if p.getCommands != nil {
+		p.commands, p.getCommands = p.getCommands(), nil
+	}
+	for !p.isHeld && !p.awaitsItemCheck() {
 		state, outcomes := p.applyCommands()
 		isAdopted := p.reported.adopted.State.IsCurrent(state.WriteID)
 		switch {
@@ -49,9 +52,6 @@ func (p *Proposer) awaitsItemCheck() bool {
 
 // applyCommands returns the adopted state after the commands. It fences a command whose write is lost.
 func (p *Proposer) applyCommands() (State, []Outcome) {
-	if p.getCommands != nil {
-		p.commands, p.getCommands = p.getCommands(), nil
-	}
 	state, outcomes := p.reported.adopted.State, make([]Outcome, len(p.commands))
 	p.result.QuorumTime = p.voterClocks.getQuorumTime()
 	for index, command := range p.commands {

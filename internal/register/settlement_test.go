@@ -18,6 +18,14 @@ type contendedWriter struct {
 
 func startContendedWriter(t *testing.T, command Command) *contendedWriter {
 	t.Helper()
+	w, cluster := newContendedWriter(t, command)
+	cluster.runOperation(w)
+	require.Len(t, w.requests, 1)
+	return w
+}
+
+func newContendedWriter(t *testing.T, command Command) (*contendedWriter, *scriptedCluster) {
+	t.Helper()
 	cluster := newScriptedCluster(t)
 	w := &contendedWriter{Writer: NewWriter(cluster, cluster.clusterMap, scenarioPath, command, nil, false)}
 	cluster.isLost = func(node placement.NodeID, request protocol.Request) bool {
@@ -28,9 +36,7 @@ func startContendedWriter(t *testing.T, command Command) *contendedWriter {
 		}
 		return isSubmitted
 	}
-	cluster.runOperation(w)
-	require.Len(t, w.requests, 1)
-	return w
+	return w, cluster
 }
 
 // applyEncoded passes command and state through their encodings.

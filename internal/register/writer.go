@@ -29,6 +29,7 @@ type Writer struct {
 	isNewCommand bool
 	// isContended skips the writer's own ballot.
 	isContended bool
+	caller      callerEvidence
 	result      WriterResult
 	isDone      bool
 }
@@ -80,7 +81,7 @@ func (w *Writer) GetResult() WriterResult {
 	result := w.result
 	result.Command = w.command
 	if w.isNewCommand && w.command.VersionLimit == 0 {
-		result.Command.VersionLimit = w.proposer.progress.version.getWitnessed() + 1
+		result.Command.VersionLimit = w.getConfirmedVersion() + 1
 	}
 	result.HasAvoidedNode = w.dispersal != nil && w.dispersal.hasReplacedLateHome
 	return result
@@ -122,7 +123,7 @@ func (w *Writer) sendItem(node placement.NodeID, stripe int, slot sharing.Slot) 
 // HandleReply implements [Operation].
 func (w *Writer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
 	if isSubmission(call) {
-		if w.submission.hasSent(call) {
+		if w.submission != nil && w.submission.hasSent(call) {
 			w.submission.handleReply(node, call, reply)
 			w.advanceWrite()
 		}
@@ -199,15 +200,15 @@ func (w *Writer) advanceWrite() {
 		}
 	}
 	switch {
-	case !w.proposer.isDone:
+	case !w.proposer.isDone, w.caller.isPending:
 	case w.proposer.result.IsChosen:
 		w.finishWrite(w.proposer.result.GetReply(0, w.command.Kind))
 	case w.submission == nil:
 		w.startSubmission()
 	case w.submission.decision != nil && w.submission.decision.Status == StatusSuperseded && w.isNewCommand:
-		// The caller still waits, so the check-and-set was concurrent. No earlier attempt can apply.
+		// If the caller still waits, the check-and-set was concurrent. No earlier attempt can apply.
 		decision := w.submission.decision
-		w.failedBallots, w.command.IsResubmitted = failedBallots{}, true
+		w.failedBallots, w.submission, w.command.IsResubmitted = failedBallots{}, nil, true
 		w.submitCommand(decision.Value.Version, decision.Fence, decision.Ballot.Time)
 	case w.submission.decision != nil:
 		// A pending delegate can still turn a fence into a definite result.
@@ -240,11 +241,13 @@ func (w *Writer) submitCommand(version uint64, fence, floor Timestamp) {
 	if w.split != nil {
 		w.lowestVersion = version + 1
 	}
-	if w.isNewCommand {
-		w.command.VersionLimit = version + 1
-	}
-	w.submission = newSubmission(w.environment, w.layout, w.path, &w.command, max(w.floor, floor))
-	w.submission.sendToNextDelegate()
+	w.confirmCaller(version, func() {
+		if w.isNewCommand {
+			w.command.VersionLimit = version + 1
+		}
+		w.submission = newSubmission(w.environment, w.layout, w.path, &w.command, max(w.floor, floor))
+		w.submission.sendToNextDelegate()
+	})
 }
 
 func (w *Writer) finishWrite(decision *SubmitReply) {
