@@ -37,6 +37,8 @@ type Client struct {
 	coordinator                     *coordinator.Coordinator
 	limiter                         *admission.Limiter
 	writerKeys                      *writerkey.RingFile
+	clusterID                       writerkey.ClusterID
+	keyReference                    keyReference
 	readContention, writeContention *contentionTable
 	deleteRetention                 time.Duration
 }
@@ -69,6 +71,7 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 	})
 	return &Client{
 		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
+		clusterID:      writerkey.NewClusterID(opened.GetMap().Get().Salt),
 		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
 		readContention: newContentionTable(), writeContention: newContentionTable(),
 		deleteRetention: cmp.Or(time.Duration(settings.DeleteRetentionSeconds)*time.Second, DefaultDeleteRetention),
@@ -126,6 +129,9 @@ func (c *Client) readSecret(ctx context.Context, path string, includesSoftDelete
 	}
 	result := read(ctx, path, entry.isContended())
 	entry.recordResult(result.IsContended)
+	if path == access.TokenTablePath && result.IsAnswered {
+		c.keyReference.recordRead(result)
+	}
 	value := &result.Value
 	metadata := Metadata{Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt)}
 	switch {
@@ -141,8 +147,8 @@ func (c *Client) readSecret(ctx context.Context, path string, includesSoftDelete
 		return Secret{}, nil, newDeletedError(metadata, value)
 	}
 	envelope, err := c.authenticateValue(path, value.GetPayloadWriteID(), result.Secret)
-	if errors.Is(err, writerkey.ErrUnknownKey) && !c.writerKeys.GetRing().IsCreatedAfter(metadata.CreatedAt) {
-		return Secret{}, nil, fmt.Errorf("%w; writer_key_file may be an outdated copy", err)
+	if errors.Is(err, writerkey.ErrUnknownKey) && !c.writerKeys.GetRing().ReplacesKeysOf(c.clusterID, metadata.CreatedAt) {
+		return Secret{}, nil, fmt.Errorf("%w; writer_key_file may be an outdated copy, or the ring of another cluster", err)
 	}
 	if err != nil {
 		return Secret{}, nil, &UnreadableError{Version: value.Version, Cause: err}
@@ -152,7 +158,8 @@ func (c *Client) readSecret(ctx context.Context, path string, includesSoftDelete
 
 // Put stores value as the next version of path. It returns after 16 shares and
 // 12 repair pieces are durable on 28 nodes and a write quorum has recorded the
-// version. It fails with [ErrUnavailable] or [ErrIndeterminate].
+// version. It fails with [ErrUnavailable] or [ErrIndeterminate], and also with [ErrUnauthenticated]
+// if writer_key_file is outdated or belongs to another cluster.
 func (c *Client) Put(ctx context.Context, path string, value []byte) (Metadata, error) {
 	return c.runWrite(ctx, path, register.Command{Kind: register.CommandPut}, value)
 }
@@ -182,15 +189,15 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 		if err := ValidateValue(value); err != nil {
 			return Metadata{}, err
 		}
-		return c.runCommand(ctx, path, command, func(writeID sharing.WriteID) (*sharing.Split, error) {
-			return splitValue(c.writerKeys.GetRing(), path, writeID, value)
+		return c.runCommand(ctx, path, command, func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Split, error) {
+			return splitValue(ring, path, writeID, value)
 		})
 	}
 	return c.runCommand(ctx, path, command, nil)
 }
 
-// splitFunc returns the items that one attempt of a command stores under writeID.
-type splitFunc func(writeID sharing.WriteID) (*sharing.Split, error)
+// splitFunc returns the items that one attempt of a command stores under writeID, sealed with ring.
+type splitFunc func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Split, error)
 
 // runCommand applies a permitted command. createSplit is nil if it stores no items.
 func (c *Client) runCommand(ctx context.Context, path string, command register.Command, createSplit splitFunc) (Metadata, error) {
@@ -224,8 +231,11 @@ func (c *Client) attemptWrite(ctx context.Context, path string, command register
 	_, _ = rand.Read(command.WriteID[:]) // crypto/rand.Read never returns an error.
 	var split *sharing.Split
 	if createSplit != nil {
-		var err error
-		if split, err = createSplit(command.WriteID); err != nil {
+		ring, err := c.getSealingRing(ctx)
+		if err == nil {
+			split, err = createSplit(ring, command.WriteID)
+		}
+		if err != nil {
 			return register.WriterResult{}, err
 		}
 		defer split.Clear()

@@ -21,6 +21,7 @@ var (
 	ErrOverloaded = admission.ErrOverloaded
 	// ErrUnauthenticated accompanies [ErrUnavailable] if a read finds a value that no
 	// key in writer_key_file authenticates: a node forged it, or the file is outdated.
+	// It also accompanies the refusal of a write whose value other readers could not authenticate.
 	ErrUnauthenticated = errors.New("unauthenticated value")
 	// ErrIndeterminate reports a write that may or may not take effect.
 	ErrIndeterminate = errors.New("write outcome indeterminate")
@@ -73,7 +74,7 @@ func (e *DeletedError) Unwrap() error { return ErrNotFound }
 
 // UnreadableError is the [ErrUnavailable] of a read that established the latest version, but could
 // not collect 8 of its shares or authenticate it. [Client.Replace] can replace that version. An unknown
-// writer key counts only if the key ring was created after the value, as after the loss of a ring.
+// writer key counts only if the key ring was created for this cluster after the value, as after the loss of a ring.
 type UnreadableError struct {
 	Version uint64
 	Cause   error

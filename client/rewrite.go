@@ -8,6 +8,7 @@ import (
 	"sharevault/internal/access"
 	"sharevault/internal/register"
 	"sharevault/internal/sharing"
+	"sharevault/internal/writerkey"
 )
 
 // KeyUsage names the writer key that authenticates one version.
@@ -40,8 +41,10 @@ func (c *Client) RewriteValue(ctx context.Context, path string, shouldRewrite Re
 		return usage, err
 	}
 	// To the register this is a refresh: new items, whose payload is bound to the original write ID.
-	ring, command := c.writerKeys.GetRing(), register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID}
-	_, err = c.runCommand(ctx, path, command, func(writeID sharing.WriteID) (*sharing.Split, error) {
+	var keyID writerkey.KeyID
+	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID}
+	_, err = c.runCommand(ctx, path, command, func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Split, error) {
+		keyID = ring.GetActiveID()
 		split, err := splitValue(ring, path, value.GetPayloadWriteID(), secret.Value)
 		if err == nil {
 			split.SetDigests(writeID)
@@ -54,5 +57,5 @@ func (c *Client) RewriteValue(ctx context.Context, path string, shouldRewrite Re
 	case err != nil:
 		return usage, err
 	}
-	return KeyUsage{Version: secret.Version, WriterKeyID: ring.GetActiveID().String(), IsRewritten: true}, nil
+	return KeyUsage{Version: secret.Version, WriterKeyID: keyID.String(), IsRewritten: true}, nil
 }

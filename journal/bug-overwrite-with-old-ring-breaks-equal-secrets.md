@@ -6,6 +6,6 @@
 
 **Fix.** A ring records when it was created, and rotations keep that time. An unknown key counts as lost only for a value that is older than the ring. Every copy of the cluster's ring is older than its values, so the import stops, as it did at 669c360. The age of the active key was rejected as the criterion, because `rewrite` keeps a value's creation time.
 
-**Cost and limit.** Ring files have one more optional header. A younger ring of another cluster looks like one that was created after a loss, so `--overwrite` with it still replaces values; `keys writer add --from` makes them readable.
+**Cost and limit.** Ring files have one more optional header. A younger ring of another cluster looked like one that was created after a loss, until [a later fix](bug-foreign-ring-writes-unreadable-values.md).
 
 **Test.** `TestOnlyARecreatedRingTreatsAnUnknownKeyAsLost`.

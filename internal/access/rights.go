@@ -42,6 +42,8 @@ const (
 	// ReservedPrefix is the path prefix of the system's own records, such as
 	// gateway tokens. No [Rights] value covers it.
 	ReservedPrefix = "sys"
+	// TokenTablePath holds the gateway tokens.
+	TokenTablePath = ReservedPrefix + "/tokens"
 	// MaxEncodedSize bounds the length of [Rights.String] in bytes.
 	MaxEncodedSize = 4096
 

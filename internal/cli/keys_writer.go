@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -62,16 +64,52 @@ func (f *writerKeyFlags) scanValues(command *cobra.Command, settings *config.Cli
 	return usage, errors.Join(err, vault.Close())
 }
 
-func newWriterKeyCommand() *cobra.Command {
-	create := &cobra.Command{
-		Use:     "create FILE",
-		Short:   "Write a key ring with one random key to a new file",
-		Example: "  sharevault keys writer create writer.keys",
+func newWriterKeyCreateCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:   "create FILE",
+		Short: "Write a key ring with one random key to a new file",
+		Long: "Write a key ring with one random key to a new file. If FILE is the writer_key_file of the\n" +
+			"configuration, the ring replaces a lost one: it may write, and overwrite the values of earlier keys.",
+		Example: "  sharevault keys writer create cluster/keys/writer.keys --dir cluster",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, arguments []string) error { return writerkey.CreateRing(arguments[0]) },
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			cluster, err := findClusterOfRing(flags.getClientConfigFile(), arguments[0])
+			if err != nil {
+				return err
+			}
+			return writerkey.CreateClusterRing(arguments[0], cluster)
+		},
 	}
+	flags.addFlags(command)
+	return command
+}
+
+// findClusterOfRing returns the empty ID unless configFile exists and has ringFile as its writer_key_file.
+func findClusterOfRing(configFile, ringFile string) (writerkey.ClusterID, error) {
+	settings, err := config.LoadClient(configFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	expectedDirectory, expectedErr := os.Stat(filepath.Dir(settings.WriterKeyFile))
+	directory, err := os.Stat(filepath.Dir(ringFile))
+	if isSameDirectory := expectedErr == nil && err == nil && os.SameFile(expectedDirectory, directory); !isSameDirectory ||
+		filepath.Base(settings.WriterKeyFile) != filepath.Base(ringFile) {
+		return "", nil
+	}
+	clusterMap, err := config.LoadMap(settings.MapFile)
+	if err != nil {
+		return "", err
+	}
+	return writerkey.NewClusterID(clusterMap.Salt), nil
+}
+
+func newWriterKeyCommand() *cobra.Command {
 	return newCommandGroup("writer", "Manage the key ring with which clients authenticate values",
-		newWriterKeyListCommand(), create, newWriterKeyAddCommand(), newWriterKeyActivateCommand(), newWriterKeyRewriteCommand(), newWriterKeyRemoveCommand())
+		newWriterKeyListCommand(), newWriterKeyCreateCommand(), newWriterKeyAddCommand(),
+		newWriterKeyActivateCommand(), newWriterKeyRewriteCommand(), newWriterKeyRemoveCommand())
 }
 
 func newWriterKeyListCommand() *cobra.Command {

@@ -1,11 +1,13 @@
 package integration
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"sharevault/client"
+	"sharevault/internal/access"
 	"sharevault/internal/identity"
 	"sharevault/internal/writerkey"
 )
@@ -13,19 +15,11 @@ import (
 // An import replaces only the values whose read returns a [client.UnreadableError].
 func TestOnlyARecreatedRingTreatsAnUnknownKeyAsLost(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
-	openClientWithRing := func(file string) *client.Client {
-		settings := c.createClientConfig(identity.RoleClient, "")
-		settings.WriterKeyFile = file
-		vault, err := client.OpenConfig(settings)
-		require.NoError(t, err)
-		registerCleanup(t, func() { _ = vault.Close() })
-		return vault
-	}
 	rotated, addedID := c.loadWriterKeys().AddKey()
 	rotated, err := rotated.ActivateKey(addedID)
 	require.NoError(t, err)
 	require.NoError(t, rotated.SaveCopy(c.getFile("rotated.keys")))
-	c.writeSecrets(openClientWithRing(c.getFile("rotated.keys")), secretSet{"path": []byte("value")})
+	c.writeSecrets(c.openClientWithRing("rotated.keys", identity.RoleClient), secretSet{"path": []byte("value")})
 	readError := func(vault *client.Client) (err error) {
 		waitUntil(t, "the read finds an unknown key", func() error {
 			if _, err = vault.Get(t.Context(), "path"); client.IsTransient(err) {
@@ -38,6 +32,56 @@ func TestOnlyARecreatedRingTreatsAnUnknownKeyAsLost(t *testing.T) {
 	}
 	require.NotErrorAs(t, readError(c.client), new(*client.UnreadableError))
 
-	require.NoError(t, writerkey.CreateRing(c.getFile("recreated.keys")))
-	require.ErrorAs(t, readError(openClientWithRing(c.getFile("recreated.keys"))), new(*client.UnreadableError))
+	c.createForeignRings()
+	for _, name := range []string{"foreign.keys", "unbound.keys"} {
+		require.NotErrorAs(t, readError(c.openClientWithRing(name, identity.RoleClient)), new(*client.UnreadableError), name)
+	}
+	require.NoError(t, writerkey.CreateClusterRing(c.getFile("recreated.keys"), writerkey.NewClusterID(c.clusterMap.Salt)))
+	require.ErrorAs(t, readError(c.openClientWithRing("recreated.keys", identity.RoleClient)), new(*client.UnreadableError))
+}
+
+func (c *cluster) openClientWithRing(name string, role identity.Role) *client.Client {
+	settings := c.createClientConfig(role, "")
+	settings.WriterKeyFile = c.getFile(name)
+	vault, err := client.OpenConfig(settings)
+	require.NoError(c.t, err)
+	registerCleanup(c.t, func() { _ = vault.Close() })
+	vault.Connect(c.t.Context())
+	return vault
+}
+
+func (c *cluster) createForeignRings() {
+	require.NoError(c.t, writerkey.CreateClusterRing(c.getFile("foreign.keys"), writerkey.NewClusterID([]byte("other salt"))))
+	require.NoError(c.t, writerkey.CreateRing(c.getFile("unbound.keys")))
+}
+
+func TestForeignOrOutdatedRingWritesNothing(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	secrets := secretSet{"path": []byte("value")}
+	c.writeSecrets(c.client, secrets)
+	requireRefusal := func(name string) {
+		_, err := c.openClientWithRing(name, identity.RoleClient).Put(t.Context(), "path", []byte("other"))
+		require.ErrorIs(t, err, client.ErrUnauthenticated, name)
+	}
+	c.createForeignRings()
+	requireRefusal("foreign.keys")
+
+	previous := c.loadWriterKeys()
+	added, addedID := previous.AddKey()
+	rotated, err := added.ActivateKey(addedID)
+	require.NoError(t, errors.Join(err, previous.SaveCopy(c.getFile("previous.keys")), added.SaveCopy(c.getFile("added.keys")),
+		rotated.SaveCopy(c.getFile("rotated.keys"))))
+	c.writeSecrets(c.openClientWithRing("rotated.keys", identity.RoleOperator), secretSet{access.TokenTablePath: []byte("table")})
+	for _, name := range []string{"foreign.keys", "unbound.keys", "previous.keys", "added.keys"} {
+		requireRefusal(name)
+	}
+	outdated := c.openClientWithRing("previous.keys", identity.RoleClient)
+	_, err = outdated.RewriteValue(t.Context(), "path", func(client.KeyUsage) (bool, error) { return true, nil })
+	require.ErrorIs(t, err, client.ErrUnauthenticated)
+	c.verifySecrets(c.client, secrets)
+
+	require.NoError(t, rotated.Save(c.getFile("previous.keys")))
+	c.writeSecrets(outdated, secrets)
+	require.NoError(t, writerkey.CreateClusterRing(c.getFile("recreated.keys"), writerkey.NewClusterID(c.clusterMap.Salt)))
+	c.writeSecrets(c.openClientWithRing("recreated.keys", identity.RoleClient), secrets)
 }

@@ -116,7 +116,6 @@ func (g *generator) createCluster() (result *Result, err error) {
 	g.getAuthority = func() (*identity.Authority, error) { return authority, nil }
 	err = errors.Join(
 		authority.Save(g.getPath(AuthorityFile), g.getPath(AuthorityKeyFile)),
-		writerkey.CreateRing(g.getPath(WriterKeyFile)),
 		g.issueCertificate(newClientPeer(ClientName), ClientName),
 		g.issueCertificate(identity.Peer{Role: identity.RoleOperator, Name: OperatorName}, OperatorName),
 		g.createMonitorKeys(),
@@ -160,6 +159,9 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	result.HasNewRoundTrips = planned.ProposedRoundTrips != nil
 	if current == nil {
 		result.Placement = planned.CompareTarget()
+		if err := writerkey.CreateClusterRing(g.getPath(WriterKeyFile), writerkey.NewClusterID(planned.Salt)); err != nil {
+			return nil, err
+		}
 	}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxParallelism)

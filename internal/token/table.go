@@ -17,7 +17,7 @@ import (
 )
 
 // TablePath is the path of the token table. No token has rights on it.
-const TablePath = access.ReservedPrefix + "/tokens"
+const TablePath = access.TokenTablePath
 
 const (
 	// textPrefix versions the token format, and lets scanners recognize a leaked token.

@@ -16,8 +16,14 @@ const ReloadInterval = time.Second
 // CreateRing writes a ring with one random key to file with mode 0600. It never
 // replaces a ring: if file exists, the error matches [os.ErrExist]. Give the file
 // to every client, gateway and operator, and to no node.
-func CreateRing(file string) error {
-	if err := atomicfile.Create(file, NewRing().encodeKeys()); err != nil {
+func CreateRing(file string) error { return CreateClusterRing(file, "") }
+
+// CreateClusterRing is [CreateRing] for the ring of cluster. It replaces any ring that the cluster
+// had: see [Ring.ReplacesKeysOf].
+func CreateClusterRing(file string, cluster ClusterID) error {
+	ring := NewRing()
+	ring.cluster = cluster
+	if err := atomicfile.Create(file, ring.encodeKeys()); err != nil {
 		return fmt.Errorf("create writer key ring: %w", err)
 	}
 	return nil

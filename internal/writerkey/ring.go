@@ -20,6 +20,7 @@ const (
 	idHeader      = "Key-ID"
 	activeHeader  = "Active"
 	createdHeader = "Ring-Created"
+	clusterHeader = "Ring-Cluster"
 )
 
 // KeyID is the public name of a key.
@@ -54,8 +55,13 @@ func newKey(secret [keySize]byte) key {
 type Ring struct {
 	keys     []key
 	activeID KeyID
-	// createdAt is the time of [NewRing], which rotations keep. It is zero in a ring of an earlier release.
+	origin
+}
+
+// origin describes the creation of a ring, and rotations keep it. It is zero in a ring of an earlier release.
+type origin struct {
 	createdAt time.Time
+	cluster   ClusterID
 }
 
 // NewRing returns a ring with one random key.
@@ -70,10 +76,6 @@ func (Ring) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, "[redacte
 
 // GetActiveID returns the ID of the key that seals values.
 func (r *Ring) GetActiveID() KeyID { return r.activeID }
-
-// IsCreatedAfter reports whether the first key of r is younger than a value of writtenAt. Otherwise
-// r may be an outdated copy of the ring that sealed the value.
-func (r *Ring) IsCreatedAfter(writtenAt time.Time) bool { return r.createdAt.After(writtenAt) }
 
 // ListIDs returns the IDs of all keys, oldest first.
 func (r *Ring) ListIDs() []KeyID {
@@ -98,13 +100,13 @@ func (r *Ring) AddKey() (*Ring, KeyID) {
 	var secret [keySize]byte
 	_, _ = rand.Read(secret[:]) // Never fails.
 	added := newKey(secret)
-	return &Ring{keys: append(slices.Clone(r.keys), added), activeID: r.activeID, createdAt: r.createdAt}, added.id
+	return &Ring{keys: append(slices.Clone(r.keys), added), activeID: r.activeID, origin: r.origin}, added.id
 }
 
 // RestoreKeys returns r with the keys that only saved has, as its oldest ones, and their IDs.
 func (r *Ring) RestoreKeys(saved *Ring) (*Ring, []KeyID) {
 	missing := Ring{keys: slices.DeleteFunc(slices.Clone(saved.keys), func(k key) bool { return r.findKey(k.id) != nil })}
-	return &Ring{keys: slices.Concat(missing.keys, r.keys), activeID: r.activeID, createdAt: r.createdAt}, missing.ListIDs()
+	return &Ring{keys: slices.Concat(missing.keys, r.keys), activeID: r.activeID, origin: r.origin}, missing.ListIDs()
 }
 
 // ActivateKey returns r with id as its active key.
@@ -112,7 +114,7 @@ func (r *Ring) ActivateKey(id KeyID) (*Ring, error) {
 	if r.findKey(id) == nil {
 		return nil, fmt.Errorf("%w: key ID is %v", ErrUnknownKey, id)
 	}
-	return &Ring{keys: r.keys, activeID: id, createdAt: r.createdAt}, nil
+	return &Ring{keys: r.keys, activeID: id, origin: r.origin}, nil
 }
 
 // RemoveKey returns r without id, which must not be the active key.
@@ -123,7 +125,7 @@ func (r *Ring) RemoveKey(id KeyID) (*Ring, error) {
 	case id == r.activeID:
 		return nil, fmt.Errorf("writer key %v is active; activate another key first", id)
 	}
-	return &Ring{keys: slices.DeleteFunc(slices.Clone(r.keys), func(k key) bool { return k.id == id }), activeID: r.activeID, createdAt: r.createdAt}, nil
+	return &Ring{keys: slices.DeleteFunc(slices.Clone(r.keys), func(k key) bool { return k.id == id }), activeID: r.activeID, origin: r.origin}, nil
 }
 
 func (r *Ring) encodeKeys() (content []byte) {
@@ -134,6 +136,9 @@ func (r *Ring) encodeKeys() (content []byte) {
 		}
 		if !r.createdAt.IsZero() {
 			headers[createdHeader] = r.createdAt.Format(time.RFC3339Nano)
+		}
+		if r.cluster != "" {
+			headers[clusterHeader] = string(r.cluster)
 		}
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: blockType, Headers: headers, Bytes: k.secret[:]})...)
 	}
@@ -155,7 +160,7 @@ func decodeRing(content []byte) (*Ring, error) {
 		if text, exists := block.Headers[createdHeader]; exists && ring.createdAt.UnmarshalText([]byte(text)) != nil {
 			return nil, fmt.Errorf("PEM block %d is damaged: its %s is not an RFC 3339 time", len(ring.keys)+1, createdHeader)
 		}
-		ring.keys = append(ring.keys, decoded)
+		ring.keys, ring.cluster = append(ring.keys, decoded), ClusterID(block.Headers[clusterHeader])
 		if block.Headers[activeHeader] == "true" {
 			ring.activeID = decoded.id
 			activeCount++
