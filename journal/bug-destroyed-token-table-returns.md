@@ -4,8 +4,8 @@
 
 **Cause.** The verifier compared only versions, and a destroy keeps the version.
 
-**Fix.** Once a version is erased, the verifier refuses every other state of it. A soft delete is exempt: `undelete` legitimately restores that version, and a gateway cannot tell this from a rollback.
+**Fix.** Once a version is deleted in any way, the verifier never accepts it again. The first fix exempted a soft delete, because a gateway cannot tell `undelete` from a rollback, and so kept the bug for `delete`. Now `undelete sys/tokens` also signs the table as a new version.
 
-**Cost.** None.
+**Cost.** After an undelete through the library, running gateways need `keys sign`.
 
-**Tests.** `token.TestDestroyedTableDoesNotReturn`.
+**Tests.** `token.TestDestroyedTableDoesNotReturn`, `TestSoftDeletedTableReturnsOnlyAsALaterVersion`.

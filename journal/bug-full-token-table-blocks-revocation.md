@@ -4,8 +4,8 @@
 
 **Cause.** The 64 KiB include the signer's certificate, and a creation could fill them.
 
-**Fix.** A creation leaves 256 bytes free. Revoking and signing may use them.
+**Fix.** A creation leaves 256 bytes free. Revoking and signing may use them. A table that an earlier release has filled lacks that reserve, so they compress it (format 2) if it would not fit otherwise.
 
-**Cost.** About 3 fewer tokens fit. A table that an earlier release has filled gains the reserve only as tokens are removed; until then, an operator whose name is no longer than the last signer's can revoke any.
+**Cost.** About 3 fewer tokens fit.
 
-**Tests.** `token.TestAnyOperatorCanChangeAFullTable`.
+**Tests.** `token.TestAnyOperatorCanChangeAFullTable`, `TestLongerSignerChangesAFullTableOfAnEarlierRelease`.

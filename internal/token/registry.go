@@ -1,11 +1,14 @@
 package token
 
 import (
+	"bytes"
+	"compress/flate"
 	"context"
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"sharevault/client"
@@ -16,6 +19,8 @@ import (
 
 const (
 	tableFormatVersion = 1
+	// compressedFormatVersion is that of a table that fits only after DEFLATE.
+	compressedFormatVersion = 2
 	// signatureLabel separates the table from every other use of an operator's key.
 	signatureLabel = "sharevault token table v1\x00"
 	// signerReserveSize stays free after a creation, so that an operator with a larger
@@ -50,12 +55,14 @@ func LoadRegistry(store Store, configFile string) (Registry, error) {
 
 // signedTable is the value at TablePath. Nodes may propose values and return
 // handed-off items, so without the signature a lying node could add a token.
-type signedTable struct{ certificate, signature, table []byte }
+type signedTable struct {
+	formatVersion                 uint8
+	certificate, signature, table []byte
+}
 
 func (s *signedTable) Code(c *codec.Codec) {
-	version := uint8(tableFormatVersion)
-	codec.Uint(c, &version)
-	c.Require(version == tableFormatVersion)
+	codec.Uint(c, &s.formatVersion)
+	c.Require(s.formatVersion == tableFormatVersion || s.formatVersion == compressedFormatVersion)
 	c.Bytes(&s.certificate)
 	c.Bytes(&s.signature)
 	c.Bytes(&s.table)
@@ -67,17 +74,38 @@ func (s *signedTable) getSignedMessage(version uint64) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte(signatureLabel), version), s.table...)
 }
 
-func encodeTable(signer *identity.Snapshot, current *table, version uint64) []byte {
-	signed := signedTable{certificate: signer.Certificate.Raw, table: codec.Encode(current)}
+func signTable(signer *identity.Snapshot, current *table, version uint64) *signedTable {
+	signed := &signedTable{formatVersion: tableFormatVersion, certificate: signer.Certificate.Raw, table: codec.Encode(current)}
 	signed.signature = signer.SignMessage(signed.getSignedMessage(version))
-	return codec.Encode(&signed)
+	return signed
+}
+
+func encodeTable(signer *identity.Snapshot, current *table, version uint64) []byte {
+	return codec.Encode(signTable(signer, current, version))
+}
+
+// encodeCompressedTable makes room for the certificate of another signer in a table without signerReserveSize.
+func encodeCompressedTable(signer *identity.Snapshot, current *table, version uint64) []byte {
+	signed := signTable(signer, current, version)
+	var compressed bytes.Buffer
+	// The level is valid, and a bytes.Buffer never fails.
+	writer, _ := flate.NewWriter(&compressed, flate.BestCompression)
+	_, _ = writer.Write(signed.table)
+	_ = writer.Close()
+	signed.formatVersion, signed.table = compressedFormatVersion, compressed.Bytes()
+	return codec.Encode(signed)
 }
 
 // decodeTable accepts an expired signer, because tokens outlive certificates.
 func decodeTable(authorities *x509.CertPool, value []byte, version uint64) (current table, err error) {
 	var signed signedTable
 	if err := codec.Decode(value, &signed); err != nil {
-		return table{}, fmt.Errorf("expected format version %d: %w", tableFormatVersion, err)
+		return table{}, fmt.Errorf("expected format version %d or %d: %w", tableFormatVersion, compressedFormatVersion, err)
+	}
+	if signed.formatVersion == compressedFormatVersion {
+		if signed.table, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(signed.table)), client.MaxSecretSize)); err != nil {
+			return table{}, err
+		}
 	}
 	certificate, err := x509.ParseCertificate(signed.certificate)
 	if err != nil {
@@ -99,14 +127,14 @@ func decodeTable(authorities *x509.CertPool, value []byte, version uint64) (curr
 
 // tableState is the state of TablePath. A deletion changes it, but keeps the version.
 type tableState struct {
-	version uint64
-	// isErased is true after an irreversible deletion.
-	isReadable, isErased bool
+	version    uint64
+	isReadable bool
 }
 
-// isBefore reports whether s cannot follow other.
+// isBefore reports whether s may precede other. An undelete is indistinguishable from a rollback
+// of the delete, so a deleted table returns only as a later version.
 func (s tableState) isBefore(other tableState) bool {
-	return s.version < other.version || s.version == other.version && other.isErased && !s.isErased
+	return s.version < other.version || s.version == other.version && s.isReadable && !other.isReadable
 }
 
 func (s tableState) getCondition() client.Condition {
@@ -120,7 +148,7 @@ func (s tableState) getCondition() client.Condition {
 func (r Registry) readTable(ctx context.Context) (current table, state tableState, err error) {
 	secret, err := r.Store.Get(ctx, TablePath)
 	if deleted, isDeleted := errors.AsType[*client.DeletedError](err); isDeleted {
-		return table{}, tableState{version: deleted.Version, isErased: deleted.Kind != client.DeletionSoft}, nil
+		return table{}, tableState{version: deleted.Version}, nil
 	}
 	if errors.Is(err, client.ErrNotFound) {
 		return table{}, tableState{}, nil
@@ -153,6 +181,9 @@ func (r Registry) attemptUpdate(ctx context.Context, getQuorumTime func() time.T
 	}
 	current.removeExpiredRecords(getQuorumTime)
 	value := encodeTable(signer, &current, state.version+1)
+	if reservedSize == 0 && len(value) > client.MaxSecretSize {
+		value = encodeCompressedTable(signer, &current, state.version+1)
+	}
 	if size := len(value) + reservedSize; size > client.MaxSecretSize {
 		return fmt.Errorf("token table would have %d tokens in %d bytes, the limit is %d bytes; revoke unused tokens",
 			len(current.records), size, client.MaxSecretSize)

@@ -61,15 +61,9 @@ func TestDestroyedTableDoesNotReturn(t *testing.T) {
 		earlier, err := store.Get(t.Context(), TablePath)
 		require.NoError(t, err)
 		verifier := startVerifier(t, store)
-		for _, step := range []struct {
-			action   client.Action
-			expected error
-		}{{client.ActionDelete, ErrUnknown}, {client.ActionUndelete, nil}, {client.ActionDestroy, ErrUnknown}} {
-			_, err := store.ApplyAction(t.Context(), TablePath, step.action, 0)
-			require.NoError(t, err)
-			time.Sleep(2 * RefreshInterval)
-			requireVerdict(t, verifier, text, step.expected)
-		}
+		require.NoError(t, store.Destroy(t.Context(), TablePath))
+		time.Sleep(2 * RefreshInterval)
+		requireVerdict(t, verifier, text, ErrUnknown)
 		store.afterRead.Store(new(func(client.Secret) (client.Secret, error) { return earlier, nil }))
 		time.Sleep(2 * RefreshInterval)
 		requireVerdict(t, verifier, text, ErrUnavailable)
@@ -77,6 +71,26 @@ func TestDestroyedTableDoesNotReturn(t *testing.T) {
 		store.afterRead.Store(nil)
 		newText, _ := createToken(t, store, 0)
 		requireVerdict(t, verifier, newText, nil)
+	})
+}
+
+func TestSoftDeletedTableReturnsOnlyAsALaterVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFixture(t)
+		text, _ := createToken(t, store, 0)
+		earlier, err := store.Get(t.Context(), TablePath)
+		require.NoError(t, err)
+		require.NoError(t, store.Delete(t.Context(), TablePath))
+		verifier := startVerifier(t, store)
+		requireVerdict(t, verifier, text, ErrUnknown)
+		store.afterRead.Store(new(func(client.Secret) (client.Secret, error) { return earlier, nil }))
+		time.Sleep(2 * RefreshInterval)
+		requireVerdict(t, verifier, text, ErrUnavailable)
+
+		store.afterRead.Store(nil)
+		require.NoError(t, store.Undelete(t.Context(), TablePath))
+		require.NoError(t, store.SignTable(t.Context()))
+		requireVerdict(t, verifier, text, nil)
 	})
 }
 

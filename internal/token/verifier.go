@@ -93,8 +93,8 @@ func (v *Verifier) refreshSnapshot(ctx context.Context) error {
 		return err
 	}
 	if state.isBefore(previous.state) {
-		return fmt.Errorf("token table has version %d, which is older than version %d (erased: %t) of an earlier read",
-			state.version, previous.state.version, previous.state.isErased)
+		return fmt.Errorf("token table has version %d, which is older than version %d (deleted: %t) of an earlier read",
+			state.version, previous.state.version, !previous.state.isReadable)
 	}
 	records := make(map[digest]*Record, len(latest.records))
 	for index := range latest.records {
