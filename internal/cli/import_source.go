@@ -46,14 +46,14 @@ func (f *importFlags) openFileSource(command *cobra.Command, name string) (*impo
 		}
 	}
 	if name == "-" {
-		return openStreamSource(command.Context(), command.InOrStdin(), options)
+		return f.openStreamSource(command.Context(), command.InOrStdin(), options)
 	}
 	// Opening a named pipe waits for its writer.
 	file, err := callUntilCanceled(command.Context(), func() (*os.File, error) { return os.Open(name) })
 	if err != nil {
 		return nil, err
 	}
-	source, err := newFileSource(command.Context(), file, options)
+	source, err := f.newFileSource(command.Context(), file, options)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -61,14 +61,14 @@ func (f *importFlags) openFileSource(command *cobra.Command, name string) (*impo
 	return source, nil
 }
 
-func newFileSource(ctx context.Context, file *os.File, options migrate.FileOptions) (*importSource, error) {
+func (f *importFlags) newFileSource(ctx context.Context, file *os.File, options migrate.FileOptions) (*importSource, error) {
 	information, statErr := file.Stat()
 	absoluteName, err := filepath.Abs(file.Name())
 	if err := errors.Join(statErr, err); err != nil {
 		return nil, err
 	}
 	if !information.Mode().IsRegular() {
-		return openStreamSource(ctx, file, options)
+		return f.openStreamSource(ctx, file, options)
 	}
 	// A digest of the content would let a reader of the state file confirm guessed secrets.
 	description := fmt.Sprintf("%s, %d bytes, modified %s, CSV options %q",
@@ -81,7 +81,10 @@ func newFileSource(ctx context.Context, file *os.File, options migrate.FileOptio
 }
 
 // openStreamSource spools a backup, which must be authenticated before the first write.
-func openStreamSource(ctx context.Context, input io.Reader, options migrate.FileOptions) (*importSource, error) {
+func (f *importFlags) openStreamSource(ctx context.Context, input io.Reader, options migrate.FileOptions) (*importSource, error) {
+	if f.isCheck { // It reads the input once.
+		return &importSource{readRecords: migrate.NewFileSource(func() (io.Reader, error) { return input, nil }, options)}, nil
+	}
 	stream, err := callUntilCanceled(ctx, func() (*migrate.Stream, error) { return migrate.OpenStream(input) })
 	if err != nil {
 		return nil, fmt.Errorf("%w; nothing was imported", err)

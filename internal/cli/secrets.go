@@ -88,11 +88,8 @@ func newPutCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if isJSON {
-				return printSecretJSON(command.OutOrStdout(), path, client.Secret{Metadata: metadata})
-			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "stored %s, version %d\n", path, metadata.Version)
-			return err
+			reportPut(command, path, metadata, isJSON)
+			return nil
 		},
 	}
 	flags.addFlags(command)
@@ -100,6 +97,20 @@ func newPutCommand() *cobra.Command {
 	command.Flags().Uint64Var(&expectedVersion, "cas", 0, "store only if this is the current version; 0 means never written")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the metadata as JSON")
 	return command
+}
+
+// reportPut returns no error, because every exit code but 0 and 5 says that the put has no effect.
+func reportPut(command *cobra.Command, path string, metadata client.Metadata, isJSON bool) {
+	var err error
+	summary := fmt.Sprintf("stored %s, version %d", path, metadata.Version)
+	if isJSON {
+		err = printSecretJSON(command.OutOrStdout(), path, client.Secret{Metadata: metadata})
+	} else {
+		_, err = fmt.Fprintln(command.OutOrStdout(), summary)
+	}
+	if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "%s, but could not print that: %v\n", summary, err)
+	}
 }
 
 // readSecretInput returns early if the command is interrupted: the process

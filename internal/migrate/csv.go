@@ -36,7 +36,7 @@ type CSVOptions struct {
 	// ValueEncoding defaults to what the name of the column implies, or else to text.
 	ValueEncoding string
 	// QuotedCRLF is empty to refuse a secret with CR LF, because a change of the
-	// file's line endings may have put it there.
+	// file's line endings may have put it there. In a file with CR line ends, it also applies to a CR.
 	QuotedCRLF string
 }
 
@@ -128,6 +128,8 @@ type csvLayout struct {
 	CSVOptions
 	header                []string
 	pathIndex, valueIndex int
+	// hasCRLineEnds is true if the first line of the file ends in CR alone.
+	hasCRLineEnds bool
 }
 
 // parseHeader names no field in an error: without a header, the row holds a secret.
@@ -188,9 +190,12 @@ func (l *csvLayout) parseRow(input textInput, row []string) (path string, value 
 	case l.ValueEncoding == EncodingObject:
 		value, err = gateway.ConvertObject([]byte(text))
 	case l.QuotedCRLF == ConvertCRLF:
-		value = []byte(strings.ReplaceAll(text, "\r\n", "\n"))
-	case l.QuotedCRLF == "" && strings.Contains(text, "\r\n"):
-		err = errors.New("the secret contains CR LF, which may come from the file's line endings; choose --quoted-crlf keep or --quoted-crlf lf")
+		if text = strings.ReplaceAll(text, "\r\n", "\n"); l.hasCRLineEnds {
+			text = strings.ReplaceAll(text, "\r", "\n")
+		}
+		value = []byte(text)
+	case l.QuotedCRLF == "" && (strings.Contains(text, "\r\n") || l.hasCRLineEnds && strings.Contains(text, "\r")):
+		err = errors.New("the secret contains CR LF or CR, which may come from the file's line endings; choose --quoted-crlf keep or --quoted-crlf lf")
 	default:
 		value = []byte(text)
 	}
@@ -224,6 +229,8 @@ func readCSV(input textInput, start string, options CSVOptions, emit func(Record
 			if layout, err = parseHeader(row, options); err != nil {
 				return fmt.Errorf("line %d: %w", line, err)
 			}
+			firstLine, _, _ := strings.Cut(start, "\n")
+			layout.hasCRLineEnds = strings.Contains(strings.TrimRight(firstLine, "\r"), "\r")
 		default:
 			record := Record{Line: line}
 			record.Path, record.Value, record.Err = layout.parseRow(input, row)

@@ -15,15 +15,6 @@ import (
 	"sharevault/client"
 )
 
-// A backup is an age file of JSON Lines: backupHeader, then one backupRecord per
-// secret in byte order of the paths. age authenticates the end of the file, which
-// is written only after the last secret.
-const (
-	backupFormatVersion = 1
-	backupHeaderPrefix  = `{"format":"sharevault-backup",`
-	backupHeader        = backupHeaderPrefix + `"format_version":1}`
-)
-
 var errNoReadQuorum = fmt.Errorf("%w: the key range has no read quorum", client.ErrUnavailable)
 
 type backupRecord struct {
@@ -37,7 +28,7 @@ type backupRecord struct {
 type Exporter struct {
 	Limits
 	Store Store
-	// Prefix is the directory to export; the empty prefix selects all secrets.
+	// Prefix is the directory to export; the empty prefix selects all secrets. Any other must select one.
 	Prefix     string
 	Recipients []age.Recipient
 	// OnProgress is called after each secret.
@@ -60,7 +51,7 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 	}
 	buffered := bufio.NewWriter(encrypted)
 	_, _ = buffered.WriteString(backupHeader + "\n") // The writer repeats its first error.
-	listPaths := e.listPaths
+	listPaths, unreadableCount := e.listPaths, 0
 	if e.OnUnreadable != nil {
 		listPaths = e.scanPaths
 	}
@@ -69,6 +60,7 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 		case errors.Is(secret.readErr, client.ErrNotFound):
 			return nil // It was deleted after it was listed.
 		case errors.Is(secret.readErr, client.ErrUnavailable) && e.OnUnreadable != nil:
+			unreadableCount++
 			e.OnUnreadable(secret.readErr)
 			return nil
 		case secret.readErr != nil:
@@ -80,7 +72,11 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 		_, _ = buffered.Write(secret.line)
 		return buffered.WriteByte('\n')
 	})
+	if err == nil && e.Prefix != "" && secretCount+unreadableCount+len(e.UnlistedRanges) == 0 {
+		err = fmt.Errorf("%w: no secret is below --prefix %q", client.ErrNotFound, e.Prefix)
+	}
 	if err == nil {
+		_, _ = buffered.WriteString(formatBackupTrailer(secretCount) + "\n")
 		err = buffered.Flush()
 	}
 	if err != nil {

@@ -32,6 +32,7 @@ var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f].
 
 func readJSONLines(input textInput, emit func(Record) error) error {
 	var text []byte
+	var framing backupFraming
 	for line := 1; ; line++ {
 		var err error
 		text, err = readLine(input.Reader, text[:0])
@@ -40,12 +41,15 @@ func readJSONLines(input textInput, emit func(Record) error) error {
 		}
 		// Concatenated files have a byte order mark at the start of each.
 		switch trimmed := bytes.Trim(bytes.TrimPrefix(text, []byte(byteOrderMark)), " \t\r\n"); {
-		case len(trimmed) == 0 || string(trimmed) == backupHeader:
+		case len(trimmed) == 0:
 		case bytes.HasPrefix(trimmed, []byte(backupHeaderPrefix)):
-			return fmt.Errorf("line %d: the backup has another format version than %d", line, backupFormatVersion)
+			if err := framing.addMarker(string(trimmed)); err != nil {
+				return fmt.Errorf("line %d: %w", line, err)
+			}
 		case string(trimmed) == "{":
 			return fmt.Errorf("line %d: the object spans several lines, expected one object per line; convert the file with jq -c", line)
 		default:
+			framing.recordCount++
 			record := Record{Line: line, Err: input.validateText(trimmed)}
 			if record.Err == nil {
 				record.Err = record.parseJSON(trimmed)
@@ -55,7 +59,7 @@ func readJSONLines(input textInput, emit func(Record) error) error {
 			}
 		}
 		if clear(text); err != nil {
-			return nil
+			return framing.checkEnd()
 		}
 	}
 }

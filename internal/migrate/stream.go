@@ -25,7 +25,7 @@ type Stream struct {
 func OpenStream(input io.Reader) (*Stream, error) {
 	reader, start := peekStart(input, "")
 	stream := &Stream{input: reader}
-	if !isEncrypted(start) && !strings.HasPrefix(start, backupHeaderPrefix) {
+	if !isEncrypted(start) && !strings.Contains(start, backupHeaderPrefix) {
 		return stream, nil
 	}
 	if err := stream.writeSpool(); err != nil {

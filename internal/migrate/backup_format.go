@@ -1,0 +1,54 @@
+package migrate
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// A backup is an age file of JSON Lines: backupHeader, one backupRecord per secret in byte order
+// of the paths, and a trailer. The trailer marks the end of a backup that was decrypted beforehand.
+const (
+	backupHeaderPrefix = `{"format":"sharevault-backup",`
+	backupHeader       = backupHeaderPrefix + `"format_version":2}`
+	// backupHeaderV1 starts a backup that has no trailer.
+	backupHeaderV1      = backupHeaderPrefix + `"format_version":1}`
+	backupTrailerPrefix = backupHeaderPrefix + `"secret_count":`
+)
+
+var errNoTrailer = errors.New(`the backup is truncated: it lacks its last line, which has the member "secret_count"`)
+
+func formatBackupTrailer(secretCount int) string {
+	return fmt.Sprintf("%s%d}", backupTrailerPrefix, secretCount)
+}
+
+// backupFraming checks the headers and trailers of a file, which may hold several backups.
+type backupFraming struct {
+	expectsTrailer bool
+	recordCount    int
+}
+
+// addMarker takes a line that starts with backupHeaderPrefix.
+func (f *backupFraming) addMarker(line string) error {
+	switch {
+	case line == backupHeader || line == backupHeaderV1:
+		err := f.checkEnd()
+		*f = backupFraming{expectsTrailer: line == backupHeader}
+		return err
+	case !strings.HasPrefix(line, backupTrailerPrefix):
+		return errors.New("the backup is damaged, or has another format version than 1 or 2")
+	case !f.expectsTrailer:
+		return errors.New("the backup is damaged: it has a last line, but lacks its first line")
+	case line != formatBackupTrailer(f.recordCount):
+		return fmt.Errorf(`the backup is truncated or damaged: it has %d records, which differs from its "secret_count"`, f.recordCount)
+	}
+	f.expectsTrailer = false
+	return nil
+}
+
+func (f *backupFraming) checkEnd() error {
+	if f.expectsTrailer {
+		return errNoTrailer
+	}
+	return nil
+}
