@@ -10,6 +10,6 @@
 
 **Cost.** A gateway or monitor on another host has a new name, key and default configuration.
 
-**Map servers and collectors** kept their site's name and key on another host, and their roles could not be revoked. They are now in `server-names.json` (format 2). For an earlier directory, each keeps its name unless a bundle shows it on another host. An order revokes either role: map servers refuse and close its Raft connections, and nodes neither answer a revoked collector nor ship to it. Clients and commands do not check the servers that they dial. Cost: a moved collector's data directory has a new name. Tests: `provision.TestMapServerAndCollectorGetNewKeysOnAnotherHost`, `mapservice.TestRevokedMapServerTakesNoPartInRaft` and `collector.TestRevokedCollectorIsRefused`.
+**Map servers and collectors** kept their site's name and key on another host, and their roles could not be revoked. They are now in `server-names.json` (format 2). For an earlier directory, each keeps its name unless a bundle shows it on another host. An order revokes either role: map servers refuse and close its Raft connections, and nodes neither answer a revoked collector nor ship to it. At first `map-service status` still showed a revoked voter as a follower, as a run on processes found; a server now reports its own revocation (`TestRevokedMapServerIsNotHealthy`). Clients and commands do not check the servers that they dial. Cost: a moved collector's data directory has a new name. Tests: `provision.TestMapServerAndCollectorGetNewKeysOnAnotherHost`, `mapservice.TestRevokedMapServerTakesNoPartInRaft` and `collector.TestRevokedCollectorIsRefused`.
 
 **Test.** `provision.TestGatewayNeverReceivesTheKeyOfAnother`, `TestGatewayKeepsItsKeyOnItsHost` and `TestMonitorOnAnotherHostGetsANewName`.

@@ -133,3 +133,14 @@ func TestRevokedMapServerTakesNoPartInRaft(t *testing.T) {
 	requireClosure(t, outbound)
 	requireClosure(t, s.dialMember(revoked, server.self, raftProtocol))
 }
+
+func TestRevokedMapServerIsNotHealthy(t *testing.T) {
+	s := startTestService(t)
+	operator := s.issueCredentials(identity.RoleOperator)
+	subject := revocation.GetPublicKey(s.servers[0].layer.credentials.GetSnapshot().Certificate)
+	client := NewClient(operator, s.addresses)
+	require.Empty(t, client.SendRevocations(t.Context(), []revocation.Order{revocation.SignOrder(operator.GetSnapshot(), subject)}))
+	statuses := client.ListServers(t.Context())
+	require.Contains(t, statuses[0].Error, "is revoked")
+	require.False(t, AreServersHealthy(statuses))
+}

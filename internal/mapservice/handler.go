@@ -111,6 +111,9 @@ func (s *Server) getStatus(*http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if own := s.layer.credentials.GetSnapshot(); s.denylist.IsCertificateRevoked(own.Peer, own.Certificate) {
+		return nil, fmt.Errorf("the certificate of %v is revoked; replace this server", own.Peer)
+	}
 	voters, err := s.listVoters()
 	return ServerStatus{Member: s.self, IsLeader: s.consensus.State() == raft.Leader, Version: current.Version, Voters: voters}, err
 }
