@@ -4,6 +4,16 @@
 
 **Cause.** Each successful check-and-set supersedes the puts on their way to a delegate. A delegate defers check-and-sets for a starved put, but not those at a competing delegate.
 
+**Narrowed.** A trace showed why delegates compete: a client skipped a relay that seemed 50 ms late, and clients disagreed about that, as they do after a route has become slower. The limit is now 300 ms. With 50 to 100 ms between sites, a put timed out in 7 of 36 clusters, against 25 before. The cost is that a relay that is up to 300 ms late delays contended writes. `register.TestClientsAgreeOnTheRelayUnlessItIsFarTooSlow` tests it.
+
+**Failed attempts,** on an earlier commit with 21 of 36 clusters:
+
+|Change|Clusters with a timeout|
+|-|-|
+|Defer check-and-sets after the first supersession, and order puts first|17; with no lateness limit, 3 instead of 0|
+|Add 8 round trips to the wait for a delegate|18|
+|A relay always takes the same worker|18|
+
 **Design, not built.** A delegate must not raise the put's `VersionLimit`, because only the writer knows that its caller still waits. The writer's own ballot needs no limit, so a writer that was superseded twice could run one at a delegate's priority. That adds competing ballots to a hot path, and needs measurements.
 
 **Test**, expected to fail: `sim.TestCheckAndSetsTimeOutAPut`.

@@ -11,6 +11,9 @@ import (
 const (
 	// minSubmitTimeout is the least wait for a delegate before the next is tried.
 	minSubmitTimeout = 1200 * time.Millisecond
+	// maxRelayDelay is the lateness above which a node is no relay. Clients disagree about a smaller
+	// one, and their delegates then preempt each other, which costs more than the delay.
+	maxRelayDelay = minSubmitTimeout / 4
 	// maxRefusalCount is the number of refusals after which a command that cannot
 	// have taken effect is given up.
 	maxRefusalCount = placement.StripeCount
@@ -82,7 +85,7 @@ func (s *submission) selectRelay(available placement.VoterSet) placement.NodeID 
 		s.attemptCount++
 		pace := measurePace(s.environment, s.layout.Primaries[stripe])
 		// Other clients find the same nodes far too slow, so they still agree on the relay.
-		candidates := pace.getPromptMembers(pace.roundTrip + minHandoffGain)
+		candidates := pace.getPromptMembers(pace.roundTrip + maxRelayDelay)
 		if s.attemptCount > placement.StripeCount {
 			candidates = available[stripe]
 		}
