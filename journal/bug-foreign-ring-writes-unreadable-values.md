@@ -15,4 +15,4 @@
 
 **Cost.** One read before the first put of a process, so for each `sharevault put`, and one every 5 s; a gateway has these reads already. Up to 1 s more for that put while the table is unreadable. Not measured. After `keys writer remove --force` of the table's key, puts are refused until `add --from` or `destroy sys/tokens`.
 
-**Tests.** `TestForeignOrOutdatedRingWritesNothing`, `TestOnlyARecreatedRingTreatsAnUnknownKeyAsLost`.
+**Tests.** `TestForeignOrOutdatedRingWritesNothing`, `TestOnlyARecreatedRingTreatsAnUnknownKeyAsLost`. Expected to fail, for the remainder: `TestUnboundRingWritesWithoutATokenTable`.

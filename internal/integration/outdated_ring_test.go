@@ -9,6 +9,7 @@ import (
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/identity"
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/writerkey"
 )
 
@@ -84,4 +85,18 @@ func TestForeignOrOutdatedRingWritesNothing(t *testing.T) {
 	c.writeSecrets(outdated, secrets)
 	require.NoError(t, writerkey.CreateClusterRing(c.getFile("recreated.keys"), writerkey.NewClusterID(c.clusterMap.Salt)))
 	c.writeSecrets(c.openClientWithRing("recreated.keys", identity.RoleClient), secrets)
+}
+
+func TestUnboundRingWritesWithoutATokenTable(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.createForeignRings()
+	vault := c.openClientWithRing("unbound.keys", identity.RoleClient)
+	var err error
+	waitUntil(t, "the put succeeds or is refused for its ring", func() error {
+		if _, err = vault.Put(t.Context(), "path", []byte("value")); client.IsTransient(err) {
+			return err
+		}
+		return nil
+	})
+	knownbugtest.ExpectSymptom(t, "foreign-ring-writes-unreadable-values", err == nil, "the put returned %v", err)
 }
