@@ -8,6 +8,8 @@
 
 **Cost.** Digests double, to at most 18 MB on a node, and so do the comparison messages. Digests are not stored.
 
-**Open.** With a partition, commits that the honest donors lack can still offset withheld ones until they learn them. `catchup.TestCommitsThatADonorLacksOffsetWithheldOnes` is expected to fail. It shows the missing records, not a stale read.
+**Second fix.** With a partition, commits that the honest donors lack could still offset withheld ones, in the hash and in the sum of times. A node now keeps an 8-byte hash of each commit. A catch-up evaluates, at the pull's salt, the polynomial that has those hashes as its roots. Two different sets of n hashes agree for at most n of 2^64 salts, and the liar chooses before the salt is drawn. Rejected: a salted hash of the records, which reads all of them for each donor, and a wider public sum, which a subset still cancels.
 
-**Test.** `catchup.TestLyingDonorCannotHideTheRecordsOfOthers`.
+That costs 8 bytes for each record (22 MB on a full node, plus slice capacity), and one modular multiplication for each record on both sides of a pull. Background synchronization stays unsalted, because no vote depends on it.
+
+**Tests.** `catchup.TestLyingDonorCannotHideTheRecordsOfOthers`, `catchup.TestCommitsThatADonorLacksCannotOffsetWithheldOnes`.

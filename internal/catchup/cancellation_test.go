@@ -16,10 +16,14 @@ import (
 	"sharevault/internal/replica"
 )
 
-// computeRecordHash returns the hash under salt of record, which is in bucket 0.
+// computeRecordHash returns the hash under salt of record, which is in bucket 0. For a commit
+// it is the public hash, whose sums a liar can cancel.
 func computeRecordHash(t *testing.T, salt replica.Salt, record *register.Record) uint64 {
 	scratch := newTestService(t).Replica
 	require.NoError(t, scratch.MergeRecord(record))
+	if record.IsSettled() {
+		return scratch.GetBucketDigests(0, replica.ScopeCommitted, 0)[0].Hash
+	}
 	return scratch.GetBucketDigests(0, replica.ScopeAll, salt)[0].Hash
 }
 

@@ -6,13 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/register"
 )
 
 // A liar was the first donor. It withheld some commits, and sent as many with the same sum of times
 // and the same hash, which a partition keeps from the honest donor.
-func TestCommitsThatADonorLacksOffsetWithheldOnes(t *testing.T) {
+func TestCommitsThatADonorLacksCannotOffsetWithheldOnes(t *testing.T) {
 	donor, requester := newTestService(t), newTestService(t)
 	var commits, selected []*register.Record
 	for _, path := range findPathsInFirstBucket(donor, 97) {
@@ -30,11 +29,8 @@ func TestCommitsThatADonorLacksOffsetWithheldOnes(t *testing.T) {
 	}
 	mergeRecords(donor, withheld)
 	mergeRecords(requester, sent)
-	recordCount, _ := pullRecordsFrom(t, requester, donor)
-	knownbugtest.ExpectSymptom(t, "donor-cancels-digests", !hasPath(t, requester, withheld[0].Path),
-		"the pull transfers %d of %d withheld commits", recordCount, len(withheld))
-
-	mergeRecords(donor, sent)
-	pullAllRecords(t, requester, donor)
-	require.True(t, hasPath(t, requester, withheld[0].Path))
+	pullRecordsFrom(t, requester, donor)
+	for _, record := range withheld {
+		require.True(t, hasPath(t, requester, record.Path))
+	}
 }

@@ -63,6 +63,7 @@ type SectionDigests [SectionsPerBucket]Digest
 type rangeDigests struct {
 	buckets  BucketDigests
 	sections [BucketsPerRange]SectionDigests
+	commits  [BucketsPerRange]commitSet
 }
 
 // GetRangeDigest returns a hash of d. A range has too many records for a sum of times.
@@ -91,7 +92,7 @@ const (
 	ScopeCount
 )
 
-// Salt enters the hashes of accepted proposals and promises. A donor can send any promises, and
+// Salt enters the hashes of [ScopeAll]. A donor can send any promises and withhold any commits, and
 // could choose some that cancel a difference if it knew the salt of the comparison with another.
 type Salt uint64
 
@@ -105,8 +106,8 @@ func hashBallot(key placement.KeyID, role byte, ballot register.Ballot, salt Sal
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-func getCommitDigest(key placement.KeyID, ballot register.Ballot) Digest {
-	return Digest{Hash: hashBallot(key, roleCommitted, ballot, 0) &^ carryMask, TimeSum: uint64(ballot.Time)}
+func getCommitDigest(hash uint64, ballot register.Ballot) Digest {
+	return Digest{Hash: hash &^ carryMask, TimeSum: uint64(ballot.Time)}
 }
 
 // Roles of a ballot in a record.
@@ -135,20 +136,18 @@ func getBucketIndex(key placement.KeyID) int { return int(GetBucket(key)) % Buck
 
 func getSectionIndex(key placement.KeyID) int { return int(key[2]) % SectionsPerBucket }
 
-// replaceBallot replaces the committed ballot of key in the digests.
+// replaceBallot replaces the committed ballot of key in the digests. previous is zero for a new record.
 func (k *keyRange) replaceBallot(key placement.KeyID, previous, current register.Ballot) {
-	change := getCommitDigest(key, current)
-	change.subtractDigest(getCommitDigest(key, previous))
-	k.addDigest(key, change)
-}
-
-func (k *keyRange) addDigest(key placement.KeyID, digest Digest) {
 	if k.digests == nil {
 		k.digests = new(rangeDigests)
 	}
-	bucketIndex := getBucketIndex(key)
-	k.digests.buckets[bucketIndex].addDigest(digest)
-	k.digests.sections[bucketIndex][getSectionIndex(key)].addDigest(digest)
+	previousHash, currentHash := hashBallot(key, roleCommitted, previous, 0), hashBallot(key, roleCommitted, current, 0)
+	change := getCommitDigest(currentHash, current)
+	change.subtractDigest(getCommitDigest(previousHash, previous))
+	bucketIndex, sectionIndex := getBucketIndex(key), getSectionIndex(key)
+	k.digests.buckets[bucketIndex].addDigest(change)
+	k.digests.sections[bucketIndex][sectionIndex].addDigest(change)
+	k.digests.commits[bucketIndex].replaceHash(sectionIndex, previousHash, currentHash)
 }
 
 // GetBucketDigests returns the digests of one range.
@@ -158,6 +157,11 @@ func (r *Replica) GetBucketDigests(rangeIndex placement.RangeIndex, scope Scope,
 	defer keys.mutex.Unlock()
 	if keys.digests != nil {
 		digests = keys.digests.buckets
+	}
+	if scope == ScopeAll && keys.digests != nil {
+		for index, commits := range keys.digests.commits {
+			digests[index].Hash ^= commits.hashBucket(salt)
+		}
 	}
 	if scope == ScopeAll {
 		for key, state := range keys.active {
@@ -174,6 +178,11 @@ func (r *Replica) GetSectionDigests(bucket Bucket, scope Scope, salt Salt) (dige
 	defer keys.mutex.Unlock()
 	if keys.digests != nil {
 		digests = keys.digests.sections[bucketIndex]
+	}
+	if scope == ScopeAll && keys.digests != nil {
+		for index, hash := range keys.digests.commits[bucketIndex].hashSections(salt) {
+			digests[index].Hash ^= hash
+		}
 	}
 	if scope == ScopeAll {
 		for key, state := range keys.active {

@@ -194,7 +194,7 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 	summaries.addValue(key, &record.Committed.State.Value)
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
-	keys.addDigest(key, getCommitDigest(key, record.Committed.Ballot))
+	keys.replaceBallot(key, register.Ballot{}, record.Committed.Ballot)
 	keys.countHolders(&record.Committed.State.Value, 1)
 	r.scheduleExpiry(keys, key, &record.Committed.State.Value)
 	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
