@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/sharing"
 )
@@ -86,7 +85,9 @@ func TestRunEndsIfANodeKeepsRestarting(t *testing.T) {
 	})
 }
 
-func TestFalseDigestOfAHomeOutlastsItsReplacement(t *testing.T) {
+// Nobody else can check a home's digest. The other items are true, so a dealer can restore the slot: see
+// TestStripeWithAFalseDigestBecomesWholeOnceTheLiarIsReplaced in package integration.
+func TestFalseDigestOfAHomeLeavesTheOtherItemsTrue(t *testing.T) {
 	c := newMemoryCluster(t)
 	w := c.writeLostStripes(1)[0]
 	liar := w.layout.GetNode(0, 0)
@@ -100,8 +101,10 @@ func TestFalseDigestOfAHomeOutlastsItsReplacement(t *testing.T) {
 	c.intercept = nil
 	clear(c.replicas[liar].items)
 	c.runPass(defaultOptions)
-	item, isPresent := c.replicas[w.layout.GetNode(0, 1)].GetItem(w.Key, w.WriteID)
-	require.True(t, isPresent)
-	knownbugtest.ExpectSymptom(t, "k30-false-digests", item.Digests[0] != w.split.Digests[0][0],
-		"an honest home stores the digest %x of slot 0, and the writer's is %x", item.Digests[0], w.split.Digests[0][0])
+	for slot := 1; slot < placement.SlotsPerStripe; slot++ {
+		item, isPresent := c.replicas[w.layout.GetNode(0, slot)].GetItem(w.Key, w.WriteID)
+		require.True(t, isPresent)
+		require.Equal(t, w.split.Items[0][slot], item.Data)
+		require.Equal(t, w.split.Digests[0][1:], item.Digests[1:])
+	}
 }

@@ -3,6 +3,7 @@ package refresh
 import (
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ import (
 )
 
 var (
-	errWrongItem    = errors.New("the result differs from its digest")
+	errWrongItem    = errors.New("the result differs from its digest, and other helpers do not confirm it")
 	errTooManyItems = errors.New("which could determine the secret")
 )
 
@@ -76,9 +77,7 @@ func (s *survey) planRestorations() (specs []sharing.RepairSpec, err error) {
 				return nil, s.newMissingItemError(stripe)
 			}
 			spec := sharing.RepairSpec{WriteID: s.latest.Value.WriteID, Stripe: stripe, TargetSlot: slot, Target: sharing.Participant{Member: positions[slot]}}
-			for helper := range helpers.All() {
-				spec.Helpers = append(spec.Helpers, sharing.Helper{Participant: sharing.Participant{Member: s.holders[stripe][helper].Member}, Slot: helper})
-			}
+			spec.Helpers = s.listHelpers(stripe, helpers)
 			specs = append(specs, spec)
 		}
 	}
@@ -86,6 +85,13 @@ func (s *survey) planRestorations() (specs []sharing.RepairSpec, err error) {
 		return nil, fmt.Errorf("%w: %d items are missing, %w", ErrUnavailable, len(specs), errTooManyItems)
 	}
 	return specs, nil
+}
+
+func (s *survey) listHelpers(stripe int, slots sharing.SlotSet) (helpers []sharing.Helper) {
+	for slot := range slots.All() {
+		helpers = append(helpers, sharing.Helper{Participant: sharing.Participant{Member: s.holders[stripe][slot].Member}, Slot: slot})
+	}
+	return helpers
 }
 
 // restoreItems computes s.restored. The masks of the terms hide all other items from the dealer.
@@ -105,8 +111,40 @@ func (d *Dealer) restoreItems(ctx context.Context, path string, s *survey) error
 	return cmp.Or(failures...)
 }
 
-// restoreItem returns the sum of the terms of request if it matches the digest that each helper stores.
+// restoreItem returns the item of request. If its sum differs from the digest, either a helper lies, or the
+// slot's former holder has reported a false digest. The dealer then computes a sum without each helper
+// in turn. One of these is true, so it takes one that matches the digest, or else requires all to be equal.
 func (d *Dealer) restoreItem(ctx context.Context, s *survey, request *FetchRequest) ([]byte, error) {
+	first, isMatch, err := d.sumTerms(ctx, s, request)
+	if err != nil || isMatch {
+		return first, err
+	}
+	spec, isConfirmed := &request.Spec, len(first) == s.itemSize
+	for _, omitted := range spec.Helpers {
+		slots, isDecodable := sharing.ChooseHelpers(spec.Stripe, spec.TargetSlot, s.found[spec.Stripe].Remove(omitted.Slot), 0)
+		if !isDecodable {
+			isConfirmed = false
+			continue
+		}
+		other := *request
+		other.Spec.Helpers = s.listHelpers(spec.Stripe, slots)
+		sum, isMatch, err := d.sumTerms(ctx, s, &other)
+		if isMatch {
+			clear(first)
+			return sum, nil
+		}
+		isConfirmed = isConfirmed && err == nil && subtle.ConstantTimeCompare(sum, first) == 1
+		clear(sum)
+	}
+	if !isConfirmed {
+		clear(first)
+		return nil, errWrongItem
+	}
+	return first, nil
+}
+
+// sumTerms returns the sum of the terms of request, and whether it matches the digest that each helper stores.
+func (d *Dealer) sumTerms(ctx context.Context, s *survey, request *FetchRequest) (sum []byte, isMatch bool, err error) {
 	spec := &request.Spec
 	terms, digests, failures := make([][]byte, len(spec.Helpers)), make([]sharing.Digest, len(spec.Helpers)), make([]error, len(spec.Helpers))
 	defer func() {
@@ -120,18 +158,13 @@ func (d *Dealer) restoreItem(ctx context.Context, s *survey, request *FetchReque
 		terms[index], digests[index] = reply.Data, reply.Digests[spec.TargetSlot]
 	})
 	if err := cmp.Or(failures...); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	restored, err := sharing.SumContributions(terms)
-	if err != nil {
-		return nil, err
+	if sum, err = sharing.SumContributions(terms); err != nil {
+		return nil, false, err
 	}
-	actual := sharing.HashItem(spec.WriteID, spec.Stripe, spec.TargetSlot, restored)
-	if len(restored) != s.itemSize || slices.ContainsFunc(digests, func(digest sharing.Digest) bool { return digest != actual }) {
-		clear(restored)
-		return nil, errWrongItem
-	}
-	return restored, nil
+	actual := sharing.HashItem(spec.WriteID, spec.Stripe, spec.TargetSlot, sum)
+	return sum, len(sum) == s.itemSize && !slices.ContainsFunc(digests, func(digest sharing.Digest) bool { return digest != actual }), nil
 }
 
 func (s *survey) clearRestoredItems() {

@@ -2,7 +2,6 @@ package refresh
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -129,21 +128,4 @@ func TestRenewalStopsWhileASiteIsUnreachable(t *testing.T) {
 	_, err := c.dealer.RefreshPath(t.Context(), Target{Path: testPath, WriteID: writeID, MayRestoreItems: true})
 	symptom := fmt.Sprintf("%v: group %d has 0 of the 7 items of stripe 1", ErrUnavailable, c.layout.Primaries[1])
 	knownbugtest.ExpectSymptom(t, "k23-site-outage-stops-renewal", err != nil && err.Error() == symptom, "the error is %v", err)
-}
-
-func TestFalseDigestOfAHolderOutlastsItsReplacement(t *testing.T) {
-	c := newMemoryCluster(t)
-	c.commitWrite(dueAge, isAnyNode)
-	c.dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-		if dealt, isDeal := reply.(*DealReply); isDeal && node == c.layout.GetNode(0, 0) {
-			dealt.IsAdded = true
-			return nil
-		}
-		return c.callHolder(ctx, node, request, reply)
-	}
-	_, err := c.dealer.RefreshPath(t.Context(), Target{Path: testPath})
-	require.NoError(t, err)
-	c.dealer.Call = c.callHolder
-	_, err = c.dealer.RefreshPath(t.Context(), Target{Path: testPath, MayRestoreItems: true})
-	knownbugtest.ExpectSymptom(t, "k30-false-digests", errors.Is(err, errWrongItem), "the error is %v", err)
 }

@@ -84,6 +84,8 @@ type Agent struct {
 	lease    lease
 	recovery bindingRecovery
 	refusals refusalTracker
+	// mismatches is of the keys that this member owns.
+	mismatches mismatchSet
 	// comparison is that of the last scan.
 	comparison atomic.Pointer[recordComparison]
 	// getOwnKey returns the key of the attestations that this member gives to itself as a helper.

@@ -84,6 +84,7 @@ func (s *Scheduler) scanMargins(ctx context.Context, view *View) {
 	}
 	s.margins.comparison = s.agent.comparison.Load()
 	s.margins.index.removeAllKeys()
+	s.agent.mismatches.retainKeys(func(key placement.KeyID) bool { return s.isMarginOwner(view, key) })
 	for ctx.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && s.evaluateChangedKeys(ctx, view) {
 		keys := cursor.takeKeys(maxInspectionSize)
 		if len(keys) == 0 {
@@ -103,10 +104,12 @@ func (s *Scheduler) evaluateChangedKeys(ctx context.Context, view *View) bool {
 
 // selectMarginKeys removes the keys whose margins another member keeps.
 func (s *Scheduler) selectMarginKeys(view *View, keys []placement.KeyID) []placement.KeyID {
-	return slices.DeleteFunc(keys, func(key placement.KeyID) bool {
-		positions := placement.GetPositions(key, s.agent.Self.Group)
-		return s.margins.comparison.selectOwner(view, key, &positions) != s.agent.Self.Member
-	})
+	return slices.DeleteFunc(keys, func(key placement.KeyID) bool { return !s.isMarginOwner(view, key) })
+}
+
+func (s *Scheduler) isMarginOwner(view *View, key placement.KeyID) bool {
+	positions := placement.GetPositions(key, s.agent.Self.Group)
+	return s.margins.comparison.selectOwner(view, key, &positions) == s.agent.Self.Member
 }
 
 func (s *Scheduler) evaluateMargins(ctx context.Context, view *View, keys []placement.KeyID) {
@@ -114,7 +117,10 @@ func (s *Scheduler) evaluateMargins(ctx context.Context, view *View, keys []plac
 	step.readAhead(ctx, replica.TableRecords, len(keys), func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} })
 	step.runEach(len(keys), func(index int) {
 		margin := maxMargin
-		if stripe, isHeld := step.Replica.GetStripe(keys[index]); isHeld {
+		stripe, isHeld := step.Replica.GetStripe(keys[index])
+		if step.mismatches.checkWrite(sharing.WriteName{Key: keys[index], WriteID: stripe.WriteID}) {
+			margin = -1 // Like an item without a spare, it needs a dealer that restores it.
+		} else if isHeld {
 			margin = step.getSpareHistory(keys[index], &stripe).computeMargin(view.Members)
 		}
 		s.margins.index.setMargin(keys[index], margin, maxMargin)

@@ -82,12 +82,14 @@ func (r *bindRequest) Code(c *codec.Codec) {
 // result reports whether one element of a request succeeded.
 type result struct {
 	isSuccess bool
+	// isMismatch is true if an order failed because its sum differed from the digest.
+	isMismatch bool
 	// byteCount is the traffic that the element caused beyond this exchange.
 	byteCount uint32
 }
 
 func (r *result) Code(c *codec.Codec) {
-	c.Bool(&r.isSuccess)
+	c.Flags(&r.isSuccess, &r.isMismatch)
 	codec.Uint(c, &r.byteCount)
 }
 

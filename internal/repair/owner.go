@@ -56,6 +56,8 @@ type stripeTask struct {
 	finding *Finding
 	// isAccepted is that of a [replica.PendingWrite].
 	isAccepted bool
+	// hasMismatch is true if an order's sum differed from its digest.
+	hasMismatch bool
 }
 
 // taskStatus is the part of a [StripeStatus] that outlives the planning.
@@ -206,6 +208,7 @@ func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayRetur
 	}
 	s.copyBindings(ctx, tasks)
 	byteCount = s.sendOrders(ctx, tasks)
+	s.recordMismatches(tasks)
 	results, answered := callMembers[result](ctx, s, protocol.TypeRelease, releases.members, releases.getBatch)
 	applyResults(&releaseTasks, &results, answered, func(*Finding) {})
 	s.learnStates(ctx, undecodable)
@@ -239,6 +242,7 @@ func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSi
 		for index, task := range tasks.batches[member] {
 			if answered.Contains(member) {
 				reportedByteCount += int(results[member][index].byteCount)
+				task.hasMismatch = task.hasMismatch || results[member][index].isMismatch
 			}
 			if answered.Contains(member) && results[member][index].isSuccess {
 				task.finding.HasProgressed = true

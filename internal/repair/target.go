@@ -61,7 +61,9 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		if len(terms) != len(orders[index].Helpers) {
 			return nil
 		}
-		return s.commitSum(commit, buffer, &orders[index], terms, confirmed)
+		item, isMismatch := s.commitSum(commit, buffer, &orders[index], terms, confirmed)
+		results[index].isMismatch = isMismatch
+		return item
 	}
 	if err := waitForLog(ctx); err != nil {
 		return nil, err
@@ -98,8 +100,9 @@ func (s session) logReplies(requests *memberBatches[Order], replies *[placement.
 
 // commitSum logs and returns the sum of terms, or nil if it differs from the writer's digest.
 // The item's data is in itemBuffer if that is large enough.
-func (s session) commitSum(commit *msglog.RepairCommit, itemBuffer []byte, order *Order, terms []*contribution, confirmed placement.MemberSet) *register.Item {
-	item := &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
+func (s session) commitSum(commit *msglog.RepairCommit, itemBuffer []byte, order *Order, terms []*contribution, confirmed placement.MemberSet,
+) (item *register.Item, isMismatch bool) {
+	item = &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
 		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
 	summands, isConsistent := make([][]byte, len(terms), placement.SharesPerStripe), true
@@ -112,11 +115,11 @@ func (s session) commitSum(commit *msglog.RepairCommit, itemBuffer []byte, order
 	for _, summand := range summands {
 		clear(summand)
 	}
-	if err != nil || !isConsistent || !item.MatchesDigest() {
+	if isMismatch = err != nil || !isConsistent || !item.MatchesDigest(); isMismatch {
 		s.digestMismatchCount.Add(1)
 	} else if s.logCommit(commit, order, item, confirmed) == nil {
-		return item
+		return item, false
 	}
 	clear(item.Data)
-	return nil
+	return nil, isMismatch
 }
