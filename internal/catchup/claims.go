@@ -19,7 +19,8 @@ import (
 // A donor may lie, so its proposals are claims:
 //
 //   - A proposal is committed only if a second member of the donor's group has committed it.
-//   - It is accepted if that member holds it at all, or if its signature verifies.
+//   - It is accepted if that member holds it at all, or if its signature verifies. See
+//     [pull.refuteClaims] for the signature of an expired or revoked key.
 //   - A promise needs no proof. It can only make a proposer repeat a ballot, and dropping a true
 //     one could lose a vote.
 //   - A promise beyond [register.LimitFloor] is the exception: no worker exceeds it on one node's word,
@@ -54,6 +55,11 @@ type claim struct {
 	isCommitted bool
 	// support is the most that a witness has said.
 	support Support
+	// proposal is nil for a promise.
+	proposal *register.Proposal
+	// isSigned is set for a proposal without support. isRefuted is true if its signer is invalid, and
+	// the node does not need it.
+	isSigned, isRefuted bool
 }
 
 func (c *claim) isConfirmed() bool {
@@ -78,6 +84,7 @@ func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *Fetch
 		return errTooManyClaims
 	}
 	hasRefuters := p.askWitnesses(ctx, claims)
+	p.verifySignatures(ctx, records, claims)
 	p.Gate.RunEach(len(records), func(index int) {
 		count := 0
 		for count < len(claims) && claims[count].recordIndex == index {
@@ -95,7 +102,7 @@ func (p *pull) mergePage(ctx context.Context, request *FetchRequest, page *Fetch
 // that this node has passed.
 func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []register.Record, claims []claim, err error) {
 	order := pageOrder{request: request, page: page, position: request.Start}
-	now := register.Timestamp(p.GetGenerationHint() * 1_000_000)
+	now := p.getWallTime()
 	p.Gate.RunEach(len(page.Records), func(index int) {
 		var record, local register.Record
 		if err = cmp.Or(err, codec.Decode(page.Records[index], &record)); err != nil {
@@ -115,10 +122,10 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 			record = register.Record{Path: record.Path, Committed: record.Committed}
 		}
 		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) {
-			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true})
+			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true, proposal: new(record.Committed)})
 		}
 		if record.Accepted != nil && record.Accepted.Ballot.IsAbove(local.GetLatest().Ballot) {
-			claims = append(claims, claim{Claim: newClaim(key, record.Accepted), recordIndex: len(records)})
+			claims = append(claims, claim{Claim: newClaim(key, record.Accepted), recordIndex: len(records), proposal: record.Accepted})
 		}
 		if local.Merge(&record) {
 			claims = appendPromiseClaims(claims, key, &record, len(records), now)
@@ -166,10 +173,7 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 	proved, promiseLimit := register.Record{Path: donated.Path}, register.Timestamp(math.MaxUint64)
 	isSettled := donated.IsSettled()
 	for _, c := range claims {
-		proposal := donated.Accepted
-		if c.isCommitted {
-			proposal = &donated.Committed
-		}
+		proposal := c.proposal
 		isSettled = isSettled && c.isConfirmed()
 		switch {
 		case c.PromiseTime != 0 && c.isConfirmed():
@@ -179,9 +183,13 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			promiseLimit = min(promiseLimit, c.PromiseTime-1)
 		case c.isCommitted && c.isConfirmed():
 			proved.Committed = *proposal
-		case p.scope == replica.ScopeCommitted && p.Replica.IsVoter(c.Key.GetRange()):
-			// The voters that accepted it will have it resolved. Any other node must do that itself.
-		case c.support != SupportNone || p.isSigned(donated.Path, proposal):
+		case p.isLeftToVoters(&c):
+		case c.isRefuted:
+			// As a promise it has no effect on the value, but a ballot still resolves the key.
+			if register.LimitFloor(proposal.Ballot.Time, p.getWallTime()) != 0 {
+				donated.Promises = append(donated.Promises, proposal.Ballot)
+			}
+		case c.support != SupportNone || c.isSigned:
 			if proposal.Ballot.IsAbove(proved.GetLatest().Ballot) {
 				proved.Accepted = proposal
 			}
@@ -215,10 +223,37 @@ func (p *pull) countUnsettledRecord(proved *register.Record) error {
 	return nil
 }
 
-func (p *pull) isSigned(path string, proposal *register.Proposal) bool {
-	err := proposal.VerifySignature(p.Verifier, path, p.Replica.GetCertificate(proposal))
-	if errors.Is(err, register.ErrFalseSignature) {
-		p.OnFalseEvidence(p.donor)
+func (p *pull) getWallTime() register.Timestamp {
+	return register.Timestamp(p.GetGenerationHint() * 1_000_000)
+}
+
+// isLeftToVoters reports whether this node can ignore c if it is unconfirmed, because the voters that
+// accepted it will have it resolved. Any other node must do that itself.
+func (p *pull) isLeftToVoters(c *claim) bool {
+	return p.scope == replica.ScopeCommitted && p.Replica.IsVoter(c.Key.GetRange())
+}
+
+// verifySignatures sets isSigned and isRefuted in those of claims that no witness supports.
+func (p *pull) verifySignatures(ctx context.Context, records []register.Record, claims []claim) {
+	var doubtful []*claim
+	p.Gate.RunEach(len(claims), func(index int) {
+		c := &claims[index]
+		if c.proposal == nil || c.support != SupportNone || p.isLeftToVoters(c) {
+			return
+		}
+		switch err := c.proposal.VerifySignature(p.Verifier, records[c.recordIndex].Path, p.Replica.GetCertificate(c.proposal)); {
+		case err == nil:
+			c.isSigned = true
+		case errors.Is(err, register.ErrFalseSignature):
+			p.OnFalseEvidence(p.donor)
+		case !errors.Is(err, register.ErrInvalidSigner):
+		case p.scope == replica.ScopeAll && p.Map.Get().KeepsRange(p.Self.Group, c.Key.GetRange()):
+			c.isSigned, doubtful = true, append(doubtful, c)
+		default:
+			c.isRefuted = true // No vote depends on this pull.
+		}
+	})
+	if len(doubtful) > 0 {
+		p.refuteClaims(ctx, doubtful)
 	}
-	return err == nil
 }

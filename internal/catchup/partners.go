@@ -1,10 +1,6 @@
 package catchup
 
-import (
-	"slices"
-
-	"sharevault/internal/placement"
-)
+import "sharevault/internal/placement"
 
 // partner is another group with the key ranges that it and this group both keep.
 type partner struct {
@@ -19,11 +15,7 @@ func listPartners(clusterMap *placement.Map, self placement.GroupID) (partners [
 		if !clusterMap.KeepsRange(self, index) {
 			continue
 		}
-		groups := slices.Clone(clusterMap.Ranges[index][:])
-		if move, isMoving := clusterMap.FindMove(index); isMoving {
-			groups = append(groups, move.From)
-		}
-		for _, group := range groups {
+		for _, group := range listVotingGroups(clusterMap, index) {
 			shared[group] = append(shared[group], index)
 		}
 	}

@@ -22,6 +22,8 @@ type Claim struct {
 	Digest [16]byte
 	// PromiseTime is 0 for a proposal. A witness whose floor has reached it answers [SupportAccepted].
 	PromiseTime register.Timestamp
+	// BallotTime, unless it is 0, is that of the proposal, and permits the answer [SupportUnknown].
+	BallotTime register.Timestamp
 }
 
 func newClaim(key placement.KeyID, proposal *register.Proposal) Claim {
@@ -38,6 +40,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	m.Key.Code(c)
 	c.Array(m.Digest[:])
 	codec.Uint(c, &m.PromiseTime)
+	codec.Uint(c, &m.BallotTime)
 }
 
 // Support is what a witness knows of a claimed proposal.
@@ -48,6 +51,8 @@ const (
 	SupportNone Support = iota
 	SupportAccepted
 	SupportCommitted
+	// SupportUnknown is no degree. The witness may have held the proposal before a later one, or on a lost disk.
+	SupportUnknown
 	supportCount
 )
 
@@ -79,11 +84,14 @@ func (s *Service) HandleConfirm(request *ConfirmRequest) (*ConfirmReply, error) 
 		claimed := request.Claims[index]
 		record, readError := s.Replica.GetRecord(claimed.Key)
 		err = cmp.Or(err, readError)
-		if newClaim(claimed.Key, &record.Committed) == claimed {
+		switch {
+		case newClaim(claimed.Key, &record.Committed).Digest == claimed.Digest:
 			reply.Supports[index] = SupportCommitted
-		} else if record.Accepted != nil && newClaim(claimed.Key, record.Accepted) == claimed ||
-			claimed.PromiseTime != 0 && record.GetFloor().Time >= claimed.PromiseTime {
+		case record.Accepted != nil && newClaim(claimed.Key, record.Accepted).Digest == claimed.Digest ||
+			claimed.PromiseTime != 0 && record.GetFloor().Time >= claimed.PromiseTime:
 			reply.Supports[index] = SupportAccepted
+		case claimed.BallotTime != 0 && (record.GetLatest().Ballot.Time > claimed.BallotTime || !s.Replica.IsComplete()):
+			reply.Supports[index] = SupportUnknown
 		}
 	})
 	return reply, err
@@ -130,7 +138,7 @@ func (p *pull) askWitnesses(ctx context.Context, claims []claim) (hasRefuters bo
 			request.Claims[index] = c.Claim
 		}
 		var reply ConfirmReply
-		if p.Call(ctx, witness, request, &reply) != nil || len(reply.Supports) != len(open) {
+		if p.Call(ctx, witness, request, &reply) != nil || len(reply.Supports) != len(open) || slices.Contains(reply.Supports, SupportUnknown) {
 			continue
 		}
 		for index, c := range open {

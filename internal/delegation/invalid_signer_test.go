@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"crypto/x509"
 	"testing"
 	"time"
 
@@ -8,23 +9,25 @@ import (
 
 	"sharevault/internal/access"
 	"sharevault/internal/identity"
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/register"
 	"sharevault/internal/signing"
 )
 
-// An honest relay refuses the connection of an expired or revoked client. A worker checks neither.
-func TestWorkerRunsACommandOfAnExpiredSigner(t *testing.T) {
+// An honest relay refuses the connection of an expired or revoked client, but a liar can hold its key.
+func TestWorkerRefusesACommandOfAnExpiredOrRevokedSigner(t *testing.T) {
 	w := newTestWorker(t)
 	rights, err := access.ParseRights("delete:app")
 	require.NoError(t, err)
-	credentials, err := w.authority.IssueWithLifetime(identity.Peer{Role: identity.RoleClient, Name: "test", Rights: rights}, time.Hour)
-	require.NoError(t, err)
-	now := register.Timestamp(credentials.GetSnapshot().Certificate.NotAfter.Add(24 * time.Hour).UnixMicro())
-	w.GetWallTime = func() register.Timestamp { return now }
-	request := register.SubmitRequest{Path: testPath, Command: register.Command{Kind: register.CommandDelete}}
-	request.Nonce.Time = now
-	request.Sign(signing.NewAuthenticator(credentials))
-	commands := w.runTask(request)
-	knownbugtest.ExpectSymptom(t, "k29-invalid-key-through-a-liar", len(commands) == 1, "the worker ran %d commands", len(commands))
+	runCommand := func(name string, lifetime time.Duration) []register.Command {
+		credentials, err := w.authority.IssueWithLifetime(identity.Peer{Role: identity.RoleClient, Name: name, Rights: rights}, lifetime)
+		require.NoError(t, err)
+		request := register.SubmitRequest{Path: testPath, Command: register.Command{Kind: register.CommandDelete}}
+		request.Nonce.Time = testTime
+		request.Sign(signing.NewAuthenticator(credentials))
+		return w.runTask(request)
+	}
+	w.Authenticator.(*signing.Authenticator).MayBeRevoked = func(peer identity.Peer, _ *x509.Certificate) bool { return peer.Name == "revoked" }
+	require.Len(t, runCommand("valid", time.Hour), 1)
+	require.Empty(t, runCommand("expired", time.Nanosecond))
+	require.Empty(t, runCommand("revoked", time.Hour))
 }

@@ -1,21 +1,40 @@
 package keyscan
 
 import (
-	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"sharevault/internal/knownbugtest"
+	"sharevault/internal/placement"
 )
 
-// A rebalance and a refresh scan each node through [ScanPages]. The liar ends each page after one position.
-func TestLyingNodeProlongsAScanWithEmptyPages(t *testing.T) {
-	const maxPageCount = 1 << 20
-	errPageLimit, pageCount := errors.New("test has reached maxPageCount"), 0
-	err := ScanPages(SelectAll(), func(remainder Span) (Position, error) {
-		if pageCount++; pageCount == maxPageCount {
-			return 0, errPageLimit
+// countPages scans a node whose pages cover pageWidth positions. It gives up after a million.
+func countPages(pageWidth Position) (pageCount int, err error) {
+	err = ScanPages(SelectAll(), func(remainder Span) (Position, error) {
+		if pageCount++; pageCount == 1<<20 {
+			return End, nil
 		}
-		return remainder.Start + 1, nil
+		return remainder.Start + pageWidth, nil
 	})
-	knownbugtest.ExpectSymptom(t, "k32-liar-stalls-and-exhausts", errors.Is(err, errPageLimit), "%d pages, error %v", pageCount, err)
+	return pageCount, err
+}
+
+// A rebalance and a refresh scan each node through [ScanPages].
+func TestLyingNodeCannotProlongAScanWithEmptyPages(t *testing.T) {
+	pageCount, err := countPages(1)
+	require.ErrorContains(t, err, "pages cover only")
+	require.Equal(t, basePageCount, pageCount)
+}
+
+func TestScanOfASlowNodeFinishes(t *testing.T) {
+	pageCount, err := countPages(positionsPerRange / rangePageCount)
+	require.NoError(t, err)
+	require.Equal(t, placement.RangeCount*rangePageCount, pageCount)
+}
+
+// The liar's empty pages advance like those of a slow node, and each can take the timeout of a call.
+func TestLyingNodeProlongsAScanWithinItsPageLimit(t *testing.T) {
+	pageCount, err := countPages(positionsPerRange / rangePageCount)
+	knownbugtest.ExpectSymptom(t, "k32-liar-stalls-and-exhausts", err == nil && pageCount > basePageCount, "%d pages, error %v", pageCount, err)
 }

@@ -26,6 +26,13 @@ const (
 	positionsPerRange  = End / placement.RangeCount
 )
 
+// A scan of one node may take basePageCount pages, plus rangePageCount for each key range that it has
+// passed. A full node needs about 20 for each of its ranges, of which it has one in 15.
+const (
+	basePageCount  = 4096
+	rangePageCount = 256
+)
+
 // GetPosition returns the position of key.
 func GetPosition(key placement.KeyID) Position { return Position(binary.BigEndian.Uint64(key[:]) >> 8) }
 
@@ -93,9 +100,13 @@ func (s *Span) checkNext(next Position) error {
 }
 
 // ScanPages calls fetchPage with the remainder of span until that is empty. fetchPage
-// returns the position at which the node's page ended.
+// returns the position at which the node's page ended. The scan fails if the node needs more pages
+// than an honest one can.
 func ScanPages(span Span, fetchPage func(remainder Span) (next Position, err error)) error {
-	for !span.IsEmpty() {
+	for start, pageCount := span.Start, 0; !span.IsEmpty(); pageCount++ {
+		if limit := basePageCount + rangePageCount*int((span.Start-start)/positionsPerRange); pageCount >= limit {
+			return fmt.Errorf("%d pages cover only the positions from %#x to %#x", pageCount, start, span.Start)
+		}
 		next, err := fetchPage(span)
 		if err != nil {
 			return err

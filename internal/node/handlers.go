@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"sharevault/internal/catchup"
 	"sharevault/internal/codec"
 	"sharevault/internal/degraded"
+	"sharevault/internal/identity"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
@@ -22,9 +24,6 @@ import (
 )
 
 const (
-	maxTaskCount = 1024
-	// maxTaskByteCount bounds the bodies of those requests, each of which can have 8 MiB.
-	maxTaskByteCount = 256 << 20
 	// maxDiskReadCount bounds the threads that wait for the disk on behalf of reads.
 	maxDiskReadCount = 32
 	taskTimeout      = 20 * time.Second
@@ -140,6 +139,9 @@ func (n *node) handleRequest(request *transport.Request) {
 		})
 	case protocol.TypeRevocationOrders:
 		serveTask(n, request, func(_ context.Context, message *revocation.OrderRequest) (codec.Message, error) {
+			if request.Peer.Role == identity.RoleClient && !n.replica.IsReady() {
+				return nil, errors.New("node is catching up, and may lack revocations")
+			}
 			return n.denylist.HandleRequest(message)
 		})
 	case protocol.TypeBootstrap:
@@ -231,16 +233,13 @@ func serveTask[T any, P messagePointer[T]](n *node, request *transport.Request, 
 
 // startTask answers request with the result of handle, on a goroutine of its own.
 func (n *node) startTask(request *transport.Request, handle func(context.Context) (codec.Message, error)) {
-	bodySize := int64(len(request.Body))
-	byteCount := n.taskByteCount.Add(bodySize)
-	if byteCount > maxTaskByteCount || !n.taskSlots.TryReceive() {
-		n.taskByteCount.Add(-bodySize)
-		request.Fail(fmt.Sprintf("node is serving %d background requests, or %d bytes", maxTaskCount, maxTaskByteCount))
+	release, err := n.taskLimiter.admitTask(&request.Peer, len(request.Body))
+	if err != nil {
+		request.Fail(err.Error())
 		return
 	}
 	n.runtime.StartTask(func() {
-		defer n.taskByteCount.Add(-bodySize)
-		defer n.runtime.SendSignal(n.taskSlots)
+		defer release()
 		ctx, cancel := n.runtime.WithTimeout(n.ctx, taskTimeout)
 		defer cancel()
 		reply, err := handle(ctx)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,8 @@ type node struct {
 	// denylist and listing are nil in a [Member].
 	denylist *revocation.Denylist
 	maps     MapExchanger
+	// groupOrderPulls guards, for each group, the pull of its revocation orders before a catch-up.
+	groupOrderPulls [placement.MaxGroupCount]sync.Once
 
 	messageLog *msglog.Writer
 	shippedLog *logship.Log
@@ -86,10 +89,8 @@ type node struct {
 	// gate runs repair and catch-up below the priority of requests.
 	gate         *background.Gate
 	rebuildSlots timing.Signal
-	// taskSlots bounds the goroutines that serve repair and catch-up requests.
-	taskSlots timing.Signal
-	// taskByteCount is the size of the bodies of those requests.
-	taskByteCount atomic.Int64
+	// taskLimiter bounds the goroutines that serve repair and catch-up requests.
+	taskLimiter taskLimiter
 	// diskReadSlots bounds the goroutines of reads that missed the page cache.
 	diskReadSlots timing.Signal
 	// viewChanged wakes the catch-up loop.
@@ -121,8 +122,9 @@ func newNode(clusterMap *placement.LiveMap, self identity.Peer, logger *slog.Log
 	return &node{
 		clusterMap: clusterMap, self: self, logger: logger, runtime: tasks, started: make(chan struct{}),
 		parked: parkedRequests{runtime: tasks}, viewChanged: timing.NewSignal(), mapChanged: timing.NewSignal(),
-		diskReadSlots: timing.NewSemaphore(maxDiskReadCount), taskSlots: timing.NewSemaphore(maxTaskCount),
-		rebuildSlots: newRebuildSlots(processorCount),
+		diskReadSlots: timing.NewSemaphore(maxDiskReadCount),
+		taskLimiter:   taskLimiter{group: self.Node.Group, usageByNode: map[placement.NodeID]taskUsage{}},
+		rebuildSlots:  newRebuildSlots(processorCount),
 	}
 }
 
@@ -195,7 +197,9 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
 	})
 	defer n.pool.Close()
-	n.caller, n.verifier = n.pool, signing.NewAuthenticator(n.pool.GetCredentials())
+	verifier := signing.NewAuthenticator(n.pool.GetCredentials())
+	verifier.MayBeRevoked = n.denylist.IsCertificateRevoked
+	n.caller, n.verifier = n.pool, verifier
 	n.createExchanger(credentials, settings)
 	if err := n.startCredentialTasks(); err != nil {
 		return err

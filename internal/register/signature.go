@@ -40,7 +40,8 @@ type Verifier interface {
 	// VerifyCertificate returns the IDs by which signatures name certificate, if it is trusted.
 	VerifyCertificate(certificate []byte) ([]SignerID, error)
 	// VerifySignature returns the rights of certificate if it is trusted and its key signed
-	// message. If only the signature is wrong, the error is [ErrFalseSignature].
+	// message. If only the signature is wrong, the error is [ErrFalseSignature]. With
+	// [ErrInvalidSigner] it also returns the rights.
 	VerifySignature(message []byte, signature *Signature, certificate []byte) (Rights, error)
 }
 
@@ -56,6 +57,9 @@ type Authenticator interface {
 var (
 	// ErrFalseSignature reports a signature that the certificate's key did not make.
 	ErrFalseSignature = errors.New("signature does not match its certificate")
+	// ErrInvalidSigner reports a true signature that proves nothing, because it may be newer than
+	// the expiry or revocation of its certificate.
+	ErrInvalidSigner = errors.New("certificate of the signer is expired or revoked")
 
 	errSignerUnauthorized = errors.New("signer lacks the right to the path")
 )
@@ -89,7 +93,7 @@ func (p *Proposal) Sign(authenticator Authenticator, path string) (certificate [
 // show that p is chosen.
 func (p *Proposal) VerifySignature(verifier Verifier, path string, certificate []byte) error {
 	rights, err := verifier.VerifySignature(p.getSignedBytes(path), &p.Signature, certificate)
-	if err == nil && !rights.MayPropose(path) {
+	if (err == nil || errors.Is(err, ErrInvalidSigner)) && !rights.MayPropose(path) {
 		return errSignerUnauthorized
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"sharevault/internal/identity"
 	"sharevault/internal/register"
@@ -35,6 +36,8 @@ func getFormat2SignerID(certificate *x509.Certificate) (id register.SignerID) {
 // Authenticator implements [register.Authenticator]. It is safe for concurrent use.
 type Authenticator struct {
 	credentials *identity.Credentials
+	// MayBeRevoked must not block. If it is nil, no key counts as revoked. Set it before the first use.
+	MayBeRevoked func(identity.Peer, *x509.Certificate) bool
 
 	mutex sync.Mutex
 	// signers holds the certificates that authorities have verified, by their encoding.
@@ -66,7 +69,7 @@ func (a *Authenticator) SignMessage(message []byte) (signature register.Signatur
 func (a *Authenticator) GetRights() register.Rights { return Rights{&a.credentials.GetSnapshot().Peer} }
 
 // VerifyCertificate implements [register.Verifier]. The certificate may have expired, because a
-// proposal can stay unresolved for any time.
+// record keeps its signature for any time.
 func (a *Authenticator) VerifyCertificate(certificate []byte) ([]register.SignerID, error) {
 	verified, err := a.loadSigner(certificate)
 	if err != nil {
@@ -93,12 +96,19 @@ func (a *Authenticator) VerifySignature(message []byte, signature *register.Sign
 	case signature.Signer != verified.id && signature.Signer != getFormat2SignerID(verified.certificate):
 		return nil, errOtherSigner
 	case ed25519.Verify(verified.key, message, signature.Value[:]):
-		return Rights{&verified.peer}, nil
+		return Rights{&verified.peer}, a.checkValidity(verified)
 	case signature.Signer != verified.id:
 		return nil, errOtherSigner // An honest node may hold another certificate under an ID of format 2.
 	default:
 		return nil, register.ErrFalseSignature
 	}
+}
+
+func (a *Authenticator) checkValidity(verified *signer) error {
+	if time.Now().After(verified.certificate.NotAfter) || a.MayBeRevoked != nil && a.MayBeRevoked(verified.peer, verified.certificate) {
+		return register.ErrInvalidSigner
+	}
+	return nil
 }
 
 func (a *Authenticator) loadSigner(encoded []byte) (*signer, error) {

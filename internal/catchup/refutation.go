@@ -1,0 +1,84 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+)
+
+// A signature of an expired or revoked key does not show when it was made. The proposal may be a
+// liar's, or one from before that time which is chosen and has no witness in the donor's group.
+// The voters of its key decide: it is dropped only if it cannot have an accept quorum.
+
+// holderCount counts the members of one group that hold a proposal, and those that certainly do not.
+type holderCount struct{ confirmed, excluded int }
+
+// refuteClaims sets isRefuted in each of claims that no accept quorum can have accepted.
+func (p *pull) refuteClaims(ctx context.Context, claims []*claim) {
+	clusterMap, claimsByGroup := p.Map.Get(), map[placement.GroupID][]*claim{}
+	for _, c := range claims {
+		for _, group := range listVotingGroups(clusterMap, c.Key.GetRange()) {
+			claimsByGroup[group] = append(claimsByGroup[group], c)
+		}
+	}
+	counts := make([][]holderCount, len(clusterMap.Groups))
+	p.RunAll(len(counts), func(index int) {
+		group := placement.GroupID(index)
+		counts[group] = make([]holderCount, len(claimsByGroup[group]))
+		if len(counts[group]) > 0 && !clusterMap.IsRemoved(group) {
+			p.countHolders(ctx, group, claimsByGroup[group], counts[group])
+		}
+	})
+	possibleGroupCounts, isWitnessed := map[*claim]int{}, map[*claim]bool{}
+	for group, groupClaims := range claimsByGroup {
+		for index, c := range groupClaims {
+			count := counts[group][index]
+			isWitnessed[c] = isWitnessed[c] || count.confirmed >= register.WitnessCount
+			if placement.GroupSize-count.excluded >= placement.AcceptMemberCount {
+				possibleGroupCounts[c]++
+			}
+		}
+	}
+	for _, c := range claims {
+		c.isRefuted = !isWitnessed[c] && possibleGroupCounts[c] < placement.AcceptGroupCount
+	}
+}
+
+// listVotingGroups returns the primary groups of a key range, and the source of its unfinished move.
+func listVotingGroups(clusterMap *placement.Map, index placement.RangeIndex) []placement.GroupID {
+	groups := slices.Clone(clusterMap.Ranges[index][:])
+	if move, isMoving := clusterMap.FindMove(index); isMoving {
+		groups = append(groups, move.From)
+	}
+	return groups
+}
+
+// countHolders fills counts, which is indexed like claims. This node and the donor are never excluded:
+// the first may have lost its vote, and the second has claimed it.
+func (p *pull) countHolders(ctx context.Context, group placement.GroupID, claims []*claim, counts []holderCount) {
+	request := &ConfirmRequest{Claims: make([]Claim, len(claims))}
+	for index, c := range claims {
+		request.Claims[index] = c.Claim
+		request.Claims[index].BallotTime = c.proposal.Ballot.Time
+	}
+	var replies [placement.GroupSize]ConfirmReply
+	p.RunAll(len(replies), func(member int) {
+		voter := placement.NodeID{Group: group, Member: placement.MemberIndex(member)}
+		if voter == p.Self || voter == p.donor || p.Call(ctx, voter, request, &replies[member]) != nil || len(replies[member].Supports) != len(claims) {
+			replies[member].Supports = nil
+		}
+	})
+	for _, reply := range replies {
+		for index, support := range reply.Supports {
+			switch support {
+			case SupportNone:
+				counts[index].excluded++
+			case SupportAccepted, SupportCommitted:
+				counts[index].confirmed++
+			default:
+			}
+		}
+	}
+}
