@@ -10,6 +10,8 @@
 
 **Cost.** One byte in each accept. An accept with an origin holds two states, and a node that lacks the value verifies one signature.
 
-**Open.** Nodes do not store the origin. If the completing ballot is interrupted too, after it has replaced every copy of the origin, or if the origin's signer has expired or is revoked, the path still needs a worker or a client with both rights. Storing the origin beside the accepted proposal would close the first case, with a new record format.
+**Second fix.** If the completing ballot was interrupted too, it could replace every copy of the origin. A node now verifies the origin and stores it beside the accepted proposal (record format 4), and returns it in a promise and to a reader's write-back. That costs one signature check for each accept with an origin. Catch-up does not copy it.
 
-**Tests.** `integration.TestWriterCompletesAnInterruptedDeleteWithoutAWorker` and `TestOriginPermitsOnlyItsOwnUnresolvedValue`. `TestTwiceInterruptedDeleteBlocksAWriterWithoutAWorker` is expected to fail.
+**Open.** If the origin's signer has expired or is revoked, the path needs a worker or a client with both rights. Accepting that origin would give a revoked key the power to delete through any writer. Omitting the deletion is unsafe if a read has returned it.
+
+**Tests.** `integration.TestWriterCompletesAnInterruptedDeleteWithoutAWorker`, `TestWriterCompletesATwiceInterruptedDeleteWithoutAWorker`, `TestReaderWritesATwiceInterruptedDeleteBack` and `TestOriginPermitsOnlyItsOwnUnresolvedValue`. `TestDeleteOfARevokedSignerBlocksAWriterWithoutAWorker` is expected to fail.

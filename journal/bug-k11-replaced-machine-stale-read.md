@@ -21,4 +21,6 @@
 
 So the operator's statement is the only possible evidence. Without it, `node replace` creates no key until the old machine has confirmed its revocation.
 
-**Test.** `TestReplacedMachineCompletesAStaleReadQuorum` is expected to fail.
+**With strict quorums.** Two strict quorums share two members, so one duplicated machine is harmless while both sides reach one. The stale read needs a partition in which a side ends with an ordinary quorum. A write quorum of 10 share positions would close the case above, but the duplicate can also complete 4 members in each of two groups. Closing both means refusing writes with one site and 3 members of another group down.
+
+**Tests.** `register.TestMemberOnBothSidesOfAPartitionIsIndistinguishableFromCrashes` runs both sides on the real reader and writer. Each receives, byte for byte, the replies of a run with only crashes, in which it must succeed. `TestReplacedMachineCompletesAStaleReadQuorum` is expected to fail.

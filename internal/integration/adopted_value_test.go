@@ -8,9 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/client"
+	"sharevault/internal/identity"
+	"sharevault/internal/keyadmin"
 	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/revocation"
 	"sharevault/internal/signing"
 	"sharevault/internal/transport"
 )
@@ -40,15 +43,19 @@ func TestWriterCompletesAnInterruptedDeleteWithoutAWorker(t *testing.T) {
 	s := c.createTargetSecret("app", hasLiarsAtShares)
 	origin := s.signOrigin(s.forgeDeletion(), "delete:app")
 	s.acceptInTwoGroups(s.clientPool, &register.AcceptRequest{Path: s.path, Proposal: origin.Proposal, Certificate: origin.Certificate})
-	writer := c.openRestrictedClient("read+write:app")
-	waitUntil(t, "the check-and-set conflicts", func() error {
-		_, err := writer.PutIf(t.Context(), s.path, []byte("value"), client.Condition{Version: 1})
+	s.verifyWriterCompletesDelete()
+}
+
+func (s *targetSecret) verifyWriterCompletesDelete() {
+	writer := s.openRestrictedClient("read+write:app")
+	waitUntil(s.t, "the check-and-set conflicts", func() error {
+		_, err := writer.PutIf(s.t.Context(), s.path, []byte("value"), client.Condition{Version: 1})
 		if _, isConflict := errors.AsType[*client.ConflictError](err); !isConflict {
 			return fmt.Errorf("PutIf returned %w, expected a conflict", err)
 		}
 		return nil
 	})
-	c.verifySecrets(writer, secretSet{s.path: nil})
+	s.verifySecrets(writer, secretSet{s.path: nil})
 }
 
 func TestOriginPermitsOnlyItsOwnUnresolvedValue(t *testing.T) {
@@ -75,14 +82,50 @@ func TestOriginPermitsOnlyItsOwnUnresolvedValue(t *testing.T) {
 	require.True(t, vote.IsGranted)
 }
 
-func TestTwiceInterruptedDeleteBlocksAWriterWithoutAWorker(t *testing.T) {
+// A client without the delete right has repeated the deletion, and no voter holds the deleter's own proposal.
+func startClusterWithTwiceInterruptedDelete(t *testing.T) *targetSecret {
+	s := startCluster(t, clusterOptions{lacksWorker: true}).createTargetSecret("app", hasLiarsAtShares)
+	request := &register.AcceptRequest{Path: s.path, Proposal: s.forgeDeletion(), Origin: s.signOrigin(s.forgeDeletion(), "delete:app")}
+	request.Proposal.Ballot.Time++
+	repeated := s.signOrigin(request.Proposal, "write:app")
+	request.Proposal, request.Certificate = repeated.Proposal, repeated.Certificate
+	s.acceptInTwoGroups(s.clientPool, request)
+	return s
+}
+
+func TestWriterCompletesATwiceInterruptedDeleteWithoutAWorker(t *testing.T) {
+	startClusterWithTwiceInterruptedDelete(t).verifyWriterCompletesDelete()
+}
+
+// With a third group down, every read quorum has the deletion.
+func TestReaderWritesATwiceInterruptedDeleteBack(t *testing.T) {
+	s := startClusterWithTwiceInterruptedDelete(t)
+	s.killNodes(listSiteNodes(int(s.layout.Primaries[3]))...)
+	s.verifySecrets(s.openRestrictedClient("read:app"), secretSet{s.path: nil})
+}
+
+// revokeCredentials returns once every node has confirmed the revocation.
+func (c *cluster) revokeCredentials(revoked *identity.Credentials) {
+	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
+	require.NoError(c.t, err)
+	registerCleanup(c.t, operator.Close)
+	waitUntil(c.t, "all nodes confirm the revocation", func() error {
+		delivery, err := operator.RevokeKeys(c.t.Context(), revocation.GetPublicKey(revoked.GetSnapshot().Certificate))
+		if len(delivery.UnconfirmedNodes) > 0 {
+			return fmt.Errorf("unconfirmed nodes are %v", delivery.UnconfirmedNodes)
+		}
+		return err
+	})
+}
+
+func TestDeleteOfARevokedSignerBlocksAWriterWithoutAWorker(t *testing.T) {
 	c := startCluster(t, clusterOptions{lacksWorker: true})
 	s := c.createTargetSecret("app", hasLiarsAtShares)
-	repeated := s.forgeDeletion()
-	repeated.Ballot.Time++
-	s.acceptInTwoGroups(c.openPeerPool(c.createRestrictedPeer("write:app")), &register.AcceptRequest{
-		Path: s.path, Proposal: repeated, Origin: s.signOrigin(s.forgeDeletion(), "delete:app"),
-	})
+	deleter := c.issueCredentials(c.createRestrictedPeer("delete:app"))
+	request := &register.AcceptRequest{Path: s.path, Proposal: s.forgeDeletion()}
+	request.Certificate = request.Proposal.Sign(signing.NewAuthenticator(deleter), s.path)
+	s.acceptInTwoGroups(s.clientPool, request)
+	c.revokeCredentials(deleter)
 	_, err := c.openRestrictedClient("read+write:app").PutIf(t.Context(), s.path, []byte("value"), client.Condition{Version: 1})
 	isBlocked := errors.Is(err, client.ErrIndeterminate) || errors.Is(err, client.ErrUnavailable)
 	knownbugtest.ExpectSymptom(t, "interrupted-delete-blocks-read-write-client", isBlocked, "PutIf returned %v", err)

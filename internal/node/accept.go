@@ -14,6 +14,13 @@ func (n *node) serveAccept(request *transport.Request, message *register.AcceptR
 	} else {
 		n.logFailure("store a certificate", n.replica.AddSigner(message.Proposal.Signature.Signer, message.Certificate))
 	}
+	// The authorization has not verified an origin that this node did not need.
+	if origin := message.Origin; origin != nil && origin.Proposal.State.Value == message.Proposal.State.Value &&
+		origin.Proposal.VerifySignature(n.verifier, message.Path, origin.Certificate) == nil {
+		n.logFailure("store a certificate", n.replica.AddSigner(origin.Proposal.Signature.Signer, origin.Certificate))
+	} else {
+		message.Origin = nil
+	}
 	castVote(n, request, message, n.replica.HandleAccept)
 }
 

@@ -261,7 +261,7 @@ func (n *node) authorizeWriteBack(peer *identity.Peer, request *register.AcceptR
 	if n.runtime.GetWallTime().After(certificate.NotAfter) || n.denylist.IsCertificateRevoked(*signer, certificate) {
 		return newDenial(peer, "write back a proposal of %v, whose certificate is expired or revoked", *signer)
 	}
-	return n.authorizeBallot(signer, request.Path, request.Proposal.Ballot, &request.Proposal)
+	return n.authorizeAccept(signer, request)
 }
 
 // authorizeCommand keeps a client from posing as this node: a command without a certificate would

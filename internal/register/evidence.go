@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 )
 
@@ -77,7 +78,7 @@ func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *
 		accepted := e.addCandidate(reply.Accepted.Ballot, &reply.Accepted.State.Value)
 		e.addVote(accepted, node, &reply.Voter)
 		if request.NeedsState {
-			accepted.addWriteBack(&AcceptRequest{Path: request.Path, Proposal: *reply.Accepted, Certificate: reply.Certificate})
+			accepted.addWriteBack(&AcceptRequest{Path: request.Path, Proposal: *reply.Accepted, Certificate: reply.Certificate, Origin: reply.Origin})
 		}
 	}
 	isFirst := !e.answered[stripe].Contains(node.Member)
@@ -119,7 +120,7 @@ func (e *evidence) updateChoice(c *candidate) {
 // addWriteBack ignores a request without a certificate, which nodes would take for the reader's own proposal.
 func (c *candidate) addWriteBack(request *AcceptRequest) {
 	isKnown := slices.ContainsFunc(c.writeBacks, func(known *AcceptRequest) bool {
-		return known.Proposal.IsEqual(&request.Proposal) && bytes.Equal(known.Certificate, request.Certificate)
+		return bytes.Equal(codec.Encode(known), codec.Encode(request))
 	})
 	if !isKnown && len(request.Certificate) > 0 {
 		c.writeBacks = append(c.writeBacks, request)

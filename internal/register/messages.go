@@ -71,7 +71,9 @@ type Vote struct {
 	// Certificate is that of the signer of Latest, unless Latest is committed. A write quorum
 	// has accepted a committed proposal, so other promises witness it.
 	Certificate []byte
-	Progress    Progress
+	// Origin is the one with which Latest was accepted, if any.
+	Origin   *Origin
+	Progress Progress
 	// WallTime is the voter's wall clock in a granted promise.
 	WallTime Timestamp
 }
@@ -85,6 +87,7 @@ func (v *Vote) Code(c *codec.Codec) {
 	v.Floor.Code(c)
 	codec.Optional(c, &v.Latest, (*Proposal).Code)
 	c.Bytes(&v.Certificate)
+	codec.Optional(c, &v.Origin, (*Origin).Code)
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }
@@ -270,7 +273,9 @@ type ReadReply struct {
 	CanOmitAccepted bool
 	// Certificate is that of the signer of Accepted, if the request needs the state.
 	Certificate []byte
-	Shares      []Share
+	// Origin is the one with which Accepted was accepted, if any, and if the request needs the state.
+	Origin *Origin
+	Shares []Share
 	// Sums is the result of a degraded read, from its combiner.
 	Sums []PaddedShare
 	// LacksItem is true if the node is the home of an item that the request needs, and lacks it.
@@ -332,6 +337,7 @@ func (m *ReadReply) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Accepted, (*Proposal).Code)
 	c.Bytes(&m.Certificate)
 	c.Require(len(m.Certificate) <= maxCertificateSize)
+	codec.Optional(c, &m.Origin, (*Origin).Code)
 	codec.List(c, &m.Shares, (*Share).Code)
 	c.Require(len(m.Shares) <= 2) // Those of the committed and the accepted proposal.
 }

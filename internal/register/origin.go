@@ -13,10 +13,11 @@ type Origin struct {
 func (o *Origin) Code(c *codec.Codec) {
 	o.Proposal.Code(c)
 	c.Bytes(&o.Certificate)
+	c.Require(len(o.Certificate) <= maxCertificateSize)
 }
 
-// findOrigin returns the lowest authentic uncommitted proposal of value in the promises. It
-// returns nil if there is none, or if this client has the right to create value.
+// findOrigin returns the lowest authentic uncommitted proposal of value in the promises and their
+// origins. It returns nil if there is none, or if this client has the right to create value.
 func (p *Proposer) findOrigin(value *Value) (origin *Origin) {
 	authenticator, command := p.environment.GetAuthenticator(), Command{Kind: CommandDelete}
 	if value.IsReadable() {
@@ -25,14 +26,20 @@ func (p *Proposer) findOrigin(value *Value) (origin *Origin) {
 	if authenticator.GetRights().MaySubmit(p.prepare.Path, &command) {
 		return nil
 	}
+	considerOrigin := func(candidate *Origin) {
+		if candidate == nil || len(candidate.Certificate) == 0 || candidate.Proposal.State.Value != *value {
+			return
+		}
+		isLowest := origin == nil || origin.Proposal.Ballot.IsAbove(candidate.Proposal.Ballot)
+		if isLowest && candidate.Proposal.VerifySignature(authenticator, p.prepare.Path, candidate.Certificate) == nil {
+			origin = candidate
+		}
+	}
 	for stripe := range p.grantedPromises {
 		for _, vote := range p.grantedPromises[stripe] {
-			if vote == nil || len(vote.Certificate) == 0 || vote.Latest.State.Value != *value {
-				continue
-			}
-			isLowest := origin == nil || origin.Proposal.Ballot.IsAbove(vote.Latest.Ballot)
-			if isLowest && vote.Latest.VerifySignature(authenticator, p.prepare.Path, vote.Certificate) == nil {
-				origin = &Origin{Proposal: *vote.Latest, Certificate: vote.Certificate}
+			if vote != nil {
+				considerOrigin(vote.Origin)
+				considerOrigin(&Origin{Proposal: *vote.Latest, Certificate: vote.Certificate})
 			}
 		}
 	}

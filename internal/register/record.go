@@ -17,6 +17,8 @@ type Record struct {
 	Committed Proposal
 	// Accepted is nil, or a proposal above Committed.
 	Accepted *Proposal
+	// Origin is nil, or the proposal of the [Origin] with which the value of Accepted was accepted.
+	Origin *Proposal
 	// IsInherited is true if Accepted came from a donor or from an earlier life.
 	// It is then reported to proposers but is no vote: this acceptor may have
 	// promised a higher ballot before it received the proposal.
@@ -35,7 +37,8 @@ func (r *Record) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Accepted, (*Proposal).codeUnsigned)
 	// Format 1 has no second flag, and so no signatures.
 	hasSignatures := r.Committed.Signature != Signature{} || r.GetLatest().Signature != Signature{}
-	c.Flags(&r.IsInherited, &hasSignatures)
+	hasOrigin := r.Origin != nil // Format 3 has no third flag.
+	c.Flags(&r.IsInherited, &hasSignatures, &hasOrigin)
 	codec.List(c, &r.Promises, (*Ballot).Code)
 	r.PinnedPromise.Code(c)
 	if hasSignatures {
@@ -43,6 +46,10 @@ func (r *Record) Code(c *codec.Codec) {
 	}
 	if hasSignatures && r.Accepted != nil {
 		r.Accepted.Signature.Code(c)
+	}
+	if hasOrigin {
+		codec.Optional(c, &r.Origin, (*Proposal).Code)
+		c.Require(r.Origin != nil && r.Accepted != nil)
 	}
 }
 
@@ -98,8 +105,7 @@ func (r *Record) Accept(proposal *Proposal) (isGranted bool) {
 	if r.GetFloor().IsAbove(proposal.Ballot) {
 		return false
 	}
-	r.Accepted, r.IsInherited = proposal, false
-	r.removeResolvedPromises()
+	r.setAccepted(proposal, false)
 	return true
 }
 
@@ -110,7 +116,7 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 	}
 	r.Committed = *proposal
 	if r.Accepted != nil && !r.Accepted.Ballot.IsAbove(proposal.Ballot) {
-		r.Accepted, r.IsInherited = nil, false
+		r.Accepted, r.Origin, r.IsInherited = nil, nil, false
 	}
 	r.removeResolvedPromises()
 	return true
@@ -120,8 +126,8 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 func (r *Record) Merge(donor *Record) (isChanged bool) {
 	isChanged = r.Learn(&donor.Committed)
 	if donor.Accepted != nil && donor.Accepted.Ballot.IsAbove(r.GetLatest().Ballot) {
-		r.Accepted, r.IsInherited, isChanged = donor.Accepted, true, true
-		r.removeResolvedPromises()
+		r.setAccepted(donor.Accepted, true)
+		isChanged = true
 	}
 	for _, ballot := range donor.Promises {
 		isChanged = r.addPromise(ballot) || isChanged
@@ -130,6 +136,14 @@ func (r *Record) Merge(donor *Record) (isChanged bool) {
 		r.PinnedPromise, isChanged = donor.PinnedPromise, true
 	}
 	return isChanged
+}
+
+func (r *Record) setAccepted(proposal *Proposal, isInherited bool) {
+	if r.Origin != nil && r.Origin.State.Value != proposal.State.Value {
+		r.Origin = nil
+	}
+	r.Accepted, r.IsInherited = proposal, isInherited
+	r.removeResolvedPromises()
 }
 
 func (r *Record) addPromise(ballot Ballot) (isChanged bool) {

@@ -16,11 +16,14 @@ type Retraction struct {
 	retracted Ballot
 }
 
-// AcceptProposal applies [Record.Accept] to record. The sender of a write-back counts the vote.
+// AcceptProposal applies [Record.Accept] to record, and stores the origin in request. The sender of a write-back counts the vote.
 func (r *Retraction) AcceptProposal(record *Record, request *AcceptRequest) (isGranted bool) {
 	previous, couldOmit := record.Accepted, r.canOmitAccepted(record)
 	isGranted = record.Accept(&request.Proposal)
 	isNew, isWriteBack := record.Accepted != previous, len(request.Certificate) > 0
+	if isNew && request.Origin != nil {
+		record.Origin = &request.Origin.Proposal
+	}
 	switch {
 	case isNew && couldOmit && !isWriteBack:
 		r.retractable = request.Proposal.Ballot

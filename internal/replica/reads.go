@@ -85,7 +85,7 @@ func (r *Replica) readRecord(request *register.ReadRequest, isCachedOnly bool) (
 	}
 	reply = register.NewReadReply(record, retraction, request, voter)
 	if request.NeedsState && record.Accepted != nil {
-		reply.Certificate = r.GetCertificate(record.Accepted)
+		reply.Certificate, reply.Origin = r.GetCertificate(record.Accepted), r.getOrigin(record)
 	}
 	reply.Role, _ = r.getRole(clusterMap, request.Key.GetRange())
 	return reply, true

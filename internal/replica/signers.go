@@ -27,3 +27,11 @@ func (r *Replica) GetCertificate(proposal *register.Proposal) []byte {
 	certificate, _ := r.Storage.Get(TableMetadata, getSignerRecordID(proposal.Signature.Signer)) // Witnesses can replace it.
 	return certificate
 }
+
+// getOrigin returns the origin of the accepted proposal of record, or nil.
+func (r *Replica) getOrigin(record *register.Record) *register.Origin {
+	if record.Origin == nil {
+		return nil
+	}
+	return &register.Origin{Proposal: *record.Origin, Certificate: r.GetCertificate(record.Origin)}
+}

@@ -69,7 +69,7 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
 		vote.Latest = record.GetLatest()
 		if record.Accepted != nil {
-			vote.Certificate = r.GetCertificate(record.Accepted)
+			vote.Certificate, vote.Origin = r.GetCertificate(record.Accepted), r.getOrigin(record)
 		}
 		if r.GetWallTime != nil {
 			vote.WallTime = r.GetWallTime()
