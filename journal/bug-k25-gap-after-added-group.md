@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Open.** The single sighting of violated `matching` after random file damage was not reproduced.
+**Violated `matching` after file damage.** A test that damaged one log at 12 offsets of each segment reproduced it: a send in or after the damaged block is unread, so its receipt counted as a contradiction. If the sender's log has a part that violates `log_integrity` at that time, `matching` is now a gap. A client's log that is only cut short has no other evidence than such receipts, and still violates `matching`.
 
-**Tests.** `TestAddedGroup`.
+**Tests.** `TestAddedGroup`, `TestDamageOfASendersLogViolatesOnlyLogIntegrity`.

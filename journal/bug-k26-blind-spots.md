@@ -1,4 +1,4 @@
-# Blind spots under a proof (partly open)
+# Blind spots under a proof
 
 **Found by** a model, by reading.
 
@@ -6,4 +6,9 @@
 
 **Failed attempt.** Failing rounds only at 8 sublevels never triggered in the test, probably because the database also merges tables inside level 0.
 
-**Open.** The continuous audit takes a client's late item of a dropped write for a new write, and compares pads within one round only. Both need a record that never expires: at the design load, 346 million write IDs a day, and one record for each term of a degraded read. Neither was attempted. `TestContinuousAuditMissesLeaksOfForgottenFacts` is expected to fail.
+**Forgotten facts.** The continuous audit took a client's late item of a dropped write for a new write, and compared pads within one round only. Records that never expire were rejected: 346 million write IDs a day at the design load, and one record for each term of a degraded read. Log format 3 has sequence numbers instead, which need no such state:
+
+- A client numbers the batches of a write. A later batch of a write that the state has dropped is a gap, because its earlier holders are unknown.
+- A pad's nonce starts with a counter, which must rise within the sender's chain. The nonce has 8 random bytes instead of 16, which distinguish lives.
+
+Both rest on truthful logs, like every claim. Logs of format 2 have no numbers. The tests are `TestLateBatchOfAClient` and `TestPadNonceIsComparedAcrossRounds`.

@@ -10,8 +10,8 @@
 
 **Cost.** Named segments must be archived before their disk is reused. A collector that is down during the command learns of the loss only from the replacement's log.
 
-**Open.** Without a saved state, the deletion of a segment that the signer could not see leaves the same files as its loss: `TestStatementWithoutEndsExcusesALaterDeletion`. Refusing statements without ends would leave a destroyed disk unexplained forever.
+**Second fix.** A signer who found no segment of any process had excused the deletion of the whole log. Such a statement now has another label. Without a saved state it is a gap, until a declaration with access to the logs follows; a destroyed disk can therefore still be explained. Statements of earlier releases lack the label, and count as before. A segment that is outside the signer's directories, and is never audited, leaves the same files as a lost one, and is reconstructed like one.
 
-**Tests.** `TestReplacementStatementExcusesNoLaterDeletion`.
+**Tests.** `TestReplacementStatementExcusesNoLaterDeletion`, `audit.TestStatementWithoutAccessToLogsExcusesNoDeletion`.
 
 `TestReplacementStatementExcusesNoLaterDeletion` failed once in `.ci/run`. Its fixture writes 40 logs in turn, which took 15 s on a busy disk, so the first logs ended long before the last began. An inserted delay reproduces that gap. The test now runs under virtual time, with the same assertions.

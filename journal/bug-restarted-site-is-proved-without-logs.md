@@ -10,6 +10,6 @@
 
 **Cost.** If a receiver's clock is over 5 s ahead, the proof waits for a cleanly stopped group until it restarts or is declared. The saved state and extracts have format 3.
 
-**Open.** A whole group that restarts at once is noticed only 5 to 15 s after its stop. Closing that needs the chain's identity in the handshake and in the peers' logs: `TestImmediateRestartOfAGroupIsProvedWithoutLogs`.
+**Second fix.** A whole group that restarted at once was noticed only 5 to 15 s after its stop. Now the first message on each connection of a node names its chain, and the receiver logs it. A group serves only after it has caught up from others, so their logs name its new chains, and the proof waits for those without any tolerance. The cost is 24 bytes of log for each connection, and one sync at the start, so that a kill leaves no announced chain without a segment.
 
-**Tests.** `TestLifeWithoutALog`.
+**Tests.** `audit.TestLifeWithoutALog`, `audit.TestImmediateRestartOfAGroupHoldsTheProof`, `integration.TestLogsOfOtherSitesShowTheRestartOfAGroup`.

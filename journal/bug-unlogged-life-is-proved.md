@@ -1,4 +1,4 @@
-# A life without a log is proved once the next life has one (open)
+# A life without a log is proved once the next life has one
 
 **Found by** a model tester: a node with an unreadable log joined an epoch and served reads for 13 s. After its next restart, `audit` printed `PROVED`.
 
@@ -11,6 +11,8 @@ By reading, a start on a full disk has the same effect in 669c360. Starting with
 - *No service before the first segment.* A site with full disks could then not serve the deletes that free them.
 - *A gap for each epoch that was installed between two chains.* A peer with a slow clock would turn an ordinary restart into a gap.
 
-Comparing the epoch numbers with the successor's first promise needs no clock, but a new field in the saved state. There was no time to build and check that.
+**Fix.** Peers log [the announcement of each life](bug-restarted-site-is-proved-without-logs.md). An announced chain that has no segment when a later one arrives is a gap, until an operator declares it lost. This needs no clock, and covers a life that joined no epoch.
 
-**Test.** `audit.TestUnloggedLifeBetweenLinkedChainsIsProved`, expected to fail.
+**Cost.** A node that stops without ever having written its log needs `audit declare --lost`. The successor's link cannot excuse it, because a deleted last chain leaves the same files.
+
+**Test.** `audit.TestUnloggedLifeBetweenLinkedChainsIsAGap`.

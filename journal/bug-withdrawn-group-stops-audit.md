@@ -6,8 +6,8 @@
 
 **Fix.** The removal ends them, as it ends those of every lost group. The proof resumes from then on.
 
-**Open.** The period before the removal is still reported as a gap, so the script, which expects none, still fails. The map does not record that a group never served.
+The gap before the removal had [a later fix](bug-withdrawn-group-gap-never-ends.md).
 
 **Rejected.** Exempting a group that the collector first sees as removed: it may have served, and lost its logs, while the collector was down. A mark in the signed map needs a new format, and does not suffice while nodes load the unpublished groups of their map files.
 
-**Tests.** `audit.TestGapOfARemovedGroupWithoutLogsEnds`, and `TestWithdrawnGroupLeavesNoGap`, which is expected to fail.
+**Test.** `audit.TestGapOfARemovedGroupWithoutLogsEnds`.

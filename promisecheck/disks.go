@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// auditTimeMargin is the default of `audit --time-margin`.
-const auditTimeMargin = time.Minute
-
 // maxLogDelay is the time within which a record is in a block, whose time the audit takes for the record's.
 const maxLogDelay = time.Second
 
@@ -37,14 +34,6 @@ func (s *scenario) recordDiskLoss(site int, members []int, arguments ...string) 
 
 func (s *scenario) wipeDisk(site, member int) {
 	s.recordDiskLoss(site, []int{member}, "dev", "kill", "--wipe", formatNodeTarget(site, member))
-}
-
-// waitForTimeMargin separates the next disk loss from the last one. The audit counts losses within
-// its margin as simultaneous, and then cannot prove secrecy for two members and a node of another site.
-func (s *scenario) waitForTimeMargin() {
-	if count := len(s.record.DiskLosses); count > 0 {
-		s.sleepFor(time.Until(s.record.DiskLosses[count-1].End.Add(auditTimeMargin + faultDuration)))
-	}
 }
 
 // restoreDisk gives a wiped node the copy from snapshotDisk.

@@ -139,7 +139,6 @@ func (s *scenario) waitForCollector(label statusLabel) {
 }
 
 func (s *scenario) damageDisks() {
-	s.waitForTimeMargin()
 	s.recordWindow(window{Name: "two disks rolled back and one corrupted", Fault: faultBadDisks}, func() {
 		for member := range oldNodeCount {
 			s.wipeDisk(oldNodesSite, member)
@@ -240,7 +239,6 @@ func (s *scenario) crashCluster() {
 }
 
 func (s *scenario) replaceSite() {
-	s.waitForTimeMargin()
 	s.recorder.setDisabledSites(replacedSite)
 	var members []int
 	for member := range memberCount {

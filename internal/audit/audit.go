@@ -31,6 +31,7 @@ const DefaultTimeMargin = time.Minute
 
 // Options configures [Run].
 type Options struct {
+	// Map may have groups that are not published yet.
 	Map         *placement.Map
 	Authorities *x509.CertPool
 	// LogDirectories are searched recursively for segments and statements.
@@ -82,6 +83,9 @@ type auditor struct {
 	lives map[party][]*chain
 	// missingChains holds the anchors whose chain has no segment.
 	missingChains []*anchor
+	// deficientParts holds the parts of logs that violate log_integrity, as far as
+	// [auditor.checkContinuity] knows them. The evaluation adds only to undeclaredParts.
+	deficientParts, undeclaredParts []gap
 }
 
 // history is what the audit knows beyond chains and writes. It is part of the saved state.
@@ -94,6 +98,10 @@ type history struct {
 	// LastMessageTimes holds for each node a lower bound on the arrival of its last message at another node.
 	LastMessageTimes map[placement.NodeID]uint64
 	Operators        operatorAccess
+	// AnnouncedLives holds for each node subject its lives without a log, in the order of [compareLives].
+	AnnouncedLives map[party][]announcedLife
+	// UsedGroups is described at [auditor.isUnusedGroup].
+	UsedGroups map[placement.GroupID]bool
 }
 
 // Run audits the logs. An error means that it could not; a failed claim is in the
@@ -135,7 +143,8 @@ func newAuditor(options Options) (*auditor, error) {
 		history: history{
 			Incarnations: map[party]uint64{}, Groups: map[placement.GroupID]*groupHistory{},
 			LastMessageTimes: map[placement.NodeID]uint64{},
-			Operators:        operatorAccess{WrittenKeys: map[placement.KeyID]bool{}, Reads: map[placement.KeyID]operatorRead{}},
+			AnnouncedLives:   map[party][]announcedLife{}, UsedGroups: map[placement.GroupID]bool{},
+			Operators: operatorAccess{WrittenKeys: map[placement.KeyID]bool{}, Reads: map[placement.KeyID]operatorRead{}},
 		},
 		statements: map[party][]*statement{}, chains: map[msglog.ChainID]*chain{}, lives: map[party][]*chain{},
 	}

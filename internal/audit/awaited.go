@@ -162,7 +162,11 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 		}
 		entries.iterator.SeekLT(entries.getSearchKey(reportedUntil + 1))
 		last, id, _ := entries.getEntry()
-		a.revocable.lowerStatus(ClaimMatching, a.classifyMissingSend(sender, last),
+		verdict := a.classifyMissingSend(sender, last)
+		if a.mayBeInDeficientPart(sender, first) && a.mayBeInDeficientPart(sender, last) {
+			verdict = StatusGap
+		}
+		a.revocable.lowerStatus(ClaimMatching, verdict,
 			"nodes received material from %v between %s and %s, last of write %x, and its log has no equal send",
 			sender, formatTime(getTime(first)), formatTime(getTime(last)), id)
 		a.revocable.extendAffectedPeriod(last)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -35,6 +36,10 @@ type chainState struct {
 	// The saved state no longer has the checkpoints below ForgottenBlockCount.
 	ForgottenBlockCount uint64
 	Epochs              epochTracker
+	// PadSequence is that of the last term of a degraded read.
+	PadSequence uint64
+	// AnnouncedEpochs starts with the latest.
+	AnnouncedEpochs []announcedEpoch
 }
 
 // anchor is a position that another log or a statement requires of a chain.
@@ -159,9 +164,8 @@ func (a *auditor) sortLives() {
 		a.lives[subject] = append(a.lives[subject], current)
 	}
 	for _, lives := range a.lives {
-		// A chain ID starts with a time, and the clock of a replacement can be behind.
 		slices.SortFunc(lives, func(first, second *chain) int {
-			return cmp.Or(cmp.Compare(first.Owner.Incarnation, second.Owner.Incarnation), slices.Compare(first.id[:], second.id[:]))
+			return compareLives(first.Owner, first.id, second.Owner, second.id)
 		})
 	}
 }
@@ -224,6 +228,7 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 	}
 	return runWorkers(ctx, len(batches), func(indexes func(func(int) bool)) error {
 		s := &scanner{auditor: a, factWriter: factWriter{files: files}, messageTimes: map[placement.NodeID]uint64{}}
+		s.usedGroups = map[placement.GroupID]bool{}
 		s.contributions.auditor, s.contributions.facts.files = a, files
 		defer s.contributions.worker.Wait()
 		for index := range indexes {
@@ -236,6 +241,7 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 		a.updateReport(func(report *Report) {
 			report.Read.addCounts(&s.totals)
 			a.addMessageTimes(s.messageTimes)
+			maps.Copy(a.UsedGroups, s.usedGroups)
 		})
 		return errors.Join(s.flushFacts(), s.contributions.flushContributions())
 	})

@@ -251,7 +251,9 @@ func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochReco
 // to its end. Members exchange material only in an active epoch that contains both.
 func (a *auditor) concludeEpochs() {
 	for group, saved := range a.Groups {
-		saved.removeInventedEpochs(a.margin)
+		if saved.removeInventedEpochs(a.margin); a.isUnusedGroup(group) {
+			continue
+		}
 		// endedAt is the installation of the next witnessed active epoch, the group's removal, or else zero.
 		endedAt := saved.RemovedAt
 		for _, record := range slices.Backward(saved.Epochs) {
@@ -308,7 +310,7 @@ func (a *auditor) findRemoteLoss(group placement.GroupID, from, until uint64) *g
 		for _, other := range gaps {
 			isRemote := a.isClusterNode(&other.Subject) &&
 				a.options.Map.GetSite(other.Subject.Node.Group) != a.options.Map.GetSite(group)
-			if isRemote && other.From <= own.getActiveEnd()+a.margin && own.From <= other.getActiveEnd()+a.margin {
+			if isRemote && a.mayBeConcurrent(&own, &other) {
 				return &other
 			}
 		}

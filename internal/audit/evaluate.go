@@ -72,7 +72,7 @@ func (e *evaluator) evaluateGroup(group []fact) error {
 		if err := evaluateFacts(group, &e.maskUses, e.evaluateMask); err != nil || e.output == nil {
 			return err
 		}
-		// No epoch determines a pad, so a saved record of one would never expire.
+		// A pad needs no saved record: see [chainState.PadSequence].
 		if e.maskUses[0].isPad() {
 			return nil
 		}
@@ -168,7 +168,7 @@ func (e *evaluator) evaluateCheckpoint(_ factKey, copies []checkpoint) {
 		case replicated.replicatedAt == 0:
 		case own != nil && own.owner == replicated.owner:
 			e.counts.ReplicatedCheckpointCount++
-		case e.round != nil && e.isForgotten(replicated):
+		case e.round != nil && e.isForgotten(replicated), e.isUnusedGroup(replicated.owner.Node.Group):
 		case replicated.replicatedAt > e.until:
 			e.output.carryCheckpoint(replicated)
 		default:

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	extractFormatVersion = 3
+	extractFormatVersion = 4
 	// summaryFile, in an extract, holds an extractSummary.
 	summaryFile = "summary"
 	// MaxPartCount bounds the files that [Extract] holds open.
@@ -40,12 +40,13 @@ type extractSettings struct {
 
 // extractSummary is the result of the first phase on one machine, apart from the facts.
 type extractSummary struct {
-	Settings    extractSettings
-	PartDigests [][sha256.Size]byte
-	Chains      map[msglog.ChainID]chainState
-	Statements  [][]byte
-	History     history
-	Report      Report
+	Settings        extractSettings
+	PartDigests     [][sha256.Size]byte
+	Chains          map[msglog.ChainID]chainState
+	Statements      [][]byte
+	History         history
+	UndeclaredParts []gap
+	Report          Report
 }
 
 func getPartFile(directory string, part int) string {
@@ -83,7 +84,7 @@ func Extract(ctx context.Context, options Options, partCount int, directory stri
 			extractFormatVersion, sha256.Sum256(options.Map.Salt), options.Until.UnixMicro(), a.options.TimeMargin, partCount,
 			len(options.Map.Groups),
 		},
-		Chains: map[msglog.ChainID]chainState{}, History: a.history, Report: a.report,
+		Chains: map[msglog.ChainID]chainState{}, History: a.history, UndeclaredParts: a.undeclaredParts, Report: a.report,
 	}
 	for id, current := range a.chains {
 		summary.Chains[id] = current.chainState

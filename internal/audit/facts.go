@@ -113,6 +113,8 @@ const (
 	evidenceRecovered
 	// evidenceAssumed marks a recovered receipt of a dropped write. No fact shows its send.
 	evidenceAssumed
+	// evidenceContinued marks a client's send that follows the first batch of its write. It is never saved.
+	evidenceContinued
 )
 
 func (e evidence) containsAll(other evidence) bool { return e&other == other }

@@ -66,8 +66,21 @@ func (a *auditor) resolveDeficiency(lacking deficiency) (isDeclared bool) {
 	} else if a.round == nil || !a.awaitLog(&lacking) {
 		a.revocable.addViolation(ClaimLogIntegrity, "%v: %s", subject, lacking.Description)
 		a.revocable.extendAffectedPeriod(min(lacking.Gap.Until, a.until))
+		a.updateReport(func(*Report) {
+			if !slices.ContainsFunc(a.undeclaredParts, lacking.Gap.isWithin) {
+				a.undeclaredParts = append(a.undeclaredParts, lacking.Gap)
+			}
+		})
 	}
 	return false
+}
+
+// mayBeInDeficientPart reports whether a send near receivedAt can be in a damaged or missing
+// part of the log of sender. Its absence then contradicts only log_integrity.
+func (a *auditor) mayBeInDeficientPart(sender party, receivedAt uint64) bool {
+	return slices.ContainsFunc(a.deficientParts, func(lost gap) bool {
+		return lost.Subject == sender.getSubject() && lost.From <= receivedAt+a.margin && a.subtractMargin(receivedAt) <= lost.Until
+	})
 }
 
 // addScanDeficiency is for the first phase. A round resolves lacking after that phase.
@@ -247,6 +260,9 @@ func (a *auditor) checkAnchors() {
 // and with evidence for the end of each.
 func (a *auditor) checkContinuity() {
 	for node := range a.options.Map.AllNodesWithRemoved() {
+		if a.isUnusedGroup(node.Group) {
+			continue
+		}
 		subject := getNodeParty(node, 0)
 		lives := a.lives[subject]
 		if len(lives) == 0 {
@@ -268,7 +284,7 @@ func (a *auditor) checkContinuity() {
 			existedAt = namedAt
 		}
 		hasLog := slices.ContainsFunc(a.lives[subject], func(life *chain) bool { return life.Owner == named })
-		if namedAt <= a.until && !hasLog && !a.round.isRetired(named, msglog.ChainID{}) {
+		if namedAt <= a.until && !hasLog && !a.isUnusedGroup(named.Node.Group) && !a.round.isRetired(named, msglog.ChainID{}) {
 			a.addDeficiency(subject, a.findLastEvidence(subject, namedAt), existedAt,
 				"incarnation %d was in an epoch, but has no log", named.Incarnation)
 		}
@@ -280,6 +296,7 @@ func (a *auditor) checkContinuity() {
 			}
 		}
 	}
+	a.deficientParts = slices.Clone(a.undeclaredParts)
 	// The processes of one client run concurrently and are not linked, so its loss has no known start.
 	// With a saved state, the receipts without a send locate it.
 	for subject, statements := range a.statements {

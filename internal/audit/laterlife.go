@@ -86,11 +86,13 @@ func (a *auditor) checkLaterLife(subject party) {
 	if isOutOfService {
 		tolerance = max(tolerance, a.margin)
 	}
-	activeAt := a.findLaterActivity(subject, tolerance)
+	activeAt, from := a.findLaterActivity(subject, tolerance), a.findLastEvidence(subject, never)
+	if announcedAt := a.checkAnnouncedLives(subject); announcedAt != 0 {
+		activeAt = max(activeAt, announcedAt, from+1)
+	}
 	if activeAt == 0 || a.round.getBacklogStart(subject) != never {
 		return
 	}
-	from := a.findLastEvidence(subject, never)
 	if a.addDeclaredGap(gap{Subject: subject, From: from, Until: never}, activeAt) {
 		return
 	}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 )
 
 var errUnknownGroup = errors.New("its group is not in the cluster map")
@@ -17,7 +19,7 @@ func (a *auditor) checkGroupIsKnown(owner party) error {
 	if !owner.isNode() || a.options.Map.HasGroup(owner.Node.Group) {
 		return nil
 	}
-	return fmt.Errorf("%v has a certified log, but %w, which has %d groups; pass the latest map, or publish an added group with rebalance",
+	return fmt.Errorf("%v has a certified log, but %w, which has %d groups; pass the latest map",
 		owner, errUnknownGroup, len(a.options.Map.Groups))
 }
 
@@ -32,9 +34,56 @@ func (a *auditor) trackAddedGroups() error {
 	for group := range placement.GroupID(len(a.options.Map.Groups)) {
 		if a.Groups[group] == nil {
 			a.Groups[group] = &groupHistory{AddedAt: a.round.NodesUntil}
+		} else if a.isUnusedGroup(group) {
+			a.Groups[group].AddedAt = a.round.NodesUntil
+		}
+		if !a.isOutsideCluster(group) {
+			a.UsedGroups[group] = true
 		}
 	}
 	return nil
+}
+
+// isOutsideCluster reports whether the map has group as unpublished or removed.
+func (a *auditor) isOutsideCluster(group placement.GroupID) bool {
+	clusterMap := a.options.Map
+	return clusterMap.HasGroup(group) &&
+		(clusterMap.IsRemoved(group) || clusterMap.Published != nil && int(group) >= clusterMap.Published.GroupCount)
+}
+
+// isUnusedGroup reports whether group is outside the cluster, no round has seen it inside, and no log shows
+// material of it or a reply to it. Its nodes then never caught up or had an item, so the proof needs no log
+// of them. The result is final only after the first phase.
+func (a *auditor) isUnusedGroup(group placement.GroupID) bool {
+	return a.isOutsideCluster(group) && !a.UsedGroups[group]
+}
+
+func (s *scanner) markGroupAsUsed(node *party) {
+	if node.isNode() && node.Node.Group < placement.MaxGroupCount {
+		s.usedGroups[node.Node.Group] = true
+	}
+}
+
+// trackServedGroup marks the group of a node whose request a node of the cluster has served.
+func (s *scanner) trackServedGroup(message *msglog.Message) {
+	// Nodes answer these two types for any group.
+	isPublic := message.Type == protocol.TypeExchangeMap || message.Type == protocol.TypeRevocations
+	owner := &s.state.Owner
+	if message.IsSent && message.IsReply && !message.IsFailure && !isPublic && owner.isNode() && !s.isOutsideCluster(owner.Node.Group) {
+		s.markGroupAsUsed(new(getParty(message.Peer)))
+	}
+}
+
+// importUsedGroups marks each group of a state whose format lacks [history.UsedGroups].
+func (r *round) importUsedGroups() {
+	for group := range r.History.Groups {
+		r.History.UsedGroups[group] = true
+	}
+	for _, saved := range r.Chains {
+		if saved.Owner.isNode() {
+			r.History.UsedGroups[saved.Owner.Node.Group] = true
+		}
+	}
 }
 
 // trackRemovedGroups sets RemovedAt for each group that the map has removed. It follows the first phase.

@@ -8,6 +8,7 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/token"
 )
@@ -15,10 +16,10 @@ import (
 // maxOperatorReadCount bounds [operatorAccess.Reads]. Each further read is a permanent violation.
 const maxOperatorReadCount = 1024
 
-// operatorAccess decides whether operators read only below sys/. A log has no paths, but nodes store an
-// operator's item only below sys/, so such a receipt identifies a key. It is part of the saved state.
-// The receipt of a denied store also marks its key: see the known issues in README.md.
+// operatorAccess decides whether the operators' reads in logs before format 3, which have no key
+// classes, are below sys/. It is part of the saved state.
 type operatorAccess struct {
+	// WrittenKeys holds the keys of the reserved class, and those of operators' items without a class.
 	WrittenKeys map[placement.KeyID]bool
 	// Reads holds the last read of each key that is not in WrittenKeys.
 	Reads map[placement.KeyID]operatorRead
@@ -44,8 +45,8 @@ func (o *operatorAccess) addAll(other *operatorAccess) {
 }
 
 // admitReader reports whether a reader with role may receive s.transfer. It defers the decision
-// about an operator to [auditor.concludeOperatorReads].
-func (s *scanner) admitReader(role identity.Role) (isAdmitted bool) {
+// about an operator's read without a key class to [auditor.concludeOperatorReads].
+func (s *scanner) admitReader(role identity.Role, keyClass msglog.KeyClass) (isAdmitted bool) {
 	t := &s.transfer
 	if role != identity.RoleOperator {
 		return role == identity.RoleClient
@@ -53,7 +54,13 @@ func (s *scanner) admitReader(role identity.Role) (isAdmitted bool) {
 	if t.key == s.options.Map.HashPath(token.TablePath) {
 		return true
 	}
+	if keyClass == msglog.KeyClassOther {
+		return false
+	}
 	s.updateReport(func(*Report) {
+		if keyClass == msglog.KeyClassReserved {
+			s.Operators.WrittenKeys[t.key] = true
+		}
 		isWritten := s.Operators.WrittenKeys[t.key]
 		if isAdmitted = isWritten || len(s.Operators.Reads) < maxOperatorReadCount; isAdmitted && !isWritten {
 			s.Operators.addRead(t.key, operatorRead{

@@ -6,8 +6,41 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/sharing"
 )
+
+// storeOperatorWrite opens the log of an operator, who sends each item of a write of testPath.
+func (c *collector) storeOperatorWrite(keyClass msglog.KeyClass) (operator party, id sharing.WriteID) {
+	operator, id = party{Role: identity.RoleOperator, Name: "test"}, generateID()
+	c.openLog(operator)
+	for index := range itemCount {
+		stripe, slot := index/placement.SlotsPerStripe, index%placement.SlotsPerStripe
+		stored := c.createItem(id, stripe, slot, c.getNode(stripe, slot))
+		stored.sender, stored.KeyClass = operator, keyClass
+		c.logPayloads(stored)
+	}
+	return operator, id
+}
+
+// logOperatorRead logs that the holder of stored sends it to operator.
+func (c *collector) logOperatorRead(operator party, stored payload) {
+	read := c.createItem(stored.WriteID, int(stored.Stripe), int(stored.Slot), operator)
+	read.sender, read.Purpose, read.Key = stored.receiver, msglog.PurposeRead, stored.Key
+	read.KeyClass = stored.KeyClass
+	c.logSend(read)
+}
+
+// downgradeStateToFormat2 removes the operators' keys from the saved state.
+func (c *collector) downgradeStateToFormat2() {
+	var saved progress
+	database := c.continuous.database
+	_, err := loadProgress(database, &saved)
+	require.NoError(c.t, err)
+	saved.FormatVersion, saved.History.Operators = 2, operatorAccess{}
+	require.NoError(c.t, (&transaction{database: database, batch: database.NewBatch()}).commitChanges(&saved))
+}
 
 func TestOperatorMayReadOnlyKeysThatAnOperatorStored(t *testing.T) {
 	t.Parallel()
@@ -43,4 +76,48 @@ func TestOperatorMayReadOnlyKeysThatAnOperatorStored(t *testing.T) {
 			require.True(t, report.hasLaterProof())
 		})
 	}
+}
+
+func TestDeniedOperatorStoreHidesNoLeak(t *testing.T) {
+	t.Parallel()
+	for name, classes := range map[string]struct{ store, read msglog.KeyClass }{
+		"both in format 3":    {msglog.KeyClassOther, msglog.KeyClassOther},
+		"a store in format 2": {msglog.KeyClassUnknown, msglog.KeyClassOther},
+		"a leak in format 2":  {msglog.KeyClassOther, msglog.KeyClassUnknown},
+	} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			leak := c.createItem(c.storeWrite(), 1, 0, c.getNode(1, 0))
+			leak.KeyClass = classes.read
+			// testPath is outside sys/, so nodes deny these items after they have logged them.
+			operator, _ := c.storeOperatorWrite(classes.store)
+			checkReport(t, c.runSteps(stepDuration), proved)
+			c.logOperatorRead(operator, leak)
+			checkReport(t, c.runSteps(stepDuration), statuses{ClaimSecrecy: StatusViolated})
+		})
+	}
+}
+
+func TestOperatorMayReadAKeyThatWasRefreshedBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "state of format 2", func(t *testing.T, c *collector) {
+		operator, id := c.storeOperatorWrite(msglog.KeyClassUnknown)
+		deltas := c.createRefresh(id)
+		for _, delta := range deltas {
+			delta.sender = operator
+			c.logPayloads(delta)
+		}
+		c.eraseWrite(id)
+		require.EqualValues(t, 1, c.settleAudit().History.DroppedWriteCount)
+		c.reopenState()
+		c.downgradeStateToFormat2()
+		read := deltas[0]
+		read.KeyClass = msglog.KeyClassReserved
+		c.logOperatorRead(operator, read)
+		checkReport(t, c.runSteps(stepDuration), proved)
+
+		// The class of one key permits no read of another.
+		read.Key, read.KeyClass = c.options.Map.HashPath("accounts/2"), msglog.KeyClassOther
+		c.logOperatorRead(operator, read)
+		checkReport(t, c.runSteps(stepDuration), statuses{ClaimSecrecy: StatusViolated})
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,8 +87,15 @@ func (a *auditor) addSummary(summary *extractSummary) error {
 		a.addIncarnation(named, namedAt)
 	}
 	a.Gaps = append(a.Gaps, summary.History.Gaps...)
+	a.undeclaredParts = append(a.undeclaredParts, summary.UndeclaredParts...)
 	a.addGroups(summary.History.Groups)
 	a.addMessageTimes(summary.History.LastMessageTimes)
+	for _, lives := range summary.History.AnnouncedLives {
+		for _, life := range lives {
+			a.addAnnouncedLife(life)
+		}
+	}
+	maps.Copy(a.UsedGroups, summary.History.UsedGroups)
 	a.Operators.addAll(&summary.History.Operators)
 	a.report.addReport(&summary.Report)
 	return nil

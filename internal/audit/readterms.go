@@ -28,10 +28,16 @@ func (s *scanner) checkReadTerm(material *msglog.Material) {
 			t.sender, material.WriteID, t.receiver)
 		return
 	}
-	if !s.admitReader(material.ReaderRole) {
+	if !s.admitReader(material.ReaderRole, material.KeyClass) {
 		s.addViolation(ClaimSecrecy, "%v sent a read term of write %x with a pad from role %v, expected a client",
 			t.sender, material.WriteID, material.ReaderRole)
 	}
+	// The nonces of one life then differ in all rounds. Logs before format 3 have no sequence numbers.
+	if previous := s.state.PadSequence; previous != 0 && material.Sequence <= previous {
+		s.addViolation(ClaimUniqueMasks, "%v sent a read term of write %x with pad number %d, expected more than %d",
+			t.sender, material.WriteID, material.Sequence, previous)
+	}
+	s.state.PadSequence = max(s.state.PadSequence, material.Sequence)
 	t.specDigest, t.masks = hashMessage(&material.Repair), []mask{{id: material.Pad, partner: t.sender}}
 	s.addMaskFacts(material.WriteID, t)
 }

@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	stateFormatVersion = 3
+	stateFormatVersion = 4
+	// usedGroupsVersion is the first with [history.UsedGroups].
+	usedGroupsVersion = 4
 	// A progress of minProgressVersion decodes as the current one, without its later fields.
 	minProgressVersion = 2
 )
@@ -111,7 +113,11 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 		err = fmt.Errorf("state has format version %d or another cluster map, expected version %d", r.FormatVersion,
 			stateFormatVersion)
 	case r.FormatVersion == minProgressVersion:
-		r.FormatVersion, err = stateFormatVersion, r.importOperatorWrites()
+		err = r.importOperatorWrites()
+	}
+	if r.FormatVersion < usedGroupsVersion || r.isImport {
+		r.FormatVersion = stateFormatVersion
+		r.importUsedGroups()
 	}
 	a.history, a.affectedUntil = r.History, r.AffectedUntil
 	a.report.Claims, a.report.History, a.report.Worst = r.Claims, r.Counts, r.Worst

@@ -21,6 +21,8 @@ type scanner struct {
 	contributions contributionWriter
 	// messageTimes is this worker's part of [history.LastMessageTimes].
 	messageTimes map[placement.NodeID]uint64
+	// usedGroups is this worker's part of [history.UsedGroups].
+	usedGroups map[placement.GroupID]bool
 }
 
 func (s *scanner) visitRecord() {
@@ -29,6 +31,7 @@ func (s *scanner) visitRecord() {
 	switch record.Kind {
 	case msglog.KindMessage:
 		s.trackSender(&record.Message)
+		s.trackServedGroup(&record.Message)
 		if message := &record.Message; message.Type.IsRepair() && message.IsSent && !message.IsFailure && owner.isNode() && !s.isInGroup(&message.Peer) {
 			s.addViolation(ClaimRepairLocality, "%v sent a repair message of type %d to %v", owner, message.Type, getParty(message.Peer))
 		}
@@ -51,6 +54,10 @@ func (s *scanner) visitRecord() {
 			s.erasure = erasure{*owner, s.state.EndedAt}
 			s.addFact(factKey(record.ErasedWriteID), kindErasure, &s.erasure)
 		}
+	case msglog.KindAnnouncedLife:
+		s.visitAnnouncedLife(getParty(record.Sender), record.AnnouncedChain)
+	case msglog.KindAnnouncedEpoch:
+		s.visitAnnouncedEpoch(record.AnnouncedEpoch)
 	case msglog.KindOmission:
 		s.counts.OmittedRecordCount += int64(record.OmittedCount)
 	default:
@@ -86,8 +93,13 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 	} else if material.IsRecovered {
 		t.evidence |= evidenceRecovered
 	}
+	if s.round != nil && material.IsSent && material.Sequence != 0 && !owner.isNode() {
+		t.evidence |= evidenceContinued
+	}
+	s.markGroupAsUsed(&t.sender)
+	s.markGroupAsUsed(&t.receiver)
 	switch {
-	case t.purpose == msglog.PurposeRead && s.admitReader(t.receiver.Role):
+	case t.purpose == msglog.PurposeRead && s.admitReader(t.receiver.Role, material.KeyClass):
 		s.counts.ClientShareCount++
 		s.path.addRead(material, t)
 		return
@@ -104,7 +116,8 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 		s.checkRepairContribution(material)
 	case t.purpose == msglog.PurposeRefresh:
 		s.addPreviousItem(material)
-	case t.purpose == msglog.PurposeStore && t.sender.Role == identity.RoleOperator && !material.IsSent:
+	case t.purpose == msglog.PurposeStore && t.sender.Role == identity.RoleOperator && !material.IsSent &&
+		material.KeyClass != msglog.KeyClassOther:
 		s.updateReport(func(*Report) { s.Operators.WrittenKeys[t.key] = true })
 	}
 	if t.purpose.IsContribution() {

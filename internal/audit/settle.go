@@ -146,6 +146,27 @@ func (e *evaluator) isRecoveredAfterDrop(t *transfer) bool {
 	return t.evidence.containsAll(evidenceRecovered) && e.round.Counts.DroppedWriteCount > 0 && !e.write.hasOrigin()
 }
 
+// checkContinuation lowers the claims if a client continues a write whose first batch the state has
+// dropped, together with the holders of its items. It must precede [evaluator.matchTransfers].
+func (e *evaluator) checkContinuation() {
+	w := &e.write
+	var continued *transfer
+	hasFirstBatch := false
+	for index := range w.transfers {
+		if t := &w.transfers[index]; t.evidence.containsAll(evidenceContinued) {
+			continued, t.evidence = t, t.evidence&^evidenceContinued
+		} else if t.evidence&(evidenceSent|evidenceAssumed) == evidenceSent && !t.sender.isNode() {
+			hasFirstBatch = true
+		}
+	}
+	if continued != nil && !hasFirstBatch &&
+		!slices.ContainsFunc(w.holdings, func(held holding) bool { return held.flags.containsAll(sentByClient) }) {
+		e.addOverlap(spanClaims, continued.unixMicroseconds,
+			"%v sent an item of write %x to %v, but the earlier holders of that write are no longer known",
+			continued.sender, w.id, continued.receiver)
+	}
+}
+
 // checkOrigin flags material that a node sent of a write that the state has dropped. The
 // spans of that write would lack its earlier holders.
 func (e *evaluator) checkOrigin() {

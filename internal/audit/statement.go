@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	statementLabel     = "sharevault log statement v1\x00"
+	statementLabel = "sharevault log statement v1\x00"
+	// unsearchedLabel replaces statementLabel in a declaration of a loss whose signer found no segment of any process.
+	unsearchedLabel    = "sharevault log statement without segments v1\x00"
 	statementExtension = ".statement"
 )
 
@@ -32,6 +34,8 @@ type statement struct {
 	unixMicroseconds uint64
 	// ends holds the end of each surviving segment after a loss, or else of the last one.
 	ends []msglog.Position
+	// isUnsearched is true if the statement has unsearchedLabel. No encoding has it.
+	isUnsearched bool
 	// file is empty unless the statement was loaded from it.
 	file string
 }
@@ -89,6 +93,9 @@ func Declare(declaration Declaration) (string, error) {
 	}
 	declared.unixMicroseconds = uint64(time.Now().UnixMicro())
 	signed := signedStatement{label: []byte(statementLabel), body: codec.Encode(&declared), certificate: declaration.Operator.GetTLSCertificate().Certificate[0]}
+	if declared.isLoss && len(segments) == 0 {
+		signed.label = []byte(unsearchedLabel)
+	}
 	signed.signature = ed25519.Sign(declaration.Operator.GetSigningKey(), slices.Concat(signed.label, signed.body))
 	if err := os.MkdirAll(declaration.OutputDirectory, 0o700); err != nil {
 		return "", err
@@ -140,7 +147,9 @@ func verifyCertificate(certificate *x509.Certificate, authorities *x509.CertPool
 func parseStatement(content []byte, authorities *x509.CertPool) (*statement, error) {
 	var signed signedStatement
 	parsed := new(statement)
-	if codec.Decode(content, &signed) != nil || string(signed.label) != statementLabel || codec.Decode(signed.body, parsed) != nil {
+	err := codec.Decode(content, &signed)
+	parsed.isUnsearched = string(signed.label) == unsearchedLabel
+	if err != nil || string(signed.label) != statementLabel && !parsed.isUnsearched || codec.Decode(signed.body, parsed) != nil {
 		return nil, errors.New("file is not a statement of format 1")
 	}
 	certificate, err := x509.ParseCertificate(signed.certificate)
@@ -180,7 +189,29 @@ func (a *auditor) loadStatements() error {
 			parsed.file, a.statements[parsed.subject] = file, append(a.statements[parsed.subject], parsed)
 		}
 	}
+	if a.round == nil {
+		a.checkUnsearchedStatements()
+	}
 	return nil
+}
+
+// checkUnsearchedStatements lowers the claims for each declared loss that names no end because its signer saw
+// no logs, until a later one has. Without a saved state, it would excuse the deletion of the subject's whole log.
+func (a *auditor) checkUnsearchedStatements() {
+	for subject, statements := range a.statements {
+		var searchedAt, unsearchedAt uint64
+		for _, declared := range statements {
+			if declared.isUnsearched {
+				unsearchedAt = max(unsearchedAt, declared.unixMicroseconds)
+			} else if declared.isLoss {
+				searchedAt = max(searchedAt, declared.unixMicroseconds)
+			}
+		}
+		if unsearchedAt > searchedAt {
+			a.addOverlap(allClaims, unsearchedAt,
+				"the loss of %v was declared without access to any log; repeat `audit declare --lost` with the --logs of this audit", subject)
+		}
+	}
 }
 
 func readStatementFile(name string) ([]byte, error) {

@@ -6,21 +6,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 )
+
+// logReply has a node of the cluster answer a request of requester.
+func (c *collector) logReply(requester party, messageType protocol.Type) {
+	writer := c.writers[c.getNode(0, 0)]
+	writer.AppendMessage(writer.ReferencePeer(requester.getPeer()), &msglog.Message{IsSent: true, IsReply: true, Type: messageType})
+}
 
 func TestGapOfARemovedGroupWithoutLogsEnds(t *testing.T) {
 	t.Parallel()
-	for name, wasActive := range map[string]bool{"published": true, "withdrawn": false} {
+	// A collector that was down sees neither of the last two groups as published.
+	for name, useGroup := range map[string]func(c *collector, member party){
+		"published":        func(c *collector, _ party) { c.runSteps(stepDuration) },
+		"sent an item":     func(c *collector, member party) { c.logSend(c.createItem(generateID(), 1, 0, member)) },
+		"served a request": func(c *collector, member party) { c.logReply(member, protocol.TypeFetchRecords) },
+	} {
 		runWithCollector(t, name, func(t *testing.T, c *collector) {
 			id := c.storeWrite()
 			checkReport(t, c.runSteps(stepDuration), proved)
 			next, group := *c.options.Map, len(c.options.Map.Groups)
 			next.Groups = append(slices.Clone(next.Groups), placement.Group{Site: 1})
-			if c.options.Map = &next; wasActive {
-				c.runSteps(stepDuration)
-			}
+			c.options.Map = &next
+			useGroup(c, getNodeParty(placement.NodeID{Group: placement.GroupID(group)}, 1))
 			next.Groups[group].State = placement.GroupRemoved
 			report := c.settleAudit()
 			checkReport(t, report, statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusGap})
@@ -34,13 +45,52 @@ func TestGapOfARemovedGroupWithoutLogsEnds(t *testing.T) {
 
 func TestWithdrawnGroupLeavesNoGap(t *testing.T) {
 	t.Parallel()
-	runWithCollector(t, "before its nodes start", func(t *testing.T, c *collector) {
+	runWithCollector(t, "without its logs", func(t *testing.T, c *collector) {
 		c.storeWrite()
 		checkReport(t, c.runSteps(stepDuration), proved)
-		next := *c.options.Map
+		next, group := *c.options.Map, placement.GroupID(len(c.options.Map.Groups))
+		c.logReply(getNodeParty(placement.NodeID{Group: group}, 1), protocol.TypeExchangeMap)
+		c.runSteps(stepDuration)
 		next.Groups = append(slices.Clone(next.Groups), placement.Group{Site: 1, State: placement.GroupRemoved})
 		c.options.Map = &next
-		status := c.settleAudit().GetClaim(ClaimOneSlotPerNode).Status
-		knownbugtest.ExpectSymptom(t, "withdrawn-group-stops-audit", status == StatusGap, "claim %s has status %s", ClaimOneSlotPerNode, status)
+		report := c.settleAudit()
+		checkReport(t, report, proved)
+		checkIsCurrent(t, report)
 	})
+}
+
+func TestUnpublishedGroupIsAudited(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		hasLogs   bool
+		itemCount int
+		expected  statuses
+	}{
+		"with its logs":        {true, 0, proved},
+		"without its logs":     {false, 0, proved},
+		"with a leak to it":    {true, 2, statuses{ClaimOneSlotPerNode: StatusViolated}},
+		"with an item, no log": {false, 1, statuses{ClaimLogIntegrity: StatusViolated}},
+	} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			id := c.storeWrite()
+			c.runSteps(stepDuration)
+			published := &placement.Extent{SiteCount: len(c.options.Map.Sites), GroupCount: len(c.options.Map.Groups)}
+			nodes := c.addGroup()
+			c.options.Map.Published = published
+			for _, node := range nodes {
+				c.isDelayed[node.getSubject()] = !test.hasLogs
+			}
+			for slot := range test.itemCount {
+				c.logPayloads(c.createItem(id, 1, slot, nodes[0]))
+			}
+			c.advanceClock()
+			c.shipLogs()
+			report, err := c.previewState()
+			require.NoError(t, err)
+			checkReport(t, report, test.expected)
+			report, err = Run(t.Context(), c.options)
+			require.NoError(t, err)
+			checkReport(t, report, test.expected)
+		})
+	}
 }

@@ -82,6 +82,7 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 	if isSaved && e.path == nil && len(w.transfers)+len(w.commits) == 0 {
 		return e.saveWrite()
 	}
+	e.checkContinuation()
 	e.checkDigests()
 	e.matchTransfers()
 	if !e.isDistributed {
@@ -226,7 +227,7 @@ func (e *evaluator) checkTransfer(t *transfer) {
 	case e.addGapForSend(t.sender, t.unixMicroseconds):
 		e.counts.UnsentCount++
 		t.evidence |= evidenceSent
-	case e.round == nil && e.mayBeInReplacedTail(&t.sender, t.unixMicroseconds):
+	case e.round == nil && (e.mayBeInReplacedTail(&t.sender, t.unixMicroseconds) || e.mayBeInDeficientPart(t.sender, t.unixMicroseconds)):
 		e.addOverlap(allClaims[:len(allClaims)-1], t.unixMicroseconds,
 			"%v received material of write %x from %v, whose log is incomplete", t.receiver, e.write.id, t.sender)
 	default:

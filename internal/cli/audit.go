@@ -46,7 +46,7 @@ func (f *auditInputFlags) addFlags(command *cobra.Command) {
 }
 
 func (f *auditInputFlags) loadInputs(directory string, options *audit.Options) (err error) {
-	if options.Map, err = config.LoadMap(cmp.Or(f.mapFile, filepath.Join(directory, "cluster.json"))); err == nil {
+	if options.Map, err = config.LoadMapWithAdditions(cmp.Or(f.mapFile, filepath.Join(directory, "cluster.json"))); err == nil {
 		options.Authorities, err = identity.LoadAuthoritiesWithRetired(cmp.Or(f.authorityFile,
 			filepath.Join(directory, "ca.pem")))
 	}

@@ -38,6 +38,8 @@ type execution struct {
 	// pausedAt while pendingSyncCount syncs of the message log are holding stores.
 	pendingSyncCount     int
 	pausedAt, pausedTime time.Duration
+	// storeBatchCount counts the steps that have logged items.
+	storeBatchCount uint64
 	// outbox holds the messages of the current step. They leave after the mutex
 	// is released, because the transport may report a failure synchronously.
 	outbox []outgoingMessage

@@ -15,10 +15,14 @@ func (e *execution) logStoresLocked() (hasStores bool, err error) {
 	if e.isRead || e.coordinator.messageLog == nil {
 		return false, nil
 	}
+	batchIndex := e.storeBatchCount
 	for index := range e.outbox {
 		if request, isStore := e.outbox[index].request.(*register.StoreRequest); isStore && err == nil {
 			material := msglog.DescribeSentItem(msglog.PurposeStore, e.outbox[index].node, &request.Item)
-			hasStores, err = true, e.coordinator.messageLog.AppendMaterial(&material)
+			material.Sequence = batchIndex
+			if hasStores, err = true, e.coordinator.messageLog.AppendMaterial(&material); err == nil {
+				e.storeBatchCount = batchIndex + 1
+			}
 		}
 	}
 	if hasStores {

@@ -13,6 +13,7 @@ import (
 	"sharevault/internal/codec"
 	"sharevault/internal/eventqueue"
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/repair"
@@ -203,7 +204,7 @@ func (c *cluster) callNode(id placement.NodeID, call *register.ReadRequest, onRe
 		return
 	}
 	c.scheduleEvent(roundTrips[id.Group]/2, func() {
-		n.service.CompleteRead(identity.RoleClient, request, c.answerRead(id, request), func(sent *register.ReadReply) {
+		n.service.CompleteRead(identity.RoleClient, msglog.KeyClassUnknown, request, c.answerRead(id, request), func(sent *register.ReadReply) {
 			reply := new(register.ReadReply)
 			if c.copyMessage(sent, reply); n.changeReply != nil {
 				n.changeReply(reply)

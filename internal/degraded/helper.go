@@ -5,6 +5,7 @@
 package degraded
 
 import (
+	"encoding/binary"
 	"io"
 	"sync"
 	"time"
@@ -81,6 +82,9 @@ type Service struct {
 	sweepCount uint64
 	isSweeping bool
 	sequence   uint64
+	// padMutex keeps the log in the order of padCount, which lets the audit exclude the reuse of a nonce.
+	padMutex sync.Mutex
+	padCount uint64
 }
 
 // NewService returns the service of one life of a node.
@@ -91,8 +95,8 @@ func NewService(options Options) *Service {
 // CompleteRead carries out the order of request, if it has one, and calls sendReply once with
 // reply, which is the replica's answer. A combiner calls it when it has the terms, or after a
 // timeout. The caller must have checked that the reader, of readerRole, may read the key.
-func (s *Service) CompleteRead(readerRole identity.Role, request *register.ReadRequest, reply *register.ReadReply,
-	sendReply func(*register.ReadReply),
+func (s *Service) CompleteRead(readerRole identity.Role, keyClass msglog.KeyClass, request *register.ReadRequest,
+	reply *register.ReadReply, sendReply func(*register.ReadReply),
 ) {
 	order := request.Degraded
 	if order == nil {
@@ -106,13 +110,13 @@ func (s *Service) CompleteRead(readerRole identity.Role, request *register.ReadR
 		return
 	}
 	if slot < placement.SlotsPerStripe && order.Helpers.Contains(slot) {
-		s.sendTerms(readerRole, request, &positions, reply.HelperItems)
+		s.sendTerms(readerRole, keyClass, request, &positions, reply.HelperItems)
 	}
 	sendReply(reply)
 }
 
-func (s *Service) sendTerms(readerRole identity.Role, request *register.ReadRequest, positions *placement.Positions,
-	items []*register.Item,
+func (s *Service) sendTerms(readerRole identity.Role, keyClass msglog.KeyClass, request *register.ReadRequest,
+	positions *placement.Positions, items []*register.Item,
 ) {
 	order, view := request.Degraded, s.GetView()
 	combiner, notice := positions[order.Combiner], &TermNotice{Key: request.Key, ReadID: order.ID}
@@ -127,14 +131,19 @@ func (s *Service) sendTerms(readerRole identity.Role, request *register.ReadRequ
 			clear(term.Data)
 			continue
 		}
+		s.padMutex.Lock()
+		s.padCount++
+		material.Sequence = s.padCount
+		binary.BigEndian.PutUint64(term.Nonce[:], material.Sequence)
 		pad := sharing.Pad{Spec: &order.ReadSpec, WriteID: item.WriteID, Sender: item.Slot, Nonce: term.Nonce}
-		material.Pad, material.ReaderRole = pad.AddKeystream(&order.PadSeed, term.Data), readerRole
+		material.Pad, material.ReaderRole, material.KeyClass = pad.AddKeystream(&order.PadSeed, term.Data), readerRole, keyClass
 		material.Peer = identity.Peer{
 			Role: identity.RoleNode, Node: placement.NodeID{Group: s.Self.Group, Member: combiner},
 			Incarnation: view.Incarnations[combiner],
 		}
 		material.SetPayload(term.Data)
-		if s.MessageLog.AppendMaterialIf(material, func() bool { return s.isCurrent(view.Epoch) }) == nil {
+		err := s.MessageLog.AppendMaterialIf(material, func() bool { return s.isCurrent(view.Epoch) })
+		if s.padMutex.Unlock(); err == nil {
 			notice.Epoch, notice.Terms = view.Epoch, append(notice.Terms, term)
 		}
 	}

@@ -65,6 +65,7 @@ func (c *cluster) waitUntilTermsAreLogged(unlogged map[msglog.Digest]bool) {
 	waitUntil(c.t, "each received term is in the log of its sender", func() error {
 		c.visitLogRecords(func(_ *msglog.Header, record *msglog.Record) {
 			if record.Kind == msglog.KindMaterial && record.Material.Purpose == msglog.PurposeReadTerm {
+				require.NotZero(c.t, record.Material.Sequence)
 				delete(unlogged, record.Material.Digest)
 			}
 		})

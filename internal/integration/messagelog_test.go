@@ -98,7 +98,8 @@ func TestBothEndsLogEveryKindOfMaterial(t *testing.T) {
 	})
 	for name, actual := range received {
 		expected := sent[name]
-		expected.IsSent, expected.IsRecovered, expected.Peer = false, actual.IsRecovered, actual.Peer
+		// Only the sender numbers its batches.
+		expected.IsSent, expected.IsRecovered, expected.Peer, expected.Sequence = false, actual.IsRecovered, actual.Peer, 0
 		if !reflect.DeepEqual(actual, expected) || actual.Purpose.IsContribution() != (len(actual.Masks) > 0) {
 			t.Fatalf("receiver logged %+v, and the sender %+v", actual, sent[name])
 		}

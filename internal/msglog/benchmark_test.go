@@ -50,7 +50,7 @@ func BenchmarkSentShare(b *testing.B) {
 	w, share := openMemoryWriter(b), &register.Share{Data: make([]byte, 1088), Digest: new(sharing.Digest)}
 	runLoop(b, w, func() {
 		share.WriteID[0]++
-		w.AppendSentShare(testClient, placement.KeyID{}, share)
+		w.AppendSentShare(testClient, placement.KeyID{}, KeyClassUnknown, share)
 	})
 }
 

@@ -14,7 +14,9 @@ import (
 const (
 	checkpointLabel = "sharevault message log checkpoint v1"
 	// A later format must change headerLabel: only that distinguishes it from a damaged version byte.
-	headerLabel = "sharevault message log header v1"
+	headerLabel = "sharevault message log header v3"
+	// format1HeaderLabel is also that of format 2.
+	format1HeaderLabel = "sharevault message log header v1"
 )
 
 // ChainID names one life of one process. It is the start time in Unix
@@ -22,6 +24,9 @@ const (
 type ChainID [16]byte
 
 func (id ChainID) String() string { return hex.EncodeToString(id[:]) }
+
+// Code implements [codec.Message].
+func (id *ChainID) Code(c *codec.Codec) { c.Array(id[:]) }
 
 // Hash covers a block and everything before it in its chain.
 type Hash [sha256.Size]byte

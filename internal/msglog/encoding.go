@@ -31,7 +31,10 @@ const (
 	shareTag = 0x20
 
 	slotBitCount = 3
-	maxPeerCount = 1 << 20
+	// These are above the stripe and the slot of a material record. Since format 3.
+	positionSequence = 0x20 // A sequence number follows the digest.
+	keyClassShift    = 6
+	maxPeerCount     = 1 << 20
 )
 
 // PeerReference is the short name of a peer in one chain. An even value is twice
@@ -149,8 +152,13 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 	isSameWrite := material.Key == e.key && material.WriteID == e.writeID
 	tag := materialTag | byte(material.Purpose) | getFlag(material.IsSent, materialSent) |
 		getFlag(material.IsRecovered, materialRecovered) | getFlag(isSameWrite, materialSameWrite)
-	data := binary.AppendUvarint(append(e.data, tag, material.Stripe<<slotBitCount|byte(material.Slot)), uint64(peer))
+	position := byte(material.KeyClass)<<keyClassShift | getFlag(material.Sequence != 0, positionSequence) |
+		material.Stripe<<slotBitCount | byte(material.Slot)
+	data := binary.AppendUvarint(append(e.data, tag, position), uint64(peer))
 	data = append(binary.AppendUvarint(data, uint64(material.Size)), material.Digest[:]...)
+	if material.Sequence != 0 {
+		data = binary.AppendUvarint(data, material.Sequence)
+	}
 	if !isSameWrite {
 		e.key, e.writeID = material.Key, material.WriteID
 		data = append(append(data, e.key[:]...), e.writeID[:]...)
@@ -277,16 +285,22 @@ func (d *blockDecoder) readShare(position byte, material *Material) {
 func (d *blockDecoder) startMaterial(tag, position byte, material *Material) {
 	*material = Material{
 		Purpose: Purpose(tag & materialPurpose), IsSent: tag&materialSent != 0, IsRecovered: tag&materialRecovered != 0,
-		Stripe: position >> slotBitCount, Slot: sharing.Slot(position & (1<<slotBitCount - 1)), Form: sharing.Form{Coefficient: 1},
+		KeyClass: KeyClass(position >> keyClassShift),
+		Stripe:   position & (positionSequence - 1) >> slotBitCount, Slot: sharing.Slot(position & (1<<slotBitCount - 1)), Form: sharing.Form{Coefficient: 1},
 	}
 	d.requireValid(material.Purpose < purposeCount && material.Stripe < placement.StripeCount && material.Slot < placement.SlotsPerStripe)
+	d.requireValid(material.KeyClass < keyClassCount)
 	d.readPeer(&material.Peer)
 }
 
 func (d *blockDecoder) readMaterial(tag byte, material *Material) {
-	d.startMaterial(tag, d.readByte(), material)
+	position := d.readByte()
+	d.startMaterial(tag, position, material)
 	material.Size = uint32(d.readUint(1<<32 - 1))
 	copy(material.Digest[:], d.readBytes(len(material.Digest)))
+	if position&positionSequence != 0 {
+		material.Sequence = d.readUint(1<<64 - 1)
+	}
 	if tag&materialSameWrite == 0 {
 		copy(d.key[:], d.readBytes(len(d.key)))
 		copy(d.writeID[:], d.readBytes(len(d.writeID)))
@@ -319,6 +333,10 @@ func (d *blockDecoder) readOtherRecord(record *Record) {
 		tag := d.readByte()
 		d.readMaterial(tag, &record.Material)
 		d.requireValid(tag&(messageTag|materialTag) == materialTag && record.Material.IsSent)
+	case KindAnnouncedLife:
+		d.readBody(announcedLife{&record.Sender, &record.AnnouncedChain})
+	case KindAnnouncedEpoch:
+		d.readBody(&record.AnnouncedEpoch)
 	case kindPeer:
 		var definition peerDefinition
 		if d.readBody(&definition); int(definition.index) == len(d.peers) {

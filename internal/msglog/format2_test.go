@@ -40,8 +40,8 @@ func createCompactSegment(t *testing.T) []byte {
 	for range 2 {
 		observe(transport.MessageEvent{Type: uint8(protocol.TypeContribute)})
 	}
-	w.AppendSentShare(testClient, testKey, testShare)
-	w.AppendSentShare(testOperator, testKey, testShare)
+	w.AppendSentShare(testClient, testKey, KeyClassUnknown, testShare)
+	w.AppendSentShare(testOperator, testKey, KeyClassUnknown, testShare)
 	require.NoError(t, w.Close())
 	content, err := os.ReadFile(listSegments(t, options.Directory)[0].File)
 	require.NoError(t, err)

@@ -31,13 +31,13 @@ func newItemMaterial(purpose Purpose, peer identity.Peer, item *register.Item) M
 // AppendSentShare logs share in a reply to the client peer. The node verified
 // its digest when it stored it.
 // A nil Writer logs nothing.
-func (w *Writer) AppendSentShare(peer identity.Peer, key placement.KeyID, share *register.Share) {
+func (w *Writer) AppendSentShare(peer identity.Peer, key placement.KeyID, keyClass KeyClass, share *register.Share) {
 	if w == nil {
 		return
 	}
 	material := Material{Purpose: PurposeRead, IsSent: true, Peer: peer, Key: key, WriteID: share.WriteID, Stripe: share.Stripe, Slot: share.Slot}
 	material.Size, material.Digest = uint32(len(share.Data)), Digest(share.Digest[:])
-	// An operator may read only the token table, so the audit needs its whole key.
-	material.IsAbbreviated = peer.Role == identity.RoleClient
+	// An operator may read only below sys/, so the audit needs the whole record.
+	material.IsAbbreviated, material.KeyClass = peer.Role == identity.RoleClient, keyClass
 	_ = w.AppendMaterial(&material) // It never fails for PurposeRead.
 }

@@ -121,9 +121,9 @@ func (r *Reader) readHeader() (magic []byte, err error) {
 	if magicErr != nil && !errors.Is(magicErr, ErrUnknownFormat) {
 		return nil, magicErr
 	}
-	switch err = r.readHeaderFrame(); {
+	switch err = r.readHeaderFrame(magic[versionIndex]); {
 	case magicErr != nil && err == nil:
-		return nil, fmt.Errorf("%w: a header of format 1 or 2 follows the version %d", ErrCorrupt, magic[len(magic)-1])
+		return nil, fmt.Errorf("%w: a header of a known format follows the version %d", ErrCorrupt, magic[versionIndex])
 	case magicErr != nil && errors.Is(err, ErrCorrupt):
 		return nil, magicErr
 	default:
@@ -131,12 +131,12 @@ func (r *Reader) readHeader() (magic []byte, err error) {
 	}
 }
 
-func (r *Reader) readHeaderFrame() error {
+func (r *Reader) readHeaderFrame(version byte) error {
 	payload, err := r.readFrame(maxHeaderSize)
 	if ignoreEOF(err) != nil {
 		return err
 	}
-	if err := r.header.parsePayload(slices.Clone(payload)); err != nil {
+	if err := r.header.parsePayload(version, slices.Clone(payload)); err != nil {
 		return fmt.Errorf("%w: segment header: %w", ErrCorrupt, err)
 	}
 	r.summary.End, r.summary.SignedBlockCount = r.header.Start, r.header.Start.BlockCount
@@ -144,14 +144,13 @@ func (r *Reader) readHeaderFrame() error {
 }
 
 func checkMagic(magic string) error {
-	const versionIndex = len(segmentMagic) - 1
 	switch version := magic[versionIndex]; {
-	case magic == segmentMagic || magic == format1Magic:
-		return nil
-	case magic[:versionIndex] == segmentMagic[:versionIndex] && version > segmentMagic[versionIndex]:
-		return fmt.Errorf("%w: %w: version %d, expected 1 or 2", ErrCorrupt, ErrUnknownFormat, version)
+	case magic[:versionIndex] != segmentMagic[:versionIndex] || version == 0:
+		return fmt.Errorf("%w: file does not start with the magic of a message log", ErrCorrupt)
+	case version > formatVersion:
+		return fmt.Errorf("%w: %w: version %d, expected 1 to %d", ErrCorrupt, ErrUnknownFormat, version, formatVersion)
 	default:
-		return fmt.Errorf("%w: file does not start with the magic of format 1 or 2", ErrCorrupt)
+		return nil
 	}
 }
 
@@ -162,7 +161,8 @@ func ignoreEOF(err error) error {
 	return err
 }
 
-func (h *Header) parsePayload(payload []byte) (err error) {
+// parsePayload accepts the signature of any known format if version is unknown.
+func (h *Header) parsePayload(version byte, payload []byte) (err error) {
 	if len(payload) < ed25519.SignatureSize {
 		return codec.ErrMalformed
 	}
@@ -177,7 +177,8 @@ func (h *Header) parsePayload(payload []byte) (err error) {
 		return err
 	}
 	h.PublicKey, _ = h.Certificate.PublicKey.(ed25519.PublicKey) // ParsePeer has checked the type.
-	if !ed25519.Verify(h.PublicKey, append([]byte(headerLabel), body...), signature) {
+	isSignedAs := func(version byte) bool { return ed25519.Verify(h.PublicKey, getSignedHeader(version, body), signature) }
+	if !isSignedAs(version) && (version <= formatVersion || !isSignedAs(1)) {
 		return errors.New("signature is invalid")
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 
+	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/identity"
 	"sharevault/internal/placement"
@@ -36,6 +37,11 @@ const (
 	KindErasure // Record.ErasedWriteID
 	// KindWitnessedSend is the copy of a record of Record.Sender. Since format 2.
 	KindWitnessedSend // Record.Material
+	// KindAnnouncedLife names the chain that the node Record.Sender was writing when it
+	// opened a connection to the writer. Since format 3.
+	KindAnnouncedLife // Record.AnnouncedChain
+	// KindAnnouncedEpoch follows the installation of an epoch in another site. Since format 3.
+	KindAnnouncedEpoch // Record.AnnouncedEpoch
 )
 
 // Record is one decoded record. Only the fields that Kind names are valid.
@@ -50,6 +56,8 @@ type Record struct {
 	OmittedCount    uint64
 	ErasedWriteID   sharing.WriteID
 	Sender          identity.Peer
+	AnnouncedChain  ChainID
+	AnnouncedEpoch  EpochAnnouncement
 }
 
 // Message describes Count transport frames, other than pings, that differ only in size.
@@ -94,12 +102,39 @@ const (
 // IsContribution reports whether payloads of purpose p are masked terms of a sum.
 func (p Purpose) IsContribution() bool { return p == PurposeRepair || p == PurposeRebuild }
 
+// KeyClass states whether the path of a key is below sys/. A log has no paths.
+type KeyClass uint8
+
+// Key classes. The numbers are part of the format.
+const (
+	// KeyClassUnknown is that of all records before format 3.
+	KeyClassUnknown KeyClass = iota
+	// KeyClassReserved means that the key is the hash of a path below sys/.
+	KeyClassReserved
+	// KeyClassOther means that the request named no such path for the key.
+	KeyClassOther
+	keyClassCount
+)
+
+// ClassifyKey returns the class of key in a request of peer that names path. It does not
+// depend on the authorization of that request, whose defects the audit must find.
+func ClassifyKey(peer *identity.Peer, clusterMap *placement.Map, path string, key placement.KeyID) KeyClass {
+	switch {
+	case peer.Role != identity.RoleOperator:
+		return KeyClassUnknown
+	case access.IsReserved(path) && clusterMap.HashPath(path) == key:
+		return KeyClassReserved
+	default:
+		return KeyClassOther
+	}
+}
+
 // Digest is the first half of a SHA-256 digest of a payload.
 type Digest [sha256.Size / 2]byte
 
 // Material describes one payload as a linear form: Coefficient times the item at
 // (Stripe, Slot) of the write, plus Masks. The two ends log equal values, except
-// for IsSent, IsRecovered and Peer. A retransmission is logged again.
+// for IsSent, IsRecovered, Peer, KeyClass and Sequence. A retransmission is logged again.
 //
 // A helper's record of a repair contribution precedes its promise of any later
 // epoch, as does a [RepairCommit]. A target's record of a contribution may not.
@@ -114,9 +149,11 @@ type Material struct {
 	IsAbbreviated bool
 	// Peer is the other end. The sender of an item does not know the receiver's
 	// incarnation and logs 0. All other peers are authenticated or from the spec.
-	Peer    identity.Peer
-	Key     placement.KeyID
-	WriteID sharing.WriteID
+	Peer identity.Peer
+	Key  placement.KeyID
+	// KeyClass is set by a node if the sender of an item, or a reader, is an operator.
+	KeyClass KeyClass
+	WriteID  sharing.WriteID
 	// Stripe and Slot name the sender's item, also in a contribution.
 	Stripe uint8
 	Slot   sharing.Slot
@@ -129,6 +166,9 @@ type Material struct {
 	// Pad and ReaderRole are valid for PurposeReadTerm. Only the sender and the reader know the pad.
 	Pad        sharing.MaskID
 	ReaderRole identity.Role
+	// Sequence is 0 before format 3. For PurposeReadTerm, it is the counter in the nonce of the pad,
+	// which rises within a chain. For a client's item, it counts the earlier batches of the write.
+	Sequence uint64
 	// PreviousWriteID is valid for PurposeRefresh.
 	PreviousWriteID sharing.WriteID
 	// Size is the length of the payload in bytes.

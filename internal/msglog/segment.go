@@ -13,9 +13,11 @@ import (
 // CRC-32C of both), the payload, and the hash of the previous hash, the prefix
 // and the payload. The first frame holds the signed header; the others are blocks.
 const (
-	segmentMagic = "SVMLOG\x00\x02"
-	// format1Magic starts a segment that has neither counted messages nor abbreviated shares.
-	format1Magic    = "SVMLOG\x00\x01"
+	// segmentMagic ends with the format version. Format 1 has neither counted messages nor
+	// abbreviated shares, and format 2 has no announcements, key classes or sequence numbers.
+	segmentMagic    = "SVMLOG\x00\x03"
+	versionIndex    = len(segmentMagic) - 1
+	formatVersion   = 3
 	framePrefixSize = 4 + 8 + 4
 	maxBlockSize    = 64 << 20
 	maxHeaderSize   = 64 << 10
@@ -40,10 +42,18 @@ func hashFrame(previous Hash, prefixAndPayload []byte) (hash Hash) {
 	return hash
 }
 
+// getSignedHeader returns the bytes that the signature of a header with body covers in a segment of version.
+func getSignedHeader(version byte, body []byte) []byte {
+	if version < formatVersion {
+		return append([]byte(format1HeaderLabel), body...)
+	}
+	return append([]byte(headerLabel), body...)
+}
+
 // encodeHeader returns the start of a segment, and the hash that its first block extends.
 func encodeHeader(header *Header, signer *identity.Snapshot) (data []byte, hash Hash) {
-	signed := codec.Append([]byte(headerLabel), header)
-	payload := append(signer.SignMessage(signed), signed[len(headerLabel):]...)
+	body := codec.Encode(header)
+	payload := append(signer.SignMessage(getSignedHeader(formatVersion, body)), body...)
 	data = appendFrame([]byte(segmentMagic), &hash, header.UnixMicroseconds, payload)
 	return data, hash
 }

@@ -55,7 +55,7 @@ func (n *node) handleRequest(request *transport.Request) {
 		decodeRequest(n, request, func(notice *degraded.TermNotice) { n.degraded.HandleTerms(request.Peer.Node.Member, notice) })
 	case protocol.TypeStore:
 		// The node has seen the item even if it denies the request.
-		if message := new(register.StoreRequest); decodeBody(request, message) && n.logReceipt(request, &message.Item) && n.admitMessage(request, message) {
+		if message := new(register.StoreRequest); decodeBody(request, message) && n.logReceipt(request, message) && n.admitMessage(request, message) {
 			n.serveStore(request, message)
 		}
 	case protocol.TypePrepare:
@@ -101,6 +101,8 @@ func (n *node) handleRequest(request *transport.Request) {
 		n.epochs.Deliver(request.Peer, request.SigningKey, request.Body)
 	case protocol.TypeReplicateCheckpoint:
 		decodeRequest(n, request, func(checkpoint *msglog.Checkpoint) { n.messageLog.AppendReplicatedCheckpoint(request.Peer, checkpoint) })
+	case protocol.TypeAnnounceLife, protocol.TypeAnnounceEpoch:
+		n.serveAnnouncement(request)
 	case protocol.TypeWitnessSends:
 		n.serveWitness(request)
 	case protocol.TypeCompareRanges:

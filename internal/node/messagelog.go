@@ -74,14 +74,15 @@ func getMessageEpoch(event transport.MessageEvent) placement.Epoch {
 	}
 }
 
-// logReceipt logs the item of request. It refuses request if the record cannot
+// logReceipt logs the item of message, the body of request. It refuses request if the record cannot
 // become durable with the item.
-func (n *node) logReceipt(request *transport.Request, item *register.Item) (isLogged bool) {
+func (n *node) logReceipt(request *transport.Request, message *register.StoreRequest) (isLogged bool) {
 	purpose := msglog.PurposeStore
 	if request.Peer.Role == identity.RoleNode {
 		purpose = msglog.PurposeReturn
 	}
-	material := msglog.DescribeItem(purpose, request.Peer, item)
+	material := msglog.DescribeItem(purpose, request.Peer, &message.Item)
+	material.KeyClass = msglog.ClassifyKey(&request.Peer, n.clusterMap.Get(), message.Path, material.Key)
 	if err := n.receipts.AddReceipt(&material); err != nil {
 		n.logFailure("log an item", err)
 		request.Reply(codec.Encode(new(register.Vote)))

@@ -76,9 +76,10 @@ type node struct {
 	// groupOrderPulls guards, for each group, the pull of its revocation orders before a catch-up.
 	groupOrderPulls [placement.MaxGroupCount]sync.Once
 
-	messageLog *msglog.Writer
-	shippedLog *logship.Log
-	receipts   interface{ AddReceipt(*msglog.Material) error }
+	messageLog      *msglog.Writer
+	announcedEpochs announcedEpochs
+	shippedLog      *logship.Log
+	receipts        interface{ AddReceipt(*msglog.Material) error }
 
 	parked    parkedRequests
 	drain     drainState
@@ -194,7 +195,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	}
 	n.pool = transport.NewPool(credentials, n.clusterMap.GetAddress, transport.PoolOptions{
 		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
-		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(),
+		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(), FirstMessage: n.prepareLifeAnnouncement(),
 	})
 	defer n.pool.Close()
 	verifier := signing.NewAuthenticator(n.pool.GetCredentials())

@@ -6,6 +6,7 @@ import (
 
 	"sharevault/internal/codec"
 	"sharevault/internal/degraded"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 	"sharevault/internal/timing"
@@ -38,21 +39,22 @@ func (n *node) serveRead(request *transport.Request, message *register.ReadReque
 }
 
 func (n *node) completeRead(request *transport.Request, message *register.ReadRequest, reply *register.ReadReply) {
+	keyClass := msglog.ClassifyKey(&request.Peer, n.clusterMap.Get(), message.Path, message.Key)
 	if message.Degraded == nil {
-		n.sendReadReply(request, message.Key, reply)
+		n.sendReadReply(request, message.Key, keyClass, reply)
 		return
 	}
-	n.degraded.CompleteRead(request.Peer.Role, message, reply, func(reply *register.ReadReply) {
-		n.sendReadReply(request, message.Key, reply)
+	n.degraded.CompleteRead(request.Peer.Role, keyClass, message, reply, func(reply *register.ReadReply) {
+		n.sendReadReply(request, message.Key, keyClass, reply)
 	})
 }
 
-func (n *node) sendReadReply(request *transport.Request, key placement.KeyID, reply *register.ReadReply) {
+func (n *node) sendReadReply(request *transport.Request, key placement.KeyID, keyClass msglog.KeyClass, reply *register.ReadReply) {
 	for index := range reply.Shares {
-		n.messageLog.AppendSentShare(request.Peer, key, &reply.Shares[index])
+		n.messageLog.AppendSentShare(request.Peer, key, keyClass, &reply.Shares[index])
 	}
 	for index := range reply.Sums {
-		n.messageLog.AppendSentShare(request.Peer, key, &reply.Sums[index].Share)
+		n.messageLog.AppendSentShare(request.Peer, key, keyClass, &reply.Sums[index].Share)
 	}
 	codec.UseEncoding(reply, request.Reply)
 	reply.ClearItems()

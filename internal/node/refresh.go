@@ -5,6 +5,7 @@ import (
 
 	"sharevault/internal/access"
 	"sharevault/internal/codec"
+	"sharevault/internal/msglog"
 	"sharevault/internal/protocol"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
@@ -80,7 +81,8 @@ func (n *node) serveFetch(request *transport.Request, message *refresh.FetchRequ
 	}
 	defer clear(item.Data)
 	// The log records the whole item, of which the term reveals no more.
-	n.messageLog.AppendSentShare(request.Peer, item.Key, &register.Share{
+	keyClass := msglog.ClassifyKey(&request.Peer, n.clusterMap.Get(), message.Path, item.Key)
+	n.messageLog.AppendSentShare(request.Peer, item.Key, keyClass, &register.Share{
 		WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Digest: &item.Digests[item.Slot], Data: item.Data,
 	})
 	codec.UseEncoding(item, request.Reply)
@@ -89,6 +91,7 @@ func (n *node) serveFetch(request *transport.Request, message *refresh.FetchRequ
 func (n *node) serveDeal(request *transport.Request, message *refresh.DealRequest) {
 	// The node has seen the delta even if it denies the request.
 	material := message.DescribeDelta(request.Peer)
+	material.KeyClass = msglog.ClassifyKey(&request.Peer, n.clusterMap.Get(), message.Path, material.Key)
 	if err := n.receipts.AddReceipt(&material); err != nil {
 		request.Fail(err.Error())
 	} else if n.admitRefresh(request, message.Path, message.Header.Birth) && (!message.IsRestored() || admitRestoration(request, message.Path)) {

@@ -92,6 +92,7 @@ func (n *node) handleViewChange() {
 	n.runtime.SendSignal(n.viewChanged)
 	if n.hasStarted() && n.epochs.GetView() != nil {
 		n.runtime.StartTask(n.parked.releaseRequests)
+		n.announceEpoch()
 	}
 }
 

@@ -56,6 +56,8 @@ const (
 
 	TypeReplicateCheckpoint Type = 52
 	TypeWitnessSends        Type = 53
+	TypeAnnounceLife        Type = 170
+	TypeAnnounceEpoch       Type = 171
 
 	// Type 58 is retired.
 	TypeRebuildEndHandoff Type = 55

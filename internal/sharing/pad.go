@@ -17,7 +17,7 @@ const (
 // PadSeed is a reader's secret for one helper of one degraded read.
 type PadSeed [keySize]byte
 
-// PadNonce is a helper's public random input to one pad.
+// PadNonce is a helper's public input to one pad: a counter of 8 bytes, and 8 random ones.
 type PadNonce [16]byte
 
 // ReadSpec describes a degraded read: Helpers compute the share at Target, and the helper at

@@ -38,6 +38,10 @@ func newOutboundSession(link *link) *outboundSession {
 	s := &outboundSession{link: link, calls: map[uint32]outstandingCall{}}
 	s.liveness.silentSince, s.liveness.lastUsedAt = now, now
 	s.initializeStream(link.pool.flusher, &link.peer.traffic, link.peer.observe)
+	if first := link.pool.options.FirstMessage; first != nil {
+		// The control queue is empty, and is flushed before the other one.
+		_ = s.enqueueLocked(frame{kind: kindNotification, messageType: first.Type, priority: PriorityControl, body: first.Body}, 0)
+	}
 	return s
 }
 

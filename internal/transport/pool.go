@@ -36,6 +36,14 @@ type PoolOptions struct {
 	PartitionFile string
 	// Observer, if set, sees every message. Its peers have only Role and Node.
 	Observer Observer
+	// FirstMessage, if set, precedes all other messages on each connection.
+	FirstMessage *Notification
+}
+
+// Notification is a message without a reply.
+type Notification struct {
+	Type uint8
+	Body []byte
 }
 
 // PeerState is a Pool's knowledge of one node.
