@@ -60,11 +60,11 @@ func fetchLatestMap(ctx context.Context, exchanger *mapsync.Exchanger) *placemen
 	return exchanger.Map.Get()
 }
 
-// startMapSearch asks all nodes of the map in turn if none is connected: the groups that an
+// startMapSearch asks all nodes of the map in turn, for an operation without a reply: the groups that an
 // outdated map gives to a path may have left the cluster. The result signals the end.
 func (c *Coordinator) startMapSearch() <-chan singleflight.Result {
 	return c.mapSearches.DoChan("", func() (any, error) {
-		if len(c.connections.ListConnectedNodes()) == 0 && time.Since(c.mapSearchedAt) >= mapsync.Interval {
+		if time.Since(c.mapSearchedAt) >= mapsync.Interval {
 			c.exchanger.FetchLatest(context.Background())
 			c.mapSearchedAt = time.Now()
 		}

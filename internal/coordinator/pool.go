@@ -20,6 +20,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/revocation"
+	"sharevault/internal/signing"
 	"sharevault/internal/transport"
 )
 
@@ -76,6 +77,12 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	c.messageLog, c.shippedLog = messageLog.Writer, messageLog
 	c.exchanger = startExchanger(settings, clusterMap, credentials, pool)
 	c.exchangeMap = c.exchanger.ExchangeMap
+	follower, err := revocation.StartFollower(clusterMap, pool)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	authenticator := signing.NewAuthenticator(credentials)
+	authenticator.MayBeRevoked, c.authenticator = follower.MayBeRevoked, authenticator
 	return c, nil
 }
 

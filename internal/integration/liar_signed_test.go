@@ -47,6 +47,12 @@ func (s *targetSecret) requestMaintenance(path string, commands ...register.Comm
 		request.Sign(authenticator)
 		tasks = append(tasks, delegation.Task{Request: request})
 	}
+	s.addTasks(tasks...)
+}
+
+// addTasks has the liar of the first primary group give its worker tasks, and waits for the results.
+func (s *targetSecret) addTasks(tasks ...delegation.Task) {
+	liar := getLiar(s.layout.Primaries[0])
 	expectedCount := s.interception.resultCount.Load() + int64(len(tasks)) + 1
 	var once sync.Once
 	falsifyReplies(s, func(e *exchange, reply *delegation.PollReply) {

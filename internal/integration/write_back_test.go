@@ -1,16 +1,13 @@
 package integration
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
-	"sharevault/internal/keyadmin"
 	"sharevault/internal/register"
-	"sharevault/internal/revocation"
 	"sharevault/internal/signing"
 )
 
@@ -30,16 +27,7 @@ func TestWriteBackHasOnlyTheRightsOfItsSigner(t *testing.T) {
 	expired, err := c.authority.IssueWithLifetime(c.createRestrictedPeer("delete:app"), time.Second)
 	require.NoError(t, err)
 	revoked := issueSigner("delete:app")
-	operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
-	require.NoError(t, err)
-	registerCleanup(t, operator.Close)
-	waitUntil(t, "all nodes confirm the revocation", func() error {
-		delivery, err := operator.RevokeKeys(t.Context(), revocation.GetPublicKey(revoked.GetSnapshot().Certificate))
-		if len(delivery.UnconfirmedNodes) > 0 {
-			return fmt.Errorf("unconfirmed nodes are %v", delivery.UnconfirmedNodes)
-		}
-		return err
-	})
+	c.revokeKey(revoked)
 	c.verifyFailure(reader, voter, signProposal(s.forgeDeletion(), revoked), "expired or revoked")
 	time.Sleep(time.Until(expired.GetSnapshot().Certificate.NotAfter))
 	c.verifyFailure(reader, voter, signProposal(s.forgeDeletion(), expired), "expired or revoked")
