@@ -38,6 +38,7 @@ func (s *server) runAudits(
 		status := describeRound(*s.status.Load(), report, err)
 		status.LogBytes = measureSegments(s.storage.directory)
 		s.status.Store(&status)
+		s.storage.reserveSpaceForLateLogs(&status)
 		if status.Failure != loggedFailure && !status.IsProved {
 			s.logger.Error("the logs are not proved", "cause", status.Failure)
 		} else if status.Failure != loggedFailure {

@@ -49,8 +49,8 @@ func TestBacklogLeavesSpaceForTheAudit(t *testing.T) {
 	require.NoError(t, sendSegment(testNode))
 }
 
-// createOldSegment writes a segment of owner with one item in each of itemCount pacing windows.
-func (f *fixture) createOldSegment(owner identity.Peer, itemCount int) (directory string) {
+// createOldSegment writes a segment of owner with itemCount items, itemInterval apart.
+func (f *fixture) createOldSegment(owner identity.Peer, itemCount int, itemInterval time.Duration) (directory string) {
 	options := msglog.Options{Directory: f.t.TempDir(), Credentials: f.issueCredentials(owner), CheckpointInterval: time.Hour}
 	synctest.Test(f.t, func(t *testing.T) {
 		writer, err := msglog.Open(options)
@@ -58,7 +58,7 @@ func (f *fixture) createOldSegment(owner identity.Peer, itemCount int) (director
 		for range itemCount {
 			require.NoError(t, writer.AppendMaterial(&msglog.Material{Peer: testNode}))
 			require.NoError(t, writer.Sync(t.Context()))
-			time.Sleep(2 * pacingWindow)
+			time.Sleep(itemInterval)
 		}
 		require.NoError(t, writer.Close())
 	})
@@ -72,7 +72,7 @@ func TestBacklogOnASmallDiskAdvancesOneWindowForEachRound(t *testing.T) {
 	c.storage.pacer = new(backlogPacer)
 	c.storage.space.getSpace = func(string) (int64, int64, error) { return 1 << 30, 1 << 30, nil }
 	c.auditedMap.Store(f.clusterMap) // It orders the assignments before each request.
-	log := f.openLog(testClient, f.createOldSegment(testClient, itemCount))
+	log := f.openLog(testClient, f.createOldSegment(testClient, itemCount, 2*pacingWindow))
 	for expectedCount := range itemCount + 1 {
 		f.waitUntil("frames are deferred", func() bool {
 			c.storage.pacer.mutex.Lock()

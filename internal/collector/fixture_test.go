@@ -84,6 +84,8 @@ func (f *fixture) startCollector(c *testCollector, role identity.Role) {
 	s.auditedMap.Store(f.clusterMap)
 	listener, err := net.Listen("tcp", c.address)
 	require.NoError(f.t, err)
+	s.directoryID, err = loadDirectoryID(c.directory, "collector")
+	require.NoError(f.t, err)
 	s.denylist, err = revocation.OpenDenylist(s.credentials, "")
 	require.NoError(f.t, err)
 	ctx, cancel := context.WithCancel(context.Background())

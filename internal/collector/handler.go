@@ -94,9 +94,9 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 	if int(groupCount) > len(audited.Groups) || isUnknownNode {
 		return nil, errStaleMap
 	}
-	if query.Has(logship.BacklogParameter) && s.storage.pacer != nil && s.storage.space.needsPacing(s.storage.directory) {
+	if query.Has(logship.BacklogParameter) {
 		var err error
-		if body, err = s.storage.pacer.selectFrames(body, int64(offset)); err != nil {
+		if body, err = s.storage.selectFrames(sender, body, int64(offset)); err != nil {
 			return nil, err
 		}
 	}
@@ -104,11 +104,11 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 	if senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64); err == nil && sizeErr == nil {
 		s.storage.uploads.recordRequest(s.storage.getCopyFile(sender, segment), 0 < size && size < senderSize)
 	}
-	return logship.AppendReply{Size: size}, err
+	return logship.AppendReply{Size: size, DirectoryID: s.directoryID}, err
 }
 
 func (s *server) storeStatement(_ identity.Peer, _ *http.Request, body []byte) (any, error) {
-	return struct{}{}, s.storage.storeStatement(body)
+	return logship.AppendReply{DirectoryID: s.directoryID}, s.storage.storeStatement(body)
 }
 
 func (s *server) getStatus(identity.Peer, *http.Request, []byte) (any, error) {

@@ -31,7 +31,7 @@ func TestSenderCanOnlyAppendToItsOwnLog(t *testing.T) {
 	headerSize := len(frames.Data)
 	neighbor, successor := testNode, testNode
 	neighbor.Node.Member, successor.Incarnation = 3, 2
-	headerReply := fmt.Sprintf(`{"size":%d}`, headerSize)
+	headerReply := fmt.Sprintf(`{"size":%d,`, headerSize)
 	for _, step := range []struct {
 		sender       identity.Peer
 		name         string
@@ -46,12 +46,12 @@ func TestSenderCanOnlyAppendToItsOwnLog(t *testing.T) {
 		{testNode, "audit-state", 0, content, http.StatusBadRequest, "expected the name of a segment"},
 		{testNode, name, -1, content, http.StatusBadRequest, "offset"},
 		{testNode, name, 0, "", http.StatusConflict, "magic"},
-		{testNode, name, headerSize, content[headerSize:], http.StatusOK, `{"size":0}`},
+		{testNode, name, headerSize, content[headerSize:], http.StatusOK, `{"size":0,`},
 		{testNode, name, 0, content[:headerSize], http.StatusOK, headerReply},
 		{testNode, name, 0, otherContent, http.StatusOK, headerReply},
 		{testNode, name, headerSize, otherContent[headerSize:], http.StatusConflict, "corrupt"},
 		{testNode, name, headerSize, content[headerSize : len(content)-1], http.StatusConflict, "whole frames"},
-		{neighbor, name, headerSize, content[headerSize:], http.StatusOK, `{"size":0}`},
+		{neighbor, name, headerSize, content[headerSize:], http.StatusOK, `{"size":0,`},
 		{successor, name, headerSize, content[headerSize:], http.StatusForbidden, "may not append"},
 		{testNode, name, headerSize, content[headerSize:], http.StatusForbidden, "is replaced"},
 	} {

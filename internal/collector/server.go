@@ -44,6 +44,7 @@ type server struct {
 	denylist    *revocation.Denylist
 	storage     *storage
 	logger      *slog.Logger
+	directoryID string
 	// auditedMap is the map of the running round of the audit, which reads logs as they arrive.
 	auditedMap atomic.Pointer[placement.Map]
 	status     atomic.Pointer[logship.Status]
@@ -79,6 +80,9 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (
 	s.auditedMap.Store(clusterMap.Get())
 	s.status.Store(new(logship.Status))
 	if err := s.storage.space.checkAuditSpace(logDirectory); err != nil {
+		return err
+	}
+	if s.directoryID, err = loadDirectoryID(settings.DataDirectory, s.credentials.GetPeer().Name); err != nil {
 		return err
 	}
 	state, err := audit.OpenContinuous(filepath.Join(settings.DataDirectory, msglog.AuditStateDirectoryName))

@@ -48,6 +48,12 @@ func (g *spaceGuard) admitFrames(directory string, byteCount int64) (release fun
 	return func() { g.pendingBytes.Add(-byteCount) }, err
 }
 
+// lacksSpace reports whether byteCount more bytes below directory would reach the reserve.
+func (g *spaceGuard) lacksSpace(directory string, byteCount int64) bool {
+	availableBytes, reserveSize := g.measureSpace(directory)
+	return reserveSize > 0 && availableBytes-byteCount < reserveSize
+}
+
 // needsPacing reports whether a backlog might fill the disk of directory.
 func (g *spaceGuard) needsPacing(directory string) bool {
 	availableBytes, reserveSize := g.measureSpace(directory)

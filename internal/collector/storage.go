@@ -49,8 +49,9 @@ type storage struct {
 	directory string
 	space     spaceGuard
 	// pacer is nil without an audit, whose rounds advance it.
-	pacer   *backlogPacer
-	uploads uploadTable
+	pacer    *backlogPacer
+	uploads  uploadTable
+	lateLogs lateLogGuard
 
 	mutex   sync.Mutex
 	senders map[string]*senderLog
@@ -76,6 +77,22 @@ func (s *storage) getSenderLog(name string) *senderLog {
 
 func (s *storage) getCopyFile(sender identity.Peer, segment msglog.Segment) string {
 	return filepath.Join(s.directory, getSenderName(sender), segment.GetName())
+}
+
+// selectFrames returns the prefix of data that a sender who will retry may append at offset now.
+func (s *storage) selectFrames(sender identity.Peer, data []byte, offset int64) ([]byte, error) {
+	data, err := s.lateLogs.selectFrames(sender, data, offset)
+	if err != nil || s.pacer == nil || !s.space.needsPacing(s.directory) {
+		return data, err
+	}
+	return s.pacer.selectFrames(data, offset)
+}
+
+// reserveSpaceForLateLogs applies the status after an audit round.
+func (s *storage) reserveSpaceForLateLogs(status *logship.Status) {
+	s.lateLogs.updateCutoff(status.AuditedUntil, func(stateCopyCount int64) bool {
+		return s.space.lacksSpace(s.directory, stateCopyCount*min(status.StateBytes, maxReserveSize))
+	})
 }
 
 // appendFrames stores data if offset is the size of the sender's copy of segment. It returns

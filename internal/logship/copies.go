@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -19,12 +18,18 @@ const (
 	damagedSuffix = ".damaged"
 )
 
+// collectorCopy is the confirmation of one file by one collector.
+type collectorCopy struct {
+	// directoryID is [AppendReply.DirectoryID], or empty if it is unknown.
+	directoryID string
+	isMarked    bool
+}
+
 type fileCopies struct {
-	addresses []string
-	// markedCount is the length of the prefix of addresses that has marks.
-	markedCount int
-	isDamaged   bool
-	modifiedAt  time.Time
+	// confirmations is indexed by the address of the collector.
+	confirmations map[string]collectorCopy
+	isDamaged     bool
+	modifiedAt    time.Time
 }
 
 // copyTable records which collectors have each finished file, and deletes the local file.
@@ -38,7 +43,7 @@ type copyTable struct {
 	files map[string]*fileCopies
 }
 
-func (t *copyTable) addCopy(file, address string, isDamaged bool) {
+func (t *copyTable) addCopy(file, address string, confirmation collectorCopy, isDamaged bool) {
 	information, err := os.Stat(file)
 	if err != nil {
 		return // Another process has deleted the file.
@@ -46,22 +51,41 @@ func (t *copyTable) addCopy(file, address string, isDamaged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.files[file] == nil {
-		t.files[file] = &fileCopies{modifiedAt: information.ModTime()}
+		t.files[file] = &fileCopies{confirmations: map[string]collectorCopy{}, modifiedAt: information.ModTime()}
 	}
 	copies := t.files[file]
-	copies.addresses, copies.isDamaged = append(copies.addresses, address), copies.isDamaged || isDamaged
+	copies.confirmations[address], copies.isDamaged = confirmation, copies.isDamaged || isDamaged
 }
 
-// hasCopy reports whether address has confirmed file to this process, or to an earlier one.
-func (t *copyTable) hasCopy(file, address string) bool {
-	t.mutex.Lock()
-	isKnown := t.files[file] != nil && slices.Contains(t.files[file].addresses, address)
-	t.mutex.Unlock()
-	if !isKnown && t.hasMark(file, address) {
-		t.addCopy(file, address, false)
+// hasCopy reports whether address has confirmed file to this process, or to an earlier one. It
+// forgets a confirmation from another data directory than directoryID, unless that is empty.
+func (t *copyTable) hasCopy(file, address, directoryID string) bool {
+	confirmation, isKnown := t.getConfirmation(file, address)
+	if !isKnown {
+		if confirmation, isKnown = t.readMark(file, address); !isKnown {
+			return false
+		}
+		t.addCopy(file, address, confirmation, false)
+	}
+	if directoryID == "" || confirmation.directoryID == "" || confirmation.directoryID == directoryID {
 		return true
 	}
-	return isKnown
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.files[file] != nil {
+		delete(t.files[file].confirmations, address)
+	}
+	_ = os.Remove(t.getMarkFile(file, address))
+	return false
+}
+
+func (t *copyTable) getConfirmation(file, address string) (confirmation collectorCopy, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if copies := t.files[file]; copies != nil {
+		confirmation, isKnown = copies.confirmations[address]
+	}
+	return confirmation, isKnown
 }
 
 // deleteShippedFiles deletes the files that every collector has, except keptFile. One copy
@@ -70,7 +94,11 @@ func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for file, copies := range t.files {
-		isAwaited := len(copies.addresses) < t.collectorCount && time.Since(copies.modifiedAt) < maxRetention
+		if len(copies.confirmations) == 0 {
+			delete(t.files, file) // Its only collector has lost it.
+			continue
+		}
+		isAwaited := len(copies.confirmations) < t.collectorCount && time.Since(copies.modifiedAt) < maxRetention
 		// Names sort in the order of segments, and keptFile may be from an earlier listing.
 		if keptFile != "" && file >= keptFile || isAwaited && !t.isSpaceLow(file) {
 			if isAwaited {

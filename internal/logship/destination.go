@@ -26,6 +26,8 @@ type progress struct {
 	// isForeign marks a segment that another holder wrote, or whose header is damaged.
 	isForeign  bool
 	isComplete bool
+	// directoryID names the collector's data directory for which size and isComplete hold.
+	directoryID string
 }
 
 // destination ships a directory to one collector. One goroutine at a time may run its rounds.
@@ -38,11 +40,22 @@ type destination struct {
 	backlogBytes atomic.Int64
 	// willRetry is true if another round follows this one.
 	willRetry bool
+	// directoryID is that of the collector's latest reply, or empty before the first.
+	directoryID string
 }
 
-// runRound ships the segments, oldest first, and then the statements. It sends nothing after an
-// error, so the collector never has a segment without the end of the one before.
+// runRound ships the directory, and again if it learns that the collector may have lost what it had confirmed.
 func (d *destination) runRound(ctx context.Context) error {
+	assumedID := d.directoryID
+	if err := d.shipDirectory(ctx); err != nil || d.directoryID == assumedID {
+		return err
+	}
+	return d.shipDirectory(ctx)
+}
+
+// shipDirectory ships the segments, oldest first, and then the statements. It sends nothing after an
+// error, so the collector never has a segment without the end of the one before, unless it has lost that.
+func (d *destination) shipDirectory(ctx context.Context) error {
 	segments, err := msglog.ListDirectorySegments(d.shipper.Directory)
 	if err != nil {
 		return ignoreAbsence(err)
@@ -51,9 +64,9 @@ func (d *destination) runRound(ctx context.Context) error {
 	for _, segment := range segments {
 		state := d.progress[segment.File]
 		switch {
-		case state != nil:
-		case d.shipper.copies.hasCopy(segment.File, d.address):
-			state = &progress{isComplete: true}
+		case state != nil && (state.isForeign || state.directoryID == d.directoryID):
+		case d.shipper.copies.hasCopy(segment.File, d.address, d.directoryID):
+			state = &progress{isComplete: true, directoryID: d.directoryID}
 		case err != nil:
 			// Verifying the header of each retained segment would delay every command.
 			backlogBytes += getFileSize(segment.File)
@@ -135,7 +148,7 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 	isDamaged := msglog.IsDamage(err)
 	if isFinished && (err == nil || isDamaged) {
 		state.isComplete = true
-		d.shipper.copies.addCopy(segment.File, d.address, isDamaged)
+		d.shipper.copies.addCopy(segment.File, d.address, collectorCopy{directoryID: state.directoryID}, isDamaged)
 	}
 	if isFinished && isDamaged {
 		d.shipper.Logger.Warn("shipped only the valid prefix of a segment", "file", segment.File, "error", err)
@@ -158,16 +171,23 @@ func (d *destination) sendFrames(
 		if d.willRetry {
 			path += "&" + BacklogParameter
 		}
-		var reply AppendReply
-		if err := d.callCollector(ctx, http.MethodPut, path, frames.Data, &reply); err != nil {
+		reply, err := d.putContent(ctx, path, frames.Data)
+		if err != nil {
 			return err
 		}
 		if reply.Size < 0 || reply.Size == state.size {
 			return fmt.Errorf("the reply to frames at offset %d has size %d", state.size, reply.Size)
 		}
-		state.size = reply.Size
+		state.size, state.directoryID = reply.Size, reply.DirectoryID
 	}
 	return nil
+}
+
+func (d *destination) putContent(ctx context.Context, path string, content []byte) (reply AppendReply, err error) {
+	if err = d.callCollector(ctx, http.MethodPut, path, content, &reply); err == nil {
+		d.directoryID = reply.DirectoryID
+	}
+	return reply, err
 }
 
 func (d *destination) shipStatements(ctx context.Context) error {
@@ -177,15 +197,16 @@ func (d *destination) shipStatements(ctx context.Context) error {
 	entries, err := os.ReadDir(d.shipper.Directory)
 	for _, entry := range entries {
 		file := filepath.Join(d.shipper.Directory, entry.Name())
-		if err != nil || filepath.Ext(file) != StatementExtension || d.shipper.copies.hasCopy(file, d.address) {
+		if err != nil || filepath.Ext(file) != StatementExtension ||
+			d.shipper.copies.hasCopy(file, d.address, d.directoryID) {
 			continue
 		}
 		content, sendErr := os.ReadFile(file)
 		if sendErr == nil {
-			sendErr = d.callCollector(ctx, http.MethodPut, StatementPath, content, &struct{}{})
+			_, sendErr = d.putContent(ctx, StatementPath, content)
 		}
 		if err = ignoreAbsence(sendErr); sendErr == nil {
-			d.shipper.copies.addCopy(file, d.address, false)
+			d.shipper.copies.addCopy(file, d.address, collectorCopy{directoryID: d.directoryID}, false)
 		}
 	}
 	return err

@@ -22,7 +22,7 @@ const (
 	// GroupCountParameter is the number of groups in the sender's cluster map. A collector whose
 	// map has fewer defers the frames, because its audit would not know the nodes that they name.
 	GroupCountParameter = "groups"
-	// StatementPath stores the statement of an operator.
+	// StatementPath stores the statement of an operator. The reply is an [AppendReply] without a size.
 	StatementPath = "/v1/statements"
 	// StatusPath returns a [Status] to an operator or a monitor.
 	StatusPath = "/v1/status"
@@ -39,6 +39,8 @@ type AppendReply struct {
 	// Size is the durable size of the collector's copy. The collector has stored the
 	// frames only if their offset was the previous size.
 	Size int64 `json:"size"`
+	// DirectoryID changes when the collector's data directory is lost or replaced.
+	DirectoryID string `json:"directory_id,omitempty"`
 }
 
 // Status describes one collector and its audit.

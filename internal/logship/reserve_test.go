@@ -19,7 +19,7 @@ func TestRetainedSegmentIsDeletedBeforeTheStoreRefusesItems(t *testing.T) {
 		}
 		file := filepath.Join(t.TempDir(), "1")
 		require.NoError(t, os.WriteFile(file, nil, 0o600))
-		table.addCopy(file, "first", false)
+		table.addCopy(file, "first", collectorCopy{}, false)
 		require.NoError(t, table.deleteShippedFiles(""))
 		require.FileExists(t, file)
 

@@ -1,0 +1,85 @@
+package collector
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/logship"
+	"sharevault/internal/msglog"
+)
+
+// frameSender offers the frames of one segment to a storage, one at a time.
+type frameSender struct {
+	sender  identity.Peer
+	content []byte
+	offset  int
+}
+
+func (f *fixture) newFrameSender(sender identity.Peer, itemInterval time.Duration) *frameSender {
+	content, err := os.ReadFile(f.listSegments(f.createOldSegment(sender, 10, itemInterval))[0].File)
+	require.NoError(f.t, err)
+	return &frameSender{sender: sender, content: content}
+}
+
+func (s *frameSender) getNextTime() time.Time {
+	_, frameTime := msglog.FindFrameAfter(s.content[s.offset:], int64(s.offset), time.Time{})
+	return frameTime
+}
+
+// sendUntil returns the error of the first frame up to limit that copies does not admit.
+func (s *frameSender) sendUntil(copies *storage, limit time.Time) error {
+	for s.offset < len(s.content) && !s.getNextTime().After(limit) {
+		size, _ := msglog.FindFrameAfter(s.content[s.offset:], int64(s.offset), s.getNextTime())
+		admitted, err := copies.selectFrames(s.sender, s.content[s.offset:][:size], int64(s.offset))
+		if s.offset += len(admitted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestNearlyFullCollectorKeepsItsSpaceForTheLateLog(t *testing.T) {
+	const (
+		totalBytes, stateBytes = 80 << 20, 10 << 20
+		itemInterval           = 10 * time.Second
+	)
+	f, copies, availableBytes := newFixture(t, 0), new(storage), int64(totalBytes)
+	copies.space.getSpace = func(string) (int64, int64, error) { return availableBytes, totalBytes, nil }
+	node, late := f.newFrameSender(testNode, itemInterval), f.newFrameSender(testClient, itemInterval)
+	startTime := node.getNextTime()
+	getItemTime := func(index time.Duration) time.Time { return startTime.Add(index * itemInterval) }
+	finishRound := func(auditedUntil time.Time) {
+		copies.reserveSpaceForLateLogs(&logship.Status{AuditedUntil: auditedUntil, StateBytes: stateBytes})
+	}
+
+	require.NoError(t, node.sendUntil(copies, getItemTime(2)))
+	finishRound(startTime)
+	require.NoError(t, node.sendUntil(copies, getItemTime(3)), "a disk with space takes logs ahead of the proof")
+
+	availableBytes = totalBytes/reserveDivisor + stateBytes
+	finishRound(startTime)
+	require.ErrorIs(t, node.sendUntil(copies, getItemTime(4)), errAfterCutoff)
+	finishRound(startTime)
+	require.ErrorIs(t, node.sendUntil(copies, getItemTime(4)), errAfterCutoff, "a round must not move the cutoff")
+	require.NoError(t, late.sendUntil(copies, getItemTime(3)))
+	require.ErrorIs(t, late.sendUntil(copies, getItemTime(4)), errAfterCutoff)
+
+	finishRound(getItemTime(3))
+	require.NoError(t, node.sendUntil(copies, getItemTime(5)), "a current proof needs no further space")
+}
+
+func TestSenderThatPausedAcrossTheCutoffShowsItsResumption(t *testing.T) {
+	f := newFixture(t, 0)
+	copies, paused := new(storage), f.newFrameSender(testNode, 2*maxProofLag)
+	startTime := paused.getNextTime()
+	require.NoError(t, paused.sendUntil(copies, startTime))
+	copies.lateLogs.cutoff = startTime.Add(maxProofLag + time.Second)
+	resumptionTime := paused.getNextTime()
+	require.True(t, resumptionTime.After(copies.lateLogs.cutoff))
+	require.NoError(t, paused.sendUntil(copies, resumptionTime))
+	require.ErrorIs(t, paused.sendUntil(copies, paused.getNextTime()), errAfterCutoff)
+}
