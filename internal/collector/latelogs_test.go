@@ -51,7 +51,7 @@ func TestNearlyFullCollectorKeepsItsSpaceForTheLateLog(t *testing.T) {
 	copies.space.getSpace = func(string) (int64, int64, error) { return availableBytes, totalBytes, nil }
 	node, late := f.newFrameSender(testNode, itemInterval), f.newFrameSender(testClient, itemInterval)
 	startTime := node.getNextTime()
-	getItemTime := func(index time.Duration) time.Time { return startTime.Add(index * itemInterval) }
+	getItemTime := func(index int) time.Time { return startTime.Add(time.Duration(index) * itemInterval) }
 	finishRound := func(auditedUntil time.Time) {
 		copies.reserveSpaceForLateLogs(&logship.Status{AuditedUntil: auditedUntil, StateBytes: stateBytes})
 	}

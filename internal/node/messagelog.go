@@ -26,7 +26,7 @@ const replicatingDelay = 100 * time.Millisecond
 // openMessageLog needs the open store, whose lock keeps other lives out of the directory.
 func (n *node) openMessageLog(settings *config.Node, credentials *identity.Credentials) (err error) {
 	shipping := logship.NewNodeOptions(settings, credentials, n.clusterMap)
-	shipping.Logger = n.logger
+	shipping.Logger, shipping.IsRevoked = n.logger, n.denylist.IsCertificateRevoked
 	n.shippedLog, err = logship.OpenLog(shipping, msglog.Options{
 		LinksPredecessor: true, OnCheckpoint: n.replicateCheckpoint, CallWitness: (&witnessCaller{node: n}).callWitness,
 	})

@@ -139,7 +139,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	self := credentials.GetPeer()
-	if self.Role != identity.RoleNode || !clusterMap.HasGroup(self.Node.Group) {
+	if self.Role != identity.RoleNode || !clusterMap.HasGroup(self.Node.Group) || isForeignNode(clusterMap, &self) {
 		return fmt.Errorf("certificate %s names %v, which is not a node of the cluster map", settings.TLS.CertificateFile, self)
 	}
 	if published := clusterMap.GetPublished(); published.HasGroup(self.Node.Group) {
@@ -182,6 +182,9 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	n.logFailure("mark the record format", n.store.MarkRecordFormat(replica.FormatVersion))
+	if err := n.openRevocationLists(credentials, settings.DataDirectory); err != nil {
+		return err
+	}
 	if err := n.openMessageLog(settings, credentials); err != nil {
 		return err
 	}
@@ -190,9 +193,6 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.storage = erasureLoggingStore{n.store, n.messageLog}
 	n.replica.Storage = n.storage
 	n.createListingServer(settings.DataDirectory)
-	if err := n.openRevocationLists(credentials, settings.DataDirectory); err != nil {
-		return err
-	}
 	n.pool = transport.NewPool(credentials, n.clusterMap.GetAddress, transport.PoolOptions{
 		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(), FirstMessage: n.prepareLifeAnnouncement(),
