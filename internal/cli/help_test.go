@@ -20,7 +20,7 @@ var (
 	invocationPattern = regexp.MustCompile(`(?:^|[\s(])sharevault ([^|;&<>)#\n]*)`)
 	// nonInvocationPattern matches the binary's name as the argument of another program, a
 	// placeholder for a command, and the labels of the formats.
-	nonInvocationPattern = regexp.MustCompile(`(?:-C|") sharevault |sharevault (?:COMMAND|[\w ]*\bv1\b)`)
+	nonInvocationPattern = regexp.MustCompile(`(?:-C|") sharevault |sharevault (?:COMMAND|[\w ]*\bv[0-9]\b)`)
 	flagPattern          = regexp.MustCompile(`(?:^|\s)--([a-z][a-z0-9-]*)`)
 	// codePattern matches the shell blocks of a Markdown page, and code spans that start with the binary.
 	codePattern = regexp.MustCompile("(?s)```sh.*?```|`sharevault [^`]*`")
