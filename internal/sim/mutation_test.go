@@ -65,7 +65,7 @@ var mutations = []struct {
 		{"register/command.go", "s.DeletedAt, s.Deletion, s.RetainedUntil = 0, DeletionErased, 0", ""},
 	}, errNotLinearizable},
 	{"liar: believe one commit in a read", []replacement{
-		{"register/evidence.go", "isWitnessed(c.committers)", "c.committers != placement.VoterSet{}"},
+		{"register/evidence.go", "isWitnessed(c.committers)", "c.committers != (placement.VoterSet{})"},
 	}, errNotLinearizable},
 	{"liar: adopt one promise", []replacement{{"register/promises.go", "if isWitnessed(report.voters) {", "if true {"}}, errDivergentState},
 	{"liar: merge an unconfirmed commit", []replacement{{"catchup/claims.go", "case c.isCommitted && c.isConfirmed():", "case c.isCommitted:"}}, errErasedCurrent},
