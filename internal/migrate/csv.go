@@ -164,6 +164,15 @@ func parseHeader(header []string, options CSVOptions) (*csvLayout, error) {
 	return layout, nil
 }
 
+// isHeader reports whether row names a path column and a value column, in any order and case.
+func (l *csvLayout) isHeader(row []string) bool {
+	hasColumn := func(name string) bool {
+		return name != "" && (findColumn(row, name) >= 0 || findColumn(row[:1], byteOrderMark+name) >= 0)
+	}
+	return slices.ContainsFunc([]string{l.PathColumn, pathName}, hasColumn) &&
+		slices.ContainsFunc([]string{l.ValueColumn, textName, base64Name, objectName}, hasColumn)
+}
+
 func (l *csvLayout) parseRow(input textInput, row []string) (path string, value []byte, err error) {
 	if len(row) != len(l.header) {
 		return "", nil, fmt.Errorf("the row has %d fields and the header has %d; quote a secret that contains the delimiter or a line break", len(row), len(l.header))
@@ -180,8 +189,8 @@ func (l *csvLayout) parseRow(input textInput, row []string) (path string, value 
 	switch {
 	case path != strings.TrimSpace(path):
 		return "", nil, errors.New("the path starts or ends with a space; remove the padding, because fields are stored exactly")
-	case strings.TrimPrefix(path, byteOrderMark) == l.header[l.pathIndex] && text == l.header[l.valueIndex]:
-		return "", nil, errors.New("the row repeats the header")
+	case strings.Contains(text, "\x00"):
+		return "", nil, errors.New("the secret contains a zero byte, as in a damaged file; give binary secrets as value_base64")
 	case l.valueIndex == 0 && strings.HasPrefix(text, byteOrderMark):
 		return "", nil, errors.New("the row starts with a byte order mark, as after a concatenation of files; " +
 			"remove it, or use value_base64")
@@ -231,6 +240,9 @@ func readCSV(input textInput, start string, options CSVOptions, emit func(Record
 			}
 			firstLine, _, _ := strings.Cut(start, "\n")
 			layout.hasCRLineEnds = strings.Contains(strings.TrimRight(firstLine, "\r"), "\r")
+		case layout.isHeader(row):
+			// The later rows may have another layout, so their paths can be secrets.
+			return fmt.Errorf("line %d: the row repeats the header, or is that of another file; import each file separately", line)
 		default:
 			record := Record{Line: line}
 			record.Path, record.Value, record.Err = layout.parseRow(input, row)
