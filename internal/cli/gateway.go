@@ -104,6 +104,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	defer stopTasks()
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	readiness := gatewayReadiness{
+		drainer:   drainer,
 		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens, getHTTPSCertificate: getCertificate,
 	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, readiness.accessLog, maxInFlightCount)

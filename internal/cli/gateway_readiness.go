@@ -11,6 +11,7 @@ import (
 
 // gatewayReadiness holds the parts of a gateway without which it refuses all reads or all puts.
 type gatewayReadiness struct {
+	drainer             gateway.Drainer
 	accessLog           *gateway.MonitoredLog
 	coordinator         *coordinator.Coordinator
 	tokens              *token.Verifier
@@ -20,6 +21,8 @@ type gatewayReadiness struct {
 // getProblem returns why the gateway is not ready, or "". The text is public, so it names no file.
 func (r gatewayReadiness) getProblem() string {
 	switch {
+	case r.drainer.IsDraining():
+		return "the gateway is draining"
 	case !r.hasValidHTTPSCertificate():
 		return "the gateway's HTTPS certificate has expired or is not yet valid"
 	case !r.accessLog.IsWritable():

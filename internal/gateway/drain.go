@@ -23,11 +23,14 @@ func NewDrainer(signal context.Context, drainTime time.Duration, readinessPath s
 	return Drainer{signal, readinessPath}, ctx
 }
 
+// IsDraining reports whether the drain has begun. It is false for the zero value.
+func (d Drainer) IsDraining() bool { return d.signal != nil && d.signal.Err() != nil }
+
 // WrapHandler returns handler, except that during the drain the health check fails
 // and each connection ends after its response.
 func (d Drainer) WrapHandler(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if d.signal.Err() != nil {
+		if d.IsDraining() {
 			writer.Header().Set("Connection", "close")
 			if request.URL.Path == healthPath || request.URL.Path == d.readinessPath {
 				http.Error(writer, `{"errors":["the gateway is draining"]}`, http.StatusServiceUnavailable)
