@@ -6,11 +6,47 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // blockedWriteTimeout is how long a write may block once the command is canceled.
 const blockedWriteTimeout = 2 * time.Second
+
+// unresponsiveTimeout is how long a canceled command that has never used its context may still run.
+const unresponsiveTimeout = 5 * time.Second
+
+// observedContext records whether anything has asked for its cancellation.
+type observedContext struct {
+	context.Context
+	isObserved atomic.Bool
+}
+
+func (c *observedContext) Done() <-chan struct{} {
+	c.isObserved.Store(true)
+	return c.Context.Done()
+}
+
+func (c *observedContext) Err() error {
+	c.isObserved.Store(true)
+	return c.Context.Err()
+}
+
+// callUnlessUnresponsive abandons call if it has not used its context unresponsiveTimeout after ctx
+// has ended, as while it reads a configuration from a pipe or waits for a lock.
+func callUnlessUnresponsive[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
+	observed := &observedContext{Context: ctx}
+	abandonment, abandon := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer abandon(nil)
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(unresponsiveTimeout, func() {
+			if !observed.isObserved.Load() {
+				abandon(context.Cause(ctx))
+			}
+		})
+	})()
+	return callUntilCanceled(abandonment, func() (T, error) { return call(observed) })
+}
 
 // callUntilCanceled returns the result of call, or the cause of ctx if that ends first. call then
 // continues in the background, because a blocked system call cannot be interrupted.

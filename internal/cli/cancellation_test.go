@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -50,5 +52,48 @@ func TestOutputIsAbandonedOnlyIfBlockedAndCanceled(t *testing.T) {
 		cancel()
 		require.NoError(t, writeWithDelay(blockedWriteTimeout/2))
 		require.ErrorIs(t, writeWithDelay(time.Hour), context.Canceled)
+	})
+}
+
+func TestSignalEndsACommandThatReadsAPipe(t *testing.T) {
+	const childVariable = "SHAREVAULT_TEST_BLOCKED_ARGUMENTS"
+	if arguments := os.Getenv(childVariable); arguments != "" {
+		os.Exit(Run(strings.Fields(arguments)))
+	}
+	for _, arguments := range []string{
+		"import backup.age --check --identity", "export new.age --recipients-file", "keys restore keys.age --verify --identity",
+		"get path --config", "gateway --config",
+	} {
+		t.Run(arguments, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			pipe := filepath.Join(directory, "pipe")
+			require.NoError(t, syscall.Mkfifo(pipe, 0o600))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			child := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSignalEndsACommandThatReadsAPipe$")
+			child.Env = append(os.Environ(), childVariable+"="+arguments+" "+pipe)
+			require.NoError(t, child.Start())
+			writer, err := callUntilCanceled(ctx, func() (*os.File, error) { return os.OpenFile(pipe, os.O_WRONLY, 0) })
+			require.NoError(t, err)
+			defer writer.Close()
+			require.NoError(t, child.Process.Signal(syscall.SIGTERM))
+			_ = child.Wait()
+			require.Equal(t, exitFailure, child.ProcessState.ExitCode())
+		})
+	}
+}
+
+func TestCommandThatUsesItsContextIsNotAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		isFinished, err := callUnlessUnresponsive(ctx, func(ctx context.Context) (bool, error) {
+			<-ctx.Done()
+			time.Sleep(time.Hour)
+			return true, nil
+		})
+		require.NoError(t, err)
+		require.True(t, isFinished)
 	})
 }

@@ -43,7 +43,10 @@ func Run(arguments []string) int {
 	err := hardening.DisableCoreDumps()
 	command := root
 	if err == nil {
-		command, err = root.ExecuteContextC(ctx)
+		var executed *cobra.Command
+		if executed, err = callUnlessUnresponsive(ctx, root.ExecuteContextC); executed != nil {
+			command = executed
+		}
 	}
 	defer flushServerOutput(command)
 	if err == nil {
