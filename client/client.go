@@ -13,7 +13,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"sharevault/internal/access"
 	"sharevault/internal/admission"
@@ -72,6 +75,7 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 	return &Client{
 		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
 		clusterID:      writerkey.NewClusterID(opened.GetMap().Get().Salt),
+		keyReference:   keyReference{readSemaphore: semaphore.NewWeighted(1)},
 		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
 		readContention: newContentionTable(), writeContention: newContentionTable(),
 		deleteRetention: cmp.Or(time.Duration(settings.DeleteRetentionSeconds)*time.Second, DefaultDeleteRetention),
@@ -127,10 +131,11 @@ func (c *Client) readSecret(ctx context.Context, path string, includesSoftDelete
 	if includesSoftDeleted {
 		read = c.coordinator.ReadRetained
 	}
+	startTime := time.Now()
 	result := read(ctx, path, entry.isContended())
 	entry.recordResult(result.IsContended)
 	if path == access.TokenTablePath && result.IsAnswered {
-		c.keyReference.recordRead(result)
+		c.recordReference(result, startTime)
 	}
 	value := &result.Value
 	metadata := Metadata{Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt)}
@@ -226,27 +231,52 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 	}
 }
 
-// attemptWrite runs one writer under a new write ID.
+// attemptWrite runs one writer under a new write ID, and another if a rotation retires its key meanwhile.
 func (c *Client) attemptWrite(ctx context.Context, path string, command register.Command, createSplit splitFunc) (register.WriterResult, error) {
-	_, _ = rand.Read(command.WriteID[:]) // crypto/rand.Read never returns an error.
-	var split *sharing.Split
-	if createSplit != nil {
-		ring, err := c.getSealingRing(ctx)
-		if err == nil {
-			split, err = createSplit(ring, command.WriteID)
+	for {
+		_, _ = rand.Read(command.WriteID[:]) // crypto/rand.Read never returns an error.
+		if createSplit == nil {
+			return c.runWriter(ctx, path, command, nil), nil
 		}
-		if err != nil {
-			return register.WriterResult{}, err
+		if result, err := c.runSealedWriter(ctx, path, command, createSplit); !errors.Is(err, errKeyRetired) {
+			return result, err
 		}
-		defer split.Clear()
 	}
+}
+
+// runSealedWriter checks its key again once the items are durable. From then on, the removal of
+// that key finds the write as an undecided one, however long this process pauses.
+func (c *Client) runSealedWriter(ctx context.Context, path string, command register.Command, createSplit splitFunc) (register.WriterResult, error) {
+	ring, err := c.getSealingRing(ctx, path)
+	if err != nil {
+		return register.WriterResult{}, err
+	}
+	if path == access.TokenTablePath {
+		command.WriteID = writerkey.TagWriteID(command.WriteID, ring.GetActiveID())
+	}
+	split, err := createSplit(ring, command.WriteID)
+	if err != nil {
+		return register.WriterResult{}, err
+	}
+	defer split.Clear()
+	checkKey := sync.OnceValue(func() error { return c.checkSealedKey(ctx, ring, path) })
+	writeContext, cancel := coordinator.WithCallerCheck(ctx, func(context.Context) error { return checkKey() })
+	defer cancel()
+	result := c.runWriter(writeContext, path, command, split)
+	if result.Status == register.StatusUnavailable && ctx.Err() == nil {
+		return result, context.Cause(writeContext)
+	}
+	return result, nil
+}
+
+func (c *Client) runWriter(ctx context.Context, path string, command register.Command, split *sharing.Split) register.WriterResult {
 	entry := c.writeContention.getEntry(path)
 	isContended := entry.isContended()
 	result := c.coordinator.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
 		return register.NewWriter(environment, clusterMap, path, command, split, isContended)
 	})
 	entry.recordResult(result.IsContended)
-	return result, nil
+	return result
 }
 
 // IsOverloaded reports whether the cluster is so congested that operations wait

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -50,18 +51,21 @@ func (f *writerKeyFlags) updateRing(change func(*writerkey.Ring) (*writerkey.Rin
 	return keyadmin.UpdateWriterKeys(settings.WriterKeyFile, change)
 }
 
-// scanValues returns a nil usage if the scan did not start.
-func (f *writerKeyFlags) scanValues(command *cobra.Command, settings *config.Client, rewriteRing *writerkey.Ring) (*keyadmin.WriterKeyUsage, error) {
+func (f *writerKeyFlags) useVault(command *cobra.Command, settings *config.Client, operation func(*bulkClient) error) error {
 	if f.concurrency < 1 {
-		return nil, fmt.Errorf("--concurrency is %d, expected at least 1", f.concurrency)
+		return fmt.Errorf("--concurrency is %d, expected at least 1", f.concurrency)
 	}
 	vault, err := f.openBulkClient(command, settings)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	err = operation(vault)
+	return errors.Join(err, vault.Close())
+}
+
+func (f *writerKeyFlags) scanValues(ctx context.Context, vault *bulkClient, rewriteRing *writerkey.Ring) (*keyadmin.WriterKeyUsage, error) {
 	logged := accesslog.RewriteClient{Client: &vault.Client, Rewriter: vault.vault}
-	usage, err := keyadmin.ScanValues(command.Context(), logged, keyadmin.ScanOptions{RewriteRing: rewriteRing, Concurrency: f.concurrency})
-	return usage, errors.Join(err, vault.Close())
+	return keyadmin.ScanValues(ctx, logged, keyadmin.ScanOptions{RewriteRing: rewriteRing, Concurrency: f.concurrency})
 }
 
 func newWriterKeyCreateCommand() *cobra.Command {
@@ -213,7 +217,11 @@ func newWriterKeyRewriteCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			usage, err := flags.scanValues(command, settings, ring)
+			var usage *keyadmin.WriterKeyUsage
+			err = flags.useVault(command, settings, func(vault *bulkClient) (err error) {
+				usage, err = flags.scanValues(command.Context(), vault, ring)
+				return err
+			})
 			if usage == nil {
 				return err
 			}
@@ -235,8 +243,8 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove KEY_ID",
 		Short: "Remove a key that no value uses",
-		Long: "Read every value, soft-deleted or not, and remove the key from writer_key_file if none is under it.\n" +
-			"It needs read on all paths. The previous ring stays in FILE.before-KEY_ID.",
+		Long: "Wait for the puts in flight, read every value, soft-deleted or not, and remove the key from writer_key_file\n" +
+			"if none is under it. It needs read and write on all paths. The previous ring stays in FILE.before-KEY_ID.",
 		Example: `  sharevault keys writer remove "$OLD_KEY_ID"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -249,16 +257,15 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 				_, err = ring.RemoveKey(id) // Refuses an unknown or active key before the scan.
 			}
 			if err == nil && !isForced {
-				var usage *keyadmin.WriterKeyUsage
-				if usage, err = flags.scanValues(command, settings, nil); err == nil && usage.ValueCounts[id.String()] > 0 {
-					err = fmt.Errorf("%d values are under key %v; run `keys writer rewrite` and `keys sign`", usage.ValueCounts[id.String()], id)
-				}
+				err = flags.useVault(command, settings, func(vault *bulkClient) error {
+					return flags.checkKeyIsUnused(command.Context(), vault, ring, id)
+				})
 			}
 			if err != nil {
 				return err
 			}
 			return flags.updateRing(func(ring *writerkey.Ring) (*writerkey.Ring, error) {
-				// A writer that missed the activation can still use the key after the scan.
+				// A value can still need the key after --force.
 				if err := ring.SaveCopy(keyadmin.GetSavedRingFile(settings.WriterKeyFile, id)); err != nil {
 					return nil, err
 				}

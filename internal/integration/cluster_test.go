@@ -134,8 +134,8 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	c.authority, err = identity.NewAuthority()
 	require.NoError(t, err)
 	require.NoError(t, c.authority.Save(c.getFile("ca.pem"), c.getFile("ca.key")))
-	require.NoError(t, writerkey.CreateRing(c.getFile(writerKeyFileName)))
 	c.createMap()
+	require.NoError(t, writerkey.CreateClusterRing(c.getFile(writerKeyFileName), writerkey.NewClusterID(c.clusterMap.Salt)))
 	registerCleanup(t, func() {
 		c.killNodes(c.listNodes()...)
 		if t.Failed() {

@@ -9,7 +9,8 @@ import (
 	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/identity"
-	"sharevault/internal/knownbugtest"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 	"sharevault/internal/writerkey"
 )
 
@@ -87,16 +88,46 @@ func TestForeignOrOutdatedRingWritesNothing(t *testing.T) {
 	c.writeSecrets(c.openClientWithRing("recreated.keys", identity.RoleClient), secrets)
 }
 
-func TestUnboundRingWritesWithoutATokenTable(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
-	c.createForeignRings()
-	vault := c.openClientWithRing("unbound.keys", identity.RoleClient)
+func (c *cluster) verifyRingIsRefused(name string) {
+	vault := c.openClientWithRing(name, identity.RoleClient)
 	var err error
-	waitUntil(t, "the put succeeds or is refused for its ring", func() error {
-		if _, err = vault.Put(t.Context(), "path", []byte("value")); client.IsTransient(err) {
+	waitUntil(c.t, "the put succeeds or is refused for its ring", func() error {
+		if _, err = vault.Put(c.t.Context(), "path", []byte("value")); client.IsTransient(err) {
 			return err
 		}
 		return nil
 	})
-	knownbugtest.ExpectSymptom(t, "foreign-ring-writes-unreadable-values", err == nil, "the put returned %v", err)
+	require.ErrorIs(c.t, err, client.ErrUnauthenticated)
+}
+
+func TestUnboundRingNeedsATokenTable(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.createForeignRings()
+	c.verifyRingIsRefused("unbound.keys")
+	c.writeSecrets(c.openClientWithRing("unbound.keys", identity.RoleOperator), secretSet{access.TokenTablePath: {1}})
+	c.writeSecrets(c.openClientWithRing("unbound.keys", identity.RoleClient), secretSet{"path": {1}})
+}
+
+func TestOutdatedRingIsRefusedWithoutAReadableTokenTable(t *testing.T) {
+	c := startCluster(t, clusterOptions{repairDelay: noRepair})
+	require.NoError(t, c.loadWriterKeys().SaveCopy(c.getFile("previous.keys")))
+	ring, _ := c.activateNewWriterKey()
+	operator, table := c.openClientWithRing(writerKeyFileName, identity.RoleOperator), secretSet{access.TokenTablePath: {1}}
+	c.writeSecrets(operator, table)
+	id, _ := ring.FindTaggedKey(c.readValues(table)[access.TokenTablePath].WriteID)
+	require.Equal(t, ring.GetActiveID(), id)
+
+	// No node has a share of this version.
+	c.announceValue(access.TokenTablePath, register.Value{
+		Version: 100, WriteID: writerkey.TagWriteID(sharing.WriteID{1}, id), CreatedAt: newBallot().Time, Locations: c.getHomeLocations(access.TokenTablePath),
+	})
+	c.writeSecrets(c.openClient(""), secretSet{"path": {1}})
+	_, err := c.openClientWithRing("previous.keys", identity.RoleClient).Put(t.Context(), "path", []byte{2})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "to check writer_key_file")
+
+	c.applyAction(operator, client.ActionDestroy, table)
+	c.verifyRingIsRefused("previous.keys")
+	c.writeSecrets(operator, table)
+	c.writeSecrets(c.openClient(""), secretSet{"path": {3}})
 }

@@ -127,7 +127,7 @@ func visitPaths(ctx context.Context, vault Vault, visit func(path string)) error
 	for _, prefix := range []string{"", access.ReservedPrefix} {
 		for options := (client.ScanOptions{Prefix: prefix, IncludesSoftDeleted: true}); ; {
 			var page client.ScanPage
-			err := retryOperation(ctx, func() (err error) {
+			err := RetryOperation(ctx, func() (err error) {
 				if page, err = vault.ScanPaths(ctx, options); err == nil && len(page.MissingRanges) > 0 {
 					err = fmt.Errorf("%w: no read quorum of key range %d answered", client.ErrUnavailable, page.MissingRanges[0])
 				}
@@ -150,7 +150,7 @@ func visitPaths(ctx context.Context, vault Vault, visit func(path string)) error
 // processValue returns the ID of the key that authenticates path in the end.
 func processValue(ctx context.Context, vault Vault, path string, ring *writerkey.Ring) (keyID string, isRewritten bool, err error) {
 	var usage client.KeyUsage
-	err = retryOperation(ctx, func() (err error) {
+	err = RetryOperation(ctx, func() (err error) {
 		usage, err = vault.RewriteValue(ctx, path, func(current client.KeyUsage) (bool, error) {
 			if ring == nil || access.IsReserved(path) {
 				return false, nil
@@ -175,8 +175,8 @@ func isKeyOutdated(ring *writerkey.Ring, keyID string) (bool, error) {
 	return index < activeIndex, nil
 }
 
-// retryOperation repeats an idempotent operation while its error is transient.
-func retryOperation(ctx context.Context, operation func() error) error {
+// RetryOperation repeats an idempotent operation while its error is transient.
+func RetryOperation(ctx context.Context, operation func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := operation()
 		isTransient := client.IsTransient(err) || errors.Is(err, client.ErrConflict)

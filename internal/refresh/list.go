@@ -74,6 +74,8 @@ type ListRequest struct {
 	DealtBefore register.Timestamp
 	// UndecidedBefore, unless it is zero, asks for [ListReply.HasUndecidedWrite].
 	UndecidedBefore register.Timestamp
+	// MinUndecidedAge, in milliseconds, omits the items that the node has stored more recently.
+	MinUndecidedAge uint32
 	// Members holds the members of the node's group that the dealer asks.
 	Members placement.MemberSet
 	// DiskTimes is indexed by group.
@@ -91,6 +93,7 @@ func (m *ListRequest) Code(c *codec.Codec) {
 	m.Span.Code(c)
 	codec.Uint(c, &m.DealtBefore)
 	codec.Uint(c, &m.UndecidedBefore)
+	codec.Uint(c, &m.MinUndecidedAge)
 	codec.Index(c, &m.Members, placement.AllMembers+1)
 	codec.List(c, &m.DiskTimes, func(times *GroupDiskTimes, c *codec.Codec) {
 		for member := range times {
@@ -148,7 +151,7 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 	}
 	mapVersion := h.Replica.Map.Get().Version
 	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, IsJoining: h.Replica.IsJoining()}
-	reply.HasUndecidedWrite = request.UndecidedBefore != 0 && h.Replica.HasUndecidedWrite(request.UndecidedBefore)
+	reply.HasUndecidedWrite = request.UndecidedBefore != 0 && h.Replica.HasUndecidedWrite(request.UndecidedBefore, time.Duration(request.MinUndecidedAge)*time.Millisecond)
 	var err error
 	reply.Next, err = keyscan.VisitPage(h.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
 		if !request.isReporter(key, h.Replica.Self) {

@@ -1,6 +1,7 @@
 package refresh
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 )
 
 func TestPassWithAnOutdatedMapIsIncomplete(t *testing.T) {
@@ -49,4 +51,13 @@ func TestPassIgnoresAnUndecidedPutThatIsNotDue(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.storeWrite(0)
 	require.True(t, c.runPass().IsComplete())
+}
+
+func TestPassIsIncompleteWhileOneNodeHasAnItemOfADuePut(t *testing.T) {
+	c := newMemoryCluster(t)
+	header := register.ItemHeader{Key: c.layout.Key, WriteID: sharing.WriteID{1}, Birth: convertTime(time.Now().Add(-dueAge))}
+	split, err := sharing.SplitSecret(rand.Reader, testPath, header.WriteID, []byte("secret"))
+	require.NoError(t, err)
+	require.NoError(t, c.getReplica(0, 0).AddRebuiltItem(&register.Item{ItemHeader: header, Digests: split.Digests[0], Data: split.Items[0][0]}))
+	require.Contains(t, c.runPass().LastError, "undecided write")
 }

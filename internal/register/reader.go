@@ -67,6 +67,8 @@ type ReaderResult struct {
 	// UnreadableVersion is nonzero if a refused read established the latest version, but lacked its shares
 	// although a write quorum answered.
 	UnreadableVersion uint64
+	// UnreadableValue is the value of UnreadableVersion, if that is nonzero.
+	UnreadableValue *Value
 	// IsContended is true if a write was in progress on the key.
 	IsContended bool
 }
@@ -269,7 +271,7 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		}
 	}
 	if target != nil && r.layout.IsWriteQuorum(r.evidence.answered) {
-		r.result.UnreadableVersion = target.value.Version
+		r.result.UnreadableVersion, r.result.UnreadableValue = target.value.Version, &target.value
 	}
 	return target
 }

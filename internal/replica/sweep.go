@@ -110,20 +110,24 @@ func (r *Replica) HasUndecidedItem(key placement.KeyID, minAge time.Duration) bo
 	defer keys.mutex.Unlock()
 	state := keys.active[key]
 	return state != nil && slices.ContainsFunc(state.undecided, func(item undecidedItem) bool {
-		return (item.isFromEarlierLife || r.GetTime()-item.storedAt >= minAge) && !state.record.Committed.State.IsCurrent(item.header.WriteID)
+		return r.mayHaveAge(&item, minAge) && !state.record.Committed.State.IsCurrent(item.header.WriteID)
 	})
 }
 
-// HasUndecidedWrite reports whether the node has an item with a birth before limit, whose write may
-// still commit. It is true until [Replica.ScanItems] has classified the items of earlier lives.
-func (r *Replica) HasUndecidedWrite(limit register.Timestamp) bool {
+func (r *Replica) mayHaveAge(item *undecidedItem, minAge time.Duration) bool {
+	return item.isFromEarlierLife || r.GetTime()-item.storedAt >= minAge
+}
+
+// HasUndecidedWrite reports whether the node has an item with a birth before limit, stored at least minAge
+// ago, whose write may still commit. It is true until [Replica.ScanItems] has classified the items of earlier lives.
+func (r *Replica) HasUndecidedWrite(limit register.Timestamp, minAge time.Duration) bool {
 	isFound := !r.hasScannedItems.Load()
 	for index := 0; index < len(r.ranges) && !isFound; index++ {
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		for _, state := range keys.active {
 			for _, item := range state.undecided {
-				isFound = isFound || item.header.Birth < limit && !state.record.Committed.State.IsCurrent(item.header.WriteID)
+				isFound = isFound || item.header.Birth < limit && r.mayHaveAge(&item, minAge) && !state.record.Committed.State.IsCurrent(item.header.WriteID)
 			}
 		}
 		keys.mutex.Unlock()

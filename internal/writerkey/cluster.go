@@ -7,9 +7,20 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"sharevault/internal/sharing"
 )
 
-const clusterLabel = "sharevault writer ring cluster v1"
+const (
+	clusterLabel    = "sharevault writer ring cluster v1"
+	writeIDTagLabel = "sharevault writer key tag v1"
+	// writeIDTagOffset is the number of random bytes in a tagged write ID.
+	writeIDTagOffset = 12
+)
+
+// MaxReferenceAge bounds the age of the [Reference] against which a writer checks its key, once the
+// items of its write are durable.
+const MaxReferenceAge = 5 * time.Second
 
 // ClusterID names the cluster for which a ring was created. It is empty if that is unknown.
 type ClusterID string
@@ -30,6 +41,33 @@ type Reference struct {
 // the loss of a ring. Otherwise a key that r lacks may be in the ring of the cluster's readers.
 func (r *Ring) ReplacesKeysOf(cluster ClusterID, writtenAt time.Time) bool {
 	return r.cluster == cluster && r.createdAt.After(writtenAt)
+}
+
+// IsOlderKey reports whether r has both keys, and id before other.
+func (r *Ring) IsOlderKey(id, other KeyID) bool {
+	ids := r.ListIDs()
+	index := slices.Index(ids, id)
+	return index >= 0 && index < slices.Index(ids, other)
+}
+
+// NamesCluster is false for a ring of an earlier release, and one that [CreateRing] wrote.
+func (r *Ring) NamesCluster() bool { return r.cluster != "" }
+
+// TagWriteID returns writeID with a suffix by which [Ring.FindTaggedKey] finds id without the write's shares.
+func TagWriteID(writeID sharing.WriteID, id KeyID) sharing.WriteID {
+	digest := sha256.Sum256(slices.Concat([]byte(writeIDTagLabel), id[:], writeID[:writeIDTagOffset]))
+	copy(writeID[writeIDTagOffset:], digest[:])
+	return writeID
+}
+
+// FindTaggedKey returns the key of r with which writeID was tagged, if any.
+func (r *Ring) FindTaggedKey(writeID sharing.WriteID) (id KeyID, isFound bool) {
+	for _, id := range r.ListIDs() {
+		if TagWriteID(writeID, id) == writeID {
+			return id, true
+		}
+	}
+	return KeyID{}, false
 }
 
 // CheckActiveKey returns an error if the readers of cluster may lack the active key of r, or are about

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"sharevault/client"
+	"sharevault/internal/access"
+	"sharevault/internal/keyadmin"
+	"sharevault/internal/refresh"
+	"sharevault/internal/signing"
+	"sharevault/internal/timing"
+	"sharevault/internal/writerkey"
+)
+
+// referenceExpiryTime allows a writer's clock to run 10% slower than that of this process.
+const referenceExpiryTime = writerkey.MaxReferenceAge * 11 / 10
+
+var errTableNotSigned = errors.New("the token table is not under a newer key, so writers may still use this one; activate a newer key, and run `keys sign`")
+
+// checkKeyIsUnused returns nil if no value is under the inactive key id, and no write under it can still be chosen.
+func (f *writerKeyFlags) checkKeyIsUnused(ctx context.Context, vault *bulkClient, ring *writerkey.Ring, id writerkey.KeyID) error {
+	if !(signing.Rights{Peer: &vault.peer}).MayRefresh("") {
+		return fmt.Errorf("%w: the certificate of %v lacks the right to write all paths", client.ErrPermissionDenied, vault.peer)
+	}
+	writersErr := awaitWritersOfKey(ctx, vault, ring, id)
+	if writersErr != nil && !errors.Is(writersErr, errTableNotSigned) {
+		return writersErr
+	}
+	usage, err := f.scanValues(ctx, vault, nil)
+	switch {
+	case err != nil:
+		return err
+	case usage.ValueCounts[id.String()] > 0:
+		return fmt.Errorf("%d values are under key %v; run `keys writer rewrite` and `keys sign`", usage.ValueCounts[id.String()], id)
+	}
+	return writersErr
+}
+
+// awaitWritersOfKey relies on the check that each writer makes after its stores. A check that passes
+// for id precedes the end of the sleep, so the nodes then have the items of that write.
+func awaitWritersOfKey(ctx context.Context, vault *bulkClient, ring *writerkey.Ring, id writerkey.KeyID) error {
+	var table client.Secret
+	err := keyadmin.RetryOperation(ctx, func() (err error) {
+		table, err = vault.Get(ctx, access.TokenTablePath)
+		return err
+	})
+	clear(table.Value)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	if tableID, err := writerkey.ParseKeyID(table.WriterKeyID); err != nil || !ring.IsOlderKey(id, tableID) {
+		return errTableNotSigned
+	}
+	if err := timing.SleepFor(ctx, referenceExpiryTime); err != nil {
+		return err
+	}
+	if err := refresh.NewSession(vault.vault.GetCoordinator()).AwaitStoredWrites(ctx); err != nil {
+		return fmt.Errorf("%w: a put under key %v may still take effect: %w", client.ErrUnavailable, id, err)
+	}
+	return nil
+}

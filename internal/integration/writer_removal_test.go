@@ -1,0 +1,71 @@
+package integration
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/access"
+	"sharevault/internal/codec"
+	"sharevault/internal/config"
+	"sharevault/internal/identity"
+	"sharevault/internal/protocol"
+	"sharevault/internal/register"
+)
+
+func TestKeyRemovalAwaitsAnUndecidedPut(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	executable, err := buildExecutable()
+	require.NoError(t, err)
+	configFile := c.getFile("client.toml")
+	require.NoError(t, config.Save(configFile, c.createClientConfig(identity.RoleClient, "")))
+	commitWrites := c.startLateWrites(secretSet{"late": {1}})
+	_, oldID := c.activateNewWriterKey()
+	removeKey := func() error {
+		return (&binary{t: t, executable: executable, directory: c.directory}).checkCommand("keys", "writer", "remove", oldID.String(), "--config", configFile)
+	}
+	require.ErrorContains(t, removeKey(), "the token table is not under a newer key")
+	c.writeSecrets(c.openClientWithRing(writerKeyFileName, identity.RoleOperator), secretSet{access.TokenTablePath: {1}})
+	waitUntil(t, "the key is removed", removeKey)
+	commitWrites()
+	c.verifySecrets(c.openClient(""), secretSet{"late": nil})
+}
+
+func TestPutWhoseKeyIsRetiredDuringItsStoresUsesTheNewKey(t *testing.T) {
+	// A capture puts every node behind a proxy.
+	c := startCluster(t, clusterOptions{capture: new(capture)})
+	stored, rotated, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	signalStore, signalRotation := sync.OnceFunc(func() { close(stored) }), sync.OnceFunc(func() { close(rotated) })
+	defer signalRotation()
+	c.interceptReplies(func(e *exchange) {
+		var store register.StoreRequest
+		if e.getType() != protocol.TypeStore || codec.Decode(e.request.Body, &store) != nil || store.Path != "late" {
+			e.deliverReply()
+			return
+		}
+		signalStore()
+		go func() {
+			<-rotated
+			e.deliverReply()
+		}()
+	})
+	go func() {
+		defer signalStore()
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		result <- repeatWhileUnavailable(ctx, func() error {
+			_, err := c.client.Put(ctx, "late", []byte{1})
+			return err
+		})
+	}()
+	<-stored
+	ring, _ := c.activateNewWriterKey()
+	table := secretSet{access.TokenTablePath: {1}}
+	c.writeSecrets(c.openClientWithRing(writerKeyFileName, identity.RoleOperator), table)
+	c.verifySecrets(c.client, table) // Otherwise the writer reads the table once its previous read has expired.
+	signalRotation()
+	require.NoError(t, <-result)
+	require.Equal(t, map[string]int{ring.GetActiveID().String(): 2}, c.scanWriterKeys(c.client, nil).ValueCounts)
+}
