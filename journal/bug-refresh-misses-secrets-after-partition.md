@@ -12,9 +12,11 @@
 
 **The other scans,** by reading: `rebalance` ends with a scan by 7 members of 3 groups that includes accepted values; `rebuild` asks 7 members of every group and awaits undecided writes; `keys writer` uses the listing's read quorum and a cursor of paths; renewal has neither a cursor nor a verdict.
 
-**A put that stalled between its stores and its accept** kept shares from before `--before`, because no scan sees it. A pass now first waits, as a worker and for up to 45 s, until no two members of a group have an undecided item with a birth before the cutoff. After a timeout it refreshes what it finds and checks again; it then scans once more, or counts a failed scan. Cost: one request to each node, and that wait. Two members of a group that are still checking their items after a start count as undecided. The test fixture's states gained a fence, without which their items never became obsolete. Tests: `TestPassIsIncompleteWhileADuePutIsUndecided` and `TestPassAwaitsTheDecisionOfADuePut`.
+**A put that stalled between its stores and its accept** kept shares from before `--before`, because no scan sees it. A pass now first waits, as a worker and for up to 45 s, until no node has an undecided item with a birth before the cutoff. After a timeout it refreshes what it finds and checks again; it then scans once more, or counts a failed scan. Cost: one request to each node, and that wait. A node that is still checking its items after a start counts as undecided. The test fixture's states gained a fence, without which their items never became obsolete. Tests: `TestPassIsIncompleteWhileADuePutIsUndecided` and `TestPassAwaitsTheDecisionOfADuePut`.
 
-**Limits.** By reading, a put that has stored at most one item in each group at the check is not awaited, because one member of each group may lie. The disk of a member that answers no scan of a pass has no known age; repair then exposes its secrets by binding spares.
+At first the wait needed two members of a group, because one may lie. That missed a put with at most one item in each group (`TestPassIsIncompleteWhileOneNodeHasAnItemOfADuePut`). Now one lying node can delay a pass by 45 s and make it report a failed scan; the secrets are still refreshed.
+
+**Limits.** The disk of a member that answers no scan of a pass has no known age; repair then exposes its secrets by binding spares.
 
 **Cost.** A scan reads each record on 7 members of a group instead of 3, and a candidate is reported 28 times instead of 1 to 3. Not measured.
 
