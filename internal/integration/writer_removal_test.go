@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/client"
 	"sharevault/internal/access"
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
@@ -30,7 +31,14 @@ func TestKeyRemovalAwaitsAnUndecidedPut(t *testing.T) {
 	c.writeSecrets(c.openClientWithRing(writerKeyFileName, identity.RoleOperator), secretSet{access.TokenTablePath: {1}})
 	waitUntil(t, "the key is removed", removeKey)
 	commitWrites()
-	c.verifySecrets(c.openClient(""), secretSet{"late": nil})
+	reader := c.openClient("")
+	waitUntil(t, "the read is answered", func() error {
+		if _, err = reader.Get(t.Context(), "late"); client.IsTransient(err) {
+			return err
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
 func TestPutWhoseKeyIsRetiredDuringItsStoresUsesTheNewKey(t *testing.T) {
