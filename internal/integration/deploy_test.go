@@ -41,9 +41,11 @@ func TestInventoryDeploysACluster(t *testing.T) {
 	d.expectExitCode(exitFailure, "map-service", "status")
 	d.startProcess("map-2", d.executable)
 	d.hosts.Sites[1].MapServer = newAddress(d.block.GetNodeAddress(1, 1, 0))
-	d.runInit()
-	d.installBundle("map-1")
-	d.startProcess("map-1", d.executable)
+	addedNames := d.runInit().AddedProcesses
+	require.Len(t, addedNames, 1)
+	require.NotEqual(t, "map-1", addedNames[0], "the new host must not receive the lost server's identity")
+	d.installBundle(addedNames[0])
+	d.startProcess(addedNames[0], d.executable)
 	for _, subcommand := range []string{"configure", "status"} {
 		waitUntil(t, "map-service "+subcommand+" succeeds", func() error { return d.checkCommand("map-service", subcommand) })
 	}

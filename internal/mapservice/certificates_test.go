@@ -59,7 +59,9 @@ func sendText(t *testing.T, conn net.Conn, text string) int {
 }
 
 func requireClosure(t *testing.T, conn net.Conn) {
-	require.NoError(t, conn.SetReadDeadline(time.Now().Add(5*shortLifetime)))
+	if err := conn.SetReadDeadline(time.Now().Add(5 * shortLifetime)); err != nil {
+		require.ErrorIs(t, err, net.ErrClosed) // The server that dialed conn has already closed it.
+	}
 	_, err := conn.Read(make([]byte, 1))
 	require.Error(t, err)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
