@@ -266,7 +266,8 @@ func (a *auditor) checkContinuity() {
 		subject := getNodeParty(node, 0)
 		lives := a.lives[subject]
 		if len(lives) == 0 {
-			a.addDeficiency(subject, 0, 0, "no log was found")
+			// A group receives no material before the map has it.
+			a.addDeficiency(subject, a.getGroup(node.Group).AddedAt, 0, "no log was found")
 		}
 		for index, life := range lives {
 			var successor *chain
@@ -285,7 +286,7 @@ func (a *auditor) checkContinuity() {
 		}
 		hasLog := slices.ContainsFunc(a.lives[subject], func(life *chain) bool { return life.Owner == named })
 		if namedAt <= a.until && !hasLog && !a.isUnusedGroup(named.Node.Group) && !a.round.isRetired(named, msglog.ChainID{}) {
-			a.addDeficiency(subject, a.findLastEvidence(subject, namedAt), existedAt,
+			a.addDeficiency(subject, max(a.findLastEvidence(subject, namedAt), a.getGroup(named.Node.Group).AddedAt), existedAt,
 				"incarnation %d was in an epoch, but has no log", named.Incarnation)
 		}
 	}

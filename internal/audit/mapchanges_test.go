@@ -80,3 +80,22 @@ func TestGapOfARemovedGroupEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestGapOfANodeWithoutALogStartsAtTheAdditionOfItsGroup(t *testing.T) {
+	t.Parallel()
+	for name, isSimultaneous := range map[string]bool{"an earlier loss of a client": false, "a simultaneous one": true} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			expected := statuses{ClaimSecrecy: StatusGap}
+			c.runSteps(stepDuration)
+			c.storeWrite()
+			if c.destroyDisk(testClient); !isSimultaneous {
+				checkReport(t, c.settleAudit(), reconstructed)
+				expected = reconstructed
+			}
+			absent := c.addGroup()[3]
+			c.killNode(absent)
+			c.declareLoss(absent)
+			checkReport(t, c.settleAudit(), expected)
+		})
+	}
+}
