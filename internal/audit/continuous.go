@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sharevault/internal/msglog"
 	"sharevault/internal/timing"
@@ -37,6 +38,7 @@ type Continuous struct {
 	previewDirectory string
 	lock             *os.File
 	database         *pebble.DB
+	fileSystem       *manifestFS
 	// corruptFile is set once a read or a compaction has found a corrupt block. No round starts after that.
 	corruptFile atomic.Pointer[string]
 	// cursors lets a round continue inside a segment without reading its start again.
@@ -68,7 +70,7 @@ func (c *Continuous) openFiles(isPreview bool) (err error) {
 			return err
 		}
 		if err = createPreviewLock(c.directory); err == nil {
-			c.database, err = c.openDatabase(filepath.Join(c.directory, databaseDirectory), false)
+			c.database, err = c.openDatabase(privateFS{vfs.Default}, filepath.Join(c.directory, databaseDirectory), false)
 		}
 		return err
 	}
@@ -84,7 +86,7 @@ func (c *Continuous) openFiles(isPreview bool) (err error) {
 	}
 	target := filepath.Join(c.previewDirectory, databaseDirectory)
 	if err = copySnapshot(c.directory, target); err == nil {
-		c.database, err = c.openDatabase(target, true)
+		c.database, err = c.openDatabase(privateFS{vfs.Default}, target, true)
 	}
 	return err
 }
@@ -92,7 +94,7 @@ func (c *Continuous) openFiles(isPreview bool) (err error) {
 // Close releases the state directory.
 func (c *Continuous) Close() (err error) {
 	if c.database != nil {
-		err = c.database.Close()
+		err = c.closeDatabase()
 	}
 	if c.previewDirectory != "" {
 		err = errors.Join(err, os.RemoveAll(c.previewDirectory))

@@ -61,9 +61,11 @@ func delayRetry(err error) {
 
 // openDatabase returns a database whose batches are atomic, and durable after the next flush.
 // The message logs stand in for its write-ahead log.
-func (c *Continuous) openDatabase(directory string, isPreview bool) (*pebble.DB, error) {
+func (c *Continuous) openDatabase(disk vfs.FS, directory string, isPreview bool) (*pebble.DB, error) {
+	c.fileSystem = &manifestFS{FS: disk, directory: directory, failures: make(chan error)}
+	defer c.fileSystem.isOpen.Store(true)
 	options := &pebble.Options{
-		DisableWAL: true, Logger: databaseLogger{}, FS: privateFS{vfs.Default},
+		DisableWAL: true, Logger: databaseLogger{}, FS: c.fileSystem,
 		FormatMajorVersion: pebble.FormatColumnarBlocks, CacheSize: blockCacheSize, MemTableSize: memtableSize,
 		MaxManifestFileSize: maxManifestSize, L0CompactionThreshold: 2, LBaseMaxBytes: 16 * tableSize,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
