@@ -56,7 +56,7 @@ func (w *Worker) isRecent(request *register.SubmitRequest) bool {
 func (w *Worker) runMaintenance(
 	ctx context.Context, group placement.GroupID, request *register.SubmitRequest, floor register.Timestamp,
 ) register.SubmitReply {
-	command, isPermitted := w.checkMaintenance(ctx, request.Path, &request.Command)
+	command, isPermitted := w.checkMaintenance(ctx, group, request.Path, &request.Command)
 	if !isPermitted {
 		return register.SubmitReply{}
 	}
@@ -85,8 +85,8 @@ func AnnounceToGroup(
 
 // checkMaintenance returns a command that serves the purpose of requested, and is harmless
 // whatever the node intended. A command that depends on the node's view of the value applies
-// only if that view is true.
-func (w *Worker) checkMaintenance(ctx context.Context, path string, requested *register.Command) (register.Command, bool) {
+// only if that view is true. group is that of the node.
+func (w *Worker) checkMaintenance(ctx context.Context, group placement.GroupID, path string, requested *register.Command) (register.Command, bool) {
 	key, now := w.Map.HashPath(path), w.GetWallTime()
 	value := &register.Value{Version: 1, WriteID: requested.WriteID, Locations: requested.Locations}
 	switch requested.Kind {
@@ -100,6 +100,13 @@ func (w *Worker) checkMaintenance(ctx context.Context, path string, requested *r
 	case register.CommandMove:
 		if !value.Locations.HasDistinctSites(w.Map.Get()) {
 			return register.Command{}, false
+		}
+		// Only the senders know which homes take no item from them. A false choice uses up spares until
+		// a renewal, but gives none a second slot.
+		if requested.IsChoiceOfSpares() && value.Locations[requested.Stripe].HandoffGroup == group {
+			return register.Command{
+				Kind: register.CommandMove, WriteID: value.WriteID, Locations: value.Locations, Stripe: requested.Stripe, Target: requested.Target,
+			}, true
 		}
 		return register.AddSpares(key, value, register.Command{}, w.IsReachable)
 	default:

@@ -91,6 +91,19 @@ func AddSpares(key placement.KeyID, value *Value, command Command, isAvailable f
 	return command, false
 }
 
+// IsChoiceOfSpares reports whether m is a [CommandMove] that only gives one slot each to unused spares
+// of the primary group of a handed-off stripe.
+func (m *Command) IsChoiceOfSpares() bool {
+	present := m.Locations[m.Stripe]
+	expected := present
+	for spare, slots := range m.Target.PrimarySpares {
+		if present.PrimarySpares[spare] == 0 && slots.Count() == 1 {
+			expected.PrimarySpares[spare] = slots
+		}
+	}
+	return m.Kind == CommandMove && present.IsHandedOff && m.Target == expected && m.Target != present
+}
+
 // addSpares changes only a handed-off stripe, whose primary group binds no spare itself.
 func (l *StripeLocation) addSpares(key placement.KeyID, isAvailable func(placement.NodeID) bool) (isChanged bool) {
 	positions := placement.GetPositions(key, l.PrimaryGroup)

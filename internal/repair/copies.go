@@ -156,8 +156,9 @@ func (c *stripeCopy) findFingerprint() (fingerprint [sha256.Size]byte, isFound b
 }
 
 // CheckReturn reports whether the handoff of a stripe of value may end, by the answers of both
-// groups: the primary group has all 7 items of the handoff group, or can restore a stripe that the
-// handoff group cannot. The proposer of a [register.CommandEndHandoff] must not take a node's word for that.
+// groups: the primary group has all 7 items of the handoff group, or 6 and a member that may receive the
+// other, or can restore a stripe that the handoff group cannot. 6 items are decodable without that of a
+// lying member. The proposer of a [register.CommandEndHandoff] must not take a node's word for that.
 func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task func(index int)),
 	key placement.KeyID, value *register.Value, stripe uint8,
 ) bool {
@@ -189,6 +190,15 @@ func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task
 	}
 	copied := target.getSlots(fingerprint, noPosition)
 	isSourceLost := !sharing.IsDecodable(int(stripe), source.getSlots(fingerprint, noPosition))
+	missing, positions := sharing.AllSlots&^copied, placement.GetPositions(key, location.PrimaryGroup)
+	isRepairable := missing.Count() <= 1
+	for slot := range missing.All() {
+		_, hasReceiver := location.PrimarySpares.FindReceiver(key, location.PrimaryGroup, slot, func(node placement.NodeID) bool {
+			position := positions.FindPosition(node.Member)
+			return hasAnswered[1][position] && !target[position].IsPresent
+		})
+		isRepairable = isRepairable && hasReceiver
+	}
 	return isFound && sourceAnswerCount >= placement.MinActiveMemberCount &&
-		(copied == sharing.AllSlots || isSourceLost && sharing.IsDecodable(int(stripe), copied))
+		(isRepairable || isSourceLost && sharing.IsDecodable(int(stripe), copied))
 }

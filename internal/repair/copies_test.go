@@ -38,7 +38,9 @@ func TestCheckReturn(t *testing.T) {
 		"whole copy":               {whole, whole, 0, true},
 		"slot on a spare":          {whole, onSpare, 0, true},
 		"no copy":                  {whole, stripeCopy{}, 0, false},
-		"one slot is missing":      {whole, newStripeCopy(sharing.AllSlots.Remove(3), 1), 0, false},
+		"one slot is missing":      {whole, newStripeCopy(sharing.AllSlots.Remove(3), 1), 0, true},
+		"two slots are missing":    {whole, newStripeCopy(sharing.AllSlots.Remove(3).Remove(5), 1), 0, false},
+		"home with a false item":   {whole, lyingSource, 0, false},
 		"slots on the wrong homes": {whole, onOtherHome, 0, false},
 		"items that a liar stored": {lyingSource, planted, 0, false},
 		"silent holders":           {lyingSource, planted, 9, false},
@@ -82,4 +84,14 @@ func TestOneMemberReplacesOnlyItsOwnSlot(t *testing.T) {
 	require.False(t, onlySpare.replacesItem(0, item), "a spare alone")
 	require.False(t, fourShares.replacesItem(0, item), "a stripe that is decodable only with the spare")
 	require.True(t, others.replacesItem(0, item), "the 6 other homes")
+}
+
+func TestSixItemsAreDecodableWithoutAnyOne(t *testing.T) {
+	for stripe := range placement.StripeCount {
+		for missing := range sharing.AllSlots.All() {
+			for omitted := range sharing.AllSlots.All() {
+				require.True(t, sharing.IsDecodable(stripe, sharing.AllSlots.Remove(missing).Remove(omitted)))
+			}
+		}
+	}
 }

@@ -52,7 +52,8 @@ func TestHolderCopiesOnlyToTheGroupOfTheSignedMap(t *testing.T) {
 			return nil
 		},
 	})}
-	requests := []returnRequest{{sharing.WriteName{Key: layout.Key, WriteID: writeID}, target}}
+	home := placement.NodeID{Group: target, Member: placement.GetPositions(layout.Key, target)[1]}
+	requests := []returnRequest{{WriteName: sharing.WriteName{Key: layout.Key, WriteID: writeID}, primaryGroup: target, receiver: home.Member}}
 
 	if holder.serveReturn(t.Context(), requests); len(receivers) > 0 {
 		t.Fatalf("the item went to %v, which only the record names", receivers)
@@ -60,8 +61,13 @@ func TestHolderCopiesOnlyToTheGroupOfTheSignedMap(t *testing.T) {
 	next := initial.CreateSuccessor()
 	next.StartMove(layout.Key.GetRange(), 0, target)
 	clusterMap.Install(next)
-	home := placement.NodeID{Group: target, Member: placement.GetPositions(layout.Key, target)[1]}
 	if holder.serveReturn(t.Context(), requests); !slices.Equal(receivers, []placement.NodeID{home}) {
 		t.Fatalf("the item went to %v, expected its new home %v", receivers, home)
+	}
+	for member := range placement.AllMembers.Remove(home.Member).All() {
+		requests[0].receiver, receivers = member, nil
+		if holder.serveReturn(t.Context(), requests); len(receivers) > 0 {
+			t.Fatalf("the item went to %v, which only the owner names", receivers)
+		}
 	}
 }

@@ -12,7 +12,8 @@ import (
 const maxMismatchCount = 1 << 16
 
 // mismatchSet holds the writes of which a rebuilt item differed from its digest. A holder can report a
-// false digest for its own slot in a refresh or a rebuild, and only another refresh replaces that. The
+// false digest for its own slot in a refresh or a rebuild, and only another refresh replaces that. It
+// also holds the writes whose return needs the spares that a refresh makes eligible. The
 // zero value is empty. It is safe for concurrent use.
 type mismatchSet struct {
 	mutex    sync.Mutex
@@ -58,9 +59,15 @@ func (m *mismatchSet) retainKeys(isRetained func(placement.KeyID) bool) {
 // recordMismatches has the spare margin of each stripe evaluated again whose orders began or ceased to fail their digest.
 func (s session) recordMismatches(tasks []*stripeTask) {
 	for _, task := range tasks {
-		isKnown := task.hasMismatch || task.finding.IsComplete
-		if isKnown && s.mismatches.setMismatch(task.getWriteName(), task.hasMismatch) && s.Replica.OnStripeChange != nil {
-			s.Replica.OnStripeChange(task.status.Key)
+		if task.hasMismatch || task.finding.IsComplete {
+			s.setRenewalRequest(task.getWriteName(), task.hasMismatch)
 		}
+	}
+}
+
+// setRenewalRequest lists name for renewal whatever its spare margin, or ends that.
+func (a *Agent) setRenewalRequest(name sharing.WriteName, isRequested bool) {
+	if a.mismatches.setMismatch(name, isRequested) && a.Replica.OnStripeChange != nil {
+		a.Replica.OnStripeChange(name.Key)
 	}
 }

@@ -13,7 +13,8 @@ import (
 const maxRefusalInterval = time.Minute
 
 // refusalTracker knows the nodes of other groups that are reachable but store no returned item, as
-// outside their epoch or with a full disk. The zero value is empty. It is safe for concurrent use.
+// outside their epoch or with a full disk, and the members of this group that send none, as without
+// an uplink. The zero value is empty. It is safe for concurrent use.
 type refusalTracker struct {
 	mutex  sync.Mutex
 	series map[placement.NodeID]refusalSeries
@@ -49,30 +50,60 @@ func (t *refusalTracker) isRefusing(node placement.NodeID, now time.Time) bool {
 	return series.lastAt.Sub(series.firstAt) >= minReturnSpareDelay && now.Sub(series.lastAt) <= maxRefusalInterval
 }
 
-// recordReturn updates the refusals of the receivers of slot from the result of its holder.
-func (a *Agent) recordReturn(status *taskStatus, slot sharing.Slot, outcome result) {
+// getLastRefusalTime returns the zero time if node has not refused since its last success.
+func (t *refusalTracker) getLastRefusalTime(node placement.NodeID) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.series[node].lastAt
+}
+
+// chooseReceiver returns the reachable home or recorded spare of slot whose last refusal is the oldest,
+// or the home if none is reachable.
+func (a *Agent) chooseReceiver(status *taskStatus, slot sharing.Slot) placement.NodeID {
+	group := status.Stripe.PrimaryGroup
 	var receivers []placement.NodeID
-	status.Stripe.PrimarySpares.FindReceiver(status.Key, status.Stripe.PrimaryGroup, slot, func(node placement.NodeID) bool {
+	status.Stripe.PrimarySpares.FindReceiver(status.Key, group, slot, func(node placement.NodeID) bool {
 		if a.IsReachable(node) {
 			receivers = append(receivers, node)
 		}
 		return false
 	})
-	for _, receiver := range receivers {
-		switch {
-		case outcome.isSuccess && len(receivers) == 1:
-			a.refusals.removeRefusals(receiver)
-		case !outcome.isSuccess && outcome.byteCount > 0:
-			a.refusals.addRefusal(receiver, a.Runtime.GetTime())
+	if len(receivers) == 0 {
+		return placement.NodeID{Group: group, Member: placement.GetPositions(status.Key, group)[slot]}
+	}
+	return slices.MinFunc(receivers, func(first, second placement.NodeID) int {
+		return a.refusals.getLastRefusalTime(first).Compare(a.refusals.getLastRefusalTime(second))
+	})
+}
+
+// recordReturn updates the refusals of holder and of the receiver of outcome.
+func (a *Agent) recordReturn(holder placement.NodeID, outcome *returnResult) {
+	isSent := outcome.byteCount > 0
+	if a.updateRefusals(holder, !isSent); isSent {
+		a.updateRefusals(outcome.receiver, !outcome.isSuccess)
+	}
+}
+
+func (a *Agent) updateRefusals(node placement.NodeID, hasRefused bool) {
+	if hasRefused {
+		a.refusals.addRefusal(node, a.Runtime.GetTime())
+	} else {
+		a.refusals.removeRefusals(node)
+	}
+}
+
+func (a *Agent) findRefusingMembers(group placement.GroupID) (members placement.MemberSet) {
+	for member := range placement.AllMembers.All() {
+		if a.refusals.isRefusing(placement.NodeID{Group: group, Member: member}, a.Runtime.GetTime()) {
+			members = members.Add(member)
 		}
 	}
+	return members
 }
 
 // hasRefusingHome reports whether a home of the stripe in its primary group keeps refusing items.
 func (a *Agent) hasRefusingHome(status *taskStatus) bool {
 	group := status.Stripe.PrimaryGroup
 	positions := placement.GetPositions(status.Key, group)
-	return slices.ContainsFunc(positions[:placement.SlotsPerStripe], func(member placement.MemberIndex) bool {
-		return a.refusals.isRefusing(placement.NodeID{Group: group, Member: member}, a.Runtime.GetTime())
-	})
+	return slices.ContainsFunc(positions[:placement.SlotsPerStripe], a.findRefusingMembers(group).Contains)
 }

@@ -22,6 +22,8 @@ type handoffGroup struct {
 	// refusing holds the members of group 1 that store nothing, and receivers those that stored an item.
 	refusing, receivers placement.MemberSet
 	isEnded             bool
+	// commitLocation informs the members that reach group 1.
+	commitLocation func(register.StripeLocation)
 }
 
 func newHandoffGroup(t *testing.T) *handoffGroup {
@@ -30,8 +32,11 @@ func newHandoffGroup(t *testing.T) *handoffGroup {
 	moved := g.agents[0].Map.Get().CreateSuccessor()
 	stripe, _ := moved.FindStripe(g.key, 0)
 	moved.StartMove(g.key.GetRange(), stripe, 1)
-	commitLocation := func(location register.StripeLocation) {
+	g.commitLocation = func(location register.StripeLocation) {
 		for _, agent := range g.agents {
+			if agent.findReachableMembers(1) == 0 {
+				continue
+			}
 			record, err := agent.Replica.GetRecord(g.key)
 			require.NoError(t, err)
 			record.Committed.Ballot.Time++
@@ -39,7 +44,7 @@ func newHandoffGroup(t *testing.T) *handoffGroup {
 			require.NoError(t, agent.Replica.MergeRecord(&register.Record{Path: record.Path, Committed: record.Committed}))
 		}
 	}
-	commitLocation(register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true})
+	g.commitLocation(register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true})
 	for _, agent := range g.agents {
 		callMember := agent.Call
 		agent.Map = placement.NewLiveMap(moved)
@@ -54,8 +59,10 @@ func newHandoffGroup(t *testing.T) *handoffGroup {
 			return nil
 		}
 		agent.Submit = func(_ context.Context, _ string, command register.Command) bool {
-			if g.isEnded = g.isEnded || command.Kind == register.CommandEndHandoff; command.Kind == register.CommandMove {
-				commitLocation(command.Target)
+			if g.isEnded = command.Kind == register.CommandEndHandoff; command.Kind == register.CommandMove {
+				g.commitLocation(command.Target)
+			} else if g.isEnded {
+				g.commitLocation(register.StripeLocation{PrimaryGroup: 1})
 			}
 			return true
 		}
@@ -63,11 +70,14 @@ func newHandoffGroup(t *testing.T) *handoffGroup {
 	return g
 }
 
+func (g *handoffGroup) getOwner() *Agent {
+	return g.agents[GetOwner(new(placement.GetPositions(g.key, 0)), g.view.Members)]
+}
+
 // attemptReturns runs the steps of one minute on the owner.
 func (g *handoffGroup) attemptReturns(ctx context.Context) {
-	owner := g.agents[GetOwner(new(placement.GetPositions(g.key, 0)), g.view.Members)]
 	for step := 0; step < 15 && !g.isEnded; step++ {
-		owner.RepairStripes(ctx, g.view, []placement.KeyID{g.key})
+		g.getOwner().RepairStripes(ctx, g.view, []placement.KeyID{g.key})
 		time.Sleep(4 * time.Second)
 	}
 }
@@ -84,12 +94,29 @@ func TestReturnUsesASpareForAHomeThatKeepsRefusing(t *testing.T) {
 	})
 }
 
-func TestHolderWithoutAnUplinkBlocksAReturn(t *testing.T) {
+// attemptReturnsWithoutUplinks runs attemptReturns while the holders of the first holderCount slots reach no other group.
+func (g *handoffGroup) attemptReturnsWithoutUplinks(ctx context.Context, holderCount int) {
+	for slot := range holderCount {
+		g.agents[placement.GetPositions(g.key, 0)[slot]].IsReachable = func(node placement.NodeID) bool { return node.Group == 0 }
+	}
+	g.attemptReturns(ctx)
+}
+
+func TestHandoffEndsWithoutTheItemOfAHolderWithoutAnUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, startedAt := newHandoffGroup(t), time.Now()
+		g.attemptReturnsWithoutUplinks(t.Context(), 1)
+		require.True(t, g.isEnded)
+		require.Equal(t, 6, g.receivers.Count())
+		require.Greater(t, time.Since(startedAt), minReturnSpareDelay)
+	})
+}
+
+func TestTwoHoldersWithoutAnUplinkBlockAReturn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newHandoffGroup(t)
-		g.agents[placement.GetPositions(g.key, 0)[2]].IsReachable = func(node placement.NodeID) bool { return node.Group == 0 }
-		g.attemptReturns(t.Context())
-		knownbugtest.ExpectSymptom(t, "member-without-uplink-blocks-handoff-returns", !g.isEnded && g.receivers.Count() == 6,
+		g.attemptReturnsWithoutUplinks(t.Context(), 2)
+		knownbugtest.ExpectSymptom(t, "member-without-uplink-blocks-handoff-returns", !g.isEnded && g.receivers.Count() == 5,
 			"the primary group has %d items; the handoff has ended: %t", g.receivers.Count(), g.isEnded)
 	})
 }

@@ -21,8 +21,8 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 	groups := map[placement.GroupID]groupReachability{}
 	for ctx.Err() == nil {
 		view := s.agent.GetView()
-		keys := s.takeReturnableKeys(view, groups)
-		if len(keys) == 0 {
+		keys, unreachable := s.takeReturnableKeys(view, groups)
+		if len(keys)+len(unreachable) == 0 {
 			_ = s.runtime.SleepFor(ctx, idleInterval)
 			continue
 		}
@@ -43,39 +43,47 @@ func (s *Scheduler) runReturns(ctx context.Context) {
 			}
 			s.returns.finishStep(finding, s.runtime.GetTime())
 		}
+		byteCount += s.offerReturns(ctx, view, groups, unreachable)
 		_ = s.runtime.SleepFor(ctx, returnIdleFactor*s.runtime.GetTimeSince(startedAt))
 		s.budget.addDeficit(ctx, byteCount)
 	}
 }
 
-// takeReturnableKeys postpones the keys whose primary group is still unreachable.
+// takeReturnableKeys postpones the keys whose primary group is still unreachable. Those in unreachable
+// must be passed to [Scheduler.offerReturns].
 func (s *Scheduler) takeReturnableKeys(
 	view *View,
 	groups map[placement.GroupID]groupReachability,
-) (keys []placement.KeyID) {
+) (keys, unreachable []placement.KeyID) {
 	now := s.runtime.GetTime()
-	for view != nil && len(keys) < returnBatchSize {
-		taken := s.returns.takeKeys(now, returnBatchSize-len(keys))
+	for view != nil && len(keys)+len(unreachable) < returnBatchSize {
+		taken := s.returns.takeKeys(now, returnBatchSize-len(keys)-len(unreachable))
 		if len(taken) == 0 {
 			break
 		}
 		for _, key := range taken {
 			if s.agent.CanReturn(key) || s.mayUseSpares(key, groups, now) {
 				keys = append(keys, key)
+				continue
+			}
+			// Any member that inspects a stripe queues it. Only its owner keeps it, and so counts it.
+			isOwned := s.agent.isOwner(view, key, new(placement.GetPositions(key, s.agent.Self.Group)))
+			if stripe, _ := s.agent.Replica.GetStripe(key); isOwned && groups[stripe.PrimaryGroup].isOfferDue(now) {
+				unreachable = append(unreachable, key)
 			} else {
-				// Any member that inspects a stripe queues it. Only its owner keeps it, and so counts it.
-				isOwned := s.agent.isOwner(view, key, new(placement.GetPositions(key, s.agent.Self.Group)))
 				s.returns.finishStep(&Finding{Key: key, IsComplete: !isOwned}, now)
 			}
 		}
 	}
-	return keys
+	return keys, unreachable
 }
 
 // groupReachability is the time since which exactly members of a primary group have seemed reachable.
 type groupReachability struct {
 	members placement.MemberSet
 	since   time.Time
+	// declinedAt is the time of the last offer of returns that no member took over.
+	declinedAt time.Time
 }
 
 // minReturnSpareDelay outlasts the interval in which the nodes of a returning site start.

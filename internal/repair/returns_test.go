@@ -1,13 +1,17 @@
 package repair
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/rpc"
 )
 
 func TestOnlyTheOwnerCountsAStripeThatCannotReturn(t *testing.T) {
@@ -23,10 +27,13 @@ func TestOnlyTheOwnerCountsAStripeThatCannotReturn(t *testing.T) {
 		record.Committed.State.Locations[stripe] = register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true}
 		require.NoError(t, agent.Replica.MergeRecord(&register.Record{Path: record.Path, Committed: record.Committed}))
 		agent.IsReachable = func(node placement.NodeID) bool { return node.Group == 0 }
-		scheduler := NewScheduler(agent, func() Budget { return Budget{Pace: 1, Limit: 1} },
-			func(placement.MemberSet) time.Duration { return DefaultDelay })
+	}
+	for _, agent := range g.agents {
+		scheduler := newTestScheduler(agent)
 		scheduler.returns.addKey(&Finding{Key: key})
-		require.Empty(t, scheduler.takeReturnableKeys(g.view, map[placement.GroupID]groupReachability{}))
+		keys, unreachable := scheduler.takeReturnableKeys(g.view, map[placement.GroupID]groupReachability{})
+		require.Empty(t, keys)
+		scheduler.offerReturns(t.Context(), g.view, map[placement.GroupID]groupReachability{}, unreachable)
 		returnCount += scheduler.returns.getBacklog().StripeCount
 	}
 	require.Equal(t, 1, returnCount)
@@ -35,11 +42,71 @@ func TestOnlyTheOwnerCountsAStripeThatCannotReturn(t *testing.T) {
 func TestOnlyTheOwnerRepeatsBallotsForAnUndecodableHandoff(t *testing.T) {
 	g := newSurveyGroup(t)
 	for isOwned, expectedCount := range map[bool]int{false: 0, true: 1} {
-		scheduler := NewScheduler(g.agents[0], func() Budget { return Budget{Pace: 1, Limit: 1} },
-			func(placement.MemberSet) time.Duration { return DefaultDelay })
+		scheduler := newTestScheduler(g.agents[0])
 		finding := &Finding{Key: g.names[0].Key, IsHandoff: true, IsUndecodable: true, IsOwned: isOwned}
 		scheduler.queue.addKey(finding)
 		scheduler.finishQueuedStep(finding)
 		require.Len(t, scheduler.returns.takeKeys(time.Now(), 1), expectedCount, "owned: %t", isOwned)
+	}
+}
+
+func newTestScheduler(agent *Agent) *Scheduler {
+	return NewScheduler(agent, func() Budget { return Budget{Pace: 1, Limit: 1} }, func(placement.MemberSet) time.Duration { return DefaultDelay })
+}
+
+// runSchedulers queues the return on its owner, runs the returns of all members for one minute, and
+// counts those that are still queued.
+func (g *handoffGroup) runSchedulers(ctx context.Context) (returnCount int) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	var schedulers []*Scheduler
+	for _, agent := range g.agents {
+		scheduler := newTestScheduler(agent)
+		scheduler.budget.limiter.SetLimit(rate.Inf)
+		schedulers = append(schedulers, scheduler)
+	}
+	schedulers[g.getOwner().Self.Member].returns.addKey(&Finding{Key: g.key})
+	rpc.RunAll(len(schedulers), func(index int) { schedulers[index].runReturns(ctx) })
+	for _, scheduler := range schedulers {
+		returnCount += scheduler.returns.getBacklog().StripeCount
+	}
+	return returnCount
+}
+
+func TestAnotherMemberReturnsTheStripeOfAnOwnerWithoutAnUplink(t *testing.T) {
+	for deadCount := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			g := newHandoffGroup(t)
+			g.stopHomes(deadCount)
+			g.getOwner().IsReachable = func(node placement.NodeID) bool { return node.Group == 0 }
+			require.Zero(t, g.runSchedulers(t.Context()), "%d dead homes", deadCount)
+			require.True(t, g.isEnded)
+			require.Equal(t, placement.SlotsPerStripe, g.receivers.Count())
+		})
+	}
+}
+
+// stopHomes makes the homes of the first homeCount slots in group 1 unreachable.
+func (g *handoffGroup) stopHomes(homeCount int) {
+	for _, agent := range g.agents {
+		agent.IsReachable = func(node placement.NodeID) bool {
+			return node.Group != 1 || placement.GetPositions(g.key, 1).FindPosition(node.Member) >= homeCount
+		}
+	}
+}
+
+// A writer that has yet to notice an outage tries all three spares before it hands the stripe off.
+func TestReturnWithoutAnUnusedSpareRequestsARenewal(t *testing.T) {
+	for deadCount, isListed := range map[int]bool{1: true, placement.SpareCount + 1: false} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newHandoffGroup(t)
+			g.commitLocation(register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true, PrimarySpares: register.SpareSlots{1 << 4, 1 << 5, 1 << 6}})
+			g.stopHomes(deadCount)
+			g.runSchedulers(t.Context())
+			require.False(t, g.isEnded)
+			scheduler := newTestScheduler(g.getOwner())
+			scheduler.evaluateMargins(t.Context(), g.view, []placement.KeyID{g.key})
+			require.Equal(t, isListed, len(scheduler.margins.index.takeKeys(0, 1, 0)) == 1, "%d dead homes", deadCount)
+		})
 	}
 }
