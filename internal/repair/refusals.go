@@ -76,12 +76,11 @@ func (a *Agent) chooseReceiver(status *taskStatus, slot sharing.Slot) placement.
 	})
 }
 
-// recordReturn updates the refusals of holder and of the receiver of outcome.
+// recordReturn updates the refusals of holder and of the receiver of outcome. An item that was not sent
+// counts against both: this member may not know that the receiver is dead.
 func (a *Agent) recordReturn(holder placement.NodeID, outcome *returnResult) {
-	isSent := outcome.byteCount > 0
-	if a.updateRefusals(holder, !isSent); isSent {
-		a.updateRefusals(outcome.receiver, !outcome.isSuccess)
-	}
+	a.updateRefusals(holder, outcome.byteCount == 0)
+	a.updateRefusals(outcome.receiver, !outcome.isSuccess)
 }
 
 func (a *Agent) updateRefusals(node placement.NodeID, hasRefused bool) {

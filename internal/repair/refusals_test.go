@@ -120,3 +120,21 @@ func TestTwoHoldersWithoutAnUplinkBlockAReturn(t *testing.T) {
 			"the primary group has %d items; the handoff has ended: %t", g.receivers.Count(), g.isEnded)
 	})
 }
+
+// The failure detector considers a node reachable until a call to it has failed.
+func TestReturnUsesASpareForADeadHomeThatTheOwnerHasNeverCalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newHandoffGroup(t)
+		g.stopHomes(1)
+		owner := g.getOwner()
+		owner.IsReachable = func(placement.NodeID) bool { return true }
+		submitCommand := owner.Submit
+		owner.Submit = func(ctx context.Context, path string, command register.Command) bool {
+			// CheckReturn finds no receiver for the missing item.
+			isRefused := command.Kind == register.CommandEndHandoff && g.receivers.Count() < placement.SlotsPerStripe
+			return !isRefused && submitCommand(ctx, path, command)
+		}
+		g.attemptReturns(t.Context())
+		require.True(t, g.isEnded)
+	})
+}
