@@ -12,10 +12,8 @@
 
 ## Handoff returns
 
-A holder also chose the receiver of a return by reachability alone, so such a home kept its stripes handed off. An owner now records the refusals of each node, for stripes of which at least 4 other copies succeed. After 10 s of them it has the register name a spare, and the holder tries the home and then that spare. `repair.TestReturnUsesASpareForAHomeThatKeepsRefusing` fails without this. It was not run on processes.
+A holder also chose the receiver of a return by reachability alone, so such a home kept its stripes handed off. An owner now records the refusals of each node, for stripes of which at least 4 other copies succeed. After 10 s of them it has the register name a spare, and directs the holder to the receiver whose last refusal is the oldest. The holder sends only to the slot's home or a spare that its own record names. `repair.TestReturnUsesASpareForAHomeThatKeepsRefusing` fails without this. The worker's half is in [worker-discards-return-spares](bug-worker-discards-return-spares.md).
 
-**Cost.** The refusing home still receives each attempt. A home that catches up for more than 10 s uses a spare of the stripes that return meanwhile, whatever `repair_delay` is.
+A home that neither answered the copy nor counted as unreachable used up the step's timeout, so no refusal was recorded. A send now has its own timeout of 5 s: `repair.TestReturnUsesASpareForAReachableHomeThatNeverAnswers`. That case was not run on processes.
 
-**Open.** A home that neither answers the copy nor counts as unreachable uses up the step's timeout, and then no refusal is recorded. The stripe stays handed off: `repair.TestReachableHomeThatNeverAnswersBlocksAReturn` is expected to fail.
-
-The part for handoff returns does not work on real processes; see [worker-discards-return-spares](bug-worker-discards-return-spares.md).
+**Cost.** A home that catches up for more than 10 s uses a spare of the stripes that return meanwhile, whatever `repair_delay` is.

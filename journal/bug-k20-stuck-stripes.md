@@ -12,8 +12,14 @@
 
 **Test.** `rebalance.TestThirdMoveOfARangeFollowsItsLateWrites`. The simulated operator still omits the wait, and so checks that a cycle loses nothing.
 
-## A writer has used all spares (open)
+**Open.** An existing cycle needs a detour through a third site, but a holder sends only to the group of the signed map, which is what keeps a lying node from collecting items. No fix was attempted. `register.TestTwoStripesAwaitEachOthersSite` is expected to fail.
 
-A writer that has yet to notice an outage sends three slots to the spares of the primary group before it hands the stripe off. If the group returns without the home of another slot, no member may take that slot: each spare may have seen one. The stripe stays whole in its handoff group until the node is replaced, or a put or refresh replaces the write. An automatic refresh would end it, and was not built.
+## A writer has used all spares
 
-`register.TestHandoffReturnsAfterItsWriterUsedAllSpares` is expected to fail.
+A writer that has yet to notice an outage sends three slots to the spares of the primary group before it hands the stripe off. If the group returns without the home of another slot, no member may take that slot: each spare may have seen one. The stripe stayed in its handoff group until the node was replaced, or a put or refresh replaced the write.
+
+**Fix.** If the primary group has 7 available members and a slot has no receiver, the owner lists the secret for renewal. The new write may use every spare.
+
+**Cost.** One refresh for each such secret.
+
+**Test.** `repair.TestReturnWithoutAnUnusedSpareRequestsARenewal` covers the listing. No script forces this case on processes.
