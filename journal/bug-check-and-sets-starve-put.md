@@ -14,6 +14,8 @@
 |Add 8 round trips to the wait for a delegate|18|
 |A relay always takes the same worker|18|
 
+[Less competition between delegates](bug-k19-failures-despite-quorums.md) did not help either: 11 of 60 clusters against 12, and 15 with still longer waits.
+
 **Design, not built.** A delegate must not raise the put's `VersionLimit`, because only the writer knows that its caller still waits. The writer's own ballot needs no limit, so a writer that was superseded twice could run one at a delegate's priority. That adds competing ballots to a hot path, and needs measurements.
 
 **Test**, expected to fail: `sim.TestCheckAndSetsTimeOutAPut`.

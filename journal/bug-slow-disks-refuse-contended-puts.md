@@ -8,4 +8,8 @@
 
 **Test.** `TestItemChecksAreNotCountedAsVoteTimes`.
 
-**Open, without a test.** In the tester's build with this fix, about a fifth of the paths still took seconds, and under CPU load 10 of their 46 puts were indeterminate. The probable cause is the wait of up to 1 s for a strict quorum, which the fix for K28 added: queued commands then exceed `minSubmitTimeout`, and delegates compete. That wait prevents a stale read, so it stays.
+**Second cause.** In the tester's build with this fix, about a fifth of the paths still took seconds, and under CPU load 10 of their 46 puts were indeterminate. The probable cause is the wait of up to 1 s for a strict quorum, which the fix for K28 added: queued commands then exceed `minSubmitTimeout`, and delegates compete. That wait prevents a stale read, so it stays.
+
+**Narrowed.** A client that sees that a strict quorum needs late members now waits 2 s longer for a delegate (`register.TestSubmissionWaitsForADelegateThatSeeksAStrictQuorum`). **Cost:** in that state a silent relay or delegate takes 3.2 s, and two exceed the default timeout. Without CPU load the script had no failed put before or after, with a maximum of 2.3 s; it was not repeated under load.
+
+**Open.** Each ballot still waits 1 s. `register.TestSlowHomesDelayEveryBallotWhileASiteIsDown` is expected to fail.

@@ -270,6 +270,11 @@ func (e *execution) GetAuthenticator() register.Authenticator { return e.coordin
 func (e *execution) SubmitLocally(call register.LocalSubmission) {
 	e.coordinator.delegate.queueCommand(call.Path, register.QueuedCommand{
 		Command: call.Command, Floor: call.Floor,
+		IsAbandoned: func() bool {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			return e.operation.IsDone()
+		},
 		// A refusal arrives during the current step.
 		Reply: func(reply *register.SubmitReply) {
 			e.coordinator.runtime.StartTask(func() {

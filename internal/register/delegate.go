@@ -14,8 +14,8 @@ const (
 	minBallotTimeout  = 3 * time.Second
 	ballotDelayFactor = 20
 	// minPreemptionBackoff bounds the random wait after a repeated preemption, and
-	// doubles with each. Queueing delays add to the bound, so that the other
-	// delegate can finish on a slow cluster too.
+	// doubles with each. Queueing delays and round trips add to the bound, so that the
+	// other delegate can finish on a slow cluster too.
 	minPreemptionBackoff = 20 * time.Millisecond
 )
 
@@ -23,8 +23,10 @@ const (
 type QueuedCommand struct {
 	Command Command
 	// Floor is a ballot time that the command's ballot should exceed.
-	Floor         Timestamp
-	Reply         func(*SubmitReply)
+	Floor Timestamp
+	Reply func(*SubmitReply)
+	// IsAbandoned, unless nil, reports whether the submitter no longer waits for the reply.
+	IsAbandoned   func() bool
 	failedBallots failedBallots
 }
 
@@ -86,14 +88,29 @@ func decideCommands(environment DelegateEnvironment, floor Timestamp) (nextFloor
 		var maxDelay time.Duration
 		floor = max(floor, result.Floor)
 		if attempt > 0 {
-			maxDelay = minPreemptionBackoff<<attempt + time.Duration(2*attempt)*queueingDelay
+			maxDelay = minPreemptionBackoff<<attempt + time.Duration(2*attempt)*queueingDelay + result.BallotTime
 		}
 		if !result.IsPreempted || !environment.WaitForRetry(maxDelay) {
 			break
+		}
+		if batch = removeAbandonedCommands(batch); len(batch) == 0 {
+			return floor, nil
 		}
 	}
 	for _, queued := range append(batch, environment.TakeCommands()...) {
 		queued.Reply(queued.failedBallots.resolveReply(nil))
 	}
 	return floor, nil
+}
+
+// removeAbandonedCommands answers the commands that need no further ballot. One would only preempt the
+// delegate that has probably decided them.
+func removeAbandonedCommands(batch []QueuedCommand) []QueuedCommand {
+	return slices.DeleteFunc(batch, func(queued QueuedCommand) bool {
+		isAbandoned := queued.IsAbandoned != nil && queued.IsAbandoned()
+		if isAbandoned {
+			queued.Reply(queued.failedBallots.resolveReply(nil))
+		}
+		return isAbandoned
+	})
 }

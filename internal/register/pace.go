@@ -18,6 +18,8 @@ const (
 	maxRareDelay = 50 * time.Millisecond
 	// minResendDelay, beyond a round trip, is the wait for a store before a spare gets its slot too.
 	minResendDelay = 100 * time.Millisecond
+	// ballotRoundCount counts the prepare, the item check, the accept and the confirmation.
+	ballotRoundCount = 4
 )
 
 // groupPace holds the expected reply times of the members of one group in a write.
@@ -40,6 +42,22 @@ func measurePace(environment Environment, group placement.GroupID) *groupPace {
 		}
 	}
 	return pace
+}
+
+// measureBallotTime returns the least duration of a delegate's ballot: ballotRoundCount round trips
+// to the farthest group of the nearest write quorum.
+func measureBallotTime(environment Environment, layout *placement.Layout) time.Duration {
+	roundTrips := make([]time.Duration, 0, placement.StripeCount)
+	for _, group := range layout.Primaries {
+		if pace := measurePace(environment, group); pace.canHoldStripe() {
+			roundTrips = append(roundTrips, pace.roundTrip)
+		}
+	}
+	if len(roundTrips) < placement.WriteGroupCount {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return ballotRoundCount * roundTrips[placement.WriteGroupCount-1]
 }
 
 // getPromptMembers returns the available members whose late replies still arrive within limit, or

@@ -1,6 +1,8 @@
 package register
 
 import (
+	"time"
+
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -43,8 +45,10 @@ type ProposerResult struct {
 	// IsPreempted is true if another proposer caused the failure.
 	IsPreempted bool
 	// Floor is the ballot time that the next attempt should exceed.
-	Floor    Timestamp
-	Proposal Proposal
+	Floor Timestamp
+	// BallotTime, after a failure, is the time that another proposer needs to finish its ballot.
+	BallotTime time.Duration
+	Proposal   Proposal
 	// Outcomes holds the outcome of each command in Proposal, once an accept is sent.
 	Outcomes []Outcome
 	// QuorumTime is the wall time that more than one group's voters had reached when they promised.
@@ -163,6 +167,7 @@ func (p *Proposer) HandleTimer() {
 // Abort implements [Operation].
 func (p *Proposer) Abort() {
 	p.isDone, p.result.IsPreempted, p.result.Floor = true, p.getRound().isRejected(), p.getFloor()
+	p.result.BallotTime = measureBallotTime(p.environment, p.layout)
 	if p.confirmations == nil {
 		notice := &WithdrawNotice{Path: p.prepare.Path, Ballot: p.prepare.Ballot, IsRetraction: p.accepts != nil}
 		p.notifyVoters(p.getRound().asked, notice)

@@ -38,6 +38,8 @@ type round struct {
 	distrusted placement.VoterSet
 	// askedAllAt is the elapsed time at which every voter was last asked.
 	askedAllAt time.Duration
+	// askedAt holds the elapsed time at which each voter was last sent the call.
+	askedAt [placement.StripeCount][placement.GroupSize]time.Duration
 }
 
 func newRound(environment Environment, layout *placement.Layout, call Call) *round {
@@ -48,6 +50,7 @@ func newRound(environment Environment, layout *placement.Layout, call Call) *rou
 func (r *round) markAsked(stripe int, member placement.MemberIndex) {
 	r.asked[stripe] = r.asked[stripe].Add(member)
 	r.pending[stripe] = r.pending[stripe].Add(member)
+	r.askedAt[stripe][member] = r.environment.GetElapsedTime()
 }
 
 // askVoters sends the call to further voters, in position order, until each
@@ -189,11 +192,39 @@ func (r *round) hasQuorum() bool { return r.layout.IsWriteQuorum(r.tally.getVote
 func (r *round) isRejected() bool { return r.rejected != placement.VoterSet{} }
 
 // canReachQuorum reports whether the votes so far and the available voters that
-// have neither rejected nor failed form a write quorum.
+// have neither rejected nor failed form a write quorum. That quorum may not depend on
+// overdue voters, if those that have rejected could replace them in another ballot: a node
+// whose disk has stalled stays available, and never votes.
 func (r *round) canReachQuorum() bool {
 	candidates, counted := getAvailableVoters(r.environment, r.layout), r.tally.getVoters()
 	for stripe := range candidates {
 		candidates[stripe] = counted[stripe] | candidates[stripe]&^r.rejected[stripe]&^r.failed[stripe]
 	}
-	return r.layout.IsWriteQuorum(candidates)
+	if isReachable := r.layout.IsWriteQuorum(candidates); !isReachable || !r.isRejected() {
+		return isReachable
+	}
+	var prompt, responsive placement.VoterSet
+	for stripe, overdue := range r.getOverdueVoters() {
+		prompt[stripe] = candidates[stripe] &^ overdue
+		responsive[stripe] = prompt[stripe] | r.rejected[stripe]
+	}
+	return r.layout.IsWriteQuorum(prompt) || !r.layout.IsWriteQuorum(responsive)
+}
+
+// getOverdueVoters returns the pending voters whose reply to this call, or to recent ones, has
+// exceeded the vote timeout. The timeout is longer while a liar can have sent every rejection.
+func (r *round) getOverdueVoters() (voters placement.VoterSet) {
+	now, timeout := r.environment.GetElapsedTime(), GetVoteTimeout(r.environment.GetQueueingDelay())
+	if !isWitnessed(r.rejected) {
+		timeout += StrictQuorumTimeout
+	}
+	for stripe, pending := range r.pending {
+		for member := range pending.All() {
+			state := r.environment.GetPeerState(placement.NodeID{Group: r.layout.Primaries[stripe], Member: member})
+			if max(state.Typical, now-r.askedAt[stripe][member]-state.RoundTripTime) > timeout {
+				voters[stripe] = voters[stripe].Add(member)
+			}
+		}
+	}
+	return voters
 }

@@ -76,9 +76,9 @@ func runCheckAndSets(t *testing.T, seed uint64, hasSiteFailure bool) map[history
 }
 
 // findSeed returns the first seed that has a symptom. Any change of the protocol moves that seed,
-// so the limit is far above the dozen seeds that a search typically takes.
+// so the limit is far above the hundred seeds that a search for the rarest symptom takes.
 func findSeed(hasSymptom func(seed uint64) bool) (seed uint64, isFound bool) {
-	const seedLimit = 300
+	const seedLimit = 1000
 	for seed < seedLimit && !hasSymptom(seed) {
 		seed++
 	}
