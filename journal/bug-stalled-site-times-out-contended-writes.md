@@ -7,3 +7,5 @@
 **Fix.** A rejected round ends if its quorum depends on overdue voters, and those that rejected could replace them in another ballot. While one liar for each group can explain the rejections, it waits 1 s longer. Ending a ballot is always safe. **Cost:** a ballot that late votes would have completed is repeated.
 
 **Test.** `register.TestRejectedBallotDoesNotWaitForAStalledGroup`.
+
+**Runs.** With stalled disks, the script failed in 1 of 3 runs before the fix (3 puts) and in 0 of 4 after it, which is weak evidence. With a pause it passed in all 7.

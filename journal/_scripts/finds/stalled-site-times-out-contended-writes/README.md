@@ -6,4 +6,4 @@ Class: refusal. Promises: C8, C14. Model-labelled. The tester's script was lost;
 
 **Expected.** Every put succeeds.
 
-**Actual.** Some puts fail after 5 s with "too few nodes can store or vote". `FAULT=pause` did not show it.
+**Actual.** In 1 of 3 runs, some puts failed after 5 s with "too few nodes can store or vote". `FAULT=pause` did not show it.
