@@ -127,6 +127,9 @@ func Run(ctx context.Context, cluster Cluster, clusterMap *placement.Map, siteSt
 	if clusterError == nil {
 		clusterError = options.waitUntilHealthy(ctx)
 	}
+	if clusterError == nil && options.RefreshRate > 0 {
+		clusterError = r.load.verifyRefreshes(ctx, options.Refresher, r.report.Refreshes)
+	}
 	r.report.addClusterError(clusterError)
 	if err := r.load.verifyKeys(ctx, &r.report.LoadReport); err != nil {
 		return nil, err

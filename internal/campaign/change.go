@@ -131,13 +131,21 @@ func (r *runner) replaceSite(ctx context.Context, site int) error {
 	return r.options.waitUntil(ctx, "serving", r.options.Operator.CheckServing)
 }
 
-// repeatCommand interrupts command at random times, and starts it again until it succeeds.
+// repeatCommand interrupts command at random times, and starts it again until it succeeds. It returns
+// the error of an attempt that began in a serving cluster and met neither a fault nor its interruption.
 func (r *runner) repeatCommand(ctx context.Context, random *rand.Rand, command func(context.Context) error) (interruptionCount int, err error) {
 	for ; ; interruptionCount++ {
 		timeout := time.Duration((0.1 + random.Float64()) * maxAttemptRoundCount * float64(r.options.RoundInterval))
+		initialState := r.load.availability.Load()
+		wasServing := !initialState.hasFaults && r.options.Operator.CheckServing(ctx) == nil
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		deadline, _ := attemptContext.Deadline()
 		err = command(attemptContext)
-		if cancel(); err == nil || timing.SleepFor(ctx, healthPollInterval) != nil {
+		cancel()
+		if err != nil && wasServing && time.Now().Before(deadline) && r.load.availability.Load() == initialState {
+			return interruptionCount, fmt.Errorf("failed without a fault or an interruption: %w", err)
+		}
+		if err == nil || timing.SleepFor(ctx, healthPollInterval) != nil {
 			return interruptionCount, err
 		}
 		r.options.Logger.Info("resuming the change", "error", err)

@@ -21,6 +21,7 @@ type availability struct {
 	isGroupActive   []bool
 	isSiteIsolated  []bool
 	activeSiteCount int
+	hasFaults       bool
 }
 
 func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
@@ -29,6 +30,7 @@ func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 		firstGroups:    map[int]placement.GroupID{},
 		isGroupActive:  make([]bool, len(clusterMap.Groups)),
 		isSiteIsolated: make([]bool, len(clusterMap.Sites)),
+		hasFaults:      len(faults) > 0,
 	}
 	unavailable := memberSets{}
 	for _, fault := range faults {

@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -60,4 +61,22 @@ func (l *load) generateRefreshes(ctx context.Context, refresher Refresher, rate 
 		}
 	})
 	return counts
+}
+
+// finalRefreshCount is the number of paths that verifyRefreshes refreshes. They include the first hot keys.
+const finalRefreshCount = 100
+
+// verifyRefreshes requires that not all refreshes under load failed, and that none fails in the healthy cluster.
+func (l *load) verifyRefreshes(ctx context.Context, refresher Refresher, counts RefreshCounts) error {
+	if counts.FailedCount > 0 && counts.RefreshedCount == 0 {
+		return fmt.Errorf("%d refreshes failed under load, and none succeeded", counts.FailedCount)
+	}
+	for index := range min(finalRefreshCount, len(l.keys)) {
+		attemptContext, cancel := context.WithTimeout(ctx, l.options.Timeout)
+		_, err := refresher.RefreshPath(attemptContext, refresh.Target{Path: l.keys[index].path})
+		if cancel(); err != nil {
+			return fmt.Errorf("refresh %s in the healthy cluster: %w", l.keys[index].path, err)
+		}
+	}
+	return nil
 }

@@ -25,7 +25,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 		Short: "Inject random faults under load, and check linearizability",
 		Long: "Inject seeded random faults into the running local cluster while clients in all sites put, get,\n" +
 			"check-and-set and delete, a dealer refreshes shares, and an operator adds a group, replaces and\n" +
-			"rebuilds a site, and drains the group again.\n" +
+			"rebuilds a site, and drains the group again or declares it lost.\n" +
 			"Then wait for health, read every key, and check every history with Porcupine.",
 		Example: "  sharevault dev campaign --duration 5m --seed 1\n  sharevault dev campaign --faults kill,partition --json",
 		Args:    cobra.NoArgs,
@@ -50,7 +50,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 	set.DurationVar(&options.Duration, "duration", time.Minute, "length of the load")
 	set.Float64Var(&options.RefreshRate, "refresh-rate", 25, "share refreshes per second, on the paths of the load; 0 for none")
 	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault; delay and loss need --netns, and are otherwise left out of the default")
-	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain)}, "operator tasks that run beside the faults, of grow, rebuild, drain and lose; empty for none")
+	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain), string(campaign.Lose)}, "operator tasks that run beside the faults, of grow, rebuild, drain and lose; empty for none")
 	set.DurationVar(&options.RoundInterval, "interval", 6*time.Second, "mean time between rounds of one or two faults")
 	set.BoolVar(&isJSON, "json", false, "print the report, with every fault, as JSON")
 	return command

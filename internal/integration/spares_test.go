@@ -20,7 +20,6 @@ import (
 	"sharevault/internal/audit"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/identity"
-	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/refresh"
 	"sharevault/internal/register"
@@ -87,8 +86,6 @@ func TestSparesOutlastTheDeathOfEveryMember(t *testing.T) {
 		}
 		c.killNodes(id)
 		c.waitUntilRenewed(secrets)
-		// The audit needs the log of the dead node.
-		require.NoError(t, os.Rename(filepath.Join(c.nodes[id].settings.DataDirectory, msglog.NodeDirectoryName), c.getFile(fmt.Sprint("log-", index))))
 		c.replaceNode(id)
 		c.waitUntilRenewed(secrets)
 	}
