@@ -6,6 +6,6 @@
 
 **Fix.** Repair onto homes continues during a hold-off. A reported loss ends the hold-off, and so does a missing slot of which no deferred member is the home or assigned spare. An item that the first step after a commit rebuilds does not: a step can overtake the last item of a write.
 
-**Cost.** One rotten item during a reboot uses a spare of the stripes that its member owns. The decision is local, as before: the other owners keep waiting for stripes that lack only the drained member's item. That part of the promise is open: `repair.TestDetectedLossEndsTheHoldOffOfOneMemberOnly` is expected to fail.
+**Cost.** One rotten item during a reboot uses a spare of every stripe of the drained member. The decision was local at first; the finder now repeats a sealed notice (type 147) until each member confirms it (`repair.TestDetectedLossEndsTheHoldOffOfEveryMember`). A false notice only starts repair early.
 
 **Tests.** `repair.TestDetectedLossEndsAHoldOff`, `TestDrainedSpareExplainsNoLoss`.

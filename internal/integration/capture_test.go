@@ -108,7 +108,9 @@ func (r *contributionReply) Code(c *codec.Codec) {
 		codec.Uint(c, new(register.Timestamp))
 		c.Array(make([]byte, len(sharing.StripeDigests{})*len(sharing.Digest{})))
 		new(sharing.Form).Code(c)
-		c.Bytes(term)
+		if c.Bytes(term); len(*term) == 0 {
+			codec.Uint(c, new(uint32)) // The size of an item above the order's limit.
+		}
 	})
 }
 

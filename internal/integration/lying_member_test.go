@@ -283,7 +283,9 @@ func (l *lyingMember) obtainSlot(s *testStripe, slot sharing.Slot, presented *gr
 					c.Array(digests[index][:])
 				}
 				new(sharing.Form).Code(c)
-				c.Bytes(&term)
+				if c.Bytes(&term); len(term) == 0 {
+					codec.Uint(c, new(uint32)) // The size of an item above the order's limit.
+				}
 			})))
 			terms = append(terms, term)
 		}

@@ -53,6 +53,7 @@ const (
 	TypeQueryVotes     Type = 139
 	TypeCompareDigests Type = 140
 	TypeFindSuccessors Type = 141
+	TypeEndHoldOff     Type = 147
 
 	TypeReplicateCheckpoint Type = 52
 	TypeWitnessSends        Type = 53
@@ -91,7 +92,7 @@ const (
 // IsRepair reports whether messages of type t belong to local repair.
 func (t Type) IsRepair() bool {
 	return t >= TypeInventory && t <= TypeRelease || t == TypeSurvey || t == TypeCompareDigests || t == TypeFindSuccessors ||
-		t == TypeClaim || t == TypeListBindings || t == TypeConfirmCopies
+		t == TypeClaim || t == TypeListBindings || t == TypeConfirmCopies || t == TypeEndHoldOff
 }
 
 // IsOperatorRebuild reports whether messages of type t belong to the operator's

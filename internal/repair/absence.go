@@ -23,6 +23,9 @@ type plannedAbsences struct {
 	noticeAt [placement.GroupSize]time.Time
 	// members are those of the last view, and planned the absent ones that repair waits for.
 	members, planned placement.MemberSet
+	// reported holds the members during whose present absence this member found another loss,
+	// and informed the members that have confirmed its notice of that.
+	reported, informed placement.MemberSet
 }
 
 // addNotice records that member is about to stop. An absent member cannot extend its hold-off.
@@ -57,6 +60,9 @@ func (p *plannedAbsences) updateMembers(members placement.MemberSet, maxMissingC
 		}
 	}
 	plannedCount := p.planned.Count()
+	if maxMissingCount > plannedCount {
+		p.addReportedMembers(p.planned)
+	}
 	if hasUnplannedDeparture || plannedCount > maxPlannedAbsentCount || maxMissingCount > plannedCount || !now.Before(holdUntil) {
 		p.planned = 0
 		return time.Time{}
@@ -66,14 +72,19 @@ func (p *plannedAbsences) updateMembers(members placement.MemberSet, maxMissingC
 
 // HandleDrainNotice holds off the repair of member's items if it leaves the epoch soon.
 func (s *Scheduler) HandleDrainNotice(member placement.MemberIndex) {
-	s.absences.addNotice(member, s.runtime.GetTime())
+	s.agent.absences.addNotice(member, s.runtime.GetTime())
 }
 
-// endHoldOff ends the wait for the members that are absent now.
-func (p *plannedAbsences) endHoldOff() {
+// endHoldOff ends the wait for absent, also if updateMembers has yet to see their departure.
+func (p *plannedAbsences) endHoldOff(absent placement.MemberSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.planned = 0
+	for member := range absent.All() {
+		p.noticeAt[member] = time.Time{}
+	}
+	if p.planned&absent != 0 {
+		p.planned = 0
+	}
 }
 
 func (p *plannedAbsences) getPlannedMembers() placement.MemberSet {
@@ -94,12 +105,12 @@ func (s *Scheduler) updateDeferral(view *View, delays *spareDelays) deferral {
 			}
 		}
 		if backlog.unexplainedCount > 0 {
-			s.absences.endHoldOff()
+			s.agent.absences.reportLoss(placement.AllMembers &^ view.Members)
 		}
 	}
-	holdUntil := s.absences.updateMembers(view.Members, maxMissingCount, now)
+	holdUntil := s.agent.absences.updateMembers(view.Members, maxMissingCount, now)
 	delays.updateMembers(view.Members, s.getDelay, now)
-	current := delays.getDeferral(s.absences.getPlannedMembers(), holdUntil, now)
+	current := delays.getDeferral(s.agent.absences.getPlannedMembers(), holdUntil, now)
 	s.isDelayed.Store(current.members != 0)
 	return current
 }

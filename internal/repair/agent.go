@@ -80,10 +80,12 @@ type Agent struct {
 	// digestMismatchCount counts the sums that failed the writer's digest.
 	digestMismatchCount atomic.Uint64
 	// intake is nil without a scheduler.
-	intake   *intakePacer
-	lease    lease
-	recovery bindingRecovery
-	refusals refusalTracker
+	intake    *intakePacer
+	lease     lease
+	recovery  bindingRecovery
+	refusals  refusalTracker
+	readiness readinessTracker
+	absences  plannedAbsences
 	// mismatches is of the keys that this member owns.
 	mismatches mismatchSet
 	// comparison is that of the last scan.
@@ -123,6 +125,8 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 		return serveBatch(s, requester, envelope, s.serveDigests)
 	case protocol.TypeFindSuccessors:
 		return serveBatch(s, requester, envelope, func(names []sharing.WriteName) ([]successorReply, error) { return s.serveSuccessors(ctx, names), nil })
+	case protocol.TypeEndHoldOff:
+		return serveSingle(s, requester, envelope, s.serveLossNotice)
 	case protocol.TypeSurvey:
 		return serveBatch(s, requester, envelope, s.serveSurvey)
 	case protocol.TypeInventory:

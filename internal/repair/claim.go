@@ -20,6 +20,9 @@ import (
 // helper: one tag for each batch.
 const attestationLabel = "sharevault claim attestation v1"
 
+// claimTimeout leaves time for the orders that need no grant of a stalled member, or no witness.
+const claimTimeout = stepTimeout / 2
+
 // claim asks a member to bind the requester to a slot.
 type claim struct {
 	sharing.WriteName
@@ -222,6 +225,8 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 		return results
 	}
 	getRequest := func(placement.MemberIndex) []claimRequest { return []claimRequest{request} }
+	ctx, cancel := s.Runtime.WithTimeout(ctx, claimTimeout)
+	defer cancel()
 	replies, answered := callMembers[claimReply](ctx, s, protocol.TypeClaim, s.view.Members, getRequest)
 	for attester := range answered.All() {
 		reply := &replies[attester][0]

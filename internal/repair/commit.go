@@ -26,7 +26,9 @@ func (a *Agent) ClassifyCommit(key placement.KeyID, stripe replica.Stripe, isNot
 	positions, view := placement.GetPositions(key, a.Self.Group), a.GetView()
 	position, hasItem := positions.FindPosition(a.Self.Member), a.Replica.HasItem(stripe.WriteID)
 	isHome := position < placement.SlotsPerStripe
-	needsInspection := isHome && !hasItem || !isHome && hasItem && !isNotice
+	// A spare can lose the writer's item before the commit, and no other member would notice.
+	hasLostItem := !hasItem && (isHome || stripe.WriterSpares[position-placement.SlotsPerStripe] != 0)
+	needsInspection := hasLostItem || !isHome && hasItem && !isNotice
 	isOwner := view != nil && GetOwner(&positions, view.Members) == a.Self.Member
 	// The owner may be unable to save the commit, so every member checks the slots of absent homes.
 	if !needsInspection && !isOwner && (view == nil || view.Members == placement.AllMembers || !isNotice) {
@@ -43,7 +45,7 @@ func (a *Agent) ClassifyCommit(key placement.KeyID, stripe replica.Stripe, isNot
 		}
 	}
 	for spare, slots := range stripe.WriterSpares {
-		if view.Members.Contains(positions[placement.SlotsPerStripe+spare]) {
+		if member := positions[placement.SlotsPerStripe+spare]; view.Members.Contains(member) && (hasItem || member != a.Self.Member) {
 			spareSlots |= slots
 		}
 	}

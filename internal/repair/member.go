@@ -175,6 +175,9 @@ func (s session) computeContribution(contributor *sharing.Contributor, itemBuffe
 	}) {
 		return contribution{}
 	}
+	if size := uint32(len(item.Data)); order.sizeLimit != 0 && size > order.sizeLimit {
+		return contribution{itemSize: size}
+	}
 	data := s.contributions.allocateBytes(len(item.Data))
 	form, err := contributor.WriteContribution(spec, item.Data, data)
 	if err != nil {

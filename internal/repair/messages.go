@@ -86,11 +86,21 @@ type result struct {
 	isMismatch bool
 	// byteCount is the traffic that the element caused beyond this exchange.
 	byteCount uint32
+	// itemSize is nonzero if an order failed because its item exceeds its size limit.
+	itemSize uint32
 }
 
 func (r *result) Code(c *codec.Codec) {
-	c.Flags(&r.isSuccess, &r.isMismatch)
-	codec.Uint(c, &r.byteCount)
+	isOversized := r.itemSize != 0
+	c.Flags(&r.isSuccess, &r.isMismatch, &isOversized)
+	if codec.Uint(c, &r.byteCount); isOversized {
+		codeItemSize(c, &r.itemSize)
+	}
+}
+
+func codeItemSize(c *codec.Codec, size *uint32) {
+	codec.Index(c, size, sharing.MaxItemSize+1)
+	c.Require(*size != 0)
 }
 
 // Holder is a member with one slot.
@@ -116,6 +126,8 @@ type Order struct {
 	Helpers  []Holder
 	// path is set for a pending write, of whose key the target may have no record.
 	path string
+	// sizeLimit, if nonzero, is the size of the largest item for which a helper contributes.
+	sizeLimit uint32
 	// isClaimed is true in a request to a helper if the target claimed the slot for that helper.
 	// grants then holds the members that granted the claim.
 	isClaimed bool
@@ -143,9 +155,12 @@ func (o *Order) Code(c *codec.Codec) {
 	codec.Index(c, &o.Stripe, placement.StripeCount)
 	o.Target.Code(c)
 	codec.List(c, &o.Helpers, (*Holder).Code)
-	hasPath := o.path != ""
-	if c.Flags(&o.isClaimed, &hasPath); hasPath {
+	hasPath, hasSizeLimit := o.path != "", o.sizeLimit != 0
+	if c.Flags(&o.isClaimed, &hasPath, &hasSizeLimit); hasPath {
 		c.String(&o.path)
+	}
+	if hasSizeLimit {
+		codeItemSize(c, &o.sizeLimit)
 	}
 	if o.isClaimed {
 		codec.Index(c, &o.grants, placement.AllMembers+1)
@@ -160,6 +175,8 @@ type contribution struct {
 	digests sharing.StripeDigests
 	form    sharing.Form
 	data    []byte
+	// itemSize is nonzero if the helper refuses because its item exceeds the size limit of the order.
+	itemSize uint32
 }
 
 func (m *contribution) Code(c *codec.Codec) {
@@ -168,5 +185,7 @@ func (m *contribution) Code(c *codec.Codec) {
 		c.Array(m.digests[slot][:])
 	}
 	m.form.Code(c)
-	c.Bytes(&m.data)
+	if c.Bytes(&m.data); len(m.data) == 0 {
+		codec.Index(c, &m.itemSize, sharing.MaxItemSize+1)
+	}
 }

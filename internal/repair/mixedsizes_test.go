@@ -2,34 +2,45 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"sharevault/internal/knownbugtest"
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/codec"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 )
 
-func TestLargeItemsAfterSmallOnesExceedTheBudget(t *testing.T) {
+func TestLargeItemsAfterSmallOnesStayWithinTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const ownerPace, smallBytesPerKey, largeBytesPerKey = 500_000, 3 * 256, 3 * 60_000
-		scheduler := NewScheduler(newSurveyGroup(t).agents[0], func() Budget {
+		const ownerPace, smallCount, largeCount, largeSize = 2_000_000, 200, 50, 60_000
+		g := newGroupWithSecrets(t, append(slices.Repeat([][]byte{make([]byte, 256)}, smallCount), slices.Repeat([][]byte{make([]byte, largeSize)}, largeCount)...))
+		g.enableRepairs()
+		startedAt, bytesBySecond := time.Now(), map[time.Duration]int{}
+		g.wrapCalls(func(ctx context.Context, call CallFunc, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+			err := call(ctx, node, request, reply)
+			bytesBySecond[time.Since(startedAt).Truncate(time.Second)] += len(codec.Encode(reply))
+			return err
+		})
+		scheduler := NewScheduler(g.agents[0], func() Budget {
 			return Budget{Pace: ownerPace * placement.GroupSize, Limit: ownerPace * placement.GroupSize}
 		}, nil)
-		runStep := func(bytesPerKey int) (byteCount int, delay time.Duration) {
-			keyCount, startedAt := scheduler.getBatchSize(), time.Now()
-			scheduler.runPacedStep(t.Context(), session{}, func(_ context.Context, step session) (int, int) {
-				step.waitForBudget(keyCount)
-				byteCount, delay = keyCount*bytesPerKey, time.Since(startedAt)
-				return byteCount, keyCount
-			})
-			return byteCount, delay
+		for _, name := range g.names {
+			require.NoError(t, g.agents[placement.GetPositions(name.Key, 0)[0]].Replica.RemoveItem(name.Key, name.WriteID))
+			scheduler.AddKey(name.Key)
 		}
-		for range 20 {
-			runStep(smallBytesPerKey)
+		for hasKeys := true; hasKeys; {
+			hasKeys = scheduler.runStep(t.Context(), session{Agent: g.agents[0], view: g.view})
 		}
-		byteCount, delay := runStep(largeBytesPerKey)
-		knownbugtest.ExpectSymptom(t, "mixed-sizes-exceed-repair-budget", delay < time.Second && byteCount > 2*ownerPace,
-			"a step moves %d bytes after waiting %v, at %d bytes per second", byteCount, delay, ownerPace)
+		require.Equal(t, Backlog{}, scheduler.queue.getBacklog())
+		for _, name := range g.names {
+			require.True(t, g.agents[placement.GetPositions(name.Key, 0)[0]].Replica.HasItem(name.WriteID))
+		}
+		for second, byteCount := range bytesBySecond {
+			require.LessOrEqual(t, byteCount, ownerPace*11/10, "bytes in the second from %v", second)
+		}
 	})
 }

@@ -47,6 +47,8 @@ type Finding struct {
 	// isDeferred is true if only slots of [StripeStatus.Deferred] await repair, and hasUnexplainedLoss
 	// if there are such members and another slot is missing.
 	isDeferred, hasUnexplainedLoss bool
+	// hasPostponedOrder is that of the step's [Plan].
+	hasPostponedOrder bool
 }
 
 // stripeTask is the work for one key in one step.
@@ -58,6 +60,9 @@ type stripeTask struct {
 	isAccepted bool
 	// hasMismatch is true if an order's sum differed from its digest.
 	hasMismatch bool
+	// oversizedOrders holds the orders that were refused for their size limit, and itemSize the size of their items.
+	oversizedOrders []Order
+	itemSize        int
 }
 
 // taskStatus is the part of a [StripeStatus] that outlives the planning.
@@ -79,12 +84,6 @@ func (a *Agent) ListOwnedKeys(view *View, bucket replica.Bucket) []placement.Key
 	return a.ListKeysToInspect(view, nil, bucket)
 }
 
-// IsGroupReady reports whether every member of view has caught up.
-func (a *Agent) IsGroupReady(ctx context.Context, view *View) bool {
-	_, answered := session{Agent: a, view: view}.takeInventory(ctx, new(memberBatches[sharing.WriteName]))
-	return answered == view.Members
-}
-
 func (s session) takeInventory(ctx context.Context, names *memberBatches[sharing.WriteName]) ([placement.GroupSize][]Holding, placement.MemberSet) {
 	// Every member answered the survey, so one without names needs no empty request.
 	var omitted placement.MemberSet
@@ -92,6 +91,7 @@ func (s session) takeInventory(ctx context.Context, names *memberBatches[sharing
 		omitted = s.getReachableMembers() &^ names.members
 	}
 	holdings, answered := callMembers[Holding](ctx, s, protocol.TypeInventory, s.view.Members&^omitted, names.getBatch)
+	s.readiness.markReady(answered)
 	return holdings, answered | omitted
 }
 
@@ -157,12 +157,13 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 				}
 			}
 		}
+		status.IsOverdue = s.isOverdue != nil && s.isOverdue(status.Key)
 		task.plan = PlanRepair(status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		plan, finding := &task.plan, task.finding
 		finding.MissingCount, finding.AwaitingCount, finding.IsUndecodable = plan.GetMissingCount(), plan.AwaitingCount, plan.IsUndecodable
 		finding.MissingShareCount, finding.UnplacedCount, finding.IsUnverified = plan.GetMissingShareCount(), plan.UnplacedCount, plan.Unknown != 0
 		finding.IsOwned = s.isOwner(s.view, status.Key, &status.Positions)
-		finding.IsHandoff = task.status.Stripe.IsHandoff
+		finding.IsHandoff, finding.hasPostponedOrder = task.status.Stripe.IsHandoff, plan.hasPostponedOrder
 		finding.AwaitsReturn = finding.IsHandoff && plan.Available == sharing.AllSlots
 		task.classifyLosses(s.view, s.deferred)
 		if finding.IsComplete = !plan.HasWork() && plan.IsFinal && !task.status.Stripe.IsHandoff; !finding.IsComplete {
@@ -215,25 +216,6 @@ func (s session) executePlans(ctx context.Context, tasks []*stripeTask, mayRetur
 	return byteCount + s.returnStripes(ctx, returns)
 }
 
-// sendOrders has the targets rebuild the items of tasks.
-func (s session) sendOrders(ctx context.Context, tasks []*stripeTask) (byteCount int) {
-	var orders memberBatches[Order]
-	var orderTasks memberBatches[*stripeTask]
-	keyCount := 0
-	for _, task := range tasks {
-		for _, order := range task.plan.Orders {
-			orders.addElement(order.Target.Member, order)
-			orderTasks.addElement(order.Target.Member, task)
-		}
-		keyCount += min(len(task.plan.Orders), 1)
-	}
-	if s.waitForBudget != nil && keyCount > 0 {
-		s.waitForBudget(keyCount)
-	}
-	results, answered := callMembers[result](ctx, s, protocol.TypeRebuild, orders.members, orders.getBatch)
-	return applyResults(&orderTasks, &results, answered, func(finding *Finding) { finding.AwaitingCount-- })
-}
-
 // applyResults updates the finding of each task from its result, and returns the
 // sum of their byte counts.
 func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSize][]result, answered placement.MemberSet, onSuccess func(*Finding)) (byteCount int) {
@@ -247,7 +229,7 @@ func applyResults(tasks *memberBatches[*stripeTask], results *[placement.GroupSi
 			if answered.Contains(member) && results[member][index].isSuccess {
 				task.finding.HasProgressed = true
 				onSuccess(task.finding)
-			} else {
+			} else if !answered.Contains(member) || results[member][index].itemSize == 0 || len(task.oversizedOrders) == 0 {
 				task.finding.IsComplete = false
 			}
 		}

@@ -50,9 +50,10 @@ func (s *Scheduler) runPendingRepairs(ctx context.Context) {
 		if !isComplete || slices.ContainsFunc(writes, func(write replica.PendingWrite) bool { return now-write.Since < minPendingAge }) {
 			continue
 		}
-		inspection := &pendingInspection{epoch: epoch}
+		inspection, previous := &pendingInspection{epoch: epoch}, s.pending.Load()
+		isOverdue := func(placement.KeyID) bool { return previous != nil && previous.backlog.StripeCount > 0 }
 		for batch := range slices.Chunk(writes, s.getBatchSize()) {
-			step := session{Agent: s.agent, view: view, wireBytes: new(atomic.Int64)}
+			step := session{Agent: s.agent, view: view, wireBytes: new(atomic.Int64), isOverdue: isOverdue}
 			s.runPacedStep(ctx, step, func(ctx context.Context, step session) (byteCount, progressCount int) {
 				return step.repairPendingWrites(ctx, batch, &inspection.backlog)
 			})
@@ -107,6 +108,7 @@ func (s session) planPendingWrite(write *replica.PendingWrite, status *StripeSta
 	for spare := range status.Stripe.WriterSpares {
 		status.Stripe.WriterSpares[spare] = sharing.AllSlots
 	}
+	status.IsOverdue = s.isOverdue != nil && s.isOverdue(write.Key)
 	plan := PlanRepair(status, uint32(s.Runtime.Uint64()))
 	if plan.Available == sharing.AllSlots || !write.IsAccepted && !sharing.IsDecodable(int(write.StripeIndex), plan.Available|plan.Unknown) {
 		return nil

@@ -30,7 +30,9 @@ type StripeStatus struct {
 	Awaited placement.MemberSet
 	// Deferred holds the members outside the epoch whose slots count as missing, but do not move to spares yet.
 	Deferred placement.MemberSet
-	Holdings [placement.GroupSize]Holding
+	// IsOverdue is true if earlier steps have postponed an order with 4 helpers without progress.
+	IsOverdue bool
+	Holdings  [placement.GroupSize]Holding
 }
 
 // getWritableMembers returns the members that answered and can store an item.
@@ -69,6 +71,8 @@ type Plan struct {
 	IsUndecodable bool
 	// hasDeferredSlot is true if a slot has no order only because of [StripeStatus.Deferred].
 	hasDeferredSlot bool
+	// hasPostponedOrder is true if Orders omits one because it has 4 helpers.
+	hasPostponedOrder bool
 }
 
 // GetMissingCount returns the number of slots that are known to be on no member.
@@ -188,11 +192,14 @@ func (p *Plan) addOrder(key placement.KeyID, stripe *replica.Stripe, target Hold
 }
 
 // deferFourHelperOrders keeps an order with 4 helpers only as the last resort: a
-// later step needs 3 once another item is rebuilt or a late member answers.
+// later step needs 3 once another item is rebuilt or a late member answers. Neither
+// need ever happen, so an overdue stripe keeps all its orders.
 func (p *Plan) deferFourHelperOrders(status *StripeStatus) {
 	hasFourHelpers := func(order Order) bool { return len(order.Helpers) == placement.SharesPerStripe }
 	hasThreeHelpers := func(order Order) bool { return !hasFourHelpers(order) }
-	if slices.ContainsFunc(p.Orders, hasFourHelpers) && (status.Awaited != 0 || p.hasDeferredSlot || slices.ContainsFunc(p.Orders, hasThreeHelpers)) {
+	p.hasPostponedOrder = !status.IsOverdue && slices.ContainsFunc(p.Orders, hasFourHelpers) &&
+		(status.Awaited != 0 || p.hasDeferredSlot || slices.ContainsFunc(p.Orders, hasThreeHelpers))
+	if p.hasPostponedOrder {
 		p.Orders, p.IsFinal = slices.DeleteFunc(p.Orders, hasFourHelpers), false
 	}
 }

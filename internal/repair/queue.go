@@ -13,6 +13,8 @@ const (
 	// minRetryDelay doubles with each failed step, up to maxRetryShift times.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryShift = 4
+	// maxPostponementCount steps without progress make a stripe overdue, after about 4 s.
+	maxPostponementCount = maxRetryShift
 )
 
 // queue holds the keys with incomplete stripes, those with the most missing items first. It is safe
@@ -31,7 +33,9 @@ type queue struct {
 type queueEntry struct {
 	missingCount, awaitingCount, failureCount uint8
 	missingShareCount, unplacedCount          uint8
-	isUndecodable, isUnverified               bool
+	// postponementCount counts the steps since the last progress that postponed an order with 4 helpers.
+	postponementCount           uint8
+	isUndecodable, isUnverified bool
 	// isUnconfirmed is true while nothing shows that the stripe lacks an item. It ends when a
 	// step finds an item missing, or after maxRetryShift steps without progress.
 	isUnconfirmed bool
@@ -107,6 +111,7 @@ func (q *queue) updateEntry(entry queueEntry, finding *Finding) queueEntry {
 	}
 	if previous, isPresent := q.entries[finding.Key]; isPresent {
 		q.totals.addEntry(previous, -1)
+		entry.postponementCount = previous.postponementCount
 	} else if q.entries == nil {
 		q.entries = map[placement.KeyID]queueEntry{}
 	}
@@ -192,7 +197,11 @@ func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID) {
 	defer q.mutex.Unlock()
 	for shift, delayed := range q.delayed {
 		for ; len(delayed) > 0 && !delayed[0].retryAt.After(now); delayed = delayed[1:] {
-			q.markReady(delayed[0].key, q.entries[delayed[0].key])
+			entry := q.entries[delayed[0].key]
+			if shift == maxRetryShift {
+				entry.missingCount = 0 // Stripes that keep failing must not starve those that lack fewer items.
+			}
+			q.markReady(delayed[0].key, entry)
 		}
 		q.delayed[shift] = delayed
 	}
@@ -213,6 +222,12 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	entry := q.entries[finding.Key]
+	if finding.HasProgressed {
+		entry.postponementCount = 0
+	} else if finding.hasPostponedOrder {
+		entry.postponementCount++
+	}
+	q.entries[finding.Key] = entry
 	switch {
 	case entry.isRequeued:
 		q.markReady(finding.Key, entry)
@@ -231,6 +246,13 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 		q.updateEntry(queueEntry{failureCount: min(shift+1, maxRetryShift), isUnconfirmed: isUnconfirmed}, finding)
 		q.delayed[shift] = append(q.delayed[shift], delayedKey{key: finding.Key, retryAt: now.Add(minRetryDelay << shift)})
 	}
+}
+
+// isOverdue reports whether the next step of key must not postpone an order with 4 helpers.
+func (q *queue) isOverdue(key placement.KeyID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.entries[key].postponementCount >= maxPostponementCount
 }
 
 func (q *queue) getBacklog() Backlog {

@@ -65,15 +65,7 @@ func (s *Scheduler) scanKeys(ctx context.Context, view *View, current deferral, 
 			}
 		}()
 	}
-	timeout := readinessTimeout
-	if view.Members == placement.AllMembers {
-		timeout = fullGroupReadinessTimeout
-	}
-	readinessContext, cancel := s.runtime.WithTimeout(ctx, timeout)
-	for readinessContext.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && !s.agent.IsGroupReady(readinessContext, view) {
-		_ = s.runtime.SleepFor(readinessContext, idleInterval)
-	}
-	cancel()
+	s.agent.waitForMembers(ctx, view)
 	synchronizationContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	s.agent.SynchronizeMembers(synchronizationContext)
 	cancel()

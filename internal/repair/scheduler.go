@@ -23,12 +23,8 @@ const (
 	idleInterval = 200 * time.Millisecond
 	// RescanInterval is the period of the scans that do not rely on summaries.
 	RescanInterval = 30 * time.Minute
-	// readinessTimeout bounds the wait of a scan for members that are catching up. A scan
-	// without their answers inspects and queues every key, so it waits for up to
-	// fullGroupReadinessTimeout if no member is absent.
-	readinessTimeout          = 20 * time.Second
-	fullGroupReadinessTimeout = 2 * time.Minute
-	stepTimeout               = 10 * time.Second
+	// stepTimeout bounds the inventory of a step, and each round of its orders.
+	stepTimeout = 10 * time.Second
 	// Up to maxWorkerCount steps run at once, so that one computes while others wait
 	// for a disk, a peer or the budget.
 	maxWorkerCount = 6
@@ -71,7 +67,6 @@ type Scheduler struct {
 	activeScan atomic.Pointer[scan]
 	// announcements is the progress of runAnnouncements.
 	announcements atomic.Pointer[announcementState]
-	absences      plannedAbsences
 	// isDelayed is true while no spare may take the slot of an absent member yet.
 	isDelayed atomic.Bool
 	margins   marginTracker
@@ -95,7 +90,11 @@ func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members p
 // AddKey queues key, whose stripe has lost an item, and ends a hold-off. It does not block. Until the
 // inspection, the stripe counts as lacking one share besides those of its absent homes.
 func (s *Scheduler) AddKey(key placement.KeyID) {
-	s.absences.endHoldOff()
+	if view := s.agent.GetView(); view != nil {
+		s.agent.absences.reportLoss(placement.AllMembers &^ view.Members)
+	} else {
+		s.agent.absences.reportLoss(s.agent.absences.getPlannedMembers())
+	}
 	s.queue.addKey(&Finding{Key: key, MissingShareCount: min(1+s.agent.countAbsentShares(key, 0), placement.SharesPerStripe)})
 }
 
@@ -167,6 +166,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	workers.StartTask(func() { s.runDepartures(ctx) })
 	workers.StartTask(func() { s.runBindingMaintenance(ctx) })
 	workers.StartTask(func() { s.runMarginUpdates(ctx) })
+	workers.StartTask(func() { s.runLossNotices(ctx) })
 	var delays spareDelays
 	var deferred placement.MemberSet
 	var lastEpoch placement.Epoch
@@ -195,7 +195,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 			continue
 		}
 		s.checkHandoffOwners(ctx, view)
-		if step := (session{Agent: s.agent, view: view, deferred: deferred}); s.runStep(ctx, step) {
+		if step := (session{Agent: s.agent, view: view, deferred: deferred, isOverdue: s.queue.isOverdue}); s.runStep(ctx, step) {
 			s.runFullSteps(ctx, step)
 		}
 		_ = s.runtime.SleepFor(ctx, idleInterval)
@@ -239,17 +239,11 @@ func (s *Scheduler) getBatchSize() int {
 func (s *Scheduler) runPacedStep(ctx context.Context, step session, execute func(context.Context, session) (byteCount, progressCount int)) {
 	stepContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	var cost stepCost
-	estimate, startedAt := 0, s.runtime.GetTime()
-	step.waitForBudget = func(keyCount int) {
-		cost.orderedCount, estimate = keyCount, min(s.sizer.estimateBytes(keyCount), s.budget.getStepBytes())
-		s.budget.reserveEstimate(stepContext, estimate)
-		startedAt = s.runtime.GetTime()
-	}
+	step.pacer = &orderPacer{Scheduler: s, runContext: ctx}
+	cost := &step.pacer.cost
 	cost.byteCount, cost.progressCount = execute(stepContext, step)
-	cost.duration = s.runtime.GetTimeSince(startedAt)
-	s.sizer.recordStep(cost)
-	s.budget.addDeficit(ctx, cost.byteCount-estimate)
+	s.sizer.recordStep(*cost)
+	s.budget.addDeficit(ctx, cost.byteCount-step.pacer.chargedBytes)
 }
 
 // runStep repairs one batch of the queue, and reports whether the batch was full.

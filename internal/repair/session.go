@@ -20,8 +20,10 @@ type session struct {
 	deferred placement.MemberSet
 	// wireBytes, if set, accumulates the size of the exchanges with other members.
 	wireBytes *atomic.Int64
-	// waitForBudget, if set, is called before the orders of keyCount keys are sent.
-	waitForBudget func(keyCount int)
+	// isOverdue, if set, returns [StripeStatus.IsOverdue].
+	isOverdue func(placement.KeyID) bool
+	// pacer, if set, makes the orders wait for the budget.
+	pacer *orderPacer
 	// contributions, if set, holds the data of the contributions that this member computes.
 	contributions *batchBuffer
 }

@@ -53,6 +53,14 @@ func (s *stepSizer) estimateBytes(keyCount int) int {
 	return keyCount * s.bytesPerKey
 }
 
+// getSizeLimit returns the size of the largest item that a step of keyCount keys repairs without a
+// reservation of its own. Such items move at most twice the estimate, or else about stepBytes.
+func (s *stepSizer) getSizeLimit(keyCount, stepBytes int) uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return uint32(min(max(2*s.bytesPerKey, stepBytes/keyCount, 3)/3, sharing.MaxItemSize))
+}
+
 func (s *stepSizer) recordStep(cost stepCost) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -39,6 +39,10 @@ type surveyGroup struct {
 }
 
 func newSurveyGroup(t *testing.T) *surveyGroup {
+	return newGroupWithSecrets(t, slices.Repeat([][]byte{[]byte("secret")}, 20))
+}
+
+func newGroupWithSecrets(t *testing.T, secrets [][]byte) *surveyGroup {
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
 	require.NoError(t, err)
 	g, liveMap := &surveyGroup{view: &View{Epoch: placement.Epoch{Number: 1}, Members: placement.AllMembers, Keys: plaintextKeys{}}}, placement.NewLiveMap(clusterMap)
@@ -55,14 +59,17 @@ func newSurveyGroup(t *testing.T) *surveyGroup {
 		records.MarkReady()
 		g.agents[member] = NewAgent(Options{
 			Map: liveMap, Self: self, Replica: records, Random: rand.Reader, GetView: func() *View { return g.view },
-			IsReachable: func(placement.NodeID) bool { return true },
+			IsReachable: func(placement.NodeID) bool { return true }, GetUnixSeconds: func() uint64 { return uint64(time.Now().Unix()) },
 			RunAll: func(count int, task func(int)) {
 				for index := range count {
 					task(index)
 				}
 			},
 			Call: func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-				envelope, _ := request.(*Envelope)
+				envelope, isEnvelope := request.(*Envelope)
+				if !isEnvelope {
+					return errNotReady
+				}
 				answer, err := g.agents[node.Member].HandleEnvelope(ctx, member, 0, envelope)
 				if err != nil {
 					return err
@@ -71,11 +78,11 @@ func newSurveyGroup(t *testing.T) *surveyGroup {
 			},
 		})
 	}
-	for index := range 20 {
+	for index, secret := range secrets {
 		path, writeID := fmt.Sprint("path-", index), sharing.WriteID{1, byte(index)}
 		layout := clusterMap.GetLayout(clusterMap.HashPath(path))
 		stripe, _ := layout.FindStripe(0)
-		split, err := sharing.SplitSecret(rand.Reader, path, writeID, []byte("secret"))
+		split, err := sharing.SplitSecret(rand.Reader, path, writeID, secret)
 		require.NoError(t, err)
 		state := register.State{Value: register.Value{Version: 1, WriteID: writeID, Locations: register.GetHomeLocations(layout.Primaries)}}
 		for position, member := range layout.Positions[stripe] {

@@ -54,8 +54,12 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		}
 		terms := make([]*contribution, 0, placement.SharesPerStripe)
 		for helperIndex, helper := range orders[index].Helpers {
-			if member, batchIndex := helper.Member, batchIndexes[index][helperIndex]; confirmed.Contains(member) && len(replies[member][batchIndex].data) > 0 {
-				terms = append(terms, &replies[member][batchIndex])
+			if !confirmed.Contains(helper.Member) {
+				continue
+			}
+			term := &replies[helper.Member][batchIndexes[index][helperIndex]]
+			if results[index].itemSize = max(results[index].itemSize, term.itemSize); len(term.data) > 0 {
+				terms = append(terms, term)
 			}
 		}
 		if len(terms) != len(orders[index].Helpers) {

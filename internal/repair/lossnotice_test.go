@@ -9,11 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 )
 
-func TestDetectedLossEndsTheHoldOffOfOneMemberOnly(t *testing.T) {
+func TestDetectedLossEndsTheHoldOffOfEveryMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := startScheduledGroup(t, 0)
 		agent := g.agents[GetOwner(&g.positions, placement.AllMembers)]
@@ -29,11 +28,20 @@ func TestDetectedLossEndsTheHoldOffOfOneMemberOnly(t *testing.T) {
 		g.scheduler.HandleDrainNotice(g.positions[4])
 		owner.HandleDrainNotice(g.positions[4])
 		g.runEpoch(time.Minute, 4)
+		require.True(t, owner.isDelayed.Load())
+		item, _ := g.scheduler.agent.Replica.GetItem(g.name.Key, g.name.WriteID)
 		g.removeItem(t, 0)
 		g.scheduler.AddKey(g.name.Key)
-		time.Sleep(10 * time.Second)
+		time.Sleep(time.Second)
 		require.False(t, g.scheduler.isDelayed.Load())
-		knownbugtest.ExpectSymptom(t, "planned-restart-holds-off-unexplained-loss", owner.isDelayed.Load(),
-			"the hold-off of a second member continues 10 s after the loss")
+		require.False(t, owner.isDelayed.Load(), "the hold-off of a second member continues after the loss")
+
+		records := g.scheduler.agent.Replica
+		require.NoError(t, records.AddRebuiltItem(item))
+		g.runEpoch(time.Minute)
+		g.scheduler.HandleDrainNotice(g.positions[4])
+		owner.HandleDrainNotice(g.positions[4])
+		g.runEpoch(time.Minute, 4)
+		require.True(t, owner.isDelayed.Load(), "an earlier loss has ended the next hold-off")
 	})
 }
