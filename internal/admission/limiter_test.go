@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sharevault/internal/knownbugtest"
 )
 
 // cluster serves one operation per serviceTime, after a round trip.
@@ -99,6 +101,15 @@ func TestSlowClusterAnswersWithinASecondUnderOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowClusterServesBelowCapacityEarlyInAnOverload(t *testing.T) {
+	const slowServiceTime = 10 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		servedCount, _, maxLatency := offerLoad(t, slowServiceTime, slowServiceTime/2, 10*time.Second)
+		knownbugtest.ExpectSymptom(t, "k37-loosened-tests", servedCount >= 700 && servedCount < 900 && maxLatency <= time.Second,
+			"served %d with a latency of up to %s, expected at least 900 within 1s", servedCount, maxLatency)
+	})
 }
 
 func TestClosedLoopIsSlowedButNeverRefused(t *testing.T) {
