@@ -103,10 +103,20 @@ func (r *Ring) AddKey() (*Ring, KeyID) {
 	return &Ring{keys: append(slices.Clone(r.keys), added), activeID: r.activeID, origin: r.origin}, added.id
 }
 
-// RestoreKeys returns r with the keys that only saved has, as its oldest ones, and their IDs.
+// RestoreKeys returns r with the keys that only saved has, and their IDs. Those that saved shows to be
+// older than the active key become the oldest. The others become the newest, so that no value leaves them.
 func (r *Ring) RestoreKeys(saved *Ring) (*Ring, []KeyID) {
 	missing := Ring{keys: slices.DeleteFunc(slices.Clone(saved.keys), func(k key) bool { return r.findKey(k.id) != nil })}
-	return &Ring{keys: slices.Concat(missing.keys, r.keys), activeID: r.activeID, origin: r.origin}, missing.ListIDs()
+	var missingCount, olderCount int
+	for _, k := range saved.keys {
+		if r.findKey(k.id) == nil {
+			missingCount++
+		} else if !r.IsOlderKey(r.activeID, k.id) {
+			olderCount = missingCount
+		}
+	}
+	keys := slices.Concat(missing.keys[:olderCount], r.keys, missing.keys[olderCount:])
+	return &Ring{keys: keys, activeID: r.activeID, origin: r.origin}, missing.ListIDs()
 }
 
 // ActivateKey returns r with id as its active key.
