@@ -114,6 +114,11 @@ func peekStart(input io.Reader, cause string) (*bufio.Reader, string) {
 	return reader, string(start)
 }
 
+// newTextDecoder returns input in UTF-8, without its byte order mark.
+func newTextDecoder(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicodeencoding.BOMOverride(transform.Nop))
+}
+
 // isEncrypted reports whether start is that of an age file.
 func isEncrypted(start string) bool {
 	return strings.HasPrefix(start, armor.Header) || strings.HasPrefix(start, ageMagic)
@@ -137,7 +142,7 @@ func readFile(input io.Reader, options FileOptions, emit func(Record) error) err
 		reader, start = peekStart(plaintext, "the encrypted file is truncated or damaged")
 	}
 	text := textInput{isUTF16: strings.HasPrefix(start, "\xff\xfe") || strings.HasPrefix(start, "\xfe\xff")}
-	text.Reader, start = peekStart(transform.NewReader(reader, unicodeencoding.BOMOverride(transform.Nop)), "")
+	text.Reader, start = peekStart(newTextDecoder(reader), "")
 	switch start = strings.TrimLeft(start, " \t\r\n"); {
 	case strings.HasPrefix(start, "PK\x03\x04") || strings.HasPrefix(start, "\x1f\x8b"):
 		return errors.New("the file is a spreadsheet or is compressed; save it as CSV, or decompress it")

@@ -25,7 +25,8 @@ type Stream struct {
 func OpenStream(input io.Reader) (*Stream, error) {
 	reader, start := peekStart(input, "")
 	stream := &Stream{input: reader}
-	if !isEncrypted(start) && !strings.Contains(start, backupHeaderPrefix) {
+	_, text := peekStart(newTextDecoder(strings.NewReader(start)), "")
+	if !isEncrypted(start) && !strings.Contains(text, backupHeaderPrefix) {
 		return stream, nil
 	}
 	if err := stream.writeSpool(); err != nil {

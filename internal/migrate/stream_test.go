@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestSpoolIsRepeatableEncryptedAndUnnamed(t *testing.T) {
@@ -30,4 +31,13 @@ func TestSpoolIsRepeatableEncryptedAndUnnamed(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestBackupInUTF16IsSpooled(t *testing.T) {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(backupHeader + "\n" + generateLines(5000))
+	require.NoError(t, err)
+	stream, err := OpenStream(strings.NewReader(encoded))
+	require.NoError(t, err)
+	defer stream.Close()
+	require.True(t, stream.IsSpooled())
 }
