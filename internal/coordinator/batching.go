@@ -13,8 +13,8 @@ import (
 // for others on its connection for as long as that delays no operation, and
 // longer when the cluster is congested. See journal/batching.md.
 const (
-	// No reader needs a commit notice, because it recognizes a chosen proposal by its
-	// votes. A withdrawal is more urgent, because the promise that it removes slows reads.
+	// No reader needs a commit notice, because a write is acknowledged only after its
+	// commit. A withdrawal is more urgent, because the promise that it removes slows reads.
 	commitDelay     = 100 * time.Millisecond
 	withdrawalDelay = 5 * time.Millisecond
 	// Every call waits batchDelayFactor times the congestion above congestionAllowance,
