@@ -22,3 +22,14 @@ Cells list the three runs, in milliseconds. No request was refused or indetermin
 Only the median of HTTP reads differs in every run: it doubles. The likely cause is the sync of each access record, on a disk that 50 nodes share. The other ranges overlap. The host withheld 5 to 85 vCPU-seconds of a run, which the slower runs follow.
 
 There was no delay between sites, so these runs do not show the added round trips of contended requests. No fix was measured alone, and the repair time was not recorded.
+
+## The commit before the acknowledgement
+
+7359ca7 and 25ccca2 ran in the same way, with `bench --secrets 5000 --rate 2000 --duration 8s`. No request was refused or indeterminate.
+
+|Load|7359ca7 p50|25ccca2 p50|7359ca7 p99|25ccca2 p99|
+|-|-|-|-|-|
+|Library read|2.1, 2.6, 2.1|2.3, 2.2, 2.1|23, 27, 23|22, 21, 20|
+|Library write|22, 28, 21|36, 31, 31|50, 71, 51|77, 63, 70|
+
+The median write takes about 40% longer, and a run 10% more CPU time. The likely cause is the third round trip, of 5b0ca2b; it was not measured alone, nor with a delay between sites.
