@@ -12,4 +12,4 @@
 
 **Test.** `delegation.TestWorkerNamesTheSparesThatAHandoffGroupChooses`.
 
-**On processes,** the script has not passed: in 2 of 2 runs all stripes returned, but it exited with 2, because the full member was still catching up after 90 s. In one run without the fix, that member caught up and 92 stripes stayed. An unverified explanation is that returns now commit before its catch-up ends, and that it cannot save those commits.
+**On processes,** the script has not passed: in 2 of 2 runs all stripes returned, but it exited with 2, because the full member was still catching up after 90 s. In one run without the fix, that member caught up and 92 stripes stayed. An unverified explanation is that returns now commit before its catch-up ends, and that it cannot save those commits. A model tester [refuted that](bug-full-member-delays-group-catch-up.md).
