@@ -7,16 +7,14 @@ import (
 	"sharevault/internal/knownbugtest"
 )
 
-func expectViolation(t *testing.T, bugName string, seed uint64, symptom string) {
-	t.Helper()
-	violation := runSeed(runOptions{seed: seed}).violation
-	knownbugtest.ExpectSymptom(t, bugName, violation != nil && strings.Contains(violation.Error(), symptom), "seed %d: %v", seed, violation)
-}
-
 func TestOperationOutlastsTheFaults(t *testing.T) {
-	expectViolation(t, "operation-outlasts-the-faults", 4100903, "an operation from the fault period did not return")
+	violation := runSeed(runOptions{seed: 4100903}).violation
+	knownbugtest.ExpectSymptom(t, "operation-outlasts-the-faults",
+		violation != nil && strings.Contains(violation.Error(), "an operation from the fault period did not return"), "%v", violation)
 }
 
 func TestObsoleteItemOutlastsTheFaults(t *testing.T) {
-	expectViolation(t, "obsolete-item-outlasts-the-faults", 4104371, "keeps an obsolete item")
+	violation := runSeed(runOptions{seed: 4104371}).violation
+	knownbugtest.ExpectSymptom(t, "obsolete-item-outlasts-the-faults",
+		violation != nil && strings.Contains(violation.Error(), "keeps an obsolete item"), "%v", violation)
 }
