@@ -4,8 +4,10 @@
 
 **Cause.** Only an exact repetition of the header was noticed, and only that row was refused.
 
-**Fix.** A row that names a path column and a value column, in any order or case, ends the import. A text field with a zero byte is refused.
+**Failed attempt.** The first fix needed a known name for both columns, so a model tester's `password,path` still passed as data.
 
-**Cost.** Such secrets need `value_base64` or JSON. A second header with unrelated names cannot be told from data.
+**Fix.** One known name, in any case, ends the import: that of a path column in any field, or that of a value column as the path or the secret. A secret may equal the name of its own column, because `password` is a common password. A text field with a zero byte is refused.
+
+**Cost.** A record with such a field, as with the path `data` or the secret `path`, needs JSON Lines. A second header without a known name, or with only the same value column in the same position, cannot be told from data.
 
 **Test.** `migrate.TestBadInputNamesLineAndCauseButNoSecret`.

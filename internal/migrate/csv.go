@@ -164,13 +164,19 @@ func parseHeader(header []string, options CSVOptions) (*csvLayout, error) {
 	return layout, nil
 }
 
-// isHeader reports whether row names a path column and a value column, in any order and case.
+// isHeader reports whether row may be the header of another file, whose other column can have any
+// name. It is one if any field names a path column, or if its path or secret names a value column.
+// A secret may equal the name of its own column, as "password" often does.
 func (l *csvLayout) isHeader(row []string) bool {
-	hasColumn := func(name string) bool {
-		return name != "" && (findColumn(row, name) >= 0 || findColumn(row[:1], byteOrderMark+name) >= 0)
+	for index, field := range row {
+		field = strings.TrimSpace(strings.TrimPrefix(field, byteOrderMark))
+		isValueName := field != "" && findColumn([]string{l.ValueColumn, textName, base64Name, objectName}, field) >= 0
+		if findColumn([]string{l.PathColumn, pathName}, field) >= 0 ||
+			isValueName && (index == l.pathIndex || index == l.valueIndex && !strings.EqualFold(field, l.header[index])) {
+			return true
+		}
 	}
-	return slices.ContainsFunc([]string{l.PathColumn, pathName}, hasColumn) &&
-		slices.ContainsFunc([]string{l.ValueColumn, textName, base64Name, objectName}, hasColumn)
+	return false
 }
 
 func (l *csvLayout) parseRow(input textInput, row []string) (path string, value []byte, err error) {
@@ -242,7 +248,8 @@ func readCSV(input textInput, start string, options CSVOptions, emit func(Record
 			layout.hasCRLineEnds = strings.Contains(strings.TrimRight(firstLine, "\r"), "\r")
 		case layout.isHeader(row):
 			// The later rows may have another layout, so their paths can be secrets.
-			return fmt.Errorf("line %d: the row repeats the header, or is that of another file; import each file separately", line)
+			return fmt.Errorf("line %d: the row repeats the header, or is that of another file; import each file separately, "+
+				"and use JSON Lines for a record with a field that equals a column name", line)
 		default:
 			record := Record{Line: line}
 			record.Path, record.Value, record.Err = layout.parseRow(input, row)
