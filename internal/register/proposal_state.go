@@ -16,7 +16,7 @@ func (p *Proposer) proposeState() {
 	if p.getCommands != nil {
 		p.commands, p.getCommands = p.getCommands(), nil
 	}
-	for !p.isHeld && !p.awaitsItemCheck() {
+	for !p.isHeld && !p.fenceWait.awaitsWitnesses(p.promises, p.commands, &p.progress.abandonedBirth) && !p.awaitsItemCheck() {
 		state, outcomes := p.applyCommands()
 		isAdopted := p.reported.adopted.State.IsCurrent(state.WriteID)
 		switch {

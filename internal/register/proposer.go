@@ -29,6 +29,7 @@ type Proposer struct {
 	// Each round is nil until the previous one has its quorum.
 	promises, accepts, confirmations *round
 	strictWait                       strictWait
+	fenceWait                        fenceWait
 	// origin is that of the accept, which its confirmation repeats.
 	origin      *Origin
 	reported    reportedProposals

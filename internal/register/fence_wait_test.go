@@ -1,0 +1,80 @@
+package register
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/codec"
+	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
+)
+
+const fenceIssuedAt, futureBirth = Timestamp(1), Timestamp(24 * time.Hour / time.Microsecond)
+
+// fenceProposer adds futureBirth to the votes of holders.
+type fenceProposer struct {
+	*Proposer
+	holders []placement.NodeID
+}
+
+func newFenceProposer(c *scriptedCluster, birth Timestamp) *fenceProposer {
+	return &fenceProposer{Proposer: NewProposer(c, c.clusterMap, scenarioPath, 0, func() []Command {
+		return []Command{{Kind: CommandFence, Birth: birth, IssuedAt: fenceIssuedAt}}
+	})}
+}
+
+func (p *fenceProposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
+	if vote, isVote := reply.(*Vote); isVote && slices.Contains(p.holders, node) {
+		vote.Progress.AbandonedBirth = futureBirth
+	}
+	p.Proposer.HandleReply(node, call, reply)
+}
+
+// The groups answer in the order of their stripes, so the first three form the quorum.
+func TestFenceReachesAnItemOfAnyTwoMembersOfAGroup(t *testing.T) {
+	for stripe := range placement.StripeCount {
+		for first := range placement.GroupSize {
+			for second := range first {
+				c := newScriptedCluster(t)
+				proposer := newFenceProposer(c, futureBirth)
+				proposer.holders = []placement.NodeID{proposer.layout.GetNode(stripe, first), proposer.layout.GetNode(stripe, second)}
+				c.runOperation(proposer)
+				require.True(t, proposer.GetResult().IsChosen)
+				require.Equal(t, futureBirth, proposer.GetResult().Proposal.State.Fence, "stripe %d, positions %d and %d", stripe, first, second)
+				require.Zero(t, c.now)
+			}
+		}
+	}
+}
+
+func TestWaitForTheWitnessesOfAFenceIsBounded(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		birth                    Timestamp
+		holderCount, silentCount int
+		expectedDuration         time.Duration
+	}{
+		"one holder":                      {futureBirth, 1, 0, 0},
+		"one silent voter":                {futureBirth, 0, 1, 0},
+		"silent group":                    {futureBirth, 0, placement.GroupSize, minVoteTimeout},
+		"silent group, birth in the past": {fenceIssuedAt, 0, placement.GroupSize, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const stripe = placement.StripeCount - 1
+			c := newScriptedCluster(t)
+			proposer := newFenceProposer(c, testCase.birth)
+			for position := range testCase.holderCount {
+				proposer.holders = append(proposer.holders, proposer.layout.GetNode(stripe, position))
+			}
+			c.isLost = func(node placement.NodeID, request protocol.Request) bool {
+				return request.GetType() == protocol.TypePrepare && node.Group == proposer.layout.Primaries[stripe] && int(node.Member) < testCase.silentCount
+			}
+			c.runOperation(proposer)
+			require.True(t, proposer.GetResult().IsChosen)
+			require.Equal(t, fenceIssuedAt, proposer.GetResult().Proposal.State.Fence)
+			require.Equal(t, testCase.expectedDuration, c.now)
+		})
+	}
+}
