@@ -1,20 +1,53 @@
 package sim
 
 import (
-	"strings"
 	"testing"
+	"time"
 
-	"sharevault/internal/knownbugtest"
+	"github.com/stretchr/testify/require"
 )
 
-func TestOperationOutlastsTheFaults(t *testing.T) {
-	violation := runSeed(runOptions{seed: 4100903}).violation
-	knownbugtest.ExpectSymptom(t, "operation-outlasts-the-faults",
-		violation != nil && strings.Contains(violation.Error(), "an operation from the fault period did not return"), "%v", violation)
+// The operator blocks all map exchanges for more than a minute, so the workers keep map 0.
+func TestOperatorFinishesWithoutMapExchanges(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4100903, 1, counterMaps)
 }
 
-func TestObsoleteItemOutlastsTheFaults(t *testing.T) {
-	violation := runSeed(runOptions{seed: 4104371}).violation
-	knownbugtest.ExpectSymptom(t, "obsolete-item-outlasts-the-faults",
-		violation != nil && strings.Contains(violation.Error(), "keeps an obsolete item"), "%v", violation)
+// Only the group that answers last holds an abandoned item, and the clocks of the workers are behind its birth.
+func TestObsoleteItemOfTheFarthestGroupIsErased(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4104371, 1, counterMaps)
+}
+
+func TestCheckerLimitsEachStepOfTheOperator(t *testing.T) {
+	t.Parallel()
+	const short, long = returnTimeout - time.Second, returnTimeout + time.Second
+	for name, testCase := range map[string]struct {
+		mapExchangeRate float64
+		stepDurations   []time.Duration
+		clientDuration  time.Duration
+		expected        error
+	}{
+		"short steps during the fault":  {0, []time.Duration{short, short}, 0, nil},
+		"long step during the fault":    {0, []time.Duration{short, long}, 0, errUnavailable},
+		"short steps without the fault": {1, []time.Duration{short, short}, 0, errUnavailable},
+		"long operation of a client":    {0, []time.Duration{short, short}, long, errUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(runOptions{seed: firstMoveSeed})
+			defer w.stopTasks()
+			o, c := &operator{endpoint: w.newClientEndpoint(operatorHost)}, w.newClientEndpoint(hostIndex(len(w.machines)))
+			w.mapExchangeRate, w.operator, o.dealer, w.clients = testCase.mapExchangeRate, o, o.newDealer(), []*endpoint{c}
+			c.startTask(func() { c.sleepFor(testCase.clientDuration) })
+			o.startTask(func() {
+				for _, duration := range testCase.stepDurations {
+					o.recordStep()
+					o.sleepFor(duration)
+				}
+			})
+			w.runFor(time.Millisecond)
+			w.checkOperationsReturn()
+			require.ErrorIs(t, w.checker.violation, testCase.expected)
+		})
+	}
 }

@@ -43,6 +43,14 @@ type operator struct {
 	dealer *refresh.Dealer
 	// ignoredWrites holds the writes that moveSecrets leaves where they are.
 	ignoredWrites []sharing.WriteID
+	// faultyStepAt is the start of the last step that began while map exchanges could fail.
+	faultyStepAt time.Duration
+}
+
+func (o *operator) recordStep() {
+	if o.world.mapExchangeRate < 1 {
+		o.faultyStepAt = o.world.now
+	}
 }
 
 func (w *world) startOperator() {
@@ -56,6 +64,7 @@ func (w *world) startOperator() {
 		for ; w.now < faultPeriod; o.sleepFor(w.drawLogDuration(time.Millisecond, time.Second)) {
 			o.runBatch(o.drawMoves())
 		}
+		o.recordStep()
 		w.mapExchangeRate = 1
 		o.sleepFor(2 * time.Second)
 		hasLateRefresh := o.hasOtherActiveDealer()
@@ -78,7 +87,7 @@ func (w *world) startOperator() {
 }
 
 func (o *operator) hasOtherActiveDealer() bool {
-	return slices.ContainsFunc(o.world.dealers, func(e *endpoint) bool { return e != o.endpoint && !e.isDead && len(e.tasks) > 0 })
+	return slices.ContainsFunc(o.world.dealers, func(e *endpoint) bool { return e != o.endpoint && e.isActive() })
 }
 
 // moveLateSecrets is a later run of rebalance. A refresh that was dealt under an earlier map
@@ -93,6 +102,7 @@ func (o *operator) moveLateSecrets() {
 
 // runBatch publishes next, and returns once the targets of its moves vote.
 func (o *operator) runBatch(next *placement.Map) {
+	o.recordStep()
 	o.publishMap(next)
 	o.waitForInheritance()
 	for range o.world.random.IntN(maxPassCount + 1) {
@@ -183,6 +193,7 @@ func (o *operator) moveSecrets() int {
 }
 
 func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *register.Value) {
+	o.recordStep()
 	w := o.world
 	step, command := register.PlanMove(w.clusterMap, path.key, value)
 	w.logEvent("move %s, reported by %v: step %d, stripe %d", path.name, reporter, step, command.Stripe)

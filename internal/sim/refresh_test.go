@@ -64,9 +64,10 @@ func (e *endpoint) newDealer() *refresh.Dealer {
 
 // hasActiveOperation reports whether a refresh or a client's operation is in progress.
 func (w *world) hasActiveOperation() bool {
-	isActive := func(e *endpoint) bool { return !e.isDead && len(e.tasks) > 0 }
-	return slices.ContainsFunc(w.dealers, isActive) || slices.ContainsFunc(w.clients, isActive)
+	return slices.ContainsFunc(w.dealers, (*endpoint).isActive) || slices.ContainsFunc(w.clients, (*endpoint).isActive)
 }
+
+func (e *endpoint) isActive() bool { return !e.isDead && len(e.tasks) > 0 }
 
 // checkRefreshAvailability requires a refresh of each path to succeed. All must have a whole secret.
 func (w *world) checkRefreshAvailability(e *endpoint) {

@@ -26,6 +26,8 @@ const (
 	// faultPeriod is the virtual time in which faults and operations start.
 	faultPeriod       = 6 * time.Second
 	maxOperationCount = 120
+	// returnTimeout is the virtual time in which the operations of the fault period must return.
+	returnTimeout = time.Minute
 	// membershipPeriod is the distance between seeds that run the production
 	// membership machine. The others use the oracle.
 	membershipPeriod = 128
@@ -176,10 +178,7 @@ func runSeed(options runOptions) (result runResult) {
 	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
-	w.runUntil(time.Minute, func() bool { return len(w.faults) == 0 && !w.hasActiveOperation() })
-	if w.hasActiveOperation() {
-		w.checker.reportViolation(errUnavailable, "an operation from the fault period did not return")
-	}
+	w.checkOperationsReturn()
 	w.waitForConvergence(w.findDivergence)
 	w.checkSpareRelease()
 	if w.checker.violation == nil {
@@ -189,6 +188,20 @@ func runSeed(options runOptions) (result runResult) {
 		w.checker.checkHistory(path)
 	}
 	return result
+}
+
+// checkOperationsReturn requires each operation to return within returnTimeout. While the operator
+// still blocks map exchanges, which is a fault, each of its steps is an operation of its own.
+func (w *world) checkOperationsReturn() {
+	w.runUntil(returnTimeout, func() bool { return len(w.faults) == 0 && !w.hasActiveOperation() })
+	if o := w.operator; o != nil && !o.hasOtherActiveDealer() && !slices.ContainsFunc(w.clients, (*endpoint).isActive) {
+		for o.isActive() && w.now < o.faultyStepAt+returnTimeout {
+			w.runUntil(o.faultyStepAt+returnTimeout-w.now, func() bool { return !o.isActive() })
+		}
+	}
+	if w.hasActiveOperation() {
+		w.checker.reportViolation(errUnavailable, "an operation from the fault period did not return")
+	}
 }
 
 func (w *world) startCluster() {
