@@ -12,6 +12,8 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/inventory"
+	"sharevault/internal/mapservice"
+	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/provision"
 	"sharevault/internal/rebalance"
@@ -27,17 +29,25 @@ func newMapShowCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "show",
-		Short: "Print the latest cluster map that the nodes have",
-		Long: "Print the latest cluster map that the nodes have. It needs no map service. The output of --json is a map file.\n" +
-			"Exit code 4 means that fewer than half of the sites answered, or that their maps disagree.",
+		Short: "Print the latest cluster map",
+		Long: "Print the latest cluster map. The output of --json is a map file. Unless all nodes answer, it also asks the map service.\n" +
+			"If that is empty or unavailable, standard error says that a later map may exist, and the exit code is 4\n" +
+			"if clients may be using one. With fewer than half of the sites, or with maps that disagree, it prints none and exits with 4.",
 		Example: "  sharevault map show\n  sharevault map show --json > latest.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			clusterMap, err := fetchMap(command.Context(), &flags)
+			latest, err := fetchMap(command.Context(), &flags)
 			if err != nil {
 				return err
 			}
-			return printReport(command.OutOrStdout(), isJSON, clusterMap, formatMap(clusterMap))
+			if err := printReport(command.OutOrStdout(), isJSON, latest.Map, formatMap(latest.Map)); err != nil || latest.Uncertainty == nil {
+				return err
+			}
+			if latest.MayBeSuperseded {
+				return newUnknownMapError(latest.Uncertainty)
+			}
+			_, err = fmt.Fprintf(command.ErrOrStderr(), "warning: %v\n", latest.Uncertainty)
+			return err
 		},
 	}
 	flags.addFlags(command)
@@ -45,21 +55,25 @@ func newMapShowCommand() *cobra.Command {
 	return command
 }
 
-// fetchMap returns the latest map that the nodes have.
-func fetchMap(ctx context.Context, flags *clientFlags) (*placement.Map, error) {
+func fetchMap(ctx context.Context, flags *clientFlags) (mapsync.LatestMap, error) {
 	settings, err := config.LoadClient(flags.getOperatorConfigFile())
 	if err != nil {
-		return nil, err
+		return mapsync.LatestMap{}, err
 	}
 	exchanger, err := coordinator.OpenExchanger(settings)
 	if err != nil {
-		return nil, err
+		return mapsync.LatestMap{}, err
 	}
 	defer exchanger.Pool.Close()
-	if err := exchanger.AdoptLatestMap(ctx); err != nil {
-		return nil, fmt.Errorf("%w: the latest cluster map is unknown: %w", client.ErrUnavailable, err)
+	latest, err := exchanger.FindLatestMap(ctx, mapservice.NewClient(exchanger.Credentials, settings.MapServiceAddresses).Get)
+	if err != nil {
+		return latest, newUnknownMapError(err)
 	}
-	return exchanger.Map.Get(), nil
+	return latest, nil
+}
+
+func newUnknownMapError(cause error) error {
+	return fmt.Errorf("%w: the latest cluster map is unknown: %w", client.ErrUnavailable, cause)
 }
 
 func formatMap(clusterMap *placement.Map) string {

@@ -30,14 +30,10 @@ func TestLatestMapOfTheNodesIsAdopted(t *testing.T) {
 	require.Equal(t, EncodeMap(servers.next), EncodeMap(exchanger.Map.Get()))
 }
 
-// Groups 1 and 2 have version 1 and are unreachable, as if their sites were lost.
-func TestSurveyOfHalfOfTheSitesMissesALaterMap(t *testing.T) {
-	servers := startMapServers(t, listNodes(placement.GroupSize, placement.GroupSize))
-	reachable := listNodes(0, 0, placement.GroupSize)
-	for member := range placement.AllMembers.All() {
-		reachable = append(reachable, placement.NodeID{Member: member})
-	}
-	exchanger := servers.openMovedClient(reachable...)
+// Groups 1 and 2 have version 1 and are unreachable, as if their sites were lost. A session with an
+// empty map service derives its change from the result of AdoptLatestMap.
+func TestChangeAfterAnEmptiedServiceOmitsAHiddenMap(t *testing.T) {
+	exchanger := startMapServers(t, listNodes(placement.GroupSize, placement.GroupSize)).openPartitionedClient(listNodes(placement.GroupSize, placement.GroupSize))
 	err := exchanger.AdoptLatestMap(t.Context())
 	knownbugtest.ExpectSymptom(t, "reformed-map-service-reverts-finished-drain", err == nil && exchanger.Map.Get().Version == 0, "the error is %v", err)
 }

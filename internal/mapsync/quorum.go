@@ -26,6 +26,28 @@ const (
 	maxPendingPollCount = 2 * quorumNodeCount
 )
 
+// quorumCounter counts distinct nodes of clusterMap toward a quorum.
+type quorumCounter struct {
+	clusterMap   *placement.Map
+	nodeCount    int
+	sites        placement.SiteSet
+	memberCounts []int
+}
+
+func newQuorumCounter(clusterMap *placement.Map) *quorumCounter {
+	return &quorumCounter{clusterMap: clusterMap, memberCounts: make([]int, len(clusterMap.Groups))}
+}
+
+func (c *quorumCounter) addNode(node placement.NodeID) {
+	c.sites = c.sites.Add(c.clusterMap.GetSite(node.Group))
+	c.nodeCount++
+	c.memberCounts[node.Group]++
+}
+
+func (c *quorumCounter) hasQuorum() bool {
+	return c.nodeCount >= quorumNodeCount && bits.OnesCount64(uint64(c.sites)) >= quorumSiteCount && slices.Max(c.memberCounts) >= quorumMemberCount
+}
+
 // pollQuorum reports whether ask returns true for a quorum of the nodes of clusterMap. If
 // countsSelf is true, a node counts toward the quorumMemberCount members of its own group.
 func (e *Exchanger) pollQuorum(clusterMap *placement.Map, countsSelf bool, ask func(context.Context, placement.NodeID) bool) bool {
@@ -34,12 +56,11 @@ func (e *Exchanger) pollQuorum(clusterMap *placement.Map, countsSelf bool, ask f
 	nodes := e.choosePolledNodes(clusterMap)
 	// Each answer is the node, or nil for a failure.
 	answers := make(chan *placement.NodeID, len(nodes))
-	var sites placement.SiteSet
-	memberCounts := make([]int, len(clusterMap.Groups))
+	counter := newQuorumCounter(clusterMap)
 	if self := e.Credentials.GetPeer(); countsSelf && self.Role == identity.RoleNode && clusterMap.HasGroup(self.Node.Group) {
-		memberCounts[self.Node.Group]++
+		counter.memberCounts[self.Node.Group]++
 	}
-	for startedCount, answerCount, successCount := 0, 0, 0; answerCount < len(nodes); answerCount++ {
+	for startedCount, answerCount := 0, 0; answerCount < len(nodes); answerCount++ {
 		for ; startedCount < min(len(nodes), answerCount+maxPendingPollCount); startedCount++ {
 			go func(node *placement.NodeID) {
 				if !ask(ctx, *node) {
@@ -49,10 +70,9 @@ func (e *Exchanger) pollQuorum(clusterMap *placement.Map, countsSelf bool, ask f
 			}(&nodes[startedCount])
 		}
 		if node := <-answers; node != nil {
-			sites, successCount = sites.Add(clusterMap.GetSite(node.Group)), successCount+1
-			memberCounts[node.Group]++
+			counter.addNode(*node)
 		}
-		if successCount >= quorumNodeCount && bits.OnesCount64(uint64(sites)) >= quorumSiteCount && slices.Max(memberCounts) >= quorumMemberCount {
+		if counter.hasQuorum() {
 			return true
 		}
 	}

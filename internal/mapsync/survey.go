@@ -74,9 +74,16 @@ func CheckAnsweringSites(clusterMap *placement.Map, replies map[placement.NodeID
 	return nil
 }
 
-// AdoptLatestMap asks every node and installs the latest of their maps, or fails if that is unknown.
+// AdoptLatestMap asks every node and installs the latest map of those that answer, or fails if they
+// are too few. The others may have a later one; see [Exchanger.FindLatestMap].
 // It returns [ErrForkedMap] only if no other error applies.
 func (e *Exchanger) AdoptLatestMap(ctx context.Context) error {
+	_, _, err := e.adoptSurveyedMap(ctx)
+	return err
+}
+
+// adoptSurveyedMap implements [Exchanger.AdoptLatestMap], and returns the map with the replies of its nodes.
+func (e *Exchanger) adoptSurveyedMap(ctx context.Context) (*placement.Map, map[placement.NodeID]Offer, error) {
 	for {
 		used := e.Map.Get()
 		nodes := slices.Collect(used.AllNodes())
@@ -85,19 +92,19 @@ func (e *Exchanger) AdoptLatestMap(ctx context.Context) error {
 			continue
 		}
 		if node, isFound := findWitness(used, replies, func(reply Offer) bool { return reply.Version > used.Version }); isFound {
-			return fmt.Errorf("node %v has cluster map version %d, which too few nodes have confirmed", node, replies[node].Version)
+			return nil, nil, fmt.Errorf("node %v has cluster map version %d, which too few nodes have confirmed", node, replies[node].Version)
 		}
 		memberCount := placement.MinActiveMemberCount
 		if 2*len(replies) >= len(nodes) {
 			memberCount = witnessCount // The groups may need new addresses to become active.
 		}
 		if err := CheckAnsweringSites(used, replies, memberCount); err != nil {
-			return err
+			return nil, nil, err
 		}
 		if node, isFound := findWitness(used, replies, func(reply Offer) bool { return used.IsForkedFrom(reply.Version, reply.Fingerprint) }); isFound {
-			return newForkError(node, used.Version)
+			return nil, nil, newForkError(node, used.Version)
 		}
-		return nil
+		return used, replies, nil
 	}
 }
 

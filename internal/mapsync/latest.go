@@ -1,0 +1,78 @@
+package mapsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"sharevault/internal/config"
+	"sharevault/internal/placement"
+)
+
+// StoredMapGetter returns the latest document of the map service, or version 0 if that is empty.
+type StoredMapGetter func(ctx context.Context) (version uint64, document []byte, err error)
+
+// LatestMap is the result of [Exchanger.FindLatestMap].
+type LatestMap struct {
+	Map *placement.Map
+	// Uncertainty is nil if no later map exists, and otherwise explains why one may.
+	Uncertainty error
+	// MayBeSuperseded is true if the nodes that may have a later map are a quorum, from which
+	// clients would adopt it. Uncertainty is then set.
+	MayBeSuperseded bool
+}
+
+// FindLatestMap returns the latest map that it can obtain. A publication may have reached any subset of
+// the nodes, so only all nodes together, or the map service, can exclude a later one.
+func (e *Exchanger) FindLatestMap(ctx context.Context, getStoredMap StoredMapGetter) (LatestMap, error) {
+	surveyed, replies, err := e.adoptSurveyedMap(ctx)
+	if err != nil {
+		return LatestMap{}, err
+	}
+	possibleHolders := newQuorumCounter(surveyed)
+	for node := range surveyed.AllNodes() {
+		if reply, hasAnswered := replies[node]; !hasAnswered || reply.Version > surveyed.Version {
+			possibleHolders.addNode(node)
+		}
+	}
+	if possibleHolders.nodeCount == 0 {
+		return LatestMap{Map: surveyed}, nil
+	}
+	stored, err := e.fetchStoredMap(ctx, surveyed, getStoredMap)
+	switch {
+	case err == nil:
+		return LatestMap{Map: stored}, nil
+	case errors.Is(err, ErrForkedMap):
+		return LatestMap{}, err
+	}
+	uncertainty := fmt.Errorf("%d of the nodes did not confirm version %d and may have a later one: %w", possibleHolders.nodeCount, surveyed.Version, err)
+	return LatestMap{Map: surveyed, Uncertainty: uncertainty, MayBeSuperseded: possibleHolders.hasQuorum()}, nil
+}
+
+// fetchStoredMap returns the map of the map service if that is surveyed or a successor of it.
+func (e *Exchanger) fetchStoredMap(ctx context.Context, surveyed *placement.Map, getStoredMap StoredMapGetter) (*placement.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	serviceVersion, document, err := getStoredMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if serviceVersion == 0 {
+		return nil, errors.New("the map service is empty")
+	}
+	stored, err := config.DecodeMap(document)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("decode the cluster map of the map service: %w", err)
+	case stored.Version < surveyed.Version:
+		return nil, fmt.Errorf("the map service has only version %d", stored.Version)
+	case surveyed.IsForkedFrom(stored.Version, stored.GetFingerprint()):
+		return nil, fmt.Errorf("%w: the map service has another version %d; repeat the last change of the map", ErrForkedMap, stored.Version)
+	case stored.Version == surveyed.Version:
+		return surveyed, nil
+	}
+	if err := errors.Join(VerifyMap(e.Credentials.GetAuthorities(), stored), surveyed.CheckSuccessor(stored)); err != nil {
+		return nil, fmt.Errorf("the map service has an unusable version %d: %w", stored.Version, err)
+	}
+	return stored, nil
+}

@@ -1,0 +1,82 @@
+package mapsync
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/identity"
+	"sharevault/internal/placement"
+)
+
+// openPartitionedClient returns a client that reaches all nodes except unreachable.
+func (s *mapServers) openPartitionedClient(unreachable []placement.NodeID) *Exchanger {
+	return s.openMovedClient(slices.DeleteFunc(slices.Collect(s.initial.AllNodes()), func(node placement.NodeID) bool {
+		return slices.Contains(unreachable, node)
+	})...)
+}
+
+func getEmptyDocument(context.Context) (uint64, []byte, error) { return 0, nil, nil }
+
+func failDocumentRequest(context.Context) (uint64, []byte, error) {
+	return 0, nil, errors.New("no leader")
+}
+
+func newStoredMapGetter(stored *placement.Map) StoredMapGetter {
+	return func(context.Context) (uint64, []byte, error) { return 1, EncodeMap(stored), nil }
+}
+
+// The holders of version 1 are unreachable.
+func TestSurveyReportsNoHiddenMapAsLatest(t *testing.T) {
+	for name, test := range map[string]struct {
+		holders  []placement.NodeID
+		isQuorum bool
+	}{
+		"two sites":      {listNodes(10, 10), true},
+		"minimal quorum": {listNodes(7, 1), true},
+		"one site":       {listNodes(10), false},
+		"one node":       {listNodes(1), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			servers := startMapServers(t, test.holders)
+			exchanger := servers.openPartitionedClient(test.holders)
+			latest, err := exchanger.FindLatestMap(t.Context(), newStoredMapGetter(servers.next))
+			require.NoError(t, err)
+			require.NoError(t, latest.Uncertainty)
+			require.Equal(t, EncodeMap(servers.next), EncodeMap(latest.Map))
+
+			unsigned := servers.initial.CreateSuccessor()
+			for _, getStoredMap := range []StoredMapGetter{getEmptyDocument, failDocumentRequest, newStoredMapGetter(unsigned)} {
+				latest, err = exchanger.FindLatestMap(t.Context(), getStoredMap)
+				require.NoError(t, err)
+				require.Zero(t, latest.Map.Version)
+				require.ErrorContains(t, latest.Uncertainty, "may have a later one")
+				require.Equal(t, test.isQuorum, latest.MayBeSuperseded)
+			}
+		})
+	}
+}
+
+func TestSurveyOfAllNodesNeedsNoMapService(t *testing.T) {
+	latest, err := startMapServers(t, listNodes(10, 10)).openExchanger(identity.RoleClient).FindLatestMap(t.Context(), failDocumentRequest)
+	require.NoError(t, err)
+	require.NoError(t, latest.Uncertainty)
+	require.EqualValues(t, 1, latest.Map.Version)
+}
+
+func TestMapServiceConfirmsOnlyTheSurveyedMap(t *testing.T) {
+	servers := startMapServers(t, nil)
+	exchanger := servers.openExchanger(identity.RoleClient)
+	stored, err := exchanger.fetchStoredMap(t.Context(), servers.next, newStoredMapGetter(servers.next))
+	require.NoError(t, err)
+	require.Same(t, servers.next, stored)
+	_, err = exchanger.fetchStoredMap(t.Context(), servers.next, newStoredMapGetter(servers.initial))
+	require.ErrorContains(t, err, "has only version 0")
+	forked := servers.initial.CreateSuccessor()
+	SignMap(issueCredentials(t, servers.authority, identity.RoleOperator), forked)
+	_, err = exchanger.fetchStoredMap(t.Context(), servers.next, newStoredMapGetter(forked))
+	require.ErrorIs(t, err, ErrForkedMap)
+}
