@@ -33,8 +33,9 @@ type helperChoice struct {
 
 // findDegradedOption returns the fastest degraded read of slot whose combiner is outside
 // busyCombiners and has combined no other slot, because a reader takes one share from a node.
+// missingSlots holds all slots of the stripe that the read lacks.
 func (g *sourceGroup) findDegradedOption(slot sharing.Slot, writeID sharing.WriteID,
-	busyCombiners sharing.SlotSet,
+	missingSlots, busyCombiners sharing.SlotSet,
 ) (option shareOption, isFound bool) {
 	option = shareOption{source: g, slot: slot}
 	if read := g.degradedReads[slot]; read != nil && !read.isSuperseded {
@@ -56,8 +57,8 @@ func (g *sourceGroup) findDegradedOption(slot sharing.Slot, writeID sharing.Writ
 			busyCombiners = busyCombiners.Add(read.spec.Combiner)
 		}
 	}
-	usable := g.getUsableMembers() &^ g.overdue &^ g.lacking
-	candidates := g.selectCombiners(slot, usable, busyCombiners)
+	usable := g.getUsableHelpers() &^ g.overdue
+	candidates := g.selectCombiners(slot, usable, missingSlots, busyCombiners|g.usedCombiners)
 	for helpers := range sharing.AllHelperSets(g.heldStripe, slot) {
 		homes, combiners := g.getHomes(helpers), helpers&candidates
 		if homes&^usable != 0 || combiners == 0 {
@@ -79,14 +80,18 @@ func (g *sourceGroup) findDegradedOption(slot sharing.Slot, writeID sharing.Writ
 	return option, isFound
 }
 
+func (g *sourceGroup) getUsableHelpers() placement.MemberSet {
+	return g.getUsableMembers() &^ g.lacking &^ g.unresponsive
+}
+
 // selectCombiners returns the combiners of slot, outside busyCombiners, that leave one for the most
-// later slots whose homes are outside usable. A reader assigns the combiners in slot order.
+// later missingSlots whose homes are outside usable. A reader assigns the combiners in slot order.
 func (g *sourceGroup) selectCombiners(slot sharing.Slot, usable placement.MemberSet,
-	busyCombiners sharing.SlotSet,
+	missingSlots, busyCombiners sharing.SlotSet,
 ) (selected sharing.SlotSet) {
 	var laterCandidates []sharing.SlotSet
 	for later := slot + 1; later.IsShare(); later++ {
-		if !usable.Contains(g.positions[later]) && g.degradedReads[later] == nil {
+		if missingSlots.Contains(later) && !usable.Contains(g.positions[later]) && g.degradedReads[later] == nil {
 			laterCandidates = append(laterCandidates, g.findCombiners(later, usable))
 		}
 	}

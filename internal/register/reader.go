@@ -341,6 +341,9 @@ func (r *Reader) escalateRead(now time.Duration) {
 	} else {
 		// A vote ends the proposer's option to retract, so only a read that can reach a write quorum takes votes.
 		needsVotes := target == nil && r.layout.IsWriteQuorum(r.evidence.answered)
+		if value != nil {
+			r.resetDegradedReads(value)
+		}
 		r.sources.askAllNodes(value, needsVotes)
 		if needsVotes {
 			r.resolveBallots()

@@ -38,7 +38,7 @@ func (s *shareSources) appendOptions(options []shareOption, source *sourceGroup,
 	for slot := range slots.All() {
 		option, isFound := source.findHomeOption(slot, writeID)
 		if !isFound || option.replyTime > source.getDistance() {
-			degraded, canDegrade := source.findDegradedOption(slot, writeID, combiners)
+			degraded, canDegrade := source.findDegradedOption(slot, writeID, slots, combiners)
 			// Three helpers have more chances to be late than one home, so they must halve its delay.
 			if canDegrade && (!isFound || 2*degraded.replyTime-source.getDistance() < option.replyTime) {
 				option, isFound, combiners = degraded, true, combiners.Add(degraded.combiner)
@@ -57,7 +57,7 @@ func (g *sourceGroup) findHomeOption(slot sharing.Slot, writeID sharing.WriteID)
 	home := g.positions[slot]
 	option = shareOption{source: g, slot: slot}
 	switch {
-	case !g.getUsableMembers().Contains(home):
+	case !(g.getUsableMembers() &^ g.unresponsive).Contains(home):
 		return option, false
 	case g.hasSearched(home, writeID):
 		// The path may have no secret.

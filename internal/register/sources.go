@@ -77,6 +77,10 @@ type sourceGroup struct {
 	searched [placement.GroupSize][2]sharing.WriteID
 	// degradedReads holds the latest degraded read of each share slot, or nil.
 	degradedReads [placement.SharesPerStripe]*degradedRead
+	// unresponsive members had failed or were pending at the last poll, and have not answered since.
+	unresponsive placement.MemberSet
+	// usedCombiners holds the pieces whose homes had supplied a share of the target at the last poll.
+	usedCombiners sharing.SlotSet
 }
 
 func (s *shareSources) initializeSources(
@@ -296,7 +300,7 @@ func (s *shareSources) handleAbstention(node placement.NodeID) {
 
 func (s *shareSources) handleReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {
 	source := s.findGroup(node.Group)
-	source.answered = source.answered.Add(node.Member)
+	source.answered, source.unresponsive = source.answered.Add(node.Member), source.unresponsive.Remove(node.Member)
 	if reply.LacksItem {
 		source.lacking = source.lacking.Add(node.Member)
 	}
