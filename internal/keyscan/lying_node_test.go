@@ -1,11 +1,15 @@
 package keyscan
 
 import (
+	"errors"
+	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 )
 
@@ -33,8 +37,30 @@ func TestScanOfASlowNodeFinishes(t *testing.T) {
 	require.Equal(t, placement.RangeCount*rangePageCount, pageCount)
 }
 
-// The liar's empty pages advance like those of a slow node, and each can take the timeout of a call.
-func TestLyingNodeProlongsAScanWithinItsPageLimit(t *testing.T) {
-	pageCount, err := countPages(positionsPerRange / rangePageCount)
-	knownbugtest.ExpectSymptom(t, "k32-liar-stalls-and-exhausts", err == nil && pageCount > basePageCount, "%d pages, error %v", pageCount, err)
+// scanGroup scans members whose 16 pages each take the given durations.
+func scanGroup(pageDurations []time.Duration) []error {
+	var groupScan GroupScan
+	var scans sync.WaitGroup
+	errs := make([]error, len(pageDurations))
+	for member, pageDuration := range pageDurations {
+		scans.Go(func() {
+			errs[member] = groupScan.ScanMember(SelectAll(), func(remainder Span) (Position, error) {
+				time.Sleep(pageDuration)
+				return remainder.Start + End/16, nil
+			})
+		})
+	}
+	scans.Wait()
+	return errs
+}
+
+func TestScanDropsOnlyMembersFarSlowerThanSevenOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errs := scanGroup(append(slices.Repeat([]time.Duration{time.Second}, 7), 0, 5*time.Second, 10*time.Second))
+		require.NoError(t, errors.Join(errs[:9]...))
+		require.ErrorIs(t, errs[9], ErrSlowNode)
+
+		errs = scanGroup(append(make([]time.Duration, 6), slices.Repeat([]time.Duration{10 * time.Second}, 4)...))
+		require.NoError(t, errors.Join(errs...))
+	})
 }

@@ -105,7 +105,7 @@ func (s *Span) checkNext(next Position) error {
 func ScanPages(span Span, fetchPage func(remainder Span) (next Position, err error)) error {
 	for start, pageCount := span.Start, 0; !span.IsEmpty(); pageCount++ {
 		if limit := basePageCount + rangePageCount*int((span.Start-start)/positionsPerRange); pageCount >= limit {
-			return fmt.Errorf("%d pages cover only the positions from %#x to %#x", pageCount, start, span.Start)
+			return fmt.Errorf("%w: %d pages cover only the positions from %#x to %#x", ErrSlowNode, pageCount, start, span.Start)
 		}
 		next, err := fetchPage(span)
 		if err != nil {

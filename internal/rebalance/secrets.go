@@ -99,8 +99,9 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) (remainingCou
 		}
 	}
 	answerCounts, transitCounts := make([]atomic.Int32, len(r.current.Groups)), make([]atomic.Int64, len(r.current.Groups))
+	groupScans := make([]keyscan.GroupScan, len(r.current.Groups))
 	r.callNodes(listMembers(groups), func(node placement.NodeID) {
-		if transitCount, err := p.scanNode(ctx, node); err == nil {
+		if transitCount, err := p.scanNode(ctx, &groupScans[node.Group], node); err == nil {
 			answerCounts[node.Group].Add(1)
 			transitCounts[node.Group].Add(transitCount)
 		} else {
@@ -134,8 +135,8 @@ func (r *runner) runPass(ctx context.Context, request ScanRequest) (remainingCou
 	return max(int(p.entryCount.Load()+transitCount), 1), pending
 }
 
-func (p *pass) scanNode(ctx context.Context, node placement.NodeID) (transitCount int64, err error) {
-	err = keyscan.ScanPages(p.request.Span, func(remainder keyscan.Span) (keyscan.Position, error) {
+func (p *pass) scanNode(ctx context.Context, groupScan *keyscan.GroupScan, node placement.NodeID) (transitCount int64, err error) {
+	err = groupScan.ScanMember(p.request.Span, func(remainder keyscan.Span) (keyscan.Position, error) {
 		request := p.request
 		request.Span = remainder
 		reply, err := p.callScan(ctx, node, &request)

@@ -3,6 +3,7 @@ package refresh
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -32,7 +33,7 @@ type scan struct {
 func (s *scan) scanGroups(ctx context.Context) (failures []error) {
 	errs := make([]error, len(s.dealer.Map.Groups))
 	s.diskTimes = append(s.diskTimes, make([]GroupDiskTimes, len(errs)-len(s.diskTimes))...)
-	members := make([]placement.MemberSet, len(errs))
+	members, slowMembers := make([]placement.MemberSet, len(errs)), make([]placement.MemberSet, len(errs))
 	var pending []placement.GroupID
 	for group := range placement.GroupID(len(errs)) {
 		if !s.dealer.Map.IsRemoved(group) {
@@ -43,11 +44,15 @@ func (s *scan) scanGroups(ctx context.Context) (failures []error) {
 		s.dealer.RunAll(len(pending), func(index int) {
 			group := pending[index]
 			members[group], errs[group] = s.findReadyMembers(ctx, group)
+			if others := members[group] &^ slowMembers[group]; others.Count() >= placement.MinActiveMemberCount {
+				members[group] = others
+			}
 		})
 		s.dealer.RunAll(len(pending), func(index int) {
 			// Fewer than 7 members may still know a binding that no other group does.
 			group := pending[index]
-			errs[group] = cmp.Or(errs[group], s.scanGroup(ctx, group, members[group]))
+			slow, err := s.scanGroup(ctx, group, members[group])
+			slowMembers[group], errs[group] = slow, cmp.Or(errs[group], err)
 		})
 		pending = slices.DeleteFunc(pending, func(group placement.GroupID) bool { return errs[group] == nil })
 	}
@@ -83,20 +88,26 @@ func (s *scan) findReadyMembers(ctx context.Context, group placement.GroupID) (m
 	return members, err
 }
 
-func (s *scan) scanGroup(ctx context.Context, group placement.GroupID, members placement.MemberSet) error {
+func (s *scan) scanGroup(ctx context.Context, group placement.GroupID, members placement.MemberSet) (slowMembers placement.MemberSet, err error) {
 	var errs [placement.GroupSize]error
+	var groupScan keyscan.GroupScan
 	s.dealer.RunAll(placement.GroupSize, func(member int) {
 		if node := (placement.NodeID{Group: group, Member: placement.MemberIndex(member)}); members.Contains(node.Member) {
-			errs[member] = s.scanNode(ctx, node, &ListRequest{Members: members, DiskTimes: s.diskTimes})
+			errs[member] = s.scanNode(ctx, &groupScan, node, &ListRequest{Members: members, DiskTimes: s.diskTimes})
 		}
 	})
-	return cmp.Or(errs[:]...)
+	for member := range members.All() {
+		if errors.Is(errs[member], keyscan.ErrSlowNode) {
+			slowMembers = slowMembers.Add(member)
+		}
+	}
+	return slowMembers, cmp.Or(errs[:]...)
 }
 
 // scanNode adds all that node reports, also if it returns that a map change may have hidden some keys.
-func (s *scan) scanNode(ctx context.Context, node placement.NodeID, request *ListRequest) (mapErr error) {
+func (s *scan) scanNode(ctx context.Context, groupScan *keyscan.GroupScan, node placement.NodeID, request *ListRequest) (mapErr error) {
 	request.DealtBefore = s.addCandidates(nil)
-	err := keyscan.ScanPages(keyscan.SelectAll(), func(remainder keyscan.Span) (keyscan.Position, error) {
+	err := groupScan.ScanMember(keyscan.SelectAll(), func(remainder keyscan.Span) (keyscan.Position, error) {
 		var reply ListReply
 		request.Span = remainder
 		if err := s.dealer.Call(ctx, node, request, &reply); err != nil {
