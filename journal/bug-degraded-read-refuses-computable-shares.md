@@ -8,6 +8,14 @@
 
 **Cost.** A search over at most 3 slots and 3 pieces for each degraded option.
 
-**Open.** A started degraded read keeps its combiner, also after a failure, because that node may have sent a share. A loss that the reader learns of only afterwards can therefore still lack one. A search in virtual time, over all decodable losses of up to 3 slots and each subset that the reader knows at its start, found 16 refused combinations, all with 3 lost slots. With homes that are silent but count as available, some losses of 2 slots were refused too. The cause of each was not traced. Where the other groups answer without items, the read also reports its version as unreadable. `degraded.TestFailedDegradedReadLeavesAComputableShareUnused` is expected to fail.
+## Losses that the reader does not know at its start
 
-**Test.** `degraded.TestReadComputesEveryShareOfADecodableStripe`, which failed for exactly those two sets.
+A search in virtual time covered every decodable loss of up to 3 slots, with each home dead, without its item, catching up or silent. It found 1,228 refused combinations, some with only 2 lost slots.
+
+**Causes.** A degraded read kept its combiner after a failure, and after a success that left none for a loss found later. Each poll forgot which homes had failed. A silent home counted as awaited for ever, so its share was never computed.
+
+**Fix.** Before each poll for shares, the reader excludes the homes that have failed or are still pending, until they answer, and forgets its degraded reads. A combiner stays busy only if the reader holds its share. If another assignment of combiners computes more slots, the reader discards the group's computed shares and starts again. Taking a second share from a combiner was rejected: 4 liars could then supply 8.
+
+**Cost.** A poll can add 3 degraded reads in each group. A read that ends before its first poll is not affected.
+
+**Tests.** `degraded.TestReadComputesEveryShareOfADecodableStripe`, which failed for exactly the first two sets, and `degraded.TestReadComputesEveryShareAfterUnknownLosses`, which is that search.
