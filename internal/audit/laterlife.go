@@ -7,6 +7,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 )
 
 const (
@@ -32,6 +33,9 @@ func (s *chainState) setSignatureTime(seal msglog.Seal) {
 func (s *scanner) trackSender(message *msglog.Message) {
 	if message.IsSent || message.Peer.Role != identity.RoleNode || !s.state.Owner.isNode() {
 		return
+	}
+	if message.Type == protocol.TypeRevocationOrders {
+		return // `log ship` sends it with the certificate of a stopped node.
 	}
 	sender, arrivedAt := message.Peer.Node, max(s.state.ReceivedFrom, s.state.StartedAt)
 	if arrivedAt > s.messageTimes[sender] && (s.round != nil || arrivedAt <= s.until) && s.options.Map.HasGroup(sender.Group) {

@@ -9,6 +9,7 @@ import (
 
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/protocol"
 )
 
 func (f *fixture) logMessageReceipt(sender, receiver party) {
@@ -79,6 +80,15 @@ func TestLifeWithoutALog(t *testing.T) {
 	runWithCollector(t, "does not follow from the last messages of a stopped site", func(t *testing.T, c *collector) {
 		stopSite(c)
 		c.logMessageReceipt(c.getNode(3, 0), c.getNode(0, 0))
+		report := c.settleAudit()
+		checkReport(t, report, proved)
+		checkIsCurrent(t, report)
+	})
+	runWithCollector(t, "does not follow from the pull of orders by log ship", func(t *testing.T, c *collector) {
+		stopSite(c)
+		c.settleAudit()
+		writer := c.writers[c.getNode(0, 0)]
+		writer.AppendMessage(writer.ReferencePeer(c.getNode(3, 0).getPeer()), &msglog.Message{Type: protocol.TypeRevocationOrders})
 		report := c.settleAudit()
 		checkReport(t, report, proved)
 		checkIsCurrent(t, report)

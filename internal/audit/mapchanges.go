@@ -66,8 +66,9 @@ func (s *scanner) markGroupAsUsed(node *party) {
 
 // trackServedGroup marks the group of a node whose request a node of the cluster has served.
 func (s *scanner) trackServedGroup(message *msglog.Message) {
-	// Nodes answer these two types for any group.
-	isPublic := message.Type == protocol.TypeExchangeMap || message.Type == protocol.TypeRevocations
+	// Nodes answer these types for any group.
+	isPublic := message.Type == protocol.TypeExchangeMap || message.Type == protocol.TypeRevocations ||
+		message.Type == protocol.TypeRevocationOrders
 	owner := &s.state.Owner
 	if message.IsSent && message.IsReply && !message.IsFailure && !isPublic && owner.isNode() && !s.isOutsideCluster(owner.Node.Group) {
 		s.markGroupAsUsed(new(getParty(message.Peer)))

@@ -21,8 +21,8 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show members, epochs, spares and items awaiting repair",
-		Long: "Show the state of every repair group. The exit code is 0 only if every stripe is whole\n" +
-			"and every reachable node can store items.",
+		Long: "Show the state of every repair group. The exit code is 0 only if every stripe is whole,\n" +
+			"every reachable node can store items, and no collector is revoked.",
 		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -35,7 +35,7 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report.LogCollectors = collector.FetchAuditStatuses(command.Context())
+			report.SetLogCollectors(collector.FetchAuditStatuses(command.Context()))
 			err = printReport(command.OutOrStdout(), isJSON, report, formatStatus(report))
 			if err == nil && !report.IsHealthy {
 				return errors.New("the cluster is not healthy")

@@ -36,6 +36,8 @@ type fixture struct {
 	authority  *identity.Authority
 	clusterMap *placement.Map
 	collectors []*testCollector
+	// revocations is the list of every sender.
+	revocations *testRevocations
 }
 
 // testCollector receives logs, and runs no audit.
@@ -61,6 +63,7 @@ func newFixture(t *testing.T, collectorCount int) *fixture {
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
 	f := &fixture{t: t, authority: authority, clusterMap: newMap(t, placement.StripeCount)}
+	f.revocations = &testRevocations{Denylist: revocation.NewMemoryFollower(f.issueCredentials(testClient), nil).Denylist}
 	for range collectorCount {
 		c := &testCollector{address: addresstest.ReserveAddress(t), directory: t.TempDir()}
 		f.collectors = append(f.collectors, c)
@@ -104,6 +107,7 @@ func (f *fixture) openLog(owner identity.Peer, directory string) *logship.Log {
 
 func (f *fixture) openLogWith(owner identity.Peer, directory string, writing msglog.Options) *logship.Log {
 	options := logship.Options{Directory: directory, Map: placement.NewLiveMap(f.clusterMap)}
+	options.Revocations = f.revocations
 	options.Credentials, writing.LinksPredecessor = f.issueCredentials(owner), owner.Role == identity.RoleNode
 	for _, c := range f.collectors {
 		options.Addresses = append(options.Addresses, c.address)

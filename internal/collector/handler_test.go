@@ -2,7 +2,6 @@ package collector
 
 import (
 	"bytes"
-	"crypto/x509"
 	"fmt"
 	"net/http"
 	"os"
@@ -86,13 +85,14 @@ func TestOnlyAValidOperatorStoresStatements(t *testing.T) {
 func TestRevokedCollectorIsRefused(t *testing.T) {
 	f := newFixture(t, 1)
 	for _, isRevoked := range []bool{false, true} {
+		if isRevoked {
+			f.revokeCollector(f.collectors[0])
+		}
 		network := logship.Network{
-			Addresses: []string{f.collectors[0].address}, Credentials: f.issueCredentials(testOperator),
-			IsRevoked: func(peer identity.Peer, _ *x509.Certificate) bool {
-				return isRevoked && revocation.IsRevocable(peer.Role)
-			},
+			Addresses: []string{f.collectors[0].address}, Credentials: f.issueCredentials(testOperator), Revocations: f.revocations,
 		}
 		status := network.FetchStatuses(t.Context())[0]
 		require.Equal(t, isRevoked, strings.Contains(status.Error, "is revoked"), "error is %q", status.Error)
+		require.Equal(t, isRevoked, status.IsRevoked)
 	}
 }

@@ -63,7 +63,8 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	if err != nil {
 		return nil, err
 	}
-	shipping := logship.NewClientOptions(settings, credentials, clusterMap)
+	follower := revocation.NewMemoryFollower(credentials, clusterMap)
+	shipping := logship.NewClientOptions(settings, credentials, clusterMap, follower)
 	shipping.Logger = slog.Default()
 	messageLog, err := logship.OpenLog(shipping, msglog.Options{})
 	if err != nil {
@@ -77,10 +78,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	c.messageLog, c.shippedLog = messageLog.Writer, messageLog
 	c.exchanger = startExchanger(settings, clusterMap, credentials, pool)
 	c.exchangeMap = c.exchanger.ExchangeMap
-	follower, err := revocation.StartFollower(clusterMap, pool)
-	if err != nil {
-		return nil, errors.Join(err, c.Close())
-	}
+	follower.StartPulls(pool)
 	authenticator := signing.NewAuthenticator(credentials)
 	authenticator.MayBeRevoked, c.authenticator = follower.MayBeRevoked, authenticator
 	return c, nil
@@ -109,6 +107,7 @@ func (c *Coordinator) GetLogBacklogBytes() int64 { return c.shippedLog.GetBacklo
 // Close closes the pool and the message log.
 func (c *Coordinator) Close() error {
 	c.delegate.stopBallots()
+	c.shippedLog.PrepareClose()
 	c.connections.Close()
 	return c.shippedLog.Close()
 }

@@ -22,7 +22,7 @@ const (
 	RoleNode Role = iota + 1
 	RoleClient
 	RoleOperator
-	// RoleMonitor may request the status of nodes, and nothing else.
+	// RoleMonitor may request the status of nodes and their revoked keys.
 	RoleMonitor
 	// RoleMapServer runs the map service, and may send nothing to a node.
 	RoleMapServer

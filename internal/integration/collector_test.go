@@ -18,6 +18,7 @@ import (
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
 	"sharevault/internal/provision"
+	"sharevault/internal/status"
 )
 
 func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
@@ -83,10 +84,11 @@ func (b *binary) waitForCollector(isExpected func(logship.Status) bool) {
 	b.t.Helper()
 	operator, err := config.LoadClient(filepath.Join(b.directory, provision.OperatorFile))
 	require.NoError(b.t, err)
-	credentials, err := operator.TLS.LoadCredentials()
+	collector, err := status.OpenCollector(operator)
 	require.NoError(b.t, err)
+	defer collector.Close()
 	waitUntil(b.t, "the collector has the expected status", func() error {
-		status := logship.NewNetwork(operator, credentials).FetchStatuses(b.t.Context())[0]
+		status := collector.FetchAuditStatuses(b.t.Context())[0]
 		if status.Error != "" || !isExpected(status) {
 			return fmt.Errorf("the status is %+v", status)
 		}

@@ -122,7 +122,9 @@ func checkCluster(ctx context.Context, settings *config.Client, subjects []revoc
 			err = errors.Join(err, fmt.Errorf("a map server is down or presents a certificate of an old authority: %s", server.Error))
 		}
 	}
-	err = errors.Join(err, checkCollectors(ctx, logship.NewNetwork(settings, session.credentials)))
+	follower := revocation.NewFollower(session.denylist, session.exchanger.Map)
+	follower.SetPool(session.pool)
+	err = errors.Join(err, checkCollectors(ctx, logship.NewNetwork(settings, session.credentials, follower)))
 	orders, _ := session.ListRevocations(ctx) // An order that is missing causes an error below.
 	signedSubjects := listSubjects(orders)
 	for _, subject := range subjects {
@@ -143,7 +145,9 @@ func checkCollectors(ctx context.Context, collectors logship.Network) (err error
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, status := range collectors.FetchStatuses(ctx) {
-		if status.Error != "" {
+		if status.IsRevoked {
+			err = errors.Join(err, fmt.Errorf("the collector %s is revoked; replace it", status.Address))
+		} else if status.Error != "" {
 			err = errors.Join(err, fmt.Errorf("the collector %s is down or presents a certificate of an old authority: %s",
 				status.Address, status.Error))
 		}

@@ -13,12 +13,14 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/partition"
+	"sharevault/internal/revocation"
 	"sharevault/internal/tcp"
 )
 
@@ -29,20 +31,29 @@ const (
 	maxReplySize   = 64 << 10
 )
 
+var errRevoked = errors.New("the certificate of the collector is revoked")
+
+// Revocations is the list of revoked keys of a sender.
+type Revocations interface {
+	// AwaitOrders returns nil once the list is current.
+	AwaitOrders(ctx context.Context) error
+	IsCertificateRevoked(peer identity.Peer, certificate *x509.Certificate) bool
+}
+
 // Network names the collectors and how a process reaches them.
 type Network struct {
 	Addresses   []string
 	Credentials *identity.Credentials
 	// SourceAddress and PartitionFile have the meaning that they have in [config.Client].
 	SourceAddress, PartitionFile string
-	// IsRevoked, if set, selects the collectors whose replies are refused, and to which no new connection is used.
-	IsRevoked func(identity.Peer, *x509.Certificate) bool
+	// Revocations selects the collectors that get no request, and whose replies are refused. It is required.
+	Revocations Revocations
 }
 
 // NewNetwork returns the network of a client.
-func NewNetwork(settings *config.Client, credentials *identity.Credentials) Network {
+func NewNetwork(settings *config.Client, credentials *identity.Credentials, revocations Revocations) Network {
 	return Network{
-		Addresses: settings.CollectorAddresses, Credentials: credentials,
+		Addresses: settings.CollectorAddresses, Credentials: credentials, Revocations: revocations,
 		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
 	}
 }
@@ -52,20 +63,21 @@ type client struct {
 	address   string
 	transport *http.Transport
 	// partitions is nil outside local clusters.
-	partitions *partition.Filter
-	// checkRevocation fails for a connection to a revoked collector.
-	checkRevocation func(*tls.ConnectionState) error
+	partitions  *partition.Filter
+	revocations Revocations
+	// certificate is that of the latest handshake, or nil.
+	certificate atomic.Pointer[x509.Certificate]
 }
 
-func (n Network) checkRevocation(state *tls.ConnectionState) error {
-	if n.IsRevoked != nil && n.IsRevoked(identity.Peer{Role: identity.RoleCollector}, state.PeerCertificates[0]) {
-		return errors.New("the certificate of the collector is revoked")
+func (c *client) checkRevocation(certificate *x509.Certificate) error {
+	if certificate != nil && c.revocations.IsCertificateRevoked(identity.Peer{Role: identity.RoleCollector}, certificate) {
+		return errRevoked
 	}
 	return nil
 }
 
 func (n Network) newClient(address string) *client {
-	c := &client{address: address, checkRevocation: n.checkRevocation}
+	c := &client{address: address, revocations: n.Revocations}
 	dialer := tcp.Dialer{ConnectTimeout: dialTimeout, SourceAddress: n.SourceAddress}
 	if n.PartitionFile != "" {
 		source, _ := netip.ParseAddr(n.SourceAddress) // It is valid or empty.
@@ -78,7 +90,11 @@ func (n Network) newClient(address string) *client {
 		settings := n.Credentials.GetSnapshot().NewDialConfig(address, identity.RoleCollector)
 		verifyRole := settings.VerifyConnection
 		settings.VerifyConnection = func(state tls.ConnectionState) error {
-			return errors.Join(verifyRole(state), n.checkRevocation(&state))
+			if err := verifyRole(state); err != nil {
+				return err
+			}
+			c.certificate.Store(state.PeerCertificates[0])
+			return c.checkRevocation(state.PeerCertificates[0])
 		}
 		return dialer.DialTLS(ctx, address, settings)
 	}}
@@ -94,6 +110,9 @@ func (c *client) callCollector(ctx context.Context, method, path string, body []
 	if c.partitions != nil && c.partitions.IsSeparated(destination.Addr()) {
 		return errors.New("an emulated partition separates the collector")
 	}
+	if c.checkRevocation(c.certificate.Load()) != nil {
+		c.closeConnections() // The next handshake fails, unless the collector has a new key.
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+path, bytes.NewReader(body))
@@ -106,7 +125,7 @@ func (c *client) callCollector(ctx context.Context, method, path string, body []
 	if err != nil {
 		return err
 	}
-	if err := c.checkRevocation(response.TLS); err != nil {
+	if err := c.checkRevocation(response.TLS.PeerCertificates[0]); err != nil {
 		defer c.closeConnections()
 		return errors.Join(err, response.Body.Close())
 	}
@@ -123,18 +142,27 @@ func (c *client) callCollector(ctx context.Context, method, path string, body []
 	}
 }
 
-// FetchStatuses asks each collector once. It needs the operator or monitor role.
+// FetchStatuses asks each collector once. It needs the operator or monitor role. A verdict
+// is also of use while no node answers, so stale revocations only set [Status.IsUnverified].
 func (n Network) FetchStatuses(ctx context.Context) []Status {
+	if len(n.Addresses) == 0 {
+		return nil
+	}
+	pullContext, cancel := context.WithTimeout(ctx, revocation.PullInterval)
+	defer cancel()
+	isUnverified := n.Revocations.AwaitOrders(pullContext) != nil
 	statuses := make([]Status, len(n.Addresses))
 	var calls sync.WaitGroup
 	for index, address := range n.Addresses {
 		calls.Go(func() {
 			c, status := n.newClient(address), &statuses[index]
 			defer c.closeConnections()
-			if err := c.callCollector(ctx, http.MethodGet, StatusPath, nil, status); err != nil {
+			err := c.callCollector(ctx, http.MethodGet, StatusPath, nil, status)
+			if err != nil {
 				*status = Status{Error: err.Error()}
 			}
-			status.Address = address
+			status.Address, status.IsRevoked = address, errors.Is(err, errRevoked)
+			status.IsUnverified = isUnverified && err == nil
 		})
 	}
 	calls.Wait()

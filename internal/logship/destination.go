@@ -184,6 +184,9 @@ func (d *destination) sendFrames(
 }
 
 func (d *destination) putContent(ctx context.Context, path string, content []byte) (reply AppendReply, err error) {
+	if err = d.revocations.AwaitOrders(ctx); err != nil {
+		return reply, err
+	}
 	if err = d.callCollector(ctx, http.MethodPut, path, content, &reply); err == nil {
 		d.directoryID = reply.DirectoryID
 	}

@@ -99,6 +99,17 @@ func (l *Log) GetBacklogBytes() (backlogBytes int64) {
 	return backlogBytes
 }
 
+// PrepareClose waits up to closeTimeout for the revocations that the last round needs. Call it
+// before closing the pool that pulls them.
+func (l *Log) PrepareClose() {
+	if l == nil || len(l.shipper.destinations) == 0 || !l.hasFlushed.Load() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_ = l.shipper.Revocations.AwaitOrders(ctx) // A later process ships what remains.
+}
+
 // Close seals the chain, and ships it for up to closeTimeout. A collector's failure is no error.
 func (l *Log) Close() error {
 	if l == nil {

@@ -46,6 +46,10 @@ type AppendReply struct {
 // Status describes one collector and its audit.
 type Status struct {
 	Address string `json:"address"`
+	// IsRevoked is true if the collector presents a revoked certificate. Error is then set.
+	IsRevoked bool `json:"is_revoked,omitempty"`
+	// IsUnverified is true if the collector has answered, but the revoked keys are unknown.
+	IsUnverified bool `json:"is_unverified,omitempty"`
 	// Error is why the collector did not answer. The fields below are then zero.
 	Error string `json:"error,omitempty"`
 	// AuditedUntil is the time up to which the audit has complete logs. It is zero before the first round.
@@ -68,6 +72,8 @@ type Status struct {
 func (s *Status) DescribeState(now time.Time) string {
 	var text string
 	switch {
+	case s.IsRevoked:
+		return "revoked, so it receives no logs; replace it"
 	case s.Error != "":
 		return "unreachable: " + s.Error
 	case s.Failure != "":
@@ -83,6 +89,9 @@ func (s *Status) DescribeState(now time.Time) string {
 	}
 	if len(s.AwaitedLogs) > 0 && now.Sub(s.AuditedUntil) > maxUsualLag {
 		text += "; awaiting " + strings.Join(s.AwaitedLogs, ", ")
+	}
+	if s.IsUnverified {
+		text += "; too few nodes answer to tell whether it is revoked"
 	}
 	return text
 }

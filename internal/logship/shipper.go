@@ -15,6 +15,8 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
+	"sharevault/internal/revocation"
+	"sharevault/internal/transport"
 )
 
 // Options configures the shipping of one directory. Only the segments of the holder of
@@ -29,16 +31,19 @@ type Options struct {
 
 // NewClientOptions returns the options of a client or an operator.
 func NewClientOptions(
-	settings *config.Client, credentials *identity.Credentials, clusterMap *placement.LiveMap,
+	settings *config.Client, credentials *identity.Credentials, clusterMap *placement.LiveMap, revocations Revocations,
 ) Options {
 	return Options{
-		Network: NewNetwork(settings, credentials), Directory: settings.GetMessageLogDirectory(), Map: clusterMap,
+		Network:   NewNetwork(settings, credentials, revocations),
+		Directory: settings.GetMessageLogDirectory(), Map: clusterMap,
 	}
 }
 
 // NewNodeOptions returns the options of a node.
-func NewNodeOptions(settings *config.Node, credentials *identity.Credentials, clusterMap *placement.LiveMap) Options {
-	return NewClientOptions(getNodeSettings(settings), credentials, clusterMap)
+func NewNodeOptions(
+	settings *config.Node, credentials *identity.Credentials, clusterMap *placement.LiveMap, revocations Revocations,
+) Options {
+	return NewClientOptions(getNodeSettings(settings), credentials, clusterMap, revocations)
 }
 
 func getNodeSettings(node *config.Node) *config.Client {
@@ -86,7 +91,15 @@ func ShipClientLogs(ctx context.Context, settings *config.Client) error {
 	if err != nil {
 		return err
 	}
-	return newShipper(NewClientOptions(settings, credentials, placement.NewLiveMap(clusterMap))).shipOnce(ctx)
+	liveMap := placement.NewLiveMap(clusterMap)
+	// The audit takes a pull of orders, unlike any other message, as no sign that a stopped node runs.
+	pool := transport.NewPool(credentials, liveMap.GetAddress, transport.PoolOptions{
+		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
+	})
+	defer pool.Close()
+	follower := revocation.NewMemoryFollower(credentials, liveMap)
+	follower.SetPool(pool)
+	return newShipper(NewClientOptions(settings, credentials, liveMap, follower)).shipOnce(ctx)
 }
 
 // ShipNodeLog is [ShipClientLogs] for a stopped node.

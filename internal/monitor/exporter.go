@@ -24,7 +24,7 @@ const (
 
 var clusterFamilies = []family[*snapshot]{
 	{"cluster_serving", "1 if every group serves.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsServing) }},
-	{"cluster_healthy", "1 if every stripe is whole and every node writable.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsHealthy) }},
+	{"cluster_healthy", "1 if every stripe is whole, every node writable and no collector revoked.", gauge, func(s *snapshot) float64 { return metrics.ConvertBool(s.report.IsHealthy) }},
 	{"cluster_fewest_shares", "Lower bound on the shares of any secret on reachable nodes.", gauge, func(s *snapshot) float64 { return float64(s.report.MinShareCount) }},
 	{"cluster_spare_margin", "Fewest eligible spares of any stripe; NaN while unknown.", gauge, func(s *snapshot) float64 { return convertMargin(s.report.SpareMargin) }},
 	{"cluster_accused_nodes", "Nodes that another reports for false evidence.", gauge, func(s *snapshot) float64 {

@@ -113,7 +113,7 @@ func getGroupState(group *status.Group) state {
 
 func getClusterState(latest *snapshot) state {
 	report, gateways := latest.report, latest.traffic.gateways
-	hasLevel := map[string]bool{levelCritical: len(report.Accusations) > 0, levelWarning: report.NodeWithoutWorkerCount > 0}
+	hasLevel := map[string]bool{levelCritical: len(report.Accusations) > 0 || report.HasRevokedCollector(), levelWarning: report.NodeWithoutWorkerCount > 0}
 	for index := range report.Groups {
 		hasLevel[getGroupState(&report.Groups[index]).Level] = true
 	}

@@ -49,8 +49,11 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	if messageType == protocol.TypeRevocations || messageType == protocol.TypeExchangeMap {
 		return true // This is how a replaced node learns that it must stop, and a new group becomes known.
 	}
+	if messageType == protocol.TypeRevocationOrders {
+		return true // Whoever calls a collector needs them. Only an operator may deliver one.
+	}
 	if peer.Role == identity.RoleCollector {
-		return messageType == protocol.TypeRevocationOrders
+		return false
 	}
 	if peer.Role == identity.RoleMonitor {
 		return messageType == protocol.TypeStatus
@@ -81,8 +84,6 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return true // The request must name a write ID, which is random.
 	case protocol.TypeScanMoves, protocol.TypeMeasureRoundTrips:
 		return peer.Role == identity.RoleOperator
-	case protocol.TypeRevocationOrders:
-		return true
 	case protocol.TypeStatus, protocol.TypeBootstrap, protocol.TypeForceRecovery:
 		return peer.Role == identity.RoleOperator
 	default:

@@ -13,6 +13,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/revocation"
 	"sharevault/internal/transport"
 )
 
@@ -25,8 +26,10 @@ const replicatingDelay = 100 * time.Millisecond
 
 // openMessageLog needs the open store, whose lock keeps other lives out of the directory.
 func (n *node) openMessageLog(settings *config.Node, credentials *identity.Credentials) (err error) {
-	shipping := logship.NewNodeOptions(settings, credentials, n.clusterMap)
-	shipping.Logger, shipping.IsRevoked = n.logger, n.denylist.IsCertificateRevoked
+	// The saved list lacks what was revoked while the node was down.
+	n.orderFollower = revocation.NewFollower(n.denylist, n.clusterMap)
+	shipping := logship.NewNodeOptions(settings, credentials, n.clusterMap, n.orderFollower)
+	shipping.Logger = n.logger
 	n.shippedLog, err = logship.OpenLog(shipping, msglog.Options{
 		LinksPredecessor: true, OnCheckpoint: n.replicateCheckpoint, CallWitness: (&witnessCaller{node: n}).callWitness,
 	})

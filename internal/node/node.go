@@ -72,7 +72,9 @@ type node struct {
 	revocations *revocation.List
 	// denylist and listing are nil in a [Member].
 	denylist *revocation.Denylist
-	maps     MapExchanger
+	// orderFollower keeps denylist current while the node ships its log.
+	orderFollower *revocation.Follower
+	maps          MapExchanger
 	// groupOrderPulls guards, for each group, the pull of its revocation orders before a catch-up.
 	groupOrderPulls [placement.MaxGroupCount]sync.Once
 
@@ -198,6 +200,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(), FirstMessage: n.prepareLifeAnnouncement(),
 	})
 	defer n.pool.Close()
+	defer n.shippedLog.PrepareClose()
 	verifier := signing.NewAuthenticator(n.pool.GetCredentials())
 	verifier.MayBeRevoked = n.denylist.IsCertificateRevoked
 	n.caller, n.verifier = n.pool, verifier
@@ -228,6 +231,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	close(n.started)
+	n.orderFollower.SetPool(n.pool)
 	logger.Info("node started", "node", self, "address", n.server.GetAddress())
 
 	n.runLoops()

@@ -1,9 +1,11 @@
 package revocation
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -22,7 +24,12 @@ const (
 	followRetryInterval = 200 * time.Millisecond
 	// maxListAge is the time after the start of its last pull at which a [Follower] accepts no key.
 	maxListAge = 20 * time.Second
+	// hedgeDelay is the time after which a pull on demand also asks the next group.
+	hedgeDelay = 250 * time.Millisecond
 )
+
+// ErrStaleOrders reports that a [Follower] cannot tell which keys are revoked.
+var ErrStaleOrders = fmt.Errorf("the revoked keys are unknown, because no group has %d members that answer", informedMemberCount)
 
 // PullFromGroup adds the orders of the members of group. It returns true as soon as memberCount
 // have answered, and false once too many have failed, or after [PullInterval].
@@ -43,35 +50,58 @@ func (d *Denylist) PullFromGroup(ctx context.Context, pool *transport.Pool, grou
 	return memberCount <= 0
 }
 
-// Follower keeps a client informed of the revoked keys, whose signatures a lying node can relay.
+// Follower keeps a [Denylist] current, for a process that must not trust a key on an outdated list.
 // It is safe for concurrent use.
 type Follower struct {
-	denylist   *Denylist
+	*Denylist
 	clusterMap *placement.LiveMap
-	pool       *transport.Pool
+	// pool is nil before [Follower.SetPool].
+	pool atomic.Pointer[transport.Pool]
 	// pulledAt is the start of the last successful pull, or nil.
 	pulledAt atomic.Pointer[time.Time]
-	// isPulling excludes a second pull, and guards failedGroups.
+	// isPulling excludes a second pull in the background, and guards failedGroups.
 	isPulling atomic.Bool
 	// failedGroups holds the groups that have failed since the last success.
 	failedGroups []placement.GroupID
 }
 
-// StartFollower pulls the orders at once, and then periodically until pool is closed.
-func StartFollower(clusterMap *placement.LiveMap, pool *transport.Pool) (*Follower, error) {
-	denylist, err := OpenDenylist(pool.GetCredentials(), "")
-	if err != nil {
-		return nil, err
-	}
-	f := &Follower{denylist: denylist, clusterMap: clusterMap, pool: pool}
-	go f.pullOrders(context.Background()) // Its calls fail once pool is closed.
-	pool.StartPeriodicTask(followRetryInterval, f.pullOrders)
-	return f, nil
+// NewFollower returns a follower that adds to denylist. Its pulls fail until [Follower.SetPool].
+func NewFollower(denylist *Denylist, clusterMap *placement.LiveMap) *Follower {
+	return &Follower{Denylist: denylist, clusterMap: clusterMap}
+}
+
+// NewMemoryFollower is [NewFollower] with an empty list that is not saved.
+func NewMemoryFollower(credentials *identity.Credentials, clusterMap *placement.LiveMap) *Follower {
+	denylist := &Denylist{credentials: credentials, orders: map[OrderID]Order{}}
+	denylist.publishSubjectsLocked()
+	return NewFollower(denylist, clusterMap)
+}
+
+// SetPool lets [Follower.AwaitOrders] pull through pool.
+func (f *Follower) SetPool(pool *transport.Pool) { f.pool.Store(pool) }
+
+// StartPulls calls [Follower.SetPool], and pulls at once and then periodically until pool is closed.
+func (f *Follower) StartPulls(pool *transport.Pool) {
+	f.SetPool(pool)
+	go f.pullInBackground(context.Background()) // Its calls fail once pool is closed.
+	pool.StartPeriodicTask(followRetryInterval, f.pullInBackground)
 }
 
 // MayBeRevoked reports whether the key of certificate is revoked, or the list is too old to tell. It does not block.
 func (f *Follower) MayBeRevoked(peer identity.Peer, certificate *x509.Certificate) bool {
-	return !f.hasPulledWithin(maxListAge) || f.denylist.IsCertificateRevoked(peer, certificate)
+	return !f.hasPulledWithin(maxListAge) || f.IsCertificateRevoked(peer, certificate)
+}
+
+// AwaitOrders returns nil once the list is younger than maxListAge, and [ErrStaleOrders] if every group
+// has failed or ctx has ended. Frequent calls never wait, because it renews an ageing list in the background.
+func (f *Follower) AwaitOrders(ctx context.Context) error {
+	if !f.hasPulledWithin(maxListAge) {
+		return f.pullFromAnyGroup(ctx)
+	}
+	if !f.hasPulledWithin(maxListAge / 2) {
+		go f.pullInBackground(context.WithoutCancel(ctx))
+	}
+	return nil
 }
 
 func (f *Follower) hasPulledWithin(maxAge time.Duration) bool {
@@ -79,37 +109,65 @@ func (f *Follower) hasPulledWithin(maxAge time.Duration) bool {
 	return pulledAt != nil && time.Since(*pulledAt) < maxAge
 }
 
-// pullOrders tries one group, if a pull is due.
-func (f *Follower) pullOrders(ctx context.Context) {
+func (f *Follower) pullOrders(ctx context.Context, group placement.GroupID) (isComplete bool) {
+	startedAt := time.Now()
+	if isComplete = f.PullFromGroup(ctx, f.pool.Load(), group, informedMemberCount); isComplete {
+		f.pulledAt.Store(&startedAt)
+	}
+	return isComplete
+}
+
+// pullInBackground tries one group, if a pull is due.
+func (f *Follower) pullInBackground(ctx context.Context) {
 	if f.hasPulledWithin(followInterval) || !f.isPulling.CompareAndSwap(false, true) {
 		return
 	}
 	defer f.isPulling.Store(false)
-	group, isFound := f.selectGroup()
-	startedAt := time.Now()
-	switch {
-	case !isFound:
+	if groups := f.rankGroups(f.failedGroups); len(groups) == 0 || f.pullOrders(ctx, groups[0]) {
 		f.failedGroups = nil
-	case f.denylist.PullFromGroup(ctx, f.pool, group, informedMemberCount):
-		f.failedGroups = nil
-		f.pulledAt.Store(&startedAt)
-	default:
-		f.failedGroups = append(f.failedGroups, group)
+	} else {
+		f.failedGroups = append(f.failedGroups, groups[0])
 	}
 }
 
-// selectGroup returns a random one of the groups with the most connections, outside failedGroups.
-func (f *Follower) selectGroup() (selected placement.GroupID, isFound bool) {
+// pullFromAnyGroup asks one more group after each failure and each hedgeDelay, until the list is current.
+func (f *Follower) pullFromAnyGroup(ctx context.Context) error {
+	if f.pool.Load() == nil {
+		return ErrStaleOrders
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	groups, pendingCount := f.rankGroups(nil), 0
+	completions := make(chan bool, len(groups))
+	for !f.hasPulledWithin(maxListAge) {
+		if ctx.Err() != nil || len(groups) == 0 && pendingCount == 0 {
+			return ErrStaleOrders
+		}
+		if len(groups) > 0 {
+			group := groups[0]
+			groups, pendingCount = groups[1:], pendingCount+1
+			go func() { completions <- f.pullOrders(ctx, group) }()
+		}
+		select {
+		case <-completions:
+			pendingCount--
+		case <-time.After(hedgeDelay):
+		}
+	}
+	return nil
+}
+
+// rankGroups returns the groups outside excluded by descending number of connections, and else in random order.
+func (f *Follower) rankGroups(excluded []placement.GroupID) (groups []placement.GroupID) {
 	clusterMap, connectedCounts := f.clusterMap.Get(), map[placement.GroupID]int{}
-	for _, node := range f.pool.ListConnectedNodes() {
+	for _, node := range f.pool.Load().ListConnectedNodes() {
 		connectedCounts[node.Group]++
 	}
 	for _, index := range rand.Perm(len(clusterMap.Groups)) {
-		group := placement.GroupID(index)
-		isEligible := !clusterMap.IsRemoved(group) && !slices.Contains(f.failedGroups, group)
-		if isEligible && (!isFound || connectedCounts[group] > connectedCounts[selected]) {
-			selected, isFound = group, true
+		if group := placement.GroupID(index); !clusterMap.IsRemoved(group) && !slices.Contains(excluded, group) {
+			groups = append(groups, group)
 		}
 	}
-	return selected, isFound
+	slices.SortStableFunc(groups, func(a, b placement.GroupID) int { return cmp.Compare(connectedCounts[b], connectedCounts[a]) })
+	return groups
 }

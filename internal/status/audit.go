@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ func (c *Collector) CollectWithAudit(ctx context.Context) (*Report, error) {
 	go func() { statuses <- c.FetchAuditStatuses(ctx) }()
 	report, err := c.Collect(ctx)
 	if err == nil {
-		report.LogCollectors = <-statuses
+		report.SetLogCollectors(<-statuses)
 	}
 	return report, err
 }
@@ -25,6 +26,17 @@ func (c *Collector) FetchAuditStatuses(ctx context.Context) []logship.Status {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	return c.logCollectors.FetchStatuses(ctx)
+}
+
+// SetLogCollectors sets LogCollectors, and clears IsHealthy if one of statuses is revoked.
+func (r *Report) SetLogCollectors(statuses []logship.Status) {
+	r.LogCollectors = statuses
+	r.IsHealthy = r.IsHealthy && !r.HasRevokedCollector()
+}
+
+// HasRevokedCollector reports whether a configured collector presents a revoked certificate.
+func (r *Report) HasRevokedCollector() bool {
+	return slices.ContainsFunc(r.LogCollectors, func(status logship.Status) bool { return status.IsRevoked })
 }
 
 // DescribeAudit returns a line for each log collector, and one for the logs that await shipping.

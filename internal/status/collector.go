@@ -16,6 +16,7 @@ import (
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/revocation"
 	"sharevault/internal/timing"
 	"sharevault/internal/transport"
 )
@@ -41,8 +42,10 @@ func OpenCollector(settings *config.Client) (*Collector, error) {
 	if err != nil {
 		return nil, err
 	}
+	follower := revocation.NewMemoryFollower(exchanger.Credentials, exchanger.Map)
+	follower.SetPool(exchanger.Pool)
 	return &Collector{
-		clusterMap: exchanger.Map, pool: exchanger.Pool, exchanger: exchanger, logCollectors: logship.NewNetwork(settings, exchanger.Credentials),
+		clusterMap: exchanger.Map, pool: exchanger.Pool, exchanger: exchanger, logCollectors: logship.NewNetwork(settings, exchanger.Credentials, follower),
 	}, nil
 }
 

@@ -16,7 +16,7 @@ type Report struct {
 	// IsServing is true if every group has an active epoch of exactly its
 	// reachable nodes, and all of them have caught up.
 	IsServing bool `json:"is_serving"`
-	// IsHealthy is true if, in addition, every stripe is whole and UnwritableNodeCount is 0.
+	// IsHealthy is true if, in addition, every stripe is whole, UnwritableNodeCount is 0 and none of LogCollectors is revoked.
 	IsHealthy          bool `json:"is_healthy"`
 	NodeCount          int  `json:"nodes"`
 	ReachableNodeCount int  `json:"reachable_nodes"`
@@ -37,7 +37,7 @@ type Report struct {
 	Accusations []Accusation `json:"false_evidence"`
 	Counters
 	Groups []Group `json:"groups"`
-	// LogCollectors is set only by the calls that ask them. IsHealthy does not depend on it.
+	// LogCollectors is set only by the calls that ask them. IsHealthy ignores their verdicts and outages.
 	LogCollectors []logship.Status `json:"collectors,omitempty"`
 }
 
