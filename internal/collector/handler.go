@@ -30,6 +30,8 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle("PUT "+logship.SegmentPath+"{name}",
 		s.authorizeEndpoint(s.appendFrames, identity.RoleNode, identity.RoleClient, identity.RoleOperator))
 	mux.Handle("PUT "+logship.StatementPath, s.authorizeEndpoint(s.storeStatement, identity.RoleOperator))
+	mux.Handle("GET "+logship.DirectoryPath,
+		s.authorizeEndpoint(s.getDirectoryID, identity.RoleNode, identity.RoleClient, identity.RoleOperator))
 	mux.Handle("GET "+logship.StatusPath, s.authorizeEndpoint(s.getStatus, identity.RoleOperator, identity.RoleMonitor))
 	return mux
 }
@@ -109,6 +111,10 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 
 func (s *server) storeStatement(_ identity.Peer, _ *http.Request, body []byte) (any, error) {
 	return logship.AppendReply{DirectoryID: s.directoryID}, s.storage.storeStatement(body)
+}
+
+func (s *server) getDirectoryID(identity.Peer, *http.Request, []byte) (any, error) {
+	return logship.AppendReply{DirectoryID: s.directoryID}, nil
 }
 
 func (s *server) getStatus(identity.Peer, *http.Request, []byte) (any, error) {

@@ -14,6 +14,8 @@ import (
 const (
 	// maxRetention is how long a file that one collector has waits for the others.
 	maxRetention = 48 * time.Hour
+	// maxRenewalAge is how long after a collector's reply its confirmations count toward a deletion.
+	maxRenewalAge = 10 * time.Second
 	// damagedSuffix is appended to the name of a segment whose end could not be shipped.
 	damagedSuffix = ".damaged"
 )
@@ -23,6 +25,12 @@ type collectorCopy struct {
 	// directoryID is [AppendReply.DirectoryID], or empty if it is unknown.
 	directoryID string
 	isMarked    bool
+}
+
+// renewal is the latest reply of one collector.
+type renewal struct {
+	directoryID string
+	repliedAt   time.Time
 }
 
 type fileCopies struct {
@@ -41,6 +49,42 @@ type copyTable struct {
 
 	mutex sync.Mutex
 	files map[string]*fileCopies
+	// renewals is indexed by the address of the collector.
+	renewals map[string]renewal
+}
+
+// renewCopies records that address has just named directoryID. An empty one records that it has not answered.
+func (t *copyTable) renewCopies(address, directoryID string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.renewals == nil {
+		t.renewals = map[string]renewal{}
+	}
+	t.renewals[address] = renewal{directoryID: directoryID, repliedAt: time.Now()}
+}
+
+// hasAnyCopy reports whether address has confirmed a file that is not deleted yet.
+func (t *copyTable) hasAnyCopy(address string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, copies := range t.files {
+		if _, isConfirmed := copies.confirmations[address]; isConfirmed {
+			return true
+		}
+	}
+	return false
+}
+
+// countRenewedCopies omits each collector that may have been wiped or revoked since its
+// confirmation. The caller holds mutex.
+func (t *copyTable) countRenewedCopies(copies *fileCopies) (copyCount int) {
+	for address, confirmation := range copies.confirmations {
+		latest := t.renewals[address]
+		if latest.directoryID != "" && latest.directoryID == confirmation.directoryID && time.Since(latest.repliedAt) < maxRenewalAge {
+			copyCount++
+		}
+	}
+	return copyCount
 }
 
 func (t *copyTable) addCopy(file, address string, confirmation collectorCopy, isDamaged bool) {
@@ -67,7 +111,7 @@ func (t *copyTable) hasCopy(file, address, directoryID string) bool {
 		}
 		t.addCopy(file, address, confirmation, false)
 	}
-	if directoryID == "" || confirmation.directoryID == "" || confirmation.directoryID == directoryID {
+	if directoryID == "" || confirmation.directoryID == directoryID {
 		return true
 	}
 	t.mutex.Lock()
@@ -89,7 +133,7 @@ func (t *copyTable) getConfirmation(file, address string) (confirmation collecto
 }
 
 // deleteShippedFiles deletes the files that every collector has, except keptFile. One copy
-// suffices after maxRetention, and on a nearly full disk.
+// suffices after maxRetention, and on a nearly full disk. Only renewed confirmations count.
 func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -98,9 +142,10 @@ func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 			delete(t.files, file) // Its only collector has lost it.
 			continue
 		}
-		isAwaited := len(copies.confirmations) < t.collectorCount && time.Since(copies.modifiedAt) < maxRetention
+		copyCount := t.countRenewedCopies(copies)
+		isAwaited := copyCount == 0 || copyCount < t.collectorCount && time.Since(copies.modifiedAt) < maxRetention
 		// Names sort in the order of segments, and keptFile may be from an earlier listing.
-		if keptFile != "" && file >= keptFile || isAwaited && !t.isSpaceLow(file) {
+		if keptFile != "" && file >= keptFile || copyCount == 0 || isAwaited && !t.isSpaceLow(file) {
 			if isAwaited {
 				t.saveMarks(file, copies)
 			}

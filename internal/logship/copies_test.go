@@ -20,8 +20,9 @@ func TestOneCopySufficesOnANearlyFullDisk(t *testing.T) {
 	shipped, latest := filepath.Join(directory, "1"), filepath.Join(directory, "2")
 	for _, file := range []string{shipped, latest} {
 		require.NoError(t, os.WriteFile(file, nil, 0o600))
-		table.addCopy(file, "first", collectorCopy{}, false)
+		table.addCopy(file, "first", collectorCopy{directoryID: "directory"}, false)
 	}
+	table.renewCopies("first", "directory")
 	require.NoError(t, table.deleteShippedFiles(latest))
 	require.FileExists(t, shipped)
 

@@ -42,6 +42,8 @@ type destination struct {
 	willRetry bool
 	// directoryID is that of the collector's latest reply, or empty before the first.
 	directoryID string
+	// hasReply is true if the collector has answered the latest request of this round.
+	hasReply bool
 }
 
 // runRound ships the directory, and again if it learns that the collector may have lost what it had confirmed.
@@ -60,6 +62,7 @@ func (d *destination) shipDirectory(ctx context.Context) error {
 	if err != nil {
 		return ignoreAbsence(err)
 	}
+	d.hasReply = false
 	current, backlogBytes := make(map[string]*progress, len(segments)), int64(0)
 	for _, segment := range segments {
 		state := d.progress[segment.File]
@@ -91,6 +94,14 @@ func (d *destination) shipDirectory(ctx context.Context) error {
 	d.backlogBytes.Store(backlogBytes)
 	if err == nil {
 		err = d.shipStatements(ctx)
+	}
+	if !d.hasReply && d.shipper.copies.hasAnyCopy(d.address) {
+		// A collector that defers new frames still has the earlier ones.
+		_, renewErr := d.sendRequest(ctx, http.MethodGet, DirectoryPath, nil)
+		if renewErr != nil {
+			d.shipper.copies.renewCopies(d.address, "")
+		}
+		err = cmp.Or(err, renewErr)
 	}
 	var latestFile string
 	if len(segments) > 0 && d.shipper.self.Role == identity.RoleNode {
@@ -148,7 +159,9 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 	isDamaged := msglog.IsDamage(err)
 	if isFinished && (err == nil || isDamaged) {
 		state.isComplete = true
-		d.shipper.copies.addCopy(segment.File, d.address, collectorCopy{directoryID: state.directoryID}, isDamaged)
+		// A refusal of the first frames names no directory.
+		confirmation := collectorCopy{directoryID: cmp.Or(state.directoryID, d.directoryID)}
+		d.shipper.copies.addCopy(segment.File, d.address, confirmation, isDamaged)
 	}
 	if isFinished && isDamaged {
 		d.shipper.Logger.Warn("shipped only the valid prefix of a segment", "file", segment.File, "error", err)
@@ -171,7 +184,7 @@ func (d *destination) sendFrames(
 		if d.willRetry {
 			path += "&" + BacklogParameter
 		}
-		reply, err := d.putContent(ctx, path, frames.Data)
+		reply, err := d.sendRequest(ctx, http.MethodPut, path, frames.Data)
 		if err != nil {
 			return err
 		}
@@ -183,12 +196,13 @@ func (d *destination) sendFrames(
 	return nil
 }
 
-func (d *destination) putContent(ctx context.Context, path string, content []byte) (reply AppendReply, err error) {
-	if err = d.revocations.AwaitOrders(ctx); err != nil {
-		return reply, err
+func (d *destination) sendRequest(ctx context.Context, method, path string, content []byte) (reply AppendReply, err error) {
+	if err = d.revocations.AwaitOrders(ctx); err == nil {
+		err = d.callCollector(ctx, method, path, content, &reply)
 	}
-	if err = d.callCollector(ctx, http.MethodPut, path, content, &reply); err == nil {
+	if d.hasReply = err == nil; d.hasReply {
 		d.directoryID = reply.DirectoryID
+		d.shipper.copies.renewCopies(d.address, reply.DirectoryID)
 	}
 	return reply, err
 }
@@ -206,7 +220,7 @@ func (d *destination) shipStatements(ctx context.Context) error {
 		}
 		content, sendErr := os.ReadFile(file)
 		if sendErr == nil {
-			_, sendErr = d.putContent(ctx, StatementPath, content)
+			_, sendErr = d.sendRequest(ctx, http.MethodPut, StatementPath, content)
 		}
 		if err = ignoreAbsence(sendErr); sendErr == nil {
 			d.shipper.copies.addCopy(file, d.address, collectorCopy{directoryID: d.directoryID}, false)

@@ -18,7 +18,10 @@ func (t *copyTable) getMarkFile(file, address string) string {
 
 func (t *copyTable) readMark(file, address string) (confirmation collectorCopy, isFound bool) {
 	directoryID, err := os.ReadFile(t.getMarkFile(file, address))
-	return collectorCopy{directoryID: string(directoryID), isMarked: true}, err == nil || errors.Is(err, fs.ErrPermission)
+	if err != nil || len(directoryID) == 0 {
+		return collectorCopy{}, false // Without the ID, a wipe of the collector would go unnoticed.
+	}
+	return collectorCopy{directoryID: string(directoryID), isMarked: true}, true
 }
 
 // saveMarks marks the new copies of file. The caller holds mutex.
@@ -32,7 +35,9 @@ func (t *copyTable) saveMarks(file string, copies *fileCopies) {
 		if confirmation.isMarked {
 			continue
 		}
-		if mark, err := os.OpenFile(t.getMarkFile(file, address), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		markFile := t.getMarkFile(file, address)
+		_ = os.Remove(markFile) // It may be empty, or belong to another user.
+		if mark, err := os.OpenFile(markFile, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 			_, _ = mark.WriteString(confirmation.directoryID)
 			_ = mark.Close()
 		}

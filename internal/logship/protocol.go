@@ -24,6 +24,8 @@ const (
 	GroupCountParameter = "groups"
 	// StatementPath stores the statement of an operator. The reply is an [AppendReply] without a size.
 	StatementPath = "/v1/statements"
+	// DirectoryPath returns an [AppendReply] without a size to a sender, which renews its confirmations.
+	DirectoryPath = "/v1/directory"
 	// StatusPath returns a [Status] to an operator or a monitor.
 	StatusPath = "/v1/status"
 )

@@ -19,7 +19,8 @@ func TestRetainedSegmentIsDeletedBeforeTheStoreRefusesItems(t *testing.T) {
 		}
 		file := filepath.Join(t.TempDir(), "1")
 		require.NoError(t, os.WriteFile(file, nil, 0o600))
-		table.addCopy(file, "first", collectorCopy{}, false)
+		table.addCopy(file, "first", collectorCopy{directoryID: "directory"}, false)
+		table.renewCopies("first", "directory")
 		require.NoError(t, table.deleteShippedFiles(""))
 		require.FileExists(t, file)
 

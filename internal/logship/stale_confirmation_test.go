@@ -3,22 +3,51 @@ package logship
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"sharevault/internal/knownbugtest"
 )
 
-func TestSegmentIsDeletedOnAnUnrenewedConfirmation(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "segment")
-	require.NoError(t, os.WriteFile(file, nil, 0o600))
-	table := copyTable{collectorCount: 2, files: map[string]*fileCopies{}}
-	table.addCopy(file, "collector", collectorCopy{directoryID: "wiped"}, false)
-	// No collector has replied since the confirmation.
-	table.files[file].modifiedAt = time.Now().Add(-maxRetention)
-	require.NoError(t, table.deleteShippedFiles(""))
-	_, err := os.Stat(file)
-	knownbugtest.ExpectSymptom(t, "wiped-collector-confirmation-counts", os.IsNotExist(err), "stat returns %v", err)
+func TestDeletionNeedsARenewedConfirmation(t *testing.T) {
+	for name, loseCollector := range map[string]func(*copyTable){
+		"silent":      func(*copyTable) { time.Sleep(maxRenewalAge) },
+		"unreachable": func(table *copyTable) { table.renewCopies("first", "") },
+		"wiped":       func(table *copyTable) { table.renewCopies("first", "empty") },
+	} {
+		for trigger, allowDeletion := range map[string]func(table *copyTable, file string){
+			"retention time": func(table *copyTable, file string) { table.files[file].modifiedAt = time.Now().Add(-maxRetention) },
+			"full disk": func(table *copyTable, _ string) {
+				table.getFileSystem = func(_ string, result *syscall.Statfs_t) error {
+					result.Bsize, result.Blocks, result.Bavail = 1<<30, 100, 1
+					return nil
+				}
+			},
+			"second copy": func(table *copyTable, file string) {
+				table.addCopy(file, "second", collectorCopy{directoryID: "other"}, false)
+				table.renewCopies("second", "other")
+			},
+		} {
+			t.Run(name+", "+trigger, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					file := filepath.Join(t.TempDir(), "segment")
+					require.NoError(t, os.WriteFile(file, nil, 0o600))
+					table := &copyTable{collectorCount: 2, files: map[string]*fileCopies{}}
+					table.getFileSystem = func(string, *syscall.Statfs_t) error { return syscall.ENOSYS }
+					table.addCopy(file, "first", collectorCopy{directoryID: "original"}, false)
+					table.renewCopies("first", "original")
+					loseCollector(table)
+					allowDeletion(table, file)
+					require.NoError(t, table.deleteShippedFiles(""))
+					require.FileExists(t, file)
+
+					table.renewCopies("first", "original")
+					require.NoError(t, table.deleteShippedFiles(""))
+					require.NoFileExists(t, file)
+				})
+			})
+		}
+	}
 }
