@@ -54,7 +54,7 @@ func (s *Service) mergeRequest(ctx context.Context, requester placement.NodeID, 
 	if request.AcceptsVolatileGenerations && s.Replica.Storage.GetStatistics().IsWaitingForSpace {
 		return true, nil
 	}
-	return false, s.Sync(ctx)
+	return false, s.syncAsDonor(ctx)
 }
 
 // HandleCompare answers a requester, which is a member of this group or another.
@@ -262,7 +262,7 @@ func (p *pull) fetchBuckets(ctx context.Context, donorLife uint64, buckets []rep
 		return nil, err
 	}
 	if len(reply.Records) > maxUnsyncedRecordCount || reply.Next != 0 {
-		return &reply, p.Sync(ctx)
+		return &reply, p.syncStorage(ctx)
 	}
 	return &reply, nil
 }

@@ -116,7 +116,7 @@ func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool
 		if err != nil || !isDonor(status) {
 			continue
 		}
-		if err := s.Sync(ctx); err != nil {
+		if err := s.syncStorage(ctx); err != nil {
 			return err
 		}
 		s.addInheritedVersion(member, min(status.InheritedVersion, clusterMap.Version))
@@ -135,7 +135,7 @@ func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool
 }
 
 func (s *Service) completeInheritance(ctx context.Context, version uint64) error {
-	if err := s.Sync(ctx); err != nil {
+	if err := s.syncStorage(ctx); err != nil {
 		return err
 	}
 	s.markInherited(version)

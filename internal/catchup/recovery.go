@@ -21,11 +21,14 @@ var (
 )
 
 // HandleRecover records that a member of this group needs a group recovery. It returns an error while
-// this node's attempts keep failing, so that the requester also asks another member.
+// this node's attempts keep failing or its disk is stalled, so that the requester also asks another member.
 func (s *Service) HandleRecover() error {
 	s.isRecoveryRequested.Store(true)
 	if s.failedRecoveryCount.Load() > 1 {
 		return errRecoveryFailing
+	}
+	if s.isSyncOverdue(minDonorSyncTimeout) {
+		return errSyncOverdue
 	}
 	return nil
 }

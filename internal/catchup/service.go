@@ -25,6 +25,7 @@ import (
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
 	"sharevault/internal/replica"
+	"sharevault/internal/timing"
 )
 
 // View is an installed epoch of the node's group.
@@ -71,7 +72,9 @@ type Options struct {
 	// Sync returns once the replica's earlier changes are durable.
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
-	RunAll   func(count int, task func(index int))
+	RunAll func(count int, task func(index int))
+	// Runtime defaults to [timing.System].
+	Runtime  timing.Runtime
 	Verifier register.Verifier
 	// OnFalseEvidence reports a donor that sent what no honest node sends.
 	OnFalseEvidence func(donor placement.NodeID)
@@ -84,7 +87,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Service has no goroutine or timer of its own. Its owner calls
+// Service has no goroutine of its own. Its owner calls
 // [Service.AttemptCatchUp] until the replica is ready, and the other Attempt and
 // Synchronize methods periodically.
 type Service struct {
@@ -113,11 +116,13 @@ type Service struct {
 	stalledView         View
 	stalledAttemptCount int
 	merged              mergedBuckets
+	syncs               syncMonitor
 }
 
 // New returns the service of one life of a node.
 func New(options Options) *Service {
 	options.Random = cmp.Or(options.Random, cryptorand.Reader)
+	options.Runtime = cmp.Or(options.Runtime, timing.System)
 	s := &Service{Options: options}
 	for index := range s.Map.Get().Ranges {
 		s.allRanges = append(s.allRanges, placement.RangeIndex(index))
@@ -212,7 +217,7 @@ func (s *Service) CompleteCatchUp(ctx context.Context) error {
 	if err := s.Replica.SetComplete(true); err != nil {
 		return err
 	}
-	if err := s.Sync(ctx); err != nil {
+	if err := s.syncStorage(ctx); err != nil {
 		return err
 	}
 	s.Replica.MarkReady()

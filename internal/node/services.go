@@ -52,13 +52,13 @@ func (n *node) createServices(settings *config.Node) {
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
 		Call: n.callDonor, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
 		Verifier: n.verifier, OnFalseEvidence: func(donor placement.NodeID) { n.reportFalseEvidence(donor, status.EvidenceRecord) },
-		GetGenerationHint: func() uint64 { return uint64(n.runtime.GetWallTime().Unix()) }, Random: n.random,
+		GetGenerationHint: func() uint64 { return uint64(n.runtime.GetWallTime().Unix()) }, Random: n.random, Runtime: n.runtime,
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,
 		Call: n.callMember, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Submit: n.submitCommand, Random: n.random, MessageLog: n.messageLog,
 		GetUnixSeconds: n.catchUp.GetGenerationHint, SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
-		Runtime: n.runtime, HasWorker: func() bool { return n.broker.CountWorkers() > 0 },
+		Runtime: n.runtime, HasWorker: func() bool { return n.broker.CountWorkers() > 0 }, IsCatchUpBlocked: n.catchUp.IsBlocked,
 		IsReachable: func(peer placement.NodeID) bool {
 			return peer == n.self.Node || n.caller.GetPeerState(peer).IsReachable
 		},

@@ -57,6 +57,8 @@ type Options struct {
 	Submit func(ctx context.Context, path string, command register.Command) bool
 	// HasWorker reports whether a worker resolves the ballots of this node.
 	HasWorker func() bool
+	// IsCatchUpBlocked, if set, reports whether this node's disk is full or stalled.
+	IsCatchUpBlocked func() bool
 	// OnLearnedCommit, if set, precedes the commit of a proposal that this node found to be chosen.
 	OnLearnedCommit func(path string, proposal *register.Proposal)
 	// SynchronizeMembers merges the committed records of the epoch's members. A scan
@@ -118,6 +120,9 @@ func (a *Agent) HandleEnvelope(ctx context.Context, requester placement.MemberIn
 		return nil, ErrEpochMismatch
 	}
 	if !a.Replica.IsReady() {
+		if envelope.Type == protocol.TypeInventory {
+			return serveBatch(s, requester, envelope, s.serveReadinessCheck)
+		}
 		return nil, errNotReady
 	}
 	switch envelope.Type {

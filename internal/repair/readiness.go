@@ -43,7 +43,16 @@ func (t *readinessTracker) addWait(members placement.MemberSet, duration, timeou
 	return mayWait
 }
 
-// waitForMembers waits until every member of view has caught up, or has used up its timeout. The
+// serveReadinessCheck serves an inventory before the catch-up has ended. It answers only the empty one of
+// [Agent.waitForMembers], and only if the wait would be in vain.
+func (s session) serveReadinessCheck(names []sharing.WriteName) ([]Holding, error) {
+	if len(names) > 0 || s.IsCatchUpBlocked == nil || !s.IsCatchUpBlocked() {
+		return nil, errNotReady
+	}
+	return nil, nil
+}
+
+// waitForMembers waits until every member of view has caught up, is blocked or has used up its timeout. The
 // timeout spans epochs, so that a member that never catches up does not delay every scan.
 func (a *Agent) waitForMembers(ctx context.Context, view *View) {
 	s, timeout := session{Agent: a, view: view}, readinessTimeout
