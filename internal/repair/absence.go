@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -93,21 +94,18 @@ func (p *plannedAbsences) getPlannedMembers() placement.MemberSet {
 	return p.planned
 }
 
-// updateDeferral returns the deferral in view, by the repair delays and the hold-off.
-func (s *Scheduler) updateDeferral(view *View, delays *spareDelays) deferral {
-	maxMissingCount, now := 0, s.runtime.GetTime()
-	// Before the scan ends, the queue still has findings of earlier epochs.
+// updateDeferral returns the deferral in view, by the repair delays and the hold-off. deferred holds the
+// members of the previous one.
+func (s *Scheduler) updateDeferral(ctx context.Context, view *View, deferred placement.MemberSet, delays *spareDelays) deferral {
+	maxMissingCount := 0
 	if s.hasScanned(view) {
-		backlog := s.queue.getBacklog()
-		for missingCount, stripeCount := range backlog.countsByMissingItems {
-			if stripeCount > 0 {
-				maxMissingCount = missingCount
+		for _, finding := range s.confirmLosses(ctx, session{Agent: s.agent, view: view, deferred: deferred}) {
+			if maxMissingCount = max(maxMissingCount, finding.MissingCount); finding.hasUnexplainedLoss {
+				s.agent.absences.reportLoss(placement.AllMembers &^ view.Members)
 			}
 		}
-		if backlog.unexplainedCount > 0 {
-			s.agent.absences.reportLoss(placement.AllMembers &^ view.Members)
-		}
 	}
+	now := s.runtime.GetTime()
 	holdUntil := s.agent.absences.updateMembers(view.Members, maxMissingCount, now)
 	delays.updateMembers(view.Members, s.getDelay, now)
 	current := delays.getDeferral(s.agent.absences.getPlannedMembers(), holdUntil, now)

@@ -26,6 +26,13 @@ func (p *plannedAbsences) reportLoss(absent placement.MemberSet) {
 	p.addReportedMembers(absent)
 }
 
+// isReported reports whether this member has found a loss during the present absence of each of absent.
+func (p *plannedAbsences) isReported(absent placement.MemberSet) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return absent&^p.reported == 0
+}
+
 // addReportedMembers requires the mutex.
 func (p *plannedAbsences) addReportedMembers(absent placement.MemberSet) {
 	if absent&^p.reported != 0 {

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"time"
 
@@ -253,6 +255,25 @@ func (q *queue) isOverdue(key placement.KeyID) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.entries[key].postponementCount >= maxPostponementCount
+}
+
+// listSuspectedLosses returns, in ascending order, the keys whose last findings exceed the absences.
+func (q *queue) listSuspectedLosses(plannedCount int) (keys []placement.KeyID) {
+	q.mutex.Lock()
+	hasSuspects := false
+	for missingCount, stripeCount := range q.totals.countsByMissingItems {
+		hasSuspects = hasSuspects || stripeCount > 0 && exceedsAbsences(missingCount, q.totals.unexplainedCount > 0, plannedCount)
+	}
+	if hasSuspects {
+		for key, entry := range q.entries {
+			if exceedsAbsences(int(entry.missingCount), entry.hasUnexplainedLoss, plannedCount) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	q.mutex.Unlock()
+	slices.SortFunc(keys, func(first, second placement.KeyID) int { return bytes.Compare(first[:], second[:]) })
+	return keys
 }
 
 func (q *queue) getBacklog() Backlog {

@@ -177,7 +177,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 			_ = s.runtime.SleepFor(ctx, idleInterval)
 			continue
 		}
-		current := s.updateDeferral(view, &delays)
+		current := s.updateDeferral(ctx, view, deferred, &delays)
 		if current.members != deferred || view.Epoch != lastEpoch {
 			s.queue.resumeDeferredKeys()
 		}
