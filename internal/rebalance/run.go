@@ -289,7 +289,8 @@ func (r *runner) rebuildLostStripes(ctx context.Context) error {
 }
 
 // removeDrainedGroups waits until the draining groups have no item. No write that names
-// them can commit after that: it would have undecided items there.
+// them can commit after that: it would have undecided items there. Every member must answer,
+// because one of a removed group can obtain no confirmation, and so keeps its items.
 func (r *runner) removeDrainedGroups(ctx context.Context) error {
 	groups := listGroupsInState(r.current, placement.GroupDraining)
 	if len(groups) == 0 {
@@ -305,10 +306,14 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 			r.recordFailure(ctx, problem)
 			return remainingCount + 1, nil
 		}
-		if remainingCount == 0 {
-			return 0, nil
+		absent := slices.DeleteFunc(listMembers(groups), func(node placement.NodeID) bool { return replies[node] != nil })
+		if remainingCount > 0 {
+			return remainingCount + len(absent), r.moveSecrets(ctx, listAllRanges())
 		}
-		return remainingCount, r.moveSecrets(ctx, listAllRanges())
+		if len(absent) > 0 {
+			r.recordFailure(ctx, fmt.Errorf("node %v may still have items, and does not serve; restart or replace it", absent[0]))
+		}
+		return len(absent), nil
 	})
 	if err != nil {
 		return err
