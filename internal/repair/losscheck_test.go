@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/placement"
+	"sharevault/internal/register"
 )
 
 // storeOnSpare gives the member at sparePosition the item of the home at position.
@@ -63,5 +64,25 @@ func TestDrainSoonAfterADeathEndsTheHoldOffOfEveryMember(t *testing.T) {
 		require.Zero(t, g.scheduler.agent.absences.getPlannedMembers())
 		require.Zero(t, other.getPlannedMembers())
 		require.Empty(t, g.getTargets())
+	})
+}
+
+func TestLateItemsOfTwoWritesDoNotEndAHoldOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startScheduledGroup(t, 7)
+		g.removeItem(t, 0)
+		g.scheduler.HandleDrainNotice(g.positions[1])
+		g.runEpoch(minPendingAge/2, 1)
+		// The owner learns of a write of which no item has arrived.
+		records := g.scheduler.agent.Replica
+		record, err := records.GetRecord(g.name.Key)
+		require.NoError(t, err)
+		record.Committed.Ballot.Time++
+		record.Committed.State.WriteID[0]++
+		require.NoError(t, records.MergeRecord(&register.Record{Path: record.Path, Committed: record.Committed}))
+		time.Sleep(minPendingAge)
+		require.NotZero(t, g.scheduler.agent.absences.getPlannedMembers())
+		time.Sleep(2 * minPendingAge)
+		require.Zero(t, g.scheduler.agent.absences.getPlannedMembers(), "the items of the second write are still missing")
 	})
 }

@@ -45,3 +45,77 @@ func TestDetectedLossEndsTheHoldOffOfEveryMember(t *testing.T) {
 		require.True(t, owner.isDelayed.Load(), "an earlier loss has ended the next hold-off")
 	})
 }
+
+// drainMembers starts a hold-off for drained in absences.
+func drainMembers(absences *plannedAbsences, drained placement.MemberSet) {
+	for member := range drained.All() {
+		absences.addNotice(member, time.Now())
+	}
+	absences.updateMembers(placement.AllMembers&^drained, 0, time.Now())
+}
+
+func TestLossNoticeEndsOnlyTheHoldOffOfTheAbsenceThatItNames(t *testing.T) {
+	const drained placement.MemberSet = 0b1
+	for name, test := range map[string]struct {
+		named, absent                    placement.MemberSet
+		precedesDeparture, expectHoldOff bool
+	}{
+		"absent member":                       {named: drained, absent: drained},
+		"departure that is yet to be seen":    {named: drained, absent: drained, precedesDeparture: true},
+		"other absent member":                 {named: 0b10, absent: 0b11, expectHoldOff: true},
+		"earlier absence of a present member": {named: drained, precedesDeparture: true, expectHoldOff: true},
+	} {
+		s, now := session{Agent: new(Agent), view: &View{Members: placement.AllMembers &^ test.absent}}, time.Now()
+		if s.absences.addNotice(0, now); !test.precedesDeparture {
+			drainMembers(&s.absences, drained)
+		}
+		_, err := s.serveLossNotice(&lossNotice{test.named})
+		require.NoError(t, err)
+		require.Equal(t, test.expectHoldOff, s.absences.updateMembers(placement.AllMembers&^drained, 0, now).After(now), name)
+	}
+}
+
+func TestLossBetweenEpochsEndsAHoldOff(t *testing.T) {
+	g := newSurveyGroup(t)
+	agent := g.agents[1]
+	drainMembers(&agent.absences, 0b1)
+	g.view = nil
+	newTestScheduler(agent).AddKey(g.names[0].Key)
+	require.Zero(t, agent.absences.getPlannedMembers())
+	notice, _ := agent.absences.getLossNotice(placement.AllMembers.Remove(0))
+	require.Equal(t, lossNotice{0b1}, notice)
+}
+
+func TestEachReportedAbsenceNeedsItsOwnConfirmations(t *testing.T) {
+	var absences plannedAbsences
+	members := placement.AllMembers &^ 0b11
+	absences.reportLoss(0b01)
+	first, _ := absences.getLossNotice(members)
+	absences.markInformed(first, members)
+	_, recipients := absences.getLossNotice(members)
+	require.Zero(t, recipients)
+
+	absences.reportLoss(0b11)
+	absences.markInformed(first, members)
+	_, recipients = absences.getLossNotice(members)
+	require.Equal(t, members, recipients, "a confirmation of the first notice counts for the second")
+
+	_, recipients = absences.getLossNotice(placement.AllMembers)
+	require.Zero(t, recipients)
+	require.False(t, absences.isReported(0b01), "a report outlasts the return of the member")
+}
+
+func TestLossNoticeIsRepeatedUntilItArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, reachableAt := newSurveyGroup(t), time.Now().Add(time.Second)
+		g.view.Members = placement.AllMembers.Remove(0)
+		finder, recipient := g.agents[1], &g.agents[2].absences
+		drainMembers(recipient, 0b1)
+		finder.IsReachable = func(placement.NodeID) bool { return time.Now().After(reachableAt) }
+		finder.absences.reportLoss(0b1)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		newTestScheduler(finder).runLossNotices(ctx)
+		require.Zero(t, recipient.getPlannedMembers())
+	})
+}
