@@ -15,7 +15,9 @@ func TestDrainWaitsForAnAbsentMember(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
 	secrets, operator, absent := c.createSecrets("app", 20, smallSecretSize), c.newMapOperator(), placement.NodeID{Member: 3}
 	c.waitUntilSettled(secrets)
+	replaced := placement.NodeID{Member: 4}
 	c.killNodes(absent)
+	c.destroyNodes(replaced)
 	require.NotEmpty(t, c.readDisks(absent).items)
 
 	drain := rebalance.Change{Drained: rebalance.Selection{Groups: []placement.GroupID{0}}}
@@ -25,6 +27,7 @@ func TestDrainWaitsForAnAbsentMember(t *testing.T) {
 	require.False(t, c.clusterMap.IsRemoved(0))
 
 	c.startNodes(absent)
+	c.replaceNode(replaced)
 	require.Equal(t, []placement.GroupID{0}, operator.runUntil(rebalance.Change{}, nil).RemovedGroups)
 	require.Empty(t, c.readDisks(listSiteNodes(0)...).items)
 	c.verifySecrets(c.client, secrets)
