@@ -1,5 +1,5 @@
 """Drains a group while one member is cut off. CONTROL=1 ends the partition before the drain."""
-import time
+import os, signal, time
 
 from cluster import IS_CONTROL, SetupError, log_message, run_scenario
 
@@ -12,6 +12,7 @@ def drain_beside_partition(cluster):
     cluster.start_cluster()
     cluster.put_secrets([f"accounts/{index}" for index in range(100)], thread_count=2)
     cluster.wait_until_healthy()
+    process_ids = [cluster.get_process_id(f"node-0-0-{member}") for member in range(10)]
     cluster.run_command("dev", "partition", "node:0/0/3")
     if IS_CONTROL:
         cluster.run_command("dev", "heal")
@@ -21,8 +22,13 @@ def drain_beside_partition(cluster):
         raise SetupError("the drain did not finish after the partition")
     wait_seconds = 45  # A node retries the confirmation of a copy at least every 32 s.
     time.sleep(wait_seconds)
-    cluster.run_command("dev", "kill", "site:0")
-    share_count = sum(cluster.count_shares_on_disks(0).values())
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    time.sleep(2)  # The processes release their directories.
+    share_counts = cluster.count_shares_on_disks(0)
+    if not share_counts:
+        raise SetupError("recover read no record of the removed group")
+    share_count = sum(share_counts.values())
     return share_count == 0, f"expected: the removed group has no share; actual: it has {share_count} after {wait_seconds} s"
 
 
