@@ -6,13 +6,15 @@
 
 **Cause.** A write that commits late can miss the scans of several moves of its key range. After three, each of two stripes can have the other's site as its target.
 
-**Fix.** Before it moves a key range in which two stripes have moved, `rebalance` waits for the writes of earlier maps and moves them. No secret is then three such moves behind. A secret that an earlier program left in a cycle still needs a put.
+**Fix.** Before it moves a key range in which two stripes have moved, `rebalance` waits for the writes of earlier maps and moves them. No secret is then three such moves behind.
 
 **Cost.** Such a batch takes one more scan, and waits up to about 35 s if a client has abandoned a write.
 
 **Test.** `rebalance.TestThirdMoveOfARangeFollowsItsLateWrites`. The simulated operator still omits the wait, and so checks that a cycle loses nothing.
 
-**Open.** An existing cycle needs a detour through a third site, but a holder sends only to the group of the signed map, which is what keeps a lying node from collecting items. No fix was attempted. `register.TestTwoStripesAwaitEachOthersSite` is expected to fail.
+**Cycles that an earlier program left.** These stalled every `rebalance`, and thus also the rebuild of a lost site. A detour of the one secret is impossible: a holder sends only to the group of the signed map, which keeps a lying node from collecting items. A refresh that omits one stripe would leave 12 shares until a rebuild. So the map makes the detour. A secret whose ballot shows a cycle no longer holds up a batch, since a register names its holders under any map, as for a late write. After the last batch, `rebalance` moves one of those stripes of the key range to a fifth site, by the ordinary protocol, and the others follow. Only a chosen value causes that move, so a lying node cannot.
+
+It costs one or two moves of a key range. Without a fifth site within the region limit, the command fails at once and asks for one; a put also ends a cycle. `integration.TestRebalanceMovesStripesThatAwaitEachOthersSite` stalled without the fix, and now ends with a proved audit. `register.TestListCyclicStripes` and `placement.TestCycleBreakKeepsTheSiteAndRegionConstraints` cover the parts.
 
 ## A writer has used all spares
 

@@ -59,6 +59,8 @@ type runner struct {
 
 	mutex  sync.Mutex
 	report Report
+	// cyclicStripes holds, by key range, the stripes that a ballot has shown in each other's sites.
+	cyclicStripes map[placement.RangeIndex][]int
 }
 
 // Run applies options.Change, publishes the groups that the map file adds, and moves key
@@ -181,7 +183,11 @@ func (r *runner) moveRanges(ctx context.Context) error {
 			needsRebuild = false
 		}
 		if len(plan) == 0 && finishedCount == 0 {
-			return r.moveAllSecrets(ctx)
+			hasStartedMoves, err := r.moveRemainingSecrets(ctx)
+			if err != nil || !hasStartedMoves {
+				return err
+			}
+			continue
 		}
 		batch := selectBatch(plan, r.BatchRangeCount)
 		if err := r.moveLateSecrets(ctx, batch); err != nil {

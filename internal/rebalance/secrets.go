@@ -33,13 +33,19 @@ const (
 
 var errBallotFailed = errors.New("no write quorum accepted the move of a secret")
 
+// startedKey separates the reports of a cycle, which every pass repeats, from those of a node with a stale value.
+type startedKey struct {
+	key      placement.KeyID
+	isCyclic bool
+}
+
 // pass is one scan of some key ranges, with a ballot for each key that it finds.
 type pass struct {
 	*runner
 	request ScanRequest
 	keys    errgroup.Group
 	// started holds the keys of an exhaustive pass, in which many nodes report each.
-	started      map[placement.KeyID]bool
+	started      map[startedKey]bool
 	startedMutex sync.Mutex
 	// isPending is true for each key range with a key that is misplaced or in transit.
 	isPending  [placement.RangeCount]atomic.Bool
@@ -56,7 +62,8 @@ func (r *runner) moveAllSecrets(ctx context.Context) error {
 	return r.moveSecrets(ctx, listAllRanges())
 }
 
-// moveSecrets returns once an exhaustive scan of ranges finds nothing misplaced or in transit.
+// moveSecrets returns once an exhaustive scan of ranges finds nothing misplaced or in transit, apart
+// from the cycles that [runner.moveRemainingSecrets] breaks.
 func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex) error {
 	r.setPhase(PhaseMoving)
 	request := ScanRequest{Span: keyscan.SelectRanges(slices.Sorted(slices.Values(ranges)))}
@@ -86,7 +93,7 @@ func (r *runner) repeatPasses(ctx context.Context, request ScanRequest) error {
 // runPass returns the number of keys that were not in place, or at least 1 if too few nodes
 // answered, and the key ranges to which either applies.
 func (r *runner) runPass(ctx context.Context, request ScanRequest) (remainingCount int, pending []placement.RangeIndex) {
-	p := &pass{runner: r, request: request, started: map[placement.KeyID]bool{}}
+	p := &pass{runner: r, request: request, started: map[startedKey]bool{}}
 	p.keys.SetLimit(maxConcurrentKeyCount)
 	var groups []placement.GroupID
 	for group := range placement.GroupID(len(r.current.Groups)) {
@@ -159,29 +166,36 @@ func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry En
 	itemSize := min(cmp.Or(entry.ItemSize, p.itemSize.Load()), sharing.MaxItemSize)
 	p.itemSize.Store(itemSize)
 	key := p.current.HashPath(entry.Path)
-	p.isPending[key.GetRange()].Store(true)
-	if p.request.IsExhaustive && !p.markStarted(key) {
+	isCyclic := register.ListCyclicStripes(p.current, key, &entry.Value) != nil
+	if !isCyclic {
+		p.isPending[key.GetRange()].Store(true)
+	}
+	if p.request.IsExhaustive && !p.markStarted(startedKey{key, isCyclic}) {
 		return
 	}
 	p.entryCount.Add(1)
 	p.keys.Go(func() error {
-		if err := p.moveKey(ctx, reporter, entry.Path, entry.Value, int(itemSize)); err != nil {
+		chosen, err := p.moveKey(ctx, reporter, entry.Path, entry.Value, int(itemSize))
+		if err != nil {
 			p.recordFailure(ctx, err)
+		}
+		if err != nil || !p.recordCycle(key, chosen) {
+			p.isPending[key.GetRange()].Store(true)
 		}
 		return nil
 	})
 }
 
-func (p *pass) markStarted(key placement.KeyID) (isFirst bool) {
+func (p *pass) markStarted(key startedKey) (isFirst bool) {
 	p.startedMutex.Lock()
 	defer p.startedMutex.Unlock()
 	isFirst, p.started[key] = !p.started[key], true
 	return isFirst
 }
 
-// moveKey starts the moves that path needs. value may be stale, and a ballot then shows the
-// present one.
-func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path string, value register.Value, itemSize int) error {
+// moveKey starts the moves that path needs, and returns the value of its last ballot. value may be
+// stale, and a ballot then shows the present one.
+func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path string, value register.Value, itemSize int) (*register.Value, error) {
 	key := r.current.HashPath(path)
 	for stepCount := range maxStepCount {
 		step, command := register.PlanMove(r.current, key, &value)
@@ -196,20 +210,20 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 			}
 		case step == register.MoveAfterRefresh:
 			if err := r.refreshKey(ctx, path, &value, itemSize); err != nil {
-				return err
+				return nil, err
 			}
 			command = register.Command{Kind: register.CommandFence}
 		case stepCount == 0:
 			command = register.Command{Kind: register.CommandFence}
 		default:
-			return nil
+			return &value, nil
 		}
 		if err := r.limiter.WaitN(ctx, byteCount); err != nil {
-			return err
+			return nil, err
 		}
 		chosen, err := r.submitCommand(ctx, reporter, path, command)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		value = *chosen
 		if isNewMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
@@ -220,7 +234,7 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 			})
 		}
 	}
-	return nil
+	return &value, nil
 }
 
 // submitCommand returns the value after command. It also informs the group of reporter, which may no longer

@@ -48,6 +48,23 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 	return step, command
 }
 
+// ListCyclicStripes returns the misplaced stripes of value if each awaits a site that holds another
+// of them. None can then move until the map gives one of them another primary group.
+func ListCyclicStripes(clusterMap *placement.Map, key placement.KeyID, value *Value) (stripes []int) {
+	if step, _ := PlanMove(clusterMap, key, value); step != MoveAfterReturn {
+		return nil
+	}
+	for stripe, target := range clusterMap.GetPrimaries(key) {
+		location, step := value.Locations.planStripe(clusterMap, stripe, target)
+		if step == MoveAfterReturn {
+			stripes = append(stripes, stripe)
+		} else if location.GetHolder() != target {
+			return nil
+		}
+	}
+	return stripes
+}
+
 // OmitBlockingStripe returns the locations that a refresh before a move covers. A stripe whose
 // primary group is removed cannot leave its holder, and gets no other group until the present
 // move of its key range ends. If that move needs the holder's site, the result assigns the stripe
