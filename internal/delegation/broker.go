@@ -35,6 +35,8 @@ var errTooManyWorkers = errors.New("node has reached its limit of workers")
 type Decider interface {
 	// MayDecide reports whether the worker may run the ballot of any command for path.
 	MayDecide(path string) bool
+	// MayPropose reports whether the worker may run ballots of its own for path.
+	MayPropose(path string) bool
 }
 
 // Broker passes the commands that reach one node to workers. It performs no I/O, and is safe
@@ -76,6 +78,8 @@ type pendingTask struct {
 type pathAssignment struct {
 	worker    *worker
 	taskCount int
+	// isRestricted is true if worker may only propose for the path, and so runs only the node's fences.
+	isRestricted bool
 }
 
 // NewBroker returns the broker of one run of a node. firstTicket must be random, and getTime monotonic.
@@ -98,8 +102,8 @@ func (b *Broker) SubmitTask(request *register.SubmitRequest, floor register.Time
 	b.mutex.Lock()
 	defer b.unlockAndRunCallbacks()
 	assignment := b.paths[request.Path]
-	if assignment == nil || assignment.worker.isGone {
-		assignment = &pathAssignment{worker: b.selectWorker(request.Path)}
+	if assignment == nil || assignment.worker.isGone || assignment.isRestricted {
+		assignment = b.assignWorker(request, assignment)
 	}
 	if assignment.worker == nil || len(b.tasks) >= maxTaskCount {
 		b.callbacks = append(b.callbacks, func() { reply(&register.SubmitReply{HasNoDelegate: assignment.worker == nil}) })
@@ -113,6 +117,20 @@ func (b *Broker) SubmitTask(request *register.SubmitRequest, floor register.Time
 	b.answerPoll(assignment.worker)
 }
 
+// assignWorker prefers a worker that may decide. A fence changes no value, so one that may only write or
+// only delete can run it. previous may be nil, and the worker of the result is nil if none is eligible.
+func (b *Broker) assignWorker(request *register.SubmitRequest, previous *pathAssignment) *pathAssignment {
+	selected := b.selectWorker(request.Path, Decider.MayDecide)
+	switch isOwnFence := len(request.Certificate) == 0 && request.Command.Kind == register.CommandFence; {
+	case selected != nil || !isOwnFence:
+		return &pathAssignment{worker: selected}
+	case previous != nil && !previous.worker.isGone:
+		return previous
+	default:
+		return &pathAssignment{worker: b.selectWorker(request.Path, Decider.MayPropose), isRestricted: true}
+	}
+}
+
 // getRank orders workers by distance, with those last that have not answered a probe.
 func (w *worker) getRank() time.Duration {
 	if w.isProbed {
@@ -121,15 +139,15 @@ func (w *worker) getRank() time.Duration {
 	return w.roundTrip / roundTripStep
 }
 
-// selectWorker returns a worker of the lowest rank that may decide for path, or nil.
-func (b *Broker) selectWorker(path string) *worker {
+// selectWorker returns a worker of the lowest rank that has a right to path, or nil.
+func (b *Broker) selectWorker(path string, hasRight func(Decider, string) bool) *worker {
 	var nearest []*worker
 	for _, w := range b.workers {
 		order := -1
 		if len(nearest) > 0 {
 			order = cmp.Compare(w.getRank(), nearest[0].getRank())
 		}
-		if order > 0 || !w.decider.MayDecide(path) {
+		if order > 0 || !hasRight(w.decider, path) {
 			continue
 		}
 		if order < 0 {
@@ -199,13 +217,21 @@ func (b *Broker) removeWorker(w *worker) {
 	w.isGone, w.queue = true, nil
 }
 
-// HandleResult ends the task of notice, unless decider may not decide for its path.
-func (b *Broker) HandleResult(decider Decider, notice *ResultNotice) {
+// HandleResult ends the task of notice, unless decider may not run it. The reply of a worker that may
+// only propose is discarded, because its proposal could hold a change to which that worker has no
+// right. The result is then the path of the task, and otherwise empty.
+func (b *Broker) HandleResult(decider Decider, notice *ResultNotice) (unverifiedPath string) {
 	b.mutex.Lock()
 	defer b.unlockAndRunCallbacks()
-	if task := b.tasks[notice.Ticket]; task != nil && decider.MayDecide(task.path) {
+	switch task := b.tasks[notice.Ticket]; {
+	case task == nil:
+	case decider.MayDecide(task.path):
 		b.endTask(notice.Ticket, &notice.Reply)
+	case task.assignment.isRestricted && decider.MayPropose(task.path):
+		b.endTask(notice.Ticket, new(register.SubmitReply))
+		return task.path
 	}
+	return ""
 }
 
 func (b *Broker) endTask(ticket Ticket, reply *register.SubmitReply) {

@@ -15,6 +15,8 @@ type prefixDecider string
 
 func (d prefixDecider) MayDecide(path string) bool { return strings.HasPrefix(path, string(d)) }
 
+func (d prefixDecider) MayPropose(path string) bool { return d.MayDecide(path) }
+
 type testBroker struct {
 	*Broker
 	t   *testing.T

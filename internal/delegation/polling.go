@@ -35,7 +35,8 @@ type poller struct {
 }
 
 // StartWorker serves the nodes of the cluster until stop is called, which waits for the tasks in
-// progress. Nodes use the worker for the paths that its certificate may write and delete.
+// progress. Nodes use the worker for the paths that its certificate may write and delete. Without
+// such a worker, they use it for the fences of the paths to which it has one of these rights.
 func StartWorker(opened *coordinator.Coordinator) (stop func()) {
 	runtime := opened.GetRuntime()
 	p := &poller{id: WorkerID(runtime.Uint64()), pool: opened.GetCaller(), runtime: runtime, tasks: timing.NewTaskGroup(runtime)}

@@ -60,8 +60,13 @@ func (w *Worker) runMaintenance(
 	if !isPermitted {
 		return register.SubmitReply{}
 	}
-	decision := w.Submit(ctx, request.Path, command, floor).Decision
-	if decision == nil {
+	var decision *register.SubmitReply
+	if w.Authenticator.GetRights().MaySubmit(request.Path, &command) {
+		decision = w.Submit(ctx, request.Path, command, floor).Decision
+	} else if command.Kind == register.CommandFence {
+		decision = w.Decide(request.Path, command, floor) // Every relay would refuse the command.
+	}
+	if decision == nil || decision.Proposal == nil {
 		return register.SubmitReply{}
 	}
 	AnnounceToGroup(w.Map.Get(), group, request.Path, decision.Proposal, w.Notify)

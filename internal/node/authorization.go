@@ -224,10 +224,14 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 	// A failed check-and-set proposes the value that it found. If this node lacks
 	// that value, the writer needs a [register.Origin] or a delegate.
 	record, err := n.replica.GetRecord(n.clusterMap.HashPath(path))
-	if err != nil || record.GetLatest().State.Value != proposal.State.Value {
-		return newDenial(peer, "%v this path", signing.ChangePermissions&^granted)
+	if err == nil {
+		// A dealer also refreshes a soft-deleted secret, which leaves its deletion unchanged.
+		latest, proposed := &record.GetLatest().State.Value, &proposal.State.Value
+		if *latest == *proposed || latest.IsSoftDeleted() && granted == access.Write && latest.IsLogicallyEqual(proposed) {
+			return nil
+		}
 	}
-	return nil
+	return newDenial(peer, "%v this path", signing.ChangePermissions&^granted)
 }
 
 // authorizeAccept also permits a proposer the value of an origin that it could write back, unless

@@ -7,6 +7,7 @@ import (
 	"sharevault/internal/delegation"
 	"sharevault/internal/protocol"
 	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 	"sharevault/internal/signing"
 	"sharevault/internal/timing"
 	"sharevault/internal/transport"
@@ -32,7 +33,23 @@ func (n *node) serveDelegation(request *transport.Request) {
 			}
 		})
 	default:
-		decodeRequest(n, request, func(notice *delegation.ResultNotice) { n.broker.HandleResult(rights, notice) })
+		decodeRequest(n, request, func(notice *delegation.ResultNotice) {
+			if path := n.broker.HandleResult(rights, notice); path != "" && notice.Reply.Proposal != nil {
+				n.verifyResult(request, path, notice.Reply.Proposal)
+			}
+		})
+	}
+}
+
+// verifyResult asks the voters for the commit that a restricted worker claims. A node without the value
+// of that proposal, as in a handoff group, may have refused the worker's commit notice.
+func (n *node) verifyResult(request *transport.Request, path string, claimed *register.Proposal) {
+	name := sharing.WriteName{Key: n.clusterMap.HashPath(path), WriteID: claimed.State.WriteID}
+	if record, err := n.replica.GetRecord(name.Key); err == nil && claimed.Ballot.IsAbove(record.Committed.Ballot) {
+		n.startTask(request, func(ctx context.Context) (codec.Message, error) {
+			n.agent.LearnCommits(ctx, []sharing.WriteName{name})
+			return nil, nil
+		})
 	}
 }
 

@@ -151,7 +151,8 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 	}
 	mapVersion := h.Replica.Map.Get().Version
 	reply := &ListReply{DiskCreatedAt: h.DiskCreatedAt, IsJoining: h.Replica.IsJoining()}
-	reply.HasUndecidedWrite = request.UndecidedBefore != 0 && h.Replica.HasUndecidedWrite(request.UndecidedBefore, time.Duration(request.MinUndecidedAge)*time.Millisecond)
+	reply.HasUndecidedWrite = request.UndecidedBefore != 0 &&
+		h.Replica.HasUndecidedWrite(request.UndecidedBefore, time.Duration(request.MinUndecidedAge)*time.Millisecond, isVisible)
 	var err error
 	reply.Next, err = keyscan.VisitPage(h.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
 		if !request.isReporter(key, h.Replica.Self) {

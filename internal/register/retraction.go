@@ -63,7 +63,7 @@ func (r *Retraction) canOmitAccepted(record *Record) bool {
 // same result. A fence, a refresh or a change of locations does. A delete and an undelete also end
 // with the value of base, but apply two commands.
 func (s *State) preservesValue(base *State) bool {
-	if s.getLogicalValue() != base.getLogicalValue() {
+	if !s.IsLogicallyEqual(&base.Value) {
 		return false
 	}
 	appliedCount := 0
@@ -77,6 +77,11 @@ func (s *State) preservesValue(base *State) bool {
 	}
 	// Otherwise s may have evicted decisions that are newer than base.
 	return len(s.Decisions) == 0 && len(base.Decisions) == 0
+}
+
+// IsLogicallyEqual reports whether v and other differ at most by refreshes and changes of locations.
+func (v *Value) IsLogicallyEqual(other *Value) bool {
+	return v.getLogicalValue() == other.getLogicalValue()
 }
 
 // getLogicalValue returns v without the fields that a refresh or a change of locations sets.

@@ -39,7 +39,7 @@ func (s *Scheduler) runCommitLearning(ctx context.Context) {
 		}
 		ages = nextAges
 		for names := range slices.Chunk(due, register.MaxVoteQuerySize) {
-			s.agent.learnCommits(ctx, names)
+			s.agent.LearnCommits(ctx, names)
 		}
 	}
 }
@@ -52,8 +52,8 @@ type voterQuery struct {
 	learners []*register.Learner
 }
 
-// learnCommits asks the voters of names, and commits the proposals that their reports prove chosen.
-func (a *Agent) learnCommits(ctx context.Context, names []sharing.WriteName) {
+// LearnCommits asks the voters of names, and commits the proposals that their reports prove chosen.
+func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
 	learners, queries := a.createVoteQueries(names)
 	ctx, cancel := a.Runtime.WithTimeout(ctx, voteQueryTimeout)
 	defer cancel()

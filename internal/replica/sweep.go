@@ -120,12 +120,16 @@ func (r *Replica) mayHaveAge(item *undecidedItem, minAge time.Duration) bool {
 
 // HasUndecidedWrite reports whether the node has an item with a birth before limit, stored at least minAge
 // ago, whose write may still commit. It is true until [Replica.ScanItems] has classified the items of earlier lives.
-func (r *Replica) HasUndecidedWrite(limit register.Timestamp, minAge time.Duration) bool {
+// It omits the known paths that isVisible rejects.
+func (r *Replica) HasUndecidedWrite(limit register.Timestamp, minAge time.Duration, isVisible func(path string) bool) bool {
 	isFound := !r.hasScannedItems.Load()
 	for index := 0; index < len(r.ranges) && !isFound; index++ {
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		for _, state := range keys.active {
+			if path := state.record.Path; path != "" && !isVisible(path) {
+				continue
+			}
 			for _, item := range state.undecided {
 				isFound = isFound || item.header.Birth < limit && r.mayHaveAge(&item, minAge) && !state.record.Committed.State.IsCurrent(item.header.WriteID)
 			}
