@@ -8,6 +8,7 @@ import (
 
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
+	"sharevault/internal/replica"
 	"sharevault/internal/sharing"
 )
 
@@ -21,14 +22,18 @@ const (
 
 // runCommitLearning commits the chosen writes whose commit notice never came, while no worker does
 // so by a ballot. Only a committed write is repaired onto spares, and lets its predecessor be erased.
+// An inherited write does not wait for a worker: an earlier release may have acknowledged it.
 func (s *Scheduler) runCommitLearning(ctx context.Context) {
 	var ages map[sharing.WriteName]uint
 	for s.runtime.SleepFor(ctx, learningInterval) == nil {
-		if s.agent.HasWorker() || !s.agent.Replica.IsReady() {
+		if !s.agent.Replica.IsReady() {
 			ages = nil
 			continue
 		}
 		writes, _ := s.agent.Replica.ListPendingWrites(s.agent.Replica.GetTime() - minPendingAge)
+		if s.agent.HasWorker() {
+			writes = slices.DeleteFunc(writes, func(write replica.PendingWrite) bool { return !write.IsInherited })
+		}
 		nextAges := make(map[sharing.WriteName]uint, len(writes))
 		var due []sharing.WriteName
 		for _, write := range writes {

@@ -18,6 +18,8 @@ type PendingWrite struct {
 	// IsAccepted is true if the node's accepted proposal names the write, which therefore had all
 	// its items. Otherwise the node only has an item, and the writer may never have sent the others.
 	IsAccepted bool
+	// IsInherited is true if that proposal came from a donor or from an earlier life.
+	IsInherited bool
 	// Since is the result of GetTime when the write became pending.
 	Since time.Duration
 }
@@ -45,7 +47,8 @@ func (r *Replica) appendPendingWrites(writes []PendingWrite, state *keyState, li
 	appendWrite := func(writeID sharing.WriteID, stripeIndex uint8, isAccepted bool, since time.Duration) {
 		if since <= limit && !state.record.Committed.State.IsCurrent(writeID) {
 			name := sharing.WriteName{Key: state.key, WriteID: writeID}
-			writes = append(writes, PendingWrite{WriteName: name, StripeIndex: stripeIndex, IsAccepted: isAccepted, Since: since})
+			isInherited := isAccepted && (state.record.IsInherited || state.renewedBallot == state.record.Accepted.Ballot)
+			writes = append(writes, PendingWrite{WriteName: name, StripeIndex: stripeIndex, IsAccepted: isAccepted, IsInherited: isInherited, Since: since})
 		}
 	}
 	if accepted := state.record.Accepted; accepted != nil {
@@ -65,10 +68,27 @@ func (r *Replica) HandleVoteQuery(request *register.VoteQuery) *register.VoteQue
 	reply := &register.VoteQueryReply{Reports: make([]register.VoteReport, len(request.Names))}
 	for index, name := range request.Names {
 		if r.IsReady() && name.WriteID != (sharing.WriteID{}) {
+			r.renewVote(name)
 			reply.Reports[index] = r.reportVote(name)
 		}
 	}
 	return reply
+}
+
+// renewVote makes an inherited proposal of name a vote, unless a higher ballot is promised. That equals
+// a duplicate of its accept request. It gives no node a proposal, so the write gets a write quorum
+// only if every later ballot would adopt it anyway, whatever remains of its items.
+func (r *Replica) renewVote(name sharing.WriteName) {
+	var request *register.AcceptRequest
+	keys := r.lockRange(name.Key)
+	if state := keys.active[name.Key]; state != nil && state.record.IsInherited && state.record.Accepted.State.WriteID == name.WriteID {
+		state.renewedBallot = state.record.Accepted.Ballot
+		request = &register.AcceptRequest{Path: state.record.Path, Proposal: *state.record.Accepted}
+	}
+	keys.mutex.Unlock()
+	if request != nil {
+		r.HandleAccept(request, func(*register.Vote) {}) // A query reports the vote once it is durable.
+	}
 }
 
 func (r *Replica) reportVote(name sharing.WriteName) (report register.VoteReport) {

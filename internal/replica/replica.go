@@ -125,6 +125,8 @@ type keyState struct {
 	record register.Record
 	// retraction belongs to record.Accepted, which keeps the key active.
 	retraction register.Retraction
+	// renewedBallot is that of the last inherited proposal that [Replica.renewVote] tried to accept.
+	renewedBallot register.Ballot
 	// undecided holds the stored items whose write may still commit.
 	undecided []undecidedItem
 	// unsyncedCount counts the accepts that are not durable yet.

@@ -152,3 +152,50 @@ func TestInterruptedPutLosesNoSecret(t *testing.T) {
 		}
 	}
 }
+
+// Release 669c360 acknowledged a put before its commit. The restart of an upgrade voids its votes.
+func TestAcceptedPutIsCommittedAfterARestartWithoutWorkers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(runOptions{seed: firstWorkerlessOffset})
+	defer w.stopTasks()
+	w.stopRandomFaults()
+	w.deathRate, w.contentionHintRate, w.clockRate = 0, 0, 1
+	w.startCluster()
+	w.runFor(2 * time.Second)
+	path := w.paths[0]
+	layout := w.clusterMap.GetLayout(path.key)
+	listRecords := func() (records []register.Record, acceptors placement.VoterSet) {
+		for stripe, group := range layout.Primaries {
+			for _, m := range w.listMachines(group, placement.AllMembers) {
+				record, err := m.life.replica.GetRecord(path.key)
+				requireNoError(err)
+				if records = append(records, record); record.Accepted != nil {
+					acceptors[stripe] = acceptors[stripe].Add(m.id.Member)
+				}
+			}
+		}
+		return records, acceptors
+	}
+	writer := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
+	writer.beforeSend = func() {
+		_, acceptors := listRecords()
+		writer.isDead = writer.isDead || layout.IsWriteQuorum(acceptors)
+	}
+	writer.runRequest(path, history.Put, defaultTimeout, func(history.Outcome) {})
+	w.runFor(900 * time.Millisecond)
+	expectCommittedVersion := func(expected uint64) {
+		records, _ := listRecords()
+		for _, record := range records {
+			if version := record.Committed.State.Version; version != expected {
+				t.Fatalf("a voter has committed version %d, expected %d", version, expected)
+			}
+		}
+	}
+	expectCommittedVersion(0)
+	w.restartMachines(w.machines, 0)
+	w.runFor(12 * time.Second)
+	expectCommittedVersion(1)
+	if err := w.checker.violation; err != nil {
+		t.Error(err)
+	}
+}
