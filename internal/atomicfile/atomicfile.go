@@ -4,6 +4,7 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,6 +16,15 @@ import (
 // Write durably creates or replaces file with mode 0600. It creates missing
 // parent directories with mode 0700.
 func Write(file string, data []byte) error { return publishFile(file, newDataWriter(data), os.Rename) }
+
+// Read returns the content of a file that [Write] later replaces. It refuses a pipe or a device,
+// whose read could block indefinitely.
+func Read(file string) ([]byte, error) {
+	if info, err := os.Stat(file); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s has mode %v, expected a regular file", file, info.Mode())
+	}
+	return os.ReadFile(file)
+}
 
 // Create is like [Write], but returns an error that matches [os.ErrExist] if
 // file exists.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"sharevault/internal/atomicfile"
 )
@@ -21,7 +20,7 @@ type versionsRecord struct {
 
 // loadVersions returns nil if file is empty or absent.
 func loadVersions(file, prefix string) ([]uint64, error) {
-	content, err := os.ReadFile(file)
+	content, err := atomicfile.Read(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -111,15 +111,16 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 	if err := f.options.Validate(); err != nil {
 		return err
 	}
+	if f.isRangeOrder {
+		var err error
+		if f.options.RangeOrderMap, err = f.loadMap("--range-order"); err != nil {
+			return err
+		}
+	}
 	endpoints, err := f.openEndpoints(command.Context())
 	defer closeEndpoints(endpoints)
 	if err != nil {
 		return err
-	}
-	if f.isRangeOrder {
-		if f.options.RangeOrderMap, err = f.loadMap("--range-order"); err != nil {
-			return err
-		}
 	}
 	report, err := bench.Run(command.Context(), endpoints, f.options)
 	if err != nil {

@@ -32,6 +32,14 @@ func (c *observedContext) Err() error {
 	return c.Context.Err()
 }
 
+// resetContextUse lets [callUnlessUnresponsive] abandon a command until it uses ctx again. The
+// command must have finished all that it began with ctx.
+func resetContextUse(ctx context.Context) {
+	if observed, isObserved := ctx.(*observedContext); isObserved {
+		observed.isObserved.Store(false)
+	}
+}
+
 // callUnlessUnresponsive abandons call if it has not used its context unresponsiveTimeout after ctx
 // has ended, as while it reads a configuration from a pipe or waits for a lock.
 func callUnlessUnresponsive[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {

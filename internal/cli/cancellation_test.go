@@ -63,6 +63,8 @@ func TestSignalEndsACommandThatReadsAPipe(t *testing.T) {
 	for _, arguments := range []string{
 		"import backup.age --check --identity", "export new.age --recipients-file", "keys restore keys.age --verify --identity",
 		"get path --config", "gateway --config",
+		// These have used their context to read their input.
+		"put path --config", "import - --config",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			t.Parallel()

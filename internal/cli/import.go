@@ -176,6 +176,7 @@ func (f *importFlags) openStateFile(settings *config.Client, source *importSourc
 func (f *importFlags) writeSecrets(
 	command *cobra.Command, importer *migrate.Importer, source *importSource, totalCount int,
 ) (err error) {
+	resetContextUse(command.Context()) // The client's files may block.
 	settings, err := config.LoadClient(f.getClientConfigFile())
 	if err != nil {
 		return err

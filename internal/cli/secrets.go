@@ -76,6 +76,7 @@ func newPutCommand() *cobra.Command {
 				return err
 			}
 			defer clear(value)
+			resetContextUse(command.Context()) // The client's files may block.
 			var metadata client.Metadata
 			err = flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) (err error) {
 				if command.Flags().Changed("cas") {

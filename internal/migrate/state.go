@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"sharevault/internal/atomicfile"
@@ -34,7 +33,7 @@ type stateContent struct {
 // and the options; a file with another description is refused.
 func OpenStateFile(file, description string) (*StateFile, error) {
 	state := &StateFile{file: file}
-	data, err := os.ReadFile(file)
+	data, err := atomicfile.Read(file)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		state.content = stateContent{FormatVersion: stateFormatVersion, Description: description}
