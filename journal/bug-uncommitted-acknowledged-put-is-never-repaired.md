@@ -15,6 +15,6 @@ A model tester killed a client just after a successful put, in a cluster without
 - Committing on an accept quorum. A commit erases the previous version, and 2 groups do not survive what an acknowledged write must.
 - Counting every incomplete undecided write as unhealthy. One refused put would keep a cluster without a worker unhealthy.
 
-**Cost.** Each holder takes an inventory of a pending write every 10 s, and twice a second while one lacks an item. Without a worker, it also asks 40 nodes, with a backoff to 32 s. If restarts have voided the votes before they are counted, the write waits for a worker; an absent home's item is then counted, and waits for the replacement.
+**Cost.** Each holder takes an inventory of a pending write every 10 s, and twice a second while one lacks an item. Without a worker, it also asks 40 nodes, with a backoff to 32 s. Votes that a restart has voided [are cast again](bug-upgrade-leaves-acknowledged-put-uncommitted.md).
 
 Tests: `sim.TestInterruptedPutLosesNoSecret`, `sim.TestFaultsWithoutWorkers`, `repair.TestPendingWriteIsCountedByWhatItsHoldersHave`, `register.TestLearnerNeedsAWriteQuorumOrWitnesses`.

@@ -128,6 +128,7 @@ func TestOutdatedRingIsRefusedWithoutAReadableTokenTable(t *testing.T) {
 
 	c.applyAction(operator, client.ActionDestroy, table)
 	c.verifyRingIsRefused("previous.keys")
+	c.writeSecrets(c.openClient(""), secretSet{"path": {4}}) // The destroyed version keeps the tag of its key.
 	c.writeSecrets(operator, table)
 	c.writeSecrets(c.openClient(""), secretSet{"path": {3}})
 }

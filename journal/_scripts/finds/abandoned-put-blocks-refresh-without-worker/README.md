@@ -10,4 +10,4 @@
 
 **Cause (by reading):** 725d571 and f070dea start a worker with the command's certificate (`internal/refresh/run.go:140`, `undecided.go:45`). `MayDecide` (`internal/signing/rights.go`) also needs the delete right, so it fences nothing. With all rights, `remove` succeeds in 10 s, and `refresh` then passes.
 
-**Lead only:** `run.sh` and its control were never run. Seen on one cluster, where a killed `token create` may also have left items.
+**Result:** `run.sh` exits with 1 on e9d7b60, and with 0 after the fix.
