@@ -30,3 +30,18 @@ func TestRestoredKeyIsOlderOnlyIfTheSavedRingShowsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestKeyOfUnknownAgeShowsNoOtherKeyAsOlder(t *testing.T) {
+	outdated, current := NewRing(), NewRing()
+	merged, _ := current.RestoreKeys(outdated)
+	saved, err := decodeRing(merged.encodeKeys())
+	require.NoError(t, err)
+
+	restored, _ := outdated.RestoreKeys(saved)
+	require.ErrorContains(t, restored.CheckActiveKey("", &Reference{KeyID: current.GetActiveID()}), "is older than the cluster's key")
+
+	activated, err := saved.ActivateKey(outdated.GetActiveID())
+	require.NoError(t, err)
+	restored, _ = outdated.RestoreKeys(activated)
+	require.True(t, restored.IsOlderKey(current.GetActiveID(), outdated.GetActiveID()), "an activation orders the key")
+}

@@ -19,6 +19,7 @@ const (
 	blockType     = "SHAREVAULT WRITER KEY V1"
 	idHeader      = "Key-ID"
 	activeHeader  = "Active"
+	ageHeader     = "Age-Unknown"
 	createdHeader = "Ring-Created"
 	clusterHeader = "Ring-Cluster"
 )
@@ -43,6 +44,8 @@ func ParseKeyID(text string) (KeyID, error) {
 type key struct {
 	id     KeyID
 	secret [keySize]byte
+	// isAgeUnknown marks a restored key, which may be older than those before it.
+	isAgeUnknown bool
 }
 
 func newKey(secret [keySize]byte) key {
@@ -111,9 +114,12 @@ func (r *Ring) RestoreKeys(saved *Ring) (*Ring, []KeyID) {
 	for _, k := range saved.keys {
 		if r.findKey(k.id) == nil {
 			missingCount++
-		} else if !r.IsOlderKey(r.activeID, k.id) {
+		} else if !k.isAgeUnknown && !r.IsOlderKey(r.activeID, k.id) {
 			olderCount = missingCount
 		}
+	}
+	for index := olderCount; index < missingCount; index++ {
+		missing.keys[index].isAgeUnknown = true
 	}
 	keys := slices.Concat(missing.keys[:olderCount], r.keys, missing.keys[olderCount:])
 	return &Ring{keys: keys, activeID: r.activeID, origin: r.origin}, missing.ListIDs()
@@ -124,7 +130,9 @@ func (r *Ring) ActivateKey(id KeyID) (*Ring, error) {
 	if r.findKey(id) == nil {
 		return nil, fmt.Errorf("%w: key ID is %v", ErrUnknownKey, id)
 	}
-	return &Ring{keys: r.keys, activeID: id, origin: r.origin}, nil
+	activated := &Ring{keys: slices.Clone(r.keys), activeID: id, origin: r.origin}
+	activated.findKey(id).isAgeUnknown = false
+	return activated, nil
 }
 
 // RemoveKey returns r without id, which must not be the active key.
@@ -143,6 +151,9 @@ func (r *Ring) encodeKeys() (content []byte) {
 		headers := map[string]string{idHeader: k.id.String()}
 		if k.id == r.activeID {
 			headers[activeHeader] = "true"
+		}
+		if k.isAgeUnknown {
+			headers[ageHeader] = "true"
 		}
 		if !r.createdAt.IsZero() {
 			headers[createdHeader] = r.createdAt.Format(time.RFC3339Nano)
@@ -170,6 +181,7 @@ func decodeRing(content []byte) (*Ring, error) {
 		if text, exists := block.Headers[createdHeader]; exists && ring.createdAt.UnmarshalText([]byte(text)) != nil {
 			return nil, fmt.Errorf("PEM block %d is damaged: its %s is not an RFC 3339 time", len(ring.keys)+1, createdHeader)
 		}
+		decoded.isAgeUnknown = block.Headers[ageHeader] == "true"
 		ring.keys, ring.cluster = append(ring.keys, decoded), ClusterID(block.Headers[clusterHeader])
 		if block.Headers[activeHeader] == "true" {
 			ring.activeID = decoded.id
