@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -37,6 +36,7 @@ const (
 	headerTimeout      = 10 * time.Second
 	// connectionTimeout bounds one request, and the time between two.
 	connectionTimeout = 2 * time.Minute
+	auditStopTimeout  = 30 * time.Second
 )
 
 type server struct {
@@ -51,7 +51,7 @@ type server struct {
 }
 
 // Run serves as the collector that settings describes until ctx ends.
-func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (err error) {
+func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) error {
 	logDirectory := filepath.Join(settings.DataDirectory, msglog.CollectedDirectoryName)
 	lock, err := lockDirectory(logDirectory)
 	if err != nil {
@@ -89,19 +89,35 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) (
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, state.Close()) }()
 	state.IsUploading = s.storage.uploads.isUploading
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
-		return err
+		return errors.Join(err, state.Close())
 	}
 	logger.Info("collector started", "address", listener.Addr().String())
+	stopAudits := startAudits(ctx, func(ctx context.Context) error {
+		s.runAudits(ctx, state, clusterMap, settings.Client.TLS.AuthorityFile)
+		return state.Close()
+	})
+	err = s.serveRequests(ctx, listener)
+	return errors.Join(err, stopAudits())
+}
+
+// startAudits calls run in the background. stop cancels it, and abandons it after auditStopTimeout:
+// a round can block in its database, whose state survives an exit at any point.
+func startAudits(ctx context.Context, run func(context.Context) error) (stop func() error) {
 	ctx, cancel := context.WithCancel(ctx)
-	var audits sync.WaitGroup
-	defer audits.Wait()
-	defer cancel()
-	audits.Go(func() { s.runAudits(ctx, state, clusterMap, settings.Client.TLS.AuthorityFile) })
-	return s.serveRequests(ctx, listener)
+	result := make(chan error, 1)
+	go func() { result <- run(ctx) }()
+	return func() error {
+		cancel()
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(auditStopTimeout):
+			return fmt.Errorf("the audit did not stop within %v; its disk may be full or stalled", auditStopTimeout)
+		}
+	}
 }
 
 // lockDirectory creates directory, and keeps a second collector out of it.
