@@ -254,7 +254,9 @@ type segmentScan struct {
 	header *msglog.Header
 	// damage is why the copy ends early, or nil.
 	damage error
-	cursor *msglog.Cursor
+	// isLagging is true if the copy is intact, but shorter than one that an earlier round has read.
+	isLagging bool
+	cursor    *msglog.Cursor
 	// isPaused is true if the scan stopped at the chain's readLimit.
 	isPaused bool
 }
@@ -346,7 +348,7 @@ func (s *scanner) scanCopies(current *chain, copies []msglog.Segment) (best *seg
 		} else if err != nil {
 			return nil, err
 		}
-		if scan.damage != nil {
+		if scan.damage != nil && !scan.isLagging {
 			damagedCount++
 		}
 		if best == nil || scan.state.End.BlockCount > best.state.End.BlockCount || scan.state.End == best.state.End && scan.damage == nil {
@@ -436,6 +438,8 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 	case !errors.Is(err, io.EOF):
 		return nil, fmt.Errorf("segment %s: %w", segment.File, err)
 	case !isResumed:
+		summary := reader.GetSummary()
+		scan.isLagging = summary.End.BlockCount < resumeAt.BlockCount && summary.Seal == msglog.SealNone
 		scan.damage = fmt.Errorf("segment %s lacks block %d, which an earlier audit has read", segment.File, resumeAt.BlockCount)
 	}
 	if scan.state.Seal, scan.state.NextSegment = reader.GetSummary().Seal, segment.Index; scan.state.Seal != msglog.SealNone {
