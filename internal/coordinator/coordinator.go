@@ -20,6 +20,7 @@ import (
 	"sharevault/internal/quantile"
 	"sharevault/internal/register"
 	"sharevault/internal/replytime"
+	"sharevault/internal/revocation"
 	"sharevault/internal/signing"
 	"sharevault/internal/timing"
 	"sharevault/internal/transport"
@@ -52,6 +53,8 @@ type Coordinator struct {
 	// messageLog is nil unless the coordinator is from [Open].
 	messageLog *msglog.Writer
 	shippedLog *logship.Log
+	// follower is nil unless the coordinator is from [Open]. No relayed signature counts before its first pull.
+	follower *revocation.Follower
 	// connections is nil in the simulation, and exchanger unless the coordinator is from [Open].
 	connections *transport.Pool
 	exchanger   *mapsync.Exchanger
@@ -151,6 +154,7 @@ func (c *Coordinator) GetReadCounts() register.ReadCounts { return c.readBudget.
 
 // Write runs the [register.Writer] that newWriter returns for path, until it finishes or ctx ends.
 func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
+	c.follower.AwaitFirstPull(ctx)
 	execution := c.newExecution(false)
 	writer := newWriter(execution, execution.useMap(path))
 	execution.applyCallerCheck(ctx, writer)

@@ -118,6 +118,7 @@ func (d *pathDelegate) GetQueueingDelay() time.Duration {
 }
 
 func (d *pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration, getCommands func() []register.Command) *register.ProposerResult {
+	d.coordinator.follower.AwaitFirstPull(d.ctx)
 	ctx, cancel := d.coordinator.runtime.WithTimeout(d.ctx, timeout)
 	defer cancel()
 	execution := d.coordinator.newExecution(false)

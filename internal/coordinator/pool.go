@@ -79,6 +79,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	c.exchanger = startExchanger(settings, clusterMap, credentials, pool)
 	c.exchangeMap = c.exchanger.ExchangeMap
 	follower.StartPulls(pool)
+	c.follower = follower
 	authenticator := signing.NewAuthenticator(credentials)
 	authenticator.MayBeRevoked, c.authenticator = follower.MayBeRevoked, authenticator
 	return c, nil

@@ -63,11 +63,13 @@ type Follower struct {
 	isPulling atomic.Bool
 	// failedGroups holds the groups that have failed since the last success.
 	failedGroups []placement.GroupID
+	// firstPullEnded is closed when the first pull of [Follower.StartPulls] has succeeded or failed.
+	firstPullEnded chan struct{}
 }
 
 // NewFollower returns a follower that adds to denylist. Its pulls fail until [Follower.SetPool].
 func NewFollower(denylist *Denylist, clusterMap *placement.LiveMap) *Follower {
-	return &Follower{Denylist: denylist, clusterMap: clusterMap}
+	return &Follower{Denylist: denylist, clusterMap: clusterMap, firstPullEnded: make(chan struct{})}
 }
 
 // NewMemoryFollower is [NewFollower] with an empty list that is not saved.
@@ -83,8 +85,27 @@ func (f *Follower) SetPool(pool *transport.Pool) { f.pool.Store(pool) }
 // StartPulls calls [Follower.SetPool], and pulls at once and then periodically until pool is closed.
 func (f *Follower) StartPulls(pool *transport.Pool) {
 	f.SetPool(pool)
-	go f.pullInBackground(context.Background()) // Its calls fail once pool is closed.
+	f.isPulling.Store(true)
+	go func() {
+		defer close(f.firstPullEnded)
+		defer f.isPulling.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), PullInterval)
+		defer cancel()
+		_ = f.pullFromAnyGroup(ctx) // Its calls fail once pool is closed, and the periodic task retries.
+	}()
 	pool.StartPeriodicTask(followRetryInterval, f.pullInBackground)
+}
+
+// AwaitFirstPull waits until the first pull of [Follower.StartPulls] has ended, which takes at
+// most [PullInterval], or until ctx ends. A nil Follower returns at once.
+func (f *Follower) AwaitFirstPull(ctx context.Context) {
+	if f == nil {
+		return
+	}
+	select {
+	case <-f.firstPullEnded:
+	case <-ctx.Done():
+	}
 }
 
 // MayBeRevoked reports whether the key of certificate is revoked, or the list is too old to tell. It does not block.
