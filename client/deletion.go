@@ -54,7 +54,8 @@ func (c *Client) Delete(ctx context.Context, path string) error {
 }
 
 // Undelete undoes [Client.Delete], and needs the right to write. It succeeds if the secret is
-// not deleted, and fails with [ErrNotFound] if it was never written or is erased.
+// not deleted, and fails with [ErrNotFound] if it was never written or is erased. For the token
+// table it then also stores a signed copy as the next version, which running gateways need.
 func (c *Client) Undelete(ctx context.Context, path string) error {
 	_, err := c.ApplyAction(ctx, path, ActionUndelete, 0)
 	return err
@@ -85,6 +86,9 @@ func (c *Client) ApplyAction(ctx context.Context, path string, action Action, ex
 		command.Retention = register.Timestamp(c.deleteRetention.Microseconds())
 	}
 	metadata, err := c.runWrite(ctx, path, command, nil)
+	if err == nil {
+		err = c.signRestoredTable(ctx, path, &command)
+	}
 	return metadata.Version, err
 }
 

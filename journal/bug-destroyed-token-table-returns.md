@@ -6,6 +6,6 @@
 
 **Fix.** Once a version is deleted in any way, the verifier never accepts it again. The first fix exempted a soft delete, because a gateway cannot tell `undelete` from a rollback, and so kept the bug for `delete`. Now `undelete sys/tokens` also signs the table as a new version.
 
-**Cost.** After an undelete through the library, running gateways need `keys sign`.
+**Cost.** An undelete adds a version, [also in the library](bug-library-undelete-leaves-token-table-refused.md).
 
 **Tests.** `token.TestDestroyedTableDoesNotReturn`, `TestSoftDeletedTableReturnsOnlyAsALaterVersion`.

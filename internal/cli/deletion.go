@@ -3,12 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"sharevault/client"
-	"sharevault/internal/token"
 )
 
 func newDeleteCommand() *cobra.Command {
@@ -47,9 +45,6 @@ func newActionCommand(name string, action client.Action, summary, description st
 			}
 			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
 				_, err := vault.ApplyAction(ctx, arguments[0], action, expectedVersion)
-				if err == nil && action == client.ActionUndelete && arguments[0] == token.TablePath {
-					return signRestoredTable(ctx, vault, flags.getClientConfigFile())
-				}
 				return err
 			})
 		},
@@ -60,16 +55,4 @@ func newActionCommand(name string, action client.Action, summary, description st
 		command.Flags().BoolVar(&includesMetadata, "metadata", false, "also make the HTTP API treat PATH as never written")
 	}
 	return command
-}
-
-// signRestoredTable gives the token table a new version, because gateways refuse one that they saw deleted.
-func signRestoredTable(ctx context.Context, vault *client.Client, configFile string) error {
-	registry, err := token.LoadRegistry(vault, configFile)
-	if err == nil {
-		err = registry.SignTable(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("the token table is restored, but running gateways refuse it until this command or `keys sign` succeeds: %w", err)
-	}
-	return nil
 }

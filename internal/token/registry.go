@@ -1,28 +1,20 @@
 package token
 
 import (
-	"bytes"
-	"compress/flate"
 	"context"
 	"crypto/x509"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"sharevault/client"
 	"sharevault/internal/codec"
 	"sharevault/internal/config"
 	"sharevault/internal/identity"
+	"sharevault/internal/signedtable"
 )
 
 const (
-	tableFormatVersion = 1
-	// compressedFormatVersion is that of a table that fits only after DEFLATE.
-	compressedFormatVersion = 2
-	// signatureLabel separates the table from every other use of an operator's key.
-	signatureLabel = "sharevault token table v1\x00"
 	// signerReserveSize stays free after a creation, so that an operator with a larger
 	// certificate can revoke any token and sign the table.
 	signerReserveSize = 256
@@ -53,75 +45,15 @@ func LoadRegistry(store Store, configFile string) (Registry, error) {
 	return Registry{Store: store, Credentials: credentials}, err
 }
 
-// signedTable is the value at TablePath. Nodes may propose values and return
-// handed-off items, so without the signature a lying node could add a token.
-type signedTable struct {
-	formatVersion                 uint8
-	certificate, signature, table []byte
-}
-
-func (s *signedTable) Code(c *codec.Codec) {
-	codec.Uint(c, &s.formatVersion)
-	c.Require(s.formatVersion == tableFormatVersion || s.formatVersion == compressedFormatVersion)
-	c.Bytes(&s.certificate)
-	c.Bytes(&s.signature)
-	c.Bytes(&s.table)
-}
-
-// getSignedMessage binds the table to its version at TablePath, so that an old
-// table cannot be stored again as a later one.
-func (s *signedTable) getSignedMessage(version uint64) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte(signatureLabel), version), s.table...)
-}
-
-func signTable(signer *identity.Snapshot, current *table, version uint64) *signedTable {
-	signed := &signedTable{formatVersion: tableFormatVersion, certificate: signer.Certificate.Raw, table: codec.Encode(current)}
-	signed.signature = signer.SignMessage(signed.getSignedMessage(version))
-	return signed
-}
-
 func encodeTable(signer *identity.Snapshot, current *table, version uint64) []byte {
-	return codec.Encode(signTable(signer, current, version))
+	return signedtable.Encode(signer, codec.Encode(current), version)
 }
 
-// encodeCompressedTable makes room for the certificate of another signer in a table without signerReserveSize.
-func encodeCompressedTable(signer *identity.Snapshot, current *table, version uint64) []byte {
-	signed := signTable(signer, current, version)
-	var compressed bytes.Buffer
-	// The level is valid, and a bytes.Buffer never fails.
-	writer, _ := flate.NewWriter(&compressed, flate.BestCompression)
-	_, _ = writer.Write(signed.table)
-	_ = writer.Close()
-	signed.formatVersion, signed.table = compressedFormatVersion, compressed.Bytes()
-	return codec.Encode(signed)
-}
-
-// decodeTable accepts an expired signer, because tokens outlive certificates.
 func decodeTable(authorities *x509.CertPool, value []byte, version uint64) (current table, err error) {
-	var signed signedTable
-	if err := codec.Decode(value, &signed); err != nil {
-		return table{}, fmt.Errorf("expected format version %d or %d: %w", tableFormatVersion, compressedFormatVersion, err)
+	content, err := signedtable.Decode(authorities, value, version, client.MaxSecretSize)
+	if err == nil {
+		err = codec.Decode(content, &current)
 	}
-	if signed.formatVersion == compressedFormatVersion {
-		if signed.table, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(signed.table)), client.MaxSecretSize)); err != nil {
-			return table{}, err
-		}
-	}
-	certificate, err := x509.ParseCertificate(signed.certificate)
-	if err != nil {
-		return table{}, err
-	}
-	signer, err := identity.VerifyIssuer(authorities, certificate)
-	if err != nil {
-		return table{}, err
-	}
-	if signer.Role != identity.RoleOperator {
-		return table{}, fmt.Errorf("signer is %v, expected an operator", signer)
-	}
-	if err := certificate.CheckSignature(x509.PureEd25519, signed.getSignedMessage(version), signed.signature); err != nil {
-		return table{}, err
-	}
-	err = codec.Decode(signed.table, &current)
 	return current, err
 }
 
@@ -182,7 +114,7 @@ func (r Registry) attemptUpdate(ctx context.Context, getQuorumTime func() time.T
 	current.removeExpiredRecords(getQuorumTime)
 	value := encodeTable(signer, &current, state.version+1)
 	if reservedSize == 0 && len(value) > client.MaxSecretSize {
-		value = encodeCompressedTable(signer, &current, state.version+1)
+		value = signedtable.EncodeCompressed(signer, codec.Encode(&current), state.version+1)
 	}
 	if size := len(value) + reservedSize; size > client.MaxSecretSize {
 		return fmt.Errorf("token table would have %d tokens in %d bytes, the limit is %d bytes; revoke unused tokens",
