@@ -167,6 +167,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	workers.StartTask(func() { s.runBindingMaintenance(ctx) })
 	workers.StartTask(func() { s.runMarginUpdates(ctx) })
 	workers.StartTask(func() { s.runLossNotices(ctx) })
+	workers.StartTask(func() { s.runFormerRangeChecks(ctx) })
 	var delays spareDelays
 	var deferred placement.MemberSet
 	var lastEpoch placement.Epoch

@@ -114,6 +114,8 @@ type keyRange struct {
 	expiries   expirySchedule
 	holders    []holderCount
 	active     map[placement.KeyID]*keyState
+	// primaryCount counts the stripes for which a committed value names this group as the primary group.
+	primaryCount int
 	// peakActiveCount is the largest size that a sweep found in the current active map.
 	peakActiveCount int
 }
@@ -198,6 +200,7 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 	defer keys.mutex.Unlock()
 	keys.replaceBallot(key, register.Ballot{}, record.Committed.Ballot)
 	keys.countHolders(&record.Committed.State.Value, 1)
+	keys.primaryCount += r.countPrimaryStripes(&record.Committed.State.Value)
 	r.scheduleExpiry(keys, key, &record.Committed.State.Value)
 	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
 	// The disk may be a snapshot from before a life that lacked this proposal and
@@ -309,6 +312,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		keys.replaceBallot(state.key, previous.Ballot, record.Committed.Ballot)
 		keys.countHolders(&previous.State.Value, -1)
 		keys.countHolders(&record.Committed.State.Value, 1)
+		keys.primaryCount += r.countPrimaryStripes(&record.Committed.State.Value) - r.countPrimaryStripes(&previous.State.Value)
 		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)
 		keys.addExceptions(state.key, r.countExceptions(&record.Committed.State.Value)-r.countExceptions(&previous.State.Value))
 		r.scheduleExpiry(keys, state.key, &record.Committed.State.Value)
