@@ -2,6 +2,7 @@ package integration
 
 import (
 	"crypto/rand"
+	"errors"
 	"net/netip"
 	"strings"
 	"sync"
@@ -32,6 +33,13 @@ func (c *cluster) startLateWrites(secrets secretSet) (commitWrites func()) {
 		delegate.FetchLatestMap(c.t.Context())
 		for path, command := range commands {
 			reply := delegate.DecideCommand(path, command, 0)
+			waitUntil(c.t, "the late write reaches a quorum", func() error {
+				if reply.Status != register.StatusUnavailable {
+					return nil
+				}
+				reply = delegate.DecideCommand(path, command, 0)
+				return errors.New("the command was unavailable")
+			})
 			// On a slow machine, the nodes fence the write before the rebalancing waits for it.
 			if require.Contains(c.t, []register.Status{register.StatusApplied, register.StatusFenced}, reply.Status); reply.Status == register.StatusFenced {
 				secrets[path] = nil
