@@ -159,3 +159,20 @@ A node still holds the poll of a dead worker for up to 10 s, and a command that 
   could leave a group split after a late promise.
 - With the real membership machine, confirmations are private. The checker sees only that every member
   durably promised the epoch and that all hold the same key fingerprint.
+
+## New seeds after the commit before the acknowledgement
+
+After [that change](commit-before-acknowledgement.md) only `4100000:4105000` had run, which all lose a group. Its two failures were [a fence that missed its witnesses](bug-obsolete-item-outlasts-the-faults.md) and [a wrong check](bug-operation-outlasts-the-faults.md).
+
+Each of the 21 families then ran new seeds. A family's first seed is the sum of one number from each list:
+
+- 0; 100,000,000 (soft deletes); 200,000,000 (soft deletes and liars).
+- 0; 500,000 (pauses, no worker); 900,000 (rollbacks); 1,000,000 (moves); 1,500,000 (moves, pauses); 2,000,000 (a lost group); 2,500,000 (a lost group, pauses).
+
+|Code|Offsets in each family|Seeds|Failures|
+|-|-|-|-|
+|e9d7b60, only the families 200,000,000 and 200,900,000|`70000:70400`|800|0|
+|The fix of the fence (`Wait for the witnesses of a fence beyond the worker's clock`)|`71000:71400`|8,400|0|
+|baa3637|`72000:72450`|9,450|0|
+
+With 850 seeds of each family, a failure as rare as those two, 1 in 5,000, that needs one particular family would probably have been missed.
