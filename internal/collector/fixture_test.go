@@ -38,6 +38,8 @@ type fixture struct {
 	collectors []*testCollector
 	// revocations is the list of every sender.
 	revocations *testRevocations
+	// reportedCollectorCount applies to each collector that starts.
+	reportedCollectorCount int
 }
 
 // testCollector receives logs, and runs no audit.
@@ -82,7 +84,7 @@ func (f *fixture) issueCredentials(peer identity.Peer) *identity.Credentials {
 func (f *fixture) startCollector(c *testCollector, role identity.Role) {
 	s := &server{
 		credentials: f.issueCredentials(identity.Peer{Role: role}), logger: slog.New(slog.DiscardHandler),
-		storage: &storage{directory: c.directory, senders: map[string]*senderLog{}},
+		storage: &storage{directory: c.directory, senders: map[string]*senderLog{}}, collectorCount: f.reportedCollectorCount,
 	}
 	s.auditedMap.Store(f.clusterMap)
 	listener, err := net.Listen("tcp", c.address)

@@ -106,15 +106,19 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 	if senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64); err == nil && sizeErr == nil {
 		s.storage.uploads.recordRequest(s.storage.getCopyFile(sender, segment), 0 < size && size < senderSize)
 	}
-	return logship.AppendReply{Size: size, DirectoryID: s.directoryID}, err
+	return s.createReply(size), err
+}
+
+func (s *server) createReply(size int64) logship.AppendReply {
+	return logship.AppendReply{Size: size, DirectoryID: s.directoryID, CollectorCount: s.collectorCount}
 }
 
 func (s *server) storeStatement(_ identity.Peer, _ *http.Request, body []byte) (any, error) {
-	return logship.AppendReply{DirectoryID: s.directoryID}, s.storage.storeStatement(body)
+	return s.createReply(0), s.storage.storeStatement(body)
 }
 
 func (s *server) getDirectoryID(identity.Peer, *http.Request, []byte) (any, error) {
-	return logship.AppendReply{DirectoryID: s.directoryID}, nil
+	return s.createReply(0), nil
 }
 
 func (s *server) getStatus(identity.Peer, *http.Request, []byte) (any, error) {

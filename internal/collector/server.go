@@ -45,6 +45,8 @@ type server struct {
 	storage     *storage
 	logger      *slog.Logger
 	directoryID string
+	// collectorCount is [logship.AppendReply.CollectorCount].
+	collectorCount int
 	// auditedMap is the map of the running round of the audit, which reads logs as they arrive.
 	auditedMap atomic.Pointer[placement.Map]
 	status     atomic.Pointer[logship.Status]
@@ -65,7 +67,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	}
 	defer pool.Close()
 	s := &server{
-		credentials: pool.GetCredentials(), logger: logger,
+		credentials: pool.GetCredentials(), logger: logger, collectorCount: len(settings.Client.CollectorAddresses),
 		storage: &storage{directory: logDirectory, senders: map[string]*senderLog{}, pacer: new(backlogPacer)},
 	}
 	if peer := s.credentials.GetPeer(); peer.Role != identity.RoleCollector {

@@ -2,6 +2,7 @@ package logship
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -29,8 +30,8 @@ type collectorCopy struct {
 
 // renewal is the latest reply of one collector.
 type renewal struct {
-	directoryID string
-	repliedAt   time.Time
+	AppendReply
+	repliedAt time.Time
 }
 
 type fileCopies struct {
@@ -53,14 +54,34 @@ type copyTable struct {
 	renewals map[string]renewal
 }
 
-// renewCopies records that address has just named directoryID. An empty one records that it has not answered.
-func (t *copyTable) renewCopies(address, directoryID string) {
+// renewCopies records that address has just sent reply. A zero reply records that it has not answered.
+func (t *copyTable) renewCopies(address string, reply AppendReply) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.renewals == nil {
 		t.renewals = map[string]renewal{}
 	}
-	t.renewals[address] = renewal{directoryID: directoryID, repliedAt: time.Now()}
+	t.renewals[address] = renewal{AppendReply: reply, repliedAt: time.Now()}
+}
+
+// getRequiredCopyCount includes the collectors that the sender's configuration lacks. The caller holds mutex.
+func (t *copyTable) getRequiredCopyCount() int {
+	requiredCount := t.collectorCount
+	for _, latest := range t.renewals {
+		requiredCount = max(requiredCount, latest.CollectorCount)
+	}
+	return requiredCount
+}
+
+// checkCollectorCount returns an error if address has reported more collectors than the sender has.
+func (t *copyTable) checkCollectorCount(address string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if reportedCount := t.renewals[address].CollectorCount; reportedCount > t.collectorCount {
+		return fmt.Errorf("collector_addresses has %d addresses, but the collector's configuration has %d; update the older one, and run `sharevault log ship`",
+			t.collectorCount, reportedCount)
+	}
+	return nil
 }
 
 // hasAnyCopy reports whether address has confirmed a file that is not deleted yet.
@@ -80,7 +101,7 @@ func (t *copyTable) hasAnyCopy(address string) bool {
 func (t *copyTable) countRenewedCopies(copies *fileCopies) (copyCount int) {
 	for address, confirmation := range copies.confirmations {
 		latest := t.renewals[address]
-		if latest.directoryID != "" && latest.directoryID == confirmation.directoryID && time.Since(latest.repliedAt) < maxRenewalAge {
+		if latest.DirectoryID != "" && latest.DirectoryID == confirmation.directoryID && time.Since(latest.repliedAt) < maxRenewalAge {
 			copyCount++
 		}
 	}
@@ -137,13 +158,14 @@ func (t *copyTable) getConfirmation(file, address string) (confirmation collecto
 func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	requiredCount := t.getRequiredCopyCount()
 	for file, copies := range t.files {
 		if len(copies.confirmations) == 0 {
 			delete(t.files, file) // Its only collector has lost it.
 			continue
 		}
 		copyCount := t.countRenewedCopies(copies)
-		isAwaited := copyCount == 0 || copyCount < t.collectorCount && time.Since(copies.modifiedAt) < maxRetention
+		isAwaited := copyCount == 0 || copyCount < requiredCount && time.Since(copies.modifiedAt) < maxRetention
 		// Names sort in the order of segments, and keptFile may be from an earlier listing.
 		if keptFile != "" && file >= keptFile || copyCount == 0 || isAwaited && !t.isSpaceLow(file) {
 			if isAwaited {

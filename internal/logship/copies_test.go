@@ -22,7 +22,7 @@ func TestOneCopySufficesOnANearlyFullDisk(t *testing.T) {
 		require.NoError(t, os.WriteFile(file, nil, 0o600))
 		table.addCopy(file, "first", collectorCopy{directoryID: "directory"}, false)
 	}
-	table.renewCopies("first", "directory")
+	table.renewCopies("first", AppendReply{DirectoryID: "directory"})
 	require.NoError(t, table.deleteShippedFiles(latest))
 	require.FileExists(t, shipped)
 

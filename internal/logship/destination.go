@@ -49,10 +49,11 @@ type destination struct {
 // runRound ships the directory, and again if it learns that the collector may have lost what it had confirmed.
 func (d *destination) runRound(ctx context.Context) error {
 	assumedID := d.directoryID
-	if err := d.shipDirectory(ctx); err != nil || d.directoryID == assumedID {
-		return err
+	err := d.shipDirectory(ctx)
+	if err == nil && d.directoryID != assumedID {
+		err = d.shipDirectory(ctx)
 	}
-	return d.shipDirectory(ctx)
+	return cmp.Or(err, d.shipper.copies.checkCollectorCount(d.address))
 }
 
 // shipDirectory ships the segments, oldest first, and then the statements. It sends nothing after an
@@ -99,7 +100,7 @@ func (d *destination) shipDirectory(ctx context.Context) error {
 		// A collector that defers new frames still has the earlier ones.
 		_, renewErr := d.sendRequest(ctx, http.MethodGet, DirectoryPath, nil)
 		if renewErr != nil {
-			d.shipper.copies.renewCopies(d.address, "")
+			d.shipper.copies.renewCopies(d.address, AppendReply{})
 		}
 		err = cmp.Or(err, renewErr)
 	}
@@ -202,7 +203,7 @@ func (d *destination) sendRequest(ctx context.Context, method, path string, cont
 	}
 	if d.hasReply = err == nil; d.hasReply {
 		d.directoryID = reply.DirectoryID
-		d.shipper.copies.renewCopies(d.address, reply.DirectoryID)
+		d.shipper.copies.renewCopies(d.address, reply)
 	}
 	return reply, err
 }

@@ -43,6 +43,8 @@ type AppendReply struct {
 	Size int64 `json:"size"`
 	// DirectoryID changes when the collector's data directory is lost or replaced.
 	DirectoryID string `json:"directory_id,omitempty"`
+	// CollectorCount is the number of collectors in the collector's configuration, or 0 if that lists none.
+	CollectorCount int `json:"collector_count,omitempty"`
 }
 
 // Status describes one collector and its audit.

@@ -20,7 +20,7 @@ func TestRetainedSegmentIsDeletedBeforeTheStoreRefusesItems(t *testing.T) {
 		file := filepath.Join(t.TempDir(), "1")
 		require.NoError(t, os.WriteFile(file, nil, 0o600))
 		table.addCopy(file, "first", collectorCopy{directoryID: "directory"}, false)
-		table.renewCopies("first", "directory")
+		table.renewCopies("first", AppendReply{DirectoryID: "directory"})
 		require.NoError(t, table.deleteShippedFiles(""))
 		require.FileExists(t, file)
 

@@ -14,8 +14,8 @@ import (
 func TestDeletionNeedsARenewedConfirmation(t *testing.T) {
 	for name, loseCollector := range map[string]func(*copyTable){
 		"silent":      func(*copyTable) { time.Sleep(maxRenewalAge) },
-		"unreachable": func(table *copyTable) { table.renewCopies("first", "") },
-		"wiped":       func(table *copyTable) { table.renewCopies("first", "empty") },
+		"unreachable": func(table *copyTable) { table.renewCopies("first", AppendReply{}) },
+		"wiped":       func(table *copyTable) { table.renewCopies("first", AppendReply{DirectoryID: "empty"}) },
 	} {
 		for trigger, allowDeletion := range map[string]func(table *copyTable, file string){
 			"retention time": func(table *copyTable, file string) { table.files[file].modifiedAt = time.Now().Add(-maxRetention) },
@@ -27,7 +27,7 @@ func TestDeletionNeedsARenewedConfirmation(t *testing.T) {
 			},
 			"second copy": func(table *copyTable, file string) {
 				table.addCopy(file, "second", collectorCopy{directoryID: "other"}, false)
-				table.renewCopies("second", "other")
+				table.renewCopies("second", AppendReply{DirectoryID: "other"})
 			},
 		} {
 			t.Run(name+", "+trigger, func(t *testing.T) {
@@ -37,13 +37,13 @@ func TestDeletionNeedsARenewedConfirmation(t *testing.T) {
 					table := &copyTable{collectorCount: 2, files: map[string]*fileCopies{}}
 					table.getFileSystem = func(string, *syscall.Statfs_t) error { return syscall.ENOSYS }
 					table.addCopy(file, "first", collectorCopy{directoryID: "original"}, false)
-					table.renewCopies("first", "original")
+					table.renewCopies("first", AppendReply{DirectoryID: "original"})
 					loseCollector(table)
 					allowDeletion(table, file)
 					require.NoError(t, table.deleteShippedFiles(""))
 					require.FileExists(t, file)
 
-					table.renewCopies("first", "original")
+					table.renewCopies("first", AppendReply{DirectoryID: "original"})
 					require.NoError(t, table.deleteShippedFiles(""))
 					require.NoFileExists(t, file)
 				})

@@ -39,6 +39,7 @@ func TestInitAddsDefaultCollectorsToAnEarlierCluster(t *testing.T) {
 	require.NoError(t, err)
 	_, err = collector.Client.TLS.LoadCredentials()
 	require.NoError(t, err)
+	require.Equal(t, expected, collector.Client.CollectorAddresses)
 	node, err := config.LoadNode(GetConfigFile(bundle, "node-0-0-0"))
 	require.NoError(t, err)
 	require.Equal(t, expected, node.CollectorAddresses)

@@ -109,6 +109,7 @@ func (o Options) newCollectorConfig(collector Process) config.Collector {
 		Client: config.Client{
 			MapFile: client.MapFile, RevocationFile: filepath.Join(state, "revocations.pem"),
 			SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,
+			CollectorAddresses: client.CollectorAddresses,
 		},
 	}
 }
