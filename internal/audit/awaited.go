@@ -137,7 +137,7 @@ func (a *auditor) revisitPath(facts *factWriter) error {
 // reported. A receipt holds the proof back for two margins, and is then a finding until its send arrives.
 func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 	r := a.round
-	until = r.NodesUntil
+	until, r.contradictingChains = r.NodesUntil, map[msglog.ChainID]bool{}
 	recentFrom := a.subtractMargin(a.subtractMargin(until))
 	err = r.visitSenders(func(entries *awaitedEntries) {
 		sender, first := entries.sender, entries.findFirstFrom(0)
@@ -145,6 +145,11 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 		// The tail of a node out of service is reconstructed from these receipts.
 		if sender == (party{}) || status != nil && status.overdueFrom != never {
 			return
+		}
+		for _, life := range a.lives[sender] {
+			if !sender.isNode() && entries.findFirstFrom(life.StartedAt) <= life.EndedAt {
+				r.contradictingChains[life.id] = true
+			}
 		}
 		until = min(until, entries.findFirstFrom(recentFrom)-1)
 		reportedUntil := recentFrom
@@ -162,7 +167,7 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 		}
 		entries.iterator.SeekLT(entries.getSearchKey(reportedUntil + 1))
 		last, id, _ := entries.getEntry()
-		verdict := a.classifyMissingSend(sender, last)
+		verdict := a.classifyMissingSends(entries, reportedUntil)
 		if a.mayBeInDeficientPart(sender, first) && a.mayBeInDeficientPart(sender, last) {
 			verdict = StatusGap
 		}
@@ -174,13 +179,28 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 	return until, err
 }
 
-// classifyMissingSend returns StatusGap if the send may be in a log that has not arrived.
-func (a *auditor) classifyMissingSend(sender party, receivedAt uint64) Status {
-	isLate := !a.round.hasDeadline || slices.ContainsFunc(a.lives[sender], func(life *chain) bool {
-		return life.Seal != msglog.SealClosed && life.EndedAt < receivedAt
-	})
-	if isLate && !sender.isNode() {
+// classifyMissingSends returns StatusGap if the send of each receipt of entries up to until may be in a log
+// that has not arrived. The chains of a client are not linked, so any period without one may have another.
+func (a *auditor) classifyMissingSends(entries *awaitedEntries, until uint64) Status {
+	if entries.sender.isNode() {
+		return StatusViolated
+	}
+	if !a.round.hasDeadline {
 		return StatusGap
 	}
-	return StatusViolated
+	lives := a.lives[entries.sender]
+	for _, life := range lives {
+		if life.Seal != msglog.SealClosed {
+			until = min(until, life.EndedAt) // Its tail may have every later send.
+		}
+	}
+	if slices.ContainsFunc(lives, func(life *chain) bool { return entries.findFirstFrom(life.StartedAt) <= min(until, life.EndedAt) }) {
+		return StatusViolated
+	}
+	return StatusGap
+}
+
+// mayContradictReceipt reports whether [auditor.classifyMissingSends] may still need life, the chain of a client.
+func (a *auditor) mayContradictReceipt(life *chain) bool {
+	return life.EndedAt >= a.round.NodesUntil || a.round.contradictingChains[life.id]
 }

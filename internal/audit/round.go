@@ -65,6 +65,8 @@ type round struct {
 	hasUnknownGroup atomic.Bool
 	retiredSegments []msglog.Segment
 	logs            logStatuses
+	// contradictingChains holds the chains of clients that span a receipt without a send.
+	contradictingChains map[msglog.ChainID]bool
 	// format1Files holds the shards of the state that this round imports.
 	format1Files []string
 

@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runWithDeadline audits the collected logs up to the start of the last step, as `sharevault audit` does.
+func (c *collector) runWithDeadline() *Report {
+	require.NoError(c.t, c.continuous.Close())
+	c.continuous = nil
+	defer c.reopenState()
+	options := c.options
+	options.StateDirectory, options.Until = c.stateDirectory, time.Now().Add(-stepDuration)
+	report, err := Run(c.t.Context(), options)
+	require.NoError(c.t, err)
+	return report
+}
+
+// withholdClientLog seals and ships the client's chain, and starts another that is not shipped.
+func (c *collector) withholdClientLog() {
+	c.runSteps(stepDuration)
+	require.NoError(c.t, c.writers[testClient].Close())
+	c.shipLogs()
+	c.isDelayed[testClient] = true
+	c.openLog(testClient)
+	c.runSteps(stepDuration)
+}
+
+func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
+	t.Parallel()
+	absent := statuses{ClaimMatching: StatusGap}
+	runWithCollector(t, "honest", func(t *testing.T, c *collector) {
+		c.withholdClientLog()
+		c.storeWrite()
+		c.settleAudit()
+		checkReport(t, c.runWithDeadline(), absent)
+		clear(c.isDelayed)
+		c.settleAudit()
+		checkReport(t, c.runWithDeadline(), nil)
+	})
+	runWithCollector(t, "forged receipt during the absent chain", func(t *testing.T, c *collector) {
+		c.withholdClientLog()
+		c.logReceipt(c.createItem(generateID(), 0, 0, c.getNode(0, 0)))
+		c.settleAudit()
+		checkReport(t, c.runWithDeadline(), absent)
+		clear(c.isDelayed)
+		c.settleAudit()
+		checkReport(t, c.runWithDeadline(), statuses{ClaimMatching: StatusViolated})
+	})
+	runWithCollector(t, "forged receipt before the absent chain", func(t *testing.T, c *collector) {
+		c.runSteps(stepDuration)
+		c.logReceipt(c.createItem(generateID(), 0, 0, c.getNode(0, 0)))
+		c.withholdClientLog()
+		c.storeWrite()
+		c.settleAudit()
+		checkReport(t, c.runWithDeadline(), statuses{ClaimMatching: StatusViolated})
+	})
+	runWithCollector(t, "leak from the absent chain", func(t *testing.T, c *collector) {
+		c.withholdClientLog()
+		id := c.storeWrite()
+		c.logPayloads(c.createItem(id, 0, 1, c.getNode(0, 0)))
+		c.settleAudit()
+		require.Subset(t, getStatuses(c.runWithDeadline()), statuses{ClaimOneSlotPerNode: StatusViolated})
+	})
+}
+
+func getStatuses(report *Report) statuses {
+	actual := statuses{}
+	for _, claim := range report.Claims {
+		actual[claim.Name] = claim.Status
+	}
+	return actual
+}
