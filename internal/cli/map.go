@@ -30,8 +30,8 @@ func newMapShowCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "show",
 		Short: "Print the latest cluster map",
-		Long: "Print the latest cluster map. The output of --json is a map file. Unless all nodes answer, it also asks the map service.\n" +
-			"If that is empty or unavailable, standard error says that a later map may exist, and the exit code is 4\n" +
+		Long: "Print the latest cluster map. The output of --json is a map file. It also asks the map service.\n" +
+			"If that is empty or unavailable and a node is silent, standard error says that a later map may exist, and the exit code is 4\n" +
 			"if clients may be using one. With fewer than half of the sites, or with maps that disagree, it prints none and exits with 4.",
 		Example: "  sharevault map show\n  sharevault map show --json > latest.json",
 		Args:    cobra.NoArgs,

@@ -8,6 +8,7 @@ import (
 
 	"sharevault/internal/addresstest"
 	"sharevault/internal/identity"
+	"sharevault/internal/knownbugtest"
 )
 
 func TestRunningLeaderIsReplaceable(t *testing.T) {
@@ -27,4 +28,21 @@ func TestServerThatTheLeaderCannotReachBecomesNoVoter(t *testing.T) {
 	unreachable := Member{ID: "member-unreachable", Address: addresstest.ReserveAddress(t)}
 	require.Error(t, s.servers[s.waitForLeader()].setVoters([]Member{s.servers[0].self, s.servers[1].self, unreachable}))
 	s.requireDocument(0, "")
+}
+
+func TestMovingAllServersFormsASecondService(t *testing.T) {
+	former := startTestService(t)
+	moved := &testService{t: t, authority: former.authority, servers: make([]*Server, len(former.servers))}
+	for index := range moved.servers {
+		moved.addresses, moved.directories = append(moved.addresses, addresstest.ReserveAddress(t)), append(moved.directories, t.TempDir())
+		moved.startServer(index)
+	}
+	require.NoError(t, former.newClient(identity.RoleOperator).CompareAndSet(t.Context(), 0, []byte("first map")))
+	operator := moved.newClient(identity.RoleOperator)
+	err := operator.ConfigureServers(t.Context())
+	if err == nil {
+		err = operator.CompareAndSet(t.Context(), 0, []byte("second map"))
+	}
+	knownbugtest.ExpectSymptom(t, "moved-map-servers-form-second-service", err == nil, "the error of the second update of version 0 is %v", err)
+	former.requireDocument(1, "first map")
 }

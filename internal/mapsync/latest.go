@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"sharevault/internal/config"
 	"sharevault/internal/placement"
 )
+
+// forkCheckTimeout bounds the wait for the map service after all nodes have answered.
+const forkCheckTimeout = 3 * time.Second
 
 // StoredMapGetter returns the latest document of the map service, or version 0 if that is empty.
 type StoredMapGetter func(ctx context.Context) (version uint64, document []byte, err error)
@@ -36,14 +40,19 @@ func (e *Exchanger) FindLatestMap(ctx context.Context, getStoredMap StoredMapGet
 		}
 	}
 	if possibleHolders.nodeCount == 0 {
-		return LatestMap{Map: surveyed}, nil
+		// The service can still show that surveyed has replaced a change.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, forkCheckTimeout)
+		defer cancel()
 	}
 	stored, err := e.fetchStoredMap(ctx, surveyed, getStoredMap)
 	switch {
-	case err == nil:
-		return LatestMap{Map: stored}, nil
 	case errors.Is(err, ErrForkedMap):
 		return LatestMap{}, err
+	case possibleHolders.nodeCount == 0:
+		return LatestMap{Map: surveyed}, nil
+	case err == nil:
+		return LatestMap{Map: stored}, nil
 	}
 	uncertainty := fmt.Errorf("%d of the nodes did not confirm version %d and may have a later one: %w", possibleHolders.nodeCount, surveyed.Version, err)
 	return LatestMap{Map: surveyed, Uncertainty: uncertainty, MayBeSuperseded: possibleHolders.hasQuorum()}, nil
@@ -64,10 +73,8 @@ func (e *Exchanger) fetchStoredMap(ctx context.Context, surveyed *placement.Map,
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("decode the cluster map of the map service: %w", err)
-	case stored.Version < surveyed.Version:
-		return nil, fmt.Errorf("the map service has only version %d", stored.Version)
-	case surveyed.IsForkedFrom(stored.Version, stored.GetFingerprint()):
-		return nil, fmt.Errorf("%w: the map service has another version %d; repeat the last change of the map", ErrForkedMap, stored.Version)
+	case IsUnordered(stored, surveyed):
+		return nil, newUnorderedMapError(stored, surveyed)
 	case stored.Version == surveyed.Version:
 		return surveyed, nil
 	}

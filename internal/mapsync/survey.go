@@ -23,8 +23,8 @@ const (
 	witnessCount = 2
 )
 
-// ErrForkedMap reports two maps with one version, which an emptied map service can order.
-var ErrForkedMap = errors.New("the cluster has two maps with one version")
+// ErrForkedMap reports two lineages of the map, which an emptied or a second map service can order.
+var ErrForkedMap = errors.New("the cluster has two maps with one version, or from two map services")
 
 func newForkError(node placement.NodeID, version uint64) error {
 	return fmt.Errorf("%w: node %v has another version %d; repeat the last change of the map", ErrForkedMap, node, version)

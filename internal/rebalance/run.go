@@ -70,6 +70,14 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, fmt.Errorf("rebalancing has a budget of %d bytes per second, batches of %d key ranges and a stall timeout of %v, expected positive values",
 			options.BytesPerSecond, options.BatchRangeCount, options.StallTimeout)
 	}
+	// The connections follow the installed map, so a plan needs that one.
+	if !options.IsDryRun {
+		if err := s.endFork(ctx); err != nil {
+			return nil, err
+		}
+	} else if s.current != s.installed {
+		return nil, fmt.Errorf("%w; a dry run needs a change of the map first", mapsync.ErrForkedMap)
+	}
 	next, err := s.CreateSuccessor()
 	if err == nil {
 		err = options.applyTo(next)
@@ -107,7 +115,10 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 // replacement of a node at a new address does.
 func (r *runner) convergeMap(ctx context.Context) error {
 	for {
-		err := r.publishPlacement(ctx)
+		err := r.endFork(ctx)
+		if err == nil {
+			err = r.publishPlacement(ctx)
+		}
 		if err == nil {
 			err = r.moveRanges(ctx)
 		}

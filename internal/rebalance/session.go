@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,7 +55,10 @@ type Session struct {
 	// serviceVersion counts the service's documents. It is below the map's version
 	// after the service was formed anew.
 	serviceVersion uint64
-	current        *placement.Map
+	// current is the base of the next version. It differs from installed, the map of the exchanger, only in a fork.
+	current, installed *placement.Map
+	// forkedMap is the service's map if the service has not ordered installed, and otherwise nil.
+	forkedMap *placement.Map
 	// appliedRoundTrips is the proposal of the map file that a run has used.
 	appliedRoundTrips placement.RoundTrips
 }
@@ -94,19 +98,46 @@ func (s *Session) loadLatestMap(ctx context.Context) error {
 		return fmt.Errorf("read the cluster map: %w", err)
 	}
 	s.coordinator.FetchLatestMap(ctx)
+	var stored *placement.Map
 	if s.serviceVersion == 0 {
 		// A service that was formed anew has no say, so ask every node.
 		// A successor of an earlier map would revert the changes since. The next version ends a fork.
 		if err := s.maps.AdoptLatestMap(ctx); err != nil && !errors.Is(err, mapsync.ErrForkedMap) {
 			return fmt.Errorf("the map service is empty, and the latest cluster map of the nodes is unknown: %w", err)
 		}
-	} else if stored, err := config.DecodeMap(document); err != nil || stored.Version > s.maps.Map.Get().Version {
+	} else if stored, err = config.DecodeMap(document); err != nil || stored.Version > s.maps.Map.Get().Version {
 		if err := s.maps.InstallDocument(document); err != nil {
 			return fmt.Errorf("the map service has an unusable cluster map: %w", err)
 		}
 	}
-	s.current = s.maps.Map.Get()
-	return nil
+	s.installed = s.maps.Map.Get()
+	s.current, s.forkedMap = s.installed, nil
+	if stored == nil || !mapsync.IsUnordered(stored, s.installed) {
+		return nil
+	}
+	base, err := mapsync.SelectForkBase(s.maps.Credentials.GetAuthorities(), stored, s.installed)
+	if err == nil {
+		s.current, s.forkedMap = base, stored
+	}
+	return err
+}
+
+// endFork publishes a version that both lineages accept, if the map is forked.
+func (s *Session) endFork(ctx context.Context) error {
+	if s.forkedMap == nil {
+		return nil
+	}
+	return s.Publish(ctx, s.current.CreateSuccessor())
+}
+
+// reportOmittedAddresses names the addresses of either lineage that next, which ends a fork, lacks.
+func (s *Session) reportOmittedAddresses(next *placement.Map) {
+	for _, lineage := range []*placement.Map{s.forkedMap, s.installed} {
+		if omitted := mapsync.DescribeOmittedAddresses(lineage, next); omitted != "" {
+			slog.Warn("the cluster map was forked; run `sharevault map set-address` for each omitted address that is current",
+				"version", next.Version, "omitted", omitted)
+		}
+	}
 }
 
 func (s *Session) callNodes(nodes []placement.NodeID, call func(placement.NodeID)) {
@@ -138,7 +169,7 @@ func (s *Session) CreateSuccessor() (*placement.Map, error) {
 // Publish signs next, a successor of [Session.GetMap], and stores it in the map
 // service. Only then does it send it to the nodes and write it to the map file.
 func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
-	if s.maps.Map.Get() != s.current {
+	if s.maps.Map.Get() != s.installed {
 		return ErrConcurrentChange
 	}
 	mapsync.SignMap(s.maps.Credentials, next)
@@ -147,7 +178,7 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 		return err
 	}
 	// A map file that contradicts the cluster fails here, before any effect.
-	if err := SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.current, nil); err != nil {
+	if err := SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.installed, nil); err != nil {
 		return err
 	}
 	serviceContext, cancel := context.WithTimeout(ctx, serviceTimeout)
@@ -159,11 +190,15 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 		return fmt.Errorf("store cluster map version %d: %w", next.Version, err)
 	}
 	s.serviceVersion++
+	if s.forkedMap != nil {
+		s.reportOmittedAddresses(next)
+	}
 	if err := s.maps.InstallDocument(document); err != nil {
 		return err
 	}
-	previous := s.current
-	if s.current = s.maps.Map.Get(); s.current.Version != next.Version {
+	previous := s.installed
+	s.installed, s.forkedMap = s.maps.Map.Get(), nil
+	if s.current = s.installed; s.current.Version != next.Version {
 		return ErrConcurrentChange
 	}
 	s.distributeMap(ctx, previous)
@@ -171,7 +206,7 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 }
 
 func (s *Session) saveMap() error {
-	return SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.current, s.appliedRoundTrips)
+	return SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.installed, s.appliedRoundTrips)
 }
 
 // SaveMapFile calls [config.UpdateMapFile]. It locks the directory of file, unless that is
