@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/sharing"
@@ -131,4 +132,28 @@ func TestLearnerNeedsAWriteQuorumOrWitnesses(t *testing.T) {
 	require.Nil(t, learner.FindChosenProposal(), "one liar in each group")
 	learner.AddReport(0, 1, &commit)
 	require.Equal(t, proposal, learner.FindChosenProposal())
+}
+
+// copyProposal merges the record of a member of the first group into all members of groups, as a group recovery does.
+func (w *lateWrite) copyProposal(groups ...placement.GroupID) {
+	donated := w.records[w.layout.GetNode(0, 0)]
+	for _, group := range groups {
+		for member := range placement.AllMembers.All() {
+			node := placement.NodeID{Group: group, Member: member}
+			record := w.records[node]
+			record.Merge(&donated)
+			w.records[node] = record
+		}
+	}
+}
+
+func TestCopiesOfARefusedProposalCommitItWithoutItems(t *testing.T) {
+	w := startLateWrite(t)
+	w.loseStripes(3)
+	w.deliverAccepts(placement.StripeCount)
+	w.copyProposal(w.layout.Primaries[2:]...)
+	result := w.runBallot(Command{Kind: CommandFence})
+	require.True(t, result.IsChosen)
+	state := &result.Proposal.State
+	knownbugtest.ExpectSymptom(t, "recovery-spreads-proposal-without-items", state.IsCurrent(w.command.WriteID), "version %d is chosen", state.Version)
 }
