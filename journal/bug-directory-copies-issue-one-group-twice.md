@@ -8,7 +8,7 @@
 
 **Rejected.** Reserving the index in the map service would make `init` depend on a running cluster.
 
-**Limits.** Groups that an earlier release added have no name. Collectors do not check it. Two copies that add the same addresses issue two keys for the same machines.
+**Limits.** Groups that an earlier release added have no name. Two copies that add the same addresses issue two keys for the same machines.
 
 **Cost.** A cluster with an added group has map format 3, which earlier releases refuse.
 

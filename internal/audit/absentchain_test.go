@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/knownbugtest"
+	"sharevault/internal/msglog"
 )
 
 // runWithDeadline audits the collected logs up to the start of the last step, as `sharevault audit` does.
@@ -64,6 +67,23 @@ func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
 		c.logPayloads(c.createItem(id, 0, 1, c.getNode(0, 0)))
 		c.settleAudit()
 		require.Subset(t, getStatuses(c.runWithDeadline()), statuses{ClaimOneSlotPerNode: StatusViolated})
+	})
+}
+
+func TestAbsentLogOfAConcurrentProcessViolatesMatching(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "honest", func(t *testing.T, c *collector) {
+		c.runSteps(stepDuration)
+		shipped := c.writers[testClient]
+		concurrent, err := msglog.Open(msglog.Options{Directory: t.TempDir(), Credentials: c.issueCredentials(testClient)})
+		require.NoError(t, err)
+		c.writers[testClient] = concurrent
+		c.storeWrite()
+		require.NoError(t, concurrent.Close())
+		c.writers[testClient] = shipped
+		c.settleAudit()
+		matching := getStatuses(c.runWithDeadline())[ClaimMatching]
+		knownbugtest.ExpectSymptom(t, "added-collector-misses-issued-clients", matching == StatusViolated, "matching is %v", matching)
 	})
 }
 

@@ -96,6 +96,9 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 	if int(groupCount) > len(audited.Groups) || isUnknownNode {
 		return nil, errStaleMap
 	}
+	if sender.IsForeignNode(audited) {
+		return nil, fmt.Errorf("%w: another group has the index of %v in the map", errForbidden, sender)
+	}
 	if query.Has(logship.BacklogParameter) {
 		var err error
 		if body, err = s.storage.selectFrames(sender, body, int64(offset)); err != nil {

@@ -96,3 +96,21 @@ func TestRevokedCollectorIsRefused(t *testing.T) {
 		require.Equal(t, isRevoked, status.IsRevoked)
 	}
 }
+
+func TestNodeOfAnotherGroupWithTheSameIndexShipsNothing(t *testing.T) {
+	f := newFixture(t, 1)
+	published, foreign := testNode, testNode
+	published.Name, foreign.Name = "published", "foreign"
+	clusterMap := newMap(t, len(f.clusterMap.Groups))
+	clusterMap.Groups[testNode.Node.Group].CertificateName = published.Name
+	f.collectors[0].auditedMap.Store(clusterMap)
+
+	name, content := f.createSegment(foreign, t.TempDir())
+	code, text := f.sendFrames(foreign, name, 0, content)
+	require.Equal(t, http.StatusForbidden, code, text)
+	require.Empty(t, f.listSegments(f.collectors[0].directory))
+
+	name, content = f.createSegment(published, t.TempDir())
+	code, text = f.sendFrames(published, name, 0, content)
+	require.Equal(t, http.StatusOK, code, text)
+}

@@ -155,3 +155,8 @@ func ParsePeer(certificate *x509.Certificate) (Peer, error) {
 	}
 	return parseURI(certificate.URIs[0])
 }
+
+// IsForeignNode reports whether p is a node of another group than the one that has its index in clusterMap.
+func (p Peer) IsForeignNode(clusterMap *placement.Map) bool {
+	return p.Role == RoleNode && clusterMap.HasGroup(p.Node.Group) && !clusterMap.Groups[p.Node.Group].AcceptsCertificateName(p.Name)
+}

@@ -34,16 +34,11 @@ func newDenial(peer *identity.Peer, format string, arguments ...any) error {
 	return fmt.Errorf("%w: %v may not %s", client.ErrPermissionDenied, *peer, fmt.Sprintf(format, arguments...))
 }
 
-// isForeignNode reports whether peer is a node of another group than the one that has its index in clusterMap.
-func isForeignNode(clusterMap *placement.Map, peer *identity.Peer) bool {
-	return peer.Role == identity.RoleNode && clusterMap.HasGroup(peer.Node.Group) && !clusterMap.Groups[peer.Node.Group].AcceptsCertificateName(peer.Name)
-}
-
 // isAllowed reports whether the certificate of peer permits messageType. No node
 // may read shares or propose, and only a member of this group may take part in its epochs
 // and repairs. [node.authorizeMessage] checks the content.
 func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
-	if peer.Role == identity.RoleMapServer || isForeignNode(n.clusterMap.Get(), peer) {
+	if peer.Role == identity.RoleMapServer || peer.IsForeignNode(n.clusterMap.Get()) {
 		return false
 	}
 	if messageType == protocol.TypeRevocations || messageType == protocol.TypeExchangeMap {

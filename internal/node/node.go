@@ -141,7 +141,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 		return err
 	}
 	self := credentials.GetPeer()
-	if self.Role != identity.RoleNode || !clusterMap.HasGroup(self.Node.Group) || isForeignNode(clusterMap, &self) {
+	if self.Role != identity.RoleNode || !clusterMap.HasGroup(self.Node.Group) || self.IsForeignNode(clusterMap) {
 		return fmt.Errorf("certificate %s names %v, which is not a node of the cluster map", settings.TLS.CertificateFile, self)
 	}
 	if published := clusterMap.GetPublished(); published.HasGroup(self.Node.Group) {
