@@ -20,5 +20,10 @@ func (e *delayEstimate) addSample(sample time.Duration) {
 }
 
 func (e *delayEstimate) applyDecay(elapsed time.Duration) {
-	e.value = time.Duration(float64(e.value) * (1 - min(elapsed.Seconds()/delayDecayTime.Seconds(), 1)))
+	e.value = computeDecay(e.value, elapsed, delayDecayTime)
+}
+
+// computeDecay returns value after elapsed, for an exponential decay with timeConstant.
+func computeDecay(value, elapsed, timeConstant time.Duration) time.Duration {
+	return time.Duration(float64(value) * (1 - min(elapsed.Seconds()/timeConstant.Seconds(), 1)))
 }

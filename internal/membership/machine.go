@@ -26,9 +26,6 @@ import (
 	"sharevault/internal/tgdh"
 )
 
-// saveTimeout is how long a save may take before peers exclude this member.
-const saveTimeout = time.Second
-
 // State is the durable state of a member. Tree secrets are not part of it: a
 // restarted member joins with a new leaf.
 type State struct {
@@ -125,6 +122,7 @@ type Machine struct {
 	state         State
 	savedSequence uint64
 	saveStartedAt time.Duration
+	saveDuration  saveEstimate
 
 	component          placement.MemberSet
 	componentChangedAt time.Duration
@@ -160,6 +158,7 @@ func (m *Machine) Step(input Input) (Output, error) {
 	m.advanceClock(input.Now)
 	m.epochNumberLimit = maxEpochLead + uint64(max(input.UnixMilliseconds, 0))
 	if input.SavedSequence > m.savedSequence {
+		m.saveDuration.addSample(m.now - m.saveStartedAt)
 		m.savedSequence, m.saveStartedAt = input.SavedSequence, m.now
 	}
 	for _, packet := range input.Packets {
@@ -191,7 +190,9 @@ func (m *Machine) Step(input Input) (Output, error) {
 func (m *Machine) advanceClock(now time.Duration) {
 	if m.hasStepped {
 		lateness := max(now-m.deadline, 0)
-		m.advanceTime(max(now-m.lastStepAt-lateness, 0), lateness)
+		elapsed := max(now-m.lastStepAt-lateness, 0)
+		m.advanceTime(elapsed, lateness)
+		m.saveDuration.applyDecay(elapsed)
 	}
 	m.hasStepped, m.lastStepAt = true, now
 }
@@ -232,10 +233,6 @@ func (m *Machine) saveState() uint64 {
 	m.state.Sequence++
 	m.output.State = new(m.state)
 	return m.state.Sequence
-}
-
-func (m *Machine) isSaveOverdue() bool {
-	return m.savedSequence < m.state.Sequence && m.now-m.saveStartedAt > saveTimeout+3*m.delay.value
 }
 
 func readUint64(random io.Reader) (uint64, error) {

@@ -95,6 +95,8 @@ type heartbeat struct {
 	sequence uint64
 	// delayMilliseconds is the sender's estimate of its own scheduling delay.
 	delayMilliseconds uint16
+	// saveMilliseconds is the sender's estimate of the duration of its saves.
+	saveMilliseconds uint16
 	// suspects have left a probe of the sender unanswered.
 	suspects placement.MemberSet
 	// isProbe asks for an immediate heartbeat.
@@ -108,6 +110,7 @@ func (h *heartbeat) Code(c *codec.Codec) {
 	codec.Uint(c, &h.life)
 	codec.Uint(c, &h.sequence)
 	codec.Index(c, &h.delayMilliseconds, uint16(maxDelay.Milliseconds())+1)
+	codec.Index(c, &h.saveMilliseconds, uint16(maxSaveEstimate.Milliseconds())+1)
 	codeEpoch(c, &h.promised)
 	for _, members := range []*placement.MemberSet{&h.accepted, &h.component, &h.suspects} {
 		codeMemberSet(c, members)

@@ -25,6 +25,9 @@ type simulatedNode struct {
 	pausedUntil time.Duration
 	diskBusyAt  time.Duration // saves complete in order, after this time
 	clockOffset time.Duration
+	// A slow disk needs between one and two times slowSaveDuration for a save.
+	slowSaveDuration time.Duration
+	slowSaveStartAt  time.Duration // of the latest save
 }
 
 // simulator runs 10 machines on virtual time. One seed gives one execution.
@@ -178,7 +181,7 @@ func (s *simulator) stepMember(member placement.MemberIndex) {
 		s.sendMessage(member, message)
 	}
 	if state := output.State; state != nil {
-		node.diskBusyAt = max(node.diskBusyAt, s.now) + time.Millisecond + s.drawDuration(4*time.Millisecond)
+		s.queueSave(node)
 		s.scheduleEvent(node.diskBusyAt-s.now, func() {
 			if node.machine == machine {
 				node.disk, node.input.SavedSequence = append(node.disk, *state), state.Sequence
@@ -189,6 +192,16 @@ func (s *simulator) stepMember(member placement.MemberIndex) {
 	}
 	node.pausedUntil = s.now + s.drawDuration(s.maxScheduleDelay)
 	s.scheduleStep(member, output.Deadline)
+}
+
+// queueSave sets node.diskBusyAt to the end of a new save. On a slow disk, that save replaces one that has not started.
+func (s *simulator) queueSave(node *simulatedNode) {
+	switch startAt := max(node.diskBusyAt, s.now); {
+	case node.slowSaveDuration == 0:
+		node.diskBusyAt = startAt + time.Millisecond + s.drawDuration(4*time.Millisecond)
+	case node.slowSaveStartAt <= s.now:
+		node.slowSaveStartAt, node.diskBusyAt = startAt, startAt+node.slowSaveDuration+s.drawDuration(node.slowSaveDuration)
+	}
 }
 
 func (s *simulator) sendMessage(sender placement.MemberIndex, message Message) {
