@@ -8,4 +8,6 @@
 
 **Cost.** Such a ballot waits for the farthest group, and at most for its round trip plus the vote timeout of 0.3 s. A liar can request such a fence, which delays the commands in the same batch. Its own silence adds nothing. Holders that always answer later than that are still missed, and a [lone item](bug-k13-future-birth-outlasts-erasure.md) still has no witness.
 
+**Open.** The late holders break the promise that an undecided item is fenced after 15 to 35 s. It takes a writer whose clock is ahead of the workers', and in each group at most one holder that answers in time. The items, of a write that never applied, stay until two holders of a group answer in time or a worker's clock passes the birth. No fix was built: a longer wait only moves the bound, and an unbounded one lets a liar's request and two silent members block the other commands of the batch. Test, expected to fail: `register.TestFenceMissesHoldersThatAnswerAfterTheVoteTimeout`.
+
 **Tests.** `register.TestFenceReachesAnItemOfAnyTwoMembersOfAGroup`, `register.TestWaitForTheWitnessesOfAFenceIsBounded`, `sim.TestObsoleteItemOfTheFarthestGroupIsErased`.

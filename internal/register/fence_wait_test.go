@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 )
@@ -77,4 +78,43 @@ func TestWaitForTheWitnessesOfAFenceIsBounded(t *testing.T) {
 			require.Equal(t, testCase.expectedDuration, c.now)
 		})
 	}
+}
+
+// lateHolderProposer receives the first promises of its holders after delay.
+type lateHolderProposer struct {
+	*fenceProposer
+	cluster     *scriptedCluster
+	delay       time.Duration
+	lateReplies []func()
+}
+
+func (p *lateHolderProposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
+	deliverReply := func() { p.fenceProposer.HandleReply(node, call, reply) }
+	if _, isPrepare := call.(*PrepareRequest); isPrepare && slices.Contains(p.holders, node) && p.cluster.now < p.delay {
+		p.lateReplies = append(p.lateReplies, deliverReply)
+		return
+	}
+	deliverReply()
+}
+
+func (p *lateHolderProposer) HandleTimer() {
+	for ; p.cluster.now >= p.delay && len(p.lateReplies) > 0; p.lateReplies = p.lateReplies[1:] {
+		p.lateReplies[0]()
+	}
+	p.fenceProposer.HandleTimer()
+}
+
+// Two members of a group hold items of a writer whose clock is a day ahead, and are slower than the other voters.
+func TestFenceMissesHoldersThatAnswerAfterTheVoteTimeout(t *testing.T) {
+	runFence := func(delay time.Duration) Timestamp {
+		c := newScriptedCluster(t)
+		proposer := &lateHolderProposer{fenceProposer: newFenceProposer(c, futureBirth), cluster: c, delay: delay}
+		proposer.holders = []placement.NodeID{proposer.layout.GetNode(0, 0), proposer.layout.GetNode(0, 1)}
+		c.runOperation(proposer)
+		require.True(t, proposer.GetResult().IsChosen)
+		return proposer.GetResult().Proposal.State.Fence
+	}
+	require.Equal(t, futureBirth, runFence(minVoteTimeout-tickInterval))
+	fence := runFence(minVoteTimeout + tickInterval)
+	knownbugtest.ExpectSymptom(t, "obsolete-item-outlasts-the-faults", fence == fenceIssuedAt, "the fence is %d, and the items' birth %d", fence, futureBirth)
 }
