@@ -136,7 +136,7 @@ func (d *Denylist) ListOrders() []Order {
 	return slices.SortedFunc(maps.Values(d.getTrustedLocked().indexOrders()), func(a, b Order) int { return bytes.Compare(a.Subject[:], b.Subject[:]) })
 }
 
-// AddOrders adds the valid ones among orders, and returns nil only if all are valid
+// AddOrders adds the valid ones among orders, and returns nil only if all are redundant, or valid
 // and durable. They take effect even if saving fails, and the next call retries it.
 func (d *Denylist) AddOrders(orders ...Order) (err error) {
 	d.mutex.Lock()

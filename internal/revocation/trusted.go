@@ -25,21 +25,29 @@ func newTrustedOrders(authorities []*x509.Certificate) *trustedOrders {
 	return &trustedOrders{authorities: authorities, ordersBySubject: map[PublicKey]trustedOrder{}, authorityIndexes: map[string]int{}}
 }
 
-// addOrder returns false without an error if order is valid but redundant.
+// addOrder returns false without an error if order is redundant. It then verifies only a new
+// signer, because every node sends a new process the same orders.
 func (t *trustedOrders) addOrder(order Order) (isAdded bool, err error) {
+	if index, isVerified := t.authorityIndexes[string(order.Signer)]; isVerified && t.isRedundant(order.Subject, index) {
+		return false, nil
+	}
 	index, err := t.verifyOrder(&order)
 	if err != nil {
 		return false, fmt.Errorf("revocation of key %v is invalid: %w", order.Subject, err)
 	}
-	known, isKnown := t.ordersBySubject[order.Subject]
-	if isKnown && known.authorityIndex <= index {
+	if t.isRedundant(order.Subject, index) {
 		return false, nil
 	}
-	if !isKnown && len(t.ordersBySubject) >= MaxOrderCount {
+	if _, isKnown := t.ordersBySubject[order.Subject]; !isKnown && len(t.ordersBySubject) >= MaxOrderCount {
 		return false, fmt.Errorf("the list has %d revoked keys, which is the limit; to end another certificate, rotate the authority without renewing it", MaxOrderCount)
 	}
 	t.ordersBySubject[order.Subject] = trustedOrder{order: order, id: computeOrderID(order.Subject, t.authorities[index].Raw), authorityIndex: index}
 	return true, nil
+}
+
+func (t *trustedOrders) isRedundant(subject PublicKey, authorityIndex int) bool {
+	known, isKnown := t.ordersBySubject[subject]
+	return isKnown && known.authorityIndex <= authorityIndex
 }
 
 func (t *trustedOrders) verifyOrder(order *Order) (authorityIndex int, err error) {

@@ -51,3 +51,19 @@ func TestFullDenylistCanBeSignedAgain(t *testing.T) {
 	f.checkError(identity.RetireAuthorities(getFile("ca.pem")))
 	require.Len(t, restartServer().ListOrders(), MaxOrderCount)
 }
+
+func TestOnlyAnOrderThatAddsAKeyIsVerified(t *testing.T) {
+	f := newFixture(t)
+	operator := f.issueCredentials(identity.RoleOperator)
+	denylist := NewMemoryFollower(operator, nil).Denylist
+	known, unknown := SignOrder(operator.GetSnapshot(), PublicKey{1}), SignOrder(operator.GetSnapshot(), PublicKey{2})
+	require.NoError(t, denylist.AddOrders(known))
+	expected := denylist.ListOrders()
+
+	// A damaged signature shows whether it is verified.
+	known.Signature[0]++
+	unknown.Signature[0]++
+	require.NoError(t, denylist.AddOrders(known))
+	require.ErrorContains(t, denylist.AddOrders(unknown), "is invalid")
+	require.Equal(t, expected, denylist.ListOrders())
+}

@@ -10,6 +10,6 @@
 
 **Cause:** `appendFrames` (internal/collector/handler.go:95) checks only `HasGroup`, not `AcceptsCertificateName`. Once index 4 is published, it stores the refused nodes' chains in `logs/node-4-*`. The audit takes them for lives of the published nodes (`sortLives`, internal/audit/chain.go:161). 387d8f8 does not stop them, because they pull revoked keys from their own group. journal/bug-directory-copies-issue-one-group-twice.md has "Collectors do not check it"; the README's known issues do not.
 
-**Repeats:** REPEATS
+**Repeats:** 2 of 2 at d74ae7f; a third, shorter run saw the stall. The control passes. Not run on the release.
 
 **Elsewhere (not run):** a refused node with a higher incarnation locks the published one out of the collector (`storage.appendFrames`); `audit --logs` with such directories.
