@@ -4,4 +4,22 @@
 
 **Cause.** A group recovery copies another group's accepted proposal, because the group may have lost a vote for it. A later ballot counted these copies as possible votes, and so adopted the write without a check of its items. `renewVote` turned them into votes as well.
 
-**Test.** `register.TestCopiesOfARefusedProposalCommitItWithoutItems`, expected to fail.
+**Fix.** A record names the source group of a copy (record format 5), as long as no donor shows a vote in any other group, its own included. A write quorum has 3 groups, so a group that lost its vote finds 2 sources unless another group has lost its vote too.
+
+- A promise with such a copy also carries the committed proposal. The copy is no possible vote, so the ballot checks the items.
+- If the answers rule out 8 shares, the promise counts with the committed proposal. If they leave that open, the ballot fails.
+- `renewVote` skips these copies. The votes of an upgraded cluster are on its own disks, so they still renew.
+
+**Rejected on paper.**
+
+- Storing `ItemEpochs` and refusing the copy: a group is in a later epoch after every rollback, also one that lost a true vote.
+- Refusing the accept on two later generations of other groups: it misses an accept that precedes the rollbacks, and stripes that are lost without a recovery.
+- One flag for every copy from another group: three rollbacks, one at a time, would then drop a write that a read had returned. It is the model's `IGNORE_SECOND_SOURCE`.
+
+**Bound.** A node cannot tell a restart from a rollback. So the tester's final state is also that of a write which a read returned before its commit, after which two of its voter groups rolled back together and a third group lost its stripe. That write has fewer than 8 shares, and is now omitted where it stayed unreadable before. An acknowledged write has a commit in 3 groups, and is not affected.
+
+**Still open.** A copy that replaces another uncommitted proposal is not marked, because the committed proposal would then be a false promise. A liar in a second group can also remove the mark, by claiming a vote.
+
+**Cost.** A ballot that finds copies takes one more round trip. While absent holders leave open whether such a write is readable, ballots that would keep it fail. Without a worker, a copy waits for a reader or writer.
+
+**Tests.** `register.TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable`, `register.TestLaterBallotWaitsForTheHoldersOfACopiedWrite`, `catchup.TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes`, `replica.TestCopyFromASingleOtherGroupDoesNotBecomeAVote` and `model/late_write.pml`. `register.TestCopyOverAnUnresolvedProposalCommitsWithoutItems` is expected to fail.

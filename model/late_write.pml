@@ -4,20 +4,32 @@
  * A writer stores a new write over a chosen old one. It runs ballot 1 on the replies to its
  * stores. Ballot 2 settles the same command or is empty, and checks the items itself.
  * Any step may be delayed without limit. Meanwhile groups lose their stripe of the new write
- * beyond repair, which starts an epoch. A group is one node, and keeps its record.
+ * beyond repair, which starts an epoch. A group is one node. Its catch-up may copy the proposal of
+ * ballot 1 from other groups at any time, also after a rollback that has removed its own vote.
  *
  * Assertions:
  *   1. A group that holds no stripe of the new write accepts it only from a ballot that had no
  *      report of that group, or that adopted it from a promise.
  *   2. If, before any report to ballot 2, at most one group has the stripe or has accepted the
  *      write, it is never chosen.
- *   3. Once the new write is chosen, no later ballot proposes the old one.
+ *   3. Once the new write is chosen, no later ballot proposes the old one. With rollbacks, that holds
+ *      once a write quorum has accepted it, unless two catch-ups overlap and it is unreadable.
  *
+ * configuration: -DROLLBACK_COUNT=0
+ * configuration: -DROLLBACK_COUNT=3
+ * seeded-bug: COPY_IS_VOTE a later ballot takes a copy from a single group for a possible vote
+ * seeded-bug: RENEW_COPY a copy from a single group becomes a vote without an accept
+ * seeded-bug: OMIT_READABLE_COPY -DROLLBACK_COUNT=3 a later ballot ignores the copies of a readable write
+ * seeded-bug: IGNORE_SECOND_SOURCE -DROLLBACK_COUNT=3 a copy of the votes of two groups is no possible vote
  * seeded-bug: IGNORE_EPOCHS an acceptor takes evidence from an earlier epoch
  * seeded-bug: APPLY_UNCHECKED a later ballot applies the command without a check of its items
  * seeded-bug: ADOPT_UNCHECKED a later ballot adopts a proposal without a check of its items
  * seeded-bug: OMIT_WITHOUT_QUORUM a later ballot drops a lost write, but counts the promises that report it
  */
+
+#ifndef ROLLBACK_COUNT
+#define ROLLBACK_COUNT 0
+#endif
 
 #define GROUP_COUNT 4
 #define BALLOT_COUNT 2
@@ -36,15 +48,22 @@
 
 byte holders = ALL_GROUPS;
 byte promised[GROUP_COUNT];
-byte accepted[GROUP_COUNT];
 byte past_acceptors;
 bool is_lost;
+/* The groups that hold the proposal of ballot 1, and those for which it is a copy from a single group. */
+byte carriers, copiers;
+/* The groups that have rolled back and not caught up. */
+byte recovering;
+byte rollback_count;
+bool has_overlap;
 
 typedef Ballot {
 	byte write;
 	bool is_adopted;
 	/* The groups that promised, those of them that reported the new write, and the acceptors. */
 	byte promisers, reporters, voters;
+	/* The reporters that have only a copy. */
+	byte copiers;
 	/* The groups that reported their stripe as present or missing, and those in a later epoch since. */
 	byte present, missing, outdated;
 };
@@ -52,6 +71,8 @@ Ballot ballots[BALLOT_COUNT + 1];
 
 #define IS_CHOSEN(number) (ballots[number].write == NEW_WRITE && COUNT(ballots[number].voters) >= ACCEPT_QUORUM)
 #define LAST ballots[BALLOT_COUNT]
+#define MUST_KEEP (rollback_count == 0 && IS_CHOSEN(1) || \
+	COUNT(ballots[1].voters) >= WRITE_QUORUM && (!has_overlap || COUNT(holders) >= READABLE_STRIPE_COUNT))
 
 inline lose_stripe(group) {
 	holders = holders & ~(1 << group);
@@ -64,11 +85,41 @@ inline accept_proposal(group, number) {
 	assert(ballots[number].write == OLD_WRITE || CONTAINS(holders, group) || ballots[number].is_adopted ||
 		!CONTAINS(ballots[number].present | ballots[number].missing, group));
 	promised[group] = number;
-	accepted[group] = number;
+	carriers = carriers | (number == 1) << group;
+	copiers = copiers & ~((number == 1) << group);
 	ballots[number].voters = ballots[number].voters | 1 << group;
 	past_acceptors = past_acceptors | (ballots[number].write == NEW_WRITE) << group;
 	assert(!(is_lost && IS_CHOSEN(number)));
-	assert(!(IS_CHOSEN(1) && LAST.write == OLD_WRITE))
+	assert(!(MUST_KEEP && LAST.write == OLD_WRITE))
+}
+
+#ifdef IGNORE_SECOND_SOURCE
+#define HAS_ONE_SOURCE(donors) true
+#else
+#define HAS_ONE_SOURCE(donors) (COUNT((donors) & carriers & ~copiers) <= 1)
+#endif
+
+inline copy_proposal(group, donors) {
+	if
+	:: ((donors) & carriers) != 0 && (!CONTAINS(carriers, group) || CONTAINS(copiers, group)) ->
+		copiers = copiers & ~(1 << group) | HAS_ONE_SOURCE(donors) << group;
+		carriers = carriers | 1 << group
+	:: else
+	fi
+}
+
+/* The next generation voids a vote that has not been counted in a write quorum. restart.pml has the protocol. */
+inline roll_back(group) {
+	rollback_count++;
+	has_overlap = has_overlap || recovering != 0;
+	recovering = recovering | 1 << group;
+	carriers = carriers & ~(1 << group);
+	copiers = copiers & ~(1 << group);
+	if
+	:: COUNT(ballots[1].voters) < WRITE_QUORUM -> ballots[1].voters = ballots[1].voters & ~(1 << group)
+	:: else
+	fi;
+	lose_stripe(group)
 }
 
 #ifdef IGNORE_EPOCHS
@@ -78,16 +129,38 @@ inline accept_proposal(group, number) {
 	(ballots[number].write != NO_WRITE && promised[group] <= number && !CONTAINS(ballots[number].outdated, group))
 #endif
 
+#ifdef RENEW_COPY
+#define RENEWABLE carriers
+#else
+#define RENEWABLE (carriers & ~copiers)
+#endif
+
 proctype Group(byte group) {
 	do
 	:: d_step { CONTAINS(holders, group) -> lose_stripe(group) }
-	:: d_step { MAY_ACCEPT(group, 1) -> accept_proposal(group, 1) }
-	:: d_step { MAY_ACCEPT(group, BALLOT_COUNT) -> accept_proposal(group, BALLOT_COUNT) }
+	:: d_step { !CONTAINS(recovering, group) && MAY_ACCEPT(group, 1) -> accept_proposal(group, 1) }
+	/* A catch-up without a rollback. */
+	:: d_step { LAST.promisers == 0 && recovering == 0 -> copy_proposal(group, ALL_GROUPS) }
+	/* The groups are symmetric, so they roll back in the order of their indexes. */
 	:: d_step {
-		promised[group] < BALLOT_COUNT && LAST.write == NO_WRITE ->
+		LAST.promisers == 0 && rollback_count < ROLLBACK_COUNT && COUNT(recovering) < 2 && group == rollback_count ->
+		roll_back(group)
+	}
+	:: d_step { CONTAINS(recovering, group) -> copy_proposal(group, ALL_GROUPS); recovering = recovering & ~(1 << group) }
+	/* A vote query renews an inherited proposal. */
+	:: d_step {
+		CONTAINS(RENEWABLE, group) && promised[group] <= 1 && COUNT(ballots[1].voters | 1 << group) >= ACCEPT_QUORUM ->
+		assert(!is_lost)
+	}
+#if ROLLBACK_COUNT == 0
+	:: d_step { MAY_ACCEPT(group, BALLOT_COUNT) -> accept_proposal(group, BALLOT_COUNT) }
+#endif
+	:: d_step {
+		recovering == 0 && promised[group] < BALLOT_COUNT && LAST.write == NO_WRITE ->
 		promised[group] = BALLOT_COUNT;
 		LAST.promisers = LAST.promisers | 1 << group;
-		LAST.reporters = LAST.reporters | (accepted[group] != 0) << group
+		LAST.reporters = LAST.reporters | carriers & 1 << group;
+		LAST.copiers = LAST.copiers | copiers & 1 << group
 	}
 	:: d_step {
 		LAST.write == NO_WRITE && COUNT(LAST.promisers) >= WRITE_QUORUM && !CONTAINS(LAST.present | LAST.missing, group) ->
@@ -97,10 +170,20 @@ proctype Group(byte group) {
 	od
 }
 
+#ifdef COPY_IS_VOTE
+#define POSSIBLE_VOTERS LAST.reporters
+#else
+#define POSSIBLE_VOTERS (LAST.reporters & ~LAST.copiers)
+#endif
+#ifdef OMIT_READABLE_COPY
+#define IS_UNRECOVERABLE true
+#else
+#define IS_UNRECOVERABLE (COUNT(LAST.missing) > GROUP_COUNT - READABLE_STRIPE_COUNT)
+#endif
 #ifdef ADOPT_UNCHECKED
 #define MAY_ADOPT true
 #else
-#define MAY_ADOPT (COUNT(ALL_GROUPS & ~LAST.reporters) < WRITE_QUORUM || COUNT(LAST.present) >= READABLE_STRIPE_COUNT)
+#define MAY_ADOPT (COUNT(ALL_GROUPS & ~POSSIBLE_VOTERS) < WRITE_QUORUM || COUNT(LAST.present) >= READABLE_STRIPE_COUNT)
 #endif
 #ifdef APPLY_UNCHECKED
 #define MAY_APPLY true
@@ -110,7 +193,8 @@ proctype Group(byte group) {
 #ifdef OMIT_WITHOUT_QUORUM
 #define MAY_OMIT (COUNT(LAST.missing) > GROUP_COUNT - READABLE_STRIPE_COUNT)
 #else
-#define MAY_OMIT (COUNT(LAST.promisers & ~LAST.reporters) >= WRITE_QUORUM)
+#define MAY_OMIT (COUNT(LAST.promisers & ~LAST.reporters) >= WRITE_QUORUM || \
+	IS_UNRECOVERABLE && COUNT(LAST.promisers & ~POSSIBLE_VOTERS) >= WRITE_QUORUM)
 #endif
 
 proctype LaterProposer() {
@@ -119,7 +203,7 @@ proctype LaterProposer() {
 		if
 		:: LAST.reporters != 0 && MAY_ADOPT -> LAST.write = NEW_WRITE; LAST.is_adopted = true
 		:: MAY_OMIT && MAY_APPLY -> LAST.write = NEW_WRITE
-		:: MAY_OMIT -> LAST.write = OLD_WRITE; assert(!IS_CHOSEN(1))
+		:: MAY_OMIT -> LAST.write = OLD_WRITE; assert(!MUST_KEEP)
 		fi
 	}
 }

@@ -121,6 +121,7 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 		if p.scope == replica.ScopeCommitted {
 			record = register.Record{Path: record.Path, Committed: record.Committed}
 		}
+		record.AttributeToDonor(p.donor.Group, p.Self.Group)
 		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) {
 			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true, proposal: new(record.Committed)})
 		}
@@ -170,7 +171,7 @@ func (o *pageOrder) advanceTo(key placement.KeyID) bool {
 
 // mergeRecord merges donated, without the proposals and promises that claims fail to establish.
 func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters bool) error {
-	proved, promiseLimit := register.Record{Path: donated.Path}, register.Timestamp(math.MaxUint64)
+	proved, promiseLimit := register.Record{Path: donated.Path, SourceGroup: donated.SourceGroup}, register.Timestamp(math.MaxUint64)
 	isSettled := donated.IsSettled()
 	for _, c := range claims {
 		proposal := c.proposal
@@ -193,6 +194,9 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			if proposal.Ballot.IsAbove(proved.GetLatest().Ballot) {
 				proved.Accepted = proposal
 			}
+			if c.isCommitted {
+				proved.SourceGroup = nil // If the claim is true, a write quorum has accepted it.
+			}
 		case !hasRefuters && p.scope == replica.ScopeAll:
 			return errTooFewWitnesses
 		}
@@ -207,7 +211,10 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			return err
 		}
 	}
-	return p.Replica.MergeRecord(&proved)
+	if err := p.Replica.MergeRecord(&proved); err != nil || donated.Accepted == nil {
+		return err
+	}
+	return p.Replica.MergeSourceGroup(donated) // A proposal that this node has passed is no claim.
 }
 
 // countUnsettledRecord counts proved only if it changes this node's record. A commit without a witness

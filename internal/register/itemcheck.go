@@ -161,16 +161,39 @@ func (c *itemCheck) isOverdue() bool {
 
 // isRecoverable reports whether the reported items give enough shares for a read.
 func (c *itemCheck) isRecoverable() bool {
-	const shareSlots sharing.SlotSet = 1<<placement.SharesPerStripe - 1
 	shareCount := 0
 	for stripe := range c.reports {
-		slots := c.reports[stripe].getSlots()
-		if isDecodable(stripe, slots) {
-			slots = shareSlots
-		}
-		shareCount += (slots & shareSlots).Count()
+		shareCount += countShares(stripe, c.reports[stripe].getSlots())
 	}
 	return shareCount >= placement.ShareThreshold
+}
+
+// isUnrecoverable reports whether the shares are too few even if each member without a report has an item.
+func (c *itemCheck) isUnrecoverable() bool {
+	shareCount := 0
+	for stripe := range c.reports {
+		slots, unreportedCount := c.reports[stripe].getSlots(), 0
+		for _, report := range c.reports[stripe] {
+			if report.Epoch.IsZero() {
+				unreportedCount++
+			}
+		}
+		if group := c.locations[stripe].GetHolder(); unreportedCount == 0 || c.clusterMap.HasGroup(group) && c.clusterMap.IsRemoved(group) {
+			shareCount += countShares(stripe, slots)
+		} else {
+			shareCount += min(slots.Count()+unreportedCount, placement.SharesPerStripe)
+		}
+	}
+	return shareCount < placement.ShareThreshold
+}
+
+// countShares returns the number of shares that a read obtains from slots of stripe.
+func countShares(stripe int, slots sharing.SlotSet) int {
+	const shareSlots sharing.SlotSet = 1<<placement.SharesPerStripe - 1
+	if isDecodable(stripe, slots) {
+		return placement.SharesPerStripe
+	}
+	return (slots & shareSlots).Count()
 }
 
 // hasLostStripe reports whether a stripe is undecodable even if each member without a report has its item.

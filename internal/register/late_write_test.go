@@ -136,8 +136,9 @@ func TestLearnerNeedsAWriteQuorumOrWitnesses(t *testing.T) {
 
 // copyProposal merges the record of a member of the first group into all members of groups, as a group recovery does.
 func (w *lateWrite) copyProposal(groups ...placement.GroupID) {
-	donated := w.records[w.layout.GetNode(0, 0)]
 	for _, group := range groups {
+		donated := w.records[w.layout.GetNode(0, 0)]
+		donated.AttributeToDonor(w.layout.Primaries[0], group)
 		for member := range placement.AllMembers.All() {
 			node := placement.NodeID{Group: group, Member: member}
 			record := w.records[node]
@@ -147,8 +148,42 @@ func (w *lateWrite) copyProposal(groups ...placement.GroupID) {
 	}
 }
 
-func TestCopiesOfARefusedProposalCommitItWithoutItems(t *testing.T) {
+func TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable(t *testing.T) {
+	for lostCount, expected := range []string{"second", "second", "second", "first", "first"} {
+		for copyCount := 1; copyCount < placement.StripeCount; copyCount++ {
+			w := startLateWrite(t)
+			w.deliverAccepts(1)
+			w.loseStripes(lostCount)
+			w.copyProposal(w.layout.Primaries[placement.StripeCount-copyCount:]...)
+			require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen, "%d lost stripes, %d copies", lostCount, copyCount)
+			w.expectSecret(t, "the read", expected)
+		}
+	}
+}
+
+// The last two groups may have voted before a rollback, and a read may have returned the write.
+func TestLaterBallotWaitsForTheHoldersOfACopiedWrite(t *testing.T) {
 	w := startLateWrite(t)
+	w.deliverAccepts(1)
+	w.loseStripes(2)
+	w.copyProposal(w.layout.Primaries[2:]...)
+	w.isLost = func(node placement.NodeID, request protocol.Request) bool {
+		return node.Group == w.layout.Primaries[1] && request.GetType() == protocol.TypeCheckItem
+	}
+	require.False(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+	w.isLost = nil
+	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+	w.expectSecret(t, "the read", "second")
+}
+
+func TestCopyOverAnUnresolvedProposalCommitsWithoutItems(t *testing.T) {
+	w := startLateWrite(t)
+	for node, record := range w.records {
+		earlier := record.Committed
+		earlier.Ballot.Proposer++
+		record.Merge(&Record{Accepted: &earlier})
+		w.records[node] = record
+	}
 	w.loseStripes(3)
 	w.deliverAccepts(placement.StripeCount)
 	w.copyProposal(w.layout.Primaries[2:]...)

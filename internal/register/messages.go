@@ -72,7 +72,9 @@ type Vote struct {
 	// has accepted a committed proposal, so other promises witness it.
 	Certificate []byte
 	// Origin is the one with which Latest was accepted, if any.
-	Origin   *Origin
+	Origin *Origin
+	// Fallback is the voter's committed proposal if Latest is only a copy. See [Record.SourceGroup].
+	Fallback *Proposal
 	Progress Progress
 	// WallTime is the voter's wall clock in a granted promise.
 	WallTime Timestamp
@@ -88,6 +90,7 @@ func (v *Vote) Code(c *codec.Codec) {
 	codec.Optional(c, &v.Latest, (*Proposal).Code)
 	c.Bytes(&v.Certificate)
 	codec.Optional(c, &v.Origin, (*Origin).Code)
+	codec.Optional(c, &v.Fallback, (*Proposal).Code)
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }

@@ -36,7 +36,7 @@ func listSampleMessages() []codec.Message {
 			Shares: []Share{{WriteID: writeID, Stripe: 3, Slot: 3, Data: []byte{29}}},
 			Sums:   []PaddedShare{{Share{WriteID: writeID, Data: []byte{42}}, []sharing.PadNonce{{43}}}}, LacksItem: true,
 		},
-		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, Origin: &proposal, IsInherited: true, Promises: []Ballot{ballot}, PinnedPromise: ballot},
+		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, Origin: &proposal, IsInherited: true, SourceGroup: new(placement.GroupID(2)), Promises: []Ballot{ballot}, PinnedPromise: ballot},
 	}
 }
 

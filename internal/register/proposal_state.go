@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 
 	"sharevault/internal/placement"
@@ -31,6 +32,9 @@ func (p *Proposer) proposeState() {
 			p.sendAccept(&state, outcomes, p.check.getEpochs(p.layout))
 			return
 		case isAdopted:
+			if p.check.isUnrecoverable() {
+				p.unrecoverableWrites = append(p.unrecoverableWrites, state.WriteID)
+			}
 			p.lostWrites, p.check = append(p.lostWrites, state.WriteID), nil
 			p.recountPromises()
 			p.advanceBallot(true)
@@ -66,14 +70,14 @@ func (p *Proposer) applyCommands() (State, []Outcome) {
 	return state, outcomes
 }
 
-// canOmitWrite reports whether the voters that have not reported writeID can form a write quorum.
-// If they do, no proposal of the write is chosen. Otherwise it may have been acknowledged, and must
-// stay current even without its items.
+// canOmitWrite reports whether the voters that have reported at most a copy of writeID can form a
+// write quorum. If they do, no proposal of the write is chosen. Otherwise it may have been
+// acknowledged, and must stay current even without its items.
 func (p *Proposer) canOmitWrite(writeID sharing.WriteID) bool {
 	var others placement.VoterSet
 	for stripe := range others {
 		for member := range placement.AllMembers.All() {
-			if vote := p.grantedPromises[stripe][member]; vote == nil || !vote.Latest.State.IsCurrent(writeID) {
+			if vote := p.grantedPromises[stripe][member]; vote == nil || !cmp.Or(vote.Fallback, vote.Latest).State.IsCurrent(writeID) {
 				others[stripe] = others[stripe].Add(member)
 			}
 		}
@@ -81,8 +85,16 @@ func (p *Proposer) canOmitWrite(writeID sharing.WriteID) bool {
 	return p.layout.IsWriteQuorum(others)
 }
 
+// isOmitted reports whether the write of state is one of writeIDs, and can be omitted.
+func (p *Proposer) isOmitted(state *State, writeIDs []sharing.WriteID) bool {
+	return state.HasSecret() && slices.Contains(writeIDs, state.WriteID) && p.canOmitWrite(state.WriteID)
+}
+
 // recountPromises counts only the promises whose proposal has no lost write that can be omitted.
 // Any write quorum of promises is a Paxos quorum, so the choice among them affects no chosen state.
+//
+// A copy may replace a vote that a rollback lost, so its promise counts with the fallback only if the
+// write is unrecoverable: three groups have then lost their stripes.
 func (p *Proposer) recountPromises() {
 	p.reported = reportedProposals{}
 	var omitted placement.VoterSet
@@ -92,7 +104,10 @@ func (p *Proposer) recountPromises() {
 			if vote == nil {
 				continue
 			}
-			if state := &vote.Latest.State; state.HasSecret() && slices.Contains(p.lostWrites, state.WriteID) && p.canOmitWrite(state.WriteID) {
+			if vote.Fallback != nil && p.isOmitted(&vote.Latest.State, p.unrecoverableWrites) {
+				vote = &Vote{Voter: vote.Voter, Latest: vote.Fallback}
+			}
+			if p.isOmitted(&vote.Latest.State, p.lostWrites) {
 				omitted[stripe] = omitted[stripe].Add(member)
 			} else {
 				p.reported.addPromise(stripe, placement.NodeID{Group: group, Member: member}, vote)

@@ -23,6 +23,8 @@ type Proposer struct {
 	// check is the evidence of the items of the write to propose, and lostWrites holds those that failed it.
 	check      *itemCheck
 	lostWrites []sharing.WriteID
+	// unrecoverableWrites holds those of lostWrites that no further report could make readable.
+	unrecoverableWrites []sharing.WriteID
 	// grantedPromises holds the last promise of each voter, whether or not it counts.
 	grantedPromises [placement.StripeCount][placement.GroupSize]*Vote
 
@@ -137,7 +139,7 @@ func (p *Proposer) addPromise(node placement.NodeID, vote *Vote) *Vote {
 	if vote == nil || !vote.IsGranted {
 		return vote
 	}
-	if vote.Latest == nil || !p.prepare.Ballot.IsAbove(vote.Latest.Ballot) {
+	if vote.Latest == nil || !p.prepare.Ballot.IsAbove(vote.Latest.Ballot) || vote.Fallback != nil && !vote.Latest.Ballot.IsAbove(vote.Fallback.Ballot) {
 		return nil
 	}
 	stripe, _ := p.layout.FindStripe(node.Group)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sharevault/internal/codec"
+	"sharevault/internal/placement"
 )
 
 // maxPromiseCount bounds [Record.Promises].
@@ -23,6 +24,10 @@ type Record struct {
 	// It is then reported to proposers but is no vote: this acceptor may have
 	// promised a higher ballot before it received the proposal.
 	IsInherited bool
+	// SourceGroup is set if Accepted, and each uncommitted proposal that it replaced, is a copy from
+	// another group, and no donor has shown a vote outside SourceGroup. A write quorum can then have
+	// accepted it only if two groups have lost their votes.
+	SourceGroup *placement.GroupID
 	// Promises holds the unresolved ballots above the latest proposal, ascending.
 	Promises []Ballot
 	// PinnedPromise is the highest ballot that overflowed Promises. It cannot be
@@ -37,8 +42,9 @@ func (r *Record) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Accepted, (*Proposal).codeUnsigned)
 	// Format 1 has no second flag, and so no signatures.
 	hasSignatures := r.Committed.Signature != Signature{} || r.GetLatest().Signature != Signature{}
-	hasOrigin := r.Origin != nil // Format 3 has no third flag.
-	c.Flags(&r.IsInherited, &hasSignatures, &hasOrigin)
+	// Format 3 has no third flag, and format 4 no fourth.
+	hasOrigin, hasSourceGroup := r.Origin != nil, r.SourceGroup != nil
+	c.Flags(&r.IsInherited, &hasSignatures, &hasOrigin, &hasSourceGroup)
 	codec.List(c, &r.Promises, (*Ballot).Code)
 	r.PinnedPromise.Code(c)
 	if hasSignatures {
@@ -51,6 +57,10 @@ func (r *Record) Code(c *codec.Codec) {
 		codec.Optional(c, &r.Origin, (*Proposal).Code)
 		c.Require(r.Origin != nil && r.Accepted != nil)
 	}
+	if hasSourceGroup {
+		codec.Optional(c, &r.SourceGroup, func(group *placement.GroupID, c *codec.Codec) { codec.Uint(c, group) })
+		c.Require(r.SourceGroup != nil && r.Accepted != nil)
+	}
 }
 
 // GetLatest returns the proposal with the highest ballot.
@@ -59,6 +69,14 @@ func (r *Record) GetLatest() *Proposal {
 		return r.Accepted
 	}
 	return &r.Committed
+}
+
+// GetFallback returns the [Vote.Fallback] of a promise of r.
+func (r *Record) GetFallback() *Proposal {
+	if r.SourceGroup == nil {
+		return nil
+	}
+	return new(r.Committed)
 }
 
 // GetFloor returns the lowest ballot that r may accept.
@@ -106,6 +124,7 @@ func (r *Record) Accept(proposal *Proposal) (isGranted bool) {
 		return false
 	}
 	r.setAccepted(proposal, false)
+	r.SourceGroup = nil
 	return true
 }
 
@@ -116,16 +135,38 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 	}
 	r.Committed = *proposal
 	if r.Accepted != nil && !r.Accepted.Ballot.IsAbove(proposal.Ballot) {
-		r.Accepted, r.Origin, r.IsInherited = nil, nil, false
+		r.Accepted, r.Origin, r.IsInherited, r.SourceGroup = nil, nil, false, nil
 	}
 	r.removeResolvedPromises()
+	return true
+}
+
+// AttributeToDonor prepares r, which a member of donor sent, for a merge by a member of receiver.
+func (r *Record) AttributeToDonor(donor, receiver placement.GroupID) {
+	if r.Accepted != nil && r.SourceGroup == nil && donor != receiver {
+		r.SourceGroup = &donor
+	}
+}
+
+// MergeSourceGroup clears r.SourceGroup if donor shows that another group may have voted for a
+// proposal above r.Committed. That only makes a ballot keep a write, so donor needs no proof.
+func (r *Record) MergeSourceGroup(donor *Record) (isChanged bool) {
+	if r.SourceGroup == nil || donor.Accepted == nil || !donor.Accepted.Ballot.IsAbove(r.Committed.Ballot) ||
+		donor.SourceGroup != nil && *donor.SourceGroup == *r.SourceGroup {
+		return false
+	}
+	r.SourceGroup = nil
 	return true
 }
 
 // Merge adds the proposals and promises of donor to r.
 func (r *Record) Merge(donor *Record) (isChanged bool) {
 	isChanged = r.Learn(&donor.Committed)
+	isChanged = r.MergeSourceGroup(donor) || isChanged
 	if donor.Accepted != nil && donor.Accepted.Ballot.IsAbove(r.GetLatest().Ballot) {
+		if r.Accepted == nil {
+			r.SourceGroup = donor.SourceGroup
+		}
 		r.setAccepted(donor.Accepted, true)
 		isChanged = true
 	}

@@ -116,12 +116,16 @@ const (
 	roleAccepted
 	rolePromised
 	rolePinned
+	roleSourceGroup
 )
 
 func hashUnsettled(key placement.KeyID, record *register.Record, salt Salt) uint64 {
 	digest := hashBallot(key, rolePinned, record.PinnedPromise, salt)
 	if record.Accepted != nil {
 		digest ^= hashBallot(key, roleAccepted, record.Accepted.Ballot, salt)
+	}
+	if record.SourceGroup != nil {
+		digest ^= hashBallot(key, roleSourceGroup, register.Ballot{Time: 1, Proposer: uint64(*record.SourceGroup)}, salt)
 	}
 	for _, ballot := range record.Promises {
 		digest ^= hashBallot(key, rolePromised, ballot, salt)
@@ -208,6 +212,11 @@ func (r *Replica) GetRecordInScope(key placement.KeyID, scope Scope) (record reg
 		record = register.Record{Path: record.Path, Committed: record.Committed}
 	}
 	return record, record.GetFloor() == register.Ballot{}, err
+}
+
+// MergeSourceGroup applies [register.Record.MergeSourceGroup] with a peer's unverified record.
+func (r *Replica) MergeSourceGroup(donor *register.Record) error {
+	return r.updateRecord(donor.Path, false, func(record *register.Record) bool { return record.MergeSourceGroup(donor) })
 }
 
 // MergeRecord adds a peer's record to the replica.

@@ -1,0 +1,41 @@
+package catchup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+)
+
+func TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes(t *testing.T) {
+	testCases := map[string]struct {
+		voters   []placement.NodeID
+		expected *placement.GroupID
+	}{
+		"one other group":           {listNodes(firstSevenMembers, 0), new(placement.GroupID(0))},
+		"two other groups":          {listNodes(firstSevenMembers, 0, 1), nil},
+		"another group and its own": {listNodes(firstSevenMembers, 0, 3), nil},
+		"only the recovering group": {listNodes(firstSevenMembers, 3), nil},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			for _, node := range testCase.voters {
+				require.NoError(t, c.services[node].Replica.MergeRecord(&register.Record{Path: c.path, Accepted: &register.Proposal{Ballot: writeBallot}}))
+			}
+			// The second recovery must not take the copies of the first for votes.
+			for _, group := range []placement.GroupID{3, 2, 3} {
+				c.stopNodes(listGroupNodes(group))
+				c.startNodes(listGroupNodes(group))
+				c.runAttempts()
+				require.Len(t, c.listReadyNodes(listGroupNodes(group)), placement.GroupSize)
+			}
+			for _, node := range listGroupNodes(3) {
+				require.Equal(t, writeBallot, c.getRecord(node).GetLatest().Ballot, "node %v", node)
+				require.Equal(t, testCase.expected, c.getRecord(node).SourceGroup, "node %v", node)
+			}
+		})
+	}
+}
