@@ -48,8 +48,9 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 	return step, command
 }
 
-// ListCyclicStripes returns the misplaced stripes of value if each awaits a site that holds another
-// of them. None can then move until the map gives one of them another primary group.
+// ListCyclicStripes returns the stripes of value that await a site, if each other misplaced stripe has a
+// removed primary group. None can then move until the map gives a stripe another primary group. Without a
+// removed one, they await each other's sites.
 func ListCyclicStripes(clusterMap *placement.Map, key placement.KeyID, value *Value) (stripes []int) {
 	if step, _ := PlanMove(clusterMap, key, value); step != MoveAfterReturn {
 		return nil
@@ -58,7 +59,7 @@ func ListCyclicStripes(clusterMap *placement.Map, key placement.KeyID, value *Va
 		location, step := value.Locations.planStripe(clusterMap, stripe, target)
 		if step == MoveAfterReturn {
 			stripes = append(stripes, stripe)
-		} else if location.GetHolder() != target {
+		} else if location.GetHolder() != target && !clusterMap.IsRemoved(target) {
 			return nil
 		}
 	}
