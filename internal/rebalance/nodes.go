@@ -1,8 +1,11 @@
 package rebalance
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +70,14 @@ func (r *runner) describeGroups(ctx context.Context, groups []placement.GroupID)
 		}
 	}
 	return replies, nil
+}
+
+// describeRemainingItems names the node with the most items in replies, which must not be empty.
+func describeRemainingItems(replies map[placement.NodeID]*ScanReply) error {
+	node := slices.MaxFunc(slices.Collect(maps.Keys(replies)), func(first, second placement.NodeID) int {
+		return cmp.Or(cmp.Compare(replies[first].ItemCount, replies[second].ItemCount), cmp.Compare(second.Group, first.Group), cmp.Compare(second.Member, first.Member))
+	})
+	return fmt.Errorf("waiting until node %v erases %d items", node, replies[node].ItemCount)
 }
 
 // checkRangeQuorums returns an error unless each of ranges has 3 primary groups of which 7 members answered.

@@ -325,10 +325,15 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 		}
 		absent := slices.DeleteFunc(listMembers(groups), func(node placement.NodeID) bool { return replies[node] != nil })
 		if remainingCount > 0 {
-			return remainingCount + len(absent), r.moveSecrets(ctx, listAllRanges())
+			if err := r.moveSecrets(ctx, listAllRanges()); err != nil {
+				return 0, err
+			}
+			r.setPhase(PhaseErasing)
+			r.recordFailure(ctx, describeRemainingItems(replies))
+			return remainingCount + len(absent), nil
 		}
 		if len(absent) > 0 {
-			r.recordFailure(ctx, fmt.Errorf("node %v may still have items, and does not serve; restart or replace it", absent[0]))
+			r.recordFailure(ctx, fmt.Errorf("node %v may still have items, and does not serve; free space if its disk is full, or restart or replace it", absent[0]))
 		}
 		return len(absent), nil
 	})

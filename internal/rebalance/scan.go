@@ -80,13 +80,20 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	m.Next.Code(c)
 }
 
-var errNotReady = errors.New("node is catching up")
+var (
+	errNotReady   = errors.New("node is catching up")
+	errOutOfSpace = errors.New("node cannot update its records: disk full")
+)
 
 // HandleScan answers request from the records of a node that stores itemCount items. The
 // caller checks that an operator sent it.
 func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (*ScanReply, error) {
 	if !records.IsReady() {
 		return nil, errNotReady
+	}
+	// Such a node would report a finished move in every pass. Without its answer, it counts toward no quorum.
+	if !request.Span.IsEmpty() && records.Storage.GetStatistics().IsOutOfSpace {
+		return nil, errOutOfSpace
 	}
 	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
 	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}

@@ -110,3 +110,30 @@ func TestReturnWithoutAnUnusedSpareRequestsARenewal(t *testing.T) {
 		})
 	}
 }
+
+func TestReturnDoesNotWaitForAMoveToAHomeWithAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newHandoffGroup(t)
+		positions, writeID := placement.GetPositions(g.key, 0), g.names[0].WriteID
+		home, spare := g.agents[positions[2]].Replica, g.agents[positions[8]].Replica
+		item, _ := home.GetItem(g.key, writeID)
+		require.NoError(t, spare.AddRebuiltItem(item))
+		require.NoError(t, home.RemoveItem(g.key, writeID))
+		home.Storage = fullStorage{home.Storage}
+
+		scheduler := newTestScheduler(g.getOwner())
+		scheduler.budget.limiter.SetLimit(rate.Inf)
+		scheduler.queue.addKey(&Finding{Key: g.key})
+		step := session{Agent: g.getOwner(), view: g.view}
+		scheduler.runStep(t.Context(), step)
+		require.Equal(t, 1, scheduler.queue.getBacklog().ItemCount, "the move to the home stays queued until the return")
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		scheduler.runReturns(ctx)
+		require.True(t, g.isEnded)
+		require.Equal(t, placement.SlotsPerStripe, g.receivers.Count())
+		scheduler.runStep(t.Context(), step)
+		require.Zero(t, scheduler.queue.getBacklog().StripeCount+scheduler.returns.getBacklog().StripeCount)
+	})
+}

@@ -270,10 +270,11 @@ func (s *Scheduler) finishQueuedStep(finding *Finding) {
 	}
 	// Both cases need a ballot, which runReturns paces. That of an undecodable stripe repeats until a
 	// rebuild, so only the owner asks for it.
-	isWhole := finding.AwaitsReturn && finding.AwaitingCount == 0
-	if isWhole || finding.IsHandoff && finding.IsUndecodable && finding.IsOwned {
+	if finding.AwaitsReturn || finding.IsHandoff && finding.IsUndecodable && finding.IsOwned {
 		s.returns.addKey(&Finding{Key: finding.Key})
-		finding.IsComplete = isWhole
+		// A spare can send its item, so the return does not wait for a move to a home that may be unable
+		// to store. That move keeps the key in both queues.
+		finding.IsComplete = finding.AwaitsReturn && finding.AwaitingCount == 0
 	}
 	s.queue.finishStep(finding, s.runtime.GetTime())
 }

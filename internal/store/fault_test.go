@@ -65,6 +65,7 @@ func TestFullDisk(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				requireError(t, s.Put(0, makeID(putCount), nil), store.ErrFull)
+				require.True(t, s.GetStatistics().IsOutOfSpace)
 				requireValue(t, s, putCount-1, makeValue(putCount-1, valueSize))
 				if valueSize == 100 {
 					require.NoError(t, s.Delete(0, makeID(0)))

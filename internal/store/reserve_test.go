@@ -46,6 +46,7 @@ func TestFullStoreAcceptsTheDeletionsThatFreeIt(t *testing.T) {
 			synctest.Wait()
 		}
 		require.True(t, s.GetStatistics().IsDiskFull)
+		require.False(t, s.GetStatistics().IsOutOfSpace)
 		require.Greater(t, itemCount*itemSize, limitedDiskSize/2)
 
 		// A deletion changes a register record, and then erases an item. No segment becomes empty.

@@ -107,6 +107,8 @@ type Statistics struct {
 	CompactedBytes int64
 	// IsDiskFull is true while Put fails for lack of disk space, at least in [Options.GrowthTables].
 	IsDiskFull bool
+	// IsOutOfSpace is true while Put fails for lack of disk space in every table.
+	IsOutOfSpace bool
 	// IsWaitingForSpace is true while writes are queued on a full disk, so that [Store.Sync] may block.
 	IsWaitingForSpace bool
 	// IsOutOfDescriptors is true while an operation waits for a free file descriptor.
@@ -241,6 +243,7 @@ func (s *Store) GetStatistics() Statistics {
 	defer s.mutex.Unlock()
 	statistics := s.statistics
 	statistics.IsOutOfDescriptors = s.descriptorWaiterCount.Load() > 0
+	statistics.IsOutOfSpace = statistics.IsDiskFull
 	statistics.IsWaitingForSpace = statistics.IsDiskFull && len(s.queue) > 0
 	statistics.IsDiskFull = statistics.IsDiskFull || s.isInReserve.Load()
 	statistics.UnreadableRecordCount = len(s.suspects)
