@@ -6,9 +6,14 @@
 
 **Fix.** A record names the source group of a copy (record format 5), as long as no donor shows a vote in any other group, its own included. A write quorum has 3 groups, so a group that lost its vote finds 2 sources unless another group has lost its vote too.
 
-- A promise with such a copy also carries the committed proposal. The copy is no possible vote, so the ballot checks the items.
-- If the answers rule out 8 shares, the promise counts with the committed proposal. If they leave that open, the ballot fails.
+- A promise with such a copy also carries a fallback: the committed proposal, or the displaced one (below). The copy is no possible vote, so the ballot checks the items.
+- If the answers rule out 8 shares, the promise counts with the fallback. If they leave that open, the ballot fails.
 - `renewVote` skips these copies. The votes of an upgraded cluster are on its own disks, so they still renew.
+
+**Second fix.** At first a copy that replaced another uncommitted proposal was not marked, because the committed proposal would then have been a false promise. One interrupted ballot on the path so brought the bug back. The record now keeps `Displaced`: the highest proposal below the copy that the node itself or a group other than the source holds. A chosen proposal whose vote the node has lost shows in two other groups, of which at most one is the source, so the fallback is never below it.
+
+- Keeping only the node's own proposal is not enough, because a rollback may have removed it (`FORGET_DONATED_PROPOSAL` in the model). So a donor's proposal below the copy is now a claim too, and needs a witness or a signature.
+- If that claim is not proved, the mark goes, in the same update of the record.
 
 **Rejected on paper.**
 
@@ -18,8 +23,8 @@
 
 **Bound.** A node cannot tell a restart from a rollback. So the tester's final state is also that of a write which a read returned before its commit, after which two of its voter groups rolled back together and a third group lost its stripe. That write has fewer than 8 shares, and is now omitted where it stayed unreadable before. An acknowledged write has a commit in 3 groups, and is not affected.
 
-**Still open.** A copy that replaces another uncommitted proposal is not marked, because the committed proposal would then be a false promise. A liar in a second group can also remove the mark, by claiming a vote.
+**Still open.** A liar in a second group can remove the mark by claiming a vote. A displaced proposal has no mark of its own, so of two late puts without items, each accepted by a different single group, the earlier one commits. Neither has a run on a cluster; both are shown on records.
 
-**Cost.** A ballot that finds copies takes one more round trip. While absent holders leave open whether such a write is readable, ballots that would keep it fail. Without a worker, a copy waits for a reader or writer.
+**Cost.** A ballot that finds copies takes one more round trip. While absent holders leave open whether such a write is readable, ballots that would keep it fail. Without a worker, a copy waits for a reader or writer. A record with a copy can hold a third proposal until the next commit.
 
-**Tests.** `register.TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable`, `register.TestLaterBallotWaitsForTheHoldersOfACopiedWrite`, `catchup.TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes`, `replica.TestCopyFromASingleOtherGroupDoesNotBecomeAVote` and `model/late_write.pml`. `register.TestCopyOverAnUnresolvedProposalCommitsWithoutItems` is expected to fail.
+**Tests.** `register.TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable`, `register.TestLaterBallotWaitsForTheHoldersOfACopiedWrite`, `catchup.TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes`, `register.TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced`, `register.TestFallbackIsTheHighestVoteOutsideTheSourceGroup`, `catchup.TestRecoveryKeepsTheProposalBelowACopy`, `replica.TestCopyFromASingleOtherGroupDoesNotBecomeAVote` and `model/late_write.pml`. `register.TestFalseVoteOfASecondGroupCommitsACopyWithoutItems` and `register.TestDisplacedCopyOfASecondLatePutCommitsWithoutItems` are expected to fail.

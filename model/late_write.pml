@@ -6,6 +6,7 @@
  * Any step may be delayed without limit. Meanwhile groups lose their stripe of the new write
  * beyond repair, which starts an epoch. A group is one node. Its catch-up may copy the proposal of
  * ballot 1 from other groups at any time, also after a rollback that has removed its own vote.
+ * Some groups may hold an unresolved earlier proposal, on which ballot 1 builds if it is chosen.
  *
  * Assertions:
  *   1. A group that holds no stripe of the new write accepts it only from a ballot that had no
@@ -14,9 +15,15 @@
  *      write, it is never chosen.
  *   3. Once the new write is chosen, no later ballot proposes the old one. With rollbacks, that holds
  *      once a write quorum has accepted it, unless two catch-ups overlap and it is unreadable.
+ *   4. Unless two catch-ups overlap, a ballot that omits the new write finds a chosen earlier proposal.
  *
  * configuration: -DROLLBACK_COUNT=0
  * configuration: -DROLLBACK_COUNT=3
+ * configuration: -DROLLBACK_COUNT=0 -DWITH_EARLIER_PROPOSAL
+ * configuration: -DROLLBACK_COUNT=3 -DWITH_EARLIER_PROPOSAL
+ * seeded-bug: REPLACING_COPY_IS_VOTE -DWITH_EARLIER_PROPOSAL a copy that replaces an unresolved proposal is not marked
+ * seeded-bug: FORGET_OWN_PROPOSAL -DWITH_EARLIER_PROPOSAL a marked copy erases the proposal that it replaces
+ * seeded-bug: FORGET_DONATED_PROPOSAL -DWITH_EARLIER_PROPOSAL -DROLLBACK_COUNT=3 a catch-up ignores a proposal below the copy
  * seeded-bug: COPY_IS_VOTE a later ballot takes a copy from a single group for a possible vote
  * seeded-bug: RENEW_COPY a copy from a single group becomes a vote without an accept
  * seeded-bug: OMIT_READABLE_COPY -DROLLBACK_COUNT=3 a later ballot ignores the copies of a readable write
@@ -56,6 +63,9 @@ byte carriers, copiers;
 byte recovering;
 byte rollback_count;
 bool has_overlap;
+/* The groups that hold the earlier proposal as a possible vote: as their latest one, or as the fallback of a copy. */
+byte earlier_carriers;
+bool is_earlier_chosen;
 
 typedef Ballot {
 	byte write;
@@ -87,6 +97,7 @@ inline accept_proposal(group, number) {
 	promised[group] = number;
 	carriers = carriers | (number == 1) << group;
 	copiers = copiers & ~((number == 1) << group);
+	earlier_carriers = earlier_carriers & ~(1 << group);
 	ballots[number].voters = ballots[number].voters | 1 << group;
 	past_acceptors = past_acceptors | (ballots[number].write == NEW_WRITE) << group;
 	assert(!(is_lost && IS_CHOSEN(number)));
@@ -99,13 +110,28 @@ inline accept_proposal(group, number) {
 #define HAS_ONE_SOURCE(donors) (COUNT((donors) & carriers & ~copiers) <= 1)
 #endif
 
+#ifdef REPLACING_COPY_IS_VOTE
+#define MAY_MARK(group) (!CONTAINS(earlier_carriers, group))
+#else
+#define MAY_MARK(group) true
+#endif
+
 inline copy_proposal(group, donors) {
+#ifndef FORGET_DONATED_PROPOSAL
+	/* Without ballot 1, an earlier proposal from a single group is itself a marked copy. */
+	earlier_carriers = earlier_carriers | (COUNT((donors) & earlier_carriers) > (((donors) & carriers) == 0)) << group;
+#endif
 	if
 	:: ((donors) & carriers) != 0 && (!CONTAINS(carriers, group) || CONTAINS(copiers, group)) ->
-		copiers = copiers & ~(1 << group) | HAS_ONE_SOURCE(donors) << group;
+		copiers = copiers & ~(1 << group) | (HAS_ONE_SOURCE(donors) && MAY_MARK(group)) << group;
 		carriers = carriers | 1 << group
 	:: else
-	fi
+	fi;
+#ifdef FORGET_OWN_PROPOSAL
+	earlier_carriers = earlier_carriers & ~carriers
+#else
+	earlier_carriers = earlier_carriers & ~(carriers & ~copiers)
+#endif
 }
 
 /* The next generation voids a vote that has not been counted in a write quorum. restart.pml has the protocol. */
@@ -115,6 +141,7 @@ inline roll_back(group) {
 	recovering = recovering | 1 << group;
 	carriers = carriers & ~(1 << group);
 	copiers = copiers & ~(1 << group);
+	earlier_carriers = earlier_carriers & ~(1 << group);
 	if
 	:: COUNT(ballots[1].voters) < WRITE_QUORUM -> ballots[1].voters = ballots[1].voters & ~(1 << group)
 	:: else
@@ -197,19 +224,26 @@ proctype Group(byte group) {
 	IS_UNRECOVERABLE && COUNT(LAST.promisers & ~POSSIBLE_VOTERS) >= WRITE_QUORUM)
 #endif
 
+#define FINDS_EARLIER_PROPOSAL \
+	(!is_earlier_chosen || has_overlap || COUNT(LAST.promisers & ~POSSIBLE_VOTERS & ~earlier_carriers) < WRITE_QUORUM)
+
 proctype LaterProposer() {
 	COUNT(LAST.promisers) >= WRITE_QUORUM;
 	atomic {
 		if
 		:: LAST.reporters != 0 && MAY_ADOPT -> LAST.write = NEW_WRITE; LAST.is_adopted = true
-		:: MAY_OMIT && MAY_APPLY -> LAST.write = NEW_WRITE
-		:: MAY_OMIT -> LAST.write = OLD_WRITE; assert(!MUST_KEEP)
+		:: MAY_OMIT && MAY_APPLY -> LAST.write = NEW_WRITE; assert(FINDS_EARLIER_PROPOSAL)
+		:: MAY_OMIT -> LAST.write = OLD_WRITE; assert(!MUST_KEEP && FINDS_EARLIER_PROPOSAL)
 		fi
 	}
 }
 
 init {
 	atomic {
+#ifdef WITH_EARLIER_PROPOSAL
+		select(earlier_carriers : 1 .. ALL_GROUPS);
+		is_earlier_chosen = COUNT(earlier_carriers) >= WRITE_QUORUM;
+#endif
 		ballots[1].write = NEW_WRITE;
 		ballots[1].present = ALL_GROUPS;
 		run Group(0); run Group(1); run Group(2); run Group(3);

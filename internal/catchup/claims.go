@@ -48,7 +48,7 @@ type pull struct {
 	unsettledCount int
 }
 
-// claim is a proposal of the donor that is above this node's, or a promise that needs a witness.
+// claim is a proposal of the donor that this node would store, or a promise that needs a witness.
 type claim struct {
 	Claim
 	recordIndex int
@@ -125,10 +125,12 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) {
 			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true, proposal: new(record.Committed)})
 		}
-		if record.Accepted != nil && record.Accepted.Ballot.IsAbove(local.GetLatest().Ballot) {
-			claims = append(claims, claim{Claim: newClaim(key, record.Accepted), recordIndex: len(records), proposal: record.Accepted})
-		}
 		if local.Merge(&record) {
+			for _, proposal := range []*register.Proposal{record.Displaced, record.Accepted} {
+				if proposal != nil && (proposal == local.Accepted || proposal == local.Displaced) {
+					claims = append(claims, claim{Claim: newClaim(key, proposal), recordIndex: len(records), proposal: proposal})
+				}
+			}
 			claims = appendPromiseClaims(claims, key, &record, len(records), now)
 			records = append(records, record)
 		}
@@ -171,7 +173,7 @@ func (o *pageOrder) advanceTo(key placement.KeyID) bool {
 
 // mergeRecord merges donated, without the proposals and promises that claims fail to establish.
 func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters bool) error {
-	proved, promiseLimit := register.Record{Path: donated.Path, SourceGroup: donated.SourceGroup}, register.Timestamp(math.MaxUint64)
+	proved, promiseLimit := register.Record{Path: donated.Path}, register.Timestamp(math.MaxUint64)
 	isSettled := donated.IsSettled()
 	for _, c := range claims {
 		proposal := c.proposal
@@ -190,13 +192,10 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			if register.LimitFloor(proposal.Ballot.Time, p.getWallTime()) != 0 {
 				donated.Promises = append(donated.Promises, proposal.Ballot)
 			}
+		case (c.support != SupportNone || c.isSigned) && proposal == donated.Accepted:
+			proved.MergeProposal(proposal, donated.SourceGroup)
 		case c.support != SupportNone || c.isSigned:
-			if proposal.Ballot.IsAbove(proved.GetLatest().Ballot) {
-				proved.Accepted = proposal
-			}
-			if c.isCommitted {
-				proved.SourceGroup = nil // If the claim is true, a write quorum has accepted it.
-			}
+			proved.MergeProposal(proposal, nil) // Any group may have voted for a commit or a displaced proposal.
 		case !hasRefuters && p.scope == replica.ScopeAll:
 			return errTooFewWitnesses
 		}
@@ -211,10 +210,7 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			return err
 		}
 	}
-	if err := p.Replica.MergeRecord(&proved); err != nil || donated.Accepted == nil {
-		return err
-	}
-	return p.Replica.MergeSourceGroup(donated) // A proposal that this node has passed is no claim.
+	return p.Replica.MergeProvedRecord(&proved, donated)
 }
 
 // countUnsettledRecord counts proved only if it changes this node's record. A commit without a witness

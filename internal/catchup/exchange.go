@@ -118,6 +118,7 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 				reply.Records, size = append(reply.Records, encoding), size+len(encoding)
 				addSigner(&record.Committed)
 				addSigner(record.GetLatest())
+				addSigner(cmp.Or(record.Displaced, &record.Committed))
 			}
 		})
 		if err != nil {

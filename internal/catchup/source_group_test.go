@@ -39,3 +39,33 @@ func TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryKeepsTheProposalBelowACopy(t *testing.T) {
+	laterBallot := register.Ballot{Time: writeBallot.Time + 1}
+	testCases := map[string]struct{ laterGroup, earlierGroup placement.GroupID }{
+		"votes of the recovering group": {0, 3},
+		"votes of a following donor":    {0, 1},
+		"votes of a preceding donor":    {1, 0},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			for group, ballot := range map[placement.GroupID]register.Ballot{testCase.laterGroup: laterBallot, testCase.earlierGroup: writeBallot} {
+				for _, node := range listNodes(firstSevenMembers, group) {
+					require.NoError(t, c.services[node].Replica.MergeRecord(&register.Record{Path: c.path, Accepted: &register.Proposal{Ballot: ballot}}))
+				}
+			}
+			for _, group := range []placement.GroupID{3, 2, 3} {
+				c.stopNodes(listGroupNodes(group))
+				c.startNodes(listGroupNodes(group))
+				c.runAttempts()
+				require.Len(t, c.listReadyNodes(listGroupNodes(group)), placement.GroupSize)
+				for _, node := range listGroupNodes(group) {
+					record := c.getRecord(node)
+					require.Equal(t, laterBallot, record.GetLatest().Ballot, "node %v", node)
+					require.Equal(t, &register.Proposal{Ballot: writeBallot}, record.GetFallback(), "node %v", node)
+				}
+			}
+		})
+	}
+}

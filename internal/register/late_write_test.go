@@ -176,19 +176,78 @@ func TestLaterBallotWaitsForTheHoldersOfACopiedWrite(t *testing.T) {
 	w.expectSecret(t, "the read", "second")
 }
 
-func TestCopyOverAnUnresolvedProposalCommitsWithoutItems(t *testing.T) {
+func TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced(t *testing.T) {
 	w := startLateWrite(t)
+	earlier := w.records[w.layout.GetNode(0, 0)].Committed
+	earlier.Ballot.Proposer++
+	earlier.State.Version++
 	for node, record := range w.records {
-		earlier := record.Committed
-		earlier.Ballot.Proposer++
 		record.Merge(&Record{Accepted: &earlier})
 		w.records[node] = record
 	}
 	w.loseStripes(3)
 	w.deliverAccepts(placement.StripeCount)
+	w.copyProposal(w.layout.Primaries[1:]...)
+	result := w.runBallot(Command{Kind: CommandFence})
+	require.True(t, result.IsChosen)
+	require.Equal(t, earlier.State.Value, result.Proposal.State.Value)
+	w.expectSecret(t, "the read", "first")
+}
+
+// The fallback must reach each vote outside the source group, in any order of donors and through a second copy.
+func TestFallbackIsTheHighestVoteOutsideTheSourceGroup(t *testing.T) {
+	const groupCount, timeCount = 3, 4
+	for combination := range timeCount * timeCount * timeCount {
+		times := [groupCount]Timestamp{Timestamp(combination % timeCount), Timestamp(combination / timeCount % timeCount), Timestamp(combination / timeCount / timeCount)}
+		var record, secondCopy Record
+		for group, ballotTime := range times {
+			if ballotTime != 0 {
+				record.Merge(&Record{Accepted: &Proposal{Ballot: Ballot{Time: ballotTime}}, SourceGroup: new(placement.GroupID(group))})
+			}
+		}
+		secondCopy.Merge(&record)
+		require.Equal(t, record, secondCopy, "ballot times %v", times)
+		require.False(t, secondCopy.Merge(&record), "ballot times %v", times)
+		sorted := slices.Sorted(slices.Values(times[:]))
+		require.Equal(t, sorted[2], record.GetLatest().Ballot.Time, "ballot times %v", times)
+		if sorted[1] == sorted[2] {
+			require.Nil(t, record.GetFallback(), "ballot times %v", times)
+			continue
+		}
+		require.Equal(t, sorted[1], record.GetFallback().Ballot.Time, "ballot times %v", times)
+		record.Learn(record.GetFallback())
+		require.Nil(t, record.Displaced, "ballot times %v", times)
+	}
+}
+
+// expectCommitWithoutItems merges proposal from the second group into the last two, beside copies of
+// the late write, and expects the known bug: a ballot chooses the write of proposal.
+func (w *lateWrite) expectCommitWithoutItems(t *testing.T, proposal *Proposal) {
+	t.Helper()
+	w.loseStripes(3)
+	w.deliverAccepts(placement.StripeCount)
 	w.copyProposal(w.layout.Primaries[2:]...)
+	for node, record := range w.records {
+		if slices.Contains(w.layout.Primaries[2:], node.Group) {
+			record.MergeProposal(proposal, &w.layout.Primaries[1])
+			w.records[node] = record
+		}
+	}
 	result := w.runBallot(Command{Kind: CommandFence})
 	require.True(t, result.IsChosen)
 	state := &result.Proposal.State
-	knownbugtest.ExpectSymptom(t, "recovery-spreads-proposal-without-items", state.IsCurrent(w.command.WriteID), "version %d is chosen", state.Version)
+	knownbugtest.ExpectSymptom(t, "recovery-spreads-proposal-without-items", state.IsCurrent(proposal.State.WriteID), "version %d is chosen", state.Version)
+}
+
+func TestFalseVoteOfASecondGroupCommitsACopyWithoutItems(t *testing.T) {
+	w := startLateWrite(t)
+	w.expectCommitWithoutItems(t, &w.accept.Proposal)
+}
+
+func TestDisplacedCopyOfASecondLatePutCommitsWithoutItems(t *testing.T) {
+	w := startLateWrite(t)
+	earlier := w.accept.Proposal
+	earlier.Ballot, earlier.State.WriteID = w.records[w.layout.GetNode(0, 0)].Committed.Ballot, makePut(3, 15).WriteID
+	earlier.Ballot.Proposer++
+	w.expectCommitWithoutItems(t, &earlier)
 }

@@ -73,9 +73,11 @@ type Vote struct {
 	Certificate []byte
 	// Origin is the one with which Latest was accepted, if any.
 	Origin *Origin
-	// Fallback is the voter's committed proposal if Latest is only a copy. See [Record.SourceGroup].
-	Fallback *Proposal
-	Progress Progress
+	// Fallback is set if Latest is only a copy. It is the voter's [Record.Displaced], or else its
+	// committed proposal. FallbackCertificate is to it what Certificate is to Latest.
+	Fallback            *Proposal
+	FallbackCertificate []byte
+	Progress            Progress
 	// WallTime is the voter's wall clock in a granted promise.
 	WallTime Timestamp
 }
@@ -90,7 +92,9 @@ func (v *Vote) Code(c *codec.Codec) {
 	codec.Optional(c, &v.Latest, (*Proposal).Code)
 	c.Bytes(&v.Certificate)
 	codec.Optional(c, &v.Origin, (*Origin).Code)
-	codec.Optional(c, &v.Fallback, (*Proposal).Code)
+	if codec.Optional(c, &v.Fallback, (*Proposal).Code); v.Fallback != nil {
+		c.Bytes(&v.FallbackCertificate)
+	}
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }

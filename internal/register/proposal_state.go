@@ -105,7 +105,7 @@ func (p *Proposer) recountPromises() {
 				continue
 			}
 			if vote.Fallback != nil && p.isOmitted(&vote.Latest.State, p.unrecoverableWrites) {
-				vote = &Vote{Voter: vote.Voter, Latest: vote.Fallback}
+				vote = &Vote{Voter: vote.Voter, Latest: vote.Fallback, Certificate: vote.FallbackCertificate}
 			}
 			if p.isOmitted(&vote.Latest.State, p.lostWrites) {
 				omitted[stripe] = omitted[stripe].Add(member)

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 
 	"sharevault/internal/codec"
@@ -24,10 +25,13 @@ type Record struct {
 	// It is then reported to proposers but is no vote: this acceptor may have
 	// promised a higher ballot before it received the proposal.
 	IsInherited bool
-	// SourceGroup is set if Accepted, and each uncommitted proposal that it replaced, is a copy from
-	// another group, and no donor has shown a vote outside SourceGroup. A write quorum can then have
-	// accepted it only if two groups have lost their votes.
+	// SourceGroup is set if Accepted is a copy from another group, and neither this acceptor nor a
+	// donor has shown a vote for it outside SourceGroup. A write quorum can then have accepted it only
+	// if two groups have lost their votes.
 	SourceGroup *placement.GroupID
+	// Displaced is nil, or the highest proposal between Committed and such a copy that may have a
+	// vote outside SourceGroup. It may be chosen, so a ballot that omits the copy must find it.
+	Displaced *Proposal
 	// Promises holds the unresolved ballots above the latest proposal, ascending.
 	Promises []Ballot
 	// PinnedPromise is the highest ballot that overflowed Promises. It cannot be
@@ -59,7 +63,8 @@ func (r *Record) Code(c *codec.Codec) {
 	}
 	if hasSourceGroup {
 		codec.Optional(c, &r.SourceGroup, func(group *placement.GroupID, c *codec.Codec) { codec.Uint(c, group) })
-		c.Require(r.SourceGroup != nil && r.Accepted != nil)
+		codec.Optional(c, &r.Displaced, (*Proposal).Code)
+		c.Require(r.SourceGroup != nil && r.Accepted != nil && (r.Displaced == nil || r.Accepted.Ballot.IsAbove(r.Displaced.Ballot)))
 	}
 }
 
@@ -76,7 +81,7 @@ func (r *Record) GetFallback() *Proposal {
 	if r.SourceGroup == nil {
 		return nil
 	}
-	return new(r.Committed)
+	return new(*cmp.Or(r.Displaced, &r.Committed))
 }
 
 // GetFloor returns the lowest ballot that r may accept.
@@ -124,7 +129,7 @@ func (r *Record) Accept(proposal *Proposal) (isGranted bool) {
 		return false
 	}
 	r.setAccepted(proposal, false)
-	r.SourceGroup = nil
+	r.SourceGroup, r.Displaced = nil, nil
 	return true
 }
 
@@ -134,6 +139,9 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 		return false
 	}
 	r.Committed = *proposal
+	if r.Displaced != nil && !r.Displaced.Ballot.IsAbove(proposal.Ballot) {
+		r.Displaced = nil
+	}
 	if r.Accepted != nil && !r.Accepted.Ballot.IsAbove(proposal.Ballot) {
 		r.Accepted, r.Origin, r.IsInherited, r.SourceGroup = nil, nil, false, nil
 	}
@@ -148,28 +156,54 @@ func (r *Record) AttributeToDonor(donor, receiver placement.GroupID) {
 	}
 }
 
+// isSoleSource reports whether r holds a copy from group, which is nil for the votes of any group.
+func (r *Record) isSoleSource(group *placement.GroupID) bool {
+	return r.SourceGroup != nil && group != nil && *r.SourceGroup == *group
+}
+
+// isAboveFallback reports whether the fallback of r would hide a vote of source for proposal.
+func (r *Record) isAboveFallback(proposal *Proposal, source *placement.GroupID) bool {
+	return r.SourceGroup != nil && proposal != nil && !r.isSoleSource(source) &&
+		proposal.Ballot.IsAbove(cmp.Or(r.Displaced, &r.Committed).Ballot)
+}
+
 // MergeSourceGroup clears r.SourceGroup if donor shows that another group may have voted for a
-// proposal above r.Committed. That only makes a ballot keep a write, so donor needs no proof.
+// proposal above the fallback of r. That only makes a ballot keep a write, so donor needs no proof.
 func (r *Record) MergeSourceGroup(donor *Record) (isChanged bool) {
-	if r.SourceGroup == nil || donor.Accepted == nil || !donor.Accepted.Ballot.IsAbove(r.Committed.Ballot) ||
-		donor.SourceGroup != nil && *donor.SourceGroup == *r.SourceGroup {
+	if !r.isAboveFallback(donor.Accepted, donor.SourceGroup) && !r.isAboveFallback(donor.Displaced, nil) {
 		return false
 	}
-	r.SourceGroup = nil
+	r.SourceGroup, r.Displaced = nil, nil
+	return true
+}
+
+// MergeProposal adds an uncommitted proposal, or nil, that a donor holds. source is the only group
+// with votes for it, or nil.
+func (r *Record) MergeProposal(proposal *Proposal, source *placement.GroupID) (isChanged bool) {
+	switch {
+	case proposal != nil && proposal.Ballot.IsAbove(r.GetLatest().Ballot):
+		if source == nil {
+			r.Displaced = nil
+		} else if !r.isSoleSource(source) {
+			r.Displaced = r.Accepted
+		}
+		r.SourceGroup = source
+		r.setAccepted(proposal, true)
+	case !r.isAboveFallback(proposal, source):
+		return false
+	case proposal.Ballot == r.Accepted.Ballot:
+		r.SourceGroup, r.Displaced = nil, nil
+	default:
+		r.Displaced = proposal
+	}
 	return true
 }
 
 // Merge adds the proposals and promises of donor to r.
 func (r *Record) Merge(donor *Record) (isChanged bool) {
 	isChanged = r.Learn(&donor.Committed)
-	isChanged = r.MergeSourceGroup(donor) || isChanged
-	if donor.Accepted != nil && donor.Accepted.Ballot.IsAbove(r.GetLatest().Ballot) {
-		if r.Accepted == nil {
-			r.SourceGroup = donor.SourceGroup
-		}
-		r.setAccepted(donor.Accepted, true)
-		isChanged = true
-	}
+	isChanged = r.MergeProposal(donor.Accepted, donor.SourceGroup) || isChanged
+	isChanged = r.MergeProposal(donor.Displaced, nil) || isChanged
 	for _, ballot := range donor.Promises {
 		isChanged = r.addPromise(ballot) || isChanged
 	}

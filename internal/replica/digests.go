@@ -117,6 +117,7 @@ const (
 	rolePromised
 	rolePinned
 	roleSourceGroup
+	roleDisplaced
 )
 
 func hashUnsettled(key placement.KeyID, record *register.Record, salt Salt) uint64 {
@@ -126,6 +127,9 @@ func hashUnsettled(key placement.KeyID, record *register.Record, salt Salt) uint
 	}
 	if record.SourceGroup != nil {
 		digest ^= hashBallot(key, roleSourceGroup, register.Ballot{Time: 1, Proposer: uint64(*record.SourceGroup)}, salt)
+	}
+	if record.Displaced != nil {
+		digest ^= hashBallot(key, roleDisplaced, record.Displaced.Ballot, salt)
 	}
 	for _, ballot := range record.Promises {
 		digest ^= hashBallot(key, rolePromised, ballot, salt)
@@ -214,9 +218,13 @@ func (r *Replica) GetRecordInScope(key placement.KeyID, scope Scope) (record reg
 	return record, record.GetFloor() == register.Ballot{}, err
 }
 
-// MergeSourceGroup applies [register.Record.MergeSourceGroup] with a peer's unverified record.
-func (r *Replica) MergeSourceGroup(donor *register.Record) error {
-	return r.updateRecord(donor.Path, false, func(record *register.Record) bool { return record.MergeSourceGroup(donor) })
+// MergeProvedRecord adds proved, the verified part of a peer's record donated. In the same step it
+// applies [register.Record.MergeSourceGroup], so no promise has a fallback below an unverified vote.
+func (r *Replica) MergeProvedRecord(proved, donated *register.Record) error {
+	return r.updateRecord(proved.Path, false, func(record *register.Record) bool {
+		isChanged := record.Merge(proved)
+		return record.MergeSourceGroup(donated) || isChanged
+	})
 }
 
 // MergeRecord adds a peer's record to the replica.

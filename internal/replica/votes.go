@@ -71,6 +71,9 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 		if record.Accepted != nil {
 			vote.Certificate, vote.Origin = r.GetCertificate(record.Accepted), r.getOrigin(record)
 		}
+		if record.Displaced != nil {
+			vote.FallbackCertificate = r.GetCertificate(record.Displaced)
+		}
 		if r.GetWallTime != nil {
 			vote.WallTime = r.GetWallTime()
 		}
