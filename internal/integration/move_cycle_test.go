@@ -27,23 +27,22 @@ func (c *cluster) waitForInheritedVotes(group placement.GroupID) {
 	}
 }
 
-// publishCycle swaps the first two primary groups of path without its secret, in three moves, and
-// returns the former primary groups. The last move is unfinished.
-func (c *cluster) publishCycle(operator *mapOperator, path string) [placement.StripeCount]placement.GroupID {
-	key := c.clusterMap.HashPath(path)
+// publishCycle swaps the sites of the first two stripes of key without its secret, in three moves. secondTarget
+// is a group in the site of stripe 0. The last move is unfinished.
+func (c *cluster) publishCycle(operator *mapOperator, key placement.KeyID, secondTarget placement.GroupID) {
 	primaries := c.clusterMap.GetPrimaries(key)
-	for _, move := range []placement.PlannedMove{{To: c.clusterMap.ListHandoffGroups(key)[0]}, {Stripe: 1, To: primaries[0]}, {To: primaries[1]}} {
+	for _, move := range []placement.PlannedMove{{To: c.clusterMap.ListHandoffGroups(key)[0]}, {Stripe: 1, To: secondTarget}, {To: primaries[1]}} {
 		operator.publishChange(func(next *placement.Map) { next.StartMove(key.GetRange(), move.Stripe, move.To) })
 		c.waitForInheritedVotes(move.To)
 	}
-	return primaries
 }
 
 func TestRebalanceMovesStripesThatAwaitEachOthersSite(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
 	secrets, operator := c.createSecrets("cycle", 1, smallSecretSize), c.newMapOperator()
 	c.waitUntilSettled(secrets)
-	c.publishCycle(operator, secrets.listPaths()[0])
+	key := c.clusterMap.HashPath(secrets.listPaths()[0])
+	c.publishCycle(operator, key, c.clusterMap.GetPrimaries(key)[0])
 
 	operator.runUntil(rebalance.Change{}, nil)
 	require.Empty(t, c.clusterMap.Moves)
@@ -57,7 +56,32 @@ func TestRebalanceRebuildsALostSiteOfACycle(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
 	secrets, operator := c.createSecrets("cycle", 1, smallSecretSize), c.newMapOperator()
 	c.waitUntilSettled(secrets)
-	lost := c.publishCycle(operator, secrets.listPaths()[0])[0]
+	key := c.clusterMap.HashPath(secrets.listPaths()[0])
+	lost := c.clusterMap.GetPrimaries(key)[0]
+	c.publishCycle(operator, key, lost)
+	c.killNodes(listSiteNodes(int(lost))...)
+
+	operator.runUntil(rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{lost}}}, nil)
+	require.Empty(t, c.clusterMap.Moves)
+	c.waitUntilSettled(secrets)
+	c.verifySecrets(c.openClient(""), secrets)
+	c.verifyAudit()
+}
+
+// The lost group holds stripe 0, and another group of its site is the target of stripe 1, so the cycle remains.
+func TestRebalanceRebuildsALostGroupOfACycle(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, changesGroups: true})
+	secrets, operator := c.createSecrets("cycle", 1, smallSecretSize), c.newMapOperator()
+	c.waitUntilSettled(secrets)
+	key := c.clusterMap.HashPath(secrets.listPaths()[0])
+	lost := c.clusterMap.GetPrimaries(key)[0]
+	added := operator.addGroup(c.clusterMap.GetSite(lost))
+	require.NoError(t, operator.runSession(func(session *rebalance.Session) error {
+		next, err := session.CreateSuccessor()
+		require.NoError(t, err)
+		return session.Publish(t.Context(), next)
+	}))
+	c.publishCycle(operator, key, added)
 	c.killNodes(listSiteNodes(int(lost))...)
 
 	operator.runUntil(rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{lost}}}, nil)

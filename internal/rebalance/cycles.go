@@ -13,12 +13,33 @@ import (
 // recordCycle reports whether stripes of value, which a ballot has chosen for key, await each other's sites.
 func (r *runner) recordCycle(key placement.KeyID, value *register.Value) (isCyclic bool) {
 	stripes := register.ListCyclicStripes(r.current, key, value)
+	isLost := func(stripe int) bool { return r.current.IsRemoved(value.Locations[stripe].GetHolder()) }
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if stripes != nil && r.cyclicStripes != nil {
 		r.cyclicStripes[key.GetRange()] = stripes
 	}
+	if lost := slices.IndexFunc(stripes, isLost); lost >= 0 && r.lostCyclicStripes != nil {
+		// The first stripe moves. Another one may have no items yet in the other secrets of the key range.
+		r.lostCyclicStripes[key.GetRange()] = slices.Concat(stripes[lost:], stripes[:lost])
+	}
 	return stripes != nil
+}
+
+// moveLostStripes precedes a rebuild, which restores a stripe only in its primary group. It returns the moves
+// that break the cycles with a lost stripe. A cycle without such a move must not prevent the rebuild of other secrets.
+func (r *runner) moveLostStripes(ctx context.Context) (cycleBreaks []placement.PlannedMove, err error) {
+	r.lostCyclicStripes = map[placement.RangeIndex][]int{}
+	// Any key range can have a stripe that was handed off to a lost group.
+	if err := r.moveAllSecrets(ctx); err != nil {
+		return nil, err
+	}
+	for _, index := range slices.Sorted(maps.Keys(r.lostCyclicStripes)) {
+		if move, isFound := r.current.PlanCycleBreak(index, r.lostCyclicStripes[index]); isFound {
+			cycleBreaks = append(cycleBreaks, move)
+		}
+	}
+	return cycleBreaks, nil
 }
 
 // moveRemainingSecrets follows the last batch. For each key range that still has a secret with a cycle, it

@@ -56,11 +56,15 @@ type runner struct {
 	startTime time.Time
 	// progressCount grows with work that no remaining count shows.
 	progressCount atomic.Int64
+	// needsRebuild is true until the stripes of the removed groups are rebuilt. It is constant during a pass.
+	needsRebuild bool
 
 	mutex  sync.Mutex
 	report Report
 	// cyclicStripes holds, by key range, the stripes that a ballot has shown in each other's sites.
 	cyclicStripes map[placement.RangeIndex][]int
+	// lostCyclicStripes holds those of a secret in which one of them has a removed holder.
+	lostCyclicStripes map[placement.RangeIndex][]int
 }
 
 // Run applies options.Change, publishes the groups that the map file adds, and moves key
@@ -171,7 +175,7 @@ func (r *runner) publishChange(ctx context.Context, next *placement.Map) error {
 
 // moveRanges starts and finishes batches until none is left. Lost stripes come first.
 func (r *runner) moveRanges(ctx context.Context) error {
-	needsRebuild := len(listGroupsInState(r.current, placement.GroupRemoved)) > 0
+	r.needsRebuild = len(listGroupsInState(r.current, placement.GroupRemoved)) > 0
 	for {
 		plan := r.current.PlanMoves()
 		r.updateReport(func(report *Report) { report.RemainingMoveCount = len(plan) + len(r.current.Moves) })
@@ -187,11 +191,16 @@ func (r *runner) moveRanges(ctx context.Context) error {
 		}
 		if slices.ContainsFunc(plan, func(move placement.PlannedMove) bool { return r.current.IsRemoved(move.From) }) {
 			plan = nil // The next round starts the lost moves that waited for this batch.
-		} else if needsRebuild {
-			if err := r.rebuildLostStripes(ctx); err != nil {
+		} else if r.needsRebuild {
+			cycleBreaks, err := r.moveLostStripes(ctx)
+			if len(cycleBreaks) > 0 {
+				plan = cycleBreaks
+			} else if err == nil {
+				err, r.needsRebuild = r.rebuildLostStripes(ctx), false
+			}
+			if err != nil {
 				return err
 			}
-			needsRebuild = false
 		}
 		if len(plan) == 0 && finishedCount == 0 {
 			hasStartedMoves, err := r.moveRemainingSecrets(ctx)
@@ -292,10 +301,6 @@ func (r *runner) finishMoves(ctx context.Context) error {
 }
 
 func (r *runner) rebuildLostStripes(ctx context.Context) error {
-	// Any key range can have a stripe that was handed off to a lost group.
-	if err := r.moveAllSecrets(ctx); err != nil {
-		return err
-	}
 	r.setPhase(PhaseRebuilding)
 	setReport := func(rebuilt *rebuild.Report) { r.updateReport(func(report *Report) { report.Rebuild = rebuilt }) }
 	rebuilt, err := rebuild.Run(ctx, r.settings, rebuild.Options{BytesPerSecond: r.BytesPerSecond, StallTimeout: r.StallTimeout, OnProgress: setReport})

@@ -33,10 +33,10 @@ const (
 
 var errBallotFailed = errors.New("no write quorum accepted the move of a secret")
 
-// startedKey separates the reports of a cycle, which every pass repeats, from those of a node with a stale value.
+// startedKey separates the reports of a deferred secret, which every pass repeats, from those of a node with a stale value.
 type startedKey struct {
-	key      placement.KeyID
-	isCyclic bool
+	key        placement.KeyID
+	isDeferred bool
 }
 
 // pass is one scan of some key ranges, with a ballot for each key that it finds.
@@ -63,7 +63,7 @@ func (r *runner) moveAllSecrets(ctx context.Context) error {
 }
 
 // moveSecrets returns once an exhaustive scan of ranges finds nothing misplaced or in transit, apart
-// from the cycles that [runner.moveRemainingSecrets] breaks.
+// from the cycles that [runner.moveRemainingSecrets] breaks and the secrets that await the rebuild.
 func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex) error {
 	r.setPhase(PhaseMoving)
 	request := ScanRequest{Span: keyscan.SelectRanges(slices.Sorted(slices.Values(ranges)))}
@@ -166,11 +166,11 @@ func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry En
 	itemSize := min(cmp.Or(entry.ItemSize, p.itemSize.Load()), sharing.MaxItemSize)
 	p.itemSize.Store(itemSize)
 	key := p.current.HashPath(entry.Path)
-	isCyclic := register.ListCyclicStripes(p.current, key, &entry.Value) != nil
-	if !isCyclic {
+	isDeferred := register.ListCyclicStripes(p.current, key, &entry.Value) != nil || p.awaitsRebuild(key, &entry.Value)
+	if !isDeferred {
 		p.isPending[key.GetRange()].Store(true)
 	}
-	if p.request.IsExhaustive && !p.markStarted(startedKey{key, isCyclic}) {
+	if p.request.IsExhaustive && !p.markStarted(startedKey{key, isDeferred}) {
 		return
 	}
 	p.entryCount.Add(1)
@@ -179,11 +179,16 @@ func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry En
 		if err != nil {
 			p.recordFailure(ctx, err)
 		}
-		if err != nil || !p.recordCycle(key, chosen) {
+		if err != nil || !p.recordCycle(key, chosen) && !p.awaitsRebuild(key, chosen) {
 			p.isPending[key.GetRange()].Store(true)
 		}
 		return nil
 	})
+}
+
+// awaitsRebuild reports whether the moves of value must follow the rebuild of this run.
+func (r *runner) awaitsRebuild(key placement.KeyID, value *register.Value) bool {
+	return r.needsRebuild && register.RefreshAwaitsRebuild(r.current, key, value)
 }
 
 func (p *pass) markStarted(key startedKey) (isFirst bool) {
@@ -199,6 +204,9 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 	key := r.current.HashPath(path)
 	for stepCount := range maxStepCount {
 		step, command := register.PlanMove(r.current, key, &value)
+		if r.awaitsRebuild(key, &value) {
+			step = register.MoveNone
+		}
 		isNewMove, byteCount := step == register.MoveByCommand, 0
 		if withSpares, isChanged := register.AddSpares(key, &value, command, r.isReachable); isChanged && step != register.MoveAfterRefresh {
 			step, command = register.MoveByCommand, withSpares

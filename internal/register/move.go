@@ -66,6 +66,23 @@ func ListCyclicStripes(clusterMap *placement.Map, key placement.KeyID, value *Va
 	return stripes
 }
 
+// RefreshAwaitsRebuild reports whether the next step of value is a refresh that may need a rebuild first: a stripe
+// that has left a removed group has no items until then. A rebuild can restore each stripe of such a value.
+func RefreshAwaitsRebuild(clusterMap *placement.Map, key placement.KeyID, value *Value) (awaitsRebuild bool) {
+	if step, _ := PlanMove(clusterMap, key, value); step != MoveAfterRefresh {
+		return false
+	}
+	for _, location := range value.Locations {
+		if clusterMap.IsRemoved(location.GetHolder()) {
+			return false
+		}
+		for _, group := range clusterMap.Groups {
+			awaitsRebuild = awaitsRebuild || group.State == placement.GroupRemoved && location.OtherSites.Contains(group.Site)
+		}
+	}
+	return awaitsRebuild
+}
+
 // OmitBlockingStripe returns the locations that a refresh before a move covers. A stripe whose
 // primary group is removed cannot leave its holder, and gets no other group until the present
 // move of its key range ends. If that move needs the holder's site, the result assigns the stripe
@@ -175,12 +192,13 @@ func (l *Locations) planStripe(clusterMap *placement.Map, stripe int, target pla
 
 // checkSite permits a site that has received no other stripe, and this one only in its
 // present primary group. A group that had it earlier has forgotten the slots of its spares.
+// A removed holder blocks its site too, because it stays in the locations of a refresh.
 func (l *Locations) checkSite(clusterMap *placement.Map, stripe, site int) MoveStep {
 	step := MoveByCommand
 	for other := range l {
 		location := &l[other]
 		switch {
-		case other != stripe && clusterMap.GetSite(location.GetHolder()) == site && !clusterMap.IsRemoved(location.GetHolder()):
+		case other != stripe && clusterMap.GetSite(location.GetHolder()) == site:
 			return MoveAfterReturn
 		case location.OtherSites.Contains(site), other != stripe && clusterMap.GetSite(location.PrimaryGroup) == site:
 			step = MoveAfterRefresh
