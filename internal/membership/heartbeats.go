@@ -83,7 +83,7 @@ func (m *Machine) sendHeartbeats(accepted placement.MemberSet) {
 		h := heartbeat{
 			status: m.sentStatus, life: m.life, sequence: m.sequence, suspects: suspects,
 			delayMilliseconds: uint16(m.delay.value.Milliseconds()),
-			saveMilliseconds:  uint16(m.saveDuration.value.Milliseconds()),
+			saveMilliseconds:  uint16(m.getSaveEstimate().Milliseconds()),
 			isProbe:           probed.Contains(member), isFrequent: frequent.Contains(member),
 		}
 		const heartbeatCapacity = 48

@@ -29,10 +29,18 @@ func (e *saveEstimate) applyDecay(elapsed time.Duration) {
 	e.value = computeDecay(e.value, elapsed, saveDecayTime)
 }
 
+// getSaveEstimate includes the age of a pending save, so that a stalled disk ranks as slow in getSaveTimeout.
+func (m *Machine) getSaveEstimate() time.Duration {
+	if m.savedSequence >= m.state.Sequence {
+		return m.saveDuration.value
+	}
+	return max(m.saveDuration.value, min(m.now-m.saveStartedAt, maxSaveEstimate))
+}
+
 // getSaveTimeout follows the slowest disk that an active epoch needs. Excluding a member that is no slower
 // would only start a round in which the saves of the remaining members become overdue too.
 func (m *Machine) getSaveTimeout() time.Duration {
-	estimates := append(make([]time.Duration, 0, placement.GroupSize), m.saveDuration.value)
+	estimates := append(make([]time.Duration, 0, placement.GroupSize), m.getSaveEstimate())
 	for member := range m.selectPeers(func(*peer) bool { return true }).All() {
 		estimates = append(estimates, time.Duration(m.peers[member].heartbeat.saveMilliseconds)*time.Millisecond)
 	}
