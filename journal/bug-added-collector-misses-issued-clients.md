@@ -7,7 +7,7 @@
 **Fix.**
 
 - Each reply of a collector has the number of collectors in its configuration, which `init` now writes. A sender that lists fewer keeps its segments as for a collector that is down, and `log ship` fails with both numbers.
-- A receipt without a send is a violation only if a chain of that client spans its time. Otherwise `matching` is a gap, which is no proof either. The state keeps a finished chain while it spans such a receipt, or until the logs of the nodes have passed its end.
+- A receipt without a send is a violation only if a chain of that client spans its time [by the margin](bug-consecutive-client-processes-give-false-violation.md). Otherwise `matching` is a gap, which is no proof either. The state keeps a finished chain while it spans such a receipt, or until the logs of the nodes have passed its end.
 - The verdict used only the client's last receipt without a send, so a late one hid an earlier forgery. It now uses all of them.
 
 **Rejected.** Shipping to addresses that a collector names: a client may know a collector by another address, and one collector could make every process dial any host.

@@ -16,8 +16,8 @@
 |An emptied service skips many versions|The same split, and an omitted change is no longer detected|
 |The next change takes all addresses from the service|A former service that still runs has an ancestor of the current map, so its addresses would revert acknowledged changes|
 
-Lineages that differ in both directions in a removal or move still have no merge. A session compares only its own map with the service's, not those of all nodes.
+Lineages that differ in both directions in a removal or move still have no merge, and [a move in one of them](bug-one-sided-move-refuses-fork-repair.md) can suffice. A session compares only its own map with the service's, not those of all nodes.
 
-**Cost.** `map show` waits up to 3 s for an unavailable service although all nodes answer. `rebalance --dry-run` is refused while the local map is the losing side of a fork.
+**Cost.** `map show` waits [up to 10 s](bug-paused-map-server-hides-fork.md) for an unavailable service although all nodes answer. `rebalance --dry-run` is refused while the local map is the losing side of a fork.
 
 **Tests.** `integration.TestChangeFromAForkedMapKeepsTheMapOfTheService`, `mapsync.TestBothLineagesAcceptTheSuccessorOfAFork` and `mapsync.TestMapThatTheServiceHasNotOrderedIsNotTheLatest`. `mapsync.TestHiddenMapOfALaterVersionRevertsAnAddress` is expected to fail.

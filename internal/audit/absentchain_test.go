@@ -46,6 +46,7 @@ func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
 	})
 	runWithCollector(t, "forged receipt during the absent chain", func(t *testing.T, c *collector) {
 		c.withholdClientLog()
+		c.runSteps(testMargin)
 		c.logReceipt(c.createItem(generateID(), 0, 0, c.getNode(0, 0)))
 		c.settleAudit()
 		checkReport(t, c.runWithDeadline(), absent)
@@ -54,8 +55,9 @@ func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
 		checkReport(t, c.runWithDeadline(), statuses{ClaimMatching: StatusViolated})
 	})
 	runWithCollector(t, "forged receipt before the absent chain", func(t *testing.T, c *collector) {
-		c.runSteps(stepDuration)
+		c.runSteps(testMargin + stepDuration)
 		c.logReceipt(c.createItem(generateID(), 0, 0, c.getNode(0, 0)))
+		c.runSteps(testMargin)
 		c.withholdClientLog()
 		c.storeWrite()
 		c.settleAudit()
@@ -70,17 +72,40 @@ func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
 	})
 }
 
+// storeWriteWithAbsentLog stores a write from another process of the client, whose log is never shipped.
+func (c *collector) storeWriteWithAbsentLog() {
+	shipped := c.writers[testClient]
+	absent, err := msglog.Open(msglog.Options{Directory: c.t.TempDir(), Credentials: c.issueCredentials(testClient)})
+	require.NoError(c.t, err)
+	c.writers[testClient] = absent
+	c.storeWrite()
+	require.NoError(c.t, absent.Close())
+	c.writers[testClient] = shipped
+}
+
+// With clock skew or a late record, the receipts of one process fall into the chain of the previous or next one.
+func TestReceiptWithinTheMarginOfAChainBoundaryIsAGap(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "start", func(t *testing.T, c *collector) {
+		c.runSteps(stepDuration)
+		c.storeWriteWithAbsentLog()
+		c.settleAudit()
+		checkReport(t, c.runWithDeadline(), statuses{ClaimMatching: StatusGap})
+	})
+	runWithCollector(t, "end", func(t *testing.T, c *collector) {
+		c.runSteps(testMargin + stepDuration)
+		c.storeWriteWithAbsentLog()
+		c.withholdClientLog()
+		c.settleAudit()
+		checkReport(t, c.runWithDeadline(), statuses{ClaimMatching: StatusGap})
+	})
+}
+
 func TestAbsentLogOfAConcurrentProcessViolatesMatching(t *testing.T) {
 	t.Parallel()
 	runWithCollector(t, "honest", func(t *testing.T, c *collector) {
-		c.runSteps(stepDuration)
-		shipped := c.writers[testClient]
-		concurrent, err := msglog.Open(msglog.Options{Directory: t.TempDir(), Credentials: c.issueCredentials(testClient)})
-		require.NoError(t, err)
-		c.writers[testClient] = concurrent
-		c.storeWrite()
-		require.NoError(t, concurrent.Close())
-		c.writers[testClient] = shipped
+		c.runSteps(testMargin + stepDuration)
+		c.storeWriteWithAbsentLog()
 		c.settleAudit()
 		matching := getStatuses(c.runWithDeadline())[ClaimMatching]
 		knownbugtest.ExpectSymptom(t, "added-collector-misses-issued-clients", matching == StatusViolated, "matching is %v", matching)

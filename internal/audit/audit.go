@@ -40,7 +40,7 @@ type Options struct {
 	// toward every span, but may lack their counterparts. Zero selects the current time.
 	Until time.Time
 	// TimeMargin bounds clock skew plus the delay of one message and of its record. It
-	// applies only to lost logs. Zero selects DefaultTimeMargin.
+	// applies only to lost or absent logs. Zero selects DefaultTimeMargin.
 	TimeMargin time.Duration
 	// StateDirectory, if set, holds what earlier runs verified. [Run] updates it, unless a
 	// [Continuous] audit has it open or IsPreview is true.

@@ -194,7 +194,11 @@ func (a *auditor) classifyMissingSends(entries *awaitedEntries, until uint64) St
 			until = min(until, life.EndedAt) // Its tail may have every later send.
 		}
 	}
-	if slices.ContainsFunc(lives, func(life *chain) bool { return entries.findFirstFrom(life.StartedAt) <= min(until, life.EndedAt) }) {
+	// The send of a receipt within the margin of a chain's start or end may be outside that chain.
+	spansReceipt := func(life *chain) bool {
+		return entries.findFirstFrom(life.StartedAt+a.margin) <= min(until, a.subtractMargin(life.EndedAt))
+	}
+	if slices.ContainsFunc(lives, spansReceipt) {
 		return StatusViolated
 	}
 	return StatusGap

@@ -30,7 +30,7 @@ func newMapShowCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "show",
 		Short: "Print the latest cluster map",
-		Long: "Print the latest cluster map. The output of --json is a map file. It also asks the map service.\n" +
+		Long: "Print the latest cluster map. The output of --json is a map file. It also asks the map service, and warns if that is unavailable.\n" +
 			"If that is empty or unavailable and a node is silent, standard error says that a later map may exist, and the exit code is 4\n" +
 			"if clients may be using one. With fewer than half of the sites, or with maps that disagree, it prints none and exits with 4.",
 		Example: "  sharevault map show\n  sharevault map show --json > latest.json",
@@ -40,13 +40,14 @@ func newMapShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := printReport(command.OutOrStdout(), isJSON, latest.Map, formatMap(latest.Map)); err != nil || latest.Uncertainty == nil {
+			warning := cmp.Or(latest.Uncertainty, latest.ForkCheckError)
+			if err := printReport(command.OutOrStdout(), isJSON, latest.Map, formatMap(latest.Map)); err != nil || warning == nil {
 				return err
 			}
 			if latest.MayBeSuperseded {
 				return newUnknownMapError(latest.Uncertainty)
 			}
-			_, err = fmt.Fprintf(command.ErrOrStderr(), "warning: %v\n", latest.Uncertainty)
+			_, err = fmt.Fprintf(command.ErrOrStderr(), "warning: %v\n", warning)
 			return err
 		},
 	}

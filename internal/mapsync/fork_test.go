@@ -1,6 +1,9 @@
 package mapsync
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +57,28 @@ func TestBothLineagesAcceptTheSuccessorOfAFork(t *testing.T) {
 	}
 	_, err := SelectForkBase(authorities, servers.createLineage(t, 1, newRemovalEdit(0)), servers.createLineage(t, 1, newRemovalEdit(1)))
 	require.ErrorIs(t, err, ErrForkedMap)
+}
+
+// Only one lineage has a move, which version 1 has started.
+func TestForkWithMovesInOneLineageHasNoSuccessor(t *testing.T) {
+	servers := startMapServers(t, nil)
+	authorities := issueCredentials(t, servers.authority, identity.RoleOperator).GetAuthorities()
+	startMove := func(next *placement.Map) {
+		added := next.Groups[next.Ranges[0][0]]
+		for member := range added.Addresses {
+			added.Addresses[member] = fmt.Sprintf("127.0.0.2:%d", member+1)
+		}
+		next.Groups = append(next.Groups, added)
+		next.StartMove(0, 0, placement.StripeCount)
+	}
+	moved := servers.createLineage(t, 1, startMove)
+	require.NoError(t, errors.Join(moved.Validate(), servers.initial.CheckSuccessor(moved)))
+	_, storedMoveErr := SelectForkBase(authorities, moved, servers.createLineage(t, 3, newAddressEdit(1)))
+	_, installedMoveErr := SelectForkBase(authorities, servers.createLineage(t, 1, newAddressEdit(1)), servers.createLineage(t, 3, startMove))
+	for _, err := range []error{storedMoveErr, installedMoveErr} {
+		isRefused := errors.Is(err, ErrForkedMap) && strings.Contains(err.Error(), "they differ in stripe 0 of key range 0")
+		knownbugtest.ExpectSymptom(t, "one-sided-move-refuses-fork-repair", isRefused, "the error is %v", err)
+	}
 }
 
 // Every node answers, and has version 1 or an earlier one.

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"sharevault/internal/config"
 	"sharevault/internal/placement"
 )
 
-// forkCheckTimeout bounds the wait for the map service after all nodes have answered.
-const forkCheckTimeout = 3 * time.Second
+var errEmptyMapService = errors.New("the map service is empty")
 
 // StoredMapGetter returns the latest document of the map service, or version 0 if that is empty.
 type StoredMapGetter func(ctx context.Context) (version uint64, document []byte, err error)
@@ -24,6 +22,8 @@ type LatestMap struct {
 	// MayBeSuperseded is true if the nodes that may have a later map are a quorum, from which
 	// clients would adopt it. Uncertainty is then set.
 	MayBeSuperseded bool
+	// ForkCheckError is set if all nodes have confirmed Map, but the request to the map service has failed.
+	ForkCheckError error
 }
 
 // FindLatestMap returns the latest map that it can obtain. A publication may have reached any subset of
@@ -39,18 +39,15 @@ func (e *Exchanger) FindLatestMap(ctx context.Context, getStoredMap StoredMapGet
 			possibleHolders.addNode(node)
 		}
 	}
-	if possibleHolders.nodeCount == 0 {
-		// The service can still show that surveyed has replaced a change.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, forkCheckTimeout)
-		defer cancel()
-	}
+	// Even if all nodes have answered, the service can show that surveyed has replaced a change.
 	stored, err := e.fetchStoredMap(ctx, surveyed, getStoredMap)
 	switch {
 	case errors.Is(err, ErrForkedMap):
 		return LatestMap{}, err
-	case possibleHolders.nodeCount == 0:
+	case possibleHolders.nodeCount == 0 && (err == nil || errors.Is(err, errEmptyMapService)):
 		return LatestMap{Map: surveyed}, nil
+	case possibleHolders.nodeCount == 0:
+		return LatestMap{Map: surveyed, ForkCheckError: fmt.Errorf("version %d was not compared with the map of the map service: %w", surveyed.Version, err)}, nil
 	case err == nil:
 		return LatestMap{Map: stored}, nil
 	}
@@ -67,7 +64,7 @@ func (e *Exchanger) fetchStoredMap(ctx context.Context, surveyed *placement.Map,
 		return nil, err
 	}
 	if serviceVersion == 0 {
-		return nil, errors.New("the map service is empty")
+		return nil, errEmptyMapService
 	}
 	stored, err := config.DecodeMap(document)
 	switch {

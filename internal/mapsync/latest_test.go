@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,6 +66,30 @@ func TestSurveyOfAllNodesNeedsNoMapService(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, latest.Uncertainty)
 	require.EqualValues(t, 1, latest.Map.Version)
+}
+
+func TestFailedForkCheckIsReported(t *testing.T) {
+	exchanger := startMapServers(t, listNodes(10, 10)).openExchanger(identity.RoleClient)
+	latest, err := exchanger.FindLatestMap(t.Context(), failDocumentRequest)
+	require.NoError(t, err)
+	require.ErrorContains(t, latest.ForkCheckError, "no leader")
+	latest, err = exchanger.FindLatestMap(t.Context(), getEmptyDocument)
+	require.NoError(t, err)
+	require.NoError(t, latest.ForkCheckError)
+}
+
+func TestForkCheckOutlastsPausedMapServers(t *testing.T) {
+	// 2 of 5 servers may be paused, and the client of the map service waits 3 s for each.
+	const failoverDuration = 2 * 3 * time.Second
+	servers := startMapServers(t, listNodes(10, 10))
+	stored := servers.createLineage(t, 0, newAddressEdit(0))
+	_, err := servers.openExchanger(identity.RoleClient).FindLatestMap(t.Context(), func(ctx context.Context) (uint64, []byte, error) {
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= failoverDuration {
+			return 0, nil, context.DeadlineExceeded
+		}
+		return newStoredMapGetter(stored)(ctx)
+	})
+	require.ErrorIs(t, err, ErrForkedMap)
 }
 
 func TestMapServiceConfirmsOnlyTheSurveyedMap(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Cause.** `init` updates `collector_addresses` only in the cluster directory. That row and the output of `init` omit the files from `certificate issue`; only the next row mentions them. `internal/logship/copies.go:101` deletes a segment once the listed collectors have it. After a move (by reading), clients keep segments for 48 hours.
 
-**Repeats:** 2 of 2. The control updated the client's file first. This script always puts with the outdated file, and then corrects it and runs `log ship`.
+**Repeats:** 2 of 2. The control updated the client's file first. This script always puts with the outdated file, requires `matching` to be a gap, and then corrects it and runs `log ship`.
 
 **Elsewhere:** other operators' configurations, and copies of the cluster directory.

@@ -22,7 +22,9 @@ def check_added_collector(cluster):
     cluster.start_hosts([added_host, source_host])
     cluster.run_command("put", "a/1", "--config", config_file, directory="", input_text="value")
     time.sleep(10)
-    is_violated = bool(re.search(r"^violated", cluster.run_audit(2, line_count=1).stdout, re.MULTILINE))
+    report = cluster.run_audit(2, line_count=1).stdout
+    is_violated = bool(re.search(r"^violated", report, re.MULTILINE))
+    matching_verdict = re.search(r"^(\w+) +matching", report, re.MULTILINE)[1]
     outdated_exit_code = cluster.run_command("log", "ship", "--config", config_file, directory="", must_succeed=False).returncode
     with open(cluster.directory + "/client.toml") as source, open(config_file) as previous:
         content = re.sub(r"collector_addresses.*", re.search(r"collector_addresses.*", source.read())[0], previous.read())
@@ -31,9 +33,9 @@ def check_added_collector(cluster):
     cluster.run_command("log", "ship", "--config", config_file, directory="")
     time.sleep(5)
     exit_codes = [cluster.run_audit(site, line_count=1).returncode for site in (0, 2)]
-    print("expected: no violation, a failed `log ship` with the outdated file, and audit exit codes [0, 0] after its correction; actual:",
-          is_violated, outdated_exit_code, exit_codes)
-    return 1 if is_violated or not outdated_exit_code or any(exit_codes) else 0
+    print("expected: no violation, `matching` as a gap, a failed `log ship` with the outdated file, and audit exit codes [0, 0] after its correction; actual:",
+          is_violated, matching_verdict, outdated_exit_code, exit_codes)
+    return 1 if is_violated or matching_verdict != "gap" or not outdated_exit_code or any(exit_codes) else 0
 
 
 run_test(check_added_collector)
