@@ -21,7 +21,7 @@
 - Refusing the accept on two later generations of other groups: it misses an accept that precedes the rollbacks, and stripes that are lost without a recovery.
 - One flag for every copy from another group: three rollbacks, one at a time, would then drop a write that a read had returned. It is the model's `IGNORE_SECOND_SOURCE`.
 
-**Bound.** A node cannot tell a restart from a rollback. So the tester's final state is also that of a write which a read returned before its commit, after which two of its voter groups rolled back together and a third group lost its stripe. That write has fewer than 8 shares, and is now omitted where it stayed unreadable before. An acknowledged write has a commit in 3 groups, and is not affected.
+**Bound.** A node cannot tell a restart from a rollback. So the tester's final state is also that of a write which a read returned before its commit, after which two of its voter groups rolled back together and a third group lost its stripe. That write has fewer than 8 shares, and is now omitted where it stayed unreadable before. A write that this release has acknowledged has a commit in 3 groups, and is not affected. That is false for 669c360, whose proposals are therefore [never marked](bug-marked-copy-reverts-put-of-release.md).
 
 **Still open.** A liar in a second group can remove the mark by claiming a vote. A displaced proposal has no mark of its own, so of two late puts without items, each accepted by a different single group, the earlier one commits. Neither has a run on a cluster; both are shown on records.
 

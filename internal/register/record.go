@@ -32,6 +32,9 @@ type Record struct {
 	// Displaced is nil, or the highest proposal between Committed and such a copy that may have a
 	// vote outside SourceGroup. It may be chosen, so a ballot that omits the copy must find it.
 	Displaced *Proposal
+	// IsLegacy is true if the value of Accepted was accepted under a record format below 5. An earlier
+	// release may have acknowledged it without any commit, so its copies get no SourceGroup.
+	IsLegacy bool
 	// Promises holds the unresolved ballots above the latest proposal, ascending.
 	Promises []Ballot
 	// PinnedPromise is the highest ballot that overflowed Promises. It cannot be
@@ -46,9 +49,14 @@ func (r *Record) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Accepted, (*Proposal).codeUnsigned)
 	// Format 1 has no second flag, and so no signatures.
 	hasSignatures := r.Committed.Signature != Signature{} || r.GetLatest().Signature != Signature{}
-	// Format 3 has no third flag, and format 4 no fourth.
+	// Format 3 has no third flag, and format 4 no fourth or fifth.
 	hasOrigin, hasSourceGroup := r.Origin != nil, r.SourceGroup != nil
-	c.Flags(&r.IsInherited, &hasSignatures, &hasOrigin, &hasSourceGroup)
+	hasCurrentAccept := r.Accepted != nil && !r.IsLegacy
+	c.Flags(&r.IsInherited, &hasSignatures, &hasOrigin, &hasSourceGroup, &hasCurrentAccept)
+	c.Require(r.Accepted != nil || !hasCurrentAccept)
+	if isLegacy := r.Accepted != nil && !hasCurrentAccept; isLegacy != r.IsLegacy {
+		r.IsLegacy = isLegacy // Only a decoding writes to r.
+	}
 	codec.List(c, &r.Promises, (*Ballot).Code)
 	r.PinnedPromise.Code(c)
 	if hasSignatures {
@@ -143,7 +151,7 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 		r.Displaced = nil
 	}
 	if r.Accepted != nil && !r.Accepted.Ballot.IsAbove(proposal.Ballot) {
-		r.Accepted, r.Origin, r.IsInherited, r.SourceGroup = nil, nil, false, nil
+		r.Accepted, r.Origin, r.IsInherited, r.SourceGroup, r.IsLegacy = nil, nil, false, nil, false
 	}
 	r.removeResolvedPromises()
 	return true
@@ -151,7 +159,7 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 
 // AttributeToDonor prepares r, which a member of donor sent, for a merge by a member of receiver.
 func (r *Record) AttributeToDonor(donor, receiver placement.GroupID) {
-	if r.Accepted != nil && r.SourceGroup == nil && donor != receiver {
+	if r.Accepted != nil && r.SourceGroup == nil && !r.IsLegacy && donor != receiver {
 		r.SourceGroup = &donor
 	}
 }
@@ -168,10 +176,14 @@ func (r *Record) isAboveFallback(proposal *Proposal, source *placement.GroupID) 
 }
 
 // MergeSourceGroup clears r.SourceGroup if donor shows that another group may have voted for a
-// proposal above the fallback of r. That only makes a ballot keep a write, so donor needs no proof.
+// proposal above the fallback of r, and copies donor.IsLegacy for an equal value. Both only make a
+// ballot keep a write, so donor needs no proof.
 func (r *Record) MergeSourceGroup(donor *Record) (isChanged bool) {
+	if donor.IsLegacy && !r.IsLegacy && r.hasAcceptedValue(donor.Accepted) {
+		r.IsLegacy, isChanged = true, true
+	}
 	if !r.isAboveFallback(donor.Accepted, donor.SourceGroup) && !r.isAboveFallback(donor.Displaced, nil) {
-		return false
+		return isChanged
 	}
 	r.SourceGroup, r.Displaced = nil, nil
 	return true
@@ -213,7 +225,12 @@ func (r *Record) Merge(donor *Record) (isChanged bool) {
 	return isChanged
 }
 
+func (r *Record) hasAcceptedValue(proposal *Proposal) bool {
+	return r.Accepted != nil && r.Accepted.State.Value == proposal.State.Value
+}
+
 func (r *Record) setAccepted(proposal *Proposal, isInherited bool) {
+	r.IsLegacy = r.IsLegacy && r.hasAcceptedValue(proposal)
 	if r.Origin != nil && r.Origin.State.Value != proposal.State.Value {
 		r.Origin = nil
 	}

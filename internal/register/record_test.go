@@ -127,3 +127,19 @@ func TestMergeCoversBothRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestLegacyFlagEndsWithItsValue(t *testing.T) {
+	record := Record{Accepted: makeProposal(4), IsLegacy: true}
+	adopted, successor := *record.Accepted, *record.Accepted
+	adopted.Ballot.Time, successor.Ballot.Time, successor.State.Version = 5, 6, successor.State.Version+1
+	if record.Accept(&adopted); !record.IsLegacy {
+		t.Error("IsLegacy is false after an accept of the same value, expected true")
+	}
+	committed := record
+	if committed.Learn(&adopted); committed.IsLegacy {
+		t.Error("IsLegacy is true after the commit, expected false")
+	}
+	if record.Accept(&successor); record.IsLegacy {
+		t.Error("IsLegacy is true after an accept of another value, expected false")
+	}
+}
