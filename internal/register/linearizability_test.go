@@ -120,7 +120,7 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 	case *PrepareRequest:
 		return &Vote{
 			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()),
-			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1}, Fallback: record.GetFallback(),
+			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1}, Fallback: record.GetFallback(), FallbackCertificate: []byte{1},
 		}
 	case *ItemCheckRequest:
 		report := &ItemReport{Epoch: voter.Epoch}
