@@ -2,15 +2,19 @@ package rebalance
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"sharevault/internal/codec"
 	"sharevault/internal/keyscan"
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -104,5 +108,52 @@ func TestStalledDrainNamesTheNodeWithItems(t *testing.T) {
 		require.ErrorIs(t, r.removeDrainedGroups(t.Context()), ErrStalled)
 		require.Equal(t, PhaseErasing, r.report.Phase)
 		require.Equal(t, "waiting until node 0/9 erases 5 items", r.report.LastError)
+	})
+}
+
+// Stripe 0 moves to group 5 in site 4. Group 4, in the same site, holds stripe 1 for a primary group that is full.
+func TestHandoffThatCannotReturnStallsABatch(t *testing.T) {
+	const path = "path"
+	finishBatch := func(t *testing.T, isHandedOff bool) error {
+		clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 5),
+			[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}, {Site: 4}})
+		require.NoError(t, err)
+		clusterMap = clusterMap.CreateSuccessor()
+		key, holders := clusterMap.HashPath(path), [placement.StripeCount]placement.GroupID{0, 1, 2, 3}
+		clusterMap.Ranges[key.GetRange()] = holders
+		clusterMap.StartMove(key.GetRange(), 0, 5)
+		state := replicatest.CreateRecord(path, key, holders).Committed.State
+		if isHandedOff {
+			state.Locations[1] = register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true, HandoffGroup: 4, OtherSites: 1 << 4}
+		}
+		r := &runner{Session: &Session{current: clusterMap, maps: &mapsync.Exchanger{Map: placement.NewLiveMap(clusterMap)}}}
+		r.StallTimeout, r.limiter = time.Minute, rate.NewLimiter(rate.Inf, 0)
+		r.isReachable = func(placement.NodeID) bool { return true }
+		var mutex sync.Mutex
+		r.submit = func(_ context.Context, _ placement.NodeID, _ string, command register.Command) (*register.Value, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if command.Kind == register.CommandMove {
+				state.Locations[command.Stripe] = register.StripeLocation{PrimaryGroup: command.Target.PrimaryGroup}
+			}
+			return new(state.Value), nil
+		}
+		r.call = func(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			span := request.(*ScanRequest).Span
+			answer := ScanReply{MapVersion: clusterMap.Version, InheritedVersion: clusterMap.Version, Next: span.End}
+			if step, _ := register.PlanMove(clusterMap, key, &state.Value); step != register.MoveNone && !span.IsEmpty() && node == (placement.NodeID{}) {
+				answer.Entries = []Entry{{Path: path, Value: state.Value}}
+			}
+			*reply.(*ScanReply) = answer
+			return nil
+		}
+		return r.finishMoves(t.Context())
+	}
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, finishBatch(t, false))
+		err := finishBatch(t, true)
+		knownbugtest.ExpectSymptom(t, "full-cluster-cannot-grow", errors.Is(err, ErrStalled), "the error is %v", err)
 	})
 }

@@ -28,8 +28,8 @@ func (s *Session) callPool(ctx context.Context, node placement.NodeID, request p
 	return rpc.CallNode(ctx, s.maps.Pool, node, transport.PriorityBackground, request, reply)
 }
 
-func (r *runner) isReachable(node placement.NodeID) bool {
-	return r.maps.Pool.GetPeerState(node).IsReachable
+func (s *Session) isPeerReachable(node placement.NodeID) bool {
+	return s.maps.Pool.GetPeerState(node).IsReachable
 }
 
 // callScan returns the reply of node if that has the run's map.

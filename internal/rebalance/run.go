@@ -51,9 +51,11 @@ type Options struct {
 type runner struct {
 	*Session
 	Options
-	call      rebuild.CallFunc
-	limiter   *rate.Limiter
-	startTime time.Time
+	call        rebuild.CallFunc
+	submit      submitFunc
+	isReachable func(placement.NodeID) bool
+	limiter     *rate.Limiter
+	startTime   time.Time
 	// progressCount grows with work that no remaining count shows.
 	progressCount atomic.Int64
 	// needsRebuild is true until the stripes of the removed groups are rebuilt. It is constant during a pass.
@@ -89,7 +91,7 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{Session: s, Options: options, call: s.callPool, startTime: time.Now()}
+	r := &runner{Session: s, Options: options, call: s.callPool, submit: s.submitCommand, isReachable: s.isPeerReachable, startTime: time.Now()}
 	if err := r.checkLostGroups(ctx, next); err != nil {
 		return nil, err
 	}

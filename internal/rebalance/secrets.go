@@ -229,7 +229,7 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 		if err := r.limiter.WaitN(ctx, byteCount); err != nil {
 			return nil, err
 		}
-		chosen, err := r.submitCommand(ctx, reporter, path, command)
+		chosen, err := r.submit(ctx, reporter, path, command)
 		if err != nil {
 			return nil, err
 		}
@@ -245,16 +245,19 @@ func (r *runner) moveKey(ctx context.Context, reporter placement.NodeID, path st
 	return &value, nil
 }
 
+// submitFunc is the type of [Session.submitCommand].
+type submitFunc func(ctx context.Context, reporter placement.NodeID, path string, command register.Command) (*register.Value, error)
+
 // submitCommand returns the value after command. It also informs the group of reporter, which may no longer
 // be a primary group.
-func (r *runner) submitCommand(ctx context.Context, reporter placement.NodeID, path string, command register.Command) (*register.Value, error) {
+func (s *Session) submitCommand(ctx context.Context, reporter placement.NodeID, path string, command register.Command) (*register.Value, error) {
 	ctx, cancel := context.WithTimeout(ctx, ballotTimeout)
 	defer cancel()
-	decision := r.coordinator.SubmitCommand(ctx, path, command, 0).Decision
+	decision := s.coordinator.SubmitCommand(ctx, path, command, 0).Decision
 	if decision == nil {
 		return nil, errBallotFailed
 	}
-	delegation.AnnounceToGroup(r.current, reporter.Group, path, decision.Proposal, r.coordinator.NotifyNode)
+	delegation.AnnounceToGroup(s.current, reporter.Group, path, decision.Proposal, s.coordinator.NotifyNode)
 	return &decision.Value, nil
 }
 
