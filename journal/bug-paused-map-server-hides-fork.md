@@ -6,7 +6,7 @@
 
 **Fix.** The request has the same 10 s as when a node is silent, which outlasts two paused servers of five. If it fails nevertheless, `map show` warns that it has not compared the map. An empty service causes no warning.
 
-**Limits.** Without a majority of the map servers the exit code stays 0, because no node has a later map. `status` does not compare the map with the service's.
+**Limits.** Without a majority of the map servers the exit code stays 0, because no node has a later map. `status` [now compares too](bug-status-misses-unordered-map.md).
 
 **Cost.** `map show` waits 10 s instead of 3 s for an unavailable service.
 

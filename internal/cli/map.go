@@ -40,7 +40,7 @@ func newMapShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			warning := cmp.Or(latest.Uncertainty, latest.ForkCheckError)
+			warning := cmp.Or(latest.Uncertainty, latest.ForkCheckError, latest.DistributionError)
 			if err := printReport(command.OutOrStdout(), isJSON, latest.Map, formatMap(latest.Map)); err != nil || warning == nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sharevault/internal/config"
+	"sharevault/internal/mapservice"
 	"sharevault/internal/status"
 )
 
@@ -22,7 +23,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show members, epochs, spares and items awaiting repair",
 		Long: "Show the state of every repair group. The exit code is 0 only if every stripe is whole,\n" +
-			"every reachable node can store items, and no collector is revoked.",
+			"every reachable node can store items, no collector is revoked, and no fork of the cluster map is found.",
 		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -31,11 +32,16 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			defer collector.Close()
+			service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
+			if err != nil {
+				return err
+			}
 			report, err := collector.WaitUntil(command.Context(), timeout, func(report *status.Report) bool { return report.IsHealthy })
 			if err != nil {
 				return err
 			}
 			report.SetLogCollectors(collector.FetchAuditStatuses(command.Context()))
+			collector.CheckMapService(command.Context(), report, service.Get)
 			err = printReport(command.OutOrStdout(), isJSON, report, formatStatus(report))
 			if err == nil && !report.IsHealthy {
 				return errors.New("the cluster is not healthy")
@@ -91,6 +97,7 @@ func formatStatus(report *status.Report) string {
 	if report.NodeWithoutWorkerCount > 0 {
 		text.WriteString(report.DescribeMissingWorkers() + "\n")
 	}
+	text.WriteString(report.DescribeMapChanges())
 	text.WriteString(report.DescribeShares() + "\n" + report.DescribeSpares() + "\n")
 	fmt.Fprintf(&text, "%d items rebuilt (%d from 3 helpers); repair sent %d bytes inside sites and %d between sites\n",
 		report.RebuiltItemCount, report.RebuiltFromThreeCount, report.RepairBytesInSite, report.RepairBytesBetweenSites)

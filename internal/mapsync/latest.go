@@ -24,6 +24,8 @@ type LatestMap struct {
 	MayBeSuperseded bool
 	// ForkCheckError is set if all nodes have confirmed Map, but the request to the map service has failed.
 	ForkCheckError error
+	// DistributionError is set if Map is from the map service, and the nodes that answer use an earlier one.
+	DistributionError error
 }
 
 // FindLatestMap returns the latest map that it can obtain. A publication may have reached any subset of
@@ -44,15 +46,43 @@ func (e *Exchanger) FindLatestMap(ctx context.Context, getStoredMap StoredMapGet
 	switch {
 	case errors.Is(err, ErrForkedMap):
 		return LatestMap{}, err
-	case possibleHolders.nodeCount == 0 && (err == nil || errors.Is(err, errEmptyMapService)):
+	case err == nil:
+		return LatestMap{Map: stored, DistributionError: checkDistribution(stored, surveyed)}, nil
+	case possibleHolders.nodeCount == 0 && errors.Is(err, errEmptyMapService):
 		return LatestMap{Map: surveyed}, nil
 	case possibleHolders.nodeCount == 0:
-		return LatestMap{Map: surveyed, ForkCheckError: fmt.Errorf("version %d was not compared with the map of the map service: %w", surveyed.Version, err)}, nil
-	case err == nil:
-		return LatestMap{Map: stored}, nil
+		return LatestMap{Map: surveyed, ForkCheckError: newForkCheckError(surveyed, err)}, nil
 	}
 	uncertainty := fmt.Errorf("%d of the nodes did not confirm version %d and may have a later one: %w", possibleHolders.nodeCount, surveyed.Version, err)
 	return LatestMap{Map: surveyed, Uncertainty: uncertainty, MayBeSuperseded: possibleHolders.hasQuorum()}, nil
+}
+
+// CompareStoredMap returns nil if the map service is empty or has the installed map, and [ErrForkedMap] if it
+// has not ordered that map. Any other error describes a later map of the service, or a failed comparison.
+func (e *Exchanger) CompareStoredMap(ctx context.Context, getStoredMap StoredMapGetter) error {
+	installed := e.Map.Get()
+	switch stored, err := e.fetchStoredMap(ctx, installed, getStoredMap); {
+	case err == nil:
+		return checkDistribution(stored, installed)
+	case errors.Is(err, errEmptyMapService):
+		return nil
+	case errors.Is(err, ErrForkedMap):
+		return err
+	default:
+		return newForkCheckError(installed, err)
+	}
+}
+
+func checkDistribution(stored, installed *placement.Map) error {
+	if stored.Version == installed.Version {
+		return nil
+	}
+	return fmt.Errorf("the map service has version %d, but the nodes that answer use version %d; unless a change is in progress, run `sharevault rebalance`",
+		stored.Version, installed.Version)
+}
+
+func newForkCheckError(installed *placement.Map, cause error) error {
+	return fmt.Errorf("version %d was not compared with the map of the map service: %w", installed.Version, cause)
 }
 
 // fetchStoredMap returns the map of the map service if that is surveyed or a successor of it.

@@ -68,6 +68,32 @@ func TestSurveyOfAllNodesNeedsNoMapService(t *testing.T) {
 	require.EqualValues(t, 1, latest.Map.Version)
 }
 
+// A command has stopped after the map service stored version 1. Every node answers with version 0.
+func TestUndistributedMapOfTheServiceIsTheLatest(t *testing.T) {
+	servers := startMapServers(t, nil)
+	latest, err := servers.openExchanger(identity.RoleClient).FindLatestMap(t.Context(), newStoredMapGetter(servers.next))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, latest.Map.Version)
+	require.ErrorContains(t, latest.DistributionError, "the nodes that answer use version 0")
+
+	servers = startMapServers(t, listNodes(10, 10))
+	latest, err = servers.openExchanger(identity.RoleClient).FindLatestMap(t.Context(), newStoredMapGetter(servers.next))
+	require.NoError(t, err)
+	require.NoError(t, latest.DistributionError)
+}
+
+func TestStoredMapIsComparedWithTheInstalledMap(t *testing.T) {
+	servers := startMapServers(t, nil)
+	exchanger := servers.openExchanger(identity.RoleClient)
+	require.NoError(t, exchanger.CompareStoredMap(t.Context(), getEmptyDocument))
+	require.NoError(t, exchanger.CompareStoredMap(t.Context(), newStoredMapGetter(servers.initial)))
+	for expectedMessage, getStoredMap := range map[string]StoredMapGetter{"was not compared": failDocumentRequest, "has version 1": newStoredMapGetter(servers.next)} {
+		err := exchanger.CompareStoredMap(t.Context(), getStoredMap)
+		require.ErrorContains(t, err, expectedMessage)
+		require.NotErrorIs(t, err, ErrForkedMap)
+	}
+}
+
 func TestFailedForkCheckIsReported(t *testing.T) {
 	exchanger := startMapServers(t, listNodes(10, 10)).openExchanger(identity.RoleClient)
 	latest, err := exchanger.FindLatestMap(t.Context(), failDocumentRequest)

@@ -1,8 +1,12 @@
 package status
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"strings"
 
+	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
 	"sharevault/internal/register"
 )
@@ -32,4 +36,31 @@ func (g *Group) checkMapFork(clusterMap *placement.Map) {
 	if forkedCount >= register.WitnessCount && g.Problem == "" {
 		g.Problem = fmt.Sprintf("%d nodes have another cluster map with version %d; repeat the last change of the map", forkedCount, clusterMap.Version)
 	}
+}
+
+// CheckMapService sets report.MapServiceProblem, and clears report.IsHealthy if the map service has not ordered
+// the map of c. It skips an unhealthy report, which the timeout for the service would delay during an outage.
+func (c *Collector) CheckMapService(ctx context.Context, report *Report, getStoredMap mapsync.StoredMapGetter) {
+	if !report.IsHealthy {
+		return
+	}
+	if err := c.exchanger.CompareStoredMap(ctx, getStoredMap); err != nil {
+		report.MapServiceProblem, report.IsHealthy = err.Error(), !errors.Is(err, mapsync.ErrForkedMap)
+	}
+}
+
+// DescribeMapChanges returns a line for each kind of unfinished change of the map, and one for MapServiceProblem.
+func (r *Report) DescribeMapChanges() string {
+	const remedy = "; unless `sharevault rebalance` is running, run it\n"
+	var text strings.Builder
+	if r.MovingRangeCount > 0 {
+		fmt.Fprintf(&text, "%d key ranges have an unfinished move"+remedy, r.MovingRangeCount)
+	}
+	if len(r.DrainingGroups) > 0 {
+		fmt.Fprintf(&text, "the groups %v have an unfinished drain and must keep running"+remedy, r.DrainingGroups)
+	}
+	if r.MapServiceProblem != "" {
+		text.WriteString(r.MapServiceProblem + "\n")
+	}
+	return text.String()
 }

@@ -1,11 +1,15 @@
 package status
 
 import (
+	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
+	"sharevault/internal/replica/replicatest"
 )
 
 func TestLaterMapOfTwoMembersIsAProblem(t *testing.T) {
@@ -28,4 +32,27 @@ func TestForkedMapOfTwoMembersIsAProblem(t *testing.T) {
 	group.Nodes[0].MapFingerprint = 1
 	group.checkMapFork(clusterMap)
 	require.Contains(t, group.Problem, "another cluster map")
+}
+
+func TestMapThatTheServiceHasNotOrderedIsUnhealthy(t *testing.T) {
+	earlier := replicatest.NewMap(t, placement.StripeCount).CreateSuccessor()
+	for node := range earlier.AllNodes() {
+		earlier.Groups[node.Group].Addresses[node.Member] = fmt.Sprintf("127.0.0.%d:%d", node.Group+1, node.Member+1)
+	}
+	installed := earlier.CreateSuccessor()
+	collector := &Collector{exchanger: &mapsync.Exchanger{Map: placement.NewLiveMap(installed)}}
+	checkService := func(stored *placement.Map, requestErr error) *Report {
+		report := &Report{IsHealthy: true}
+		collector.CheckMapService(t.Context(), report, func(context.Context) (uint64, []byte, error) { return 1, mapsync.EncodeMap(stored), requestErr })
+		return report
+	}
+	require.Equal(t, &Report{IsHealthy: true}, checkService(installed, nil))
+
+	report := checkService(earlier, nil)
+	require.False(t, report.IsHealthy)
+	require.Contains(t, report.DescribeMapChanges(), "has not ordered version")
+
+	report = checkService(earlier, context.DeadlineExceeded)
+	require.True(t, report.IsHealthy)
+	require.Contains(t, report.DescribeMapChanges(), "was not compared")
 }

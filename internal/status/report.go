@@ -13,10 +13,15 @@ type Report struct {
 	MapVersion uint64 `json:"map_version"`
 	// MovingRangeCount counts the key ranges with an unfinished move.
 	MovingRangeCount int `json:"moving_ranges"`
+	// DrainingGroups lists the groups whose drain is unfinished.
+	DrainingGroups []placement.GroupID `json:"draining_groups,omitempty"`
+	// MapServiceProblem is set only by [Collector.CheckMapService].
+	MapServiceProblem string `json:"map_service_problem,omitempty"`
 	// IsServing is true if every group has an active epoch of exactly its
 	// reachable nodes, and all of them have caught up.
 	IsServing bool `json:"is_serving"`
-	// IsHealthy is true if, in addition, every stripe is whole, UnwritableNodeCount is 0 and none of LogCollectors is revoked.
+	// IsHealthy is true if, in addition, every stripe is whole, UnwritableNodeCount is 0, none of LogCollectors is revoked,
+	// and no fork of the map was found.
 	IsHealthy          bool `json:"is_healthy"`
 	NodeCount          int  `json:"nodes"`
 	ReachableNodeCount int  `json:"reachable_nodes"`
@@ -74,6 +79,9 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 		id := placement.GroupID(index)
 		if clusterMap.IsRemoved(id) {
 			continue
+		}
+		if clusterMap.Groups[id].State == placement.GroupDraining {
+			report.DrainingGroups = append(report.DrainingGroups, id)
 		}
 		report.NodeCount += placement.GroupSize
 		group := Group{ID: id, Site: clusterMap.Sites[clusterMap.GetSite(id)].Name, Members: []int{}, Nodes: nodes[index]}
