@@ -22,7 +22,7 @@
 
 One or two more moves of a key range with such a cycle. No site check is relaxed. By reading only:
 
-- Without a fifth site within the region limit, the other secrets are rebuilt and the command then fails. A put of the secret or another site ends that.
+- Without a fifth site within the region limit, the other secrets are rebuilt and the command [then fails](bug-cycle-without-fifth-site-fails-rebalance.md). A put of the secret or another site ends that.
 - If a second secret of the key range has lost the same stripe and is outside the cycle, its stripe may move twice before the rebuild, which can stall the run as before.
 
 ## Tests

@@ -18,6 +18,6 @@
 
 **Result.** The tester's script passes: both groups have an epoch in all 5 samples, and 19 of 50 puts succeed on these disks (the tester's control without a restart had 14).
 
-**Cost.** One more field in a heartbeat. With 4 or more slow disks, a stalled one is excluded later, after up to 30 s, and that timeout returns to 1 s within 4 minutes once the disks recover. The first rounds on slow disks are still abandoned, because no save has been measured: with saves of 3 to 6 s, an epoch of all members took about 25 s. Saves of over 30 s can still prevent an epoch (by reading).
+**Cost.** One more field in a heartbeat. With 4 or more slow disks, a stalled one is excluded later, after up to 30 s, and that timeout returns to 1 s within 4 minutes once the disks recover. The first rounds on slow disks are still abandoned, because no save has been measured: with saves of 3 to 6 s, an epoch of all members took about 25 s. Saves of over 30 s [still prevent an epoch](bug-saves-above-maximum-timeout-prevent-epoch.md).
 
 **Tests.** `membership.TestGroupWithSlowDisksInstallsAnEpoch`, `TestStalledDiskAmongSlowDisksIsExcluded` and `TestSaveTimeoutDecaysAfterDisksRecover` fail without the fix. `TestRandomFaultsWithSlowDisks` checks the guarantees, and `TestSlowDisksOfThreeMembersRaiseNoSaveTimeout` that fast groups are unaffected.

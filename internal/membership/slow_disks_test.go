@@ -191,3 +191,16 @@ func TestFailedLinksAmongSlowDisksPreventAnEpoch(t *testing.T) {
 	knownbugtest.ExpectSymptom(t, "failed-links-among-slow-disks-livelock-epoch", availability == 0,
 		"availability %.2f with 9 connected members that can save", availability)
 }
+
+func TestSavesAboveTheMaximumTimeoutPreventAnEpoch(t *testing.T) {
+	t.Parallel()
+	const saveDuration = saveTimeoutFactor*maxSaveEstimate + time.Second
+	s := newStartedSimulator(t, 0)
+	s.setSlowSaveDuration(0b1111, saveDuration)
+	s.startMember(9)
+	// A round needs two saves of each member, and a save takes at most twice saveDuration.
+	s.runFor(8 * saveDuration)
+	availability := s.measureAvailability()
+	knownbugtest.ExpectSymptom(t, "saves-above-maximum-timeout-prevent-epoch", availability == 0,
+		"availability %.2f with 10 members that can save", availability)
+}
