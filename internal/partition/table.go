@@ -9,8 +9,9 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"os"
 	"slices"
+
+	"sharevault/internal/atomicfile"
 )
 
 const formatVersion = 1
@@ -24,9 +25,9 @@ type tableFile struct {
 	IsolatedSets  Table `json:"isolated_sets"`
 }
 
-// Load reads a table. An absent file is an empty table.
+// Load reads a table. An absent file is an empty table, and a pipe or a device is an error.
 func Load(file string) (Table, error) {
-	content, err := os.ReadFile(file)
+	content, err := atomicfile.Read(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -2,7 +2,10 @@ package partition
 
 import (
 	"net/netip"
+	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 )
 
 func getAddress(index byte) netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, index}) }
@@ -35,4 +38,24 @@ func FuzzParseTable(f *testing.F) {
 			t.Errorf("table %v is asymmetric", table)
 		}
 	})
+}
+
+func TestPartitionFileThatIsAPipeIsRefused(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "partitions.json")
+	if err := syscall.Mkfifo(file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := Load(file)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		if err == nil {
+			t.Error("Load returned no error for a pipe")
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("Load blocks on a pipe")
+	}
 }
