@@ -90,7 +90,7 @@ func (f *importFlags) openStreamSource(ctx context.Context, input io.Reader, opt
 		return nil, fmt.Errorf("%w; nothing was imported", err)
 	}
 	return &importSource{
-		readRecords: migrate.NewFileSource(stream.OpenReader, options), isValidatedFirst: stream.IsSpooled(),
+		readRecords: stream.NewSource(options), isValidatedFirst: stream.IsSpooled(),
 		files: []io.Closer{stream},
 	}, nil
 }

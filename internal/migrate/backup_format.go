@@ -3,6 +3,7 @@ package migrate
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -16,7 +17,12 @@ const (
 	backupTrailerPrefix = backupHeaderPrefix + `"secret_count":`
 )
 
+// backupRecordPattern matches the start of a line that encodes a backupRecord.
+var backupRecordPattern = regexp.MustCompile(`(?m)^\{"path":".*","version":\d+,"created_time":"`)
+
 var errNoTrailer = errors.New(`the backup is truncated: it lacks its last line, which has the member "secret_count"`)
+
+var errUnverifiedBackup = errors.New("a backup starts after other records of a pipe, and so cannot be checked first; import it separately")
 
 func formatBackupTrailer(secretCount int) string {
 	return fmt.Sprintf("%s%d}", backupTrailerPrefix, secretCount)
@@ -24,6 +30,7 @@ func formatBackupTrailer(secretCount int) string {
 
 // backupFraming checks the headers and trailers of a file, which may hold several backups.
 type backupFraming struct {
+	refusesHeader  bool
 	expectsTrailer bool
 	recordCount    int
 }
@@ -32,6 +39,9 @@ type backupFraming struct {
 func (f *backupFraming) addMarker(line string) error {
 	switch {
 	case line == backupHeader || line == backupHeaderV1:
+		if f.refusesHeader {
+			return errUnverifiedBackup
+		}
 		err := f.checkEnd()
 		*f = backupFraming{expectsTrailer: line == backupHeader}
 		return err

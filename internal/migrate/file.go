@@ -36,6 +36,8 @@ type FileOptions struct {
 	// Identities decrypt a file that is encrypted with age, such as a backup.
 	Identities []age.Identity
 	Selection  Selection
+	// refusesBackup is set for an input whose records are imported before its end is checked.
+	refusesBackup bool
 }
 
 // NewFileSource returns the records of the JSON Lines, CSV or backup file that
@@ -154,7 +156,7 @@ func readFile(input io.Reader, options FileOptions, emit func(Record) error) err
 		if err := options.CheckUnused(); err != nil {
 			return fmt.Errorf(`the file is JSON Lines, where "value_base64" holds an encoded secret: %w`, err)
 		}
-		return readJSONLines(text, emit)
+		return readJSONLines(text, options.refusesBackup, emit)
 	default:
 		return readCSV(text, start, options.CSVOptions, emit)
 	}

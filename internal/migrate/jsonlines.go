@@ -30,9 +30,9 @@ var memberNames = []string{pathName, textName, base64Name, objectName, "version"
 // escapePattern matches each escape of a JSON string. A match of 6 bytes is an unpaired surrogate.
 var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
 
-func readJSONLines(input textInput, emit func(Record) error) error {
+func readJSONLines(input textInput, refusesBackup bool, emit func(Record) error) error {
 	var text []byte
-	var framing backupFraming
+	framing := backupFraming{refusesHeader: refusesBackup}
 	for line := 1; ; line++ {
 		var err error
 		text, err = readLine(input.Reader, text[:0])

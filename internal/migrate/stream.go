@@ -25,14 +25,21 @@ type Stream struct {
 func OpenStream(input io.Reader) (*Stream, error) {
 	reader, start := peekStart(input, "")
 	stream := &Stream{input: reader}
-	_, text := peekStart(newTextDecoder(strings.NewReader(start)), "")
-	if !isEncrypted(start) && !strings.Contains(text, backupHeaderPrefix) {
+	if !isEncrypted(start) && !mayBeBackup(start) {
 		return stream, nil
 	}
 	if err := stream.writeSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy the input to a temporary file in TMPDIR: %w", err), stream.Close())
 	}
 	return stream, nil
+}
+
+// mayBeBackup reports whether start, the first sniffSize bytes of a stream, has a header or a record
+// of a backup, or is cut before its first line could differ from a header.
+func mayBeBackup(start string) bool {
+	_, text := peekStart(newTextDecoder(strings.NewReader(start)), "")
+	return strings.Contains(text, backupHeaderPrefix) || backupRecordPattern.MatchString(text) ||
+		len(start) == sniffSize && strings.HasPrefix(backupHeaderPrefix, strings.TrimLeft(text, " \t\r\n"))
 }
 
 func (s *Stream) writeSpool() (err error) {
@@ -64,6 +71,12 @@ func (s *Stream) OpenReader() (io.Reader, error) {
 		return s.input, nil
 	}
 	return age.Decrypt(io.NewSectionReader(s.spool, 0, math.MaxInt64), s.key)
+}
+
+// NewSource returns the records of the stream. Unless it is spooled, they end before the header of a backup.
+func (s *Stream) NewSource(options FileOptions) Source {
+	options.refusesBackup = !s.IsSpooled()
+	return NewFileSource(s.OpenReader, options)
 }
 
 // Close frees the spool.

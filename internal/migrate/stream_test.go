@@ -1,13 +1,17 @@
 package migrate
 
 import (
+	"encoding/json"
 	"io"
 	"math"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -40,4 +44,41 @@ func TestBackupInUTF16IsSpooled(t *testing.T) {
 	require.NoError(t, err)
 	defer stream.Close()
 	require.True(t, stream.IsSpooled())
+}
+
+func TestBackupAfterBlankLinesIsSpooled(t *testing.T) {
+	encodings := map[string]encoding.Encoding{"UTF-8": unicode.UTF8, "UTF-16": unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)}
+	for name, textEncoding := range encodings {
+		// The header starts before, across and after the end of the first sniffSize bytes.
+		for _, blankLineCount := range []int{1, 1020, 1100, 2045, 5000} {
+			encoded, err := textEncoding.NewEncoder().String(strings.Repeat("\r\n", blankLineCount) + backupHeader + "\n" + generateLines(500))
+			require.NoError(t, err)
+			stream, err := OpenStream(strings.NewReader(encoded))
+			require.NoError(t, err)
+			assert.True(t, stream.IsSpooled(), "%s with %d blank lines", name, blankLineCount)
+			require.NoError(t, stream.Close())
+		}
+	}
+}
+
+func TestBackupWithoutItsHeaderIsSpooled(t *testing.T) {
+	record, err := json.Marshal(backupRecord{Path: "a", Version: 1, CreatedTime: time.Unix(1, 0), Value: []byte("SECRET")})
+	require.NoError(t, err)
+	stream, err := OpenStream(strings.NewReader(strings.Repeat(string(record)+"\n", 500) + formatBackupTrailer(500)))
+	require.NoError(t, err)
+	defer stream.Close()
+	require.True(t, stream.IsSpooled())
+}
+
+func TestBackupLateInAnUnspooledStreamIsRefused(t *testing.T) {
+	stream, err := OpenStream(strings.NewReader(generateLines(500) + backupHeader + "\n" + generateLines(10)))
+	require.NoError(t, err)
+	defer stream.Close()
+	recordCount := 0
+	err = stream.NewSource(FileOptions{})(t.Context(), Position{}, func(Record) error {
+		recordCount++
+		return nil
+	})
+	require.ErrorIs(t, err, errUnverifiedBackup)
+	require.Equal(t, 500, recordCount)
 }
