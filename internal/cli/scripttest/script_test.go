@@ -4,10 +4,12 @@ package scripttest
 
 import (
 	"errors"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -16,8 +18,33 @@ import (
 	"sharevault/internal/devcluster"
 )
 
+// unprunedStateVariable names the state directory of a collector that must delete no log.
+const unprunedStateVariable = "UNPRUNED_AUDIT_STATE"
+
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"sharevault": func() { os.Exit(cli.Run(os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){"sharevault": runProgram})
+}
+
+func runProgram() {
+	if directory := os.Getenv(unprunedStateVariable); directory != "" && len(os.Args) > 1 && os.Args[1] == "collector" {
+		if err := preventPruning(directory); err != nil {
+			log.Fatalf("prevent pruning in %s: %v", directory, err)
+		}
+	}
+	os.Exit(cli.Run(os.Args[1:]))
+}
+
+// preventPruning holds the lock of a running `sharevault audit` in stateDirectory until the process exits.
+func preventPruning(stateDirectory string) error {
+	if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
+		return err
+	}
+	// Unlike an [os.File], the descriptor has no finalizer that would release the lock.
+	descriptor, err := syscall.Open(filepath.Join(stateDirectory, "preview.lock"), syscall.O_RDONLY|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600)
+	if err != nil {
+		return err
+	}
+	return syscall.Flock(descriptor, syscall.LOCK_SH|syscall.LOCK_NB)
 }
 
 func TestScripts(t *testing.T) { runScripts(t, "testdata") }
