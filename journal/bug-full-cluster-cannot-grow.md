@@ -7,6 +7,15 @@
 **Causes.**
 
 1. Inferred from `status`, and shown in a unit test: the last puts hand stripes off to the fifth site, and these cannot return to their full primary groups. A move into that site has the step `MoveAfterReturn`. Its batch waits, and with it the later moves that would free the space.
-2. Seen with disks that a file had filled: the second move of a key range can need a refresh, which full nodes refuse.
+2. A move can need a refresh, which one full node of any of the 4 groups refuses. This stalled both runs below, with no stripe handed off at their end.
 
-**Test.** `rebalance.TestHandoffThatCannotReturnStallsABatch` is expected to fail, and covers the first cause. The script is `_scripts/finds/full-cluster-cannot-grow`.
+**Failed attempts**, neither of them kept. Each started the next move of every other key range beside a batch that had stalled, and had one run of the script.
+
+|Extended after|Result|
+|-|-|
+|A stall on `MoveAfterReturn`|Stalled at 128 of 1,024 moves on a refused refresh|
+|That, or a refresh that a full node refused|Stalled at 512 of 1,024 moves on a refresh that one node refused. 30 of 30 puts succeeded again, and no secret became unreadable|
+
+Ending a batch without the waiting secrets was rejected on paper: their stripes would stay indefinitely in groups that no longer catch up on the key range. A fix probably has to let the refresh before a move use part of the disk's reserve.
+
+**Test.** `rebalance.TestHandoffThatCannotReturnStallsABatch` is expected to fail, and covers the first cause. The advice to enlarge the disks is by reading. The script is `_scripts/finds/full-cluster-cannot-grow`.
