@@ -7,6 +7,8 @@
  * beyond repair, which starts an epoch. A group is one node. Its catch-up may copy the proposal of
  * ballot 1 from other groups at any time, also after a rollback that has removed its own vote.
  * Some groups may hold an unresolved earlier proposal, on which ballot 1 builds if it is chosen.
+ * Its write stays readable. The rules that omit it too, or skip a vote that is never chosen, are
+ * not modelled: internal/register/discarded_test.go checks their invariant on the real records.
  *
  * Assertions:
  *   1. A group that holds no stripe of the new write accepts it only from a ballot that had no

@@ -194,8 +194,10 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			}
 		case (c.support != SupportNone || c.isSigned) && proposal == donated.Accepted:
 			proved.MergeProposal(proposal, donated.SourceGroup)
+		case (c.support != SupportNone || c.isSigned) && proposal == donated.Displaced:
+			proved.MergeProposal(proposal, donated.DisplacedSource)
 		case c.support != SupportNone || c.isSigned:
-			proved.MergeProposal(proposal, nil) // Any group may have voted for a commit or a displaced proposal.
+			proved.MergeProposal(proposal, nil) // Any group may have voted for a commit.
 		case !hasRefuters && p.scope == replica.ScopeAll:
 			return errTooFewWitnesses
 		}

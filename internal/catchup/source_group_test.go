@@ -95,3 +95,34 @@ func TestRecoveryDoesNotMarkAProposalOfAnEarlierRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryMarksADisplacedProposalOnlyIfOneGroupHasVotes(t *testing.T) {
+	laterBallot := register.Ballot{Time: writeBallot.Time + 1}
+	for _, voters := range [][2]placement.GroupID{{0, 1}, {1, 0}} {
+		for _, hasSecondVoter := range []bool{false, true} {
+			c := newTestCluster(t)
+			addVotes := func(group placement.GroupID, ballot register.Ballot) {
+				for _, node := range listNodes(firstSevenMembers, group) {
+					require.NoError(t, c.services[node].Replica.MergeRecord(&register.Record{Path: c.path, Accepted: &register.Proposal{Ballot: ballot}}))
+				}
+			}
+			addVotes(voters[0], writeBallot)
+			if hasSecondVoter {
+				addVotes(voters[1], writeBallot)
+			}
+			addVotes(voters[1], laterBallot)
+			for _, group := range []placement.GroupID{3, 0, 1, 2, 3} {
+				c.stopNodes(listGroupNodes(group))
+				c.startNodes(listGroupNodes(group))
+				c.runAttempts()
+				require.Len(t, c.listReadyNodes(listGroupNodes(group)), placement.GroupSize)
+			}
+			for _, node := range slices.Concat(listGroupNodes(2), listGroupNodes(3)) {
+				var vote register.Vote
+				c.getRecord(node).ReportProposals(&vote)
+				require.Equal(t, &register.Proposal{Ballot: writeBallot}, vote.Fallback, "voters %v, node %v", voters, node)
+				require.Equal(t, !hasSecondVoter, vote.IsFallbackCopy, "voters %v, node %v", voters, node)
+			}
+		}
+	}
+}

@@ -220,34 +220,20 @@ func TestFallbackIsTheHighestVoteOutsideTheSourceGroup(t *testing.T) {
 	}
 }
 
-// expectCommitWithoutItems merges proposal from the second group into the last two, beside copies of
-// the late write, and expects the known bug: a ballot chooses the write of proposal.
-func (w *lateWrite) expectCommitWithoutItems(t *testing.T, proposal *Proposal) {
-	t.Helper()
+func TestFalseVoteOfASecondGroupCommitsACopyWithoutItems(t *testing.T) {
+	w := startLateWrite(t)
 	w.loseStripes(3)
 	w.deliverAccepts(placement.StripeCount)
 	w.copyProposal(w.layout.Primaries[2:]...)
-	for node, record := range w.records {
-		if slices.Contains(w.layout.Primaries[2:], node.Group) {
-			record.MergeProposal(proposal, &w.layout.Primaries[1])
-			w.records[node] = record
-		}
-	}
+	w.updateRecords(func(record *Record) { record.MergeProposal(&w.accept.Proposal, &w.layout.Primaries[1]) }, 2, 3)
+	w.expectCommitWithoutItems(t, &w.accept.Proposal)
+}
+
+// expectCommitWithoutItems expects the known bug: a ballot chooses the write of proposal.
+func (w *lateWrite) expectCommitWithoutItems(t *testing.T, proposal *Proposal) {
+	t.Helper()
 	result := w.runBallot(Command{Kind: CommandFence})
 	require.True(t, result.IsChosen)
 	state := &result.Proposal.State
 	knownbugtest.ExpectSymptom(t, "recovery-spreads-proposal-without-items", state.IsCurrent(proposal.State.WriteID), "version %d is chosen", state.Version)
-}
-
-func TestFalseVoteOfASecondGroupCommitsACopyWithoutItems(t *testing.T) {
-	w := startLateWrite(t)
-	w.expectCommitWithoutItems(t, &w.accept.Proposal)
-}
-
-func TestDisplacedCopyOfASecondLatePutCommitsWithoutItems(t *testing.T) {
-	w := startLateWrite(t)
-	earlier := w.accept.Proposal
-	earlier.Ballot, earlier.State.WriteID = w.records[w.layout.GetNode(0, 0)].Committed.Ballot, makePut(3, 15).WriteID
-	earlier.Ballot.Proposer++
-	w.expectCommitWithoutItems(t, &earlier)
 }

@@ -118,10 +118,12 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 		c.items[node] = append(c.items[node], request.Item)
 		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()), Certificate: []byte{1}}
 	case *PrepareRequest:
-		return &Vote{
-			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()),
-			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1}, Fallback: record.GetFallback(), FallbackCertificate: []byte{1},
+		vote := &Vote{
+			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot),
+			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1}, FallbackCertificate: []byte{1},
 		}
+		new(record).ReportProposals(vote)
+		return vote
 	case *ItemCheckRequest:
 		report := &ItemReport{Epoch: voter.Epoch}
 		for _, item := range c.items[node] {

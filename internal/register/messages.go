@@ -77,7 +77,11 @@ type Vote struct {
 	// committed proposal. FallbackCertificate is to it what Certificate is to Latest.
 	Fallback            *Proposal
 	FallbackCertificate []byte
-	Progress            Progress
+	// Committed is set if Latest is uncommitted, and the voter may have voted for nothing above Committed
+	// except Latest or Fallback. IsFallbackCopy is then true if Fallback too is only a copy.
+	Committed      *Proposal
+	IsFallbackCopy bool
+	Progress       Progress
 	// WallTime is the voter's wall clock in a granted promise.
 	WallTime Timestamp
 }
@@ -94,6 +98,9 @@ func (v *Vote) Code(c *codec.Codec) {
 	codec.Optional(c, &v.Origin, (*Origin).Code)
 	if codec.Optional(c, &v.Fallback, (*Proposal).Code); v.Fallback != nil {
 		c.Bytes(&v.FallbackCertificate)
+	}
+	if codec.Optional(c, &v.Committed, (*Proposal).Code); v.Committed != nil {
+		c.Bool(&v.IsFallbackCopy)
 	}
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)

@@ -26,7 +26,7 @@ func listSampleMessages() []codec.Message {
 		&StoreRequest{PrepareRequest: prepare, Item: item},
 		&AcceptRequest{Path: "a/b", Proposal: proposal, Certificate: []byte{33}},
 		&Vote{Voter: voter, Role: Role{RangeVersion: 27, IsJoining: true}, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal, Certificate: []byte{34}, Progress: Progress{35, 36, 37}},
-		&Vote{Latest: &proposal, Fallback: &proposal, FallbackCertificate: []byte{38}},
+		&Vote{Latest: &proposal, Fallback: &proposal, FallbackCertificate: []byte{38}, Committed: &proposal, IsFallbackCopy: true},
 		&CommitNotice{Path: "a/b", Ballot: ballot, Proposal: &proposal},
 		&WithdrawNotice{Path: "a/b", Ballot: ballot},
 		&SubmitRequest{Path: "a/b", Command: command, Nonce: ballot, Floor: 38, Attestation: attestation},
@@ -37,7 +37,7 @@ func listSampleMessages() []codec.Message {
 			Shares: []Share{{WriteID: writeID, Stripe: 3, Slot: 3, Data: []byte{29}}},
 			Sums:   []PaddedShare{{Share{WriteID: writeID, Data: []byte{42}}, []sharing.PadNonce{{43}}}}, LacksItem: true,
 		},
-		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, Origin: &proposal, IsInherited: true, SourceGroup: new(placement.GroupID(2)), Displaced: &Proposal{State: proposal.State, Signature: proposal.Signature}, Promises: []Ballot{ballot}, PinnedPromise: ballot},
+		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, Origin: &proposal, IsInherited: true, SourceGroup: new(placement.GroupID(2)), Displaced: &Proposal{State: proposal.State, Signature: proposal.Signature}, DisplacedSource: new(placement.GroupID(3)), DiscardedBallot: ballot, DiscardedCopy: &GroupVote{Ballot: ballot, Group: 1}, Promises: []Ballot{ballot}, PinnedPromise: ballot},
 	}
 }
 

@@ -77,7 +77,7 @@ func (p *Proposer) canOmitWrite(writeID sharing.WriteID) bool {
 	var others placement.VoterSet
 	for stripe := range others {
 		for member := range placement.AllMembers.All() {
-			if vote := p.grantedPromises[stripe][member]; vote == nil || !cmp.Or(vote.Fallback, vote.Latest).State.IsCurrent(writeID) {
+			if vote := p.grantedPromises[stripe][member]; vote == nil || !vote.getPossibleVote().State.IsCurrent(writeID) {
 				others[stripe] = others[stripe].Add(member)
 			}
 		}
@@ -90,11 +90,52 @@ func (p *Proposer) isOmitted(state *State, writeIDs []sharing.WriteID) bool {
 	return state.HasSecret() && slices.Contains(writeIDs, state.WriteID) && p.canOmitWrite(state.WriteID)
 }
 
+// getPossibleVote returns the highest proposal of the promise v that is not merely a copy.
+func (v *Vote) getPossibleVote() *Proposal {
+	if v.IsFallbackCopy {
+		return v.Committed
+	}
+	return cmp.Or(v.Fallback, v.Latest)
+}
+
+// mayHaveAccepted reports whether the sender of the promise v may have voted for ballot.
+func (v *Vote) mayHaveAccepted(ballot Ballot) bool {
+	highest := v.getPossibleVote().Ballot
+	return highest == ballot || highest.IsAbove(ballot) && (v.Committed == nil || !ballot.IsAbove(v.Committed.Ballot))
+}
+
+// isNeverChosen reports whether a write quorum has promised without a vote for ballot.
+func (p *Proposer) isNeverChosen(ballot Ballot) bool {
+	var nonVoters tally
+	for stripe := range p.grantedPromises {
+		for member := range placement.AllMembers.All() {
+			if vote := p.grantedPromises[stripe][member]; vote != nil && !vote.mayHaveAccepted(ballot) {
+				nonVoters.addVote(stripe, member, &vote.Voter)
+			}
+		}
+	}
+	return p.layout.IsWriteQuorum(nonVoters.getVoters())
+}
+
+// skipUnrecoverableWrites returns the promise that counts for vote. It skips a proposal only if that
+// is a copy or is never chosen, and the next lower one hides no vote.
+//
+// A copy may replace a vote that a rollback lost, so it is skipped only if the write is
+// unrecoverable: three groups have then lost their stripes.
+func (p *Proposer) skipUnrecoverableWrites(vote *Vote) *Vote {
+	counted := vote
+	if vote.Fallback != nil && p.isOmitted(&vote.Latest.State, p.unrecoverableWrites) {
+		counted = &Vote{Voter: vote.Voter, Latest: vote.Fallback, Certificate: vote.FallbackCertificate}
+	}
+	if vote.Committed != nil && p.isOmitted(&counted.Latest.State, p.unrecoverableWrites) &&
+		(vote.IsFallbackCopy || p.isNeverChosen(counted.Latest.Ballot)) {
+		counted = &Vote{Voter: vote.Voter, Latest: vote.Committed}
+	}
+	return counted
+}
+
 // recountPromises counts only the promises whose proposal has no lost write that can be omitted.
 // Any write quorum of promises is a Paxos quorum, so the choice among them affects no chosen state.
-//
-// A copy may replace a vote that a rollback lost, so its promise counts with the fallback only if the
-// write is unrecoverable: three groups have then lost their stripes.
 func (p *Proposer) recountPromises() {
 	p.reported = reportedProposals{}
 	var omitted placement.VoterSet
@@ -104,10 +145,7 @@ func (p *Proposer) recountPromises() {
 			if vote == nil {
 				continue
 			}
-			if vote.Fallback != nil && p.isOmitted(&vote.Latest.State, p.unrecoverableWrites) {
-				vote = &Vote{Voter: vote.Voter, Latest: vote.Fallback, Certificate: vote.FallbackCertificate}
-			}
-			if p.isOmitted(&vote.Latest.State, p.lostWrites) {
+			if vote = p.skipUnrecoverableWrites(vote); p.isOmitted(&vote.Latest.State, p.lostWrites) {
 				omitted[stripe] = omitted[stripe].Add(member)
 			} else {
 				p.reported.addPromise(stripe, placement.NodeID{Group: group, Member: member}, vote)

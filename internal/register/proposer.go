@@ -139,8 +139,13 @@ func (p *Proposer) addPromise(node placement.NodeID, vote *Vote) *Vote {
 	if vote == nil || !vote.IsGranted {
 		return vote
 	}
-	if vote.Latest == nil || !p.prepare.Ballot.IsAbove(vote.Latest.Ballot) || vote.Fallback != nil && !vote.Latest.Ballot.IsAbove(vote.Fallback.Ballot) {
+	if vote.Latest == nil || !p.prepare.Ballot.IsAbove(vote.Latest.Ballot) {
 		return nil
+	}
+	for _, lower := range []*Proposal{vote.Fallback, vote.Committed} {
+		if lower != nil && !vote.Latest.Ballot.IsAbove(lower.Ballot) {
+			return nil
+		}
 	}
 	stripe, _ := p.layout.FindStripe(node.Group)
 	p.grantedPromises[stripe][node.Member] = vote

@@ -32,6 +32,13 @@ type Record struct {
 	// Displaced is nil, or the highest proposal between Committed and such a copy that may have a
 	// vote outside SourceGroup. It may be chosen, so a ballot that omits the copy must find it.
 	Displaced *Proposal
+	// DisplacedSource is nil, or the only group that has shown a vote for Displaced. It differs from SourceGroup.
+	DisplacedSource *placement.GroupID
+	// DiscardedBallot is zero, or an upper bound on the ballots above Committed for which this acceptor or a
+	// donor may have voted, and whose proposals r does not hold.
+	DiscardedBallot Ballot
+	// DiscardedCopy is nil, or a further ballot below Accepted for which only one group has shown a vote.
+	DiscardedCopy *GroupVote
 	// IsLegacy is true if the value of Accepted was accepted under a record format below 5. An earlier
 	// release may have acknowledged it without any commit, so its copies get no SourceGroup.
 	IsLegacy bool
@@ -49,10 +56,10 @@ func (r *Record) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Accepted, (*Proposal).codeUnsigned)
 	// Format 1 has no second flag, and so no signatures.
 	hasSignatures := r.Committed.Signature != Signature{} || r.GetLatest().Signature != Signature{}
-	// Format 3 has no third flag, and format 4 no fourth or fifth.
+	// Format 3 has no third flag, and format 4 none after the third.
 	hasOrigin, hasSourceGroup := r.Origin != nil, r.SourceGroup != nil
-	hasCurrentAccept := r.Accepted != nil && !r.IsLegacy
-	c.Flags(&r.IsInherited, &hasSignatures, &hasOrigin, &hasSourceGroup, &hasCurrentAccept)
+	hasCurrentAccept, hasDiscardedVote := r.Accepted != nil && !r.IsLegacy, r.hasDiscardedVote()
+	c.Flags(&r.IsInherited, &hasSignatures, &hasOrigin, &hasSourceGroup, &hasCurrentAccept, &hasDiscardedVote)
 	c.Require(r.Accepted != nil || !hasCurrentAccept)
 	if isLegacy := r.Accepted != nil && !hasCurrentAccept; isLegacy != r.IsLegacy {
 		r.IsLegacy = isLegacy // Only a decoding writes to r.
@@ -70,9 +77,22 @@ func (r *Record) Code(c *codec.Codec) {
 		c.Require(r.Origin != nil && r.Accepted != nil)
 	}
 	if hasSourceGroup {
-		codec.Optional(c, &r.SourceGroup, func(group *placement.GroupID, c *codec.Codec) { codec.Uint(c, group) })
-		codec.Optional(c, &r.Displaced, (*Proposal).Code)
-		c.Require(r.SourceGroup != nil && r.Accepted != nil && (r.Displaced == nil || r.Accepted.Ballot.IsAbove(r.Displaced.Ballot)))
+		r.codeSources(c)
+	}
+	if hasDiscardedVote {
+		r.DiscardedBallot.Code(c)
+		codec.Optional(c, &r.DiscardedCopy, (*GroupVote).Code)
+		c.Require(r.Accepted != nil && r.hasDiscardedVote())
+	}
+}
+
+func (r *Record) codeSources(c *codec.Codec) {
+	codeGroup := func(group *placement.GroupID, c *codec.Codec) { codec.Uint(c, group) }
+	codec.Optional(c, &r.SourceGroup, codeGroup)
+	c.Require(r.SourceGroup != nil && r.Accepted != nil)
+	if codec.Optional(c, &r.Displaced, (*Proposal).Code); r.Displaced != nil {
+		codec.Optional(c, &r.DisplacedSource, codeGroup)
+		c.Require(r.GetLatest().Ballot.IsAbove(r.Displaced.Ballot) && !r.isSoleSource(r.DisplacedSource))
 	}
 }
 
@@ -90,6 +110,14 @@ func (r *Record) GetFallback() *Proposal {
 		return nil
 	}
 	return new(*cmp.Or(r.Displaced, &r.Committed))
+}
+
+// ReportProposals sets the proposals of vote, a granted promise of r.
+func (r *Record) ReportProposals(vote *Vote) {
+	vote.Latest, vote.Fallback = r.GetLatest(), r.GetFallback()
+	if r.Accepted != nil && r.getDiscardedBallot() == (Ballot{}) {
+		vote.Committed, vote.IsFallbackCopy = new(r.Committed), r.DisplacedSource != nil
+	}
 }
 
 // GetFloor returns the lowest ballot that r may accept.
@@ -136,8 +164,11 @@ func (r *Record) Accept(proposal *Proposal) (isGranted bool) {
 	if r.GetFloor().IsAbove(proposal.Ballot) {
 		return false
 	}
+	if r.Accepted != nil && r.SourceGroup == nil && r.Accepted.Ballot != proposal.Ballot {
+		r.raiseDiscardedBallot(r.Accepted.Ballot)
+	}
+	r.clearSources()
 	r.setAccepted(proposal, false)
-	r.SourceGroup, r.Displaced = nil, nil
 	return true
 }
 
@@ -148,8 +179,9 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 	}
 	r.Committed = *proposal
 	if r.Displaced != nil && !r.Displaced.Ballot.IsAbove(proposal.Ballot) {
-		r.Displaced = nil
+		r.Displaced, r.DisplacedSource = nil, nil
 	}
+	r.removeResolvedVotes()
 	if r.Accepted != nil && !r.Accepted.Ballot.IsAbove(proposal.Ballot) {
 		r.Accepted, r.Origin, r.IsInherited, r.SourceGroup, r.IsLegacy = nil, nil, false, nil, false
 	}
@@ -159,15 +191,24 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 
 // AttributeToDonor prepares r, which a member of donor sent, for a merge by a member of receiver.
 func (r *Record) AttributeToDonor(donor, receiver placement.GroupID) {
-	if r.Accepted != nil && r.SourceGroup == nil && !r.IsLegacy && donor != receiver {
+	if donor == receiver {
+		return
+	}
+	r.DiscardedCopy = nil // The receiver asks that group itself.
+	if r.Accepted != nil && r.SourceGroup == nil && !r.IsLegacy {
 		r.SourceGroup = &donor
+	}
+	if r.Displaced != nil && r.DisplacedSource == nil && !r.isSoleSource(&donor) {
+		r.DisplacedSource = &donor
 	}
 }
 
 // isSoleSource reports whether r holds a copy from group, which is nil for the votes of any group.
 func (r *Record) isSoleSource(group *placement.GroupID) bool {
-	return r.SourceGroup != nil && group != nil && *r.SourceGroup == *group
+	return isSameGroup(r.SourceGroup, group)
 }
+
+func isSameGroup(a, b *placement.GroupID) bool { return a != nil && b != nil && *a == *b }
 
 // isAboveFallback reports whether the fallback of r would hide a vote of source for proposal.
 func (r *Record) isAboveFallback(proposal *Proposal, source *placement.GroupID) bool {
@@ -176,17 +217,33 @@ func (r *Record) isAboveFallback(proposal *Proposal, source *placement.GroupID) 
 }
 
 // MergeSourceGroup clears r.SourceGroup if donor shows that another group may have voted for a
-// proposal above the fallback of r, and copies donor.IsLegacy for an equal value. Both only make a
-// ballot keep a write, so donor needs no proof.
+// proposal above the fallback of r, notes its other votes, and copies donor.IsLegacy for an equal value.
+// All of that only makes a ballot keep a write, so donor needs no proof.
 func (r *Record) MergeSourceGroup(donor *Record) (isChanged bool) {
 	if donor.IsLegacy && !r.IsLegacy && r.hasAcceptedValue(donor.Accepted) {
 		r.IsLegacy, isChanged = true, true
 	}
-	if !r.isAboveFallback(donor.Accepted, donor.SourceGroup) && !r.isAboveFallback(donor.Displaced, nil) {
-		return isChanged
+	if r.isAboveFallback(donor.Accepted, donor.SourceGroup) || r.isAboveFallback(donor.Displaced, nil) {
+		r.clearSources()
+		isChanged = true
 	}
-	r.SourceGroup, r.Displaced = nil, nil
-	return true
+	isChanged = r.noteVote(&donor.Committed, nil) || isChanged
+	isChanged = r.noteVote(donor.Accepted, donor.SourceGroup) || isChanged
+	isChanged = r.noteVote(donor.Displaced, donor.DisplacedSource) || isChanged
+	return r.mergeDiscardedVotes(donor) || isChanged
+}
+
+func (r *Record) setDisplaced(proposal *Proposal, source *placement.GroupID) {
+	if r.Displaced != nil {
+		r.discardVote(r.Displaced.Ballot, r.DisplacedSource)
+	}
+	r.Displaced, r.DisplacedSource = proposal, source
+}
+
+// clearSources makes r.Accepted a possible vote.
+func (r *Record) clearSources() {
+	r.SourceGroup = nil
+	r.setDisplaced(nil, nil)
 }
 
 // MergeProposal adds an uncommitted proposal, or nil, that a donor holds. source is the only group
@@ -194,19 +251,21 @@ func (r *Record) MergeSourceGroup(donor *Record) (isChanged bool) {
 func (r *Record) MergeProposal(proposal *Proposal, source *placement.GroupID) (isChanged bool) {
 	switch {
 	case proposal != nil && proposal.Ballot.IsAbove(r.GetLatest().Ballot):
-		if source == nil {
-			r.Displaced = nil
-		} else if !r.isSoleSource(source) {
-			r.Displaced = r.Accepted
-		}
+		previous, previousSource := r.Accepted, r.SourceGroup
 		r.SourceGroup = source
 		r.setAccepted(proposal, true)
+		if source == nil {
+			r.clearSources()
+		} else if !r.isSoleSource(previousSource) {
+			r.setDisplaced(previous, previousSource)
+		}
+		r.noteVote(previous, previousSource)
 	case !r.isAboveFallback(proposal, source):
-		return false
+		return r.noteVote(proposal, source)
 	case proposal.Ballot == r.Accepted.Ballot:
-		r.SourceGroup, r.Displaced = nil, nil
+		r.clearSources()
 	default:
-		r.Displaced = proposal
+		r.setDisplaced(proposal, source)
 	}
 	return true
 }
@@ -215,7 +274,8 @@ func (r *Record) MergeProposal(proposal *Proposal, source *placement.GroupID) (i
 func (r *Record) Merge(donor *Record) (isChanged bool) {
 	isChanged = r.Learn(&donor.Committed)
 	isChanged = r.MergeProposal(donor.Accepted, donor.SourceGroup) || isChanged
-	isChanged = r.MergeProposal(donor.Displaced, nil) || isChanged
+	isChanged = r.MergeProposal(donor.Displaced, donor.DisplacedSource) || isChanged
+	isChanged = r.mergeDiscardedVotes(donor) || isChanged
 	for _, ballot := range donor.Promises {
 		isChanged = r.addPromise(ballot) || isChanged
 	}
@@ -230,6 +290,7 @@ func (r *Record) hasAcceptedValue(proposal *Proposal) bool {
 }
 
 func (r *Record) setAccepted(proposal *Proposal, isInherited bool) {
+	r.DiscardedBallot = r.getDiscardedBallot()
 	r.IsLegacy = r.IsLegacy && r.hasAcceptedValue(proposal)
 	if r.Origin != nil && r.Origin.State.Value != proposal.State.Value {
 		r.Origin = nil

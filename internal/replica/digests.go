@@ -118,7 +118,15 @@ const (
 	rolePinned
 	roleSourceGroup
 	roleDisplaced
+	roleDisplacedSource
+	roleDiscarded
+	roleDiscardedCopy
+	roleDiscardedSource
 )
+
+func hashGroup(key placement.KeyID, role byte, group placement.GroupID, salt Salt) uint64 {
+	return hashBallot(key, role, register.Ballot{Time: 1, Proposer: uint64(group)}, salt)
+}
 
 func hashUnsettled(key placement.KeyID, record *register.Record, salt Salt) uint64 {
 	digest := hashBallot(key, rolePinned, record.PinnedPromise, salt)
@@ -126,10 +134,19 @@ func hashUnsettled(key placement.KeyID, record *register.Record, salt Salt) uint
 		digest ^= hashBallot(key, roleAccepted, record.Accepted.Ballot, salt)
 	}
 	if record.SourceGroup != nil {
-		digest ^= hashBallot(key, roleSourceGroup, register.Ballot{Time: 1, Proposer: uint64(*record.SourceGroup)}, salt)
+		digest ^= hashGroup(key, roleSourceGroup, *record.SourceGroup, salt)
 	}
 	if record.Displaced != nil {
 		digest ^= hashBallot(key, roleDisplaced, record.Displaced.Ballot, salt)
+	}
+	if record.DisplacedSource != nil {
+		digest ^= hashGroup(key, roleDisplacedSource, *record.DisplacedSource, salt)
+	}
+	if record.DiscardedBallot != (register.Ballot{}) {
+		digest ^= hashBallot(key, roleDiscarded, record.DiscardedBallot, salt)
+	}
+	if vote := record.DiscardedCopy; vote != nil {
+		digest ^= hashBallot(key, roleDiscardedCopy, vote.Ballot, salt) ^ hashGroup(key, roleDiscardedSource, vote.Group, salt)
 	}
 	for _, ballot := range record.Promises {
 		digest ^= hashBallot(key, rolePromised, ballot, salt)

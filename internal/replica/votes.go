@@ -67,7 +67,7 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 		return false, nil
 	}
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
-		vote.Latest, vote.Fallback = record.GetLatest(), record.GetFallback()
+		record.ReportProposals(vote)
 		if record.Accepted != nil {
 			vote.Certificate, vote.Origin = r.GetCertificate(record.Accepted), r.getOrigin(record)
 		}
