@@ -35,11 +35,12 @@ func OpenStream(input io.Reader) (*Stream, error) {
 }
 
 // mayBeBackup reports whether start, the first sniffSize bytes of a stream, has a header or a record
-// of a backup, or is cut before its first line could differ from a header.
+// of a backup, or is cut before the end of a first line that may be JSON.
 func mayBeBackup(start string) bool {
 	_, text := peekStart(newTextDecoder(strings.NewReader(start)), "")
+	firstLine, _, isComplete := strings.Cut(strings.TrimLeft(text, " \t\r\n"), "\n")
 	return strings.Contains(text, backupHeaderPrefix) || backupRecordPattern.MatchString(text) ||
-		len(start) == sniffSize && strings.HasPrefix(backupHeaderPrefix, strings.TrimLeft(text, " \t\r\n"))
+		len(start) == sniffSize && !isComplete && (firstLine == "" || firstLine[0] == '{')
 }
 
 func (s *Stream) writeSpool() (err error) {

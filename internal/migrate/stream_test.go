@@ -82,3 +82,14 @@ func TestBackupLateInAnUnspooledStreamIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, errUnverifiedBackup)
 	require.Equal(t, 500, recordCount)
 }
+
+func TestBackupWithoutItsHeaderAfterBlankLinesIsSpooled(t *testing.T) {
+	record, err := json.Marshal(backupRecord{Path: "a", Version: 1, CreatedTime: time.Unix(1, 0), Value: []byte("SECRET")})
+	require.NoError(t, err)
+	for visibleSize := range len(record) + 2 {
+		stream, err := OpenStream(strings.NewReader(strings.Repeat("\n", sniffSize-visibleSize) + string(record) + "\n" + formatBackupTrailer(1)))
+		require.NoError(t, err)
+		assert.True(t, stream.IsSpooled(), "%d bytes of the record precede sniffSize", visibleSize)
+		require.NoError(t, stream.Close())
+	}
+}
