@@ -27,15 +27,16 @@ func newStatusCommand() *cobra.Command {
 		Example: "  sharevault status --wait-healthy 5m\n  sharevault status --json | jq .fewest_shares_lower_bound",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			collector, err := openCollector(flags.getOperatorConfigFile())
+			settings, err := config.LoadClient(flags.getOperatorConfigFile())
+			if err != nil {
+				return err
+			}
+			collector, err := status.OpenCollector(settings)
 			if err != nil {
 				return err
 			}
 			defer collector.Close()
-			service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
-			if err != nil {
-				return err
-			}
+			service := mapservice.NewClient(collector.GetCredentials(), settings.MapServiceAddresses)
 			report, err := collector.WaitUntil(command.Context(), timeout, func(report *status.Report) bool { return report.IsHealthy })
 			if err != nil {
 				return err

@@ -11,6 +11,7 @@ import (
 
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
+	"sharevault/internal/identity"
 	"sharevault/internal/logship"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
@@ -54,6 +55,9 @@ func (c *Collector) GetMap() *placement.Map { return c.clusterMap.Get() }
 
 // GetPool returns the pool through which c calls the nodes.
 func (c *Collector) GetPool() *transport.Pool { return c.pool }
+
+// GetCredentials returns the credentials with which c calls the nodes.
+func (c *Collector) GetCredentials() *identity.Credentials { return c.exchanger.Credentials }
 
 // Close closes the collector's connections.
 func (c *Collector) Close() { c.pool.Close() }
