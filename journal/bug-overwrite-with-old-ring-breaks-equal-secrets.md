@@ -4,7 +4,7 @@
 
 **Cause.** A key that the local ring lacks counted as lost.
 
-**Fix.** A ring records when it was created, and rotations keep that time. An unknown key counts as lost only for a value that is older than the ring. Every copy of the cluster's ring is older than its values, so the import stops, as it did at 669c360. The age of the active key was rejected as the criterion, because `rewrite` keeps a value's creation time.
+**Fix.** A ring records when it was created, and rotations keep that time. An unknown key counts as lost only for a value that is older than the ring. Every copy of the cluster's ring is older than its values, so the import replaces none. It stopped there, as at 669c360, until [a later fix](bug-late-put-stops-restore-after-ring-loss.md). The age of the active key was rejected as the criterion, because `rewrite` keeps a value's creation time.
 
 **Cost and limit.** Ring files have one more optional header. A younger ring of another cluster looked like one that was created after a loss, until [a later fix](bug-foreign-ring-writes-unreadable-values.md).
 

@@ -13,6 +13,7 @@ import (
 
 	"sharevault/client"
 	"sharevault/internal/clienttest"
+	"sharevault/internal/writerkey"
 )
 
 // lostSecretStore cannot read version 1 of a/00001.
@@ -55,6 +56,32 @@ func TestImportReplacesALostSecretOnlyWithOverwrite(t *testing.T) {
 				require.Equal(t, "SECRET 1", string(secret.Value))
 			})
 		}
+	}
+}
+
+// unknownKeyStore reads a/00001 as a value whose writer key is unknown, but not known to be lost.
+type unknownKeyStore struct{ *clienttest.MemoryStore }
+
+func (s unknownKeyStore) Get(ctx context.Context, path string) (client.Secret, error) {
+	if path == "a/00001" {
+		return client.Secret{}, errors.Join(client.ErrUnavailable, client.ErrUnauthenticated, writerkey.ErrUnknownKey)
+	}
+	return s.MemoryStore.Get(ctx, path)
+}
+
+func TestImportKeepsASecretWithAnUnknownKeyAndContinues(t *testing.T) {
+	for _, shouldOverwrite := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newFilledStore(t, 2)
+			importer := Importer{Limits: testLimits, Store: unknownKeyStore{store}, ShouldOverwrite: shouldOverwrite}
+			counts, _, failures, err := runImport(t, importer, newTextSource(generateLines(100), FileOptions{}), Position{})
+			require.NoError(t, err)
+			require.Equal(t, ImportCounts{Unchanged: 1, Unreadable: 1, Created: 98}, counts)
+			require.Contains(t, failures[0], "a/00001")
+			secret, err := store.Get(t.Context(), "a/00001")
+			require.NoError(t, err)
+			require.EqualValues(t, 1, secret.Version)
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"sharevault/client"
+	"sharevault/internal/writerkey"
 )
 
 var (
@@ -271,9 +272,17 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return result, nil
 	}
 	result.failure = &RecordError{Line: record.Line, Path: write.path, Cause: err}
-	if _, isUnreadable := errors.AsType[*client.UnreadableError](err); isUnreadable && !write.mayReplaceUnreadable() && write.action == ActionUnchanged {
+	_, isUnreadable := errors.AsType[*client.UnreadableError](err)
+	if isUnreadable && !write.mayReplaceUnreadable() && write.action == ActionUnchanged {
 		result.Action = ActionKeepUnreadable
 		result.failure.Cause = fmt.Errorf("%w; only --overwrite replaces an unreadable secret, and none that the --state file has finished", err)
+		return result, nil
+	}
+	// Another ring may read this secret, so it is kept. Each write checks the ring itself, so the import continues.
+	if !isUnreadable && errors.Is(err, writerkey.ErrUnknownKey) && write.action == ActionUnchanged {
+		result.Action = ActionKeepUnreadable
+		result.failure.Cause = fmt.Errorf("%w; --overwrite does not replace it: if its key is lost, put the secret again, "+
+			"or destroy it and import with --restore-deleted", err)
 		return result, nil
 	}
 	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPermissionDenied) {
