@@ -22,7 +22,7 @@ func newKeysBackupCommand() *cobra.Command {
 		Use:     "backup --recipients-file FILE --output FILE FILE_OR_DIRECTORY...",
 		Short:   "Encrypt key files into one backup, and list them",
 		Long:    "Write an age-encrypted tar archive. The host needs only the public key that `backup-key` prints.",
-		Example: `  sharevault keys backup --recipients-file backup.pub --output keys.age .sharevault/keys .sharevault/ca.pem .sharevault/cluster.json`,
+		Example: `  sharevault keys backup --recipients-file backup.pub --output keys.age .sharevault/keys .sharevault/ca.pem* .sharevault/cluster.json`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, sources []string) error {
 			recipients, err := encryption.loadRecipients(command.ErrOrStderr())

@@ -41,7 +41,7 @@ const (
 	OutcomeRefreshed Outcome = "refreshed"
 	// OutcomeSuperseded means that a put, a delete or another refresh replaced the items.
 	OutcomeSuperseded Outcome = "superseded"
-	// OutcomeNoSecret means that the path was never written, or is deleted.
+	// OutcomeNoSecret means that the path was never written, or is deleted and cannot be restored.
 	OutcomeNoSecret Outcome = "no_secret"
 	// OutcomeDeferred means that [Target.RequiresHomes] prevented the refresh.
 	OutcomeDeferred Outcome = "deferred"
