@@ -91,7 +91,8 @@ func TestLeavingGroupTakesNoHandoff(t *testing.T) {
 // was counted, and would then erase its own copy.
 func TestLeavingGroupTakesNoReturn(t *testing.T) {
 	const path = "app/a"
-	c := startCluster(t, clusterOptions{hasHandoffSite: true})
+	// With a worker, a ballot for the former range would replace the state below, which no quorum has chosen.
+	c := startCluster(t, clusterOptions{hasHandoffSite: true, lacksWorker: true})
 	layout, operator, store := c.getLayout(path), c.newMapOperator(), c.createStoreRequest(path, 0, 0)
 	// The state is that of a late commit: its primary group is not in the map's range.
 	group, holderGroup := c.clusterMap.ListHandoffGroups(layout.Key)[0], layout.Primaries[0]
