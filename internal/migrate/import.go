@@ -282,7 +282,7 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 	if !isUnreadable && errors.Is(err, writerkey.ErrUnknownKey) && write.action == ActionUnchanged {
 		result.Action = ActionKeepUnreadable
 		result.failure.Cause = fmt.Errorf("%w; --overwrite does not replace it: if its key is lost, put the secret again, "+
-			"or destroy it and import with --restore-deleted", err)
+			"or destroy it and import with --select PATH --restore-deleted, without --overwrite", err)
 		return result, nil
 	}
 	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPermissionDenied) {
