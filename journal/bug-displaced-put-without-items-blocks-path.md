@@ -26,10 +26,12 @@ Step 2 fails if two voter groups roll back together. That is the [earlier bound]
 - The marks without the skipped vote: if site 1 keeps its vote for E, the path blocks where E committed before.
 - Every unfinished proposal in the record: it needs a limit too, and a proof for each proposal in a catch-up.
 
-**Still open.** With a third unfinished ballot on the path, restarts set `DiscardedBallot`, and both symptoms remain. That is shown on records only.
+**Still open.** With a third unfinished ballot on the path, restarts set `DiscardedBallot`, and both symptoms remain. That is shown on records only. By reading, a lying donor's false `DiscardedBallot` has the same effect until the next commit.
 
 **Cost.** An accept over an uncommitted vote adds a ballot to the record until the commit. A promise of a record with one unfinished vote carries the committed proposal too.
 
 **Tests.** In `register`: `TestBallotOmitsTwoPutsWithoutItems`, `TestBallotKeepsAChosenPutBelowALatePut`, `TestBallotSkipsAVoteOnlyWithAWriteQuorumOfOtherPromises`, and `TestVotersOfAChosenBallotReportItAfterRollbacks`, which checks steps 1 and 2 on 20,000 random histories. `catchup.TestRecoveryMarksADisplacedProposalOnlyIfOneGroupHasVotes` runs the recoveries. `register.TestSecondOfThreeLatePutsCommitsWithoutItems` and `register.TestThreePutsWithoutItemsBlockTheirPath` are expected to fail. `model/late_write.pml` does not model these rules. The script is `_scripts/finds/displaced-put-without-items-blocks-path`.
 
-The offsets `83000:83078` of all 21 [simulation families](simulation.md) passed with the fix, 1,638 seeds. Whether any of them reaches two puts without items was not measured. The script has not run on the fix.
+The offsets `83000:83078` of all 21 [simulation families](simulation.md) passed with the fix, 1,638 seeds. Whether any of them reaches two puts without items was not measured.
+
+A model tester ran the script on the fix. It passed as it is, with `TWO_RESTARTS=1` and with `EARLIER_SITE=0`. With `FULL_RESTART=1` it passed once and failed once, on a path whose earlier put had exited with 0, so the refusal was right and the script's expectation wrong. On records, 67,452 histories with one rollback at a time omitted no chosen value. With two groups rolled back together, 14 of about 200,000 omitted a chosen, unreadable write that the earlier code kept. Both versions can then also omit a chosen, intact and uncommitted put below a lost one; this release acknowledges no such put.

@@ -78,6 +78,21 @@ func TestBallotOmitsTwoPutsWithoutItems(t *testing.T) {
 	}
 }
 
+// The first group alone accepts both puts, and returns from a snapshot between them.
+func TestBallotOmitsARestoredVoteBelowACopyFromItsOwnGroup(t *testing.T) {
+	w := startLateWrite(t)
+	w.acceptEarlierPut(t, w.makeEarlierPut(), 0)
+	snapshot := w.records[w.layout.GetNode(0, 0)]
+	snapshot.Promises = nil
+	w.loseStripes(3)
+	w.deliverAccepts(1)
+	w.copyProposal(w.layout.Primaries[2:]...)
+	w.updateRecords(func(record *Record) { *record = snapshot }, 0)
+	w.restartGroups(0, 1)
+	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+	w.expectSecret(t, "the read", "first")
+}
+
 func TestBallotAdoptsASignedFallbackOfOneVoter(t *testing.T) {
 	w := startLateWrite(t)
 	node := w.layout.GetNode(1, 0)

@@ -198,8 +198,12 @@ func (r *Record) AttributeToDonor(donor, receiver placement.GroupID) {
 	if r.Accepted != nil && r.SourceGroup == nil && !r.IsLegacy {
 		r.SourceGroup = &donor
 	}
-	if r.Displaced != nil && r.DisplacedSource == nil && !r.isSoleSource(&donor) {
-		r.DisplacedSource = &donor
+	if r.Displaced != nil && r.DisplacedSource == nil {
+		if r.isSoleSource(&donor) {
+			r.setDisplaced(nil, nil) // As if donor had accepted r.Accepted over r.Displaced.
+		} else {
+			r.DisplacedSource = &donor
+		}
 	}
 }
 
