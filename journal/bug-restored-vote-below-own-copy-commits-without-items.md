@@ -6,6 +6,6 @@
 
 **Fix,** proposed by that tester. Such a donor passes on E as `DiscardedBallot`. That is the record of a donor that accepted L over E without a rollback, for which the earlier argument holds.
 
-**Cost.** None is known.
+**Cost.** A second model tester compared both rules on 1,135,511 histories of records. No readable path became unreadable, and about 4,070 became readable. With three unfinished puts, which is a known issue, 81 histories changed from a blocked path to a commit without items, and 46 the other way.
 
 **Tests.** `register.TestBallotOmitsARestoredVoteBelowACopyFromItsOwnGroup` fails without the fix. The script is `_scripts/finds/restored-vote-below-own-copy-commits-without-items`.

@@ -174,5 +174,6 @@ Each of the 21 families then ran new seeds. A family's first seed is the sum of 
 |e9d7b60, only the families 200,000,000 and 200,900,000|`70000:70400`|800|0|
 |The fix of the fence (`Wait for the witnesses of a fence beyond the worker's clock`)|`71000:71400`|8,400|0|
 |baa3637|`72000:72450`|9,450|0|
+|4c2f288|`88000:88240`|5,040|0|
 
-With 850 seeds of each family, a failure as rare as those two, 1 in 5,000, that needs one particular family would probably have been missed.
+With about 1,000 seeds of each family, a failure as rare as those two, 1 in 5,000, that needs one particular family would probably have been missed.
