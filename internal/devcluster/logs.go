@@ -14,6 +14,7 @@ import (
 	"sharevault/internal/identity"
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
 	"sharevault/internal/provision"
 )
 
@@ -45,10 +46,27 @@ func (c *Cluster) declareLogEnd(node Node) error {
 	defer cancel()
 	declaration := audit.Declaration{LogDirectories: []string{directory}}
 	declaration.OutputDirectory = c.getPath(statementDirectory)
-	if logship.ShipNodeLog(ctx, settings) == nil {
+	if c.shipNodeLog(ctx, settings) == nil {
 		declaration.OutputDirectory = c.getCollectedPath(statementDirectory)
 	}
 	return c.signStatement(node, declaration)
+}
+
+// shipNodeLog ships the log of a stopped node. Unlike [logship.ShipNodeLog], it needs no running group.
+func (c *Cluster) shipNodeLog(ctx context.Context, settings *config.Node) error {
+	clusterMap, err := config.LoadMap(settings.MapFile)
+	if err != nil {
+		return err
+	}
+	credentials, err := settings.TLS.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	revocations, err := c.loadSavedRevocations(credentials)
+	if err != nil {
+		return err
+	}
+	return logship.ShipLogs(ctx, logship.NewNodeOptions(settings, credentials, placement.NewLiveMap(clusterMap), revocations))
 }
 
 // declareLogLoss signs that all of the node's log that the collector lacks is lost.

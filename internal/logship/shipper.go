@@ -80,9 +80,6 @@ func newShipper(options Options) *shipper {
 // ShipClientLogs sends each collector what ended processes with settings have left in their
 // directory. It returns nil only if every collector has confirmed all of that.
 func ShipClientLogs(ctx context.Context, settings *config.Client) error {
-	if len(settings.CollectorAddresses) == 0 {
-		return errors.New("collector_addresses is empty")
-	}
 	clusterMap, err := config.LoadMap(settings.MapFile)
 	if err != nil {
 		return err
@@ -99,7 +96,15 @@ func ShipClientLogs(ctx context.Context, settings *config.Client) error {
 	defer pool.Close()
 	follower := revocation.NewMemoryFollower(credentials, liveMap)
 	follower.SetPool(pool)
-	return newShipper(NewClientOptions(settings, credentials, liveMap, follower)).shipOnce(ctx)
+	return ShipLogs(ctx, NewClientOptions(settings, credentials, liveMap, follower))
+}
+
+// ShipLogs is [ShipClientLogs] for a caller that supplies the revocations in options.
+func ShipLogs(ctx context.Context, options Options) error {
+	if len(options.Addresses) == 0 {
+		return errors.New("collector_addresses is empty")
+	}
+	return newShipper(options).shipOnce(ctx)
 }
 
 // ShipNodeLog is [ShipClientLogs] for a stopped node.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -61,7 +62,7 @@ func runScripts(t *testing.T, scriptDirectory string) {
 			environment.Defer(func() { stopCluster(t, directory) })
 			return errors.Join(writeBinaryFile(environment.WorkDir, "largest", 64<<10), writeBinaryFile(environment.WorkDir, "too-large", 64<<10+1))
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"expect-exit": expectExitCode},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"expect-exit": expectExitCode, "kill-until-shipped": killUntilShipped},
 	})
 }
 
@@ -88,5 +89,22 @@ func expectExitCode(script *testscript.TestScript, _ bool, arguments []string) {
 	err := script.Exec(arguments[1], arguments[2:]...)
 	if exitError, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || strconv.Itoa(exitError.ExitCode()) != arguments[0] {
 		script.Fatalf("result = %v, expected exit code %s", err, arguments[0])
+	}
+}
+
+// killUntilShipped implements `kill-until-shipped TARGET`. The collector gets a statement only after the
+// log's end. The command repeats the kill, because the timeout for shipping can expire on a busy machine.
+func killUntilShipped(script *testscript.TestScript, _ bool, arguments []string) {
+	countStatements := func() int {
+		files, err := filepath.Glob(filepath.Join(script.Getenv("SHAREVAULT_DIR"), "data/collector-0/logs/statements/*.statement"))
+		script.Check(err)
+		return len(files)
+	}
+	initialCount := countStatements()
+	for deadline := time.Now().Add(time.Minute); countStatements() == initialCount; {
+		if time.Now().After(deadline) {
+			script.Fatalf("the collector has %d statements, expected one more for %s", initialCount, arguments[0])
+		}
+		script.Check(script.Exec("sharevault", "dev", "kill", arguments[0]))
 	}
 }
