@@ -8,6 +8,6 @@
 
 **Cost.** None outside `dev`.
 
-**Tests.** The script `kill_last_site.txtar` fails without the fix. `devcluster.TestSavedRevocationsIncludeTheListOfEachNode`.
+**Tests.** The script `kill_last_site.txtar` fails without the fix. `devcluster.TestSavedRevocationsIncludeTheListOfEachServer`.
 
 That run also failed `one-site-down`, beside 4 other clusters and at a CPU pressure of 36%: 3 of 959 operations during a site's pause, all puts to hot paths, were indeterminate after 4 s. That resembles the known issue of hot paths; its cause was not established.

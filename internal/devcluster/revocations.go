@@ -3,19 +3,18 @@ package devcluster
 import (
 	"context"
 	"crypto/x509"
-	"path/filepath"
 	"slices"
 
 	"sharevault/internal/identity"
 	"sharevault/internal/revocation"
 )
 
-// savedRevocations holds the lists of revoked keys on the disks of all nodes.
+// savedRevocations holds the lists of revoked keys on the disks of all servers.
 type savedRevocations []*revocation.Denylist
 
 func (c *Cluster) loadSavedRevocations(credentials *identity.Credentials) (lists savedRevocations, err error) {
-	for _, node := range c.ListNodes() {
-		list, err := revocation.OpenDenylist(credentials, filepath.Join(c.GetDataDirectory(node), revocation.DenylistFileName))
+	for _, holder := range c.listAllServers() {
+		list, err := revocation.OpenDenylist(credentials, c.getPath(dataDirectory, holder.getName(), revocation.DenylistFileName))
 		if err != nil {
 			return nil, err
 		}
@@ -24,10 +23,10 @@ func (c *Cluster) loadSavedRevocations(credentials *identity.Credentials) (lists
 	return lists, nil
 }
 
-// AwaitOrders returns nil, because a pull would ask only some of the same nodes.
+// AwaitOrders returns nil, because a pull would ask only some of the same servers.
 func (savedRevocations) AwaitOrders(context.Context) error { return nil }
 
-// IsCertificateRevoked reports whether any node has saved a revocation of certificate.
+// IsCertificateRevoked reports whether any server has saved a revocation of certificate.
 func (lists savedRevocations) IsCertificateRevoked(peer identity.Peer, certificate *x509.Certificate) bool {
 	return slices.ContainsFunc(lists, func(list *revocation.Denylist) bool { return list.IsCertificateRevoked(peer, certificate) })
 }

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 	"sharevault/internal/revocation"
 )
 
-func TestSavedRevocationsIncludeTheListOfEachNode(t *testing.T) {
+func TestSavedRevocationsIncludeTheListOfEachServer(t *testing.T) {
 	c := startTestCluster(t, Options{})
 	operator, err := c.loadClient(c.GetOperatorConfigFile()).TLS.LoadCredentials()
 	require.NoError(t, err)
@@ -23,8 +24,14 @@ func TestSavedRevocationsIncludeTheListOfEachNode(t *testing.T) {
 	require.False(t, isRevoked())
 
 	nodes := c.ListNodes()
-	list, err := revocation.OpenDenylist(operator, filepath.Join(c.GetDataDirectory(nodes[len(nodes)-1]), revocation.DenylistFileName))
-	require.NoError(t, err)
-	require.NoError(t, list.AddOrders(revocation.SignOrder(operator.GetSnapshot(), revocation.GetPublicKey(certificate))))
-	require.True(t, isRevoked())
+	for _, holder := range []server{newNode(nodes[len(nodes)-1]), newMapServer(mapServerCount - 1), collectorServer} {
+		directory := c.getPath(dataDirectory, holder.getName())
+		require.NoError(t, os.MkdirAll(directory, 0o700))
+		file := filepath.Join(directory, revocation.DenylistFileName)
+		list, err := revocation.OpenDenylist(operator, file)
+		require.NoError(t, err)
+		require.NoError(t, list.AddOrders(revocation.SignOrder(operator.GetSnapshot(), revocation.GetPublicKey(certificate))))
+		require.True(t, isRevoked(), holder.getName())
+		require.NoError(t, os.Remove(file))
+	}
 }
