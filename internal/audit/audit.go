@@ -38,6 +38,7 @@ type Options struct {
 	LogDirectories []string
 	// Until is the time up to which the logs must be complete. Later records count
 	// toward every span, but may lack their counterparts. Zero selects the current time.
+	// [Report.Until] is earlier if the logs of all nodes have ended.
 	Until time.Time
 	// TimeMargin bounds clock skew plus the delay of one message and of its record. It
 	// applies only to lost or absent logs. Zero selects DefaultTimeMargin.
@@ -165,7 +166,7 @@ func (a *auditor) concludeRun() *Report {
 func (a *auditor) completeReport() *Report {
 	report := &a.report
 	slices.SortFunc(report.Writes, func(first, second WriteHistory) int { return first.Events[0].Time.Compare(second.Events[0].Time) })
-	report.Until, report.Threshold, report.ChainCount = getTime(a.until), placement.ShareThreshold, len(a.chains)
+	report.Until, report.Threshold, report.ChainCount = getTime(a.findProofEnd()), placement.ShareThreshold, len(a.chains)
 	report.IsProved, report.Seconds = report.GetFailure() == nil, time.Since(a.startedAt).Seconds()
 	return report
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -82,6 +83,17 @@ func (a *auditor) findUnpromisedEpoch(life *chain) uint64 {
 		}
 	}
 	return 0
+}
+
+// findProofEnd limits until to the last block of any node. After it, no log could show a restart.
+func (a *auditor) findProofEnd() uint64 {
+	var latest uint64
+	for _, life := range a.chains {
+		if life.Owner.isNode() {
+			latest = max(latest, life.StartedAt, life.EndedAt)
+		}
+	}
+	return min(a.until, cmp.Or(latest, never))
 }
 
 // checkLaterLife withholds the proof if other logs show a life of the node subject after its last chain.

@@ -177,7 +177,7 @@ type Event struct {
 // Report is the result of [Run].
 type Report struct {
 	FormatVersion int `json:"format_version"`
-	// IsProved is true if every claim is proved or reconstructed, or if Since is set and not before AffectedUntil.
+	// IsProved is true if every claim is proved or reconstructed, or if Since is between AffectedUntil and Until.
 	IsProved bool      `json:"is_proved"`
 	Since    time.Time `json:"since,omitzero"`
 	Until    time.Time `json:"until"`
@@ -224,7 +224,7 @@ func (r *Report) hasLaterProof() bool {
 
 // GetFailure returns nil only if every claim is proved or reconstructed, from Since on.
 func (r *Report) GetFailure() error {
-	if r.hasLaterProof() && !r.Since.Before(r.AffectedUntil) {
+	if r.hasLaterProof() && !r.Since.Before(r.AffectedUntil) && r.Since.Before(r.Until) {
 		return nil
 	}
 	var failures []string

@@ -1,0 +1,79 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/knownbugtest"
+)
+
+// storeWriteAfterUnshippedRestart restarts all processes except runningNodes, and stores a write.
+// The collector receives none of the new chains. It returns a time between the stop and the restart.
+func (c *collector) storeWriteAfterUnshippedRestart(runningNodes ...party) time.Time {
+	c.runSteps(stepDuration)
+	restarted := slices.DeleteFunc(slices.Collect(maps.Keys(c.writers)), func(owner party) bool {
+		return slices.Contains(runningNodes, owner)
+	})
+	for _, owner := range restarted {
+		c.stopNode(owner)
+	}
+	c.runSteps(stepDuration)
+	restartedAt := time.Now()
+	for _, owner := range restarted {
+		c.isDelayed[owner.getSubject()] = true
+		c.openLog(owner)
+	}
+	c.storeWrite()
+	c.runSteps(3 * stepDuration)
+	return restartedAt
+}
+
+func TestProofEndsWithTheLastNodeLog(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "with a saved state", func(t *testing.T, c *collector) {
+		restartedAt := c.storeWriteAfterUnshippedRestart()
+		report := c.runWithDeadline()
+		checkReport(t, report, proved)
+		require.Zero(t, report.History.WriteCount)
+		require.WithinDuration(t, restartedAt.Add(-stepDuration), report.Until, time.Second)
+	})
+	t.Run("without a saved state", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t)
+		f.storeWrite()
+		storedAt := time.Now().Truncate(time.Microsecond)
+		f.closeLogs()
+		closedAt := time.Now()
+		f.declareLog(f.getNode(0, 0), false)
+		f.options.Until = closedAt.Add(time.Hour)
+		report := f.runAudit()
+		checkReport(t, report, proved)
+		require.WithinRange(t, report.Until, storedAt, closedAt)
+	})
+}
+
+func TestEmptyPeriodExcusesNoFinding(t *testing.T) {
+	t.Parallel()
+	report := Report{
+		Claims:        []Claim{{Name: ClaimSecrecy, Status: StatusGap}},
+		AffectedUntil: time.Unix(1, 0), Since: time.Unix(2, 0), Until: time.Unix(3, 0),
+	}
+	require.NoError(t, report.GetFailure())
+	report.Since = time.Unix(4, 0)
+	require.Error(t, report.GetFailure())
+}
+
+func TestRestartThatNoShippedLogShowsIsProved(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "one node ships its log", func(t *testing.T, c *collector) {
+		restartedAt := c.storeWriteAfterUnshippedRestart(c.getNode(0, 9))
+		report := c.runWithDeadline()
+		knownbugtest.ExpectSymptom(t, "restarted-cluster-is-proved-without-logs",
+			report.IsProved && report.Until.After(restartedAt) && report.History.WriteCount == 0,
+			"IsProved is %v until %v after the restart, with %d of 1 writes", report.IsProved, report.Until.Sub(restartedAt), report.History.WriteCount)
+	})
+}
