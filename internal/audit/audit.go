@@ -166,7 +166,8 @@ func (a *auditor) concludeRun() *Report {
 func (a *auditor) completeReport() *Report {
 	report := &a.report
 	slices.SortFunc(report.Writes, func(first, second WriteHistory) int { return first.Events[0].Time.Compare(second.Events[0].Time) })
-	report.Until, report.Threshold, report.ChainCount = getTime(a.findProofEnd()), placement.ShareThreshold, len(a.chains)
+	report.Until = getTime(min(a.until, a.findLastNodeTime()))
+	report.Threshold, report.ChainCount = placement.ShareThreshold, len(a.chains)
 	report.IsProved, report.Seconds = report.GetFailure() == nil, time.Since(a.startedAt).Seconds()
 	return report
 }

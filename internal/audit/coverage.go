@@ -99,6 +99,10 @@ func (a *auditor) locateLogEnds() {
 			latest = max(latest, current.SignedAt)
 		}
 	}
+	// Earlier rounds passed savedNodeTime only on the assumption that no node restarted.
+	if a.findLastNodeTime() > r.savedNodeTime {
+		r.NodesUntil, r.ProvedUntil = min(r.NodesUntil, r.savedNodeTime), min(r.ProvedUntil, r.savedNodeTime)
+	}
 	if !r.hasDeadline {
 		a.until = min(a.until, latest)
 	}

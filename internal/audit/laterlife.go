@@ -85,15 +85,15 @@ func (a *auditor) findUnpromisedEpoch(life *chain) uint64 {
 	return 0
 }
 
-// findProofEnd limits until to the last block of any node. After it, no log could show a restart.
-func (a *auditor) findProofEnd() uint64 {
+// findLastNodeTime returns the time of the last block of any node, or else never. After it, no log could show a restart.
+func (a *auditor) findLastNodeTime() uint64 {
 	var latest uint64
 	for _, life := range a.chains {
 		if life.Owner.isNode() {
 			latest = max(latest, life.StartedAt, life.EndedAt)
 		}
 	}
-	return min(a.until, cmp.Or(latest, never))
+	return cmp.Or(latest, never)
 }
 
 // checkLaterLife withholds the proof if other logs show a life of the node subject after its last chain.

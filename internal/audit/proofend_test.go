@@ -56,6 +56,26 @@ func TestProofEndsWithTheLastNodeLog(t *testing.T) {
 	})
 }
 
+func TestSavedProofDoesNotCoverALaterRestart(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "one log stays absent", func(t *testing.T, c *collector) {
+		c.storeWriteAfterUnshippedRestart()
+		absent := c.getNode(3, 9)
+		c.logMessageReceipt(absent, c.getNode(0, 0))
+		c.runSteps(stepDuration)
+		checkReport(t, c.runWithDeadline(), proved)
+
+		clear(c.isDelayed)
+		c.isDelayed[absent.getSubject()] = true
+		c.shipLogs()
+		checkReport(t, c.runWithDeadline(), statuses{ClaimSecrecy: StatusGap})
+
+		clear(c.isDelayed)
+		c.shipLogs()
+		checkReport(t, c.runWithDeadline(), proved)
+	})
+}
+
 func TestEmptyPeriodExcusesNoFinding(t *testing.T) {
 	t.Parallel()
 	report := Report{

@@ -61,6 +61,8 @@ type round struct {
 	hasDeadline  bool
 	explainsPath bool
 	hasBacklog   bool
+	// savedNodeTime is [auditor.findLastNodeTime] of the saved state.
+	savedNodeTime uint64
 	// hasUnknownGroup is true if a record names a group that the cluster map lacks.
 	hasUnknownGroup atomic.Bool
 	retiredSegments []msglog.Segment
@@ -126,6 +128,7 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	for id, state := range r.Chains {
 		a.chains[id] = &chain{chainState: state, id: id, cursor: c.cursors[id]}
 	}
+	r.savedNodeTime = a.findLastNodeTime()
 	return a, err
 }
 
