@@ -126,7 +126,8 @@ func (a *auditor) checkLaterLife(subject party) {
 	} else if activeAt > a.until {
 		return
 	}
-	if from < a.until {
+	// Late evidence can precede the end of a saved proof.
+	if min(from, activeAt) < a.until {
 		a.revocable.addOverlap(allClaims, a.until, "%v has no log after %s, but other logs show that it ran near %s",
 			subject, formatTime(getTime(from)), formatTime(getTime(activeAt)))
 	}

@@ -11,9 +11,9 @@ import (
 	"sharevault/internal/knownbugtest"
 )
 
-// storeWriteAfterUnshippedRestart restarts all processes except runningNodes, and stores a write.
+// restartWithoutShipping restarts all processes except runningNodes, and has node 3/9 send a message.
 // The collector receives none of the new chains. It returns a time between the stop and the restart.
-func (c *collector) storeWriteAfterUnshippedRestart(runningNodes ...party) time.Time {
+func (c *collector) restartWithoutShipping(runningNodes ...party) time.Time {
 	c.runSteps(stepDuration)
 	restarted := slices.DeleteFunc(slices.Collect(maps.Keys(c.writers)), func(owner party) bool {
 		return slices.Contains(runningNodes, owner)
@@ -27,7 +27,7 @@ func (c *collector) storeWriteAfterUnshippedRestart(runningNodes ...party) time.
 		c.isDelayed[owner.getSubject()] = true
 		c.openLog(owner)
 	}
-	c.storeWrite()
+	c.logMessageReceipt(c.getNode(3, 9), c.getNode(1, 0))
 	c.runSteps(3 * stepDuration)
 	return restartedAt
 }
@@ -35,7 +35,9 @@ func (c *collector) storeWriteAfterUnshippedRestart(runningNodes ...party) time.
 func TestProofEndsWithTheLastNodeLog(t *testing.T) {
 	t.Parallel()
 	runWithCollector(t, "with a saved state", func(t *testing.T, c *collector) {
-		restartedAt := c.storeWriteAfterUnshippedRestart()
+		restartedAt := c.restartWithoutShipping()
+		c.storeWrite()
+		c.runSteps(3 * stepDuration)
 		report := c.runWithDeadline()
 		checkReport(t, report, proved)
 		require.Zero(t, report.History.WriteCount)
@@ -56,19 +58,34 @@ func TestProofEndsWithTheLastNodeLog(t *testing.T) {
 	})
 }
 
+// checkLateEvidence saves a proof, and then ships all delayed logs but that of node 3/9. It requires a gap.
+func checkLateEvidence(t *testing.T, c *collector) {
+	checkReport(t, c.runWithDeadline(), proved)
+
+	clear(c.isDelayed)
+	c.isDelayed[c.getNode(3, 9).getSubject()] = true
+	c.shipLogs()
+	checkReport(t, c.runWithDeadline(), statuses{ClaimSecrecy: StatusGap})
+}
+
 func TestSavedProofDoesNotCoverALaterRestart(t *testing.T) {
 	t.Parallel()
-	runWithCollector(t, "one log stays absent", func(t *testing.T, c *collector) {
-		c.storeWriteAfterUnshippedRestart()
-		absent := c.getNode(3, 9)
-		c.logMessageReceipt(absent, c.getNode(0, 0))
-		c.runSteps(stepDuration)
-		checkReport(t, c.runWithDeadline(), proved)
+	runWithCollector(t, "no node ships its log", func(t *testing.T, c *collector) {
+		restartedAt := c.restartWithoutShipping()
+		checkLateEvidence(t, c)
+		require.LessOrEqual(t, c.runSteps(stepDuration).Until, restartedAt)
 
 		clear(c.isDelayed)
-		c.isDelayed[absent.getSubject()] = true
 		c.shipLogs()
-		checkReport(t, c.runWithDeadline(), statuses{ClaimSecrecy: StatusGap})
+		checkReport(t, c.runWithDeadline(), proved)
+	})
+}
+
+func TestLateEvidenceOfARestartRevokesASavedProof(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "one node ships its log", func(t *testing.T, c *collector) {
+		c.restartWithoutShipping(c.getNode(0, 0))
+		checkLateEvidence(t, c)
 
 		clear(c.isDelayed)
 		c.shipLogs()
@@ -90,10 +107,10 @@ func TestEmptyPeriodExcusesNoFinding(t *testing.T) {
 func TestRestartThatNoShippedLogShowsIsProved(t *testing.T) {
 	t.Parallel()
 	runWithCollector(t, "one node ships its log", func(t *testing.T, c *collector) {
-		restartedAt := c.storeWriteAfterUnshippedRestart(c.getNode(0, 9))
+		restartedAt := c.restartWithoutShipping(c.getNode(0, 0))
 		report := c.runWithDeadline()
 		knownbugtest.ExpectSymptom(t, "restarted-cluster-is-proved-without-logs",
-			report.IsProved && report.Until.After(restartedAt) && report.History.WriteCount == 0,
-			"IsProved is %v until %v after the restart, with %d of 1 writes", report.IsProved, report.Until.Sub(restartedAt), report.History.WriteCount)
+			report.IsProved && report.Until.After(restartedAt),
+			"IsProved is %v until %v after the restart", report.IsProved, report.Until.Sub(restartedAt))
 	})
 }
