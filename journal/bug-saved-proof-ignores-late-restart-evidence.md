@@ -4,7 +4,7 @@
 
 **Cause.** `checkLaterLife` assumed that evidence of a restart follows the saved end of the proof.
 
-**Fix.** Evidence before `--until` is a gap, as it is without a state.
+**Fix.** Evidence before `--until` is a gap, as it is without a state. That was [incomplete](bug-later-activity-hides-restart-from-saved-proof.md).
 
 **Cost.** None.
 

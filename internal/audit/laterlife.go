@@ -119,15 +119,12 @@ func (a *auditor) checkLaterLife(subject party) {
 			return
 		}
 		// The rounds that advanced the proof to NodesUntil found no such evidence.
-		from = max(from, r.NodesUntil)
-		if status.awaitedFrom = min(status.awaitedFrom, from); !r.hasDeadline {
+		if status.awaitedFrom = min(status.awaitedFrom, max(from, r.NodesUntil)); !r.hasDeadline {
 			return
 		}
-	} else if activeAt > a.until {
-		return
 	}
-	// Late evidence can precede the end of a saved proof.
-	if min(from, activeAt) < a.until {
+	// activeAt is the latest evidence, so the restart can be at any time after from.
+	if from < a.until {
 		a.revocable.addOverlap(allClaims, a.until, "%v has no log after %s, but other logs show that it ran near %s",
 			subject, formatTime(getTime(from)), formatTime(getTime(activeAt)))
 	}

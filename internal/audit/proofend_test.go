@@ -93,6 +93,41 @@ func TestLateEvidenceOfARestartRevokesASavedProof(t *testing.T) {
 	})
 }
 
+func TestActivityAfterTheDeadlineHidesNoRestart(t *testing.T) {
+	t.Parallel()
+	for name, hasState := range map[string]bool{"with a saved state": true, "without a saved state": false} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			// No round runs, so that no segment is pruned.
+			advanceLogs := func() {
+				for range 3 {
+					c.advanceClock()
+				}
+				c.shipLogs()
+			}
+			absent := c.getNode(3, 9)
+			c.stopNode(absent)
+			c.isDelayed[absent.getSubject()] = true
+			c.openLog(absent)
+			options := c.options
+			if options.Until = time.Now().Add(stepDuration); hasState {
+				options.StateDirectory = t.TempDir()
+			}
+			checkAudit := func(expected statuses) {
+				advanceLogs()
+				report, err := Run(t.Context(), options)
+				require.NoError(t, err)
+				checkReport(t, report, expected)
+			}
+			checkAudit(proved)
+			c.openLog(absent)
+			c.announceLife(absent, c.getNode(1, 0))
+			checkAudit(statuses{ClaimSecrecy: StatusGap})
+			clear(c.isDelayed)
+			checkAudit(proved)
+		})
+	}
+}
+
 func TestEmptyPeriodExcusesNoFinding(t *testing.T) {
 	t.Parallel()
 	report := Report{
