@@ -12,4 +12,4 @@
 
 That run also failed `one-site-down`, beside 4 other clusters and at a CPU pressure of 36%: 3 of 959 operations during a site's pause, all puts to hot paths, were indeterminate after 4 s. That resembles the known issue of hot paths; its cause was not established.
 
-It passed at f75c31e and 0a3f467, and failed again at f418a6b: 1 of 849 operations with a site killed, a put to a hot path, was indeterminate after 3.9 s. The CPU pressure was 6%, so load does not explain it.
+It passed at f75c31e and 0a3f467, and failed again at f418a6b: 1 of 849 operations with a site killed, a put to a hot path, was indeterminate after 3.9 s. The CPU pressure was 6%, so load does not explain it. At 22012e2, 3 of 889 failed in the same phase, at 8%. The write path is the same in all five runs.

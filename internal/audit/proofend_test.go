@@ -149,3 +149,25 @@ func TestRestartThatNoShippedLogShowsIsProved(t *testing.T) {
 			"IsProved is %v until %v after the restart", report.IsProved, report.Until.Sub(restartedAt))
 	})
 }
+
+func TestLaterRestartShortensAnOverdueGap(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "two unshipped lives", func(t *testing.T, c *collector) {
+		c.runSteps(stepDuration)
+		node := c.getNode(3, 9)
+		c.stopNode(node)
+		c.startEpoch(3)
+		c.isDelayed[node.getSubject()] = true
+		restartNode := func() (gapStart time.Time) {
+			c.runSteps(stepDuration)
+			c.openLog(node)
+			c.announceLife(node, c.getNode(1, 0))
+			gaps := c.settleAudit().Gaps
+			require.Len(t, gaps, 1)
+			return gaps[0].From
+		}
+		firstStart, secondStart := restartNode(), restartNode()
+		knownbugtest.ExpectSymptom(t, "later-restart-shortens-an-overdue-gap", secondStart.After(firstStart),
+			"the start of the gap moved by %v", secondStart.Sub(firstStart))
+	})
+}
