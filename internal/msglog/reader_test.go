@@ -44,20 +44,30 @@ func TestFormatVector(t *testing.T) {
 	}
 }
 
+// createSegmentWithNonzeroEnd returns a sample segment that any zeroed tail changes.
+// The last byte of a segment belongs to a hash, so it is zero in 1 of 256 samples.
+func createSegmentWithNonzeroEnd(t *testing.T) []byte {
+	for {
+		if content := createSampleSegment(t); content[len(content)-1] != 0 {
+			return content
+		}
+	}
+}
+
 func TestEveryEditedByteIsCorrupt(t *testing.T) {
-	content := createSampleSegment(t)
+	content := createSegmentWithNonzeroEnd(t)
 	for offset := range content {
 		edited := bytes.Clone(content)
 		// The new value is never zero, which at the end of a file is what a crash leaves.
 		edited[offset] = max(edited[offset]+1, 1)
-		if parsed, err := parseSegment(edited); !errors.Is(err, ErrCorrupt) && (content[len(content)-1] != 0 || !parsed.IsTorn) {
+		if _, err := parseSegment(edited); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("after an edit at offset %d of %d, the error is %v, expected ErrCorrupt", offset, len(content), err)
 		}
 	}
 }
 
 func TestTornTailIsNotCorrupt(t *testing.T) {
-	content := createSampleSegment(t)
+	content := createSegmentWithNonzeroEnd(t)
 	ends := listFrameEnds(content)
 	for size := ends[0]; size < len(content); size++ {
 		completeCount, isBoundary := slices.BinarySearch(ends, size)
