@@ -55,8 +55,8 @@ func ResumeReader(file string, cursor *Cursor) (*Reader, error) {
 		source:  bufio.NewReaderSize(newFileSource(source, cursor.offset-int64(len(Hash{}))), resumedBufferSize),
 		decoder: blockDecoder{peers: cursor.peers},
 	}
-	_, err = io.ReadFull(r.source, r.hash[:])
-	if err = ignoreEOF(err); err == nil && r.hash != cursor.hash {
+	readSize, err := io.ReadFull(r.source, r.hash[:])
+	if err = ignoreEOF(err); err == nil && (readSize < len(r.hash) || r.hash != cursor.hash) {
 		err = fmt.Errorf("%w: segment %s lacks block %d", ErrCorrupt, file, cursor.summary.End.BlockCount)
 	}
 	if err != nil {

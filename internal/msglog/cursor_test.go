@@ -54,3 +54,12 @@ func TestResumedReaderReturnsEachRecordOnce(t *testing.T) {
 	_, err = ResumeReader(growing, cursor)
 	require.ErrorIs(t, err, ErrCorrupt)
 }
+
+func TestResumedReaderRefusesATruncatedHashThatEndsInZeros(t *testing.T) {
+	cursor, file := &Cursor{offset: int64(len(Hash{})), hash: Hash{1}}, filepath.Join(t.TempDir(), "copy")
+	for size := range len(cursor.hash) {
+		require.NoError(t, os.WriteFile(file, cursor.hash[:size], 0o600))
+		_, err := ResumeReader(file, cursor)
+		require.ErrorIs(t, err, ErrCorrupt, "the file has %d bytes of the hash", size)
+	}
+}
