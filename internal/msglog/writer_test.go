@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -64,15 +65,18 @@ func TestRotatedSegmentsAreSelfContained(t *testing.T) {
 	}
 }
 
+// An idle writer signs too. The fake clock orders the first checkpoint after the append, and the second after the read.
 func TestLazyRecordsAreCheckpointed(t *testing.T) {
-	options, checkpoints := newOptions(t), make(chan *Checkpoint, 8)
-	options.CheckpointInterval, options.OnCheckpoint = 10*time.Millisecond, func(checkpoint *Checkpoint) { checkpoints <- checkpoint }
-	openWriter(t, options).AppendMessage(0, &Message{})
-	<-checkpoints
-	segments, records := readSegments(t, options.Directory)
-	if summary := segments[0].Summary; len(records) != 1 || summary.Seal != SealNone || summary.SignedBlockCount != summary.End.BlockCount {
-		t.Errorf("log has %d records and summary %+v, expected 1 signed record and no seal", len(records), summary)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		options, checkpoints := newOptions(t), make(chan *Checkpoint, 8)
+		options.CheckpointInterval, options.OnCheckpoint = 10*time.Millisecond, func(checkpoint *Checkpoint) { checkpoints <- checkpoint }
+		openWriter(t, options).AppendMessage(0, &Message{})
+		<-checkpoints
+		segments, records := readSegments(t, options.Directory)
+		if summary := segments[0].Summary; len(records) != 1 || summary.Seal != SealNone || summary.SignedBlockCount != summary.End.BlockCount {
+			t.Errorf("log has %d records and summary %+v, expected 1 signed record and no seal", len(records), summary)
+		}
+	})
 }
 
 func TestConcurrentSyncsShareOneFsync(t *testing.T) {
