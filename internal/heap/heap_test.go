@@ -10,6 +10,7 @@ import (
 func TestHeldBytesExcludeTheBallast(t *testing.T) {
 	t.Setenv("GOGC", "")
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	ballast = nil // An earlier run in this process has set it.
 	initialBytes := GetHeldBytes()
 	SetGrowth(NodeGrowthPercent, MinNodeGrowthBytes)
 	require.NotEmpty(t, ballast)
