@@ -18,11 +18,19 @@
  *   3. Once the new write is chosen, no later ballot proposes the old one. With rollbacks, that holds
  *      once a write quorum has accepted it, unless two catch-ups overlap and it is unreadable.
  *   4. Unless two catch-ups overlap, a ballot that omits the new write finds a chosen earlier proposal.
+ *   5. Ballot 2 proposes the new write only if that was readable after the ballot began.
+ *   6. Under the condition of 2, the promises let ballot 2 omit the write, so the path is not blocked.
+ *
+ * WITH_LOST_MARKS lets any copy become a possible vote, as through a lying donor, an upgrade or a
+ * third unfinished proposal. Assertion 6 then fails, and 2 holds for ballots only.
  *
  * configuration: -DROLLBACK_COUNT=0
  * configuration: -DROLLBACK_COUNT=3
  * configuration: -DROLLBACK_COUNT=0 -DWITH_EARLIER_PROPOSAL
  * configuration: -DROLLBACK_COUNT=3 -DWITH_EARLIER_PROPOSAL
+ * configuration: -DROLLBACK_COUNT=0 -DWITH_LOST_MARKS
+ * configuration: -DROLLBACK_COUNT=3 -DWITH_LOST_MARKS
+ * seeded-bug: KEEP_UNCHECKED -DWITH_LOST_MARKS a ballot commits a write that it cannot omit without a check of its items
  * seeded-bug: REPLACING_COPY_IS_VOTE -DWITH_EARLIER_PROPOSAL a copy that replaces an unresolved proposal is not marked
  * seeded-bug: FORGET_OWN_PROPOSAL -DWITH_EARLIER_PROPOSAL a marked copy erases the proposal that it replaces
  * seeded-bug: FORGET_DONATED_PROPOSAL -DWITH_EARLIER_PROPOSAL -DROLLBACK_COUNT=3 a catch-up ignores a proposal below the copy
@@ -34,6 +42,7 @@
  * seeded-bug: APPLY_UNCHECKED a later ballot applies the command without a check of its items
  * seeded-bug: ADOPT_UNCHECKED a later ballot adopts a proposal without a check of its items
  * seeded-bug: OMIT_WITHOUT_QUORUM a later ballot drops a lost write, but counts the promises that report it
+ * seeded-bug: OMIT_WITHOUT_QUORUM -DROLLBACK_COUNT=3 the same, for a write that a read can have returned
  */
 
 #ifndef ROLLBACK_COUNT
@@ -59,6 +68,7 @@ byte holders = ALL_GROUPS;
 byte promised[GROUP_COUNT];
 byte past_acceptors;
 bool is_lost;
+bool was_readable_at_prepare;
 /* The groups that hold the proposal of ballot 1, and those for which it is a copy from a single group. */
 byte carriers, copiers;
 /* The groups that have rolled back and not caught up. */
@@ -164,6 +174,8 @@ inline roll_back(group) {
 #define RENEWABLE (carriers & ~copiers)
 #endif
 
+#define IS_READABLE (COUNT(holders) >= READABLE_STRIPE_COUNT)
+
 proctype Group(byte group) {
 	do
 	:: d_step { CONTAINS(holders, group) -> lose_stripe(group) }
@@ -176,17 +188,22 @@ proctype Group(byte group) {
 		roll_back(group)
 	}
 	:: d_step { CONTAINS(recovering, group) -> copy_proposal(group, ALL_GROUPS); recovering = recovering & ~(1 << group) }
+#ifdef WITH_LOST_MARKS
+	:: d_step { CONTAINS(copiers, group) -> copiers = copiers & ~(1 << group) }
+#else
 	/* A vote query renews an inherited proposal. */
 	:: d_step {
 		CONTAINS(RENEWABLE, group) && promised[group] <= 1 && COUNT(ballots[1].voters | 1 << group) >= ACCEPT_QUORUM ->
 		assert(!is_lost)
 	}
+#endif
 #if ROLLBACK_COUNT == 0
 	:: d_step { MAY_ACCEPT(group, BALLOT_COUNT) -> accept_proposal(group, BALLOT_COUNT) }
 #endif
 	:: d_step {
 		recovering == 0 && promised[group] < BALLOT_COUNT && LAST.write == NO_WRITE ->
 		promised[group] = BALLOT_COUNT;
+		was_readable_at_prepare = was_readable_at_prepare || IS_READABLE;
 		LAST.promisers = LAST.promisers | 1 << group;
 		LAST.reporters = LAST.reporters | carriers & 1 << group;
 		LAST.copiers = LAST.copiers | copiers & 1 << group
@@ -209,10 +226,13 @@ proctype Group(byte group) {
 #else
 #define IS_UNRECOVERABLE (COUNT(LAST.missing) > GROUP_COUNT - READABLE_STRIPE_COUNT)
 #endif
-#ifdef ADOPT_UNCHECKED
+#define CAN_OMIT (COUNT(ALL_GROUPS & ~POSSIBLE_VOTERS) >= WRITE_QUORUM)
+#if defined(ADOPT_UNCHECKED)
 #define MAY_ADOPT true
+#elif defined(KEEP_UNCHECKED)
+#define MAY_ADOPT (!CAN_OMIT || COUNT(LAST.present) >= READABLE_STRIPE_COUNT)
 #else
-#define MAY_ADOPT (COUNT(ALL_GROUPS & ~POSSIBLE_VOTERS) < WRITE_QUORUM || COUNT(LAST.present) >= READABLE_STRIPE_COUNT)
+#define MAY_ADOPT (COUNT(LAST.present) >= READABLE_STRIPE_COUNT)
 #endif
 #ifdef APPLY_UNCHECKED
 #define MAY_APPLY true
@@ -236,7 +256,11 @@ proctype LaterProposer() {
 		:: LAST.reporters != 0 && MAY_ADOPT -> LAST.write = NEW_WRITE; LAST.is_adopted = true
 		:: MAY_OMIT && MAY_APPLY -> LAST.write = NEW_WRITE; assert(FINDS_EARLIER_PROPOSAL)
 		:: MAY_OMIT -> LAST.write = OLD_WRITE; assert(!MUST_KEEP && FINDS_EARLIER_PROPOSAL)
-		fi
+#ifndef WITH_LOST_MARKS
+		:: !CAN_OMIT -> assert(!is_lost)
+#endif
+		fi;
+		assert(LAST.write != NEW_WRITE || was_readable_at_prepare)
 	}
 }
 

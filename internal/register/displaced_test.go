@@ -139,13 +139,15 @@ func TestBallotKeepsAChosenPutBelowALatePut(t *testing.T) {
 			w.updateRecords(func(record *Record) { *record = snapshot }, stripe)
 			w.restartGroups(stripe)
 		}
-		result := w.runBallot(Command{Kind: CommandFence})
-		require.Equal(t, earlier.State.WriteID, result.Proposal.State.WriteID, "rollbacks %v", rollbacks)
+		proposer := NewProposer(w, w.clusterMap, scenarioPath, 0, func() []Command { return nil })
+		w.runOperation(proposer)
+		require.Equal(t, earlier.State.WriteID, proposer.reported.adopted.State.WriteID, "rollbacks %v", rollbacks)
+		require.Zero(t, proposer.GetResult().Proposal, "rollbacks %v", rollbacks)
 	}
 }
 
-// startThreePuts has each of the first three groups accept a put of its own, and returns the second highest.
-func startThreePuts(t *testing.T) (*lateWrite, *Proposal) {
+// startThreePuts has each of the first three groups accept a put of its own.
+func startThreePuts(t *testing.T) *lateWrite {
 	t.Helper()
 	w := startLateWrite(t)
 	earlier, earliest := w.makeEarlierPut(), w.makeEarlierPut()
@@ -155,23 +157,23 @@ func startThreePuts(t *testing.T) (*lateWrite, *Proposal) {
 	w.acceptEarlierPut(t, earliest, 2)
 	w.loseStripes(3)
 	w.deliverAccepts(1)
-	return w, earlier
+	return w
 }
 
 func TestBallotOmitsThreePutsWithoutItems(t *testing.T) {
-	w, _ := startThreePuts(t)
+	w := startThreePuts(t)
 	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
 	w.expectSecret(t, "the read", "first")
 }
 
-func TestSecondOfThreeLatePutsCommitsWithoutItems(t *testing.T) {
-	w, earlier := startThreePuts(t)
+func TestNoneOfThreeLatePutsCommitsWithoutItems(t *testing.T) {
+	w := startThreePuts(t)
 	w.restartGroups(2, 3)
-	w.expectCommitWithoutItems(t, earlier)
+	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }
 
 func TestThreePutsWithoutItemsBlockTheirPath(t *testing.T) {
-	w, _ := startThreePuts(t)
+	w := startThreePuts(t)
 	w.restartGroups(0, 1)
 	result := w.runBallot(Command{Kind: CommandFence})
 	knownbugtest.ExpectSymptom(t, "displaced-put-without-items-blocks-path", !result.IsChosen && !result.IsPreempted, "IsChosen is %t", result.IsChosen)

@@ -32,8 +32,8 @@ type candidate struct {
 	isFresh bool
 	// votes is allocated at the first vote.
 	votes *tally
-	// committers holds the voters that report the proposal as chosen.
-	committers placement.VoterSet
+	// committers holds the voters that report the proposal as chosen, and acceptors those that report it as unfinished.
+	committers, acceptors placement.VoterSet
 	// writeBacks holds each distinct whole proposal that a node sent with ballot and value.
 	writeBacks []*AcceptRequest
 	// writtenBackCount is the length of the prefix of writeBacks that has been sent.
@@ -76,6 +76,7 @@ func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *
 	}
 	if reply.Accepted != nil {
 		accepted := e.addCandidate(reply.Accepted.Ballot, &reply.Accepted.State.Value)
+		accepted.acceptors[stripe] = accepted.acceptors[stripe].Add(node.Member)
 		e.addVote(accepted, node, &reply.Voter)
 		if request.NeedsState {
 			accepted.addWriteBack(&AcceptRequest{Path: request.Path, Proposal: *reply.Accepted, Certificate: reply.Certificate, Origin: reply.Origin})

@@ -163,7 +163,7 @@ func (c *itemCheck) isOverdue() bool {
 func (c *itemCheck) isRecoverable() bool {
 	shareCount := 0
 	for stripe := range c.reports {
-		shareCount += countShares(stripe, c.reports[stripe].getSlots())
+		shareCount += CountShares(stripe, c.reports[stripe].getSlots())
 	}
 	return shareCount >= placement.ShareThreshold
 }
@@ -179,7 +179,7 @@ func (c *itemCheck) isUnrecoverable() bool {
 			}
 		}
 		if group := c.locations[stripe].GetHolder(); unreportedCount == 0 || c.clusterMap.HasGroup(group) && c.clusterMap.IsRemoved(group) {
-			shareCount += countShares(stripe, slots)
+			shareCount += CountShares(stripe, slots)
 		} else {
 			shareCount += min(slots.Count()+unreportedCount, placement.SharesPerStripe)
 		}
@@ -187,8 +187,8 @@ func (c *itemCheck) isUnrecoverable() bool {
 	return shareCount < placement.ShareThreshold
 }
 
-// countShares returns the number of shares that a read obtains from slots of stripe.
-func countShares(stripe int, slots sharing.SlotSet) int {
+// CountShares returns the number of shares that a read obtains from slots of stripe.
+func CountShares(stripe int, slots sharing.SlotSet) int {
 	const shareSlots sharing.SlotSet = 1<<placement.SharesPerStripe - 1
 	if isDecodable(stripe, slots) {
 		return placement.SharesPerStripe

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/sharing"
@@ -96,9 +95,7 @@ func TestLaterBallotKeepsAChosenWriteWithoutItems(t *testing.T) {
 		w.serveRequest(placement.NodeID{Group: w.layout.Primaries[3], Member: member}, w.accept)
 	}
 	w.loseStripes(placement.StripeCount)
-	result := w.runBallot(Command{Kind: CommandFence})
-	require.True(t, result.IsChosen)
-	require.Equal(t, w.command.WriteID, result.Proposal.State.WriteID)
+	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }
 
 func TestReaderWritesBackOnlyAReadableWrite(t *testing.T) {
@@ -220,20 +217,11 @@ func TestFallbackIsTheHighestVoteOutsideTheSourceGroup(t *testing.T) {
 	}
 }
 
-func TestFalseVoteOfASecondGroupCommitsACopyWithoutItems(t *testing.T) {
+func TestFalseVoteOfASecondGroupCommitsNoCopyWithoutItems(t *testing.T) {
 	w := startLateWrite(t)
 	w.loseStripes(3)
 	w.deliverAccepts(placement.StripeCount)
 	w.copyProposal(w.layout.Primaries[2:]...)
 	w.updateRecords(func(record *Record) { record.MergeProposal(&w.accept.Proposal, &w.layout.Primaries[1]) }, 2, 3)
-	w.expectCommitWithoutItems(t, &w.accept.Proposal)
-}
-
-// expectCommitWithoutItems expects the known bug: a ballot chooses the write of proposal.
-func (w *lateWrite) expectCommitWithoutItems(t *testing.T, proposal *Proposal) {
-	t.Helper()
-	result := w.runBallot(Command{Kind: CommandFence})
-	require.True(t, result.IsChosen)
-	state := &result.Proposal.State
-	knownbugtest.ExpectSymptom(t, "recovery-spreads-proposal-without-items", state.IsCurrent(proposal.State.WriteID), "version %d is chosen", state.Version)
+	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }

@@ -81,7 +81,7 @@ func (l *Learner) AddReport(stripe int, member placement.MemberIndex, report *Vo
 
 // FindChosenProposal returns a proposal that witnesses have committed or that a write quorum has
 // accepted, or nil. An accept quorum does not suffice: a commit erases the previous version, so
-// it must survive every fault that an acknowledged write survives.
+// it must survive every fault that an acknowledged write survives. See also [Learner.NeedsItemCheck].
 func (l *Learner) FindChosenProposal() *Proposal {
 	for _, c := range l.candidates {
 		voters := c.votes.getVoters()
@@ -93,4 +93,12 @@ func (l *Learner) FindChosenProposal() *Proposal {
 		}
 	}
 	return nil
+}
+
+// NeedsItemCheck reports whether the caller must verify 8 shares of chosen, the result of
+// [Learner.FindChosenProposal], before it commits that.
+func (l *Learner) NeedsItemCheck(chosen *Proposal) bool {
+	return chosen.State.HasSecret() && !slices.ContainsFunc(l.candidates, func(c *learnerCandidate) bool {
+		return isWitnessed(c.committers) && c.proposal.State.IsCurrent(chosen.State.WriteID)
+	})
 }

@@ -81,7 +81,9 @@ type Vote struct {
 	// except Latest or Fallback. IsFallbackCopy is then true if Fallback too is only a copy.
 	Committed      *Proposal
 	IsFallbackCopy bool
-	Progress       Progress
+	// CommittedWriteID is set if Latest is uncommitted. It is zero if the committed value has no secret.
+	CommittedWriteID *sharing.WriteID
+	Progress         Progress
 	// WallTime is the voter's wall clock in a granted promise.
 	WallTime Timestamp
 }
@@ -102,6 +104,7 @@ func (v *Vote) Code(c *codec.Codec) {
 	if codec.Optional(c, &v.Committed, (*Proposal).Code); v.Committed != nil {
 		c.Bool(&v.IsFallbackCopy)
 	}
+	codec.Optional(c, &v.CommittedWriteID, func(writeID *sharing.WriteID, c *codec.Codec) { c.Array(writeID[:]) })
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }

@@ -26,7 +26,7 @@ func listSampleMessages() []codec.Message {
 		&StoreRequest{PrepareRequest: prepare, Item: item},
 		&AcceptRequest{Path: "a/b", Proposal: proposal, Certificate: []byte{33}},
 		&Vote{Voter: voter, Role: Role{RangeVersion: 27, IsJoining: true}, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal, Certificate: []byte{34}, Progress: Progress{35, 36, 37}},
-		&Vote{Latest: &proposal, Fallback: &proposal, FallbackCertificate: []byte{38}, Committed: &proposal, IsFallbackCopy: true},
+		&Vote{Latest: &proposal, Fallback: &proposal, FallbackCertificate: []byte{38}, Committed: &proposal, IsFallbackCopy: true, CommittedWriteID: &proposal.State.WriteID},
 		&CommitNotice{Path: "a/b", Ballot: ballot, Proposal: &proposal},
 		&WithdrawNotice{Path: "a/b", Ballot: ballot},
 		&SubmitRequest{Path: "a/b", Command: command, Nonce: ballot, Floor: 38, Attestation: attestation},

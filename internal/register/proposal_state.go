@@ -8,8 +8,8 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// A chosen write replaces the previous version, so a proposer proposes a write that can still be
-// omitted only on evidence of its items: the replies to its own stores, or else an [itemCheck].
+// A proposer proposes a write that can still be omitted, or that replaces a committed secret, only on
+// evidence of its items: the replies to its own stores, or else an [itemCheck].
 
 // proposeState sends the accept once the items of the resulting state are verified. A write quorum
 // must have promised. getCommands can hold the proposer.
@@ -20,8 +20,9 @@ func (p *Proposer) proposeState() {
 	for !p.isHeld && !p.fenceWait.awaitsWitnesses(p.promises, p.commands, &p.progress.abandonedBirth) && !p.awaitsItemCheck() {
 		state, outcomes := p.applyCommands()
 		isAdopted := p.reported.adopted.State.IsCurrent(state.WriteID)
+		mustKeep := isAdopted && !p.canOmitWrite(state.WriteID)
 		switch {
-		case !state.HasSecret() || isAdopted && !p.canOmitWrite(state.WriteID):
+		case !state.HasSecret() || mustKeep && !p.replacesCommittedSecret(state.WriteID):
 			p.sendAccept(&state, outcomes, ItemEpochs{})
 			return
 		case p.check == nil || p.check.request.WriteID != state.WriteID:
@@ -30,6 +31,9 @@ func (p *Proposer) proposeState() {
 			p.check.askHolders()
 		case p.check.isRecoverable() && (isAdopted || !p.check.hasLostStripe()):
 			p.sendAccept(&state, outcomes, p.check.getEpochs(p.layout))
+			return
+		case mustKeep:
+			p.Abort() // A read may have returned the write, and its commit would end the previous version.
 			return
 		case isAdopted:
 			if p.check.isUnrecoverable() {
@@ -72,7 +76,7 @@ func (p *Proposer) applyCommands() (State, []Outcome) {
 
 // canOmitWrite reports whether the voters that have reported at most a copy of writeID can form a
 // write quorum. If they do, no proposal of the write is chosen. Otherwise it may have been
-// acknowledged, and must stay current even without its items.
+// acknowledged or read, so no earlier version may become current again.
 func (p *Proposer) canOmitWrite(writeID sharing.WriteID) bool {
 	var others placement.VoterSet
 	for stripe := range others {

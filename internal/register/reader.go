@@ -65,7 +65,7 @@ type ReaderResult struct {
 	// Secret is set if Value is readable, and with [Reader.IncludesSoftDeleted] if it is soft-deleted.
 	Secret []byte
 	// UnreadableVersion is nonzero if a refused read established the latest version, but lacked its shares
-	// although a write quorum answered.
+	// although a write quorum answered. That includes an unfinished write whose shares are lost.
 	UnreadableVersion uint64
 	// UnreadableValue is the value of UnreadableVersion, if that is nonzero.
 	UnreadableValue *Value
@@ -270,8 +270,12 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 			target = c
 		}
 	}
-	if target != nil && r.layout.IsWriteQuorum(r.evidence.answered) {
-		r.result.UnreadableVersion, r.result.UnreadableValue = target.value.Version, &target.value
+	unreadable := target
+	if unreadable == nil && r.escalationCount >= firstPollCount {
+		unreadable = r.evidence.findUnrecoverableCandidate()
+	}
+	if unreadable != nil && r.layout.IsWriteQuorum(r.evidence.answered) {
+		r.result.UnreadableVersion, r.result.UnreadableValue = unreadable.value.Version, &unreadable.value
 	}
 	return target
 }

@@ -115,7 +115,11 @@ func (r *Record) GetFallback() *Proposal {
 // ReportProposals sets the proposals of vote, a granted promise of r.
 func (r *Record) ReportProposals(vote *Vote) {
 	vote.Latest, vote.Fallback = r.GetLatest(), r.GetFallback()
-	if r.Accepted != nil && r.getDiscardedBallot() == (Ballot{}) {
+	if r.Accepted == nil {
+		return
+	}
+	vote.CommittedWriteID = new(r.Committed.State.getCurrentWriteID())
+	if r.getDiscardedBallot() == (Ballot{}) {
 		vote.Committed, vote.IsFallbackCopy = new(r.Committed), r.DisplacedSource != nil
 	}
 }

@@ -111,6 +111,48 @@ func callDescribe(
 	return reply.Items
 }
 
+// describeBatch holds one [DescribeRequest] for each of nodes.
+type describeBatch struct {
+	nodes   []placement.NodeID
+	queries map[placement.NodeID]*describeQuery
+}
+
+type describeQuery struct {
+	names   []sharing.WriteName
+	results []*ItemDescription
+}
+
+// addName has [Agent.runDescribeBatch] store in result what node holds of name.
+func (b *describeBatch) addName(node placement.NodeID, name sharing.WriteName, result *ItemDescription) {
+	if b.queries == nil {
+		b.queries = map[placement.NodeID]*describeQuery{}
+	}
+	if b.queries[node] == nil {
+		b.queries[node], b.nodes = new(describeQuery), append(b.nodes, node)
+	}
+	query := b.queries[node]
+	query.names, query.results = append(query.names, name), append(query.results, result)
+}
+
+// runDescribeBatch leaves the results of a node that does not answer unchanged.
+func (a *Agent) runDescribeBatch(ctx context.Context, batch *describeBatch) {
+	ctx, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	a.RunAll(len(batch.nodes), func(index int) {
+		node := batch.nodes[index]
+		query := batch.queries[node]
+		var items []ItemDescription
+		if node != a.Self {
+			items = callDescribe(ctx, a.Call, node, query.names)
+		} else if reply, err := a.HandleDescribe(ctx, &DescribeRequest{Names: query.names}); err == nil {
+			items = reply.Items
+		}
+		for itemIndex, item := range items {
+			*query.results[itemIndex] = item
+		}
+	})
+}
+
 // stripeCopy holds, by position, what the members of one group have reported of a stripe.
 type stripeCopy [placement.GroupSize]ItemDescription
 

@@ -92,35 +92,17 @@ func (a *Agent) confirmCopies(
 	tasks []*departureTask,
 	isAsked func(*departureTask, int) bool,
 ) []*departureTask {
-	type query struct {
-		names   []sharing.WriteName
-		results []*ItemDescription
-	}
-	var nodes []placement.NodeID
-	queries := map[placement.NodeID]*query{}
+	var batch describeBatch
 	for _, task := range tasks {
 		for position, member := range placement.GetPositions(task.Key, task.holder) {
 			node := placement.NodeID{Group: task.holder, Member: member}
 			isOwnCopy := node == a.Self || node.Group == a.Self.Group && task.current == task.WriteName
-			if !isAsked(task, position) || isOwnCopy || !a.Map.HasGroup(node.Group) ||
-				!a.IsReachable(node) {
-				continue
+			if isAsked(task, position) && !isOwnCopy && a.Map.HasGroup(node.Group) && a.IsReachable(node) {
+				batch.addName(node, task.current, &task.copy[position])
 			}
-			if queries[node] == nil {
-				queries[node], nodes = new(query), append(nodes, node)
-			}
-			q := queries[node]
-			q.names, q.results = append(q.names, task.current), append(q.results, &task.copy[position])
 		}
 	}
-	callContext, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	a.RunAll(len(nodes), func(index int) {
-		q := queries[nodes[index]]
-		for itemIndex, item := range callDescribe(callContext, a.Call, nodes[index], q.names) {
-			*q.results[itemIndex] = item
-		}
-	})
+	a.runDescribeBatch(ctx, &batch)
 	return slices.DeleteFunc(tasks, func(task *departureTask) bool {
 		isRedundant := task.isRedundant()
 		if isRedundant {

@@ -57,8 +57,70 @@ type voterQuery struct {
 	learners []*register.Learner
 }
 
+// chosenWrite is a proposal that the reports of its voters prove chosen.
+type chosenWrite struct {
+	path     string
+	proposal *register.Proposal
+	// copies holds the reports of the holders by stripe. It is nil if the commit needs none.
+	copies *[placement.StripeCount]stripeCopy
+}
+
+// countShares returns the number of shares that a read obtains from w.copies.
+func (w *chosenWrite) countShares() (shareCount int) {
+	for stripe := range w.copies {
+		if fingerprint, isFound := w.copies[stripe].findFingerprint(); isFound {
+			shareCount += register.CountShares(stripe, w.copies[stripe].getSlots(fingerprint, noPosition))
+		}
+	}
+	return shareCount
+}
+
 // LearnCommits asks the voters of names, and commits the proposals that their reports prove chosen.
+// A write that no witnesses have committed also needs 8 shares, because its commit ends the previous version.
 func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
+	var writes []chosenWrite
+	var batch describeBatch
+	for _, learner := range a.queryVotes(ctx, names) {
+		record, err := a.Replica.GetRecord(learner.Layout.Key)
+		write := chosenWrite{path: record.Path, proposal: learner.FindChosenProposal()}
+		if write.proposal == nil || err != nil || write.path == "" {
+			continue
+		}
+		if learner.NeedsItemCheck(write.proposal) {
+			write.copies = a.addHolderQueries(&batch, learner.Layout.Key, &write.proposal.State.Value)
+		}
+		writes = append(writes, write)
+	}
+	ctx, cancel := a.Runtime.WithTimeout(ctx, voteQueryTimeout)
+	defer cancel()
+	a.runDescribeBatch(ctx, &batch)
+	for _, write := range writes {
+		if write.copies != nil && write.countShares() < placement.ShareThreshold {
+			continue
+		}
+		if a.OnLearnedCommit != nil {
+			a.OnLearnedCommit(write.path, write.proposal)
+		}
+		_ = a.Replica.HandleCommit(register.NewCommitNotice(write.path, write.proposal)) // The write stays pending.
+	}
+}
+
+// addHolderQueries adds the reachable holders of value to batch, and returns the destination of their reports.
+func (a *Agent) addHolderQueries(batch *describeBatch, key placement.KeyID, value *register.Value) *[placement.StripeCount]stripeCopy {
+	copies := new([placement.StripeCount]stripeCopy)
+	for stripe := range copies {
+		group := value.Locations[stripe].GetHolder()
+		for position, member := range placement.GetPositions(key, group) {
+			if node := (placement.NodeID{Group: group, Member: member}); node == a.Self || a.Map.HasGroup(group) && a.IsReachable(node) {
+				batch.addName(node, sharing.WriteName{Key: key, WriteID: value.WriteID}, &copies[stripe][position])
+			}
+		}
+	}
+	return copies
+}
+
+// queryVotes returns a learner with the reports of the voters for each of names.
+func (a *Agent) queryVotes(ctx context.Context, names []sharing.WriteName) []*register.Learner {
 	learners, queries := a.createVoteQueries(names)
 	ctx, cancel := a.Runtime.WithTimeout(ctx, voteQueryTimeout)
 	defer cancel()
@@ -75,15 +137,7 @@ func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
 			learner.AddReport(stripe, q.node.Member, &q.reply.Reports[index])
 		}
 	}
-	for _, learner := range learners {
-		record, err := a.Replica.GetRecord(learner.Layout.Key)
-		if proposal := learner.FindChosenProposal(); proposal != nil && err == nil && record.Path != "" {
-			if a.OnLearnedCommit != nil {
-				a.OnLearnedCommit(record.Path, proposal)
-			}
-			_ = a.Replica.HandleCommit(register.NewCommitNotice(record.Path, proposal)) // The write stays pending.
-		}
-	}
+	return learners
 }
 
 func (a *Agent) createVoteQueries(names []sharing.WriteName) (learners []*register.Learner, queries []*voterQuery) {
