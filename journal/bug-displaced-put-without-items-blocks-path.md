@@ -26,11 +26,11 @@ Step 2 fails if two voter groups roll back together. That is the [earlier bound]
 - The marks without the skipped vote: if site 1 keeps its vote for E, the path blocks where E committed before.
 - Every unfinished proposal in the record: it needs a limit too, and a proof for each proposal in a catch-up.
 
-**Still open.** With a third unfinished ballot on the path, restarts set `DiscardedBallot`, and both symptoms remain. That is shown on records only. By reading, a lying donor's false `DiscardedBallot` has the same effect until the next commit.
+**Still open.** With a third unfinished ballot on the path, restarts set `DiscardedBallot`, and the path still blocks. [No such put commits any more](bug-put-without-items-replaces-acknowledged-version.md). That is shown on records only. By reading, a lying donor's false `DiscardedBallot` has the same effect until the next commit.
 
 **Cost.** An accept over an uncommitted vote adds a ballot to the record until the commit. A promise of a record with one unfinished vote carries the committed proposal too.
 
-**Tests.** In `register`: `TestBallotOmitsTwoPutsWithoutItems`, `TestBallotKeepsAChosenPutBelowALatePut`, `TestBallotSkipsAVoteOnlyWithAWriteQuorumOfOtherPromises`, and `TestVotersOfAChosenBallotReportItAfterRollbacks`, which checks steps 1 and 2 on 20,000 random histories. `catchup.TestRecoveryMarksADisplacedProposalOnlyIfOneGroupHasVotes` runs the recoveries. `register.TestSecondOfThreeLatePutsCommitsWithoutItems` and `register.TestThreePutsWithoutItemsBlockTheirPath` are expected to fail. `model/late_write.pml` does not model these rules. The script is `_scripts/finds/displaced-put-without-items-blocks-path`.
+**Tests.** In `register`: `TestBallotOmitsTwoPutsWithoutItems`, `TestBallotKeepsAChosenPutBelowALatePut`, `TestBallotSkipsAVoteOnlyWithAWriteQuorumOfOtherPromises`, and `TestVotersOfAChosenBallotReportItAfterRollbacks`, which checks steps 1 and 2 on 20,000 random histories. `catchup.TestRecoveryMarksADisplacedProposalOnlyIfOneGroupHasVotes` runs the recoveries. `register.TestThreePutsWithoutItemsBlockTheirPath` is expected to fail. `model/late_write.pml` does not model these rules. The script is `_scripts/finds/displaced-put-without-items-blocks-path`.
 
 The offsets `83000:83078` of all 21 [simulation families](simulation.md) passed with the fix, 1,638 seeds. Whether any of them reaches two puts without items was not measured.
 

@@ -23,8 +23,8 @@
 
 **Bound.** A node cannot tell a restart from a rollback. So the tester's final state is also that of a write which a read returned before its commit, after which two of its voter groups rolled back together and a third group lost its stripe. That write has fewer than 8 shares, and is now omitted where it stayed unreadable before. A write that this release has acknowledged has a commit in 3 groups, and is not affected. That is false for 669c360, whose proposals are therefore [never marked](bug-marked-copy-reverts-put-of-release.md).
 
-**Still open.** A liar in a second group can remove the mark by claiming a vote. A displaced proposal has [a mark of its own](bug-displaced-put-without-items-blocks-path.md) only while no third proposal is unfinished, so of three late puts without items the second commits. Neither has a run on a cluster; both are shown on records.
+**Still open.** A liar in a second group can remove the mark by claiming a vote. A displaced proposal has [a mark of its own](bug-displaced-put-without-items-blocks-path.md) only while no third proposal is unfinished. Both let a put commit without its items, until [a later fix](bug-put-without-items-replaces-acknowledged-version.md) left only a refusal.
 
 **Cost.** A ballot that finds copies takes one more round trip. While absent holders leave open whether such a write is readable, ballots that would keep it fail. Without a worker, a copy waits for a reader or writer. A record with a copy can hold a third proposal until the next commit.
 
-**Tests.** `register.TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable`, `register.TestLaterBallotWaitsForTheHoldersOfACopiedWrite`, `catchup.TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes`, `register.TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced`, `register.TestFallbackIsTheHighestVoteOutsideTheSourceGroup`, `catchup.TestRecoveryKeepsTheProposalBelowACopy`, `replica.TestCopyFromASingleOtherGroupDoesNotBecomeAVote` and `model/late_write.pml`. `register.TestFalseVoteOfASecondGroupCommitsACopyWithoutItems` and `register.TestSecondOfThreeLatePutsCommitsWithoutItems` are expected to fail.
+**Tests.** `register.TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable`, `register.TestLaterBallotWaitsForTheHoldersOfACopiedWrite`, `catchup.TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes`, `register.TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced`, `register.TestFallbackIsTheHighestVoteOutsideTheSourceGroup`, `catchup.TestRecoveryKeepsTheProposalBelowACopy`, `replica.TestCopyFromASingleOtherGroupDoesNotBecomeAVote` and `model/late_write.pml`.

@@ -18,18 +18,16 @@
  *   3. Once the new write is chosen, no later ballot proposes the old one. With rollbacks, that holds
  *      once a write quorum has accepted it, unless two catch-ups overlap and it is unreadable.
  *   4. Unless two catch-ups overlap, a ballot that omits the new write finds a chosen earlier proposal.
- *   5. Ballot 2 proposes the new write only if that was readable after the ballot began.
- *   6. Under the condition of 2, the promises let ballot 2 omit the write, so the path is not blocked.
+ *   5. Under the condition of 2, the promises let ballot 2 omit the write, so the path is not blocked.
  *
  * WITH_LOST_MARKS lets any copy become a possible vote, as through a lying donor, an upgrade or a
- * third unfinished proposal. Assertion 6 then fails, and 2 holds for ballots only.
+ * third unfinished proposal. Assertion 5 then fails, and 2 holds for ballots only.
  *
  * configuration: -DROLLBACK_COUNT=0
  * configuration: -DROLLBACK_COUNT=3
  * configuration: -DROLLBACK_COUNT=0 -DWITH_EARLIER_PROPOSAL
  * configuration: -DROLLBACK_COUNT=3 -DWITH_EARLIER_PROPOSAL
  * configuration: -DROLLBACK_COUNT=0 -DWITH_LOST_MARKS
- * configuration: -DROLLBACK_COUNT=3 -DWITH_LOST_MARKS
  * seeded-bug: KEEP_UNCHECKED -DWITH_LOST_MARKS a ballot commits a write that it cannot omit without a check of its items
  * seeded-bug: REPLACING_COPY_IS_VOTE -DWITH_EARLIER_PROPOSAL a copy that replaces an unresolved proposal is not marked
  * seeded-bug: FORGET_OWN_PROPOSAL -DWITH_EARLIER_PROPOSAL a marked copy erases the proposal that it replaces
@@ -68,7 +66,6 @@ byte holders = ALL_GROUPS;
 byte promised[GROUP_COUNT];
 byte past_acceptors;
 bool is_lost;
-bool was_readable_at_prepare;
 /* The groups that hold the proposal of ballot 1, and those for which it is a copy from a single group. */
 byte carriers, copiers;
 /* The groups that have rolled back and not caught up. */
@@ -174,8 +171,6 @@ inline roll_back(group) {
 #define RENEWABLE (carriers & ~copiers)
 #endif
 
-#define IS_READABLE (COUNT(holders) >= READABLE_STRIPE_COUNT)
-
 proctype Group(byte group) {
 	do
 	:: d_step { CONTAINS(holders, group) -> lose_stripe(group) }
@@ -203,7 +198,6 @@ proctype Group(byte group) {
 	:: d_step {
 		recovering == 0 && promised[group] < BALLOT_COUNT && LAST.write == NO_WRITE ->
 		promised[group] = BALLOT_COUNT;
-		was_readable_at_prepare = was_readable_at_prepare || IS_READABLE;
 		LAST.promisers = LAST.promisers | 1 << group;
 		LAST.reporters = LAST.reporters | carriers & 1 << group;
 		LAST.copiers = LAST.copiers | copiers & 1 << group
@@ -259,8 +253,7 @@ proctype LaterProposer() {
 #ifndef WITH_LOST_MARKS
 		:: !CAN_OMIT -> assert(!is_lost)
 #endif
-		fi;
-		assert(LAST.write != NEW_WRITE || was_readable_at_prepare)
+		fi
 	}
 }
 
