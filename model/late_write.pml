@@ -251,7 +251,7 @@ proctype LaterProposer() {
 		:: MAY_OMIT && MAY_APPLY -> LAST.write = NEW_WRITE; assert(FINDS_EARLIER_PROPOSAL)
 		:: MAY_OMIT -> LAST.write = OLD_WRITE; assert(!MUST_KEEP && FINDS_EARLIER_PROPOSAL)
 #ifndef WITH_LOST_MARKS
-		:: !CAN_OMIT -> assert(!is_lost)
+		:: !CAN_OMIT && is_lost -> assert(false)
 #endif
 		fi
 	}
