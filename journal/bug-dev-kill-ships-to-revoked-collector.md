@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `devcluster.TestSavedRevocationsIncludeTheListOfEachServer` fails without the fix.
+
+**Follow-up.** A model tester saw by reading that one unreadable list made the command ship nothing, without an error. It now signs its statement and then fails with the name of that file. `devcluster.TestKillReportsAnUnreadableDenylist` shows it.

@@ -46,27 +46,30 @@ func (c *Cluster) declareLogEnd(node Node) error {
 	defer cancel()
 	declaration := audit.Declaration{LogDirectories: []string{directory}}
 	declaration.OutputDirectory = c.getPath(statementDirectory)
-	if c.shipNodeLog(ctx, settings) == nil {
+	options, err := c.loadShippingOptions(settings)
+	if err != nil {
+		err = fmt.Errorf("ship the message log of %s: %w", NewNodeTarget(node), err)
+	} else if logship.ShipLogs(ctx, options) == nil {
 		declaration.OutputDirectory = c.getCollectedPath(statementDirectory)
 	}
-	return c.signStatement(node, declaration)
+	return errors.Join(err, c.signStatement(node, declaration))
 }
 
-// shipNodeLog ships the log of a stopped node. Unlike [logship.ShipNodeLog], it needs no running group.
-func (c *Cluster) shipNodeLog(ctx context.Context, settings *config.Node) error {
+// loadShippingOptions returns options for the log of a stopped node. Unlike [logship.ShipNodeLog], they need no running group.
+func (c *Cluster) loadShippingOptions(settings *config.Node) (logship.Options, error) {
 	clusterMap, err := config.LoadMap(settings.MapFile)
 	if err != nil {
-		return err
+		return logship.Options{}, err
 	}
 	credentials, err := settings.TLS.LoadCredentials()
 	if err != nil {
-		return err
+		return logship.Options{}, err
 	}
 	revocations, err := c.loadSavedRevocations(credentials)
 	if err != nil {
-		return err
+		return logship.Options{}, err
 	}
-	return logship.ShipLogs(ctx, logship.NewNodeOptions(settings, credentials, placement.NewLiveMap(clusterMap), revocations))
+	return logship.NewNodeOptions(settings, credentials, placement.NewLiveMap(clusterMap), revocations), nil
 }
 
 // declareLogLoss signs that all of the node's log that the collector lacks is lost.

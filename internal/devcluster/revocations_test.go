@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/revocation"
 )
 
@@ -34,4 +35,14 @@ func TestSavedRevocationsIncludeTheListOfEachServer(t *testing.T) {
 		require.True(t, isRevoked(), holder.getName())
 		require.NoError(t, os.Remove(file))
 	}
+}
+
+func TestKillReportsAnUnreadableDenylist(t *testing.T) {
+	c := startTestCluster(t, Options{})
+	node := c.ListNodes()[0]
+	for _, name := range []string{msglog.NodeDirectoryName, revocation.DenylistFileName} {
+		require.NoError(t, os.MkdirAll(filepath.Join(c.GetDataDirectory(node), name), 0o700))
+	}
+	require.ErrorContains(t, c.Kill(NewNodeTarget(node), false), revocation.DenylistFileName)
+	require.NoError(t, os.Remove(filepath.Join(c.GetDataDirectory(node), revocation.DenylistFileName)))
 }
