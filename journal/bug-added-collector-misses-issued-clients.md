@@ -12,7 +12,7 @@
 
 **Rejected.** Shipping to addresses that a collector names: a client may know a collector by another address, and one collector could make every process dial any host.
 
-**Limits.** The segments are kept for 48 hours. A receipt that is forged for a time at which the client ran no process is a gap, not a violation. If a client runs two processes at once and only the log of one has arrived, `audit` reports a violation until the other's arrives; the collector's own verdict is a gap. Nothing tells that from a forged receipt, and `audit.TestAbsentLogOfAConcurrentProcessViolatesMatching` expects it. Without a saved state, an audit still expects every log.
+**Limits.** The segments are kept for 48 hours. A receipt that is forged for a time at which the client ran no process is a gap, not a violation. The rule about spanning chains was [later removed](bug-absent-log-violates-matching.md). Without a saved state, an audit still expects every log.
 
 **Cost.** After a collector is removed, senders keep their segments until the other collectors restart with their new bundles.
 

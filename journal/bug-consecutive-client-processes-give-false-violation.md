@@ -9,3 +9,5 @@
 **Cost.** With a saved state, a receipt that is forged within the margin (1 minute by default) of a chain's start or end is a gap instead of a violation. That covers all of a process that runs for less than two margins. Such a receipt no longer lowers the 7 other claims to a gap, but the verdict stays NOT PROVED. A gap is no proof either, and an audit without a saved state is unchanged.
 
 **Tests.** `audit.TestReceiptWithinTheMarginOfAChainBoundaryIsAGap`. The two forged receipts of `audit.TestAbsentClientChainIsAGapUntilItArrives` and the write of `audit.TestAbsentLogOfAConcurrentProcessViolatesMatching` were within the margin; they are now outside it, with the same expected verdicts. A second model confirmed that the earlier expectation was wrong, because a forgery within the margin cannot be told from clock skew.
+
+That rule and the last of these tests were [later replaced](bug-absent-log-violates-matching.md).

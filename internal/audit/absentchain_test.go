@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/msglog"
+	"sharevault/internal/sharing"
 )
 
 // runWithDeadline audits the collected logs up to the start of the last step, as `sharevault audit` does.
@@ -52,7 +52,7 @@ func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
 		checkReport(t, c.runWithDeadline(), absent)
 		clear(c.isDelayed)
 		c.settleAudit()
-		checkReport(t, c.runWithDeadline(), statuses{ClaimMatching: StatusViolated})
+		checkMissingSend(t, c.runWithDeadline())
 	})
 	runWithCollector(t, "forged receipt before the absent chain", func(t *testing.T, c *collector) {
 		c.runSteps(testMargin + stepDuration)
@@ -61,7 +61,7 @@ func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
 		c.withholdClientLog()
 		c.storeWrite()
 		c.settleAudit()
-		checkReport(t, c.runWithDeadline(), statuses{ClaimMatching: StatusViolated})
+		checkMissingSend(t, c.runWithDeadline())
 	})
 	runWithCollector(t, "leak from the absent chain", func(t *testing.T, c *collector) {
 		c.withholdClientLog()
@@ -73,14 +73,15 @@ func TestAbsentClientChainIsAGapUntilItArrives(t *testing.T) {
 }
 
 // storeWriteWithAbsentLog stores a write from another process of the client, whose log is never shipped.
-func (c *collector) storeWriteWithAbsentLog() {
+func (c *collector) storeWriteWithAbsentLog() sharing.WriteID {
 	shipped := c.writers[testClient]
 	absent, err := msglog.Open(msglog.Options{Directory: c.t.TempDir(), Credentials: c.issueCredentials(testClient)})
 	require.NoError(c.t, err)
 	c.writers[testClient] = absent
-	c.storeWrite()
+	id := c.storeWrite()
 	require.NoError(c.t, absent.Close())
 	c.writers[testClient] = shipped
+	return id
 }
 
 // With clock skew or a late record, the receipts of one process fall into the chain of the previous or next one.
@@ -101,15 +102,23 @@ func TestReceiptWithinTheMarginOfAChainBoundaryIsAGap(t *testing.T) {
 	})
 }
 
-func TestAbsentLogOfAConcurrentProcessViolatesMatching(t *testing.T) {
+func TestAbsentLogOfAConcurrentProcessIsAGap(t *testing.T) {
 	t.Parallel()
-	runWithCollector(t, "honest", func(t *testing.T, c *collector) {
+	runWithCollector(t, "and hides no leak", func(t *testing.T, c *collector) {
 		c.runSteps(testMargin + stepDuration)
-		c.storeWriteWithAbsentLog()
-		c.settleAudit()
-		matching := getStatuses(c.runWithDeadline())[ClaimMatching]
-		knownbugtest.ExpectSymptom(t, "added-collector-misses-issued-clients", matching == StatusViolated, "matching is %v", matching)
+		id := c.storeWriteWithAbsentLog()
+		checkMissingSend(t, c.settleAudit())
+		checkMissingSend(t, c.runWithDeadline())
+		c.logReceipt(c.createItem(id, 0, 1, c.getNode(0, 0)))
+		require.Subset(t, getStatuses(c.runSteps(stepDuration)), statuses{ClaimOneSlotPerNode: StatusViolated})
 	})
+}
+
+// checkMissingSend requires a finding for a receipt without a send, and a gap in the claims that rest on it.
+func checkMissingSend(t *testing.T, report *Report) {
+	t.Helper()
+	checkReport(t, report, statuses{ClaimMatching: StatusGap, ClaimSecrecy: StatusGap, ClaimOneSlotPerNode: StatusGap})
+	require.Contains(t, report.FormatText(), "its log has no equal send")
 }
 
 func getStatuses(report *Report) statuses {

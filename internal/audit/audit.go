@@ -38,8 +38,10 @@ type Options struct {
 	LogDirectories []string
 	// Until is the time up to which the logs must be complete. Later records count
 	// toward every span, but may lack their counterparts. Zero selects the current time.
-	// [Report.Until] is earlier if the logs of all nodes have ended.
+	// [Report.Until] is earlier if the logs of groups in two sites have ended.
 	Until time.Time
+	// RequiresUntil makes a report that ends before Until a failure.
+	RequiresUntil bool
 	// TimeMargin bounds clock skew plus the delay of one message and of its record. It
 	// applies only to lost or absent logs. Zero selects DefaultTimeMargin.
 	TimeMargin time.Duration
@@ -84,7 +86,7 @@ type auditor struct {
 	lives map[party][]*chain
 	// missingChains holds the anchors whose chain has no segment.
 	missingChains []*anchor
-	// deficientParts holds the parts of logs that violate log_integrity, as far as
+	// deficientParts holds the parts of logs that are absent or damaged without a statement, as far as
 	// [auditor.checkContinuity] knows them. The evaluation adds only to undeclaredParts.
 	deficientParts, undeclaredParts []gap
 }
@@ -166,7 +168,10 @@ func (a *auditor) concludeRun() *Report {
 func (a *auditor) completeReport() *Report {
 	report := &a.report
 	slices.SortFunc(report.Writes, func(first, second WriteHistory) int { return first.Events[0].Time.Compare(second.Events[0].Time) })
-	report.Until = getTime(min(a.until, a.findLastNodeTime()))
+	report.Until = getTime(min(a.until, a.findProofEnd()))
+	if a.options.RequiresUntil {
+		report.RequiredUntil = getTime(a.until)
+	}
 	report.Threshold, report.ChainCount = placement.ShareThreshold, len(a.chains)
 	report.IsProved, report.Seconds = report.GetFailure() == nil, time.Since(a.startedAt).Seconds()
 	return report

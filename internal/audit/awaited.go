@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"sharevault/internal/codec"
-	"sharevault/internal/msglog"
 	"sharevault/internal/sharing"
 )
 
@@ -137,7 +136,7 @@ func (a *auditor) revisitPath(facts *factWriter) error {
 // reported. A receipt holds the proof back for two margins, and is then a finding until its send arrives.
 func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 	r := a.round
-	until, r.contradictingChains = r.NodesUntil, map[msglog.ChainID]bool{}
+	until = r.NodesUntil
 	recentFrom := a.subtractMargin(a.subtractMargin(until))
 	err = r.visitSenders(func(entries *awaitedEntries) {
 		sender, first := entries.sender, entries.findFirstFrom(0)
@@ -145,11 +144,6 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 		// The tail of a node out of service is reconstructed from these receipts.
 		if sender == (party{}) || status != nil && status.overdueFrom != never {
 			return
-		}
-		for _, life := range a.lives[sender] {
-			if !sender.isNode() && entries.findFirstFrom(life.StartedAt) <= life.EndedAt {
-				r.contradictingChains[life.id] = true
-			}
 		}
 		until = min(until, entries.findFirstFrom(recentFrom)-1)
 		reportedUntil := recentFrom
@@ -167,44 +161,15 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 		}
 		entries.iterator.SeekLT(entries.getSearchKey(reportedUntil + 1))
 		last, id, _ := entries.getEntry()
-		verdict := a.classifyMissingSends(entries, reportedUntil)
-		if a.mayBeInDeficientPart(sender, first) && a.mayBeInDeficientPart(sender, last) {
-			verdict = StatusGap
-		}
-		a.revocable.lowerStatus(ClaimMatching, verdict,
-			"nodes received material from %v between %s and %s, last of write %x, and its log has no equal send",
+		finding := fmt.Sprintf("nodes received material from %v between %s and %s, last of write %x, and its log has no equal send",
 			sender, formatTime(getTime(first)), formatTime(getTime(last)), id)
+		// The processes of a client run concurrently and are not linked, so another chain may have any send.
+		if !sender.isNode() || a.mayBeInDeficientPart(sender, first) && a.mayBeInDeficientPart(sender, last) {
+			a.revocable.addOverlap(allClaims[:len(allClaims)-1], last, "%s", finding)
+			return
+		}
+		a.revocable.addViolation(ClaimMatching, "%s", finding)
 		a.revocable.extendAffectedPeriod(last)
 	})
 	return until, err
-}
-
-// classifyMissingSends returns StatusGap if the send of each receipt of entries up to until may be in a log
-// that has not arrived. The chains of a client are not linked, so any period without one may have another.
-func (a *auditor) classifyMissingSends(entries *awaitedEntries, until uint64) Status {
-	if entries.sender.isNode() {
-		return StatusViolated
-	}
-	if !a.round.hasDeadline {
-		return StatusGap
-	}
-	lives := a.lives[entries.sender]
-	for _, life := range lives {
-		if life.Seal != msglog.SealClosed {
-			until = min(until, life.EndedAt) // Its tail may have every later send.
-		}
-	}
-	// The send of a receipt within the margin of a chain's start or end may be outside that chain.
-	spansReceipt := func(life *chain) bool {
-		return entries.findFirstFrom(life.StartedAt+a.margin) <= min(until, a.subtractMargin(life.EndedAt))
-	}
-	if slices.ContainsFunc(lives, spansReceipt) {
-		return StatusViolated
-	}
-	return StatusGap
-}
-
-// mayContradictReceipt reports whether [auditor.classifyMissingSends] may still need life, the chain of a client.
-func (a *auditor) mayContradictReceipt(life *chain) bool {
-	return life.EndedAt >= a.round.NodesUntil || a.round.contradictingChains[life.id]
 }

@@ -100,7 +100,7 @@ func (a *auditor) locateLogEnds() {
 		}
 	}
 	// Earlier rounds passed savedNodeTime only on the assumption that no node restarted.
-	if a.findLastNodeTime() > r.savedNodeTime {
+	if a.findProofEnd() > r.savedNodeTime {
 		r.NodesUntil, r.ProvedUntil = min(r.NodesUntil, r.savedNodeTime), min(r.ProvedUntil, r.savedNodeTime)
 	}
 	if !r.hasDeadline {
@@ -276,6 +276,11 @@ func (a *auditor) advanceProof() error {
 	for subject, status := range r.logs.nodes {
 		if until = min(until, status.awaitedFrom); status.awaitedFrom < a.subtractMargin(a.until) {
 			a.report.AwaitedLogs = append(a.report.AwaitedLogs, fmt.Sprint(subject))
+		}
+	}
+	if proofEnd := a.findProofEnd(); !r.hasDeadline && proofEnd < until {
+		if until = proofEnd; proofEnd < a.subtractMargin(a.until) {
+			a.report.AwaitedLogs = a.listEndedLogs(proofEnd)
 		}
 	}
 	r.NodesUntil = max(r.NodesUntil, until)

@@ -321,10 +321,12 @@ func (f *fixture) createRebuild(id sharing.WriteID, slot int) (terms []payload) 
 }
 
 func (f *fixture) runAudit() *Report {
-	report, err := Run(f.t.Context(), f.options)
+	options := f.options
+	options.Until = cmp.Or(options.Until, time.Now())
+	report, err := Run(f.t.Context(), options)
 	require.NoError(f.t, err)
 	if _, isTest := f.t.(*testing.T); isTest && f.options.StateDirectory == "" && f.options.Path == "" {
-		f.checkDistributedAudit(report)
+		f.checkDistributedAudit(options, report)
 	}
 	return report
 }

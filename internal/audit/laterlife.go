@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -85,47 +84,49 @@ func (a *auditor) findUnpromisedEpoch(life *chain) uint64 {
 	return 0
 }
 
-// findLastNodeTime returns the time of the last block of any node, or else never. After it, no log could show a restart.
-func (a *auditor) findLastNodeTime() uint64 {
-	var latest uint64
-	for _, life := range a.chains {
-		if life.Owner.isNode() {
-			latest = max(latest, life.StartedAt, life.EndedAt)
-		}
-	}
-	return cmp.Or(latest, never)
-}
-
 // checkLaterLife withholds the proof if other logs show a life of the node subject after its last chain.
 func (a *auditor) checkLaterLife(subject party) {
 	tolerance, isOutOfService := receiptTolerance, a.isOutOfService(subject.Node)
 	if isOutOfService {
 		tolerance = max(tolerance, a.margin)
 	}
-	activeAt, from := a.findLaterActivity(subject, tolerance), a.findLastEvidence(subject, never)
+	// activeAt is the latest evidence, so the restart can be at any time after from.
+	activeAt := a.findLaterActivity(subject, tolerance)
+	from := max(a.findLastEvidence(subject, never), a.getGroup(subject.Node.Group).AddedAt)
 	if announcedAt := a.checkAnnouncedLives(subject); announcedAt != 0 {
 		activeAt = max(activeAt, announcedAt, from+1)
 	}
 	if activeAt == 0 || a.round.getBacklogStart(subject) != never {
 		return
 	}
-	if a.addDeclaredGap(gap{Subject: subject, From: from, Until: never}, activeAt) {
+	absent := gap{Subject: subject, From: from, Until: never}
+	if a.addDeclaredGap(absent, activeAt) {
 		return
 	}
+	a.undeclaredParts = append(a.undeclaredParts, absent)
 	if r := a.round; r != nil {
 		status := r.logs.getStatus(subject)
 		if isOutOfService {
-			status.overdueFrom = min(status.overdueFrom, activeAt)
+			status.overdueFrom = min(status.overdueFrom, from+1)
 			return
 		}
 		// The rounds that advanced the proof to NodesUntil found no such evidence.
-		if status.awaitedFrom = min(status.awaitedFrom, max(from, r.NodesUntil)); !r.hasDeadline {
+		status.awaitedFrom = min(status.awaitedFrom, max(from, r.NodesUntil))
+		if !r.hasDeadline && (r.ProvedUntil <= from || a.isRecentRestart(subject)) {
 			return
 		}
 	}
-	// activeAt is the latest evidence, so the restart can be at any time after from.
 	if from < a.until {
 		a.revocable.addOverlap(allClaims, a.until, "%v has no log after %s, but other logs show that it ran near %s",
 			subject, formatTime(getTime(from)), formatTime(getTime(activeAt)))
 	}
+}
+
+// isRecentRestart reports whether the first segment of a later life of the node subject may still be in
+// transit: rounds have known of that life for less than the margin, and no announcement dates it earlier.
+func (a *auditor) isRecentRestart(subject party) bool {
+	type restartKey party
+	return !a.round.isPersistent(restartKey(subject)) && !slices.ContainsFunc(a.AnnouncedLives[subject], func(life announcedLife) bool {
+		return life.RanAt < a.subtractMargin(a.round.ProvedUntil)
+	})
 }

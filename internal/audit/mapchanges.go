@@ -31,11 +31,13 @@ func (a *auditor) trackAddedGroups() error {
 			return err
 		}
 	}
+	// A run with a deadline advances NodesUntil past the end of the logs.
+	addedAt := min(a.round.NodesUntil, a.round.savedNodeTime)
 	for group := range placement.GroupID(len(a.options.Map.Groups)) {
 		if a.Groups[group] == nil {
-			a.Groups[group] = &groupHistory{AddedAt: a.round.NodesUntil}
+			a.Groups[group] = &groupHistory{AddedAt: addedAt}
 		} else if a.isUnusedGroup(group) {
-			a.Groups[group].AddedAt = a.round.NodesUntil
+			a.Groups[group].AddedAt = addedAt
 		}
 		if !a.isOutsideCluster(group) {
 			a.UsedGroups[group] = true

@@ -99,3 +99,18 @@ func TestGapOfANodeWithoutALogStartsAtTheAdditionOfItsGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestAdditionOfAGroupIsNotDatedAfterTheEndOfTheLogs(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "after an audit of a stopped cluster", func(t *testing.T, c *collector) {
+		restartedAt := c.restartWithoutShipping()
+		c.runWithDeadline()
+		absent := c.addGroup()[3]
+		c.killNode(absent)
+		c.declareLoss(absent)
+		clear(c.isDelayed)
+		gaps := c.runSteps(stepDuration).Gaps
+		require.NotEmpty(t, gaps)
+		require.LessOrEqual(t, gaps[0].From, restartedAt)
+	})
+}

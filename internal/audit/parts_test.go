@@ -53,14 +53,12 @@ func (f *fixture) evaluateParts(extracts []string) (results []string) {
 }
 
 // checkDistributedAudit requires the conclusions in expected from an audit in parts.
-func (f *fixture) checkDistributedAudit(expected *Report) {
-	options := f.options
-	options.Until = expected.Until
+func (f *fixture) checkDistributedAudit(options Options, expected *Report) {
 	extracts := f.extractLogs(options)
 	actual, err := Conclude(f.options, extracts, f.evaluateParts(extracts))
 	require.NoError(f.t, err)
 	describe := func(report *Report) string {
-		text := fmt.Sprint(report.Read, report.History, report.Gaps, report.ChainCount, report.OpenClientChainCount, report.Worst.Node.Rank, report.Worst.Group.Rank, report.Worst.Site.Rank)
+		text := fmt.Sprint(report.Until, report.IsProved, report.Read, report.History, report.Gaps, report.ChainCount, report.OpenClientChainCount, report.Worst.Node.Rank, report.Worst.Group.Rank, report.Worst.Site.Rank)
 		for _, claim := range report.Claims {
 			text += fmt.Sprint(" ", claim.Status, claim.FindingCount)
 		}

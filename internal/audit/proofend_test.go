@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/knownbugtest"
+	"sharevault/internal/placement"
 )
 
 // restartWithoutShipping restarts all processes except runningNodes, and has node 3/9 send a message.
@@ -139,35 +140,157 @@ func TestEmptyPeriodExcusesNoFinding(t *testing.T) {
 	require.Error(t, report.GetFailure())
 }
 
-func TestRestartThatNoShippedLogShowsIsProved(t *testing.T) {
+func TestPeriodAfterTheEndOfTheProofFails(t *testing.T) {
 	t.Parallel()
-	runWithCollector(t, "one node ships its log", func(t *testing.T, c *collector) {
-		restartedAt := c.restartWithoutShipping(c.getNode(0, 0))
-		report := c.runWithDeadline()
+	report := Report{Since: time.Unix(1, 0), Until: time.Unix(2, 0), RequiredUntil: time.Unix(2, 0)}
+	require.NoError(t, report.GetFailure())
+	report.Since = report.Until
+	require.ErrorContains(t, report.GetFailure(), "not a proof since")
+	report.Since, report.RequiredUntil = time.Time{}, time.Unix(3, 0)
+	require.ErrorContains(t, report.GetFailure(), "not a proof until")
+}
+
+// stopMembers stops the first memberCount members of each of groups.
+func (c *collector) stopMembers(memberCount int, groups ...int) (nodes []party) {
+	for _, group := range groups {
+		for member := range memberCount {
+			nodes = append(nodes, c.getNode(group, member))
+			require.NoError(c.t, c.writers[nodes[len(nodes)-1]].Close())
+		}
+	}
+	c.shipLogs()
+	for _, node := range nodes {
+		delete(c.writers, node)
+	}
+	return nodes
+}
+
+func (c *collector) startWithoutShipping(nodes ...party) {
+	for _, node := range nodes {
+		c.isDelayed[node.getSubject()] = true
+		c.openLog(node)
+	}
+}
+
+func TestEndedGroupsOfTwoSitesEndTheProof(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "until one of them ships again", func(t *testing.T, c *collector) {
+		stoppedAt := c.runSteps(stepDuration).Until
+		nodes := c.stopMembers(placement.MinActiveMemberCount, 2, 3)
+		c.runSteps(stepDuration)
+		c.startWithoutShipping(nodes...)
+		report := c.runSteps(testMargin)
+		require.Contains(t, report.AwaitedLogs, nodes[0].getSubject().String())
+		for _, held := range []*Report{report, c.runWithDeadline()} {
+			checkReport(t, held, proved)
+			require.Equal(t, stoppedAt, held.Until)
+		}
+		c.options.RequiresUntil = true
+		require.ErrorContains(t, c.runWithDeadline().GetFailure(), "not a proof until")
+		delete(c.isDelayed, nodes[0].getSubject())
+		checkIsCurrent(t, c.runSteps(stepDuration))
+		checkReport(t, c.runWithDeadline(), proved)
+	})
+	runWithCollector(t, "but hide no later leak", func(t *testing.T, c *collector) {
+		id := c.storeWrite()
+		c.stopMembers(placement.GroupSize, 2, 3)
+		c.runSteps(stepDuration)
+		c.logPayloads(c.createItem(id, 0, 1, c.getNode(0, 0)))
+		checkReport(t, c.runSteps(stepDuration), statuses{ClaimOneSlotPerNode: StatusViolated})
+	})
+	runWithCollector(t, "unlike two of one site and 6 members of another", func(t *testing.T, c *collector) {
+		c.stopMembers(placement.GroupSize, 0, 4)
+		c.stopMembers(placement.MinActiveMemberCount-1, 3)
+		checkIsCurrent(t, c.runSteps(2*stepDuration))
+	})
+}
+
+func TestUnobservedRestartOfOneSiteIsProved(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "all other sites ship their logs", func(t *testing.T, c *collector) {
+		id := c.storeWrite()
+		restartedAt := c.runSteps(stepDuration).Until
+		c.startWithoutShipping(c.stopMembers(placement.GroupSize, 3)...)
+		c.startEpoch(3)
+		c.logRepair(c.createRepair(id, c.getNode(3, spareMember)))
+		report := c.runSteps(stepDuration)
 		knownbugtest.ExpectSymptom(t, "restarted-cluster-is-proved-without-logs",
 			report.IsProved && report.Until.After(restartedAt),
 			"IsProved is %v until %v after the restart", report.IsProved, report.Until.Sub(restartedAt))
 	})
 }
 
-func TestLaterRestartShortensAnOverdueGap(t *testing.T) {
+func TestLateEvidenceOfARestartRevokesTheVerdictOfACollector(t *testing.T) {
+	t.Parallel()
+	for name, isAnnounced := range map[string]bool{"an announcement at once": true, "a message after the margin": false} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			node := c.getNode(3, 9)
+			c.stopNode(node)
+			c.startWithoutShipping(node)
+			checkIsCurrent(t, c.runSteps(testMargin+stepDuration))
+			if isAnnounced {
+				c.announceLife(node, c.getNode(1, 0))
+			} else {
+				c.logMessageReceipt(node, c.getNode(1, 0))
+				c.runSteps(testMargin)
+			}
+			checkReport(t, c.runSteps(stepDuration), statuses{ClaimSecrecy: StatusGap})
+			clear(c.isDelayed)
+			report := c.runSteps(stepDuration)
+			checkReport(t, report, proved)
+			checkIsCurrent(t, report)
+		})
+	}
+}
+
+func TestOverdueGapStartsAtTheEndOfTheLastChain(t *testing.T) {
 	t.Parallel()
 	runWithCollector(t, "two unshipped lives", func(t *testing.T, c *collector) {
-		c.runSteps(stepDuration)
-		node := c.getNode(3, 9)
+		stoppedAt, node := c.runSteps(stepDuration).Until, c.getNode(3, 9)
 		c.stopNode(node)
 		c.startEpoch(3)
-		c.isDelayed[node.getSubject()] = true
-		restartNode := func() (gapStart time.Time) {
+		for range 2 {
 			c.runSteps(stepDuration)
-			c.openLog(node)
+			c.startWithoutShipping(node)
 			c.announceLife(node, c.getNode(1, 0))
-			gaps := c.settleAudit().Gaps
+			gaps := c.runSteps(stepDuration).Gaps
 			require.Len(t, gaps, 1)
-			return gaps[0].From
+			require.WithinDuration(t, stoppedAt, gaps[0].From, time.Microsecond)
 		}
-		firstStart, secondStart := restartNode(), restartNode()
-		knownbugtest.ExpectSymptom(t, "later-restart-shortens-an-overdue-gap", secondStart.After(firstStart),
-			"the start of the gap moved by %v", secondStart.Sub(firstStart))
 	})
+}
+
+func TestSendOfAnUnshippedLifeIsAGap(t *testing.T) {
+	t.Parallel()
+	for name, isForged := range map[string]bool{"until its log arrives": false, "that hides no forged receipt": true} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			// No round runs, so that no segment is pruned.
+			checkAudits := func(expected statuses) {
+				c.shipLogs()
+				options := c.options
+				options.Until = time.Now().Add(-stepDuration)
+				for _, options.StateDirectory = range []string{"", t.TempDir()} {
+					report, err := Run(t.Context(), options)
+					require.NoError(t, err)
+					checkReport(t, report, expected)
+				}
+			}
+			id, helper, expected := c.storeWrite(), c.getNode(1, 1), proved
+			c.stopNode(helper)
+			c.advanceClock()
+			c.startWithoutShipping(helper)
+			c.startEpoch(1)
+			if repair := c.createRepair(id, c.getNode(1, spareMember)); isForged {
+				c.logReceipt(repair[0])
+				expected = statuses{ClaimMatching: StatusViolated}
+			} else {
+				c.logRepair(repair)
+			}
+			c.advanceClock()
+			c.advanceClock()
+			checkAudits(statuses{ClaimMatching: StatusGap, ClaimSecrecy: StatusGap})
+			clear(c.isDelayed)
+			checkAudits(expected)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -178,9 +179,12 @@ type Event struct {
 type Report struct {
 	FormatVersion int `json:"format_version"`
 	// IsProved is true if every claim is proved or reconstructed, or if Since is between AffectedUntil and Until.
+	// It is false unless Until follows Since and reaches RequiredUntil.
 	IsProved bool      `json:"is_proved"`
 	Since    time.Time `json:"since,omitzero"`
 	Until    time.Time `json:"until"`
+	// RequiredUntil is set with [Options.RequiresUntil].
+	RequiredUntil time.Time `json:"required_until,omitzero"`
 	// AffectedUntil is set, with a saved state, if a claim has a gap or is violated. All claims
 	// hold for the later records, up to Until.
 	AffectedUntil time.Time `json:"affected_until,omitzero"`
@@ -222,8 +226,22 @@ func (r *Report) hasLaterProof() bool {
 	return !r.AffectedUntil.IsZero() && r.AffectedUntil.Before(r.Until)
 }
 
-// GetFailure returns nil only if every claim is proved or reconstructed, from Since on.
-func (r *Report) GetFailure() error {
+// GetFailure returns nil only if every claim is proved or reconstructed, from Since up to RequiredUntil.
+func (r *Report) GetFailure() error { return cmp.Or(r.checkClaims(), r.checkPeriod()) }
+
+// checkPeriod returns an error if the report ends before the period that its caller asked for.
+func (r *Report) checkPeriod() error {
+	switch {
+	case r.Until.Before(r.RequiredUntil):
+		return fmt.Errorf("audit is not a proof until %s: the logs cover only the time until %s", formatTime(r.RequiredUntil), formatTime(r.Until))
+	case !r.Since.IsZero() && !r.Since.Before(r.Until):
+		return fmt.Errorf("audit is not a proof since %s: it ends at %s", formatTime(r.Since), formatTime(r.Until))
+	default:
+		return nil
+	}
+}
+
+func (r *Report) checkClaims() error {
 	if r.hasLaterProof() && !r.Since.Before(r.AffectedUntil) && r.Since.Before(r.Until) {
 		return nil
 	}

@@ -161,7 +161,7 @@ func (a *auditor) forgetHistory(maxGapCount int) {
 		}
 		for _, life := range lives {
 			// Reading a client's chain again repeats its facts, which changes no result.
-			if life.IsFinished && len(life.segments) == 0 && !a.mayContradictReceipt(life) || a.isAbandoned(life) {
+			if life.IsFinished && len(life.segments) == 0 || a.isAbandoned(life) {
 				delete(a.chains, life.id)
 			}
 		}

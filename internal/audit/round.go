@@ -61,14 +61,12 @@ type round struct {
 	hasDeadline  bool
 	explainsPath bool
 	hasBacklog   bool
-	// savedNodeTime is [auditor.findLastNodeTime] of the saved state.
+	// savedNodeTime is [auditor.findProofEnd] of the saved state.
 	savedNodeTime uint64
 	// hasUnknownGroup is true if a record names a group that the cluster map lacks.
 	hasUnknownGroup atomic.Bool
 	retiredSegments []msglog.Segment
 	logs            logStatuses
-	// contradictingChains holds the chains of clients that span a receipt without a send.
-	contradictingChains map[msglog.ChainID]bool
 	// format1Files holds the shards of the state that this round imports.
 	format1Files []string
 
@@ -128,7 +126,7 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	for id, state := range r.Chains {
 		a.chains[id] = &chain{chainState: state, id: id, cursor: c.cursors[id]}
 	}
-	r.savedNodeTime = a.findLastNodeTime()
+	r.savedNodeTime = a.findProofEnd()
 	return a, err
 }
 

@@ -83,6 +83,9 @@ func (r *Report) FormatText() string {
 		printLine("\nall claims hold from %s until %s, but not before", formatTime(r.AffectedUntil),
 			formatTime(r.Until))
 		printLine("NOT PROVED")
+	case r.checkClaims() == nil:
+		printLine("\nall claims hold until %s, where the proof ends", formatTime(r.Until))
+		printLine("NOT PROVED")
 	default:
 		printLine("\nNOT PROVED")
 	}

@@ -79,7 +79,7 @@ func newAuditCommand() *cobra.Command {
 			if err := inputs.loadInputs(flags.directory, &options); err != nil {
 				return err
 			}
-			options.LogDirectories = flags.listDirectories()
+			options.LogDirectories, options.RequiresUntil = flags.listDirectories(), !options.Until.IsZero()
 			if options.StateDirectory == "" {
 				options.StateDirectory = findCollectorState(options.LogDirectories)
 				options.IsPreview = true

@@ -85,13 +85,13 @@ func newAuditEvaluateCommand(flags *logFlags) *cobra.Command {
 }
 
 func newAuditConcludeCommand(flags *logFlags) *cobra.Command {
-	var options audit.Options
+	options := audit.Options{RequiresUntil: true}
 	var extractRoot, resultRoot string
 	var isJSON bool
 	command := &cobra.Command{
 		Use:     "conclude --extracts DIRECTORY --results DIRECTORY",
 		Short:   "Step 3 of an audit on several machines: report on all parts",
-		Long:    "Print the report of the whole audit. The exit code is 0 only if every claim is proved or reconstructed.",
+		Long:    "Print the report of the whole audit. The exit code is 0 only if every claim is proved or reconstructed\nup to the --until of the extracts.",
 		Example: "  sharevault audit conclude --extracts extracts --results results",
 	}
 	command.Flags().StringVar(&extractRoot, "extracts", "", "directory with one subdirectory for each extract, which holds its summary")
