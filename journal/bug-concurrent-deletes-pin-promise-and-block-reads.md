@@ -13,4 +13,6 @@
 
 **Fix.** None of those: [reads ignore promises](commit-before-acknowledgement.md), pinned ones included.
 
+**Cost.** That of [acknowledging after the commit](commit-before-acknowledgement.md).
+
 **Test.** `register.TestPinnedPromiseLeavesASecretReadable`.

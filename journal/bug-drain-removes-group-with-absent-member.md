@@ -8,4 +8,4 @@
 
 **Cost.** A dead member stalls the removal until it is restarted or replaced. The moves themselves still finish. The disk of a replaced member, or of a group declared lost, keeps its items until it is wiped.
 
-**Test.** `integration.TestDrainWaitsForAnAbsentMember`.
+**Test.** `integration.TestDrainWaitsForAnAbsentMember`. A second model tester found the same bug; that script is `_scripts/finds/drain-leaves-shares-on-absent-member`.

@@ -8,4 +8,6 @@
 
 **Fix.** [Reads ignore every promise](commit-before-acknowledgement.md), which is safe because they return only values that a write quorum has accepted. An acceptor lets reads omit an accepted state that keeps its committed value. It compares the states itself, so a ballot that has taken a user's command or adopted a put is not omitted. Nor is an expiry, which changes only a deleted secret.
 
+**Cost.** That of [acknowledging after the commit](commit-before-acknowledgement.md).
+
 **Tests.** `register.TestInterruptedBackgroundBallotLeavesASecretReadable` and `TestAcceptedUndeleteDoesNotHideADelete`.

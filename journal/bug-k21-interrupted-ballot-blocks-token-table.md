@@ -4,4 +4,6 @@
 
 **Fix.** That of the same bug. The effect on running gateways was never reproduced.
 
+**Cost.** That of [acknowledging after the commit](commit-before-acknowledgement.md).
+
 **Test.** `register.TestInterruptedBackgroundBallotLeavesASecretReadable`.

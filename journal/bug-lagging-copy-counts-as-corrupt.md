@@ -6,4 +6,6 @@
 
 **Fix.** An intact, unsealed copy that ends before that block is not counted. If it is the only copy, it is still a finding.
 
+**Cost.** An intact copy that someone has truncated at a block is not counted either, while a longer copy exists.
+
 **Test.** `audit.TestOnlyACorruptCopyCountsAsDamaged` fails without the fix.

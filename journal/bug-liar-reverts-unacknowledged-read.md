@@ -8,4 +8,6 @@
 
 **What remains** is [the case in a partition](bug-k28-liar-in-a-partition.md).
 
+**Cost.** That of [acknowledging after the commit](commit-before-acknowledgement.md), and the wait of up to 1 s where no strict quorum answers.
+
 **Tests.** `sim.TestLiarCannotRevertAReadOfTwoGroups` and `sim.TestLiarsAndLateHomesCannotRevertAReadOfAWriteInProgress`.

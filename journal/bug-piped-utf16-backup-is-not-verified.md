@@ -6,4 +6,6 @@
 
 **Fix.** It decodes the start as the importer does. No attempt failed, and nothing else changes.
 
+**Cost.** Such a backup is spooled before its import starts, as one in UTF-8 is.
+
 **Test.** `migrate.TestBackupInUTF16IsSpooled` fails without the fix.

@@ -6,4 +6,6 @@
 
 **Fix.** [The postponement is bounded](bug-waiting-spare-repair-blocks-home-repair.md), and the wait for a member spans epochs. The first scan still waits.
 
+**Cost.** None beyond that of the bounded postponement.
+
 **Tests.** `repair.TestHomeRegainsItsItemBesideAnUnusableMember`, `TestMemberThatNeverCatchesUpDelaysOneScanOnly`.

@@ -10,4 +10,6 @@
 
 **Limit.** A backup knows no retirement after its creation.
 
+**Cost.** One more file in a backup of the keys.
+
 **Test.** `provision.TestKeyBackupPreservesNames`.

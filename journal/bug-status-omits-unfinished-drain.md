@@ -8,4 +8,6 @@
 
 **Unchanged.** The exit code, which promises whole stripes, and they are whole during a drain. `status` cannot tell a stalled `rebalance` from a running one; that command exits with 1 after its stall timeout.
 
+**Cost.** Up to two more lines of output.
+
 **Test.** `cli.TestStatusNamesAnUnfinishedDrain` fails without the fix.

@@ -8,4 +8,6 @@
 
 **Rejected.** Marking the group as removed would take its nodes out of their bundles, although another copy of the directory may have published it.
 
+**Cost.** `init` does not protect such a group from being published, so its withdrawal takes `--lost-group`.
+
 **Test.** `provision.TestUpgradeAcceptsAnUnpublishedGroupThatLeftTheInventory`.

@@ -10,4 +10,6 @@ The gap before the removal had [a later fix](bug-withdrawn-group-gap-never-ends.
 
 **Rejected.** Exempting a group that the collector first sees as removed: it may have served, and lost its logs, while the collector was down. A mark in the signed map needs a new format, and does not suffice while nodes load the unpublished groups of their map files.
 
+**Cost.** None: no format or request path changed.
+
 **Test.** `audit.TestGapOfARemovedGroupWithoutLogsEnds`.
