@@ -185,6 +185,11 @@ func (f *importFlags) writeSecrets(
 	if err != nil {
 		return err
 	}
+	var start migrate.Position
+	if state != nil {
+		defer func() { err = errors.Join(err, state.Close()) }()
+		importer.State, start = state, state.GetPosition()
+	}
 	vault, err := f.openBulkClient(command, settings)
 	if err != nil {
 		return err
@@ -199,10 +204,6 @@ func (f *importFlags) writeSecrets(
 			}
 			return nil
 		}
-	}
-	var start migrate.Position
-	if state != nil {
-		start = state.GetPosition()
 	}
 	progress := newProgressLog(command.ErrOrStderr())
 	importer.Store, importer.OnProgress = vault, func(recordCount int, finished migrate.Position) error {
@@ -220,7 +221,7 @@ func (f *importFlags) writeSecrets(
 	switch err = cmp.Or(err, summarizeFailures(counts, f.isDryRun)); {
 	case state == nil:
 	case err == nil:
-		err = os.Remove(f.stateFile)
+		err = state.RemoveFiles()
 	default:
 		err = errors.Join(err, state.SaveState())
 	}

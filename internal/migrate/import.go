@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -66,6 +65,8 @@ type Importer struct {
 	MayPrefixSelect bool
 	// ShouldOverwrite permits replacing a different secret, and ShouldRestore writing to a deleted path.
 	ShouldOverwrite, ShouldRestore bool
+	// State, if set, records each finished path. No later run replaces the secret or deletion of such a path.
+	State *StateFile
 	// CheckDryRunWrite, if set, makes the import a dry run. It takes the place of each write.
 	CheckDryRunWrite func(path string) error
 	// OnResult, if set, receives the result of each valid record, in order. An error stops the import.
@@ -119,7 +120,7 @@ type importResult struct {
 // or that repeats the path of an earlier line.
 func (i *Importer) checkRecords(source Source) Source {
 	return func(ctx context.Context, start Position, emit func(Record) error) error {
-		firstLines := map[[12]byte]uint32{}
+		firstLines := map[pathDigest]uint32{}
 		return source(ctx, start, func(record Record) error {
 			if i.MayPrefixSelect && (record.isExported || isWithin(record.Path, strings.TrimSuffix(i.Prefix, "/"))) {
 				clear(record.Value)
@@ -132,11 +133,11 @@ func (i *Importer) checkRecords(source Source) Source {
 				record.Err = client.ValidateValue(record.Value)
 			}
 			if record.Err == nil && record.Line > 0 {
-				digest := sha256.Sum256([]byte(record.Path))
-				if line, isRepeated := firstLines[[12]byte(digest[:])]; isRepeated {
+				digest := hashPath(record.Path)
+				if line, isRepeated := firstLines[digest]; isRepeated {
 					record.Err = fmt.Errorf("the path repeats that of line %d", line)
 				} else {
-					firstLines[[12]byte(digest[:])] = uint32(record.Line)
+					firstLines[digest] = uint32(record.Line)
 				}
 			}
 			return emit(record)
@@ -260,12 +261,18 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return importResult{failure: newInvalidRecordError(&record)}, nil
 	}
 	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged,
-		isResumed: record.isResumed}
+		isResumed: record.isResumed || i.State != nil && i.State.finishedPaths.containsPath(record.Path)}
 	operation := write.storeValue
 	if record.Value == nil {
 		operation = write.compareDeletion
 	}
 	action, err := retryOperation(ctx, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
+	// After an acknowledged write, a difference is a later change, even if the read back has failed.
+	if i.State != nil && !write.isResumed && (err == nil || write.acknowledgedVersion > 0) {
+		if err := i.State.finishedPaths.addPath(record.Path); err != nil {
+			return importResult{}, err
+		}
+	}
 	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses},
 		sourcePath: record.Path, isResumed: record.isResumed}
 	if err == nil {

@@ -1,11 +1,15 @@
 package migrate
 
 import (
+	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/client"
 	"sharevault/internal/clienttest"
 )
 
@@ -64,4 +68,72 @@ func TestResumedImportRefusesAnUnmatchedSelection(t *testing.T) {
 	}
 	require.ErrorContains(t, resumeImport(Selection{"accounts", "absent"}), `--select "absent" matches no path`)
 	require.NoError(t, resumeImport(Selection{"accounts", "billing"}))
+}
+
+func openTestState(t *testing.T, file string) *StateFile {
+	state, err := OpenStateFile(file, "source")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, state.Close()) })
+	return state
+}
+
+// importWithState imports 3 records of generateLines, from the position in file.
+func importWithState(t *testing.T, importer Importer, file string) (ImportCounts, error) {
+	importer.State = openTestState(t, file)
+	counts, finished, _, err := runImport(t, importer, newTextSource(generateLines(3), FileOptions{}), importer.State.GetPosition())
+	require.NoError(t, errors.Join(importer.State.SetPosition(finished), importer.State.SaveState()))
+	return counts, err
+}
+
+func TestResumedImportKeepsChangesOfRecordsAfterAConflict(t *testing.T) {
+	store, file := new(clienttest.MemoryStore), filepath.Join(t.TempDir(), "state")
+	_, err := store.Put(t.Context(), "a/00000", []byte("different"))
+	require.NoError(t, err)
+	counts, err := importWithState(t, Importer{Store: store}, file)
+	require.NoError(t, err)
+	require.Equal(t, ImportCounts{Conflicting: 1, Created: 2}, counts)
+
+	_, err = store.Put(t.Context(), "a/00001", []byte("later"))
+	require.NoError(t, err)
+	require.NoError(t, store.Delete(t.Context(), "a/00002"))
+	importer := Importer{Store: store, ShouldOverwrite: true, ShouldRestore: true}
+	counts, err = importWithState(t, importer, file)
+	require.NoError(t, err)
+	require.Equal(t, ImportCounts{Overwritten: 1, Conflicting: 2}, counts)
+	secret, err := store.Get(t.Context(), "a/00001")
+	require.NoError(t, err)
+	require.Equal(t, "later", string(secret.Value))
+}
+
+func TestResumedImportKeepsChangesOfRecordsAfterAStalledOne(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "state")
+	synctest.Test(t, func(t *testing.T) {
+		store := &faultyStore{onWrite: func(path string, _ []byte, write func() error) error {
+			if path == "a/00000" {
+				return client.ErrUnavailable
+			}
+			return write()
+		}}
+		_, err := importWithState(t, Importer{Limits: testLimits, Store: store}, file)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		_, err = store.Put(t.Context(), "a/00001", []byte("later"))
+		require.NoError(t, err)
+		counts, err := importWithState(t, Importer{Store: &store.MemoryStore, ShouldOverwrite: true}, file)
+		require.NoError(t, err)
+		require.Equal(t, ImportCounts{Created: 1, Conflicting: 1, Unchanged: 1}, counts)
+	})
+}
+
+func TestResumedImportKeepsAChangeThatPrecededTheReadBack(t *testing.T) {
+	store, file := new(faultyStore), filepath.Join(t.TempDir(), "state")
+	store.onWrite = func(path string, _ []byte, write func() error) error {
+		writeErr := write()
+		_, err := store.Put(t.Context(), path, []byte("later"))
+		return errors.Join(writeErr, err)
+	}
+	for _, runStore := range []Store{store, &store.MemoryStore} {
+		counts, err := importWithState(t, Importer{Store: runStore, ShouldOverwrite: true}, file)
+		require.NoError(t, err)
+		require.Equal(t, ImportCounts{Conflicting: 3}, counts)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"time"
 
 	"sharevault/internal/atomicfile"
@@ -15,12 +16,13 @@ const (
 	stateSaveInterval  = time.Second
 )
 
-// StateFile records how far an import has come. It holds a count and one path,
-// and nothing that is derived from a secret.
+// StateFile records how far an import has come. It holds a count and one path, and
+// a second file holds digests of paths. Neither has anything that is derived from a secret.
 type StateFile struct {
-	file    string
-	content stateContent
-	savedAt time.Time
+	file          string
+	content       stateContent
+	savedAt       time.Time
+	finishedPaths *finishedPathLog
 }
 
 type stateContent struct {
@@ -34,10 +36,10 @@ type stateContent struct {
 func OpenStateFile(file, description string) (*StateFile, error) {
 	state := &StateFile{file: file}
 	data, err := atomicfile.Read(file)
+	isNew := errors.Is(err, fs.ErrNotExist)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case isNew:
 		state.content = stateContent{FormatVersion: stateFormatVersion, Description: description}
-		return state, state.SaveState()
 	case err != nil:
 		return nil, err
 	case json.Unmarshal(data, &state.content) != nil || state.content.FormatVersion != stateFormatVersion || state.content.RecordCount < 0:
@@ -46,7 +48,21 @@ func OpenStateFile(file, description string) (*StateFile, error) {
 		return nil, fmt.Errorf("%s belongs to another import; remove it to start from the first record, which is safe\n  saved: %s\n  given: %s",
 			file, state.content.Description, description)
 	}
+	if state.finishedPaths, err = openFinishedPathLog(file+finishedPathsSuffix, isNew); err != nil {
+		return nil, err
+	}
+	if err := state.SaveState(); err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
 	return state, nil
+}
+
+// Close closes the files without saving the position.
+func (s *StateFile) Close() error { return s.finishedPaths.file.Close() }
+
+// RemoveFiles deletes the state of a complete import.
+func (s *StateFile) RemoveFiles() error {
+	return errors.Join(os.Remove(s.file), os.Remove(s.file+finishedPathsSuffix))
 }
 
 // GetPosition returns the end of the finished records.
@@ -60,12 +76,13 @@ func (s *StateFile) SetPosition(finished Position) error {
 	return s.SaveState()
 }
 
-// SaveState writes the file.
+// SaveState makes the position and the finished paths durable.
 func (s *StateFile) SaveState() error {
 	data, err := json.Marshal(s.content)
 	if err == nil {
 		err = atomicfile.Write(s.file, append(data, '\n'))
 	}
+	err = errors.Join(err, s.finishedPaths.file.Sync())
 	s.savedAt = time.Now()
 	return err
 }
