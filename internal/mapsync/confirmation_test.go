@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,7 +60,7 @@ func startMapServers(t *testing.T, holders []placement.NodeID) *mapServers {
 }
 
 func (s *mapServers) openExchanger(role identity.Role) *Exchanger {
-	e := &Exchanger{Map: placement.NewLiveMap(s.initial), Credentials: issueCredentials(s.t, s.authority, role)}
+	e := &Exchanger{Map: placement.NewLiveMap(s.initial), Credentials: issueCredentials(s.t, s.authority, role), timeout: time.Minute}
 	e.Pool = transport.NewPool(e.Credentials, e.Map.GetAddress, transport.PoolOptions{})
 	s.t.Cleanup(e.Pool.Close)
 	return e

@@ -1,6 +1,7 @@
 package mapsync
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -69,10 +70,14 @@ type Exchanger struct {
 	// OnInstall, if set, runs after a later map has taken effect.
 	OnInstall func(*placement.Map)
 
+	// timeout replaces exchangeTimeout.
+	timeout      time.Duration
 	installMutex sync.Mutex
 	exchanges    singleflight.Group
 	admissions   singleflight.Group
 }
+
+func (e *Exchanger) getTimeout() time.Duration { return cmp.Or(e.timeout, exchangeTimeout) }
 
 // InstallDocument adopts the map in document if it is signed and later than the present one.
 // document must come from a trusted source, not from a peer.
@@ -140,7 +145,7 @@ func (e *Exchanger) createOffer(peerVersion uint64) *Offer {
 // SendOffer sends the map to node if peerVersion is earlier, and installs a later one from
 // its reply. It returns the version that node reports.
 func (e *Exchanger) SendOffer(ctx context.Context, node placement.NodeID, peerVersion uint64) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, e.getTimeout())
 	defer cancel()
 	offer := e.createOffer(peerVersion)
 	if len(offer.Document) > maxClientDocumentSize && e.Credentials.GetPeer().Role == identity.RoleClient {

@@ -51,7 +51,7 @@ func (c *quorumCounter) hasQuorum() bool {
 // pollQuorum reports whether ask returns true for a quorum of the nodes of clusterMap. If
 // countsSelf is true, a node counts toward the quorumMemberCount members of its own group.
 func (e *Exchanger) pollQuorum(clusterMap *placement.Map, countsSelf bool, ask func(context.Context, placement.NodeID) bool) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), exchangeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), e.getTimeout())
 	defer cancel()
 	nodes := e.choosePolledNodes(clusterMap)
 	// Each answer is the node, or nil for a failure.
