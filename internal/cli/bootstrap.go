@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sharevault/internal/mapservice"
 	"sharevault/internal/status"
 )
 
@@ -36,6 +37,14 @@ func newBootstrapCommand() *cobra.Command {
 	return command
 }
 
+func formFirstMapService(ctx context.Context, flags *clientFlags) error {
+	service, err := mapservice.OpenClient(flags.getOperatorConfigFile())
+	if err != nil {
+		return err
+	}
+	return service.FormService(ctx)
+}
+
 func bootstrapCluster(ctx context.Context, flags *clientFlags, timeout time.Duration) (*status.Report, error) {
 	collector, err := openCollector(flags.getOperatorConfigFile())
 	if err != nil {
@@ -46,11 +55,17 @@ func bootstrapCluster(ctx context.Context, flags *clientFlags, timeout time.Dura
 	if err != nil {
 		return nil, err
 	}
+	// Only a new cluster has no former service. The nodes serve afterwards, so an interrupted bootstrap can be repeated.
+	if !report.IsServing && report.MapVersion == 0 && collector.CheckEmptyCluster(report) == nil {
+		if err := formFirstMapService(ctx, flags); err != nil {
+			return nil, fmt.Errorf("form the map service: %w", err)
+		}
+	}
 	if err := collector.BootstrapNodes(ctx, report); err != nil && !errors.Is(err, status.ErrClusterHasData) {
 		return nil, err
 	}
 	if _, err := configureMapService(ctx, flags); err != nil {
-		return nil, fmt.Errorf("form the map service: %w", err)
+		return nil, fmt.Errorf("configure the map service: %w", err)
 	}
 	if report, err = collector.WaitUntil(ctx, timeout, func(report *status.Report) bool { return report.IsServing }); err == nil && !report.IsServing {
 		return nil, errors.New("the cluster is not serving; see `sharevault status`")

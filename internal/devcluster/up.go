@@ -56,7 +56,7 @@ func (c *Cluster) configureMapService(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return service.ConfigureServers(ctx)
+	return service.FormService(ctx) // A local cluster has no other map servers.
 }
 
 // ensureToken generates a gateway token unless tokenFile exists. A revoked token

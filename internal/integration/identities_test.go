@@ -62,19 +62,13 @@ func TestOnlyOneClusterDirectoryIssuesAnIncarnation(t *testing.T) {
 	require.Contains(t, string(outdated.expectExitCode(exitSuccess, append(arguments, "--without-majority")...)), "has incarnation 3")
 }
 
-func TestBootstrapGivesEmptiedMapServersTheRevocations(t *testing.T) {
+func TestConfigureGivesEmptiedMapServersTheRevocations(t *testing.T) {
 	d := deployCluster(buildBinary(t))
 	d.expectExitCode(exitSuccess, "bootstrap")
 	d.expectExitCode(exitSuccess, "certificate", "revoke", "--public-key", revocation.PublicKey{1}.String())
-	names := []string{"map-1", "map-2", "map-3"}
-	for _, name := range names {
-		require.NoError(t, d.getHandle(name).Kill())
-	}
-	for _, name := range names {
-		d.startWithEmptyDisk(name)
-	}
-	waitUntil(t, "bootstrap forms the map service", func() error { return d.checkCommand("bootstrap") })
-	for _, name := range names {
+	d.emptyMapServers()
+	waitUntil(t, "configure forms the map service", func() error { return d.checkCommand("map-service", "configure", "--former-servers-stopped") })
+	for _, name := range mapServerNames {
 		require.FileExists(t, filepath.Join(d.getHostDirectory(name), "state", name, revocation.DenylistFileName))
 	}
 }

@@ -35,6 +35,9 @@ const (
 // with it may have been applied.
 var ErrUnavailable = errors.New("the map service is unavailable")
 
+// ErrNoService reports that no listed server has state. The service may be lost, or run at other addresses.
+var ErrNoService = errors.New("no server in map_service_addresses belongs to a map service")
+
 // Client calls the map service. It keeps no connection between calls, and is
 // safe for concurrent use.
 type Client struct {
@@ -104,11 +107,17 @@ func (c *Client) ListServers(ctx context.Context) []ServerStatus {
 }
 
 // ConfigureServers makes the servers at the client's addresses the voters of the
-// service. If none of them has state, it forms a new service. Otherwise a majority
+// service. If none of them has state, it returns [ErrNoService]. Otherwise a majority
 // of the previous voters must run. It is idempotent, and needs the operator role
 // and an answer from every address. After success, the service has a leader.
-func (c *Client) ConfigureServers(ctx context.Context) error {
-	if err := c.requestVoters(ctx); err != nil {
+func (c *Client) ConfigureServers(ctx context.Context) error { return c.configureVoters(ctx, false) }
+
+// FormService is like [Client.ConfigureServers], but forms an empty service if no server has state.
+// The caller must know that no other service of the cluster runs: both would order the same versions.
+func (c *Client) FormService(ctx context.Context) error { return c.configureVoters(ctx, true) }
+
+func (c *Client) configureVoters(ctx context.Context, mayFormService bool) error {
+	if err := c.requestVoters(ctx, mayFormService); err != nil {
 		return err
 	}
 	if !AreServersHealthy(c.WaitUntilHealthy(ctx, operationTimeout)) {
@@ -117,7 +126,7 @@ func (c *Client) ConfigureServers(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) requestVoters(ctx context.Context) error {
+func (c *Client) requestVoters(ctx context.Context, mayFormService bool) error {
 	if len(c.addresses) != 3 && len(c.addresses) != 5 {
 		return fmt.Errorf("map_service_addresses has %d addresses, expected 3 or 5", len(c.addresses))
 	}
@@ -132,6 +141,9 @@ func (c *Client) requestVoters(ctx context.Context) error {
 		}
 		members = append(members, status.Member)
 		hasState = hasState || len(status.Voters) > 0
+	}
+	if !hasState && !mayFormService {
+		return ErrNoService
 	}
 	if !hasState {
 		iterateFirstAddress := func(context.Context) iter.Seq[string] { return slices.Values(c.addresses[:1]) }

@@ -35,7 +35,7 @@ type testService struct {
 
 func startTestService(t *testing.T) *testService {
 	s := startUnconfiguredService(t)
-	require.NoError(t, s.newClient(identity.RoleOperator).ConfigureServers(t.Context()))
+	require.NoError(t, s.newClient(identity.RoleOperator).FormService(t.Context()))
 	return s
 }
 

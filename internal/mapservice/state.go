@@ -1,8 +1,8 @@
 // Package mapservice keeps one versioned document, the cluster map, on 3 or 5
 // servers that agree through Raft. No read, write or repair of a secret uses it.
 //
-// A [Server] starts with an empty disk and waits. [Client.ConfigureServers]
-// forms the service, and later replaces lost servers.
+// A [Server] starts with an empty disk and waits. [Client.FormService] forms the
+// service, and [Client.ConfigureServers] replaces lost servers.
 package mapservice
 
 import (

@@ -8,7 +8,6 @@ import (
 
 	"sharevault/internal/addresstest"
 	"sharevault/internal/identity"
-	"sharevault/internal/knownbugtest"
 )
 
 func TestRunningLeaderIsReplaceable(t *testing.T) {
@@ -30,7 +29,7 @@ func TestServerThatTheLeaderCannotReachBecomesNoVoter(t *testing.T) {
 	s.requireDocument(0, "")
 }
 
-func TestMovingAllServersFormsASecondService(t *testing.T) {
+func TestMovingAllServersFormsNoSecondService(t *testing.T) {
 	former := startTestService(t)
 	moved := &testService{t: t, authority: former.authority, servers: make([]*Server, len(former.servers))}
 	for index := range moved.servers {
@@ -39,10 +38,10 @@ func TestMovingAllServersFormsASecondService(t *testing.T) {
 	}
 	require.NoError(t, former.newClient(identity.RoleOperator).CompareAndSet(t.Context(), 0, []byte("first map")))
 	operator := moved.newClient(identity.RoleOperator)
-	err := operator.ConfigureServers(t.Context())
-	if err == nil {
-		err = operator.CompareAndSet(t.Context(), 0, []byte("second map"))
+	require.ErrorIs(t, operator.ConfigureServers(t.Context()), ErrNoService)
+	for _, status := range operator.ListServers(t.Context()) {
+		require.Empty(t, status.Error)
+		require.Empty(t, status.Voters)
 	}
-	knownbugtest.ExpectSymptom(t, "moved-map-servers-form-second-service", err == nil, "the error of the second update of version 0 is %v", err)
 	former.requireDocument(1, "first map")
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 )
 
@@ -28,12 +27,4 @@ func TestLatestMapOfTheNodesIsAdopted(t *testing.T) {
 	exchanger := servers.openExchanger(identity.RoleClient)
 	require.NoError(t, exchanger.AdoptLatestMap(t.Context()))
 	require.Equal(t, EncodeMap(servers.next), EncodeMap(exchanger.Map.Get()))
-}
-
-// Groups 1 and 2 have version 1 and are unreachable, as if their sites were lost. A session with an
-// empty map service derives its change from the result of AdoptLatestMap.
-func TestChangeAfterAnEmptiedServiceOmitsAHiddenMap(t *testing.T) {
-	exchanger := startMapServers(t, listNodes(placement.GroupSize, placement.GroupSize)).openPartitionedClient(listNodes(placement.GroupSize, placement.GroupSize))
-	err := exchanger.AdoptLatestMap(t.Context())
-	knownbugtest.ExpectSymptom(t, "reformed-map-service-reverts-finished-drain", err == nil && exchanger.Map.Get().Version == 0, "the error is %v", err)
 }

@@ -25,10 +25,8 @@ func (m *BootstrapRequest) Code(c *codec.Codec) { codec.Uint(c, &m.StartUnixMicr
 // ErrClusterHasData reports a bootstrap of a cluster that is not new.
 var ErrClusterHasData = errors.New("the cluster holds records")
 
-// BootstrapNodes makes the nodes of a new cluster serve. It changes nothing unless
-// report shows every node reachable and without a record: a node with an empty disk
-// must not answer for a record that another node holds.
-func (c *Collector) BootstrapNodes(ctx context.Context, report *Report) error {
+// CheckEmptyCluster returns nil if report shows every node reachable and without a record.
+func (c *Collector) CheckEmptyCluster(report *Report) error {
 	var unreachable []string
 	for id := range c.clusterMap.AllNodes() {
 		switch node := report.FindNode(id); {
@@ -41,6 +39,16 @@ func (c *Collector) BootstrapNodes(ctx context.Context, report *Report) error {
 	if len(unreachable) > 0 {
 		return fmt.Errorf("%d of %d nodes are unreachable, such as %v; a bootstrap needs every node",
 			len(unreachable), report.NodeCount, unreachable[:min(len(unreachable), 5)])
+	}
+	return nil
+}
+
+// BootstrapNodes makes the nodes of a new cluster serve. It changes nothing unless
+// report shows every node reachable and without a record: a node with an empty disk
+// must not answer for a record that another node holds.
+func (c *Collector) BootstrapNodes(ctx context.Context, report *Report) error {
+	if err := c.CheckEmptyCluster(report); err != nil {
+		return err
 	}
 	var calls errgroup.Group
 	for id := range c.clusterMap.AllNodes() {
