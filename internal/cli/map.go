@@ -89,8 +89,9 @@ func formatMap(clusterMap *placement.Map) string {
 }
 
 // publishMap publishes the next version of the map, with the changes of edit.
-func publishMap(command *cobra.Command, flags *clientFlags, edit func(*placement.Map) error) (version uint64, err error) {
+func publishMap(command *cobra.Command, flags *clientFlags, publishesWithoutNodes bool, edit func(*placement.Map) error) (version uint64, err error) {
 	err = runMapSession(command, flags, func(session *rebalance.Session) error {
+		session.PublishesWithoutNodes = publishesWithoutNodes
 		next := session.GetMap().CreateSuccessor()
 		err := edit(next)
 		if err == nil {
@@ -104,6 +105,7 @@ func publishMap(command *cobra.Command, flags *clientFlags, edit func(*placement
 
 func newMapSetAddressCommand() *cobra.Command {
 	var flags clientFlags
+	var publishesWithoutNodes bool
 	command := &cobra.Command{
 		Use:   "set-address NODE HOST:PORT",
 		Short: "Change the address of one node",
@@ -116,7 +118,7 @@ func newMapSetAddressCommand() *cobra.Command {
 			if err := inventory.Address(arguments[1]).Validate(); err != nil {
 				return err
 			}
-			version, err := publishMap(command, &flags, func(next *placement.Map) error {
+			version, err := publishMap(command, &flags, publishesWithoutNodes, func(next *placement.Map) error {
 				nodes, err := provision.FindNodes(next, arguments[0])
 				if err != nil {
 					return err
@@ -133,6 +135,8 @@ func newMapSetAddressCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
+	command.Flags().BoolVar(&publishesWithoutNodes, "without-nodes", false,
+		"publish although too few nodes answer; the loss of the map service before they have the change can fork the map")
 	return command
 }
 
@@ -142,6 +146,6 @@ func signChangedMap(command *cobra.Command, flags *clientFlags, clusterMap *plac
 	if clusterMap.Version == 0 {
 		return nil
 	}
-	_, err := publishMap(command, flags, func(*placement.Map) error { return nil })
+	_, err := publishMap(command, flags, false, func(*placement.Map) error { return nil })
 	return err
 }

@@ -140,7 +140,7 @@ func TestBootstrapIsRepeatedAfterATimeout(t *testing.T) {
 			operator := s.newClient(identity.RoleOperator)
 			transport := &bootstrapLosingTransport{RoundTripper: operator.httpClient.Transport, path: path}
 			operator.httpClient.Transport = transport
-			require.NoError(t, operator.ConfigureServers(t.Context()))
+			require.NoError(t, operator.FormService(t.Context()))
 			require.True(t, transport.isLost.Load())
 		})
 	}

@@ -171,8 +171,7 @@ func (r *runner) publishChange(ctx context.Context, next *placement.Map) error {
 		current.Version > 0 && mapsync.VerifyMap(r.maps.Credentials.GetAuthorities(), current) != nil {
 		return r.Publish(ctx, next)
 	}
-	r.distributeMap(ctx, current)
-	return r.saveMap()
+	return r.completePublication(ctx, current)
 }
 
 // moveRanges starts and finishes batches until none is left. Lost stripes come first.

@@ -47,6 +47,8 @@ type MapService interface {
 type Session struct {
 	// LockedDirectory, if set, is a directory whose lock the caller holds throughout the session.
 	LockedDirectory string
+	// PublishesWithoutNodes permits a version that no node receives, which the loss of the service then omits.
+	PublishesWithoutNodes bool
 
 	settings    *config.Client
 	service     MapService
@@ -167,8 +169,13 @@ func (s *Session) CreateSuccessor() (*placement.Map, error) {
 }
 
 // Publish signs next, a successor of [Session.GetMap], and stores it in the map
-// service. Only then does it send it to the nodes and write it to the map file.
+// service. Only then does it send it to the nodes, and once a quorum has it, write it to the map file.
 func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
+	if !s.PublishesWithoutNodes {
+		if err := s.maps.WaitForReachableQuorum(ctx); err != nil {
+			return fmt.Errorf("the cluster map is unchanged: %w\nstart the nodes; if their addresses have changed, run `sharevault map set-address --without-nodes`", err)
+		}
+	}
 	if s.maps.Map.Get() != s.installed {
 		return ErrConcurrentChange
 	}
@@ -201,7 +208,17 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 	if s.current = s.installed; s.current.Version != next.Version {
 		return ErrConcurrentChange
 	}
+	return s.completePublication(ctx, previous)
+}
+
+// completePublication gives the installed map, which the service has stored, to the nodes and then to the map file.
+func (s *Session) completePublication(ctx context.Context, previous *placement.Map) error {
 	s.distributeMap(ctx, previous)
+	if !s.PublishesWithoutNodes {
+		if err := s.maps.DeliverMapToQuorum(ctx); err != nil {
+			return fmt.Errorf("the map service has stored version %d, but too few nodes have it: %w\nstart the nodes, and run `sharevault rebalance`", s.installed.Version, err)
+		}
+	}
 	return s.saveMap()
 }
 

@@ -1,0 +1,49 @@
+package mapsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"sharevault/internal/placement"
+	"sharevault/internal/timing"
+)
+
+// A map service that is formed anew knows only the maps of the nodes. A version that only the former
+// service and a cluster directory had would become a second lineage, so a publication needs a quorum.
+const (
+	publicationTimeout = 30 * time.Second
+	pollRetryDelay     = 200 * time.Millisecond
+)
+
+// ErrNoQuorum reports that too few nodes answer, or have installed a map.
+var ErrNoQuorum = errors.New("fewer than 8 nodes in 2 sites, with 5 of one group, have answered successfully")
+
+// WaitForReachableQuorum returns nil once a quorum of the nodes answers, with any map.
+func (e *Exchanger) WaitForReachableQuorum(ctx context.Context) error {
+	return e.waitForQuorum(ctx, func(ctx context.Context, node placement.NodeID) bool {
+		_, err := e.describeMap(ctx, node)
+		return err == nil
+	})
+}
+
+// DeliverMapToQuorum sends the installed map until a quorum of the nodes has it, or a later one.
+func (e *Exchanger) DeliverMapToQuorum(ctx context.Context) error {
+	version := e.Map.Get().Version
+	return e.waitForQuorum(ctx, func(ctx context.Context, node placement.NodeID) bool {
+		peerVersion, err := e.SendOffer(ctx, node, 0)
+		return err == nil && peerVersion >= version
+	})
+}
+
+func (e *Exchanger) waitForQuorum(ctx context.Context, ask func(context.Context, placement.NodeID) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	for !e.pollQuorum(e.Map.Get(), false, ask) {
+		if err := timing.SleepFor(ctx, pollRetryDelay); err != nil {
+			return fmt.Errorf("%w: %w", ErrNoQuorum, err)
+		}
+	}
+	return nil
+}
