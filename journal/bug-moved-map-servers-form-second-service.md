@@ -6,8 +6,10 @@
 
 **Effect.** While the former servers run, a configuration that still lists them can publish too. A session also takes the nodes' latest map, so changes in sequence build on each other. Concurrent or partitioned ones fork the map.
 
-**Narrowed.** `map show` reports a service that has not ordered the nodes' map, and a change through either service must be a successor of that service's map; see [the fork](bug-repeated-change-deepens-map-fork.md). The runbook says to keep one server in each step.
+**Fix.** No message distinguishes the two cases, so the operator does. `configure` refuses servers without state unless it has `--former-servers-stopped`, and its error says to keep one server in each step. `bootstrap` had the same mistake. It now forms a service only for a cluster that does not serve and has no record and no map change. It does so before the nodes serve, so an interrupted run can be repeated. `dev up` still forms one, because a local cluster has no other servers.
 
-**Open.** `init` could record the former addresses for `configure` to try. That was not built: it needs a new setting, and fails when the former servers are only cut off. A generation in the map was rejected in the entry above.
+**Rejected.** `init` could record the former addresses for `configure` to try, but that fails when the former servers are only cut off, and for a configuration that `init` does not write. A generation in the map was rejected in [the fork](bug-repeated-change-deepens-map-fork.md).
 
-**Test.** `mapservice.TestMovingAllServersFormsASecondService` is expected to fail.
+**Cost.** Recovery from the loss of the service takes a flag, and `bootstrap` no longer performs it. A false flag still forms a second service. The nodes of a new cluster serve only once its map servers run.
+
+**Tests.** `mapservice.TestMovingAllServersFormsNoSecondService` and `integration.TestNewMapServiceNeedsAConfirmationAndEveryNode`.

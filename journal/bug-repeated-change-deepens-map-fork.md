@@ -8,7 +8,9 @@
 
 **A hidden map that is two versions ahead** reverted an acknowledged `set-address` without any report, because `map show` did not ask the service when all nodes answered, and took a service that was behind for an unavailable one. It now exits with 4 and names the addresses that only the service has.
 
-**Open.** The nodes still adopt that map, and the address must be set again. Three designs were worked through and rejected:
+**Narrowed.** By default the three known ways to a fork are refused: [a second service](bug-moved-map-servers-form-second-service.md), [a service formed without a node](bug-reformed-map-service-reverts-finished-drain.md), and [a publication without nodes](bug-one-sided-move-refuses-fork-repair.md). Each has a flag, without which a permanent loss would block all changes, and no process can check what the flag states. The bug scripts need those flags to build their forks.
+
+**Open.** After such a fork the nodes still adopt that map, and the address must be set again. Three designs were worked through and rejected:
 
 |Design|Defect|
 |-|-|

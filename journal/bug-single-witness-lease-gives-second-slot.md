@@ -8,6 +8,14 @@
 
 **Limit.** If the only witness also loses its disks before any third site has synchronized with it or with the group, no record of the lease remains. That takes the data of both sites that were running. It is open: `TestRollbackIsUndetectedAfterTheLossOfTheOnlyWitness` is expected to fail. It shows 10 members that trust their empty bindings, not the second slot itself.
 
+**Why it stays open,** by argument; none of these designs was built. Group G and witness W run, and the other sites are down. In execution A, both stop at time t and restart. In execution B, G repairs onto a spare after t, and both restart from snapshots of t. Every disk and message is then equal in A and B, so G acts alike in both. Either B must not occur, or G must refuse the spares in A:
+
+|Design|Defect|
+|-|-|
+|A lease needs two witness groups|Breaks the promise that one suffices, and ends repair onto spares while two sites are down and exactly 8 shares remain. The same two executions exist with three sites|
+|G trusts its disks only if 6 donors or all witnesses kept running|Each restart of the cluster, as for an upgrade, uses up every spare of every secret. A dead node is then not repaired inside its site until the secrets are refreshed|
+|A witness that recovers from empty disks raises all lease numbers|Would cover empty disks, but not snapshots or a removed witness. It has also lost the incarnations of the lease, and a power loss together with one lost site would use up the spares of all groups that it witnesses. This narrowing remains to be tried|
+
 **Cost.** If fewer than 6 members of a group keep running while a witness site is unreachable, as in a power loss, the group repairs onto no spare until that site returns or is removed. Until then it also confirms no repaired spare to `refresh` or `rebuild`.
 
 **Test.** `TestRollbackIsDetectedByTheOnlyWitnessOfALease`.

@@ -16,12 +16,12 @@ def check_one_sided_move(cluster):
     cluster.stop_hosts(other_hosts, signal.SIGKILL)
     # These versions reach only the map service and the first directory.
     for _ in range(12):
-        cluster.run_command(*change, line_count=0)
+        cluster.run_command(*change, "--without-nodes", line_count=0)
     for host in map_hosts:
         cluster.wipe_host(host)
     cluster.start_hosts(map_hosts + other_hosts)
     cluster.run_command("status", "--wait-healthy", "2m", directory=second_directory)
-    cluster.run_command("map-service", "configure", directory=second_directory)
+    cluster.run_command("map-service", "configure", "--former-servers-stopped", directory=second_directory)
     cluster.run_command(*(change if IS_CONTROL else ["rebalance", "--drain-group", "5", "--batch-ranges", "1024"]), directory=second_directory)
     cluster.run_command("map", "show", directory=second_directory)
     cluster.run_command("map", "show", must_succeed=False)

@@ -20,7 +20,7 @@ def check_paused_server(cluster):
         cluster.wipe_host(host)
     cluster.start_hosts(map_hosts + first_hosts)
     time.sleep(5)
-    cluster.run_command("map-service", "configure", directory=second_directory)
+    cluster.run_command("map-service", "configure", "--former-servers-stopped", "--without-group", "3,4,5", directory=second_directory)
     cluster.run_command("map", "set-address", "0/9", "%s:%d" % (cluster.get_host(0, 99), cluster.port), directory=second_directory)
     cluster.start_hosts(second_hosts)
     time.sleep(15)

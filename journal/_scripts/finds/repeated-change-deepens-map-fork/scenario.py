@@ -20,7 +20,7 @@ def check_repeated_change(cluster):
         cluster.wipe_host(host)
     cluster.start_hosts(map_hosts + first_hosts)
     time.sleep(5)
-    cluster.run_command("map-service", "configure", directory=second_directory)
+    cluster.run_command("map-service", "configure", "--former-servers-stopped", "--without-group", "3,4,5", directory=second_directory)
     cluster.run_command("rebalance", "--lost-site", "site-5", "--stall-timeout", "5s", directory=second_directory, must_succeed=False)
     cluster.start_hosts([host for host in second_hosts if host != cluster.groups[3][0][9]])
     time.sleep(10)
