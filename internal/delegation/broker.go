@@ -64,12 +64,14 @@ type worker struct {
 	changedAt time.Duration
 	queue     []Task
 	isGone    bool
-	// isProbed is true from [Broker.probeWorkers] until the next poll.
+	// isProbed is true from [Broker.probeWorker] until the next poll.
 	isProbed bool
+	// isSuspected is true from [Broker.detectFailedWorkers] until the next poll.
+	isSuspected bool
 }
 
 type pendingTask struct {
-	path       string
+	Task
 	assignment *pathAssignment
 	startedAt  time.Duration
 	reply      func(*register.SubmitReply)
@@ -80,6 +82,11 @@ type pathAssignment struct {
 	taskCount int
 	// isRestricted is true if worker may only propose for the path, and so runs only the node's fences.
 	isRestricted bool
+}
+
+// acceptsAnyTask is false if a is nil.
+func (a *pathAssignment) acceptsAnyTask() bool {
+	return a != nil && !a.worker.isGone && !a.isRestricted
 }
 
 // NewBroker returns the broker of one run of a node. firstTicket must be random, and getTime monotonic.
@@ -102,7 +109,7 @@ func (b *Broker) SubmitTask(request *register.SubmitRequest, floor register.Time
 	b.mutex.Lock()
 	defer b.unlockAndRunCallbacks()
 	assignment := b.paths[request.Path]
-	if assignment == nil || assignment.worker.isGone || assignment.isRestricted {
+	if !assignment.acceptsAnyTask() {
 		assignment = b.assignWorker(request, assignment)
 	}
 	if assignment.worker == nil || len(b.tasks) >= maxTaskCount {
@@ -110,10 +117,16 @@ func (b *Broker) SubmitTask(request *register.SubmitRequest, floor register.Time
 		return
 	}
 	b.nextTicket++
+	task := &pendingTask{Task: Task{Ticket: b.nextTicket, Floor: floor, Request: *request}, startedAt: b.getTime(), reply: reply}
+	b.tasks[task.Ticket] = task
+	b.queueTask(task, assignment)
+	b.detectFailedWorkers()
+}
+
+func (b *Broker) queueTask(task *pendingTask, assignment *pathAssignment) {
+	task.assignment, b.paths[task.Request.Path] = assignment, assignment
 	assignment.taskCount++
-	b.paths[request.Path] = assignment
-	b.tasks[b.nextTicket] = &pendingTask{path: request.Path, assignment: assignment, startedAt: b.getTime(), reply: reply}
-	assignment.worker.queue = append(assignment.worker.queue, Task{Ticket: b.nextTicket, Floor: floor, Request: *request})
+	assignment.worker.queue = append(assignment.worker.queue, task.Task)
 	b.answerPoll(assignment.worker)
 }
 
@@ -131,12 +144,16 @@ func (b *Broker) assignWorker(request *register.SubmitRequest, previous *pathAss
 	}
 }
 
-// getRank orders workers by distance, with those last that have not answered a probe.
+// getRank orders workers by distance, then those that have not answered a probe, then the suspected ones.
 func (w *worker) getRank() time.Duration {
-	if w.isProbed {
+	switch {
+	case w.isSuspected:
 		return math.MaxInt64
+	case w.isProbed:
+		return math.MaxInt64 - 1
+	default:
+		return w.roundTrip / roundTripStep
 	}
-	return w.roundTrip / roundTripStep
 }
 
 // selectWorker returns a worker of the lowest rank that has a right to path, or nil.
@@ -187,13 +204,14 @@ func (b *Broker) HandlePoll(decider Decider, request *PollRequest, reply func(*P
 	w := b.workers[index]
 	b.answerPoll(w) // A worker that has given up a poll receives no result for it.
 	w.decider, w.roundTrip = decider, time.Duration(request.RoundTripMicroseconds)*time.Microsecond
-	w.reply, w.changedAt, w.isProbed = reply, b.getTime(), false
+	w.reply, w.changedAt, w.isProbed, w.isSuspected = reply, b.getTime(), false, false
 	if request.IsLeaving {
 		b.removeWorker(w)
 	}
 	if request.IsLeaving || len(w.queue) > 0 {
 		b.answerPoll(w)
 	}
+	b.reassignTasks()
 	return nil
 }
 
@@ -201,10 +219,14 @@ func (b *Broker) HandlePoll(decider Decider, request *PollRequest, reply func(*P
 // again. A new worker often succeeds a dead one, whose poll would take a task and lose it.
 func (b *Broker) probeWorkers() {
 	for _, w := range b.workers {
-		if w.reply != nil && b.getTime()-w.changedAt >= minProbeInterval {
-			w.isProbed = true
-			b.answerPoll(w)
-		}
+		b.probeWorker(w)
+	}
+}
+
+func (b *Broker) probeWorker(w *worker) {
+	if w.reply != nil && b.getTime()-w.changedAt >= minProbeInterval {
+		w.isProbed = true
+		b.answerPoll(w)
 	}
 }
 
@@ -225,11 +247,11 @@ func (b *Broker) HandleResult(decider Decider, notice *ResultNotice) (unverified
 	defer b.unlockAndRunCallbacks()
 	switch task := b.tasks[notice.Ticket]; {
 	case task == nil:
-	case decider.MayDecide(task.path):
+	case decider.MayDecide(task.Request.Path):
 		b.endTask(notice.Ticket, &notice.Reply)
-	case task.assignment.isRestricted && decider.MayPropose(task.path):
+	case task.assignment.isRestricted && decider.MayPropose(task.Request.Path):
 		b.endTask(notice.Ticket, new(register.SubmitReply))
-		return task.path
+		return task.Request.Path
 	}
 	return ""
 }
@@ -240,17 +262,22 @@ func (b *Broker) endTask(ticket Ticket, reply *register.SubmitReply) {
 		return
 	}
 	delete(b.tasks, ticket)
-	task.assignment.taskCount--
-	if task.assignment.taskCount == 0 && b.paths[task.path] == task.assignment {
-		delete(b.paths, task.path)
-	}
+	b.releaseAssignment(task)
 	b.callbacks = append(b.callbacks, func() { task.reply(reply) })
+}
+
+func (b *Broker) releaseAssignment(task *pendingTask) {
+	task.assignment.taskCount--
+	if task.assignment.taskCount == 0 && b.paths[task.Request.Path] == task.assignment {
+		delete(b.paths, task.Request.Path)
+	}
 }
 
 // ApplyTimeouts must be called about twice a second.
 func (b *Broker) ApplyTimeouts() {
 	b.mutex.Lock()
 	defer b.unlockAndRunCallbacks()
+	b.detectFailedWorkers()
 	now := b.getTime()
 	for _, w := range slices.Clone(b.workers) {
 		if age := now - w.changedAt; w.reply == nil && age > workerTimeout {
@@ -263,6 +290,8 @@ func (b *Broker) ApplyTimeouts() {
 	for _, ticket := range slices.Sorted(maps.Keys(b.tasks)) {
 		if task := b.tasks[ticket]; now-task.startedAt > taskTimeout || task.assignment.worker.isGone {
 			b.endTask(ticket, &register.SubmitReply{Outcome: register.Outcome{Status: register.StatusIndeterminate}})
+		} else if w := task.assignment.worker; !task.isMaintenance() && now-task.startedAt > w.getSuspicionTimeout() {
+			b.probeWorker(w) // It may have died after its last poll.
 		}
 	}
 }
