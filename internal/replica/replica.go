@@ -134,6 +134,9 @@ type keyState struct {
 	// unsyncedCount counts the accepts that are not durable yet.
 	unsyncedCount atomic.Int32
 	changedAt     time.Duration
+	// floorChangedAt is when the highest ballot last changed or was accepted. Lower ballots, which the
+	// other voters can choose without this one, must not postpone its resolution.
+	floorChangedAt time.Duration
 	// acceptedAt is when the write of the latest proposal last changed, or 0 if that was in an earlier life.
 	acceptedAt time.Duration
 	// reservedUntil ends the period in which low-priority prepares are rejected.
@@ -207,7 +210,7 @@ func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byt
 	// promised a higher ballot. The proposal is a vote only once it is accepted again.
 	record.IsInherited = record.Accepted != nil
 	if !record.IsSettled() {
-		r.activateKey(keys, &keyState{key: key, record: *record})
+		r.activateKey(keys, &keyState{key: key, record: *record, floorChangedAt: r.GetTime()})
 	}
 	return nil
 }
@@ -305,6 +308,9 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	r.reportPresence(record.Path, &state.record, record)
 	if record.Accepted != nil && record.Accepted.State.WriteID != state.record.GetLatest().State.WriteID {
 		state.acceptedAt = r.GetTime()
+	}
+	if record.GetFloor() != state.record.GetFloor() || record.HasUnresolvedPromise() != state.record.HasUnresolvedPromise() {
+		state.floorChangedAt = r.GetTime()
 	}
 	previous := state.record.Committed
 	state.record = *record

@@ -159,7 +159,7 @@ func (r *Replica) getResolverDelay(key placement.KeyID) time.Duration {
 
 func (r *Replica) getResolution(state *keyState, now time.Duration) (resolution Resolution, isOverdue bool) {
 	now -= r.getResolverDelay(state.key)
-	isOverdue = !state.record.IsSettled() && now-state.changedAt > ballotTimeout
+	isOverdue = !state.record.IsSettled() && now-state.floorChangedAt > ballotTimeout
 	birth := state.getAbandonedBirth(now)
 	resolution = Resolution{Path: state.record.Path, Command: register.Command{Kind: register.CommandFence, Birth: birth}}
 	// An item is no reason to preempt a ballot in progress: its 28 holders
