@@ -4,12 +4,12 @@
 
 **Cause.** The saved position stops at the first record that has failed or is still in progress, and was also the only record of what a later run must not replace. Up to 8 times `--concurrency` records behind a stalled one were unprotected in the same way.
 
-**Fix.** A second file, `FILE.finished`, gets the digest of a path as soon as its record is finished or its write acknowledged. The position still says where to continue.
+**Fix.** A second file, `FILE.finished`, gets the digest of a path as soon as its record is finished, or before its write, together with a digest of the version that the write is to replace. A later run replaces only that version. The position still says where to continue.
 
-**Rejected.** If the position passes failures, a second run with `--overwrite` can no longer resolve the conflicts of the first. A list of exceptions in the state file is rewritten each second, and can have millions of entries.
+**Rejected.** 8a66d77 recorded a path only after its write's reply, which an interruption cuts off for up to `--concurrency` records. If the position passes failures, a second run with `--overwrite` can no longer resolve the conflicts of the first. A list of exceptions in the state file is rewritten each second, and can have millions of entries.
 
-**Limit.** A write whose reply the interruption cuts off is not finished, so `--overwrite` applies to its path again. So it does to the records since the last sync after a power loss of the importing machine.
+**Limit.** After a power loss of the importing machine, the records since the last sync count as unfinished, so `--overwrite` applies to their paths again.
 
-**Cost.** One write of 12 bytes for each record: 480 MB for 40 million, on disk and in the memory of a resumed run, which needs twice that while it loads. One more sync a second.
+**Cost.** One write of 12 bytes for each record, and two if it replaces a version: 480 to 960 MB for 40 million, on disk and in the memory of a resumed run, which needs twice that while it loads. One more sync a second.
 
-**Tests.** `migrate.TestResumedImportKeepsChangesOfRecordsAfterAConflict`, `TestResumedImportKeepsChangesOfRecordsAfterAStalledOne` and `TestResumedImportKeepsAChangeThatPrecededTheReadBack` fail without the fix.
+**Tests.** `migrate.TestResumedImportKeepsChangesOfRecordsAfterAConflict`, `TestResumedImportKeepsChangesOfRecordsAfterAStalledOne`, `TestResumedImportKeepsAChangeThatPrecededTheReadBack` and `TestResumedImportRepeatsAnInterruptedWriteOnlyOnItsVersion` fail without the fix.

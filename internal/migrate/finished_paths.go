@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"sharevault/client"
 	"sharevault/internal/atomicfile"
 )
 
@@ -27,8 +28,9 @@ func hashPath(path string) pathDigest {
 
 func compareDigests(left, right pathDigest) int { return bytes.Compare(left[:], right[:]) }
 
-// finishedPathLog is an append-only file with the path digest of each finished record. Unlike a
-// [Position], it includes the records after one that has failed or is still in progress.
+// finishedPathLog is an append-only file with the path digest of each record that may be finished,
+// and a digest of each state that a write was to replace. Unlike a [Position], it includes the
+// records after one that has failed or is still in progress.
 type finishedPathLog struct {
 	file *os.File
 	// earlierDigests is sorted, and holds the entries of earlier runs.
@@ -61,15 +63,41 @@ func openFinishedPathLog(file string, shouldReset bool) (*finishedPathLog, error
 	return log, err
 }
 
-// containsPath reports whether an earlier run has finished path.
-func (l *finishedPathLog) containsPath(path string) bool {
-	_, isFound := slices.BinarySearchFunc(l.earlierDigests, hashPath(path), compareDigests)
+// hashCondition differs from the digest of every valid path, which has no control character.
+func hashCondition(path string, condition client.Condition) pathDigest {
+	return hashPath(fmt.Sprintf("%s\x00%d %d", path, condition.Version, condition.State))
+}
+
+func (l *finishedPathLog) containsDigest(digest pathDigest) bool {
+	_, isFound := slices.BinarySearchFunc(l.earlierDigests, digest, compareDigests)
 	return isFound
 }
 
-// addPath is safe for concurrent use. The entry survives a kill at once, and a power loss after a sync.
-func (l *finishedPathLog) addPath(path string) error {
-	digest := hashPath(path)
+// containsPath reports whether an earlier run has finished path, or has started a write of it.
+func (l *finishedPathLog) containsPath(path string) bool { return l.containsDigest(hashPath(path)) }
+
+// isLaterChange reports whether the state of path that condition names is later than an earlier run's import of it.
+func (l *finishedPathLog) isLaterChange(path string, condition client.Condition) bool {
+	return l.containsPath(path) && !l.containsDigest(hashCondition(path, condition))
+}
+
+// addDigest is safe for concurrent use. The entry survives a kill at once, and a power loss after a sync.
+func (l *finishedPathLog) addDigest(digest pathDigest) error {
+	if l.containsDigest(digest) {
+		return nil
+	}
 	_, err := l.file.Write(digest[:])
 	return err
+}
+
+func (l *finishedPathLog) addPath(path string) error { return l.addDigest(hashPath(path)) }
+
+// addWrite precedes the write, whose result this run may never learn.
+func (l *finishedPathLog) addWrite(path string, condition client.Condition) error {
+	if condition.Version > 0 {
+		if err := l.addDigest(hashCondition(path, condition)); err != nil {
+			return err
+		}
+	}
+	return l.addPath(path)
 }

@@ -65,7 +65,7 @@ type Importer struct {
 	MayPrefixSelect bool
 	// ShouldOverwrite permits replacing a different secret, and ShouldRestore writing to a deleted path.
 	ShouldOverwrite, ShouldRestore bool
-	// State, if set, records each finished path. No later run replaces the secret or deletion of such a path.
+	// State, if set, records each finished path and each write, so that no later run replaces a change that follows them.
 	State *StateFile
 	// CheckDryRunWrite, if set, makes the import a dry run. It takes the place of each write.
 	CheckDryRunWrite func(path string) error
@@ -261,17 +261,14 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return importResult{failure: newInvalidRecordError(&record)}, nil
 	}
 	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged,
-		isResumed: record.isResumed || i.State != nil && i.State.finishedPaths.containsPath(record.Path)}
+		isResumed: record.isResumed}
 	operation := write.storeValue
 	if record.Value == nil {
 		operation = write.compareDeletion
 	}
 	action, err := retryOperation(ctx, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
-	// After an acknowledged write, a difference is a later change, even if the read back has failed.
-	if i.State != nil && !write.isResumed && (err == nil || write.acknowledgedVersion > 0) {
-		if err := i.State.finishedPaths.addPath(record.Path); err != nil {
-			return importResult{}, err
-		}
+	if i.State != nil && err == nil && !write.hasStartedWrite {
+		err = i.State.finishedPaths.addPath(write.path)
 	}
 	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses},
 		sourcePath: record.Path, isResumed: record.isResumed}
@@ -279,8 +276,8 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return result, nil
 	}
 	result.failure = &RecordError{Line: record.Line, Path: write.path, Cause: err}
-	_, isUnreadable := errors.AsType[*client.UnreadableError](err)
-	if isUnreadable && !write.mayReplaceUnreadable() && write.action == ActionUnchanged {
+	unreadable, isUnreadable := errors.AsType[*client.UnreadableError](err)
+	if isUnreadable && !write.mayReplaceUnreadable(unreadable.Version) && write.action == ActionUnchanged {
 		result.Action = ActionKeepUnreadable
 		result.failure.Cause = fmt.Errorf("%w; only --overwrite replaces an unreadable secret, and none that the --state file has finished", err)
 		return result, nil

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"filippo.io/age"
@@ -39,7 +40,10 @@ func (s *faultyStore) PutIf(ctx context.Context, path string, value []byte, cond
 		metadata, err = s.MemoryStore.PutIf(ctx, path, value, condition)
 		return err
 	})
-	return metadata, err
+	if err != nil {
+		return client.Metadata{}, err // A client that gets no reply learns no version.
+	}
+	return metadata, nil
 }
 
 func generateLines(count int) string {
@@ -87,6 +91,27 @@ func TestImportWritesOnceThroughLostReplies(t *testing.T) {
 		t.Fatalf("import counted %+v with error %v", counts, err)
 	}
 	verifyLines(t, store, 200)
+}
+
+func TestImportKeepsTheSuccessorOfAnIndeterminateWrite(t *testing.T) {
+	store := new(faultyStore)
+	var writeCount atomic.Int64
+	store.onWrite = func(path string, _ []byte, write func() error) error {
+		writeCount.Add(1)
+		writeErr := write()
+		if path == "a/00000" {
+			return errors.Join(writeErr, store.Delete(t.Context(), path), client.ErrIndeterminate)
+		}
+		_, err := store.Put(t.Context(), path, []byte("later"))
+		return errors.Join(writeErr, err, client.ErrIndeterminate)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		counts, _, _, err := runImport(t, Importer{Limits: testLimits, Store: store, ShouldOverwrite: true, ShouldRestore: true},
+			newTextSource(generateLines(2), FileOptions{}), Position{})
+		require.Equal(t, int64(2), writeCount.Load())
+		require.NoError(t, err)
+		require.Equal(t, ImportCounts{Conflicting: 2}, counts)
+	})
 }
 
 func TestImportDetectsAlteredBytes(t *testing.T) {

@@ -137,3 +137,23 @@ func TestResumedImportKeepsAChangeThatPrecededTheReadBack(t *testing.T) {
 		require.Equal(t, ImportCounts{Conflicting: 3}, counts)
 	}
 }
+
+func TestResumedImportRepeatsAnInterruptedWriteOnlyOnItsVersion(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "state")
+	synctest.Test(t, func(t *testing.T) {
+		store := &faultyStore{onWrite: func(string, []byte, func() error) error { return client.ErrIndeterminate }}
+		putValues := func(value string, paths ...string) {
+			for _, path := range paths {
+				_, err := store.Put(t.Context(), path, []byte(value))
+				require.NoError(t, err)
+			}
+		}
+		putValues("different", "a/00000", "a/00001")
+		_, err := importWithState(t, Importer{Limits: testLimits, Store: store, ShouldOverwrite: true}, file)
+		require.ErrorIs(t, err, client.ErrIndeterminate)
+		putValues("later", "a/00001", "a/00002")
+		counts, err := importWithState(t, Importer{Store: &store.MemoryStore, ShouldOverwrite: true}, file)
+		require.NoError(t, err)
+		require.Equal(t, ImportCounts{Overwritten: 1, Conflicting: 2}, counts)
+	})
+}

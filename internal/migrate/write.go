@@ -23,12 +23,22 @@ type secretWrite struct {
 	action Action
 	// acknowledgedVersion is 0 until a write succeeds.
 	acknowledgedVersion uint64
+	hasStartedWrite     bool
+	// indeterminateCondition is that of a write that may have applied, or nil.
+	indeterminateCondition *client.Condition
 	// unreadableVersion is that of the last [client.UnreadableError], or 0.
 	unreadableVersion uint64
 }
 
+// isLaterChange reports whether the state that condition names may follow an earlier run's import of the record.
+func (w *secretWrite) isLaterChange(condition client.Condition) bool {
+	return w.isResumed || w.State != nil && w.State.finishedPaths.isLaterChange(w.path, condition)
+}
+
 // mayReplaceUnreadable is false for a finished record, whose unreadable secret may be a later put.
-func (w *secretWrite) mayReplaceUnreadable() bool { return w.ShouldOverwrite && !w.isResumed }
+func (w *secretWrite) mayReplaceUnreadable(version uint64) bool {
+	return w.ShouldOverwrite && !w.isLaterChange(client.Condition{Version: version, State: client.StateReadable})
+}
 
 // compareDeletion classifies a path that the source has deleted. It changes nothing.
 func (w *secretWrite) compareDeletion(ctx context.Context) (Action, error) {
@@ -57,7 +67,7 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			current.Version = deleted.Version
 		}
 		unreadable, isUnreadable := errors.AsType[*client.UnreadableError](err)
-		if isUnreadable && w.mayReplaceUnreadable() && w.acknowledgedVersion == 0 {
+		if isUnreadable && w.mayReplaceUnreadable(unreadable.Version) && w.acknowledgedVersion == 0 {
 			if w.unreadableVersion != unreadable.Version {
 				w.unreadableVersion = unreadable.Version
 				continue // One slow read must not give an equal secret a new version.
@@ -66,6 +76,9 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 		}
 		// Delete and undelete keep the version, so the condition names the state too.
 		condition := client.Condition{Version: current.Version, State: client.StateUnreadable}
+		if hasSecret {
+			condition.State = client.StateReadable
+		}
 		previousAction := w.action
 		switch {
 		case isEqual:
@@ -78,16 +91,18 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 		case w.acknowledgedVersion > 0:
 			return "", fmt.Errorf("%w: version %d does not read back as written", ErrVerification,
 				w.acknowledgedVersion)
+		case w.indeterminateCondition != nil && *w.indeterminateCondition != condition:
+			return "", fmt.Errorf("%w: another client changed the secret after a write that may have applied", client.ErrConflict)
 		case hasSecret && !w.ShouldOverwrite:
 			return ActionKeepDifferent, ErrDifferentSecret
 		case isDeleted && !w.ShouldRestore:
 			return ActionKeepDeleted, ErrDeletedSecret
-		case hasSecret && w.isResumed:
+		case hasSecret && w.isLaterChange(condition):
 			return ActionKeepDifferent, ErrChangedSecret
-		case isDeleted && w.isResumed:
+		case isDeleted && w.isLaterChange(condition):
 			return ActionKeepDeleted, ErrChangedSecret
 		case hasSecret:
-			w.action, condition.State = ActionOverwrite, client.StateReadable
+			w.action = ActionOverwrite
 		case isDeleted:
 			w.action = ActionRestore
 		default:
@@ -99,7 +114,15 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			}
 			return w.action, nil
 		}
+		if w.hasStartedWrite = true; w.State != nil {
+			if err := w.State.finishedPaths.addWrite(w.path, condition); err != nil {
+				return "", err
+			}
+		}
 		written, err := w.Store.PutIf(ctx, w.path, w.value, condition)
+		if errors.Is(err, client.ErrIndeterminate) {
+			w.indeterminateCondition = &condition
+		}
 		if errors.Is(err, client.ErrUnavailable) {
 			w.action = previousAction // This write has no effect.
 		}
