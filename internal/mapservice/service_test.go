@@ -25,12 +25,16 @@ import (
 // refusalTimeout is the time for which an expected unavailability is observed.
 const refusalTimeout = 2 * time.Second
 
+const shortElectionTimeout = 300 * time.Millisecond
+
 type testService struct {
 	t           *testing.T
 	authority   *identity.Authority
 	servers     []*Server
 	addresses   []string
 	directories []string
+	// electionTimeout applies to each server that starts.
+	electionTimeout time.Duration
 }
 
 func startTestService(t *testing.T) *testService {
@@ -40,10 +44,14 @@ func startTestService(t *testing.T) *testService {
 }
 
 func startUnconfiguredService(t *testing.T) *testService {
+	return startServers(t, shortElectionTimeout)
+}
+
+func startServers(t *testing.T, electionTimeout time.Duration) *testService {
 	t.Parallel()
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)
-	s := &testService{t: t, authority: authority, servers: make([]*Server, 3)}
+	s := &testService{t: t, authority: authority, servers: make([]*Server, 3), electionTimeout: electionTimeout}
 	for index := range s.servers {
 		s.addresses, s.directories = append(s.addresses, addresstest.ReserveAddress(t)), append(s.directories, t.TempDir())
 		s.startServer(index)
@@ -67,7 +75,7 @@ func (s *testService) startServer(index int) {
 	s.addresses[index] = listener.Addr().String()
 	s.servers[index], err = StartServer(ServerOptions{
 		Credentials: s.issueCredentials(identity.RoleMapServer), DataDirectory: s.directories[index], Listener: listener,
-		Address: s.addresses[index], Logger: slog.New(slog.DiscardHandler), electionTimeout: 300 * time.Millisecond, skipsSync: true,
+		Address: s.addresses[index], Logger: slog.New(slog.DiscardHandler), electionTimeout: s.electionTimeout, skipsSync: true,
 	})
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { s.stopServer(index) })
@@ -112,7 +120,9 @@ func TestCompareAndSetChecksVersionAndRole(t *testing.T) {
 }
 
 func TestConfiguredServiceIsHealthy(t *testing.T) {
-	s := startTestService(t)
+	// On a busy machine, a lease of shortElectionTimeout can expire before the only poll.
+	s := startServers(t, 3*time.Second)
+	require.NoError(t, s.newClient(identity.RoleOperator).FormService(t.Context()))
 	client := s.newClient(identity.RoleClient)
 	require.True(t, AreServersHealthy(client.ListServers(t.Context())))
 	s.stopServer(2)

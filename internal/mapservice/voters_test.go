@@ -31,7 +31,7 @@ func TestServerThatTheLeaderCannotReachBecomesNoVoter(t *testing.T) {
 
 func TestMovingAllServersFormsNoSecondService(t *testing.T) {
 	former := startTestService(t)
-	moved := &testService{t: t, authority: former.authority, servers: make([]*Server, len(former.servers))}
+	moved := &testService{t: t, authority: former.authority, servers: make([]*Server, len(former.servers)), electionTimeout: shortElectionTimeout}
 	for index := range moved.servers {
 		moved.addresses, moved.directories = append(moved.addresses, addresstest.ReserveAddress(t)), append(moved.directories, t.TempDir())
 		moved.startServer(index)
