@@ -88,14 +88,29 @@ func TestLaterBallotOmitsAnUnchosenWriteWithoutItems(t *testing.T) {
 }
 
 func TestLaterBallotKeepsAChosenWriteWithoutItems(t *testing.T) {
-	w := startLateWrite(t)
-	w.deliverAccepts(1)
-	for member := range placement.AllMembers.All() {
-		// The first write quorum of promises omits this group.
-		w.serveRequest(placement.NodeID{Group: w.layout.Primaries[3], Member: member}, w.accept)
+	for _, replacesSecret := range []bool{false, true} {
+		w := startLateWrite(t)
+		w.deliverAccepts(1)
+		for member := range placement.AllMembers.All() {
+			// The first write quorum of promises omits this group.
+			w.serveRequest(placement.NodeID{Group: w.layout.Primaries[3], Member: member}, w.accept)
+		}
+		w.loseStripes(placement.StripeCount)
+		if !replacesSecret {
+			w.updateRecords(func(record *Record) { record.Committed.State.DeletedAt = 1 }, 0, 1, 2, 3)
+		}
+		proposer := NewProposer(w, w.clusterMap, scenarioPath, 0, func() []Command { return []Command{{Kind: CommandFence}} })
+		w.runOperation(proposer)
+		require.Empty(t, proposer.lostWrites, "replacesSecret is %t", replacesSecret)
+		require.Equal(t, w.command.WriteID, proposer.reported.adopted.State.WriteID, "replacesSecret is %t", replacesSecret)
+		if result := proposer.GetResult(); replacesSecret {
+			require.Zero(t, result.Proposal)
+			w.expectUnresolvedWrite(t, &w.accept.Proposal)
+		} else {
+			require.True(t, result.IsChosen)
+			require.Equal(t, w.command.WriteID, result.Proposal.State.WriteID)
+		}
 	}
-	w.loseStripes(placement.StripeCount)
-	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }
 
 func TestReaderWritesBackOnlyAReadableWrite(t *testing.T) {

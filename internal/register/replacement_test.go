@@ -33,11 +33,15 @@ func (w *lateWrite) expectUnresolvedWrite(t *testing.T, highest *Proposal) {
 	w.expectSecret(t, "the read", "third")
 }
 
-// startLostWrite returns a write that groupCount groups accept, and the result of a read that follows. The
-// last three groups then return, one at a time, from snapshots that precede the write.
 func startLostWrite(t *testing.T, groupCount int) (*lateWrite, *ReaderResult) {
 	t.Helper()
 	w := startLateWrite(t)
+	return w, w.loseAcceptedWrite(groupCount)
+}
+
+// loseAcceptedWrite has groupCount groups accept the write, and returns the result of a read that follows.
+// The last three groups then return, one at a time, from snapshots that precede the write.
+func (w *lateWrite) loseAcceptedWrite(groupCount int) *ReaderResult {
 	snapshot := w.records[w.layout.GetNode(0, 0)]
 	snapshot.Promises = nil
 	w.deliverAccepts(groupCount)
@@ -52,7 +56,7 @@ func startLostWrite(t *testing.T, groupCount int) (*lateWrite, *ReaderResult) {
 	}
 	w.loseStripes(3)
 	w.clock = 1000 // Each execution has drawn fewer ballots.
-	return w, result
+	return result
 }
 
 // A read has returned the write in only one of two executions with equal final states. Returning
@@ -69,6 +73,46 @@ func TestLostPutOfTwoGroupsIsIndistinguishableFromOneThatWasRead(t *testing.T) {
 	result := unchosen.runRead()
 	knownbugtest.ExpectSymptom(t, "put-without-items-replaces-acknowledged-version", !result.IsAnswered, "IsAnswered is %t", result.IsAnswered)
 	unchosen.expectUnresolvedWrite(t, &unchosen.accept.Proposal)
+}
+
+func TestLostRefreshBlocksBallotsOfAReadableSecret(t *testing.T) {
+	w := startLateWrite(t)
+	state := w.records[w.layout.GetNode(0, 0)].Committed.State
+	w.command.Kind, w.command.PreviousWriteID = CommandRefresh, state.WriteID
+	require.Equal(t, Outcome{StatusApplied, 1}, state.Apply(&w.command))
+	w.accept.Proposal.State = state
+	w.loseAcceptedWrite(2)
+
+	softDelete := makePut(8, 30)
+	softDelete.Kind, softDelete.Deletion = CommandDelete, DeletionSoft
+	for _, command := range []Command{{Kind: CommandFence}, softDelete} {
+		result := w.runBallot(command)
+		knownbugtest.ExpectSymptom(t, "lost-refresh-blocks-readable-secret", !result.IsChosen && !result.IsPreempted,
+			"IsChosen is %t for a command of kind %d", result.IsChosen, command.Kind)
+		w.expectSecret(t, "the read before the check-and-set", "first")
+	}
+
+	require.Equal(t, Outcome{StatusApplied, 2}, w.writeSecret(t, makeCheckAndSet(9, 1), "first"))
+	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+	w.expectSecret(t, "the read after the check-and-set", "first")
+}
+
+// A listing needs a read of each path whose creation is unfinished.
+func TestLostPutOverADeletedSecretBlocksReadsAndExpiry(t *testing.T) {
+	w := startLateWrite(t)
+	softDelete := Command{Kind: CommandDelete, Deletion: DeletionSoft, RetainedUntil: 1}
+	w.updateRecords(func(record *Record) { record.Committed.State.applyDelete(&softDelete) }, 0, 1, 2, 3)
+	deleted := w.records[w.layout.GetNode(0, 0)].Committed.State
+	w.loseAcceptedWrite(2)
+
+	expiry, read := w.runBallot(deleted.NewExpiry(deleted.RetainedUntil)), w.runRead()
+	knownbugtest.ExpectSymptom(t, "lost-put-over-deleted-secret-blocks-listing", !expiry.IsChosen && !expiry.IsPreempted && !read.IsAnswered,
+		"IsChosen is %t, and IsAnswered is %t", expiry.IsChosen, read.IsAnswered)
+
+	destroy := makePut(8, 30)
+	destroy.Kind, destroy.Deletion = CommandDelete, DeletionDestroyed
+	require.Equal(t, []Outcome{{StatusApplied, 2}}, w.runBallot(destroy).Outcomes)
+	w.expectSecret(t, "the read after the destroy", "")
 }
 
 func TestReadNamesTheVersionOfAnUnfinishedWriteWithoutItems(t *testing.T) {

@@ -1,0 +1,1 @@
+../lost-refresh-blocks-readable-secret/lost_writes.py
