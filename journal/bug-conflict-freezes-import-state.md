@@ -8,8 +8,6 @@
 
 **Rejected.** 8a66d77 recorded a path only after its write's reply, which an interruption cuts off for up to `--concurrency` records. If the position passes failures, a second run with `--overwrite` can no longer resolve the conflicts of the first. A list of exceptions in the state file is rewritten each second, and can have millions of entries.
 
-**Limit.** After a power loss of the importing machine, the records since the last sync count as unfinished, so `--overwrite` applies to their paths again.
-
-**Cost.** One write of 12 bytes for each record, and two if it replaces a version: 480 to 960 MB for 40 million, on disk and in the memory of a resumed run, which needs twice that while it loads. One more sync a second.
+**Cost.** One write of 12 bytes for each record, and two if it replaces a version: 480 to 960 MB for 40 million, on disk and in the memory of a resumed run, which needs twice that while it loads. [One sync](bug-stalled-import-skips-state-sync.md) for each record.
 
 **Tests.** `migrate.TestResumedImportKeepsChangesOfRecordsAfterAConflict`, `TestResumedImportKeepsChangesOfRecordsAfterAStalledOne`, `TestResumedImportKeepsAChangeThatPrecededTheReadBack` and `TestResumedImportRepeatsAnInterruptedWriteOnlyOnItsVersion` fail without the fix.

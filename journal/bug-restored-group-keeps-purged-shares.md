@@ -11,3 +11,5 @@ Not chosen: erasing by the map loses a write that committed late with the earlie
 **Cost.** A few ballots for each such secret, 16 at a time on each node. The erasure needs a worker and a write quorum. A secret that really is still in a former group gets a ballot about every 3 s at first, and then every 30 s, until `rebalance` moves it.
 
 Tests: `repair.TestFormerHolderErasesItsItemOnlyAfterABallot` and the others in `formerranges_test.go`. Script: `_scripts/finds/restored-group-keeps-purged-shares`.
+
+The script `stopped-source-group-keeps-purged-shares` shows the same cause without a restored disk. It exits with 2 if the token table has yet to leave the stopped group, so a copy in `_scripts/adapted` writes that table too. The copy shows the bug at e9d7b60 (2 of 2 runs) and passes with the fix (3 of 3). A model tester judged it as strict.

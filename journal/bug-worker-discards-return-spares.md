@@ -13,3 +13,5 @@
 **Test.** `delegation.TestWorkerNamesTheSparesThatAHandoffGroupChooses`.
 
 **On processes,** the script has not passed: in 2 of 2 runs all stripes returned, but it exited with 2, because the full member was still catching up after 90 s. In one run without the fix, that member caught up and 92 stripes stayed. An unverified explanation is that returns now commit before its catch-up ends, and that it cannot save those commits. A model tester [refuted that](bug-full-member-delays-group-catch-up.md).
+
+A copy in `_scripts/adapted` waits only for the 9 members that have disk space. It shows the bug at 9ca38a5 and 6ba982f, and passes with the fix (3 of 3 runs). A model tester found its assertion unchanged but its set-up weaker: the full member need not be in the epoch, so a pass may not have met a refusing home. The unit test does.

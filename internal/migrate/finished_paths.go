@@ -2,12 +2,15 @@ package migrate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"sharevault/client"
 	"sharevault/internal/atomicfile"
@@ -32,9 +35,17 @@ func compareDigests(left, right pathDigest) int { return bytes.Compare(left[:], 
 // and a digest of each state that a write was to replace. Unlike a [Position], it includes the
 // records after one that has failed or is still in progress.
 type finishedPathLog struct {
-	file *os.File
+	file syncedFile
 	// earlierDigests is sorted, and holds the entries of earlier runs.
 	earlierDigests []pathDigest
+	mutex          sync.Mutex
+	// err fails every later append, which would follow a partial or lost entry.
+	err error
+}
+
+type syncedFile interface {
+	io.WriteCloser
+	Sync() error
 }
 
 // openFinishedPathLog loads or creates file. If shouldReset is true, it discards the entries.
@@ -63,7 +74,9 @@ func openFinishedPathLog(file string, shouldReset bool) (*finishedPathLog, error
 	return log, err
 }
 
-// hashCondition differs from the digest of every valid path, which has no control character.
+// hashWriteStart differs from the digest of every valid path, which has no control character.
+func hashWriteStart(path string) pathDigest { return hashPath(path + "\x00") }
+
 func hashCondition(path string, condition client.Condition) pathDigest {
 	return hashPath(fmt.Sprintf("%s\x00%d %d", path, condition.Version, condition.State))
 }
@@ -73,31 +86,43 @@ func (l *finishedPathLog) containsDigest(digest pathDigest) bool {
 	return isFound
 }
 
-// containsPath reports whether an earlier run has finished path, or has started a write of it.
+// containsPath reports whether an earlier run has called addPath for path.
 func (l *finishedPathLog) containsPath(path string) bool { return l.containsDigest(hashPath(path)) }
 
 // isLaterChange reports whether the state of path that condition names is later than an earlier run's import of it.
 func (l *finishedPathLog) isLaterChange(path string, condition client.Condition) bool {
-	return l.containsPath(path) && !l.containsDigest(hashCondition(path, condition))
+	return l.containsPath(path) || l.containsDigest(hashWriteStart(path)) && !l.containsDigest(hashCondition(path, condition))
 }
 
-// addDigest is safe for concurrent use. The entry survives a kill at once, and a power loss after a sync.
-func (l *finishedPathLog) addDigest(digest pathDigest) error {
-	if l.containsDigest(digest) {
+// appendDigests returns once digests are durable. It is safe for concurrent use.
+func (l *finishedPathLog) appendDigests(digests ...pathDigest) error {
+	var entries []byte
+	for _, digest := range slices.DeleteFunc(digests, l.containsDigest) {
+		entries = append(entries, digest[:]...)
+	}
+	if len(entries) == 0 {
 		return nil
 	}
-	_, err := l.file.Write(digest[:])
-	return err
+	l.mutex.Lock()
+	if l.err == nil {
+		_, l.err = l.file.Write(entries)
+	}
+	l.mutex.Unlock()
+	syncErr := l.file.Sync() // The file system combines concurrent syncs.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.err = cmp.Or(l.err, syncErr)
+	return l.err
 }
 
-func (l *finishedPathLog) addPath(path string) error { return l.addDigest(hashPath(path)) }
+// addPath records that path is finished. An acknowledged write needs no such entry,
+// because it has raised the version above that of each recorded condition.
+func (l *finishedPathLog) addPath(path string) error { return l.appendDigests(hashPath(path)) }
 
 // addWrite precedes the write, whose result this run may never learn.
 func (l *finishedPathLog) addWrite(path string, condition client.Condition) error {
-	if condition.Version > 0 {
-		if err := l.addDigest(hashCondition(path, condition)); err != nil {
-			return err
-		}
+	if condition.Version == 0 {
+		return l.appendDigests(hashWriteStart(path))
 	}
-	return l.addPath(path)
+	return l.appendDigests(hashCondition(path, condition), hashWriteStart(path))
 }

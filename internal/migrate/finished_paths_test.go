@@ -3,16 +3,19 @@ package migrate
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"sharevault/client"
 )
 
 func TestFinishedPathsSurviveAPartialEntry(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "state")
 	log := openTestState(t, file).finishedPaths
 	require.NoError(t, log.addPath("first"))
-	_, err := log.file.WriteString("partial")
+	_, err := log.file.Write([]byte("partial"))
 	require.NoError(t, err)
 	require.NoError(t, openTestState(t, file).finishedPaths.addPath("second"))
 	log = openTestState(t, file).finishedPaths
@@ -46,4 +49,43 @@ func TestForeignFileIsNotUsedForFinishedPaths(t *testing.T) {
 	content, err := os.ReadFile(file + finishedPathsSuffix)
 	require.NoError(t, err)
 	require.Equal(t, "notes", string(content))
+}
+
+// faultyFile truncates one write if shouldFailWrite is set, and counts the bytes since the last sync.
+type faultyFile struct {
+	syncedFile
+	shouldFailWrite   bool
+	unsyncedByteCount int
+}
+
+func (f *faultyFile) Write(data []byte) (int, error) {
+	f.unsyncedByteCount += len(data)
+	if !f.shouldFailWrite {
+		return f.syncedFile.Write(data)
+	}
+	f.shouldFailWrite = false
+	byteCount, _ := f.syncedFile.Write(data[:4])
+	return byteCount, syscall.ENOSPC
+}
+
+func (f *faultyFile) Sync() error {
+	f.unsyncedByteCount = 0
+	return f.syncedFile.Sync()
+}
+
+func TestNoFinishedPathFollowsAShortAppend(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "state")
+	log := openTestState(t, file).finishedPaths
+	log.file = &faultyFile{syncedFile: log.file, shouldFailWrite: true}
+	require.ErrorIs(t, log.addPath("first"), syscall.ENOSPC)
+	require.ErrorIs(t, log.addWrite("second", client.Condition{}), syscall.ENOSPC)
+	require.Empty(t, openTestState(t, file).finishedPaths.earlierDigests)
+}
+
+func TestFinishedPathsAreSyncedBeforeAWrite(t *testing.T) {
+	log := openTestState(t, filepath.Join(t.TempDir(), "state")).finishedPaths
+	file := &faultyFile{syncedFile: log.file}
+	log.file = file
+	require.NoError(t, log.addWrite("first", client.Condition{}))
+	require.Zero(t, file.unsyncedByteCount)
 }

@@ -267,7 +267,7 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		operation = write.compareDeletion
 	}
 	action, err := retryOperation(ctx, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
-	if i.State != nil && err == nil && !write.hasStartedWrite {
+	if i.State != nil && err == nil && write.acknowledgedVersion == 0 {
 		err = i.State.finishedPaths.addPath(write.path)
 	}
 	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses},

@@ -157,3 +157,23 @@ func TestResumedImportRepeatsAnInterruptedWriteOnlyOnItsVersion(t *testing.T) {
 		require.Equal(t, ImportCounts{Overwritten: 1, Conflicting: 2}, counts)
 	})
 }
+
+func TestResumedImportKeepsADeletionThatMatchesAnEarlierRefusedWrite(t *testing.T) {
+	store := &faultyStore{onWrite: func(string, []byte, func() error) error { return client.ErrPermissionDenied }}
+	for path, value := range map[string]string{"a/00000": "different", "a/00001": "SECRET 1"} {
+		_, err := store.Put(t.Context(), path, []byte(value))
+		require.NoError(t, err)
+	}
+	file := filepath.Join(t.TempDir(), "state")
+	expectCounts := func(store Store, expected ImportCounts) {
+		counts, err := importWithState(t, Importer{Store: store, ShouldRestore: true}, file)
+		require.NoError(t, err)
+		require.Equal(t, expected, counts)
+	}
+	require.NoError(t, store.Delete(t.Context(), "a/00001"))
+	expectCounts(store, ImportCounts{Conflicting: 1, Denied: 2})
+	require.NoError(t, store.Undelete(t.Context(), "a/00001"))
+	expectCounts(&store.MemoryStore, ImportCounts{Conflicting: 1, Unchanged: 1, Created: 1})
+	require.NoError(t, store.Delete(t.Context(), "a/00001"))
+	expectCounts(&store.MemoryStore, ImportCounts{Conflicting: 2, Unchanged: 1})
+}

@@ -45,7 +45,8 @@ func OpenStateFile(file, description string) (*StateFile, error) {
 	case json.Unmarshal(data, &state.content) != nil || state.content.FormatVersion != stateFormatVersion || state.content.RecordCount < 0:
 		return nil, fmt.Errorf("%s is not an import state file of format version %d", file, stateFormatVersion)
 	case state.content.Description != description:
-		return nil, fmt.Errorf("%s belongs to another import; remove it to start from the first record, which is safe\n  saved: %s\n  given: %s",
+		return nil, fmt.Errorf("%s belongs to another import; remove it to start from the first record, "+
+			"which is safe without --overwrite and --restore-deleted\n  saved: %s\n  given: %s",
 			file, state.content.Description, description)
 	}
 	if state.finishedPaths, err = openFinishedPathLog(file+finishedPathsSuffix, isNew); err != nil {
@@ -76,13 +77,12 @@ func (s *StateFile) SetPosition(finished Position) error {
 	return s.SaveState()
 }
 
-// SaveState makes the position and the finished paths durable.
+// SaveState writes the file.
 func (s *StateFile) SaveState() error {
 	data, err := json.Marshal(s.content)
 	if err == nil {
 		err = atomicfile.Write(s.file, append(data, '\n'))
 	}
-	err = errors.Join(err, s.finishedPaths.file.Sync())
 	s.savedAt = time.Now()
 	return err
 }

@@ -23,7 +23,6 @@ type secretWrite struct {
 	action Action
 	// acknowledgedVersion is 0 until a write succeeds.
 	acknowledgedVersion uint64
-	hasStartedWrite     bool
 	// indeterminateCondition is that of a write that may have applied, or nil.
 	indeterminateCondition *client.Condition
 	// unreadableVersion is that of the last [client.UnreadableError], or 0.
@@ -114,7 +113,7 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			}
 			return w.action, nil
 		}
-		if w.hasStartedWrite = true; w.State != nil {
+		if w.State != nil {
 			if err := w.State.finishedPaths.addWrite(w.path, condition); err != nil {
 				return "", err
 			}
