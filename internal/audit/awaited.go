@@ -23,6 +23,10 @@ type awaitedLog struct {
 	unixMicroseconds uint64
 }
 
+// unknownOrigin is the awaited sender of a write of which a node sent material, and for which only
+// recovered receipts name a client. Its log is never decided. It is part of the state format.
+var unknownOrigin = party{Name: "origin"}
+
 func (l *awaitedLog) Code(c *codec.Codec) {
 	l.sender.Code(c)
 	codec.Uint(c, &l.unixMicroseconds)
@@ -73,6 +77,13 @@ func (e *awaitedEntries) findFirstFrom(instant uint64) uint64 {
 		return first
 	}
 	return never
+}
+
+// findLastUntil returns the latest entry up to until, which must exist.
+func (e *awaitedEntries) findLastUntil(until uint64) (instant uint64, id factKey) {
+	e.iterator.SeekLT(e.getSearchKey(until + 1))
+	instant, id, _ = e.getEntry()
+	return instant, id
 }
 
 // visitSenders calls visit for each sender that some write awaits.
@@ -140,6 +151,12 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 	recentFrom := a.subtractMargin(a.subtractMargin(until))
 	err = r.visitSenders(func(entries *awaitedEntries) {
 		sender, first := entries.sender, entries.findFirstFrom(0)
+		if sender == unknownOrigin {
+			last, id := entries.findLastUntil(never - 1)
+			a.revocable.addOverlap(allClaims[:len(allClaims)-1], last,
+				"a node sent material of write %x, but that write was erased, or the log of its client has not arrived", id)
+			return
+		}
 		status := r.logs.nodes[sender.getSubject()]
 		// The tail of a node out of service is reconstructed from these receipts.
 		if sender == (party{}) || status != nil && status.overdueFrom != never {
@@ -159,8 +176,7 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 			until = min(until, first-1)
 			return
 		}
-		entries.iterator.SeekLT(entries.getSearchKey(reportedUntil + 1))
-		last, id, _ := entries.getEntry()
+		last, id := entries.findLastUntil(reportedUntil)
 		finding := fmt.Sprintf("nodes received material from %v between %s and %s, last of write %x, and its log has no equal send",
 			sender, formatTime(getTime(first)), formatTime(getTime(last)), id)
 		// The processes of a client run concurrently and are not linked, so another chain may have any send.

@@ -111,7 +111,7 @@ const (
 	evidenceRepeated
 	// evidenceRecovered marks a receipt that a later life of the receiver logged.
 	evidenceRecovered
-	// evidenceAssumed marks a recovered receipt of a dropped write. No fact shows its send.
+	// evidenceAssumed marks a recovered receipt that may be of a dropped write. No fact shows its send.
 	evidenceAssumed
 	// evidenceContinued marks a client's send that follows the first batch of its write. It is never saved.
 	evidenceContinued

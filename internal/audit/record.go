@@ -232,11 +232,15 @@ func (w *write) applyHoldings(t *transfer) {
 	}
 	for index := range w.holdings {
 		held := &w.holdings[index]
-		if held.item != t.item || held.holder.Node != t.receiver.Node ||
-			!held.flags.containsAll(getSenderFlag(&t.sender)) {
+		if held.item != t.item || held.holder.Node != t.receiver.Node {
 			continue
 		}
-		if t.evidence |= evidenceSent; held.holder == t.receiver {
+		isSent := held.flags.containsAll(getSenderFlag(&t.sender))
+		if isSent {
+			t.evidence |= evidenceSent
+		}
+		isAssumed := held.flags&getMaterialFlag(t.purpose) != 0 && held.flags&(sentByClient|sentByNode|hasSum) == 0
+		if (isSent || isAssumed) && held.holder == t.receiver {
 			t.evidence |= evidenceRepeated
 		}
 	}

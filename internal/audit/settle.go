@@ -136,9 +136,13 @@ func getOnlyItem(span *sharing.Span) (only item, isItem bool) {
 func (w *write) hasOrigin() bool {
 	return slices.ContainsFunc(w.holdings, func(held holding) bool { return held.flags.containsAll(sentByClient) }) ||
 		slices.ContainsFunc(w.transfers, func(t transfer) bool {
-			return !t.sender.isNode() && t.purpose != purposeNextRefresh && !t.evidence.containsAll(evidenceRecovered)
+			return isFromClient(t) &&
+				(!t.evidence.containsAll(evidenceRecovered) || t.evidence&(evidenceSent|evidenceAssumed) == evidenceSent)
 		})
 }
+
+// isFromClient reports whether t names a client as the sender of an item or delta of its write.
+func isFromClient(t transfer) bool { return !t.sender.isNode() && t.purpose != purposeNextRefresh }
 
 // isRecoveredAfterDrop reports whether t can be the repeated receipt of a dropped write.
 // A restored disk logs its receipts again, however old they are.
@@ -178,9 +182,14 @@ func (e *evaluator) checkOrigin() {
 		return
 	}
 	t := &w.transfers[index]
-	if dueAt := t.unixMicroseconds + e.margin; dueAt > e.round.ProvedUntil {
+	switch dueAt := t.unixMicroseconds + e.margin; {
+	case dueAt > e.round.ProvedUntil:
 		w.awaitLog(party{}, dueAt)
-	} else {
+	case w.sentAt != 0 || slices.ContainsFunc(w.transfers, isFromClient):
+		// A restored disk repeats the receipts of a dropped write, and a crash of all holders recovers
+		// those of a new one. Only the client's log distinguishes the two.
+		w.awaitLog(unknownOrigin, w.lastFactAt)
+	default:
 		e.addWriteViolation(ClaimMatching,
 			"%v sent material of write %x to %v, but that write was erased, or no client sent it",
 			t.sender, w.id, t.receiver)

@@ -151,7 +151,12 @@ func (e *evaluator) matchTransfers() {
 	// The sort moves pointers, because a transfer is large.
 	sorted := w.terms[:0]
 	for index := range w.transfers {
-		sorted = append(sorted, &w.transfers[index])
+		t := &w.transfers[index]
+		// An assumed send must match no other receipt. checkTransfer assumes it again if no log has it.
+		if t.evidence.containsAll(evidenceAssumed) {
+			t.evidence &^= evidenceSent | evidenceAssumed
+		}
+		sorted = append(sorted, t)
 	}
 	slices.SortFunc(sorted, func(a, b *transfer) int {
 		return cmp.Or(compareReceivers(a, b), cmp.Compare(b.evidence&evidenceReceived, a.evidence&evidenceReceived))
@@ -196,6 +201,9 @@ func (e *evaluator) mergeTransfer(t *transfer, earlier []*transfer) (isRepeated 
 		}
 		if other.evidence |= t.evidence & evidenceSent; other.receiver == t.receiver {
 			other.unixMicroseconds, isRepeated = min(other.unixMicroseconds, t.unixMicroseconds), true
+			if t.evidence&(evidenceReceived|evidenceRecovered) == evidenceReceived {
+				other.evidence &^= evidenceRecovered
+			}
 		}
 	}
 	return isRepeated
