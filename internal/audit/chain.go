@@ -60,6 +60,8 @@ type chain struct {
 	segments [][]msglog.Segment
 	// anchors is indexed by block count.
 	anchors map[uint64][]*anchor
+	// precedesUnloggedSites is set by [auditor.checkUnlinkedStops] if its finding depends on this chain.
+	precedesUnloggedSites bool
 
 	// The remaining fields are zero without a saved state.
 	// cursor, if set, is at End. hasBacklog is true if the round stopped before the last block.

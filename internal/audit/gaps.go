@@ -278,6 +278,7 @@ func (a *auditor) checkContinuity() {
 		}
 		a.checkLaterLife(subject)
 	}
+	a.checkUnlinkedStops()
 	for named, namedAt := range a.Incarnations {
 		subject, existedAt := named.getSubject(), a.subtractMargin(namedAt)
 		if a.round != nil {
@@ -363,11 +364,10 @@ func (a *auditor) isStopped(life *chain) bool {
 // successor is missing. successor is nil for the last life of a node.
 func (a *auditor) checkChainEnd(life, successor *chain) {
 	subject := life.Owner.getSubject()
-	isLinked := successor != nil && successor.Predecessor != nil && *successor.Predecessor == life.End
 	switch {
 	case life.hasBacklog:
 		a.addDeficiency(subject, life.EndedAt, life.EndedAt, "chain %v has unread blocks", life.id)
-	case a.isStopped(life), isLinked, successor == nil && life.Seal == msglog.SealClosed:
+	case a.isStopped(life), life.isLinkedTo(successor), successor == nil && life.Seal == msglog.SealClosed:
 		life.IsFinished = true
 	case successor != nil:
 		isDeclared := a.addDeficiency(subject, life.EndedAt, life.EndedAt,

@@ -192,6 +192,9 @@ func (a *auditor) retireLives(subject party, lives []*chain) {
 		if retired.Incarnation != life.Owner.Incarnation {
 			retired.IncarnationStartedAt = life.StartedAt
 		}
+		if life.precedesUnloggedSites {
+			a.addUnloggedSites(nextStart)
+		}
 		if a.isTailLost(life) {
 			retired.LostUntil = nextStart
 		}
