@@ -1,15 +1,21 @@
 package collector
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/audit"
 	"sharevault/internal/identity"
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/logship"
 	"sharevault/internal/msglog"
+	"sharevault/internal/placement"
 )
 
 // frameSender offers the frames of one segment to a storage, one at a time.
@@ -82,4 +88,47 @@ func TestSenderThatPausedAcrossTheCutoffShowsItsResumption(t *testing.T) {
 	require.True(t, resumptionTime.After(copies.lateLogs.cutoff))
 	require.NoError(t, paused.sendUntil(copies, resumptionTime))
 	require.ErrorIs(t, paused.sendUntil(copies, paused.getNextTime()), errAfterCutoff)
+}
+
+// sendAfterStopOfSites audits complete logs, of which those of siteCount sites end early. It returns
+// the result of the next frames of a running node at a nearly full collector.
+func sendAfterStopOfSites(t *testing.T, siteCount int) error {
+	const totalBytes, stateBytes = 80 << 20, 10 << 20
+	f, directory, copies := newFixture(t, 0), t.TempDir(), new(storage)
+	copies.space.getSpace = func(string) (int64, int64, error) { return totalBytes/reserveDivisor + stateBytes, totalBytes, nil }
+	writers := map[placement.NodeID]*msglog.Writer{}
+	for node := range f.clusterMap.AllNodes() {
+		owner := identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: 1}
+		writer, err := msglog.Open(msglog.Options{Directory: directory, Credentials: f.issueCredentials(owner)})
+		require.NoError(t, err)
+		if writers[node] = writer; int(node.Group) >= placement.StripeCount-siteCount {
+			require.NoError(t, writer.Close())
+		}
+	}
+	time.Sleep(3 * maxProofLag)
+	for _, writer := range writers {
+		require.NoError(t, writer.Close())
+	}
+	state, err := audit.OpenContinuous(t.TempDir())
+	require.NoError(t, err)
+	content, err := os.ReadFile(filepath.Join(directory, msglog.Segment{Chain: writers[testNode.Node].GetChain()}.GetName()))
+	require.NoError(t, err)
+	report, err := state.RunRound(t.Context(), audit.Options{
+		Map: f.clusterMap, Authorities: f.issueCredentials(testOperator).GetAuthorities(), LogDirectories: []string{directory},
+	})
+	require.NoError(t, errors.Join(err, state.Close()))
+	node := &frameSender{sender: testNode, content: content}
+	require.NoError(t, node.sendUntil(copies, time.Now().Add(-maxProofLag)))
+	status := describeReport(report)
+	status.StateBytes = stateBytes
+	copies.reserveSpaceForLateLogs(&status)
+	return node.sendUntil(copies, time.Now())
+}
+
+func TestTwoStoppedSitesDeferTheLogsOfRunningNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, sendAfterStopOfSites(t, 1))
+		err := sendAfterStopOfSites(t, 2)
+		knownbugtest.ExpectSymptom(t, "two-stopped-sites-stop-log-shipping", errors.Is(err, errAfterCutoff), "the error is %v", err)
+	})
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/knownbugtest"
 )
 
 // listFrameEnds returns the offset after the header and after each block.
@@ -165,4 +167,17 @@ func FuzzBlock(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSectorLostOutOfOrderIsCorrupt(t *testing.T) {
+	content := createSampleSegment(t)
+	ends := listFrameEnds(content)
+	// The power fails during the sync of a large last block, and only its first two sectors are lost.
+	syncedSize, writtenSize := ends[len(ends)-3], ends[len(ends)-2]
+	hash := Hash(content[syncedSize-len(Hash{}):])
+	payload := bytes.Repeat(content[syncedSize+framePrefixSize:writtenSize-len(Hash{})], sectorSize)
+	content = appendFrame(content[:syncedSize], &hash, 1, payload)
+	clear(content[syncedSize : (syncedSize/sectorSize+2)*sectorSize])
+	_, err := parseSegment(content)
+	knownbugtest.ExpectSymptom(t, "reordered-sector-loss-is-corruption", errors.Is(err, ErrCorrupt), "the error is %v", err)
 }
