@@ -36,6 +36,6 @@ The first two only withhold accepts and commits, so they can add no stale read. 
 
 **Tests.** Each of these failed without its rule. In `register`: `TestFalseVoteOfASecondGroupCommitsNoCopyWithoutItems`, `TestNoneOfThreeLatePutsCommitsWithoutItems`, `TestBallotThatPausesAfterItsItemCheckCommitsNoLostWrite`, `TestBallotRepeatsACommitWithoutItemsOnlyWithWitnesses` and `TestReadNamesTheVersionOfAnUnfinishedWriteWithoutItems`. `sim.TestAcknowledgedVersionStaysCommittedBelowAPutWithoutItems` covers vote queries, workers and repair. The model has `WITH_LOST_MARKS` and `KEEP_UNCHECKED`. The script is `_scripts/finds/put-without-items-replaces-acknowledged-version`.
 
-`TestLaterBallotKeepsAChosenWriteWithoutItems` and `TestBallotKeepsAChosenPutBelowALatePut` required the commit. They now require that the ballot adopts the write and proposes nothing.
+`TestLaterBallotKeepsAChosenWriteWithoutItems` and `TestBallotKeepsAChosenPutBelowALatePut` required the commit. They now require that the ballot adopts the write and proposes nothing. The first also requires that the ballot does not try to omit it, and commits it if it replaces no secret: otherwise it passed with `canOmitWrite` always true.
 
 **Runs.** The script needs no liar. With the two checks disabled, version 1 was replaced on 12 of 12 paths; with them, `recover` returned it on all 12. The offsets `93000:93070` of all 21 [simulation families](simulation.md) passed, 1,470 seeds. They show only that the checks block nothing else, because no seed destroys three stripes.

@@ -6,7 +6,7 @@
 
 **Expected.** The intact paths are listed, and the deleted secret expires.
 
-**Actual.** With all nodes up, `list` of the directory and of the root exits with 4 until a put or destroy of that path. The journal predicts this by reading; the README's known issues name only refused reads.
+**Actual.** With all nodes up, `list` of the directory and of the root exits with 4 until a put or destroy of that path.
 
 **Cause.** `internal/register/proposal_state.go:35` aborts each ballot, an expiry included, because `replacement.go:13` counts a soft-deleted value as a committed secret. A listing needs a read of that path.
 
