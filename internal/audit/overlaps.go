@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 
 	"sharevault/internal/placement"
 )
@@ -69,7 +70,9 @@ func (a *auditor) concludeGap(index int) {
 		case first.Subject.Node.Group != second.Subject.Node.Group: // A witness has logged their exchanges.
 		case second.From <= first.Until && a.countLostMembers(&second) >= placement.MinActiveMemberCount:
 			// They may have formed an active epoch that no surviving log names.
-			claims = nodeClaims
+			if claims = nodeClaims; a.hasConcurrentRemoteGap(first, &second) {
+				claims = allClaims
+			}
 		}
 		if until := min(first.getActiveEnd(), second.getActiveEnd()); claims != nil {
 			a.addOverlap(claims, max(until, second.From),
@@ -77,6 +80,17 @@ func (a *auditor) concludeGap(index int) {
 				first.Subject, second.Subject, formatTime(getTime(cmp.Or(second.From, until))))
 		}
 	}
+}
+
+// hasConcurrentRemoteGap reports whether a node of another site can have lacked a log together with
+// the members of first and second, which are in one group.
+func (a *auditor) hasConcurrentRemoteGap(first, second *gap) bool {
+	clusterMap := a.options.Map
+	return a.isClusterNode(&first.Subject) && slices.ContainsFunc(a.Gaps, func(other gap) bool {
+		return a.isClusterNode(&other.Subject) &&
+			clusterMap.GetSite(other.Subject.Node.Group) != clusterMap.GetSite(first.Subject.Node.Group) &&
+			a.mayBeConcurrent(first, &other) && a.mayBeConcurrent(second, &other)
+	})
 }
 
 // countLostMembers counts the members of the group of lost that lack a log at its start.

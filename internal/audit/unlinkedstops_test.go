@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -61,4 +62,21 @@ func TestDeclaredStopExcludesNoLifeBeforeAnUnlinkedSuccessor(t *testing.T) {
 		}
 		checkReport(t, c.runSteps(stepDuration), proved)
 	})
+}
+
+func TestUnloggedEpochBesideARemoteLossLowersSecrecy(t *testing.T) {
+	t.Parallel()
+	for expected, groups := range map[Status][]int{StatusReconstructed: {3}, StatusGap: {2, 3}} {
+		runWithCollector(t, fmt.Sprint(expected), func(t *testing.T, c *collector) {
+			c.runSteps(stepDuration)
+			nodes := c.stopMembers(placement.GroupSize, groups...)
+			c.runSteps(stepDuration)
+			for _, node := range nodes {
+				require.NoError(t, os.RemoveAll(c.getLogDirectory(node)))
+				c.openLog(getNodeParty(node.Node, node.Incarnation+1))
+			}
+			checkReport(t, c.runSteps(stepDuration),
+				statuses{ClaimSecrecy: expected, ClaimOneStripe: expected, ClaimOneSlotPerNode: StatusGap})
+		})
+	}
 }
