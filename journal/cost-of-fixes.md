@@ -33,3 +33,14 @@ There was no delay between sites, so these runs do not show the added round trip
 |Library write|22, 28, 21|36, 31, 31|50, 71, 51|77, 63, 70|
 
 The median write takes about 40% longer, and a run 10% more CPU time. The likely cause is the third round trip, of 5b0ca2b; it was not measured alone, nor with a delay between sites.
+
+## The check of shares, the worker failover and the import's state
+
+3ca00ba and e2a08eb ran in the same way, followed by `import --state` of 20,000 new secrets. No request was refused or indeterminate.
+
+|Load|3ca00ba p50|e2a08eb p50|3ca00ba p99|e2a08eb p99|
+|-|-|-|-|-|
+|Library read|2.3, 1.7, 1.5|1.9, 1.6, 1.4|21, 19, 18|19, 18, 18|
+|Library write|34, 27, 24|28, 25, 24|74, 61, 53|63, 55, 51|
+
+The import took 10.3, 9.5 and 9.0 s before, and 10.9, 10.0 and 9.8 s after: 5 to 9% longer in each pair. The runs had no fault, so they do not show the added round trip of completing another client's write.
