@@ -27,7 +27,7 @@ def check_map_history(cluster):
             cluster.children.append(subprocess.Popen(
                 [cluster.binary, "map-service", "--config", cluster.get_path("config/map-%d.toml" % site)], stderr=subprocess.DEVNULL))
         time.sleep(3)
-    run("map-service", "configure", "--former-servers-stopped", *second_operator, must_succeed=False)
+    run("map-service", "configure", "--former-servers-stopped", *second_operator, must_succeed=IS_CONTROL)
     # Each call publishes one version. The addresses stay, so that `dev up` can start the nodes.
     for member, address in enumerate(cluster.load_map_file()["groups"][0]["addresses"]):
         run("map", "set-address", "0/%d" % member, address, *second_operator, must_succeed=False)
