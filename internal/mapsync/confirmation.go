@@ -27,25 +27,46 @@ func (e *Exchanger) admitDocument(document []byte) error {
 		if err := e.Map.Get().CheckSuccessor(next); err != nil {
 			return nil, err
 		}
-		if !e.confirmSigner(next) && !e.confirmMap(next) {
+		if hasQuorum, hasWitnesses := e.confirmSigner(next); !hasQuorum && !e.confirmMap(next, hasWitnesses) {
 			return nil, errors.Join(e.checkSigner(next), errUnconfirmed)
 		}
-		return nil, e.installMap(next)
+		if err := e.installMap(next); err != nil {
+			return nil, err
+		}
+		e.NotifyInstall(next)
+		return nil, nil
 	})
 	return err
 }
 
 // confirmSigner reports whether neither this process nor a quorum knows a revocation of the
 // signer of next. The local list is not enough: the node may have been wiped or cut off.
-func (e *Exchanger) confirmSigner(next *placement.Map) bool {
-	return e.IsRevoked != nil && e.checkSigner(next) == nil &&
-		e.pollQuorum(e.Map.Get(), true, func(ctx context.Context, node placement.NodeID) bool { return e.PullRevocations(ctx, node) == nil }) &&
-		e.checkSigner(next) == nil
+// hasWitnesses reports the same for witnessCount members of a group instead of a quorum.
+func (e *Exchanger) confirmSigner(next *placement.Map) (hasQuorum, hasWitnesses bool) {
+	if e.IsRevoked == nil || e.checkSigner(next) != nil {
+		return false, false
+	}
+	present := e.Map.Get()
+	answerCounts := make([]atomic.Int32, len(present.Groups))
+	var hasAnsweringGroup atomic.Bool
+	hasQuorum = e.pollQuorum(present, true, func(ctx context.Context, node placement.NodeID) bool {
+		hasAnswered := e.PullRevocations(ctx, node) == nil
+		if hasAnswered && answerCounts[node.Group].Add(1) == witnessCount {
+			hasAnsweringGroup.Store(true)
+		}
+		return hasAnswered
+	})
+	if e.checkSigner(next) != nil {
+		return false, false
+	}
+	return hasQuorum, hasAnsweringGroup.Load()
 }
 
 // confirmMap reports whether a quorum has installed next. Few nodes of an old map may remain, so the
 // groups that next adds count too, and so do the addresses of next unless the others contradict it.
-func (e *Exchanger) confirmMap(next *placement.Map) bool {
+// With hasSignerWitnesses they do not: they know no revocation of the signer, and may lack next
+// only because they reach no quorum at the earlier addresses either.
+func (e *Exchanger) confirmMap(next *placement.Map, hasSignerWitnesses bool) bool {
 	present := e.Map.Get()
 	extended := *present
 	extended.Groups = slices.Concat(present.Groups, next.Groups[min(len(present.Groups), len(next.Groups)):])
@@ -53,7 +74,7 @@ func (e *Exchanger) confirmMap(next *placement.Map) bool {
 	isMoved := func(node placement.NodeID) bool {
 		return present.HasGroup(node.Group) && present.GetAddress(node) != next.GetAddress(node)
 	}
-	if !isConfirmed && !isContradicted && slices.ContainsFunc(slices.Collect(next.AllNodes()), isMoved) {
+	if !isConfirmed && (!isContradicted || hasSignerWitnesses) && slices.ContainsFunc(slices.Collect(next.AllNodes()), isMoved) {
 		isConfirmed, _ = e.pollHolders(present, next, next)
 	}
 	return isConfirmed

@@ -67,7 +67,7 @@ type Exchanger struct {
 	PullRevocations func(ctx context.Context, node placement.NodeID) error
 	// Save, if set, receives each later map before it takes effect, and can prevent that.
 	Save func(document []byte) error
-	// OnInstall, if set, runs after a later map has taken effect.
+	// OnInstall, if set, runs after a later map from a peer has taken effect, and in [Exchanger.NotifyInstall].
 	OnInstall func(*placement.Map)
 
 	// timeout replaces exchangeTimeout.
@@ -80,7 +80,8 @@ type Exchanger struct {
 func (e *Exchanger) getTimeout() time.Duration { return cmp.Or(e.timeout, exchangeTimeout) }
 
 // InstallDocument adopts the map in document if it is signed and later than the present one.
-// document must come from a trusted source, not from a peer.
+// document must come from a trusted source, not from a peer. It does not call OnInstall, because
+// no node may have that map.
 func (e *Exchanger) InstallDocument(document []byte) error {
 	next, err := DecodeSignedMap(e.Credentials.GetAuthorities(), document)
 	if err != nil {
@@ -117,10 +118,17 @@ func (e *Exchanger) installMap(next *placement.Map) error {
 			return fmt.Errorf("save cluster map version %d: %w", next.Version, err)
 		}
 	}
-	if e.Map.Install(next); e.OnInstall != nil {
-		e.OnInstall(next)
-	}
+	e.Map.Install(next)
 	return nil
+}
+
+// NotifyInstall calls OnInstall with installed, unless a later map has replaced it.
+func (e *Exchanger) NotifyInstall(installed *placement.Map) {
+	e.installMutex.Lock()
+	defer e.installMutex.Unlock()
+	if e.OnInstall != nil && e.Map.Get() == installed {
+		e.OnInstall(installed)
+	}
 }
 
 // HandleOffer installs the map of offer, and returns this one's if the sender's is earlier.

@@ -138,7 +138,7 @@ func (r *runner) convergeMap(ctx context.Context) error {
 			return err
 		}
 		r.appliedRoundTrips = nil // The conflict may have prevented their publication.
-		if err := r.saveMap(); err != nil {
+		if err := r.saveLoadedMap(ctx); err != nil {
 			return err
 		}
 	}

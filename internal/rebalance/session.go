@@ -59,6 +59,9 @@ type Session struct {
 	serviceVersion uint64
 	// current is the base of the next version. It differs from installed, the map of the exchanger, only in a fork.
 	current, installed *placement.Map
+	// isUndelivered is true while only the service may have installed. No file may keep such a map:
+	// after the loss of the service, it would be a second lineage.
+	isUndelivered bool
 	// forkedMap is the service's map if the service has not ordered installed, and otherwise nil.
 	forkedMap *placement.Map
 	// appliedRoundTrips is the proposal of the map file that a run has used.
@@ -111,6 +114,7 @@ func (s *Session) loadLatestMap(ctx context.Context) error {
 		if err := s.maps.InstallDocument(document); err != nil {
 			return fmt.Errorf("the map service has an unusable cluster map: %w", err)
 		}
+		s.isUndelivered = true
 	}
 	s.installed = s.maps.Map.Get()
 	s.current, s.forkedMap = s.installed, nil
@@ -169,7 +173,7 @@ func (s *Session) CreateSuccessor() (*placement.Map, error) {
 }
 
 // Publish signs next, a successor of [Session.GetMap], and stores it in the map
-// service. Only then does it send it to the nodes, and once a quorum has it, write it to the map file.
+// service. Only then does it send it to the nodes, and once a quorum has it, write it to the map file and the map cache.
 func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 	if !s.PublishesWithoutNodes {
 		if err := s.maps.WaitForReachableQuorum(ctx); err != nil {
@@ -185,7 +189,7 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 		return err
 	}
 	// A map file that contradicts the cluster fails here, before any effect.
-	if err := SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.installed, nil); err != nil {
+	if err := s.prepareMapFile(); err != nil {
 		return err
 	}
 	serviceContext, cancel := context.WithTimeout(ctx, serviceTimeout)
@@ -204,11 +208,19 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 		return err
 	}
 	previous := s.installed
-	s.installed, s.forkedMap = s.maps.Map.Get(), nil
+	s.installed, s.forkedMap, s.isUndelivered = s.maps.Map.Get(), nil, true
 	if s.current = s.installed; s.current.Version != next.Version {
 		return ErrConcurrentChange
 	}
 	return s.completePublication(ctx, previous)
+}
+
+// prepareMapFile checks the map file against the installed map, and saves that unless it is undelivered.
+func (s *Session) prepareMapFile() error {
+	if s.isUndelivered {
+		return config.CheckMapFile(s.settings.MapFile, s.installed)
+	}
+	return SaveMapFile(s.settings.MapFile, s.LockedDirectory, s.installed, nil)
 }
 
 // completePublication gives the installed map, which the service has stored, to the nodes and then to the map file.
@@ -218,6 +230,18 @@ func (s *Session) completePublication(ctx context.Context, previous *placement.M
 		if err := s.maps.DeliverMapToQuorum(ctx); err != nil {
 			return fmt.Errorf("the map service has stored version %d, but too few nodes have it: %w\nstart the nodes, and run `sharevault rebalance`", s.installed.Version, err)
 		}
+	}
+	if s.isUndelivered {
+		s.isUndelivered = false
+		s.maps.NotifyInstall(s.installed)
+	}
+	return s.saveMap()
+}
+
+// saveLoadedMap saves the installed map, and first delivers it if only the service may have it.
+func (s *Session) saveLoadedMap(ctx context.Context) error {
+	if s.isUndelivered {
+		return s.completePublication(ctx, s.installed)
 	}
 	return s.saveMap()
 }
