@@ -18,6 +18,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has stripes beyond local repair."}
+      - alert: SharevaultMapChangeNeeded
+        expr: max by (site, group) (sharevault_group_needs_map_change) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} reports stripes in a removed group, or another cluster map."}
       - alert: SharevaultRepairStalled
         expr: >-
           max by (site, group) (min_over_time(sharevault_group_items_awaiting_repair[10m])) > 0

@@ -35,6 +35,16 @@ tests:
             exp_annotations: {summary: "Group 0 in a has stripes beyond local repair."}
   - interval: 1m
     input_series:
+      - {series: 'sharevault_group_needs_map_change{site="a",group="0"}', values: 0+0x59 1+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultMapChangeNeeded, eval_time: 59m}
+      - alertname: SharevaultMapChangeNeeded
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a reports stripes in a removed group, or another cluster map."}
+  - interval: 1m
+    input_series:
       - {series: 'sharevault_group_items_awaiting_repair{site="a",group="0"}', values: 100+0x59 100+0x90}
       - {series: 'sharevault_node_rebuilt_items_total{site="a",group="0",rack="3"}', values: 0+10x59 600+0x90}
     alert_rule_test:

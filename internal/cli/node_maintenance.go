@@ -33,14 +33,21 @@ func runWithNodes(flags *clientFlags, selectors []string, run func(nodeSelection
 		return err
 	}
 	defer selection.collector.Close()
-	for _, selector := range selectors {
-		nodes, err := provision.FindNodes(selection.collector.GetMap(), selector)
-		if err != nil {
-			return err
-		}
-		selection.nodes = append(selection.nodes, nodes...)
+	if selection.nodes, err = resolveSelectors(selection.collector.GetMap(), selectors); err != nil {
+		return err
 	}
 	return run(selection)
+}
+
+func resolveSelectors(clusterMap *placement.Map, selectors []string) (selected []placement.NodeID, err error) {
+	for _, selector := range selectors {
+		nodes, err := provision.FindNodes(clusterMap, selector)
+		if err != nil {
+			return nil, err
+		}
+		selected = append(selected, nodes...)
+	}
+	return selected, nil
 }
 
 // waitUntilPassing returns the result of check for the first report that passes, or the last.
@@ -60,6 +67,26 @@ type nodeCheck struct {
 	check          func(*placement.Map, *status.Report, []placement.NodeID) error
 }
 
+// reportSource is the part of [status.Collector] that a [nodeCheck] uses.
+type reportSource interface {
+	GetMap() *placement.Map
+	WaitUntil(ctx context.Context, timeout time.Duration, isDone func(*status.Report) bool) (*status.Report, error)
+}
+
+// waitForSelectors resolves selectors for each report, which can lead to a later map with other nodes on a host.
+func (c nodeCheck) waitForSelectors(
+	ctx context.Context, source reportSource, timeout time.Duration, selectors []string,
+) (nodes []placement.NodeID, obstacles, err error) {
+	_, err = source.WaitUntil(ctx, timeout, func(report *status.Report) bool {
+		clusterMap := source.GetMap()
+		if nodes, obstacles = resolveSelectors(clusterMap, selectors); obstacles == nil {
+			obstacles = c.check(clusterMap, report, nodes)
+		}
+		return obstacles == nil
+	})
+	return nodes, obstacles, err
+}
+
 func (c nodeCheck) completeCommand(command *cobra.Command) *cobra.Command {
 	var flags clientFlags
 	var timeout time.Duration
@@ -67,7 +94,7 @@ func (c nodeCheck) completeCommand(command *cobra.Command) *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	command.RunE = func(command *cobra.Command, selectors []string) error {
 		return runWithNodes(&flags, selectors, func(selection nodeSelection) error {
-			obstacles, err := selection.waitUntilPassing(command.Context(), timeout, c.check)
+			nodes, obstacles, err := c.waitForSelectors(command.Context(), selection.collector, timeout, selectors)
 			if err != nil {
 				return err
 			}
@@ -75,10 +102,10 @@ func (c nodeCheck) completeCommand(command *cobra.Command) *cobra.Command {
 				IsReady   bool   `json:"is_ready"`
 				Obstacles string `json:"obstacles,omitempty"`
 			}{IsReady: true}
-			text := fmt.Sprintf("%v: %s\n", selection.nodes, c.verdict)
+			text := fmt.Sprintf("%v: %s\n", nodes, c.verdict)
 			if obstacles != nil {
 				report.IsReady, report.Obstacles, text = false, obstacles.Error(), ""
-				obstacles = fmt.Errorf("%v: not %s: %w", selection.nodes, c.verdict, obstacles)
+				obstacles = fmt.Errorf("%v: not %s: %w", nodes, c.verdict, obstacles)
 			}
 			if err := printReport(command.OutOrStdout(), isJSON, report, text); err != nil {
 				return err

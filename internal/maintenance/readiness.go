@@ -82,6 +82,11 @@ type Expectation struct {
 // whose stripes are whole. Otherwise it names each obstacle.
 func CheckServing(report *status.Report, nodes []placement.NodeID, expected Expectation) error {
 	var obstacles []error
+	for _, id := range nodes {
+		if !slices.ContainsFunc(report.Groups, func(group status.Group) bool { return group.ID == id.Group }) {
+			obstacles = append(obstacles, fmt.Errorf("node %v is in a removed group", id))
+		}
+	}
 	for _, group := range report.Groups {
 		for member := range placement.AllMembers.All() {
 			id := placement.NodeID{Group: group.ID, Member: member}

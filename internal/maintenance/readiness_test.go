@@ -37,3 +37,10 @@ func TestChecksNameEachObstacle(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeOfARemovedGroupIsNotServing(t *testing.T) {
+	err := CheckServing(&status.Report{Groups: []status.Group{{ID: 0}}}, []placement.NodeID{{Group: 4}}, Expectation{})
+	if !strings.Contains(fmt.Sprint(err), "4/0 is in a removed group") {
+		t.Errorf("result is %v, expected an error for the removed group", err)
+	}
+}

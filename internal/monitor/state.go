@@ -96,6 +96,8 @@ func getGroupState(group *status.Group) state {
 		return state{levelCritical, "recovering"}
 	case !group.IsServing:
 		return state{levelWarning, "joining"}
+	case group.NeedsMapChange():
+		return state{levelCritical, "map change"}
 	case !group.IsScanComplete:
 		return state{levelBusy, "scanning"}
 	case group.AwaitingReplacementCount > 0 && group.AwaitingReplacementCount >= group.AwaitingRepairCount:

@@ -71,3 +71,18 @@ func TestSelectedTextDoesNotFreezeThePage(t *testing.T) {
 	m.latest.Store(&snapshot{polledAt: time.Now(), report: c.newReport(), traffic: traffic{gateways: []gatewayResult{{URL: "https://gateway:8200"}}}})
 	page.WaitUntil(`state.innerText == "Action required" && problems.innerText.includes("This gateway is not ready")`)
 }
+
+func TestIncompleteMapChangeRequiresAction(t *testing.T) {
+	for expectedProblem, applyFault := range map[string]func(*testCluster){
+		"in a removed group":    func(c *testCluster) { c.nodes[0][0].LostStripeCount = 5 },
+		"could not be verified": func(c *testCluster) { c.nodes[0][0].MapVersion, c.nodes[0][1].MapVersion = 9, 9 },
+	} {
+		c := newTestCluster(4, 1)
+		applyFault(c)
+		view := newPageView(&snapshot{report: c.newReport()})
+		require.Equal(t, "Action required", view.State.Label, expectedProblem)
+		require.Contains(t, view.Problems[0].Text, expectedProblem)
+		m, token := newTestMonitor(t, c)
+		require.Contains(t, sendRequest(m, "GET", "/metrics", token).Body.String(), `group_needs_map_change{group="0",site="site-0"} 1`)
+	}
+}

@@ -161,3 +161,12 @@ func TestWriteFilesRefusesContradictions(t *testing.T) {
 		}
 	}
 }
+
+func TestInitKeepsARotatedNodeKeyInABundle(t *testing.T) {
+	options := createExample(t)
+	bundle := GetBundleDirectory(options.Directory, "n0.west-1.example.com")
+	require.NoError(t, os.WriteFile(GetNodeKeyFile(bundle, "node-0-0-0"), []byte("rotated"), 0o600))
+	_, err := WriteFiles(options)
+	require.NoError(t, err)
+	require.Equal(t, "rotated", readFiles(t, bundle)[GetNodeKeyFile("", "node-0-0-0")])
+}

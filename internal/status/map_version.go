@@ -21,6 +21,7 @@ func (g *Group) checkMapVersion(version uint64) {
 		}
 	}
 	if laterCount >= register.WitnessCount && g.Problem == "" {
+		g.hasMapProblem = true
 		g.Problem = fmt.Sprintf("%d nodes have a cluster map after version %d, which could not be verified; this report may lack groups", laterCount, version)
 	}
 }
@@ -34,6 +35,7 @@ func (g *Group) checkMapFork(clusterMap *placement.Map) {
 		}
 	}
 	if forkedCount >= register.WitnessCount && g.Problem == "" {
+		g.hasMapProblem = true
 		g.Problem = fmt.Sprintf("%d nodes have another cluster map with version %d; repeat the last change of the map", forkedCount, clusterMap.Version)
 	}
 }

@@ -70,6 +70,8 @@ type Group struct {
 	Counters
 	// Nodes is nil at each unreachable member.
 	Nodes [placement.GroupSize]*Node `json:"nodes"`
+	// hasMapProblem is true if Problem describes a forked or unverified cluster map.
+	hasMapProblem bool
 }
 
 // NewReport evaluates the replies of the nodes, by group and member.
@@ -165,6 +167,13 @@ func (g *Group) evaluateNodes() int {
 		}
 	}
 	return reachable.Count()
+}
+
+// NeedsMapChange reports whether g has stripes in a removed group, or a problem with its cluster map.
+// Local repair ends neither.
+func (g *Group) NeedsMapChange() bool {
+	lostStripeCount, _ := g.countLostStripes()
+	return lostStripeCount > 0 || g.hasMapProblem
 }
 
 func (g *Group) describeRepair(scanningCount int) string {
