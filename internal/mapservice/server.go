@@ -139,7 +139,9 @@ func (s *Server) stopConsensusOnFailure(ctx context.Context, logger *slog.Logger
 func newRaftConfig(self Member, electionTimeout time.Duration, logger hclog.Logger) *raft.Config {
 	config := raft.DefaultConfig()
 	config.LocalID, config.Logger = raft.ServerID(self.ID), logger
-	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	config.HeartbeatTimeout, config.LeaderLeaseTimeout = electionTimeout, electionTimeout
+	// A candidate discards votes that arrive after ElectionTimeout. It and then each voter first make 3 durable writes.
+	config.ElectionTimeout = 5 * electionTimeout
 	// Followers answer no reads, so an idle leader need not send its commit index often.
 	config.CommitTimeout = electionTimeout
 	config.SnapshotThreshold, config.TrailingLogs = retainedEntryCount, retainedEntryCount
