@@ -48,6 +48,23 @@ func (c *cluster) startLateWrites(secrets secretSet) (commitWrites func()) {
 	})
 }
 
+// verifyLateWrites requires that each applied write of secrets is readable and on its homes,
+// and that each fenced write has left no version and no item.
+func (c *cluster) verifyLateWrites(secrets secretSet) {
+	c.t.Helper()
+	c.waitUntilSettled(secrets)
+	applied := secretSet{}
+	for path, value := range c.readValues(secrets) {
+		if secrets[path] == nil {
+			require.Zero(c.t, value.Version, "version of %s, whose only write was fenced", path)
+		} else {
+			applied[path] = secrets[path]
+		}
+	}
+	c.t.Logf("the applied writes are %v", applied.listPaths())
+	c.verifySecrets(c.openClient(""), applied)
+}
+
 // runBeforeLateWrites calls commitWrites as late as the rebalancing allows: once it has
 // reported 3 times that it waits for them, or else after its end.
 func (o *mapOperator) runBeforeLateWrites(change rebalance.Change, commitWrites func(), onProgress func(*rebalance.Report)) {
@@ -75,8 +92,7 @@ func TestLateWriteIsRebuiltAfterASiteLoss(t *testing.T) {
 	commitWrites := c.startLateWrites(secrets)
 	c.killNodes(listSiteNodes(0)...)
 	operator.runBeforeLateWrites(rebalance.Change{Lost: rebalance.Selection{Groups: []placement.GroupID{0}}}, commitWrites, func(*rebalance.Report) {})
-	c.waitUntilSettled(secrets)
-	c.verifySecrets(c.openClient(""), secrets)
+	c.verifyLateWrites(secrets)
 }
 
 // No node answers the operator when the wait begins.
@@ -95,8 +111,7 @@ func TestLateWriteIsMovedAfterAPartitionOfTheOperator(t *testing.T) {
 			healPartition()
 		}
 	})
-	c.waitUntilSettled(secrets)
-	c.verifySecrets(c.openClient(""), secrets)
+	c.verifyLateWrites(secrets)
 }
 
 // No fence retires an item of the current write in a site that its locations do not name.

@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/client"
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -192,9 +194,23 @@ func verifyRefusedStore(t *testing.T, l *lyingMember) {
 			e.deliverReply()
 		}
 	})
-	l.writeSecrets(l.client, secretSet{path: generateValue(smallSecretSize)})
-	s := l.getStripe(path, l.id.Group)
-	received := l.listReceivedSlots(s.Key)[s.WriteID]
+	var s *testStripe
+	var received sharing.SlotSet
+	// A writer to which the liar seems late uses the other two spares. A new client has no earlier reply times.
+	waitUntil(t, "the writer selects the liar as a spare", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout/4)
+		defer cancel()
+		_, err := l.openClient("").Put(ctx, path, generateValue(smallSecretSize))
+		if errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		require.NoError(t, err)
+		s = l.getStripe(path, l.id.Group)
+		if received = l.listReceivedSlots(s.Key)[s.WriteID]; received == 0 {
+			return errors.New("the liar received no slot")
+		}
+		return nil
+	})
 	require.Equal(t, 1, received.Count(), "slots from the writer")
 	for slot := range (0b11 &^ received).All() {
 		require.False(t, l.claimAndObtainSlot(s, slot), "a second slot")

@@ -97,13 +97,26 @@ func TestRebuildRestoresAWriteThatIsDecidedAfterItsScan(t *testing.T) {
 
 func verifyRebuildOfUndecidedWrite(t *testing.T, writerSkew time.Duration) {
 	c := startCluster(t, clusterOptions{lacksWorker: true})
-	const path = "undecided/0"
-	c.getCoordinator()
-	c.runWriter(t.Context(), path, generateValue(smallSecretSize), time.Now().Add(writerSkew),
-		func(environment register.Environment) register.Environment { return noticelessEnvironment{environment} })
+	secret, attemptCount := generateValue(smallSecretSize), 0
+	var path string
+	waitUntil(t, "a put without commit notices is acknowledged", func() error {
+		path, attemptCount = fmt.Sprint("undecided/", attemptCount), attemptCount+1
+		result := c.runWriter(t.Context(), path, secret, time.Now().Add(writerSkew),
+			func(environment register.Environment) register.Environment { return noticelessEnvironment{environment} })
+		if result.Status != register.StatusApplied {
+			return fmt.Errorf("status is %d", result.Status)
+		}
+		return nil
+	})
 	c.replaceNodes(listSiteNodes(0)...)
 	c.waitForReport("every group serves", func(report *status.Report) bool { return report.IsServing })
-	require.Equal(t, 1, c.runRebuild().RebuiltStripeCount)
+	require.GreaterOrEqual(t, c.runRebuild().StripeCount, placement.StripeCount, "whole stripes in the last scan")
+
+	// RebuiltStripeCount omits a stripe after one late reply. Only a rebuild can have put this one on the disks.
+	secrets := secretSet{path: secret}
+	c.verifySecrets(c.openClient(""), secrets)
+	values := c.readValues(secrets)
+	waitUntil(t, "all items are durable", func() error { return c.readDisks(c.listNodes()...).checkWholeWrites(values) })
 }
 
 func TestRebuildRestoresUndecodableTripleLoss(t *testing.T) {

@@ -21,8 +21,8 @@ import (
 // shortLifetime leaves time for a handshake and a request on a slow machine.
 const shortLifetime = 4 * time.Second
 
-func (s *testService) issueExpiringCredentials(role identity.Role) (*identity.Credentials, time.Time) {
-	credentials, err := s.authority.IssueWithLifetime(identity.Peer{Role: role}, shortLifetime)
+func (s *testService) issueExpiringCredentials(role identity.Role, lifetime time.Duration) (*identity.Credentials, time.Time) {
+	credentials, err := s.authority.IssueWithLifetime(identity.Peer{Role: role}, lifetime)
 	require.NoError(s.t, err)
 	return credentials, credentials.GetSnapshot().Certificate.NotAfter
 }
@@ -69,7 +69,7 @@ func requireClosure(t *testing.T, conn net.Conn) {
 
 func TestOpenConnectionIsRefusedAfterCertificateExpiry(t *testing.T) {
 	s := startTestService(t)
-	operator, expiresAt := s.issueExpiringCredentials(identity.RoleOperator)
+	operator, expiresAt := s.issueExpiringCredentials(identity.RoleOperator, shortLifetime)
 	idle := s.dialMember(operator, s.servers[0].self, apiProtocol)
 	require.Equal(t, http.StatusOK, sendText(t, idle, statusRequest))
 	const body = "[]"
@@ -83,14 +83,28 @@ func TestOpenConnectionIsRefusedAfterCertificateExpiry(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, sendText(t, uploading, body))
 }
 
+// dialExpiringConnections returns a Raft connection from, and one to, a certificate that expires at expiresAt.
+// It doubles lifetime if the certificate expires before both are established.
+func (s *testService) dialExpiringConnections(lifetime time.Duration) (inbound, outbound net.Conn, expiresAt time.Time) {
+	layer := newStreamLayer(s.issueCredentials(identity.RoleMapServer), nil, Member{})
+	s.t.Cleanup(func() { _ = layer.Close() })
+	expiring, expiresAt := s.issueExpiringCredentials(identity.RoleMapServer, lifetime)
+	inbound, err := dialServer(s.t.Context(), expiring, s.servers[0].self, raftProtocol)
+	if conn := inbound; err == nil {
+		s.t.Cleanup(func() { _ = conn.Close() })
+		outbound, err = layer.Dial(s.startSingleServer(expiring).getRaftAddress(), raftTimeout)
+	}
+	if time.Now().After(expiresAt) {
+		return s.dialExpiringConnections(2 * lifetime)
+	}
+	require.NoError(s.t, err)
+	return inbound, outbound, expiresAt
+}
+
 func TestRaftConnectionEndsWithEitherCertificate(t *testing.T) {
 	s := startTestService(t)
-	expiring, expiresAt := s.issueExpiringCredentials(identity.RoleMapServer)
-	inbound := s.dialMember(expiring, s.servers[0].self, raftProtocol)
-	layer := newStreamLayer(s.issueCredentials(identity.RoleMapServer), nil, Member{})
-	defer layer.Close()
-	outbound, err := layer.Dial(s.startSingleServer(expiring).getRaftAddress(), raftTimeout)
-	require.NoError(t, err)
+	inbound, outbound, expiresAt := s.dialExpiringConnections(shortLifetime)
+	time.Sleep(time.Until(expiresAt) - shortLifetime)
 	requireClosure(t, outbound)
 	require.False(t, time.Now().Before(expiresAt), "the connection ended before the expiry")
 	requireClosure(t, inbound)
