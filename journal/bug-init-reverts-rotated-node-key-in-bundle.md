@@ -4,6 +4,6 @@
 
 **Cause.** `writeBundle` replaced each file that differed.
 
-**Fix.** As in `install-host`, only a new certificate key replaces a node key, and the old one is kept as `.previous`. The cost is a refusal if the keys differ and a certificate is unreadable.
+**Fix.** As in `install-host`, only a new certificate key replaces a node key, and the old one is [kept in `keys/retired/`](bug-replacement-bundle-overwrites-saved-node-key.md). The cost is a refusal if the keys differ and a certificate is unreadable.
 
 **Test.** `provision.TestInitKeepsARotatedNodeKeyInABundle`.

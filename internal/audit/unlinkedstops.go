@@ -18,7 +18,7 @@ func (c *chain) isLinkedTo(successor *chain) bool {
 	return successor != nil && successor.Predecessor != nil && *successor.Predecessor == c.End
 }
 
-// listUnloggedPeriods returns the periods before unlinked successors, and the endless ones after last lives.
+// listUnloggedPeriods returns the periods before unlinked successors, and those after last lives, which only a removal ends.
 func (a *auditor) listUnloggedPeriods() (periods []unloggedPeriod) {
 	for node := range a.options.Map.AllNodesWithRemoved() {
 		lives := a.lives[getNodeParty(node, 0)]
@@ -28,6 +28,8 @@ func (a *auditor) listUnloggedPeriods() (periods []unloggedPeriod) {
 			case life.hasBacklog:
 			case isLast && !a.isOutsideCluster(node.Group):
 				periods = append(periods, unloggedPeriod{period{from, never}, life})
+			case isLast && from < a.getGroup(node.Group).RemovedAt:
+				periods = append(periods, unloggedPeriod{period{from, a.getGroup(node.Group).RemovedAt}, life})
 			case !isLast && life.IsFinished && !life.isLinkedTo(lives[index+1]):
 				periods = append(periods, unloggedPeriod{period{from, lives[index+1].StartedAt}, life})
 			}

@@ -124,31 +124,3 @@ func writeBundle(root, bundle string, processes []Process) (isChanged bool, err 
 	}
 	return isChanged, nil
 }
-
-// updateNodeKey removes the node key of name from contents if bundle has one. A node that runs from
-// bundle rotates its key there, so only a new certificate key replaces it, as in install-host.
-func updateNodeKey(root, bundle, name string, contents map[string][]byte) (isReplaced bool, err error) {
-	file, installedFile := GetNodeKeyFile("", name), GetNodeKeyFile(bundle, name)
-	offered, isOffered := contents[file]
-	installed, err := os.ReadFile(installedFile)
-	if !isOffered || errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	delete(contents, file)
-	if err != nil || bytes.Equal(installed, offered) {
-		return false, err
-	}
-	certificateFile := GetTLSFiles("", name).CertificateFile
-	installedCertificate, installedErr := identity.LoadCertificate(filepath.Join(bundle, certificateFile))
-	offeredCertificate, offeredErr := identity.LoadCertificate(filepath.Join(root, certificateFile))
-	if err := errors.Join(installedErr, offeredErr); err != nil {
-		return false, fmt.Errorf("%s may be a rotated key; restore its certificate: %w", installedFile, err)
-	}
-	if bytes.Equal(installedCertificate.RawSubjectPublicKeyInfo, offeredCertificate.RawSubjectPublicKeyInfo) {
-		return false, nil
-	}
-	if err := atomicfile.Write(installedFile+".previous", installed); err != nil {
-		return false, err
-	}
-	return true, atomicfile.Write(installedFile, offered)
-}

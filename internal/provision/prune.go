@@ -50,6 +50,9 @@ func pruneBundles(root string, isObsolete obsolescenceCheck) (changedHosts []str
 		var keptUnits, keptFiles, obsoleteFiles []string
 		for _, unit := range readUnitList(bundle) {
 			if process := parseUnitName(unit); isObsolete(process.Name, entry.Name()) {
+				if retireErr := retireBundleNodeKey(root, bundle, process.Name); retireErr != nil {
+					return changedHosts, errors.Join(err, retireErr)
+				}
 				obsoleteFiles = append(obsoleteFiles, process.listFiles()...)
 			} else {
 				keptUnits, keptFiles = append(keptUnits, unit), append(keptFiles, process.listFiles()...)
