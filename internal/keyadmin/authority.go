@@ -87,7 +87,34 @@ func (o *Operator) CheckAuthorityRetirement(ctx context.Context, certificateFile
 	if err != nil {
 		return err
 	}
-	return errors.Join(checkMapSignature(trusted[0], o.clusterMap), checkCluster(ctx, &settings, listSubjects(orders)))
+	if err := errors.Join(checkMapSignature(trusted[0], o.clusterMap), checkCluster(ctx, &settings, listSubjects(orders))); err != nil {
+		return err
+	}
+	return o.checkStoredMap(ctx, trusted[0])
+}
+
+// storedMapTimeout bounds a read from the map service, which may be electing a leader.
+const storedMapTimeout = 30 * time.Second
+
+// checkStoredMap is [checkMapSignature] for the map service's version, which the nodes may lack.
+func (o *Operator) checkStoredMap(ctx context.Context, authority *x509.Certificate) error {
+	if len(o.settings.MapServiceAddresses) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storedMapTimeout)
+	defer cancel()
+	version, document, err := mapservice.NewClient(o.credentials, o.settings.MapServiceAddresses).Get(ctx)
+	if err != nil || version == 0 {
+		return err
+	}
+	stored, err := config.DecodeMap(document)
+	if err != nil {
+		return err
+	}
+	if err := checkMapSignature(authority, stored); err != nil {
+		return fmt.Errorf("first run `rebalance` to deliver the map service's map: %w", err)
+	}
+	return nil
 }
 
 // checkMapSignature requires that a process with an earlier map, which trusts only authority,

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"sharevault/client"
 	"sharevault/internal/atomicfile"
@@ -38,6 +39,7 @@ type finishedPathLog struct {
 	file syncedFile
 	// earlierDigests is sorted, and holds the entries of earlier runs.
 	earlierDigests []pathDigest
+	hasSynced      atomic.Bool
 	mutex          sync.Mutex
 	// err fails every later append, which would follow a partial or lost entry.
 	err error
@@ -100,7 +102,8 @@ func (l *finishedPathLog) appendDigests(digests ...pathDigest) error {
 	for _, digest := range slices.DeleteFunc(digests, l.containsDigest) {
 		entries = append(entries, digest[:]...)
 	}
-	if len(entries) == 0 {
+	// An earlier run may have ended between an append and its sync.
+	if len(entries) == 0 && l.hasSynced.Load() {
 		return nil
 	}
 	l.mutex.Lock()
@@ -112,6 +115,7 @@ func (l *finishedPathLog) appendDigests(digests ...pathDigest) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.err = cmp.Or(l.err, syncErr)
+	l.hasSynced.Store(l.err == nil)
 	return l.err
 }
 

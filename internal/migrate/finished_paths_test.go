@@ -89,3 +89,13 @@ func TestFinishedPathsAreSyncedBeforeAWrite(t *testing.T) {
 	require.NoError(t, log.addWrite("first", client.Condition{}))
 	require.Zero(t, file.unsyncedByteCount)
 }
+
+func TestEarlierFinishedPathsAreSyncedBeforeAWrite(t *testing.T) {
+	stateFile := filepath.Join(t.TempDir(), "state")
+	require.NoError(t, openTestState(t, stateFile).finishedPaths.addWrite("first", client.Condition{}))
+	log := openTestState(t, stateFile).finishedPaths
+	file := &faultyFile{syncedFile: log.file, unsyncedByteCount: pathDigestSize}
+	log.file = file
+	require.NoError(t, log.addWrite("first", client.Condition{}))
+	require.Zero(t, file.unsyncedByteCount)
+}
