@@ -9,3 +9,5 @@
 **Cost.** The alert also fires while a long `rebalance` restores the stripes.
 
 **Test.** `monitor.TestIncompleteMapChangeRequiresAction`.
+
+**Leads,** by reading. A group that has another problem, such as a repair backlog, reports no fork until that ends. A fork that only the map service shows reaches `status`, but not the monitor.

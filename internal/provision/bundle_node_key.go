@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"sharevault/internal/atomicfile"
@@ -26,11 +27,14 @@ func updateNodeKey(root, bundle, name string, contents map[string][]byte) (isRep
 	if err != nil || bytes.Equal(installed, offered) {
 		return false, err
 	}
+	if len(installed) == 0 || hasRetiredKey(root, name+".incarnation-", installed) {
+		return true, atomicfile.Write(installedFile, offered)
+	}
 	certificateFile := GetTLSFiles("", name).CertificateFile
 	installedCertificate, installedErr := identity.LoadCertificate(filepath.Join(bundle, certificateFile))
 	offeredCertificate, offeredErr := identity.LoadCertificate(filepath.Join(root, certificateFile))
 	if err := errors.Join(installedErr, offeredErr); err != nil {
-		return false, fmt.Errorf("%s may be a rotated key; restore its certificate: %w", installedFile, err)
+		return false, fmt.Errorf("%s may be a rotated key; restore its certificate, or for a replaced node move the key away: %w", installedFile, err)
 	}
 	if bytes.Equal(installedCertificate.RawSubjectPublicKeyInfo, offeredCertificate.RawSubjectPublicKeyInfo) {
 		return false, nil
@@ -51,24 +55,26 @@ func retireBundleNodeKey(root, bundle, name string) error {
 	if err := errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return err
-	}
-	knownFiles := []string{GetNodeKeyFile(root, name)}
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), name+".") {
-			knownFiles = append(knownFiles, filepath.Join(directory, entry.Name()))
-		}
-	}
-	for _, file := range knownFiles {
-		if content, err := os.ReadFile(file); err == nil && bytes.Equal(content, key) {
-			return nil
-		}
+	if hasContent(GetNodeKeyFile(root, name), key) || hasRetiredKey(root, name+".", key) {
+		return nil
 	}
 	for number := 1; ; number++ {
 		if err := atomicfile.Create(filepath.Join(directory, fmt.Sprintf("%s.bundle-%d.nodekey", name, number)), key); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
+}
+
+// hasRetiredKey reports whether a readable retired key whose file name starts with prefix equals key.
+func hasRetiredKey(root, prefix string, key []byte) bool {
+	directory := filepath.Join(root, retiredKeyDirectory)
+	entries, _ := os.ReadDir(directory) // Without a match, each caller keeps the key.
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return strings.HasPrefix(entry.Name(), prefix) && hasContent(filepath.Join(directory, entry.Name()), key)
+	})
+}
+
+func hasContent(file string, expected []byte) bool {
+	content, err := os.ReadFile(file)
+	return err == nil && bytes.Equal(content, expected)
 }

@@ -46,3 +46,17 @@ func TestReplacementBundleKeepsTheNodeKeyThatTheHostSaves(t *testing.T) {
 	h.installBundle()
 	require.Equal(t, "rotated", h.readKeyFile(rotatedNodeName+".nodekey.previous"))
 }
+
+func TestBundleLosesAnObsoleteNodeKeyDespiteADamagedCertificate(t *testing.T) {
+	options := createExample(t)
+	bundle, keyFile := GetBundleDirectory(options.Directory, "n0.west-1.example.com"), GetNodeKeyFile("", rotatedNodeName)
+	saveNextIncarnation(t, options)
+	for _, damagedFile := range []string{GetTLSFiles(bundle, rotatedNodeName).CertificateFile, filepath.Join(bundle, keyFile)} {
+		require.NoError(t, os.Truncate(damagedFile, 0))
+		_, err := WriteFiles(options)
+		require.NoError(t, err)
+		expected, err := os.ReadFile(filepath.Join(options.Directory, keyFile))
+		require.NoError(t, err)
+		require.True(t, string(expected) == readFiles(t, bundle)[keyFile], "the bundle lacks the new node key")
+	}
+}
