@@ -8,6 +8,6 @@
 
 **Cost.** Two stopped sites of which one is replaced and one removed leave a gap even if they never ran.
 
-**Lead,** by reading: `listSiteEnds` omits removed groups too.
+[Sealed logs](bug-removed-sealed-site-proves-unlogged-life.md) remain open.
 
 **Test.** `audit.TestRemovalOfASiteKeepsTheGapOfAnUnloggedLife` hides a leak in that time. Without the fix, `secrecy` is proved.

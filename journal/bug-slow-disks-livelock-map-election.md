@@ -16,3 +16,5 @@
 **Cost.** An election that fails, as in a split vote or a partition, is repeated after 5 to 10 s instead of 1 to 2 s. Only changes of the map wait for it. The timeout is still fixed, so writes of well over 1 s can still prevent an election.
 
 **Test.** `mapservice.TestServersWithSlowDisksElectALeader`, in virtual time. It failed 30 of 30 runs without the fix.
+
+A model tester saw a further cost: with a paused leader and an outdated follower, commands took 7 to 13 s. In 1 of 3 rounds, `status` and `map show` skipped their comparison with the service after 10 s, with a warning.

@@ -33,3 +33,7 @@ The certificate lives 4 s, and a server starts between its issue and the dial. A
 ## Not fixed
 
 In the same run, `createSecrets` timed out after 2 minutes, because writes kept using a spare or a handoff group. That failed `TestOneSiteDown`, `TestGrowthResumesAfterFailures`, `TestReplacementRefillsItselfAndSparesAreReleased`, `TestHealInMidRepairRejectsOldEpochMessages`, `TestDestroyAndExpiryEraseTheItems`, `TestFewestSharesMatchesTheDisks`, `TestRepairBudgetHoldsAtSources` and `TestSiteRollbackGivesNoNodeASecondSlot/snapshot`.
+
+## Review
+
+A model tester judged each earlier test wrong, but three replacements weaker than needed. Since then, the late-write tests require an applied write, the rebuild test reads the disks as soon as the rebuild has ended, and `refused_store` changes its client only after an acknowledged write that avoided the liar.

@@ -233,3 +233,5 @@ The campaign at `4805c28` (seed 81) passed, but showed a cost of the wait for ea
 interrupted about every 16 s, its dealer abandons refreshes all the time, and so one growth ended only after the load.
 The run therefore covered 4 map tasks. Counting the wait from the map's publication, instead of from the start of
 each run, would let it resume.
+
+At 8e8dd23, 29 of 30 promises passed, `one-site-down` among them, beside a campaign and other clusters. `rack-loss` was `STARVED`: 1 of 10,304 requests was refused at 77% CPU pressure. The campaign (`--seed 3 --rate 200 --keys 500 --refresh-rate 5 --duration 5m`) passed with 44 faults and 99.78% of 59,991 operations answered; it did not reach `lose`.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,5 +93,18 @@ func TestRestartsEraseTheGapOfAnUnlinkedStop(t *testing.T) {
 		}
 		status := getStatuses(c.runSteps(2 * testMargin))[ClaimSecrecy]
 		knownbugtest.ExpectSymptom(t, "restarts-erase-unlinked-stop-gap", status == StatusReconstructed, "secrecy is %v", status)
+	})
+}
+
+func TestRemovedSealedSiteProvesAnUnloggedLife(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "both sites sealed", func(t *testing.T, c *collector) {
+		c.loseLogsOfLeak(0)
+		leakedBefore := time.Now()
+		isLeakProved := func(report *Report) bool { return report.IsProved && report.Until.After(leakedBefore) }
+		require.False(t, isLeakProved(c.runSteps(testMargin)))
+		c.options.Map.Groups[3].State = placement.GroupRemoved
+		report := c.runSteps(testMargin)
+		knownbugtest.ExpectSymptom(t, "removed-sealed-site-proves-unlogged-life", isLeakProved(report), "statuses are %v", getStatuses(report))
 	})
 }

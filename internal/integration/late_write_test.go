@@ -61,7 +61,7 @@ func (c *cluster) verifyLateWrites(secrets secretSet) {
 			applied[path] = secrets[path]
 		}
 	}
-	c.t.Logf("the applied writes are %v", applied.listPaths())
+	require.NotEmpty(c.t, applied, "every late write was fenced")
 	c.verifySecrets(c.openClient(""), applied)
 }
 

@@ -1,7 +1,6 @@
 package integration
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/client"
 	"sharevault/internal/codec"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
@@ -196,17 +194,13 @@ func verifyRefusedStore(t *testing.T, l *lyingMember) {
 	})
 	var s *testStripe
 	var received sharing.SlotSet
+	writer := l.client
 	// A writer to which the liar seems late uses the other two spares. A new client has no earlier reply times.
 	waitUntil(t, "the writer selects the liar as a spare", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout/4)
-		defer cancel()
-		_, err := l.openClient("").Put(ctx, path, generateValue(smallSecretSize))
-		if errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
-		}
-		require.NoError(t, err)
+		l.writeSecrets(writer, secretSet{path: generateValue(smallSecretSize)})
 		s = l.getStripe(path, l.id.Group)
 		if received = l.listReceivedSlots(s.Key)[s.WriteID]; received == 0 {
+			writer = l.openClient("")
 			return errors.New("the liar received no slot")
 		}
 		return nil

@@ -113,10 +113,9 @@ func verifyRebuildOfUndecidedWrite(t *testing.T, writerSkew time.Duration) {
 	require.GreaterOrEqual(t, c.runRebuild().StripeCount, placement.StripeCount, "whole stripes in the last scan")
 
 	// RebuiltStripeCount omits a stripe after one late reply. Only a rebuild can have put this one on the disks.
-	secrets := secretSet{path: secret}
+	secrets, disks := secretSet{path: secret}, c.readDisks(c.listNodes()...)
 	c.verifySecrets(c.openClient(""), secrets)
-	values := c.readValues(secrets)
-	waitUntil(t, "all items are durable", func() error { return c.readDisks(c.listNodes()...).checkWholeWrites(values) })
+	require.NoError(t, disks.checkWholeWrites(c.readValues(secrets)))
 }
 
 func TestRebuildRestoresUndecodableTripleLoss(t *testing.T) {
