@@ -133,7 +133,7 @@ type exporter struct{ monitor *Monitor }
 func (exporter) Describe(chan<- *prometheus.Desc) {}
 
 func (e exporter) Collect(samples chan<- prometheus.Metric) {
-	latest := e.monitor.latest.Load()
+	latest := e.monitor.getSnapshot()
 	if newEmitFunc(samples, pollFamilies)(latest); latest.report == nil {
 		return
 	}

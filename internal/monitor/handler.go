@@ -55,7 +55,7 @@ func (m *Monitor) NewHandler() http.Handler {
 
 func (m *Monitor) requireReport(serve func(http.ResponseWriter, *http.Request, *status.Report)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if report := m.latest.Load().report; report != nil {
+		if report := m.getSnapshot().report; report != nil {
 			serve(writer, request, report)
 			return
 		}
@@ -65,7 +65,7 @@ func (m *Monitor) requireReport(serve func(http.ResponseWriter, *http.Request, *
 
 func (m *Monitor) servePage(writer http.ResponseWriter, _ *http.Request) {
 	var page bytes.Buffer
-	if err := pageTemplate.Execute(&page, newPageView(m.latest.Load())); err != nil {
+	if err := pageTemplate.Execute(&page, newPageView(m.getSnapshot())); err != nil {
 		m.logger.Error("rendering the status page failed", "error", err)
 		http.Error(writer, "rendering the status page failed", http.StatusInternalServerError)
 		return

@@ -8,6 +8,7 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -26,11 +27,15 @@ const (
 	MaxInterval = 15 * time.Second
 	// rateWindow is the period over which rates and percentiles are computed.
 	rateWindow = 30 * time.Second
+	// maxSnapshotAge exceeds MaxInterval and the timeouts of two polls.
+	maxSnapshotAge = time.Minute
 )
 
 // snapshot is the immutable result of one poll.
 type snapshot struct {
 	polledAt time.Time
+	// expiresAt is zero for no limit.
+	expiresAt time.Time
 	// report is nil if the poll failed with pollError.
 	report    *status.Report
 	pollError error
@@ -69,6 +74,15 @@ func Open(settings *config.Monitor, logger *slog.Logger) (*Monitor, error) {
 	return m, nil
 }
 
+// getSnapshot returns the latest snapshot, or one without data if the polls have stalled.
+func (m *Monitor) getSnapshot() *snapshot {
+	latest := m.latest.Load()
+	if !latest.expiresAt.IsZero() && time.Now().After(latest.expiresAt) {
+		return &snapshot{polledAt: latest.polledAt, pollError: fmt.Errorf("the last complete poll is over %v old", maxSnapshotAge)}
+	}
+	return latest
+}
+
 // Close closes all connections. [Monitor.Run] must have returned.
 func (m *Monitor) Close() { m.collector.Close() }
 
@@ -92,7 +106,7 @@ func (m *Monitor) Run(ctx context.Context, interval time.Duration) {
 }
 
 func (m *Monitor) pollCluster(ctx context.Context) *snapshot {
-	current := &snapshot{polledAt: time.Now()}
+	current := &snapshot{polledAt: time.Now(), expiresAt: time.Now().Add(maxSnapshotAge)}
 	var scrape sync.WaitGroup
 	scrape.Go(func() { current.traffic = m.gateways.scrapeGateways(ctx, current.polledAt) })
 	if current.report, current.pollError = m.collector.CollectWithAudit(ctx); current.pollError == nil {

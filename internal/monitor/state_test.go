@@ -86,3 +86,12 @@ func TestIncompleteMapChangeRequiresAction(t *testing.T) {
 		require.Contains(t, sendRequest(m, "GET", "/metrics", token).Body.String(), `group_needs_map_change{group="0",site="site-0"} 1`)
 	}
 }
+
+func TestStalledPollsAreNotHealthy(t *testing.T) {
+	c := newTestCluster(4, 1)
+	m, token := newTestMonitor(t, c)
+	require.Equal(t, 200, sendRequest(m, "GET", "/cluster/healthz", token).Code)
+	m.latest.Store(&snapshot{expiresAt: time.Now().Add(-time.Second), report: c.newReport()})
+	require.Equal(t, 503, sendRequest(m, "GET", "/cluster/healthz", token).Code)
+	require.Contains(t, sendRequest(m, "GET", "/", token).Body.String(), "No data")
+}
