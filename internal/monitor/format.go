@@ -15,6 +15,8 @@ var templateFunctions = template.FuncMap{
 	"formatDuration": formatDuration,
 	"formatTime":     func(instant time.Time) string { return instant.UTC().Format("2006-01-02 15:04:05 UTC") },
 	"addCounts":      func(a, b uint64) uint64 { return a + b },
+	"getScript":      func() template.JS { return pageScript },
+	"getStyle":       func() template.CSS { return pageStyle },
 }
 
 // formatCount separates thousands with commas.

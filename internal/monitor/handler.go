@@ -2,7 +2,9 @@ package monitor
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"embed"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"html/template"
@@ -12,12 +14,27 @@ import (
 	"sharevault/internal/status"
 )
 
-// contentSecurityPolicy permits the embedded files only: no inline script or style, and no framing.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
-
-//go:embed assets
+//go:embed assets/page.html assets/icon.svg
 var assets embed.FS
+
+// The page contains its script and style sheet. After a failed request for a separate script,
+// it would show its first figures forever, without the notice that they are out of date.
+var (
+	//go:embed assets/refresh.js
+	pageScript template.JS
+	//go:embed assets/style.css
+	pageStyle template.CSS
+)
+
+// contentSecurityPolicy permits no script but pageScript, no style but pageStyle, and no framing.
+var contentSecurityPolicy = "default-src 'none'; script-src " + formatHashSource(string(pageScript)) + "; style-src " + formatHashSource(string(pageStyle)) +
+	"; img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// formatHashSource returns the source expression that permits an inline element with content.
+func formatHashSource(content string) string {
+	digest := sha256.Sum256([]byte(content))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(digest[:]) + "'"
+}
 
 var pageTemplate = template.Must(template.New("page.html").Funcs(templateFunctions).ParseFS(assets, "assets/page.html"))
 
@@ -26,11 +43,9 @@ var pageTemplate = template.Must(template.New("page.html").Funcs(templateFunctio
 func (m *Monitor) NewHandler() http.Handler {
 	private := http.NewServeMux()
 	private.HandleFunc("GET /{$}", m.servePage)
-	for _, name := range []string{"style.css", "refresh.js", "icon.svg"} {
-		private.HandleFunc("GET /"+name, func(writer http.ResponseWriter, request *http.Request) {
-			http.ServeFileFS(writer, request, assets, "assets/"+name)
-		})
-	}
+	private.HandleFunc("GET /icon.svg", func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(writer, request, assets, "assets/icon.svg")
+	})
 	private.Handle("GET "+metrics.MetricsPath, metrics.NewScrapeHandler(exporter{m}))
 	private.Handle("GET /status.json", m.requireReport(serveReport))
 	private.Handle("GET /cluster/healthz", m.requireReport(serveClusterHealth))

@@ -23,7 +23,7 @@ func TestRoutesNeedATokenAndAreReadOnly(t *testing.T) {
 	c.setBacklog(1, 0, 10)
 	m, token := newTestMonitor(t, c)
 	for path, expected := range map[string][2]int{ // Without and with the token.
-		"/": {401, 200}, "/style.css": {401, 200}, "/metrics": {401, 200}, "/status.json": {401, 200}, "/page.html": {401, 404},
+		"/": {401, 200}, "/icon.svg": {401, 200}, "/metrics": {401, 200}, "/status.json": {401, 200}, "/page.html": {401, 404},
 		"/healthz": {200, 200}, "/readyz": {200, 200}, "/cluster/healthz": {401, 503},
 		"/nodes/1/2/readyz": {401, 200}, "/nodes/1/3/readyz": {401, 503}, "/nodes/4/0/readyz": {401, 404},
 	} {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -59,6 +60,23 @@ func TestPageShows600NodesInABrowser(t *testing.T) {
 
 	server.Close()
 	page.WaitUntil(`stale.checkVisibility() && document.title.startsWith("Out of date")`)
+}
+
+// A browser aborts its pending requests when a network interface changes, and repeats none for a script or a style sheet.
+func TestPageRefreshesAlthoughAllOtherRequestsFail(t *testing.T) {
+	m, token := newTestMonitor(t, newTestCluster(4, 1))
+	handler := m.NewHandler()
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/" {
+			panic(http.ErrAbortHandler)
+		}
+		handler.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	page := browsertest.OpenPage(t, strings.Replace(server.URL, "://", "://operator:"+token+"@", 1))
+	page.WaitUntil(`state.innerText == "Healthy"`)
+	m.latest.Store(&snapshot{pollError: errors.New("request refused")})
+	page.WaitUntil(`state.innerText == "No data" && getComputedStyle(document.querySelector("main")).display == "grid"`)
 }
 
 func verifyLayout(t *testing.T, page *browsertest.Page) {

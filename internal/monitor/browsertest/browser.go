@@ -3,6 +3,7 @@ package browsertest
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,9 +51,26 @@ func OpenPage(t *testing.T, url string) *Page {
 	t.Cleanup(cancelBrowser)
 	page := &Page{t: t, ctx: ctx}
 	page.SetViewport(1480, 600)
-	runAction(page, chromedp.Navigate(url))
+	page.loadURL(url)
 	Evaluate[bool](page, recordErrorsScript)
 	return page
+}
+
+// loadURL repeats a navigation that Chromium aborts because an address of the machine has changed.
+// The tests of network namespaces cause that when they add or remove their device.
+func (p *Page) loadURL(url string) {
+	p.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; {
+		_, err := chromedp.Run(p.ctx, chromedp.Navigate(url))
+		if err == nil {
+			return
+		}
+		loadError, isLoadError := errors.AsType[*chromedp.LoadError](err)
+		if !isLoadError || loadError.ErrorText != "net::ERR_NETWORK_CHANGED" || time.Now().After(deadline) {
+			p.t.Fatalf("browser: %v", err)
+		}
+		p.t.Logf("repeating the navigation: %v", err)
+	}
 }
 
 func runAction[T any](page *Page, action chromedp.Action[T]) T {
