@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"sharevault/internal/identity"
+	"sharevault/internal/msglog"
 	"sharevault/internal/placement"
 	"sharevault/internal/protocol"
 	"sharevault/internal/sharing"
@@ -31,16 +32,47 @@ func (c *cluster) waitUntilRebuilt(secrets secretSet) {
 	waitUntil(c.t, "every lost item is rebuilt", func() error { return c.readDisks(c.listRunningNodes()...).checkWholeWrites(values) })
 }
 
+// listRackItems returns the slot that failedRack holds of each write of secrets, once every write is whole.
+func (c *cluster) listRackItems(secrets secretSet) map[sharing.WriteID]sharing.Slot {
+	c.t.Helper()
+	values, slots := c.readValues(secrets), map[sharing.WriteID]sharing.Slot{}
+	waitUntil(c.t, "every write is whole", func() error { return c.readDisks(c.listNodes()...).checkWholeWrites(values) })
+	for path, value := range values {
+		layout := c.getLayout(path)
+		if stripe, isPrimary := layout.FindStripe(failedRack.Group); isPrimary {
+			if position := layout.Positions[stripe].FindPosition(failedRack.Member); position < placement.SlotsPerStripe {
+				slots[value.WriteID] = sharing.Slot(position)
+			}
+		}
+	}
+	require.NotEmpty(c.t, slots)
+	return slots
+}
+
+// verifyThreeHelpers requires a logged repair of each of lostSlots, and 3 helpers in every one. The
+// counters cannot show that: they include writes that three late homes missed, which may need 4.
+func (c *cluster) verifyThreeHelpers(lostSlots map[sharing.WriteID]sharing.Slot) {
+	c.t.Helper()
+	unlogged := maps.Clone(lostSlots)
+	waitUntil(c.t, "the repair of each lost item is logged", func() error {
+		c.visitLogRecords(func(header *msglog.Header, record *msglog.Record) {
+			spec, target := &record.RepairCommit.Spec, header.Owner.Node
+			if slot, isLost := lostSlots[spec.WriteID]; isLost && spec.TargetSlot == slot && target.Group == failedRack.Group && target != failedRack {
+				require.Len(c.t, spec.Helpers, 3)
+				delete(unlogged, spec.WriteID)
+			}
+		})
+		if len(unlogged) > 0 {
+			return fmt.Errorf("%d of %d repairs are not logged", len(unlogged), len(lostSlots))
+		}
+		return nil
+	})
+}
+
 func TestRackLossUnderLoad(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true})
 	secrets := c.createSecrets("accounts", 300, smallSecretSize)
-	var lostCount uint64
-	for path := range secrets {
-		layout := c.getLayout(path)
-		if stripe, isPrimary := layout.FindStripe(failedRack.Group); isPrimary && layout.Positions[stripe].FindPosition(failedRack.Member) < placement.SlotsPerStripe {
-			lostCount++
-		}
-	}
+	lostSlots := c.listRackItems(secrets)
 	load := c.startLoad(c.client, c.openSiteClient(0))
 
 	c.destroyNodes(failedRack)
@@ -49,9 +81,10 @@ func TestRackLossUnderLoad(t *testing.T) {
 	load.waitForProgress()
 	load.verifyHistories(secrets)
 
+	c.verifyThreeHelpers(lostSlots)
 	report := c.getReport()
-	if report.Groups[0].RebuiltItemCount < lostCount || report.RebuiltFromThreeCount != report.RebuiltItemCount || report.DigestMismatchCount != 0 {
-		t.Errorf("counters are %+v, expected at least %d rebuilt items, all from 3 helpers", report.Counters, lostCount)
+	if report.Groups[0].RebuiltFromThreeCount < uint64(len(lostSlots)) || report.DigestMismatchCount != 0 {
+		t.Errorf("counters are %+v, expected at least %d items from 3 helpers and no mismatch", report.Counters, len(lostSlots))
 	}
 	if report.RepairBytesInSite == 0 || report.RepairBytesBetweenSites != 0 {
 		t.Errorf("repair sent %d bytes inside sites and %d between them, expected none between", report.RepairBytesInSite, report.RepairBytesBetweenSites)

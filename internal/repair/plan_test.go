@@ -149,3 +149,35 @@ func checkPlannedOrder(t *rapid.T, status *StripeStatus, order *Order) {
 		}
 	}
 }
+
+// getMaxHelperCount plans and applies the repairs of lostSlots until none is left.
+func getMaxHelperCount(stripe uint8, lostSlots sharing.SlotSet, preference uint32) (maxHelperCount int) {
+	status := newWholeStatus()
+	status.Stripe.Index = stripe
+	for slot := range lostSlots.All() {
+		status.Holdings[slot].HasItem = false
+	}
+	for range lostSlots.Count() {
+		for _, order := range PlanRepair(status, preference).Orders {
+			status.Holdings[order.Target.Member] = Holding{HasItem: true, Slot: order.Target.Slot}
+			maxHelperCount = max(maxHelperCount, len(order.Helpers))
+		}
+	}
+	return maxHelperCount
+}
+
+func TestOnlySevenTripleLossesUseFourHelpers(t *testing.T) {
+	for stripe := range uint8(placement.StripeCount) {
+		for preference := range uint32(12) {
+			var lossCounts []int
+			for lostSlots := range sharing.AllSlots {
+				if getMaxHelperCount(stripe, lostSlots, preference) > 3 {
+					lossCounts = append(lossCounts, lostSlots.Count())
+				}
+			}
+			if !slices.Equal(lossCounts, slices.Repeat([]int{3}, 7)) {
+				t.Errorf("stripe %d, preference %d: 4 helpers repair losses of %v slots, expected 7 losses of 3", stripe, preference, lossCounts)
+			}
+		}
+	}
+}
