@@ -31,6 +31,8 @@ const (
 	// These have the write ID as their key too. A kindRevisit has no body.
 	kindErasure
 	kindRevisit
+	// A kindDropHorizon occurs only in [writeRecord.facts].
+	kindDropHorizon
 )
 
 // getFamily is equal for the kinds that share a key space.

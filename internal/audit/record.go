@@ -166,6 +166,9 @@ func (e *evaluator) saveWrite() error {
 	for index := range w.commits {
 		output.facts = appendFact(output.facts, factKey(w.id), kindCommit, &w.commits[index])
 	}
+	if w.dropHorizon != 0 {
+		output.facts = appendFact(output.facts, factKey(w.id), kindDropHorizon, &w.dropHorizon)
+	}
 	for _, awaited := range w.awaited {
 		output.setValue(awaited.getKey(w.id), nil)
 	}

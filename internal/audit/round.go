@@ -43,6 +43,8 @@ type progress struct {
 	NodesUntil, ProvedUntil uint64
 	// The gaps up to ForgottenGapsUntil remain only as their effect on Claims.
 	ForgottenGapsUntil uint64
+	// LastDroppedSentAt is the latest time at which a client sent a write that the state has dropped.
+	LastDroppedSentAt uint64
 	// SweepKeys holds the key at which the sweep of each part continues.
 	SweepKeys [sweepPartCount][]byte
 
@@ -120,6 +122,10 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	if r.FormatVersion < usedGroupsVersion || r.isImport {
 		r.FormatVersion = stateFormatVersion
 		r.importUsedGroups()
+	}
+	// An earlier release dropped writes without saving their times.
+	if r.LastDroppedSentAt == 0 && r.Counts.DroppedWriteCount > 0 {
+		r.LastDroppedSentAt = a.subtractMargin(r.ProvedUntil)
 	}
 	a.history, a.affectedUntil = r.History, r.AffectedUntil
 	a.report.Claims, a.report.History, a.report.Worst = r.Claims, r.Counts, r.Worst

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"sharevault/internal/codec"
 	"sharevault/internal/msglog"
 	"sharevault/internal/sharing"
 )
@@ -132,8 +133,32 @@ func getOnlyItem(span *sharing.Span) (only item, isItem bool) {
 	return item{}, false
 }
 
-// hasOrigin reports whether some fact shows a client's send of the write.
+// dropHorizon bounds the send times of the writes that the state had dropped when it created a record, in
+// Unix microseconds. It is zero once a fact shows that the write of that record is none of them.
+type dropHorizon uint64
+
+func (h *dropHorizon) Code(c *codec.Codec) { codec.Uint(c, h) }
+
+// updateDropHorizon applies the new facts in added. A client's log can arrive, or arrive again, after
+// the drop of its write. The original receipts precede that drop.
+func (e *evaluator) updateDropHorizon(isSaved bool, added []transfer) {
+	w := &e.write
+	if !isSaved && e.round.LastDroppedSentAt != 0 {
+		w.dropHorizon = dropHorizon(e.round.LastDroppedSentAt + e.margin)
+	}
+	if slices.ContainsFunc(added, func(t transfer) bool {
+		return isFromClient(t) &&
+			(t.evidence == evidenceReceived || t.evidence == evidenceSent && t.unixMicroseconds > uint64(w.dropHorizon))
+	}) {
+		w.dropHorizon = 0
+	}
+}
+
+// hasOrigin reports whether some fact shows a client's send of the write, and no holder since can have been dropped.
 func (w *write) hasOrigin() bool {
+	if w.dropHorizon != 0 {
+		return false
+	}
 	return slices.ContainsFunc(w.holdings, func(held holding) bool { return held.flags.containsAll(sentByClient) }) ||
 		slices.ContainsFunc(w.transfers, func(t transfer) bool {
 			return isFromClient(t) &&

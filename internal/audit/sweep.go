@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -41,7 +42,10 @@ func (a *auditor) sweepRecords(ctx context.Context) error {
 				return err
 			}
 		}
-		a.updateReport(func(report *Report) { report.History.addCounts(&e.counts) })
+		a.updateReport(func(report *Report) {
+			report.History.addCounts(&e.counts)
+			a.round.LastDroppedSentAt = max(a.round.LastDroppedSentAt, e.lastDroppedSentAt)
+		})
 		return e.output.submitChanges()
 	})
 }
@@ -69,6 +73,7 @@ func (e *evaluator) sweepPart(part, budget int) error {
 		if shouldDelete {
 			if e.output.deleteKey(iterator.Key()); prefix == prefixWrite {
 				e.counts.DroppedWriteCount++
+				e.lastDroppedSentAt = max(e.lastDroppedSentAt, cmp.Or(e.write.sentAt, e.write.lastFactAt))
 			}
 		}
 		iterator.Next()

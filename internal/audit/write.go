@@ -14,8 +14,9 @@ type write struct {
 	id sharing.WriteID
 	// writeRecord is zero without a saved state, except for key and violatedClaims.
 	writeRecord
-	transfers []transfer
-	commits   []commit
+	transfers   []transfer
+	commits     []commit
+	dropHorizon dropHorizon
 	// reportedClaims is violatedClaims before this evaluation.
 	reportedClaims claimSet
 	// storageEvents is described in record.go, and knowledge and terms in exposure.go.
@@ -37,6 +38,8 @@ func (w *write) decodeFact(encoded fact) (err error) {
 	case kindErasure:
 		w.storageEvents = append(w.storageEvents, storageEvent{isErasure: true})
 		err = encoded.decodeBody(&w.storageEvents[len(w.storageEvents)-1].erasure)
+	case kindDropHorizon:
+		err = encoded.decodeBody(&w.dropHorizon)
 	case kindSettledItems:
 		err = encoded.decodeBody((*format1Items)(w))
 	default:
@@ -57,7 +60,7 @@ func (e *evaluator) addWriteViolation(name ClaimName, format string, arguments .
 func (e *evaluator) evaluateWrite(group []fact) error {
 	w := &e.write
 	w.resetRecord()
-	w.id, w.reportedClaims = sharing.WriteID(group[0].getKey()), 0
+	w.id, w.reportedClaims, w.dropHorizon = sharing.WriteID(group[0].getKey()), 0, 0
 	w.transfers, w.commits, w.storageEvents = w.transfers[:0], w.commits[:0], w.storageEvents[:0]
 	isSaved, err := e.loadWrite()
 	if err != nil {
@@ -77,6 +80,7 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 	e.counts.ItemCount += int64(len(w.holdings) - savedHoldingCount)
 	if e.output != nil {
 		w.trackStorage(w.transfers[savedTransferCount:], w.commits[savedCommitCount:])
+		e.updateDropHorizon(isSaved, w.transfers[savedTransferCount:])
 	}
 	// Erasures alone change no span.
 	if isSaved && e.path == nil && len(w.transfers)+len(w.commits) == 0 {
