@@ -1,11 +1,13 @@
 # A late client log proves material of a dropped write
 
-**Open. Found by** a model tester who checked bd9530d, in one run and a unit test. A gateway's log was declared lost. A spare received an item of its write, which was then overwritten and dropped from the state. After all stores were restored, that spare received a second item. When the gateway's log arrived, the audit exited with 0.
+**Found by** a model tester who checked bd9530d, in one run and a unit test. A gateway's log was declared lost. A spare received an item of its write, which was then overwritten and dropped from the state. After all stores were restored, that spare received a second item. When the gateway's log arrived, the audit exited with 0.
 
-**Cause.** `hasOrigin` accepts the old sends for a record that lacks the dropped holders.
+**Cause.** `hasOrigin` accepted the old sends for a record that lacked the dropped holders. bd9530d, the fix of [recovered receipts](bug-recovered-receipts-violate-matching.md), had widened that.
 
-**bd9530d widened it.** Before, the false proof needed the log to arrive within the margin, and an item without a recovered receipt. That commit stays: [its bug](bug-recovered-receipts-violate-matching.md) permanently accused honest nodes after an ordinary power loss, while this one needs a false statement of loss, restored stores and a leak.
+**Fix.** The state keeps the latest send time of a dropped write. A new record copies that time plus the margin, and has no origin until it gains an original receipt from a client, or a later send of a first batch. The copy keeps later drops from affecting an honest write whose client's log is late. A state of an earlier release takes the time from the end of its proof. Both fields are part of state format 4.
 
-**No fix was tried.** The state could keep the latest time of a write that it dropped without its client's sends. An earlier send that matches only recovered receipts would then be no origin.
+**Rejected on paper.** Keeping each write whose sends are lost, or only the time of such writes: neither covers a client's log that is shipped twice, and the first grows the state with each crash of a gateway.
 
-**Test.** `audit.TestLateClientLogProvesMaterialOfADroppedWrite` is expected to fail.
+**Cost.** If a write has only recovered receipts, and its client's clock or all its logs are so far behind that it precedes that time, a repair of it is a gap that the client's log does not end.
+
+**Tests.** `audit.TestLateClientLogIsNoOriginOfADroppedWrite` fails without the fix. `audit.TestLateClientLogIsAnOriginDespiteLaterDrops` requires the proof for an honest write.

@@ -1,11 +1,11 @@
 # Removing a site with sealed logs proves an unlogged life
 
-**Open. Found by** a model tester who checked e986631, in 2 of 2 runs. Two sites stopped on SIGTERM, later ran without shipping logs, and were declared lost. After one was removed, the audit proved that time.
+**Found by** a model tester who checked e986631, in 2 of 2 runs. Two sites stopped on SIGTERM, later ran without shipping logs, and were declared lost. After one was removed, the audit proved that time.
 
-**Cause.** `listSiteEnds` omits removed groups, and `checkUnlinkedStops` considers only chains with a `--stopped` statement.
+**Cause.** `listSiteEnds` omits removed groups, and `checkUnlinkedStops` considered only chains with a `--stopped` statement.
 
-**No fix was tried.** This, [restored disks](bug-restored-disks-prove-declared-lost-life.md) and [the erased gap](bug-restarts-erase-unlinked-stop-gap.md) suggest one rule: the time from a node's last log to its loss statement is unlogged, however that log ended, and such times in groups of two sites are a saved gap.
+**Fix.** A loss statement after a chain counts too, however that chain ended. Each ordinary death has one, and 6 logs in transit would complete its group, so a collector now checks only the time that its proof has passed.
 
-**Lead,** by reading. An audit without a state dates a removal by its own start, unless the tails are declared lost, which may give a false gap.
+**Leads,** by reading. If neither sealed site has any statement, a removal still proves that time. Counting every removal would give a gap for two drained sites that stop before a collector has their map. An audit without a state dates a removal by its own start, unless the tails are declared lost, which may give a false gap.
 
-**Test.** `audit.TestRemovedSealedSiteProvesAnUnloggedLife` is expected to fail.
+**Tests.** `audit.TestRemovalOfASealedSiteKeepsTheGapOfADeclaredLoss` fails without the fix. `audit.TestDeathsAroundSiteRestartsLeaveNoGap` has the logs in transit.

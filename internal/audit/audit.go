@@ -159,6 +159,7 @@ func newAuditor(options Options) (*auditor, error) {
 func (a *auditor) concludeRun() *Report {
 	a.concludeStrayDeltas()
 	a.concludeOperatorReads()
+	a.checkUnlinkedStops()
 	a.addUnlocatedLosses()
 	a.concludeEpochs()
 	a.concludeGaps()

@@ -60,8 +60,8 @@ type chain struct {
 	segments [][]msglog.Segment
 	// anchors is indexed by block count.
 	anchors map[uint64][]*anchor
-	// precedesUnloggedSites is set by [auditor.checkUnlinkedStops] if its finding depends on this chain.
-	precedesUnloggedSites bool
+	// unloggedSitesUntil, unless it is zero, ends the finding of [auditor.checkUnlinkedStops] that depends on this chain.
+	unloggedSitesUntil uint64
 
 	// The remaining fields are zero without a saved state.
 	// cursor, if set, is at End. hasBacklog is true if the round stopped before the last block.

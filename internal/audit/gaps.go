@@ -278,7 +278,6 @@ func (a *auditor) checkContinuity() {
 		}
 		a.checkLaterLife(subject)
 	}
-	a.checkUnlinkedStops()
 	for named, namedAt := range a.Incarnations {
 		subject, existedAt := named.getSubject(), a.subtractMargin(namedAt)
 		if a.round != nil {

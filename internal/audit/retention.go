@@ -192,8 +192,8 @@ func (a *auditor) retireLives(subject party, lives []*chain) {
 		if retired.Incarnation != life.Owner.Incarnation {
 			retired.IncarnationStartedAt = life.StartedAt
 		}
-		if life.precedesUnloggedSites {
-			a.addUnloggedSites(nextStart)
+		if life.unloggedSitesUntil != 0 {
+			a.addUnloggedSites(life.unloggedSitesUntil)
 		}
 		if a.isTailLost(life) {
 			retired.LostUntil = nextStart

@@ -167,6 +167,7 @@ func (c *Continuous) runRound(
 	if err := a.advanceProof(); err != nil {
 		return nil, err
 	}
+	a.checkUnlinkedStops()
 	a.closeFinishedLives()
 	a.concludeEpochs()
 	if err := a.sweepRecords(ctx); err != nil {

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"sharevault/internal/placement"
 )
@@ -11,6 +13,9 @@ type unloggedPeriod struct {
 	period
 	// life precedes the period.
 	life *chain
+	// isDeclared is true if a loss was declared for the period, or it lies between a declared stop and an unlinked
+	// successor or a removal. The statement of a stop describes one chain, and excludes no later life.
+	isDeclared bool
 }
 
 // isLinkedTo reports whether successor, which may be nil, names the end of c.
@@ -18,32 +23,58 @@ func (c *chain) isLinkedTo(successor *chain) bool {
 	return successor != nil && successor.Predecessor != nil && *successor.Predecessor == c.End
 }
 
-// listUnloggedPeriods returns the periods before unlinked successors, and those after last lives, which only a removal ends.
+// listUnloggedPeriods returns the periods before successors that are unlinked or follow a declared loss, and
+// those after last lives, which only a removal ends.
 func (a *auditor) listUnloggedPeriods() (periods []unloggedPeriod) {
 	for node := range a.options.Map.AllNodesWithRemoved() {
 		lives := a.lives[getNodeParty(node, 0)]
 		for index, life := range lives {
-			from := max(life.EndedAt, a.getGroup(node.Group).AddedAt)
+			unlogged := period{from: max(life.EndedAt, a.getGroup(node.Group).AddedAt)}
+			isLost := a.isLossDeclaredAfter(life, lives[index+1:])
 			switch isLast := index+1 == len(lives); {
 			case life.hasBacklog:
 			case isLast && !a.isOutsideCluster(node.Group):
-				periods = append(periods, unloggedPeriod{period{from, never}, life})
-			case isLast && from < a.getGroup(node.Group).RemovedAt:
-				periods = append(periods, unloggedPeriod{period{from, a.getGroup(node.Group).RemovedAt}, life})
-			case !isLast && life.IsFinished && !life.isLinkedTo(lives[index+1]):
-				periods = append(periods, unloggedPeriod{period{from, lives[index+1].StartedAt}, life})
+				unlogged.until = never
+			case isLast:
+				unlogged.until = a.getGroup(node.Group).RemovedAt
+			case life.IsFinished && (isLost || !life.isLinkedTo(lives[index+1])):
+				unlogged.until = lives[index+1].StartedAt
+			}
+			if unlogged.from < unlogged.until {
+				periods = append(periods, unloggedPeriod{unlogged, life, isLost || unlogged.until != never && a.isStopped(life)})
 			}
 		}
 	}
 	return periods
 }
 
-// checkUnlinkedStops lowers the claims if groups of two sites can have run between a declared stop and a
-// successor that is not linked to it. The statement describes one chain, and excludes no later life.
+// isLossDeclaredAfter reports whether a statement can describe a loss between life and the first of successors.
+// A link does not exclude one, because a restored disk names the end that it had when it was copied.
+func (a *auditor) isLossDeclaredAfter(life *chain, successors []*chain) bool {
+	var until uint64 = never
+	if len(successors) > 0 {
+		next := successors[0]
+		// A statement within the margin of a lost tail describes that tail.
+		if until = next.EndedAt; len(successors) > 1 && !next.isLinkedTo(successors[1]) {
+			until = max(next.StartedAt, a.subtractMargin(until))
+		}
+	}
+	return slices.ContainsFunc(a.statements[life.Owner.getSubject()], func(declared *statement) bool {
+		return declared.isLoss && life.EndedAt < declared.unixMicroseconds && declared.unixMicroseconds <= until
+	})
+}
+
+// checkUnlinkedStops lowers the claims if groups of two sites can have run without logs, and the period of some
+// member is declared. In a round, it follows [auditor.advanceProof], so that no log in transit counts.
 func (a *auditor) checkUnlinkedStops() {
-	periods, proofEnd := a.listUnloggedPeriods(), min(a.until, a.findProofEnd())
-	isUnlinkedStop := func(p unloggedPeriod) bool { return p.until != never && a.isStopped(p.life) }
-	if !slices.ContainsFunc(periods, isUnlinkedStop) {
+	checkedUntil := a.until
+	if a.round != nil {
+		// A run with an earlier deadline also retires the chains up to ProvedUntil.
+		checkedUntil = max(checkedUntil, a.round.ProvedUntil)
+	}
+	periods, proofEnd := a.listUnloggedPeriods(), min(checkedUntil, a.findProofEnd())
+	isDeclared := func(p unloggedPeriod) bool { return p.isDeclared }
+	if !slices.ContainsFunc(periods, isDeclared) {
 		return
 	}
 	var latest uint64
@@ -51,15 +82,32 @@ func (a *auditor) checkUnlinkedStops() {
 		if candidate.from >= proofEnd {
 			continue
 		}
-		for _, overlapping := range a.selectUnloggedGroups(periods, candidate.from) {
-			if isUnlinkedStop(overlapping) {
-				overlapping.life.precedesUnloggedSites, latest = true, max(latest, overlapping.until)
-			}
+		selected := a.selectUnloggedGroups(periods, candidate.from)
+		if !slices.ContainsFunc(selected, isDeclared) {
+			continue
+		}
+		until := a.findOverlapEnd(selected)
+		for _, overlapping := range selected {
+			overlapping.life.unloggedSitesUntil = max(overlapping.life.unloggedSitesUntil, until)
+		}
+		if candidate.from < a.until {
+			latest = max(latest, until)
 		}
 	}
 	if latest != 0 {
 		a.revocable.addUnloggedSites(latest)
 	}
+}
+
+// findOverlapEnd returns the time from which too few of selected remain for [auditor.selectUnloggedGroups],
+// or else a.until.
+func (a *auditor) findOverlapEnd(selected []unloggedPeriod) uint64 {
+	slices.SortFunc(selected, func(first, second unloggedPeriod) int { return cmp.Compare(first.until, second.until) })
+	index := sort.Search(len(selected), func(index int) bool { return a.selectUnloggedGroups(selected, selected[index].until) == nil })
+	if selected[index].until == never {
+		return a.until
+	}
+	return selected[index].until
 }
 
 // selectUnloggedGroups returns the periods that contain instant, of the groups in which they suffice for
@@ -83,6 +131,6 @@ func (a *auditor) selectUnloggedGroups(periods []unloggedPeriod, instant uint64)
 }
 
 func (f *findings) addUnloggedSites(until uint64) {
-	f.addOverlap(allClaims, until, "groups of two sites can have run without logs before %s, when a chain started that is not linked to the stopped one",
+	f.addOverlap(allClaims, until, "groups of two sites can have run without logs before %s, and their later logs do not exclude that",
 		formatTime(getTime(until)))
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 )
 
@@ -65,24 +64,52 @@ func TestRemovalOfASiteKeepsTheGapOfAnUnloggedLife(t *testing.T) {
 	})
 }
 
-func TestRestoredDisksProveADeclaredLostLife(t *testing.T) {
+func (c *collector) openLogs(nodes []party) {
+	for _, node := range nodes {
+		c.openLog(node)
+	}
+}
+
+// checkGapHasEnded requires a gap in secrecy, and a current proof for the time after endedAt.
+func checkGapHasEnded(t *testing.T, report *Report, endedAt time.Time) {
+	t.Helper()
+	checkReport(t, report, statuses{ClaimSecrecy: StatusGap})
+	checkIsCurrent(t, report)
+	require.WithinDuration(t, endedAt, report.AffectedUntil, time.Second)
+}
+
+func TestRestoredDisksKeepTheGapOfADeclaredLoss(t *testing.T) {
 	t.Parallel()
-	runWithCollector(t, "one site replaced", func(t *testing.T, c *collector) {
-		first, second := c.loseLogsOfLeak(2 * placement.GroupSize)
-		c.startReplacements(first)
-		for _, node := range second {
-			c.openLog(node)
+	for name, startFirstSite := range map[string]func(*collector, []party){
+		"one site replaced": (*collector).startReplacements, "both sites restored": (*collector).openLogs,
+	} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			first, second := c.loseLogsOfLeak(2 * placement.GroupSize)
+			startFirstSite(c, first)
+			c.openLogs(second)
+			startedAt := time.Now()
+			checkGapHasEnded(t, c.runSteps(testMargin), startedAt)
+		})
+	}
+	runWithCollector(t, "loss declared after the start", func(t *testing.T, c *collector) {
+		nodes := c.stopMembers(placement.GroupSize, 2, 3)
+		c.runSteps(stepDuration)
+		c.openLogs(nodes)
+		startedAt := time.Now()
+		checkReport(t, c.runSteps(stepDuration), proved)
+		for _, node := range nodes {
+			c.declareLoss(node)
 		}
-		status := getStatuses(c.runSteps(testMargin))[ClaimSecrecy]
-		knownbugtest.ExpectSymptom(t, "restored-disks-prove-declared-lost-life", status == StatusProved, "secrecy is %v", status)
+		checkGapHasEnded(t, c.runSteps(stepDuration), startedAt)
 	})
 }
 
-func TestRestartsEraseTheGapOfAnUnlinkedStop(t *testing.T) {
+func TestRestartsKeepTheGapOfAnUnlinkedStop(t *testing.T) {
 	t.Parallel()
 	runWithCollector(t, "one site sealed", func(t *testing.T, c *collector) {
 		first, second := c.loseLogsOfLeak(placement.GroupSize)
 		c.startReplacements(slices.Concat(first, second))
+		startedAt := time.Now()
 		require.Equal(t, StatusGap, getStatuses(c.runSteps(stepDuration))[ClaimSecrecy])
 		for range retainedLifeCount - 1 {
 			for _, node := range second[:4] {
@@ -91,20 +118,63 @@ func TestRestartsEraseTheGapOfAnUnlinkedStop(t *testing.T) {
 			}
 			c.runSteps(stepDuration)
 		}
-		status := getStatuses(c.runSteps(2 * testMargin))[ClaimSecrecy]
-		knownbugtest.ExpectSymptom(t, "restarts-erase-unlinked-stop-gap", status == StatusReconstructed, "secrecy is %v", status)
+		checkGapHasEnded(t, c.runSteps(2*testMargin), startedAt)
+	})
+	runWithCollector(t, "retired by a run with an earlier deadline", func(t *testing.T, c *collector) {
+		options := c.options
+		options.Until = time.Now().Add(time.Second)
+		first, second := c.loseLogsOfLeak(0)
+		c.openLogs(slices.Concat(first, second))
+		startedAt := time.Now()
+		c.runSteps(testMargin + stepDuration)
+		for range retainedLifeCount - 1 {
+			c.openLogs(second[:4])
+		}
+		c.shipLogs()
+		_, err := c.continuous.RunRound(t.Context(), options)
+		require.NoError(t, err)
+		checkGapHasEnded(t, c.runSteps(stepDuration), startedAt)
 	})
 }
 
-func TestRemovedSealedSiteProvesAnUnloggedLife(t *testing.T) {
+func TestRemovalOfASealedSiteKeepsTheGapOfADeclaredLoss(t *testing.T) {
 	t.Parallel()
 	runWithCollector(t, "both sites sealed", func(t *testing.T, c *collector) {
 		c.loseLogsOfLeak(0)
-		leakedBefore := time.Now()
-		isLeakProved := func(report *Report) bool { return report.IsProved && report.Until.After(leakedBefore) }
-		require.False(t, isLeakProved(c.runSteps(testMargin)))
-		c.options.Map.Groups[3].State = placement.GroupRemoved
+		declaredAt := time.Now()
 		report := c.runSteps(testMargin)
-		knownbugtest.ExpectSymptom(t, "removed-sealed-site-proves-unlogged-life", isLeakProved(report), "statuses are %v", getStatuses(report))
+		require.False(t, report.IsProved && report.Until.After(declaredAt))
+		c.options.Map.Groups[3].State = placement.GroupRemoved
+		checkGapHasEnded(t, c.runSteps(testMargin), declaredAt)
+	})
+}
+
+func TestDeathsAroundSiteRestartsLeaveNoGap(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "one node of each site during the stop, and one after it", func(t *testing.T, c *collector) {
+		nodes := c.stopMembers(placement.GroupSize, 2, 3)
+		c.runSteps(stepDuration)
+		dead := []party{nodes[0], nodes[len(nodes)-1]}
+		c.declareLoss(dead[0])
+		c.declareLoss(dead[1])
+		c.openLogs(nodes[1 : len(nodes)-1])
+		c.startReplacements(dead)
+		checkReport(t, c.runSteps(stepDuration), reconstructed)
+		c.killNode(nodes[1])
+		c.runSteps(stepDuration)
+		c.declareLoss(nodes[1])
+		c.startReplacement(nodes[1])
+		checkReport(t, c.runSteps(stepDuration), reconstructed)
+	})
+	runWithCollector(t, "6 logs in transit while another site is stopped", func(t *testing.T, c *collector) {
+		c.stopMembers(placement.GroupSize, 3)
+		dead := c.getNode(2, 9)
+		c.killNode(dead)
+		c.runSteps(stepDuration)
+		c.declareLoss(dead)
+		for member := range placement.MinActiveMemberCount - 1 {
+			c.isDelayed[c.getNode(2, member).getSubject()] = true
+		}
+		checkReport(t, c.runSteps(stepDuration), reconstructed)
 	})
 }
