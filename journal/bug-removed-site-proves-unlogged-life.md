@@ -8,6 +8,6 @@
 
 **Cost.** Two stopped sites of which one is replaced and one removed leave a gap even if they never ran.
 
-[Sealed logs](bug-removed-sealed-site-proves-unlogged-life.md) remain open.
+[Sealed logs](bug-removed-sealed-site-proves-unlogged-life.md) needed a further fix.
 
 **Test.** `audit.TestRemovalOfASiteKeepsTheGapOfAnUnloggedLife` hides a leak in that time. Without the fix, `secrecy` is proved.

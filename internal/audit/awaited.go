@@ -27,6 +27,10 @@ type awaitedLog struct {
 // recovered receipts name a client. Its log is never decided. It is part of the state format.
 var unknownOrigin = party{Name: "origin"}
 
+// pendingOrigin is the awaited sender of a write without an origin for one margin after a node sent material of
+// it. Its time is that of the material. It is part of the state format.
+var pendingOrigin = party{Name: "pending origin"}
+
 func (l *awaitedLog) Code(c *codec.Codec) {
 	l.sender.Code(c)
 	codec.Uint(c, &l.unixMicroseconds)
@@ -149,12 +153,15 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 	r := a.round
 	until = r.NodesUntil
 	recentFrom := a.subtractMargin(a.subtractMargin(until))
+	pendingFrom, pendingID := uint64(never), factKey{}
 	err = r.visitSenders(func(entries *awaitedEntries) {
 		sender, first := entries.sender, entries.findFirstFrom(0)
-		if sender == unknownOrigin {
-			last, id := entries.findLastUntil(never - 1)
-			a.revocable.addOverlap(allClaims[:len(allClaims)-1], last,
-				"a node sent material of write %x, but that write was erased, or the log of its client has not arrived", id)
+		switch sender {
+		case unknownOrigin:
+			a.revocable.addUnknownOrigin(entries.findLastUntil(never - 1))
+			return
+		case pendingOrigin:
+			pendingFrom, pendingID = entries.findLastUntil(first)
 			return
 		}
 		status := r.logs.nodes[sender.getSubject()]
@@ -187,5 +194,17 @@ func (a *auditor) checkAwaitingWrites() (until uint64, err error) {
 		a.revocable.addViolation(ClaimMatching, "%s", finding)
 		a.revocable.extendAffectedPeriod(last)
 	})
+	verdictUntil := max(until, r.ProvedUntil)
+	if r.hasDeadline {
+		verdictUntil = a.until
+	}
+	if pendingFrom <= verdictUntil {
+		a.revocable.addUnknownOrigin(verdictUntil, pendingID)
+	}
 	return until, err
+}
+
+func (f *findings) addUnknownOrigin(until uint64, id factKey) {
+	f.addOverlap(allClaims[:len(allClaims)-1], until,
+		"a node sent material of write %x, but that write was erased, or the log of its client has not arrived", id)
 }

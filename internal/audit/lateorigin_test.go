@@ -64,6 +64,9 @@ func TestLateClientLogIsNoOriginOfADroppedWrite(t *testing.T) {
 			}
 			clear(c.isDelayed)
 			c.sendSecondItemToSpare(id)
+			// The first report is within the margin of the leak.
+			checkUnknownOrigin(t, c.runSteps(stepDuration))
+			checkUnknownOrigin(t, c.runWithDeadline())
 			checkUnknownOrigin(t, c.settleAudit())
 		})
 	}

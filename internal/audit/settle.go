@@ -200,16 +200,20 @@ func (e *evaluator) checkContinuation() {
 // spans of that write would lack its earlier holders.
 func (e *evaluator) checkOrigin() {
 	w := &e.write
-	index := slices.IndexFunc(w.transfers, func(t transfer) bool {
-		return t.sender.isNode() && !t.evidence.containsAll(evidenceRecovered)
-	})
-	if index < 0 || w.hasOrigin() {
+	var t *transfer
+	for index := range w.transfers {
+		if sent := &w.transfers[index]; sent.sender.isNode() && !sent.evidence.containsAll(evidenceRecovered) &&
+			(t == nil || sent.unixMicroseconds < t.unixMicroseconds) {
+			t = sent
+		}
+	}
+	if t == nil || w.hasOrigin() {
 		return
 	}
-	t := &w.transfers[index]
 	switch dueAt := t.unixMicroseconds + e.margin; {
 	case dueAt > e.round.ProvedUntil:
 		w.awaitLog(party{}, dueAt)
+		w.awaitLog(pendingOrigin, t.unixMicroseconds)
 	case w.sentAt != 0 || slices.ContainsFunc(w.transfers, isFromClient):
 		// A restored disk repeats the receipts of a dropped write, and a crash of all holders recovers
 		// those of a new one. Only the client's log distinguishes the two.
