@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"sharevault/internal/knownbugtest"
 	"sharevault/internal/placement"
 )
 
@@ -146,6 +147,23 @@ func TestRemovalOfASealedSiteKeepsTheGapOfADeclaredLoss(t *testing.T) {
 		require.False(t, report.IsProved && report.Until.After(declaredAt))
 		c.options.Map.Groups[3].State = placement.GroupRemoved
 		checkGapHasEnded(t, c.runSteps(testMargin), declaredAt)
+	})
+}
+
+func TestRemovalWithoutAStatementProvesAnUnloggedLife(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "both sites sealed", func(t *testing.T, c *collector) {
+		leak := c.createItem(c.storeWrite(), 2, 0, c.getNode(3, 0))
+		leak.sender = c.getNode(2, 0)
+		c.stopMembers(placement.GroupSize, 2, 3)
+		c.runSteps(stepDuration)
+		c.startWithoutShipping(leak.sender, leak.receiver)
+		c.logPayloads(leak)
+		leakedAt := time.Now()
+		c.options.Map.Groups[3].State = placement.GroupRemoved
+		report := c.runSteps(stepDuration)
+		knownbugtest.ExpectSymptom(t, "removed-sealed-site-proves-unlogged-life", report.IsProved && report.Until.After(leakedAt),
+			"statuses are %v", getStatuses(report))
 	})
 }
 
