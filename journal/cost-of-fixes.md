@@ -1,6 +1,6 @@
 # What the correctness fixes cost together
 
-669c360 and 9ca38a5 ran alternately, three times each, on an otherwise idle guest with 32 AMD EPYC vCPUs and one disk. Each run had a new local cluster of 50 nodes, and then:
+669c360 and 65e2c59 ran alternately, three times each, on an otherwise idle guest with 32 AMD EPYC vCPUs and one disk. Each run had a new local cluster of 50 nodes, and then:
 
 ```sh
 sharevault bench --secrets 10000 --rate 2000 --duration 8s
@@ -9,6 +9,21 @@ sharevault bench --rate 1000 --duration 4s --kill rack:0/3 --wipe --kill-after 1
 ```
 
 Cells list the three runs, in milliseconds. No request was refused or indeterminate.
+
+|Load|669c360 p50|65e2c59 p50|669c360 p99|65e2c59 p99|
+|-|-|-|-|-|
+|Library read|2.4, 1.4, 1.4|2.7, 1.7, 1.6|22, 7, 7|23, 18, 19|
+|Library write|26, 13, 15|39, 25, 27|57, 30, 38|91, 51, 54|
+|HTTP read|2.3, 2.1, 1.9|6.4, 4.2, 4.2|19, 18, 17|28, 21, 21|
+|HTTP write|21, 18, 17|52, 35, 36|52, 40, 42|101, 67, 69|
+|Read, with a lost rack|1.6, 1.3, 1.3|1.5, 1.4, 1.2|8, 6, 5|8, 7, 5|
+|Write, with a lost rack|14, 10, 11|18, 17, 14|52, 28, 27|50, 44, 38|
+
+The median library write takes 1.5 to 1.9 times as long, and the median HTTP request 2 to 2.8 times. A run uses 18% more CPU time. The rack's 6,500 items were repaired after 5.2 to 5.4 s before, and 5.4 to 5.7 s after. The host withheld 54 and 92 vCPU-seconds of the first pair, and under 9 of each other run.
+
+## The first fixes
+
+669c360 and 9ca38a5 ran in the same way.
 
 |Load|669c360 p50|9ca38a5 p50|669c360 p99|9ca38a5 p99|
 |-|-|-|-|-|
