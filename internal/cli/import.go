@@ -128,10 +128,15 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 			}
 		}()
 	}
+	deniedCount := 0
 	importer := &migrate.Importer{
 		Limits: f.Limits, Prefix: f.targetDirectory, MayPrefixSelect: f.prefix != "",
 		ShouldOverwrite: f.shouldOverwrite, ShouldRestore: f.shouldRestore,
-		OnFailure: func(failure *migrate.RecordError) { fmt.Fprintln(command.ErrOrStderr(), failure) },
+		OnFailure: func(failure *migrate.RecordError) {
+			if fmt.Fprintln(command.ErrOrStderr(), failure); errors.Is(failure, client.ErrPermissionDenied) {
+				deniedCount++
+			}
+		},
 	}
 	_, err := os.Stat(f.getClientConfigFile())
 	if f.isDryRun && errors.Is(err, os.ErrNotExist) && f.configFile == "" && !command.Flags().Changed("dir") {
@@ -142,8 +147,10 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 	totalCount := 0
 	if f.isCheck || source.isValidatedFirst {
 		recordCount, invalidCount, err := importer.ValidateSource(command.Context(), source.readRecords)
-		if err == nil && invalidCount > 0 {
-			err = fmt.Errorf("%d of %d records are invalid", invalidCount, recordCount)
+		if err == nil && invalidCount > deniedCount {
+			err = fmt.Errorf("%d of %d records are invalid", invalidCount-deniedCount, recordCount)
+		} else if err == nil && deniedCount > 0 {
+			err = fmt.Errorf("%w: %d of %d records could not be read", client.ErrPermissionDenied, deniedCount, recordCount)
 		}
 		if err != nil {
 			return fmt.Errorf("%w; nothing was imported", err)
@@ -186,8 +193,15 @@ func (f *importFlags) writeSecrets(
 		return err
 	}
 	var start migrate.Position
+	isComplete := false
 	if state != nil {
-		defer func() { err = errors.Join(err, state.Close()) }()
+		// The state outlasts every step that can fail, because a repetition without it reverts later puts.
+		defer func() {
+			if err == nil && isComplete {
+				err = state.RemoveFiles()
+			}
+			err = errors.Join(err, state.Close())
+		}()
 		importer.State, start = state, state.GetPosition()
 	}
 	vault, err := f.openBulkClient(command, settings)
@@ -218,14 +232,12 @@ func (f *importFlags) writeSecrets(
 	} else if err != nil {
 		err = fmt.Errorf("the import is incomplete: %w", err)
 	}
-	switch err = cmp.Or(err, summarizeFailures(counts, f.isDryRun)); {
-	case state == nil:
-	case err == nil:
-		err = state.RemoveFiles()
-	default:
+	if err = cmp.Or(err, summarizeFailures(counts, f.isDryRun)); state != nil {
 		err = errors.Join(err, state.SaveState())
 	}
-	return errors.Join(err, report.printSummary(counts, time.Since(progress.startedAt)))
+	err = errors.Join(err, report.printSummary(counts, time.Since(progress.startedAt)))
+	isComplete = true // err is also nil during a panic.
+	return err
 }
 
 // summarizeFailures returns an error whose class selects the exit code. A conflict

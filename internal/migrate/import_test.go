@@ -153,7 +153,7 @@ func TestImportResumesAfterAnOutage(t *testing.T) {
 	}
 	state, err := OpenStateFile(file, "first")
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(state.SetPosition(finished), state.SaveState()))
+	require.NoError(t, errors.Join(state.SetPosition(finished), state.SaveState(), state.Close()))
 	if content, _ := os.ReadFile(file); bytes.Contains(content, []byte("SECRET")) {
 		t.Errorf("the state file holds a secret: %s", content)
 	}

@@ -70,10 +70,11 @@ func TestResumedImportRefusesAnUnmatchedSelection(t *testing.T) {
 	require.NoError(t, resumeImport(Selection{"accounts", "billing"}))
 }
 
+// openTestState takes no lock, so that a test can reopen file as after a crash.
 func openTestState(t *testing.T, file string) *StateFile {
-	state, err := OpenStateFile(file, "source")
+	state, err := loadStateFile(file, "source")
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, state.Close()) })
+	t.Cleanup(func() { require.NoError(t, state.finishedPaths.file.Close()) })
 	return state
 }
 

@@ -23,6 +23,7 @@ type StateFile struct {
 	content       stateContent
 	savedAt       time.Time
 	finishedPaths *finishedPathLog
+	lock          *stateLock
 }
 
 type stateContent struct {
@@ -32,8 +33,21 @@ type stateContent struct {
 }
 
 // OpenStateFile loads or creates file. description names the source, the cluster
-// and the options; a file with another description is refused.
+// and the options; a file with another description is refused, as is one that is open.
 func OpenStateFile(file, description string) (*StateFile, error) {
+	lock, err := acquireStateLock(file)
+	if err != nil {
+		return nil, err
+	}
+	state, err := loadStateFile(file, description)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	state.lock = lock
+	return state, nil
+}
+
+func loadStateFile(file, description string) (*StateFile, error) {
 	state := &StateFile{file: file}
 	data, err := atomicfile.Read(file)
 	isNew := errors.Is(err, fs.ErrNotExist)
@@ -53,13 +67,13 @@ func OpenStateFile(file, description string) (*StateFile, error) {
 		return nil, err
 	}
 	if err := state.SaveState(); err != nil {
-		return nil, errors.Join(err, state.Close())
+		return nil, errors.Join(err, state.finishedPaths.file.Close())
 	}
 	return state, nil
 }
 
 // Close closes the files without saving the position.
-func (s *StateFile) Close() error { return s.finishedPaths.file.Close() }
+func (s *StateFile) Close() error { return errors.Join(s.finishedPaths.file.Close(), s.lock.Close()) }
 
 // RemoveFiles deletes the state of a complete import.
 func (s *StateFile) RemoveFiles() error {
