@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"os"
@@ -14,16 +13,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestSignalEndsACommandWithBlockedOutput(t *testing.T) {
 	const childVariable = "SHAREVAULT_TEST_BLOCKED_OUTPUT"
+	pipeCapacity := os.Getpagesize()
 	if os.Getenv(childVariable) != "" {
-		os.Exit(Run([]string{"help", string(bytes.Repeat([]byte("x"), 1<<20))})) // The output quotes the topic.
+		// The output quotes the topic. The search for similar commands takes time in proportion to its length.
+		os.Exit(Run([]string{"help", strings.Repeat("x", 4*pipeCapacity)}))
 	}
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
+	_, err = unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, pipeCapacity)
+	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,7 +42,15 @@ func TestOldMapWithOnePresentAddressIsUpdated(t *testing.T) {
 
 func TestNewAddressesConfirmNoMapThatAGroupDenies(t *testing.T) {
 	sender := listNodes(1)[0]
-	client := startMapServers(t, listNodes(10, 10, 10)).openMovedClient(sender, placement.NodeID{Member: 0}, placement.NodeID{Member: 1})
+	witnesses := []placement.NodeID{{Member: 0}, {Member: 1}}
+	client := startMapServers(t, listNodes(10, 10, 10)).openMovedClient(sender, witnesses[0], witnesses[1])
+	// A witness whose dial times out denies nothing, so the connections precede the exchange.
+	for _, witness := range witnesses {
+		require.Eventually(t, func() bool {
+			_, err := client.SendOffer(t.Context(), witness, 0)
+			return err == nil
+		}, time.Minute, time.Millisecond)
+	}
 	require.ErrorIs(t, client.ExchangeMap(t.Context(), sender), errUnconfirmed)
 }
 

@@ -1,0 +1,20 @@
+# Tests failed when a process stalled
+
+**Found by** a model that repeated the tests outside `internal/integration` on oversubscribed cores, and paused their processes for 0.2 to 2 s. These were bugs of the tests, and the fixes cost the product nothing.
+
+|Test|Cause|Fix|
+|-|-|-|
+|`cli.TestSignalEndsACommandWithBlockedOutput`|Its child spent 15 s of CPU time on a help topic of 1 MiB under the race detector, and exceeded the timeout of a minute without any pause|The pipe holds one page, and the topic has four. The test still fails without `cancelableWriter`|
+|`mapsync.TestNewAddressesConfirmNoMapThatAGroupDenies`|By reading, a pause outlasted the dial timeout of a witness, which then denied nothing|The test connects to both witnesses first. It still fails if `confirmMap` ignores the contradiction|
+|`bench_shards.txtar`|It required a healthy cluster within 500 ms of the preload. With paused nodes, an epoch change or a repair was in progress in 3 of 4 runs. One wait for health before the watch did not suffice|The watch repeats, at most 100 times, until it reports health|
+|Nine scripts|By reading only: requests that must get an answer had the default timeout of 5 s|They have a minute, as in `cluster.txtar`|
+
+## Not fixed
+
+Each of these failed only with injected pauses.
+
+|Test|Symptom|Probable cause|
+|-|-|-|
+|Tests of `transport` that dial once|`i/o timeout`, or a message that never arrives|A pause of the whole process outlasts `dialTimeout` or `closeTimeout`, both 1 s|
+|`mapservice.TestConfiguredServiceIsHealthy`|The only poll is unhealthy|Pauses outlast the connect timeout of 1.5 s or the lease of 3 s|
+|`cluster.txtar`|A put exits with code 4 before its timeout|Four members of a group were paused or suspected, and 4 sites have no handoff group|
