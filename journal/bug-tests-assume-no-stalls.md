@@ -6,6 +6,9 @@
 |-|-|-|
 |`cli.TestSignalEndsACommandWithBlockedOutput`|Its child spent 15 s of CPU time on a help topic of 1 MiB under the race detector, and exceeded the timeout of a minute without any pause|The pipe holds one page, and the topic has four. The test still fails without `cancelableWriter`|
 |`mapsync.TestNewAddressesConfirmNoMapThatAGroupDenies`|By reading, a pause outlasted the dial timeout of a witness, which then denied nothing|The test connects to both witnesses first. It still fails if `confirmMap` ignores the contradiction|
+|`bench.TestRunThroughGateway`|Its open loop sends 300 requests a second to a gateway that admitted 100 at once, so a stall gave HTTP 429|The gateway admits all requests of the run|
+|`keyscan.TestSlowNodesNeitherShortenWindowsNorMissKeys`|A pause beyond `maxPageDuration` ended a page early, which changed the window count|It runs under `synctest`|
+|`refresh.txtar`|A group with paused nodes reported no items to each attempt, as it does outside an active epoch|The script waits for health before each refresh that must refresh a secret|
 |`bench_shards.txtar`|It required a healthy cluster within 500 ms of the preload. With paused nodes, an epoch change or a repair was in progress in 3 of 4 runs. One wait for health before the watch did not suffice|The watch repeats, at most 100 times, until it reports health|
 |Nine scripts|By reading only: requests that must get an answer had the default timeout of 5 s|They have a minute, as in `cluster.txtar`|
 
@@ -15,6 +18,6 @@ Each of these failed only with injected pauses.
 
 |Test|Symptom|Probable cause|
 |-|-|-|
-|Tests of `transport` that dial once|`i/o timeout`, or a message that never arrives|A pause of the whole process outlasts `dialTimeout` or `closeTimeout`, both 1 s|
+|Tests of `transport` and `mapsync` that dial once|`i/o timeout`, no quorum, a message that never arrives, or a cleanup that waits for a blocked handler|A pause of the whole process outlasts `dialTimeout` or `closeTimeout`, both 1 s|
 |`mapservice.TestConfiguredServiceIsHealthy`|The only poll is unhealthy|Pauses outlast the connect timeout of 1.5 s or the lease of 3 s|
 |`cluster.txtar`|A put exits with code 4 before its timeout|Four members of a group were paused or suspected, and 4 sites have no handoff group|

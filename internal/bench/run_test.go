@@ -217,7 +217,10 @@ func TestFaultReportCoversRepairWindow(t *testing.T) {
 }
 
 func TestRunThroughGateway(t *testing.T) {
-	server := httptest.NewTLSServer(gateway.NewHandler(&clienttest.MemoryStore{}, gatewaytest.Tokens{"token": {Name: "bench", Rights: access.GetFullRights()}}, &gatewaytest.Log{}, 100))
+	// After a stall, the open loop can have all of its roughly 300 requests in progress.
+	const maxConcurrentRequestCount = 1000
+	tokens := gatewaytest.Tokens{"token": {Name: "bench", Rights: access.GetFullRights()}}
+	server := httptest.NewTLSServer(gateway.NewHandler(&clienttest.MemoryStore{}, tokens, &gatewaytest.Log{}, maxConcurrentRequestCount))
 	defer server.Close()
 	authorityFile := filepath.Join(t.TempDir(), "ca.pem")
 	if err := os.WriteFile(authorityFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {

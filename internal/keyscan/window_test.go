@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,15 +37,18 @@ func scanWindows(
 }
 
 func TestSlowNodesNeitherShortenWindowsNorMissKeys(t *testing.T) {
-	const keyCount = 20_000
-	keys := keySet{}
-	keys.addKeys(rand.New(rand.NewPCG(4, 4)), positionsPerRange/2, 3*positionsPerRange, keyCount)
-	_, _, expectedWindowCount := scanWindows(keys, []int{1024, 1024, 1024, 1024, 1024})
-	received, failureCounts, windowCount := scanWindows(keys, []int{1, 32, 512, 1024, 2048})
-	require.Equal(t, expectedWindowCount, windowCount)
-	require.Positive(t, failureCounts[0], "a node with 1 key in each page must fail")
-	for index := 1; index < len(received); index++ {
-		require.Zero(t, failureCounts[index])
-		checkPages(t, received[index:index+1], keyCount, keyCount)
-	}
+	// With the real clock, maxPageDuration can end a page early.
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = 20_000
+		keys := keySet{}
+		keys.addKeys(rand.New(rand.NewPCG(4, 4)), positionsPerRange/2, 3*positionsPerRange, keyCount)
+		_, _, expectedWindowCount := scanWindows(keys, []int{1024, 1024, 1024, 1024, 1024})
+		received, failureCounts, windowCount := scanWindows(keys, []int{1, 32, 512, 1024, 2048})
+		require.Equal(t, expectedWindowCount, windowCount)
+		require.Positive(t, failureCounts[0], "a node with 1 key in each page must fail")
+		for index := 1; index < len(received); index++ {
+			require.Zero(t, failureCounts[index])
+			checkPages(t, received[index:index+1], keyCount, keyCount)
+		}
+	})
 }
