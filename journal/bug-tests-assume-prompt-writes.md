@@ -30,9 +30,9 @@ After the liar's replies were delayed by 400 ms, the client avoided it, so it ha
 
 The certificate lives 4 s, and a server starts between its issue and the dial. A delay of 5 s in that start gives the error. The setup is now repeated with twice the lifetime if it outlasts the certificate.
 
-## Not fixed
+## `createSecrets`
 
-In the same run, `createSecrets` timed out after 2 minutes, because writes kept using a spare or a handoff group. That failed `TestOneSiteDown`, `TestGrowthResumesAfterFailures`, `TestReplacementRefillsItselfAndSparesAreReleased`, `TestHealInMidRepairRejectsOldEpochMessages`, `TestDestroyAndExpiryEraseTheItems`, `TestFewestSharesMatchesTheDisks`, `TestRepairBudgetHoldsAtSources` and `TestSiteRollbackGivesNoNodeASecondSlot/snapshot`.
+In the same run, `createSecrets` timed out after 2 minutes, because writes kept using a spare or a handoff group. That failed `TestOneSiteDown`, `TestGrowthResumesAfterFailures`, `TestReplacementRefillsItselfAndSparesAreReleased`, `TestHealInMidRepairRejectsOldEpochMessages`, `TestDestroyAndExpiryEraseTheItems`, `TestFewestSharesMatchesTheDisks`, `TestRepairBudgetHoldsAtSources` and `TestSiteRollbackGivesNoNodeASecondSlot/snapshot`. It has [its own entry](bug-fixtures-follow-reply-time-estimates.md).
 
 ## Review
 

@@ -23,16 +23,19 @@ func TestLogsOfOtherSitesShowTheRestartOfAGroup(t *testing.T) {
 	require.True(t, c.runAudit(t).IsProved)
 
 	var installed []placement.Epoch
-	announced := map[placement.NodeID]placement.Epoch{}
+	announced := map[placement.NodeID][]placement.Epoch{}
 	c.visitLogRecords(func(header *msglog.Header, record *msglog.Record) {
-		if record.Kind == msglog.KindInstall && header.Owner.Node == restarted[0] {
+		if record.Kind == msglog.KindInstall && header.Owner.Node.Group == restarted[0].Group {
 			installed = append(installed, record.Epoch.Epoch)
 		} else if record.Kind == msglog.KindAnnouncedEpoch && record.AnnouncedEpoch.Group == restarted[0].Group {
-			announced[header.Owner.Node] = record.AnnouncedEpoch.Epoch
+			announced[header.Owner.Node] = append(announced[header.Owner.Node], record.AnnouncedEpoch.Epoch)
 		}
 	})
 	require.Len(t, announced, len(c.listNodes())-len(restarted))
-	require.Contains(t, installed, announced[placement.NodeID{}])
+	// An epoch can lack any one member, whose heartbeat was late.
+	for id, epochs := range announced {
+		require.Subset(t, installed, epochs, "epochs announced to node %v", id)
+	}
 
 	for _, id := range restarted {
 		segments, err := msglog.ListSegments(filepath.Join(c.nodes[id].settings.DataDirectory, msglog.NodeDirectoryName))

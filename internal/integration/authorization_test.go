@@ -276,7 +276,8 @@ func TestReadOnlyClientWritesAnAbandonedProposalBack(t *testing.T) {
 	c := startCluster(t, clusterOptions{lacksWorker: true})
 	reader, pool := c.openRestrictedClient("read:app"), c.openPeerPool(c.createRestrictedPeer("read:app"))
 	oldValue, newValue := generateValue(smallSecretSize), generateValue(smallSecretSize)
-	path := c.crashWriter("app", crashPoint{protocol.TypeAccept, 2 * placement.MinActiveMemberCount}, oldValue, newValue)
+	path := c.crashWrappedWriter("app", crashPoint{protocol.TypeAccept, 2 * placement.MinActiveMemberCount}, oldValue, newValue,
+		func(environment register.Environment) register.Environment { return uniformEnvironment{environment} })
 	layout := c.getLayout(path)
 	c.killNodes(listSiteNodes(int(layout.Primaries[3]))...)
 	var reply register.ReadReply

@@ -167,14 +167,7 @@ func (c *cluster) getStripe(path string, group placement.GroupID) *testStripe {
 // createStripe writes a secret for which the liar has position, and the writer has used no spare.
 func (l *lyingMember) createStripe(prefix string, position int) (stripe *testStripe) {
 	path := l.findPath(prefix, position)
-	waitUntil(l.t, "a write uses no spare", func() error {
-		secrets := secretSet{path: generateValue(smallSecretSize)}
-		l.writeSecrets(l.client, secrets)
-		if locations := l.readValues(secrets)[path].Locations; locations != l.getHomeLocations(path) {
-			return fmt.Errorf("locations are %+v", locations)
-		}
-		return nil
-	})
+	l.writeToHomes(secretSet{path: generateValue(smallSecretSize)})
 	return l.getStripe(path, l.id.Group)
 }
 

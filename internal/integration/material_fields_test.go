@@ -58,13 +58,15 @@ func TestClientNumbersTheBatchForASpare(t *testing.T) {
 	secrets := generateSecrets("accounts", 1, smallSecretSize)
 	layout := c.getLayout(secrets.listPaths()[0])
 	resumeSyncs := c.blockSyncs(layout.GetNode(0, 0))
-	c.writeSecrets(c.client, secrets)
+	c.putWithoutEstimates(secrets)
 	resumeSyncs()
+	writeID := c.readValues(secrets)[secrets.listPaths()[0]].WriteID
 	require.NoError(t, c.client.Close())
 
 	var isFirstBatch []bool
 	c.visitLogRecords(func(header *msglog.Header, record *msglog.Record) {
-		if header.Owner.Role == identity.RoleClient && record.Kind == msglog.KindMaterial && record.Material.Key == layout.Key {
+		if header.Owner.Role == identity.RoleClient && record.Kind == msglog.KindMaterial && record.Material.Purpose == msglog.PurposeStore &&
+			record.Material.WriteID == writeID {
 			isFirstBatch = append(isFirstBatch, record.Material.Sequence == 0)
 		}
 	})

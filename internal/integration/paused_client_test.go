@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,26 +112,39 @@ func TestPausedDealerCommitsNoStripeInALostGroup(t *testing.T) {
 	c.writeSecrets(c.client, secrets)
 	c.waitUntilSettled(secrets)
 	dealer := c.openOperatorSession().GetDealer()
-	var lostStores sync.WaitGroup
-	lostStores.Add(placement.SlotsPerStripe)
+	var lostStoreCount atomic.Int64
 	callNode, resumed, errs := dealer.Call, make(chan struct{}), make(chan error, 1)
 	dealer.Call = func(
 		ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message,
 	) error {
 		if deal, isDeal := request.(*refresh.DealRequest); isDeal && deal.Digests != nil {
 			if node.Group == lostGroup {
-				defer lostStores.Done()
+				defer lostStoreCount.Add(1)
 			} else {
 				<-resumed
 			}
 		}
 		return callNode(ctx, node, request, reply)
 	}
-	go func() {
+	runRefresh := func() {
 		_, err := dealer.RefreshPath(t.Context(), refresh.Target{Path: path})
 		errs <- err
-	}()
-	lostStores.Wait()
+	}
+	go runRefresh()
+	waitUntil(t, "the dealer has stored its stripe in the group that will be lost", func() error {
+		select {
+		case err := <-errs:
+			// A holder that is outside its epoch ends the refresh before its stores.
+			require.ErrorIs(t, err, refresh.ErrUnavailable)
+			go runRefresh()
+			return err
+		default:
+		}
+		if count := lostStoreCount.Load(); count < placement.SlotsPerStripe {
+			return fmt.Errorf("%d stores have ended", count)
+		}
+		return nil
+	})
 	c.rebalanceAfterGroupLoss()
 	close(resumed)
 	err := <-errs

@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sharevault/client"
+	"sharevault/internal/placement"
+	"sharevault/internal/register"
+	"sharevault/internal/sharing"
 )
 
 const (
@@ -94,22 +97,69 @@ func (c *cluster) writeSecrets(vault *client.Client, secrets secretSet) {
 	})
 }
 
-// createSecrets writes new secrets whose items are all on their homes. It rewrites
+// uniformEnvironment reports every node as available, prompt and equally near. A writer then sends
+// each item to its home first, and asks voters in position order, whatever the machine's load.
+type uniformEnvironment struct{ register.Environment }
+
+func (uniformEnvironment) GetPeerState(placement.NodeID) register.PeerState {
+	return register.PeerState{IsAvailable: true}
+}
+
+// GetQueueingDelay returns the upper limit of a coordinator's estimate.
+func (uniformEnvironment) GetQueueingDelay() time.Duration { return time.Second }
+
+// putWithoutEstimates puts secrets through the coordinator of c.client, in a uniformEnvironment.
+func (c *cluster) putWithoutEstimates(secrets secretSet) {
+	c.t.Helper()
+	writer, ring := c.client.GetCoordinator(), c.loadWriterKeys()
+	c.runForSecrets(secrets, func(ctx context.Context, path string, value []byte) error {
+		attemptPut := func(command register.Command) (register.WriterResult, error) {
+			command.WriteID = sharing.WriteID(generateValue(len(command.WriteID)))
+			split, err := sharing.SplitSecret(rand.Reader, path, command.WriteID, ring.SealValue(path, command.WriteID, value))
+			if err != nil {
+				return register.WriterResult{}, err
+			}
+			return writer.Write(ctx, path, func(environment register.Environment, clusterMap *placement.Map) *register.Writer {
+				return register.NewWriter(uniformEnvironment{environment}, clusterMap, path, command, split, false)
+			}), nil
+		}
+		return repeatWhileUnavailable(ctx, func() error {
+			switch result, err := writer.RetryWrite(ctx, register.Command{Kind: register.CommandPut}, attemptPut); {
+			case err != nil || result.Status == register.StatusApplied:
+				return err
+			case result.Status == register.StatusUnavailable:
+				return client.ErrUnavailable
+			default:
+				return fmt.Errorf("the put has status %d", result.Status)
+			}
+		})
+	})
+}
+
+// writeToHomes puts secrets so that their items are all on their homes. It rewrites
 // those for which a slow machine made the writer use a spare or a handoff group,
 // because a used spare cannot take another slot in a later repair.
+func (c *cluster) writeToHomes(secrets secretSet) {
+	c.t.Helper()
+	c.writeSecrets(c.client, secrets)
+	remaining := maps.Clone(secrets)
+	waitUntil(c.t, "all items are written to their homes", func() error {
+		values := c.readValues(remaining)
+		maps.DeleteFunc(remaining, func(path string, _ []byte) bool { return values[path].Locations == c.getHomeLocations(path) })
+		if len(remaining) == 0 {
+			return nil
+		}
+		// A client avoids a node that was late until many of its replies in a row are prompt.
+		c.putWithoutEstimates(remaining)
+		return fmt.Errorf("%d writes used a spare or a handoff group", len(remaining))
+	})
+}
+
+// createSecrets writes new secrets whose items are all on their homes.
 func (c *cluster) createSecrets(prefix string, count, size int) secretSet {
 	c.t.Helper()
 	secrets := generateSecrets(prefix, count, size)
-	remaining := maps.Clone(secrets)
-	waitUntil(c.t, "all items are written to their homes", func() error {
-		c.writeSecrets(c.client, remaining)
-		values := c.readValues(remaining)
-		maps.DeleteFunc(remaining, func(path string, _ []byte) bool { return values[path].Locations == c.getHomeLocations(path) })
-		if len(remaining) > 0 {
-			return fmt.Errorf("%d writes used a spare or a handoff group", len(remaining))
-		}
-		return nil
-	})
+	c.writeToHomes(secrets)
 	return secrets
 }
 

@@ -73,6 +73,12 @@ func (e *crashingEnvironment) Notify(node placement.NodeID, notice protocol.Requ
 // if the write takes a course without that point, and returns the path that it used.
 func (c *cluster) crashWriter(prefix string, point crashPoint, oldValue, newValue []byte) (path string) {
 	c.t.Helper()
+	return c.crashWrappedWriter(prefix, point, oldValue, newValue, func(environment register.Environment) register.Environment { return environment })
+}
+
+// crashWrappedWriter is crashWriter in the environment that wrap returns.
+func (c *cluster) crashWrappedWriter(prefix string, point crashPoint, oldValue, newValue []byte, wrap func(register.Environment) register.Environment) (path string) {
+	c.t.Helper()
 	waitUntil(c.t, "a writer reaches its crash point", func() error {
 		path = fmt.Sprintf("%s/type%d/count%d/%s", prefix, point.messageType, point.messageCount, rand.Text())
 		if oldValue != nil {
@@ -82,7 +88,7 @@ func (c *cluster) crashWriter(prefix string, point crashPoint, oldValue, newValu
 		defer cancel()
 		crashing := &crashingEnvironment{remaining: point, onCrash: cancel}
 		c.runWriter(ctx, path, newValue, time.Now(), func(environment register.Environment) register.Environment {
-			crashing.Environment = environment
+			crashing.Environment = wrap(environment)
 			return crashing
 		})
 		if crashing.remaining.messageCount > 0 {
