@@ -54,6 +54,14 @@ func getRegionLimit(m *Map) int {
 	}
 }
 
+// ExceedsRegionLimit reports whether stripeCount stripes of one key are too many for one region.
+func (m *Map) ExceedsRegionLimit(stripeCount int) bool {
+	return stripeCount > maxPrimariesPerRegion && stripeCount > getRegionLimit(m)
+}
+
+// GetRegion returns the region of the site of group.
+func (m *Map) GetRegion(group GroupID) string { return m.Sites[m.GetSite(group)].Region }
+
 // CheckRegions returns an error if the regions of the active groups force more than
 // maxPrimariesPerRegion stripes of a key into one region.
 func (m *Map) CheckRegions() error {

@@ -2,6 +2,7 @@ package register
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ type stripeAttempt struct {
 	sentAt  [placement.SlotsPerStripe]time.Duration
 	// pending holds the members with an outstanding reply.
 	pending placement.MemberSet
+	// failed holds the members whose store was refused or whose call failed.
+	failed placement.MemberSet
 	// isExhausted is true once a slot needed a spare and none was left.
 	isExhausted bool
 	// isSkipped is true while a slow primary group has been sent nothing.
@@ -65,6 +68,7 @@ func (d *dispersal) startStores() {
 			d.startAttempt(attempt, paces[stripe])
 		}
 	}
+	d.handOffFailedStripes()
 	for _, attempt := range slowAttempts {
 		if pace := paces[attempt.stripe]; d.handOffWithin(attempt, pace.getStripeTime()-minHandoffGain) {
 			attempt.isSkipped, d.hasReplacedLateHome = true, true
@@ -128,8 +132,8 @@ func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot, pace 
 	d.handOff(attempt)
 }
 
-// handOff starts the stripe of exhausted in an unused site, or else in its primary group if that
-// was skipped. Replies to the exhausted attempt can still complete it.
+// handOff starts the stripe of exhausted in an unused site within the region limit, or else in its primary
+// group if that was skipped. Replies to the exhausted attempt can still complete it.
 func (d *dispersal) handOff(exhausted *stripeAttempt) {
 	if exhausted.isExhausted {
 		return
@@ -141,12 +145,53 @@ func (d *dispersal) handOff(exhausted *stripeAttempt) {
 	}
 }
 
-// handOffWithin reports whether it has started the stripe of exhausted in a group that stores it
-// within maxTime. It takes the first group that does not delay the write, or else the fastest.
+// handOffFailedStripes reports whether it has started a stripe whose groups have all failed. Only this
+// handoff may exceed the region limit, so that a put succeeds with one site down. It may not if a slow
+// group has taken a handoff site, which the next write leaves to the failed group.
+func (d *dispersal) handOffFailedStripes() (hasStarted bool) {
+	isOptionalHandoff := func(a *stripeAttempt) bool { return !d.hasGroupFailed(d.attempts[a.stripe]) }
+	for stripe, primary := range d.attempts[:placement.StripeCount] {
+		hasWorkingGroup := func(a *stripeAttempt) bool { return a.stripe == stripe && !d.hasGroupFailed(a) }
+		if d.completed[stripe] != nil || slices.ContainsFunc(d.attempts, hasWorkingGroup) ||
+			slices.ContainsFunc(d.attempts[placement.StripeCount:], isOptionalHandoff) {
+			continue
+		}
+		if d.handOffWithin(primary, math.MaxInt64) || d.handOffToAny(d.clusterMap.ListHandoffGroups(d.layout.Key), primary, math.MaxInt64) {
+			hasStarted = true
+		}
+	}
+	return hasStarted
+}
+
+// hasGroupFailed reports whether attempt is exhausted, and too few members could store its slots at any speed.
+func (d *dispersal) hasGroupFailed(attempt *stripeAttempt) bool {
+	return attempt.isExhausted && (getAvailableMembers(d.environment, attempt.group)&^attempt.failed).Count() < placement.SlotsPerStripe
+}
+
+// exceedsRegionLimit reports whether the region of group may hold too many stripes if group takes stripe.
+// Each attempt counts: an exhausted one can still complete, and a stripe returns to its primary group.
+func (d *dispersal) exceedsRegionLimit(stripe int, group placement.GroupID) bool {
+	stripeMask := uint(1) << stripe
+	for _, attempt := range d.attempts {
+		if d.clusterMap.GetRegion(attempt.group) == d.clusterMap.GetRegion(group) {
+			stripeMask |= 1 << attempt.stripe
+		}
+	}
+	return d.clusterMap.ExceedsRegionLimit(bits.OnesCount(stripeMask))
+}
+
+// handOffWithin is handOffToAny with the handoff groups that keep the region limit.
 func (d *dispersal) handOffWithin(exhausted *stripeAttempt, maxTime time.Duration) bool {
+	exceedsLimit := func(group placement.GroupID) bool { return d.exceedsRegionLimit(exhausted.stripe, group) }
+	return d.handOffToAny(slices.DeleteFunc(d.clusterMap.ListHandoffGroups(d.layout.Key), exceedsLimit), exhausted, maxTime)
+}
+
+// handOffToAny reports whether it has started the stripe of exhausted in one of groups that stores it
+// within maxTime. It takes the first group that does not delay the write, or else the fastest.
+func (d *dispersal) handOffToAny(groups []placement.GroupID, exhausted *stripeAttempt, maxTime time.Duration) bool {
 	var selected placement.GroupID
 	var selectedPace *groupPace
-	for _, group := range d.clusterMap.ListHandoffGroups(d.layout.Key) {
+	for _, group := range groups {
 		pace := measurePace(d.environment, group)
 		if d.findAttempt(group) == nil && pace.canHoldStripe() && pace.getStripeTime() < maxTime {
 			selected, selectedPace, maxTime = group, pace, pace.getStripeTime()
@@ -176,9 +221,13 @@ func (d *dispersal) findAttempt(group placement.GroupID) *stripeAttempt {
 func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, vote *Vote) {
 	attempt := d.findAttempt(node.Group)
 	attempt.pending = attempt.pending.Remove(node.Member)
+	isStored := vote != nil && vote.IsReady
+	if !isStored {
+		attempt.failed = attempt.failed.Add(node.Member)
+	}
 	switch {
 	case d.completed[attempt.stripe] != nil:
-	case vote != nil && vote.IsReady:
+	case isStored:
 		attempt.reports[node.Member] = ItemReport{Epoch: vote.Epoch, Slots: sharing.SlotSet(0).Add(slot)}
 		if attempt.stored = attempt.stored.Add(slot); attempt.stored == sharing.AllSlots {
 			d.completed[attempt.stripe] = attempt

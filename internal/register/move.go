@@ -14,7 +14,7 @@ type MoveStep uint8
 const (
 	// MoveNone means that each stripe is in its primary group, or on its way there.
 	MoveNone MoveStep = iota
-	// MoveAfterReturn means that a target site still holds another stripe.
+	// MoveAfterReturn means that a target site still holds another stripe, or its region too many.
 	MoveAfterReturn
 	// MoveAfterRefresh means that a target site may have received items of the write
 	// before. A refresh gives the value items that it has not seen.
@@ -33,8 +33,9 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 	if !value.HasSecret() || !value.Locations.areInMap(clusterMap) {
 		return MoveNone, command
 	}
-	for stripe, target := range clusterMap.GetPrimaries(key) {
-		location, stripeStep := value.Locations.planStripe(clusterMap, stripe, target)
+	targets := clusterMap.GetPrimaries(key)
+	for stripe := range targets {
+		location, stripeStep := value.Locations.planStripe(clusterMap, targets, stripe)
 		if stripeStep == MoveByCommand {
 			return stripeStep, Command{Kind: CommandMove, WriteID: value.WriteID, Locations: value.Locations, Stripe: uint8(stripe), Target: location}
 		}
@@ -55,8 +56,9 @@ func ListCyclicStripes(clusterMap *placement.Map, key placement.KeyID, value *Va
 	if step, _ := PlanMove(clusterMap, key, value); step != MoveAfterReturn {
 		return nil
 	}
-	for stripe, target := range clusterMap.GetPrimaries(key) {
-		location, step := value.Locations.planStripe(clusterMap, stripe, target)
+	targets := clusterMap.GetPrimaries(key)
+	for stripe, target := range targets {
+		location, step := value.Locations.planStripe(clusterMap, targets, stripe)
 		if step == MoveAfterReturn {
 			stripes = append(stripes, stripe)
 		} else if location.GetHolder() != target && !clusterMap.IsRemoved(target) {
@@ -165,8 +167,8 @@ func (l *Locations) areInMap(clusterMap *placement.Map) bool {
 	return true
 }
 
-func (l *Locations) planStripe(clusterMap *placement.Map, stripe int, target placement.GroupID) (StripeLocation, MoveStep) {
-	location := l[stripe]
+func (l *Locations) planStripe(clusterMap *placement.Map, targets [placement.StripeCount]placement.GroupID, stripe int) (StripeLocation, MoveStep) {
+	location, target := l[stripe], targets[stripe]
 	if location.PrimaryGroup == target && location.IsHandedOff && clusterMap.IsRemoved(location.HandoffGroup) {
 		location.endHandoff()
 		return location, MoveByCommand
@@ -186,8 +188,28 @@ func (l *Locations) planStripe(clusterMap *placement.Map, stripe int, target pla
 	}
 	if !clusterMap.IsRemoved(holder) {
 		moved.IsHandedOff, moved.HandoffGroup, moved.HandoffSpares = true, holder, spares
+		if l.awaitsReturnFromRegion(clusterMap, targets, stripe) {
+			return moved, MoveAfterReturn
+		}
 	}
 	return moved, l.checkSite(clusterMap, stripe, clusterMap.GetSite(target))
+}
+
+// awaitsReturnFromRegion reports whether stripe would exceed the limit of its target's region until a
+// handed-off stripe has left that region. It awaits only a return that needs no move, so it forms no cycle.
+func (l *Locations) awaitsReturnFromRegion(clusterMap *placement.Map, targets [placement.StripeCount]placement.GroupID, stripe int) bool {
+	isInRegion := func(group placement.GroupID) bool {
+		return !clusterMap.IsRemoved(group) && clusterMap.GetRegion(group) == clusterMap.GetRegion(targets[stripe])
+	}
+	stripeCount, hasPendingReturn := 1, false
+	for other, location := range l {
+		if isInRegion(location.GetHolder()) {
+			stripeCount++
+			primary := location.PrimaryGroup
+			hasPendingReturn = hasPendingReturn || primary == targets[other] && !clusterMap.IsRemoved(primary) && !isInRegion(primary)
+		}
+	}
+	return hasPendingReturn && !isInRegion(l[stripe].GetHolder()) && clusterMap.ExceedsRegionLimit(stripeCount)
 }
 
 // checkSite permits a site that has received no other stripe, and this one only in its

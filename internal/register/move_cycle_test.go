@@ -13,7 +13,7 @@ func TestListCyclicStripes(t *testing.T) {
 	groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}, {Site: 1}}
 	value := Value{Version: 1, Locations: GetHomeLocations([placement.StripeCount]placement.GroupID{0, 1, 2, 3})}
 	listStripes := func(targets [placement.StripeCount]placement.GroupID) []int {
-		clusterMap := (&placement.Map{Groups: groups, Ranges: [][placement.StripeCount]placement.GroupID{targets}}).CreateSuccessor()
+		clusterMap := (&placement.Map{Sites: make([]placement.Site, len(groups)), Groups: groups, Ranges: [][placement.StripeCount]placement.GroupID{targets}}).CreateSuccessor()
 		return ListCyclicStripes(clusterMap, placement.KeyID{}, &value)
 	}
 	for targets, expectedStripes := range map[[placement.StripeCount]placement.GroupID][]int{
@@ -50,6 +50,7 @@ func TestListCyclicStripesBehindARemovedTarget(t *testing.T) {
 		"a refresh can omit the blocker": {[...]placement.GroupID{1, 4, 2, 3}, 4, nil},
 	} {
 		clusterMap := &placement.Map{
+			Sites:  make([]placement.Site, placement.MaxSiteCount),
 			Groups: []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}},
 			Ranges: [][placement.StripeCount]placement.GroupID{test.targets},
 		}

@@ -42,7 +42,9 @@ func TestPlanMove(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			clusterMap := (&placement.Map{Groups: groups, Ranges: [][placement.StripeCount]placement.GroupID{{testCase.target, 1, 2, 3}}}).CreateSuccessor()
+			clusterMap := (&placement.Map{
+				Sites: make([]placement.Site, 6), Groups: groups, Ranges: [][placement.StripeCount]placement.GroupID{{testCase.target, 1, 2, 3}},
+			}).CreateSuccessor()
 			if testCase.removed != 0 {
 				clusterMap.Groups[testCase.removed].State = placement.GroupRemoved
 			}

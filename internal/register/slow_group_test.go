@@ -13,13 +13,18 @@ import (
 	"sharevault/internal/sharing"
 )
 
-// runPutIn runs a put whose writer takes the states of the peers from environment.
-func (c *scriptedCluster) runPutIn(t *testing.T, environment Environment) WriterResult {
+// createPutWriter returns a writer that takes the states of the peers from environment.
+func (c *scriptedCluster) createPutWriter(t *testing.T, environment Environment) *Writer {
 	t.Helper()
 	command := makePut(1, 1)
 	split, err := sharing.SplitSecret(rand.Reader, scenarioPath, command.WriteID, []byte("secret"))
 	require.NoError(t, err)
-	writer := NewWriter(environment, c.clusterMap, scenarioPath, command, split, false)
+	return NewWriter(environment, c.clusterMap, scenarioPath, command, split, false)
+}
+
+func (c *scriptedCluster) runPutIn(t *testing.T, environment Environment) WriterResult {
+	t.Helper()
+	writer := c.createPutWriter(t, environment)
 	c.runOperation(writer)
 	return writer.GetResult()
 }

@@ -183,7 +183,7 @@ func (w *Writer) mayHaveApplied() bool {
 func (w *Writer) advanceWrite() {
 	if w.dispersal != nil {
 		if !w.dispersal.isComplete() {
-			if w.dispersal.hasFailed() {
+			if hasFailed := w.dispersal.hasFailed(); !w.dispersal.handOffFailedStripes() && hasFailed {
 				w.Abort()
 			}
 			return
