@@ -33,5 +33,5 @@ func TestImportCheckReportsADeniedRead(t *testing.T) {
 	err := root.ExecuteContext(t.Context())
 	require.Error(t, err)
 	require.Contains(t, output.String(), `"a": permission denied`)
-	require.Equal(t, 6, getExitCode(err))
+	require.Equal(t, exitPermissionDenied, getExitCode(err))
 }
