@@ -9,9 +9,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
+
+	"sharevault/internal/diskio"
 )
 
 // Presence is what one node's record says about the existence of a secret.
@@ -53,7 +56,7 @@ type LoadFunc func(ctx context.Context, add func(path string, presence Presence)
 
 // Index is safe for concurrent use.
 type Index struct {
-	directory string
+	createFile fileFactory
 	// wakeup asks Run to merge runs, or to end with err.
 	wakeup chan struct{}
 
@@ -72,7 +75,7 @@ type Index struct {
 
 // New returns an index that creates its files in directory.
 func New(directory string) *Index {
-	return &Index{directory: directory, wakeup: make(chan struct{}, 1)}
+	return &Index{createFile: func() (*os.File, error) { return createUnnamedFile(directory) }, wakeup: make(chan struct{}, 1)}
 }
 
 // SetPresence records a change for all later scans. It performs no I/O. The
@@ -137,7 +140,7 @@ func sortEntries(entries []entry) *run {
 		}
 		return int(b - a)
 	})
-	writer := newRunWriter("") // Without a file, it cannot fail.
+	writer := newRunWriter(nil) // Without a file, it cannot fail.
 	var path []byte
 	for position, index := range order {
 		if current := entries[index]; position == 0 || current.path != string(path) {
@@ -227,7 +230,15 @@ func findFirstMergedRun(runs []*run) int {
 	}
 }
 
+// mergeRuns keeps the merged run in memory if the disk is full.
 func (x *Index) mergeRuns(ctx context.Context) error {
+	if err := x.mergeRunsInto(ctx, x.createFile); !diskio.IsSpaceError(err) {
+		return err
+	}
+	return x.mergeRunsInto(ctx, nil)
+}
+
+func (x *Index) mergeRunsInto(ctx context.Context, createFile fileFactory) error {
 	x.runsMutex.Lock()
 	runs := slices.Clone(x.runs)
 	x.runsMutex.Unlock()
@@ -235,7 +246,7 @@ func (x *Index) mergeRuns(ctx context.Context) error {
 	if first == len(runs) {
 		return nil
 	}
-	writer, cursor := newRunWriter(x.directory), newCursor(runs[first:], "")
+	writer, cursor := newRunWriter(createFile), newCursor(runs[first:], "")
 	var err error
 	for ; cursor.IsValid() && err == nil; cursor.SkipEntry() {
 		// An absent entry hides the entries of older runs, if there are any.

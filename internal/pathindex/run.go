@@ -70,19 +70,32 @@ func closeRuns(runs ...*run) {
 // runWriter builds a run from entries in ascending order.
 type runWriter struct {
 	run
-	// directory receives the file of a large run. If it is empty, the run stays in memory.
-	directory           string
+	// createFile returns the file of a large run. If it is nil, the run stays in memory.
+	createFile          fileFactory
 	block, previousPath []byte
 	size                int64
 }
 
-func newRunWriter(directory string) *runWriter {
+type fileFactory func() (*os.File, error)
+
+func createUnnamedFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "path-index-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func newRunWriter(createFile fileFactory) *runWriter {
 	var key [32]byte
 	_, _ = rand.Read(key[:]) // crypto/rand.Read never returns an error.
 	// Neither constructor fails for a key of 32 bytes.
 	blockCipher, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCM(blockCipher)
-	return &runWriter{run: run{cipher: aead}, directory: directory}
+	return &runWriter{run: run{cipher: aead}, createFile: createFile}
 }
 
 func (w *runWriter) appendEntry(path []byte, presence Presence) error {
@@ -103,7 +116,7 @@ func (w *runWriter) appendEntry(path []byte, presence Presence) error {
 		return nil
 	}
 	w.sealBlock()
-	if w.directory == "" || len(w.data) < maxMemoryRunSize {
+	if w.createFile == nil || len(w.data) < maxMemoryRunSize {
 		return nil
 	}
 	return w.writeData()
@@ -119,10 +132,7 @@ func (w *runWriter) sealBlock() {
 
 func (w *runWriter) writeData() (err error) {
 	if w.file == nil {
-		if w.file, err = os.CreateTemp(w.directory, "path-index-"); err != nil {
-			return err
-		}
-		if err := os.Remove(w.file.Name()); err != nil {
+		if w.file, err = w.createFile(); err != nil {
 			return err
 		}
 	}
