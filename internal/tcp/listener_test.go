@@ -52,7 +52,14 @@ func TestListenerLeavesReservedDescriptorsAndRecovers(t *testing.T) {
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: original.Max}))
 	t.Cleanup(func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &original)) })
 	listener := startListener(t)
-	refused := dialListener(t, listener)
+	// After a stall, a [Dialer] can leave a second connection in the backlog.
+	dialOnce := func() net.Conn {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	refused := dialOnce()
 	var files []*os.File
 	for {
 		file, err := os.Open(os.DevNull)
@@ -77,7 +84,7 @@ func TestListenerLeavesReservedDescriptorsAndRecovers(t *testing.T) {
 	for _, file := range files[:len(files)-1] {
 		require.NoError(t, file.Close())
 	}
-	content, err = io.ReadAll(dialListener(t, listener))
+	content, err = io.ReadAll(dialOnce())
 	require.NoError(t, err)
 	require.Equal(t, "accepted", string(content))
 }
