@@ -28,7 +28,7 @@ func newKeysSignCommand() *cobra.Command {
 			return flags.runAsOperator(func(operator *keyadmin.Operator) error {
 				count, err := operator.SignRecords(command.Context())
 				if err == nil {
-					err = signChangedMap(command, &flags.clientFlags, operator.GetMap())
+					err = signChangedMap(command, &flags.clientFlags, operator)
 				}
 				if err != nil {
 					return err

@@ -12,6 +12,7 @@ import (
 	"sharevault/internal/config"
 	"sharevault/internal/coordinator"
 	"sharevault/internal/inventory"
+	"sharevault/internal/keyadmin"
 	"sharevault/internal/mapservice"
 	"sharevault/internal/mapsync"
 	"sharevault/internal/placement"
@@ -142,9 +143,9 @@ func newMapSetAddressCommand() *cobra.Command {
 
 // signChangedMap publishes the map again, unless it is the first, which has no signature. A
 // process with an earlier map takes only one whose signer it trusts.
-func signChangedMap(command *cobra.Command, flags *clientFlags, clusterMap *placement.Map) error {
-	if clusterMap.Version == 0 {
-		return nil
+func signChangedMap(command *cobra.Command, flags *clientFlags, operator *keyadmin.Operator) error {
+	if isChanged, err := operator.HasChangedMap(command.Context()); err != nil || !isChanged {
+		return err
 	}
 	_, err := publishMap(command, flags, false, func(*placement.Map) error { return nil })
 	return err

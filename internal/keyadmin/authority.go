@@ -96,14 +96,28 @@ func (o *Operator) CheckAuthorityRetirement(ctx context.Context, certificateFile
 // storedMapTimeout bounds a read from the map service, which may be electing a leader.
 const storedMapTimeout = 30 * time.Second
 
-// checkStoredMap is [checkMapSignature] for the map service's version, which the nodes may lack.
-func (o *Operator) checkStoredMap(ctx context.Context, authority *x509.Certificate) error {
+// fetchStoredMap returns version 0 if the map service is empty or not configured.
+func (o *Operator) fetchStoredMap(ctx context.Context) (version uint64, document []byte, err error) {
 	if len(o.settings.MapServiceAddresses) == 0 {
-		return nil
+		return 0, nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storedMapTimeout)
 	defer cancel()
-	version, document, err := mapservice.NewClient(o.credentials, o.settings.MapServiceAddresses).Get(ctx)
+	return mapservice.NewClient(o.credentials, o.settings.MapServiceAddresses).Get(ctx)
+}
+
+// HasChangedMap reports whether the nodes or the map service have a successor of the first map.
+func (o *Operator) HasChangedMap(ctx context.Context) (bool, error) {
+	if o.clusterMap.Version > 0 {
+		return true, nil
+	}
+	version, _, err := o.fetchStoredMap(ctx)
+	return version > 0, err
+}
+
+// checkStoredMap is [checkMapSignature] for the map service's version, which the nodes may lack.
+func (o *Operator) checkStoredMap(ctx context.Context, authority *x509.Certificate) error {
+	version, document, err := o.fetchStoredMap(ctx)
 	if err != nil || version == 0 {
 		return err
 	}

@@ -59,9 +59,6 @@ func OpenOperator(settings *config.Client) (*Operator, error) {
 // Close closes the session's connections.
 func (o *Operator) Close() { o.pool.Close() }
 
-// GetMap returns the map of the latest request to all nodes.
-func (o *Operator) GetMap() *placement.Map { return o.clusterMap }
-
 // nodeCall sends one idempotent request to a node.
 type nodeCall func(context.Context, placement.NodeID) error
 
