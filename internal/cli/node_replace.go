@@ -37,7 +37,7 @@ func newNodeReplaceCommand() *cobra.Command {
 				}
 			}
 			return runWithNodes(&flags, selectors, func(selection nodeSelection) error {
-				results, err := selection.replaceNodes(command.Context(), replacement)
+				results, err := selection.replaceNodes(command.Context(), selectors[0], replacement)
 				if err != nil {
 					return err
 				}
@@ -67,8 +67,11 @@ func newNodeReplaceCommand() *cobra.Command {
 	return command
 }
 
-func (s nodeSelection) replaceNodes(ctx context.Context, replacement maintenance.Replacement) (results []*maintenance.Result, err error) {
-	replacement.Operator = s.operator
+func (s nodeSelection) replaceNodes(ctx context.Context, selector string, replacement maintenance.Replacement) (results []*maintenance.Result, err error) {
+	replacement.Operator, replacement.Selection = s.operator, maintenance.Selection{Selector: selector, Nodes: s.nodes}
+	if err := replacement.Selection.CheckRepeatable(s.collector.GetMap(), replacement.Files.Inventory); err != nil {
+		return nil, err
+	}
 	err = provision.RunLocked(replacement.Files.Directory, func() error {
 		for _, replacement.Node = range s.nodes {
 			result, err := maintenance.ReplaceNode(ctx, s.collector, replacement)

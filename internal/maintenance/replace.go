@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -46,6 +47,8 @@ type Replacement struct {
 	Files    provision.Options
 	Operator *config.Client
 	Node     placement.NodeID
+	// Selection includes Node.
+	Selection Selection
 	// ChangeID makes a repeated replacement complete the first one.
 	ChangeID string
 	// IsPoweredOff is the operator's statement that the old machine cannot run.
@@ -84,7 +87,7 @@ func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement
 	if change != nil {
 		defer change.session.Close()
 	}
-	if err := r.ensureIncarnation(ctx, collector, name); err != nil {
+	if err := r.ensureIncarnation(ctx, collector, clusterMap, name); err != nil {
 		return nil, err
 	}
 	certificate, peer, err := provision.LoadNodeCertificate(r.Files.Directory, name)
@@ -106,7 +109,7 @@ func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement
 }
 
 // ensureIncarnation leaves the cluster directory with the incarnation of r.ChangeID.
-func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Collector, name string) error {
+func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Collector, initialMap *placement.Map, name string) error {
 	_, current, err := provision.LoadNodeCertificate(r.Files.Directory, name)
 	if err != nil {
 		return err
@@ -133,7 +136,7 @@ func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Co
 	}
 	certificate := credentials.GetSnapshot().Certificate
 	if !isFenced {
-		if err := r.fenceOldMachine(ctx, collector, current.Incarnation, certificate); err != nil {
+		if err := r.fenceOldMachine(ctx, collector, initialMap, current.Incarnation, certificate); err != nil {
 			return err
 		}
 		if err := saveRecord(recordFile, next); err != nil {
@@ -181,12 +184,18 @@ func loadRecord(file string) (saved record, err error) {
 }
 
 // fenceOldMachine returns nil once the machine with incarnation answers no more reads.
-func (r Replacement) fenceOldMachine(ctx context.Context, collector *status.Collector, incarnation placement.Incarnation, evidence *x509.Certificate) error {
+func (r Replacement) fenceOldMachine(
+	ctx context.Context, collector *status.Collector, initialMap *placement.Map, incarnation placement.Incarnation, evidence *x509.Certificate,
+) error {
 	nodes := []placement.NodeID{r.Node}
+	var selectionErr error
 	report, err := collector.WaitUntil(ctx, drainTimeout, func(report *status.Report) bool {
+		if selectionErr = r.checkSelection(initialMap, collector.GetMap(), report); selectionErr != nil {
+			return errors.Is(selectionErr, errOutdatedSelection)
+		}
 		return report.FindNode(r.Node) == nil || CheckDrain(collector.GetMap(), report, nodes) == nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, selectionErr); err != nil {
 		return err
 	}
 	old := report.FindNode(r.Node)

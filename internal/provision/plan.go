@@ -56,8 +56,7 @@ func GetNodeName(clusterMap *placement.Map, node placement.NodeID) string {
 func FindNodes(clusterMap *placement.Map, selector string) ([]placement.NodeID, error) {
 	var nodes []placement.NodeID
 	for node := range clusterMap.AllNodes() {
-		address := clusterMap.GetAddress(node)
-		if slices.Contains([]string{node.String(), GetNodeName(clusterMap, node), address, inventory.Address(address).GetHost()}, selector) {
+		if MatchesSelector(clusterMap, node, clusterMap.GetAddress(node), selector) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -65,6 +64,11 @@ func FindNodes(clusterMap *placement.Map, selector string) ([]placement.NodeID, 
 		return nil, fmt.Errorf("the cluster map has no node %q; expected GROUP/MEMBER, node-SITE-GROUP-MEMBER, host:port or a host", selector)
 	}
 	return nodes, nil
+}
+
+// MatchesSelector reports whether selector names node while that has address.
+func MatchesSelector(clusterMap *placement.Map, node placement.NodeID, address, selector string) bool {
+	return slices.Contains([]string{node.String(), GetNodeName(clusterMap, node), address, inventory.Address(address).GetHost()}, selector)
 }
 
 // planMap returns the map of hosts. If current is not nil, the result keeps its
