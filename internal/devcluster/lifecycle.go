@@ -209,7 +209,7 @@ func (c *Cluster) checkGateways(ctx context.Context) error {
 func (c *Cluster) Down() error { return provision.RunLocked(c.directory, c.stopAll) }
 
 func (c *Cluster) stopAll() error {
-	terminate := func(s server) error { return c.getProcess(s).Terminate(terminationTimeout) }
+	terminate := func(s server) error { return c.getProcess(s).Terminate(shutdownTimeout) }
 	servers := c.listServersWith(listGroupNodes(c.listGroups(), true))
 	err := c.clearSlowdowns()
 	// The collector stops last, so that it receives the seals.

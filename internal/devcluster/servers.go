@@ -30,8 +30,10 @@ const (
 	serverTimerSlack = 500 * time.Microsecond
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 5 * time.Second
-	listenTimeout      = 2 * time.Minute
-	pollInterval       = 50 * time.Millisecond
+	// shutdownTimeout replaces it when all processes stop at once, and compete for processors and the disk.
+	shutdownTimeout = 30 * time.Second
+	listenTimeout   = 2 * time.Minute
+	pollInterval    = 50 * time.Millisecond
 )
 
 // runInParallel calls operation for every server, also after an error, and
