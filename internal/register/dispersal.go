@@ -13,6 +13,9 @@ import (
 // minStoreTimeout is the least wait for a store before a spare also gets the slot.
 const minStoreTimeout = 700 * time.Millisecond
 
+// maxStoreDelay is the reply delay above which a member counts as failed, not as slow.
+const maxStoreDelay = 3 * time.Second
+
 // dispersal stores the 28 items of one write. It sends each node at most one
 // slot, and each site at most one stripe.
 type dispersal struct {
@@ -156,16 +159,30 @@ func (d *dispersal) handOffFailedStripes() (hasStarted bool) {
 			slices.ContainsFunc(d.attempts[placement.StripeCount:], isOptionalHandoff) {
 			continue
 		}
-		if d.handOffWithin(primary, math.MaxInt64) || d.handOffToAny(d.clusterMap.ListHandoffGroups(d.layout.Key), primary, math.MaxInt64) {
+		if d.handOffWithin(primary, math.MaxInt64) ||
+			!d.hasReachableGroupWithinLimit(stripe) && d.handOffToAny(d.clusterMap.ListHandoffGroups(d.layout.Key), primary, math.MaxInt64) {
 			hasStarted = true
 		}
 	}
 	return hasStarted
 }
 
-// hasGroupFailed reports whether attempt is exhausted, and too few members could store its slots at any speed.
+// hasGroupFailed reports whether attempt is exhausted, and too few members could store its slots within maxStoreDelay.
 func (d *dispersal) hasGroupFailed(attempt *stripeAttempt) bool {
-	return attempt.isExhausted && (getAvailableMembers(d.environment, attempt.group)&^attempt.failed).Count() < placement.SlotsPerStripe
+	if !attempt.isExhausted {
+		return false
+	}
+	pace := measurePace(d.environment, attempt.group)
+	working := pace.available &^ attempt.failed
+	if d.environment.GetElapsedTime()-slices.Min(attempt.sentAt[:]) > maxStoreDelay {
+		working &^= attempt.pending
+	}
+	for member := range working.All() {
+		if pace.states[member].Typical > maxStoreDelay {
+			working = working.Remove(member)
+		}
+	}
+	return working.Count() < placement.SlotsPerStripe
 }
 
 // exceedsRegionLimit reports whether the region of group may hold too many stripes if group takes stripe.
@@ -178,6 +195,19 @@ func (d *dispersal) exceedsRegionLimit(stripe int, group placement.GroupID) bool
 		}
 	}
 	return d.clusterMap.ExceedsRegionLimit(bits.OnesCount(stripeMask))
+}
+
+// hasReachableGroupWithinLimit also counts a handoff group that refuses stores, as during an epoch change.
+func (d *dispersal) hasReachableGroupWithinLimit(stripe int) bool {
+	return slices.ContainsFunc(d.clusterMap.ListHandoffGroups(d.layout.Key), func(group placement.GroupID) bool {
+		reachableCount := 0
+		for _, state := range measurePace(d.environment, group).states {
+			if state.IsAvailable || state.IsRefusing {
+				reachableCount++
+			}
+		}
+		return reachableCount >= placement.SlotsPerStripe && !d.exceedsRegionLimit(stripe, group)
+	})
 }
 
 // handOffWithin is handOffToAny with the handoff groups that keep the region limit.

@@ -152,3 +152,19 @@ func TestMoveAwaitsAReturnThatKeepsTheRegionLimit(t *testing.T) {
 		require.Equal(t, MoveByCommand, step, "%s, after the return", name)
 	}
 }
+
+func TestPutSucceedsWithAStalledSiteInARegionOfTwo(t *testing.T) {
+	const putTimeout = 5 * time.Second
+	for _, estimatedDelay := range []time.Duration{0, time.Second, 2 * putTimeout} {
+		// The members of group 2 answer pings, so they stay available.
+		c := newRegionalCluster(t, "aabba")
+		c.isLost = func(node placement.NodeID, _ protocol.Request) bool { return node.Group == 2 }
+		writer := c.createPutWriter(t, slowGroupCluster{c, map[placement.GroupID]time.Duration{2: estimatedDelay}})
+		for c.runOperation(writer); !writer.IsDone() && c.now < putTimeout; {
+			c.runOperation(startedWriter{writer})
+		}
+		require.True(t, writer.IsDone(), "estimated delay %v", estimatedDelay)
+		require.Equal(t, StatusApplied, writer.GetResult().Status)
+		require.Less(t, c.now, putTimeout)
+	}
+}
