@@ -52,6 +52,8 @@ type stripeAttempt struct {
 	isExhausted bool
 	// isSkipped is true while a slow primary group has been sent nothing.
 	isSkipped bool
+	// isSlow is true if a slow primary group got the stripe because no handoff group qualified.
+	isSlow bool
 }
 
 func (d *dispersal) startStores() {
@@ -76,6 +78,7 @@ func (d *dispersal) startStores() {
 		if pace := paces[attempt.stripe]; d.handOffWithin(attempt, pace.getStripeTime()-minHandoffGain) {
 			attempt.isSkipped, d.hasReplacedLateHome = true, true
 		} else {
+			attempt.isSlow = true
 			d.startAttempt(attempt, pace)
 		}
 	}
@@ -167,9 +170,9 @@ func (d *dispersal) handOffFailedStripes() (hasStarted bool) {
 	return hasStarted
 }
 
-// hasGroupFailed reports whether attempt is exhausted, and too few members could store its slots within maxStoreDelay.
+// hasGroupFailed reports whether attempt is exhausted or slow, and too few members could store its slots within maxStoreDelay.
 func (d *dispersal) hasGroupFailed(attempt *stripeAttempt) bool {
-	if !attempt.isExhausted {
+	if !attempt.isExhausted && !attempt.isSlow {
 		return false
 	}
 	pace := measurePace(d.environment, attempt.group)

@@ -153,13 +153,22 @@ func TestMoveAwaitsAReturnThatKeepsTheRegionLimit(t *testing.T) {
 	}
 }
 
+// queueingCluster has the queueing delay that late replies can cause, which lengthens the store timeout.
+type queueingCluster struct {
+	slowGroupCluster
+	queueingDelay time.Duration
+}
+
+func (c queueingCluster) GetQueueingDelay() time.Duration { return c.queueingDelay }
+
 func TestPutSucceedsWithAStalledSiteInARegionOfTwo(t *testing.T) {
 	const putTimeout = 5 * time.Second
 	for _, estimatedDelay := range []time.Duration{0, time.Second, 2 * putTimeout} {
 		// The members of group 2 answer pings, so they stay available.
 		c := newRegionalCluster(t, "aabba")
 		c.isLost = func(node placement.NodeID, _ protocol.Request) bool { return node.Group == 2 }
-		writer := c.createPutWriter(t, slowGroupCluster{c, map[placement.GroupID]time.Duration{2: estimatedDelay}})
+		stalled := slowGroupCluster{c, map[placement.GroupID]time.Duration{2: estimatedDelay}}
+		writer := c.createPutWriter(t, queueingCluster{stalled, min(estimatedDelay, time.Second)})
 		for c.runOperation(writer); !writer.IsDone() && c.now < putTimeout; {
 			c.runOperation(startedWriter{writer})
 		}
