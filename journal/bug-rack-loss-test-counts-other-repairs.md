@@ -5,5 +5,3 @@
 **Cause.** The test was wrong. It read the counters of the whole cluster since its start. The race detector overloads a cluster in one process, so [writers skip late homes](bug-k17-overload-uses-spares.md), and repair fills those afterwards. On a busy machine, the test's set-up alone caused up to 5,500 repairs. Three late homes are a triple loss, and 7 of those patterns need 4 helpers. That these 9 were triple losses is inferred: the failure was not reproduced.
 
 **Fix.** The test reads the message logs, and requires a repair with exactly 3 helpers for each item that the rack held. It no longer checks the helpers of other repairs, such as those of its load's writes; `repair.TestOnlySevenTripleLossesUseFourHelpers` checks the plan for every pattern of losses instead. No product code changed.
-
-**A smaller set-up under the race detector.** There the test stores 60 secrets; the ordinary run keeps 300, and the load and the fault are the same in both. On a busy machine, the 300 puts did not finish in 10 minutes, whatever the number of threads. With 60, the test took about a minute.

@@ -2,5 +2,5 @@
 
 package integration
 
-// slowdownFactor lengthens the timeouts, and lowers the parallelism and the largest set-up, under the race detector.
+// slowdownFactor lengthens the timeouts and lowers the parallelism under the race detector.
 const slowdownFactor = 5

@@ -71,7 +71,7 @@ func (c *cluster) verifyThreeHelpers(lostSlots map[sharing.WriteID]sharing.Slot)
 
 func TestRackLossUnderLoad(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasHandoffSite: true})
-	secrets := c.createSecrets("accounts", 300/slowdownFactor, smallSecretSize)
+	secrets := c.createSecrets("accounts", 300, smallSecretSize)
 	lostSlots := c.listRackItems(secrets)
 	load := c.startLoad(c.client, c.openSiteClient(0))
 
