@@ -8,7 +8,7 @@
 |`mapsync.TestNewAddressesConfirmNoMapThatAGroupDenies`|By reading, a pause outlasted the dial timeout of a witness, which then denied nothing|The test connects to both witnesses first. It still fails if `confirmMap` ignores the contradiction|
 |`bench.TestRunThroughGateway`|Its open loop sends 300 requests a second to a gateway that admitted 100 at once, so a stall gave HTTP 429|The gateway admits all requests of the run|
 |`keyscan.TestSlowNodesNeitherShortenWindowsNorMissKeys`|A pause beyond `maxPageDuration` ended a page early, which changed the window count|It runs under `synctest`|
-|`refresh.txtar`|A group with paused nodes reported too few items; a node outside an active epoch does not count as a holder|A wait for health did not suffice. The first two refreshes also repeat, at most 10 times, after that error or after [a renewal](bug-refresh-script-races-with-renewal.md)|
+|`refresh.txtar`|A group with paused nodes reported too few items; a node outside an active epoch does not count as a holder|A wait for health did not suffice. The first two refreshes also repeat, at most twice, after that error or after [a renewal](bug-refresh-script-races-with-renewal.md)|
 |`certificate.txtar`|With paused nodes, only 38 of 40 confirmed a revocation|The command repeats, at most 10 times, and one run must have all 40|
 |`tcp.TestListenerLeavesReservedDescriptorsAndRecovers`|It hung. By reading, a pause started a second attempt of its dial, whose connection took the only `Accept`|It dials with `net.Dial`|
 |`bench_shards.txtar`|It required a healthy cluster within 500 ms of the preload. With paused nodes, an epoch change or a repair was in progress in 3 of 4 runs. One wait for health before the watch did not suffice|The watch repeats, at most 100 times, until it reports health|

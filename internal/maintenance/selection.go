@@ -46,7 +46,7 @@ func (r Replacement) checkSelection(initial, latest *placement.Map, report *stat
 		return fmt.Errorf("%w: in version %d, %q names the nodes %v, and node %v is at %s; check the arguments, and repeat it",
 			errOutdatedSelection, latest.Version, r.Selection.Selector, nodes, r.Node, address)
 	}
-	var otherCount, confirmationCount int
+	var otherCount, confirmationCount, laterMapCount int
 	for node := range latest.AllNodes() {
 		if node == r.Node {
 			continue
@@ -54,7 +54,14 @@ func (r Replacement) checkSelection(initial, latest *placement.Map, report *stat
 		otherCount++
 		if reply := report.FindNode(node); reply != nil && reply.MapVersion <= latest.Version {
 			confirmationCount++
+		} else if reply != nil {
+			laterMapCount++
 		}
+	}
+	isSelectedByAddress := !provision.MatchesSelector(latest, r.Node, "", r.Selection.Selector)
+	if r.IsMajorityWaived && isSelectedByAddress && laterMapCount > 0 {
+		return fmt.Errorf("%w: %d nodes have a version above %d, in which %q may name another node; repeat the command with the node's name or GROUP/MEMBER",
+			errOutdatedSelection, laterMapCount, latest.Version, r.Selection.Selector)
 	}
 	if confirmationCount <= otherCount/2 && !r.IsMajorityWaived {
 		return fmt.Errorf("%w: %d of %d other nodes confirmed cluster map version %d, expected a majority; repeat the command, with --without-majority if most nodes are down",

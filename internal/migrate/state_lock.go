@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -15,6 +16,9 @@ const stateLockSuffix = ".running"
 type stateLock struct{ file *os.File }
 
 func acquireStateLock(stateFile string) (*stateLock, error) {
+	if err := os.MkdirAll(filepath.Dir(stateFile), 0o700); err != nil {
+		return nil, err
+	}
 	file, err := os.OpenFile(stateFile+stateLockSuffix, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err

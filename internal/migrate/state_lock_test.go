@@ -39,3 +39,9 @@ func TestRemovedLockFileIsDetected(t *testing.T) {
 	require.NoError(t, os.WriteFile(file.Name(), nil, 0o600))
 	require.ErrorIs(t, checkFileIsLinked(file), fs.ErrNotExist)
 }
+
+func TestOpenStateFileCreatesItsDirectory(t *testing.T) {
+	state, err := OpenStateFile(filepath.Join(t.TempDir(), "missing", "state"), "source")
+	require.NoError(t, err)
+	require.NoError(t, state.Close())
+}
