@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -74,12 +75,17 @@ func (d *dispersal) startStores() {
 		}
 	}
 	d.handOffFailedStripes()
+	// The slowest group, which may be stalled, selects its handoff site first.
+	slices.SortStableFunc(slowAttempts, func(a, b *stripeAttempt) int {
+		return cmp.Compare(paces[b.stripe].getStripeTime(), paces[a.stripe].getStripeTime())
+	})
 	for _, attempt := range slowAttempts {
 		if pace := paces[attempt.stripe]; d.handOffWithin(attempt, pace.getStripeTime()-minHandoffGain) {
 			attempt.isSkipped, d.hasReplacedLateHome = true, true
 		} else {
 			attempt.isSlow = true
 			d.startAttempt(attempt, pace)
+			d.handOffFailedStripes()
 		}
 	}
 }
@@ -153,13 +159,11 @@ func (d *dispersal) handOff(exhausted *stripeAttempt) {
 
 // handOffFailedStripes reports whether it has started a stripe whose groups have all failed. Only this
 // handoff may exceed the region limit, so that a put succeeds with one site down. It may not if a slow
-// group has taken a handoff site, which the next write leaves to the failed group.
+// group has taken a site within the limit, which the next write leaves to the failed group.
 func (d *dispersal) handOffFailedStripes() (hasStarted bool) {
-	isOptionalHandoff := func(a *stripeAttempt) bool { return !d.hasGroupFailed(d.attempts[a.stripe]) }
 	for stripe, primary := range d.attempts[:placement.StripeCount] {
 		hasWorkingGroup := func(a *stripeAttempt) bool { return a.stripe == stripe && !d.hasGroupFailed(a) }
-		if d.completed[stripe] != nil || slices.ContainsFunc(d.attempts, hasWorkingGroup) ||
-			slices.ContainsFunc(d.attempts[placement.StripeCount:], isOptionalHandoff) {
+		if d.completed[stripe] != nil || slices.ContainsFunc(d.attempts, hasWorkingGroup) {
 			continue
 		}
 		if d.handOffWithin(primary, math.MaxInt64) ||

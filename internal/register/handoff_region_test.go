@@ -177,3 +177,19 @@ func TestPutSucceedsWithAStalledSiteInARegionOfTwo(t *testing.T) {
 		require.Less(t, c.now, putTimeout)
 	}
 }
+
+func TestHandoffOfASlowGroupPermitsTheHandoffOfAStalledGroup(t *testing.T) {
+	const putTimeout = 5 * time.Second
+	isPutApplied := func(slowGroupDelay time.Duration) bool {
+		// Group 0 is slow, group 2 is stalled, and groups 4 and 5 are free.
+		c := newRegionalCluster(t, "aabbaa")
+		c.isLost = func(node placement.NodeID, _ protocol.Request) bool { return node.Group == 2 }
+		writer := c.createPutWriter(t, slowGroupCluster{c, map[placement.GroupID]time.Duration{0: slowGroupDelay, 2: 2 * putTimeout}})
+		for c.runOperation(writer); !writer.IsDone() && c.now < putTimeout; {
+			c.runOperation(startedWriter{writer})
+		}
+		return writer.IsDone() && writer.GetResult().Status == StatusApplied
+	}
+	require.True(t, isPutApplied(0))
+	require.True(t, isPutApplied(200*time.Millisecond))
+}
