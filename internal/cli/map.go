@@ -147,6 +147,9 @@ func signChangedMap(command *cobra.Command, flags *clientFlags, operator *keyadm
 	if isChanged, err := operator.HasChangedMap(command.Context()); err != nil || !isChanged {
 		return err
 	}
+	if err := operator.CheckUndeliveredMap(command.Context()); err != nil {
+		return err
+	}
 	_, err := publishMap(command, flags, false, func(*placement.Map) error { return nil })
 	return err
 }

@@ -1,0 +1,40 @@
+package integration
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"sharevault/internal/config"
+	"sharevault/internal/mapservice"
+	"sharevault/internal/mapsync"
+	"sharevault/internal/placement"
+)
+
+func TestKeysSignRefusesTheUndeliveredMapOfARevokedOperator(t *testing.T) {
+	f := &keyFixture{binary: buildBinary(t)}
+	f.runDevUp("--sites", "4")
+	f.runStep("certificate", "issue", "former", "--operator", "--output-directory", f.directory)
+	settings, err := config.LoadClient(f.getFile("former.toml"))
+	require.NoError(t, err)
+	credentials, err := settings.TLS.LoadCredentials()
+	require.NoError(t, err)
+	initial, err := config.LoadMap(settings.MapFile)
+	require.NoError(t, err)
+	var node placement.NodeID
+	host, _, _ := strings.Cut(initial.GetAddress(node), ":")
+	undelivered, address := initial.CreateSuccessor(), host+":1"
+	require.NoError(t, undelivered.SetAddress(node, address))
+	mapsync.SignMap(credentials, undelivered)
+	require.NoError(t, mapservice.NewClient(credentials, settings.MapServiceAddresses).CompareAndSet(t.Context(), 0, mapsync.EncodeMap(undelivered)))
+	f.repeatStep("certificate", "revoke", f.getFile("former.pem"))
+
+	f.expectFailure("signer is revoked", "keys", "sign")
+	published, err := config.LoadMap(settings.MapFile)
+	require.NoError(t, err)
+	require.Zero(t, published.Version)
+
+	f.repeatStep("map", "set-address", node.String(), initial.GetAddress(node))
+	f.repeatStep("keys", "sign")
+}
