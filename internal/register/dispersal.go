@@ -205,7 +205,11 @@ func (d *dispersal) exceedsRegionLimit(stripe int, group placement.GroupID) bool
 }
 
 // hasReachableGroupWithinLimit also counts a handoff group that refuses stores, as during an epoch change.
+// It ignores the handoffs of slow groups, which the next write starts only after that of stripe.
 func (d *dispersal) hasReachableGroupWithinLimit(stripe int) bool {
+	required := dispersal{clusterMap: d.clusterMap, attempts: slices.DeleteFunc(slices.Clone(d.attempts), func(a *stripeAttempt) bool {
+		return a != d.attempts[a.stripe] && !d.hasGroupFailed(d.attempts[a.stripe])
+	})}
 	return slices.ContainsFunc(d.clusterMap.ListHandoffGroups(d.layout.Key), func(group placement.GroupID) bool {
 		reachableCount := 0
 		for _, state := range measurePace(d.environment, group).states {
@@ -213,7 +217,7 @@ func (d *dispersal) hasReachableGroupWithinLimit(stripe int) bool {
 				reachableCount++
 			}
 		}
-		return reachableCount >= placement.SlotsPerStripe && !d.exceedsRegionLimit(stripe, group)
+		return reachableCount >= placement.SlotsPerStripe && !required.exceedsRegionLimit(stripe, group)
 	})
 }
 

@@ -193,3 +193,12 @@ func TestHandoffOfASlowGroupPermitsTheHandoffOfAStalledGroup(t *testing.T) {
 	require.True(t, isPutApplied(0))
 	require.True(t, isPutApplied(200*time.Millisecond))
 }
+
+func TestWriteIsRetriedIfASlowGroupFilledTheOnlyRegionWithinTheLimit(t *testing.T) {
+	result := newRegionalCluster(t, "abbcaa").runPutWithSilentGroup(t, 3, tickInterval, 1)
+	require.Equal(t, StatusUnavailable, result.Status)
+	require.True(t, result.HasAvoidedNode)
+
+	c := newRegionalCluster(t, "abbcaa")
+	require.Equal(t, "abba", c.getHolderRegions(t, c.runPutWithSilentGroup(t, 3, 0, 1)))
+}
