@@ -6,6 +6,6 @@
 
 **Fix,** from the tester. It takes none while a handoff group within the limit has 7 reachable members.
 
-**Cost.** While a site is down, a put is refused if the only fitting group is full or stalled, or outlasts the retries without an epoch.
+**Cost.** While a site is down or full, a put is refused if the only fitting group is full or stalled, or outlasts the retries without an epoch.
 
 **Test.** `register.TestEpochChangeOfTheHandoffGroupKeepsTheRegionLimit`.
