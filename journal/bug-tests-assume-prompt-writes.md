@@ -24,7 +24,7 @@ The test now repeats the put until it is acknowledged. Instead of the counter, i
 
 After the liar's replies were delayed by 400 ms, the client avoided it, so it had no slot of the committed write. The test now repeats the put with a new client until the liar gets a slot, and then requires exactly one.
 
-**Open.** In another run of the old test with this injection, the put was refused for 2 minutes although 7 members of the group accepted stores. A late home may have taken a spare that the failing homes needed. That was not traced.
+**Open.** In another run of the old test with this injection, the put was refused for 2 minutes although 7 members of the group accepted stores. That has [its own entry](bug-late-home-takes-needed-spare.md).
 
 ## `TestRaftConnectionEndsWithEitherCertificate`: certificate has expired
 

@@ -192,19 +192,9 @@ func verifyRefusedStore(t *testing.T, l *lyingMember) {
 			e.deliverReply()
 		}
 	})
-	var s *testStripe
-	var received sharing.SlotSet
-	writer := l.client
-	// A writer to which the liar seems late uses the other two spares. A new client has no earlier reply times.
-	waitUntil(t, "the writer selects the liar as a spare", func() error {
-		l.writeSecrets(writer, secretSet{path: generateValue(smallSecretSize)})
-		s = l.getStripe(path, l.id.Group)
-		if received = l.listReceivedSlots(s.Key)[s.WriteID]; received == 0 {
-			writer = l.openClient("")
-			return errors.New("the liar received no slot")
-		}
-		return nil
-	})
+	l.putWithoutEstimates(secretSet{path: generateValue(smallSecretSize)})
+	s := l.getStripe(path, l.id.Group)
+	received := l.listReceivedSlots(s.Key)[s.WriteID]
 	require.Equal(t, 1, received.Count(), "slots from the writer")
 	for slot := range (0b11 &^ received).All() {
 		require.False(t, l.claimAndObtainSlot(s, slot), "a second slot")
