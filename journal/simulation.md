@@ -175,5 +175,6 @@ Each of the 21 families then ran new seeds. A family's first seed is the sum of 
 |The fix of the fence (`Wait for the witnesses of a fence beyond the worker's clock`)|`71000:71400`|8,400|0|
 |baa3637|`72000:72450`|9,450|0|
 |4c2f288|`88000:88240`|5,040|0|
+|da78571|`93000:93240`|5,040|[1](bug-delegate-retries-below-newer-ballots.md)|
 
 With about 1,000 seeds of each family, a failure as rare as those two, 1 in 5,000, that needs one particular family would probably have been missed.
