@@ -1,4 +1,4 @@
-# A handoff put 3 stripes into one region (fixed for puts)
+# A handoff put 3 stripes into one region (fixed)
 
 **Found** by a model tester. With regions of 3, 2 and 2 sites, puts ran while a site of a small region was paused. The large region was lost before the stripes returned, and 29 to 39 of 200 acknowledged secrets kept 4 shares. A site that was only slow cost 5. With 3 regions of 4 sites, 8 of 32 scripted handoffs exceeded the limit.
 
@@ -14,9 +14,9 @@
 
 **Tests.** `register.TestHandoffKeepsTheRegionLimit`, `TestSlowGroupCausesNoHandoffBeyondTheRegionLimit`, `TestMoveAwaitsAReturnThatKeepsTheRegionLimit` and the others of `handoff_region_test.go`. `TestPutWithoutASiteWithinTheRegionLimitIsRefused` replaces the expected failure. The script is `_scripts/finds/handoff-exceeds-region-limit`.
 
-**Open.** The move beside a lost primary group can lose data: it takes a secret from 2 + 1 + 1 stripes in three regions to 3 + 1. Waiting would never end, and omitting the handed-off stripe leaves 2 + 1, which the same loss destroys. `TestMoveBesideALostPrimaryGroupExceedsTheRegionLimit` is expected to fail.
+**The last case.** The move beside a lost primary group could lose data: it took a secret from 2 + 1 + 1 stripes in three regions to 3 + 1. Waiting would never end, and omitting the handed-off stripe leaves 2 + 1, which the same loss destroys.
 
-## Design for the open case (not built)
+## Design for the last case
 
 Each site has one group, and the sites 0 to 5 are in the regions `b b a c a a`. The secret's holders are `[0 4 2 3]`: group 4 holds stripe 1 for the lost group 1, and stripe 0 moves to group 5. Two prototypes each replaced `isLeaving` in `awaitsReturnFromRegion`. They ran only against `PlanMove`, `ListCyclicStripes`, `PlanMoves` and `PlanCycleBreak`, for this secret, with and without a site 6 in a fourth region.
 
@@ -36,3 +36,11 @@ Each site has one group, and the sites 0 to 5 are in the regions `b b a c a a`. 
 3. Without such a site, `rebalance` finishes all rebuilds and other moves, names the secrets that remain, and asks for a site outside the region or a put of each. They keep 2 + 1 + 1 stripes meanwhile. Today, `moveRemainingSecrets` starts no cycle break if one key range has none.
 
 B also changes the order of moves without a lost group, so it needs the cycle tests of `internal/integration` and new simulation seeds.
+
+## What was built
+
+All three parts. `register.PlanCycleBreak` simulates the secret's moves under each candidate map, in place of the former proxy "the group must fit as the replacement of any stripe of the cycle". It accepts a break only if a second stripe arrives too: the placement by distance reverts each break, so a break that frees nothing would repeat for ever.
+
+**The hole was wider than listed.** `TestEveryMoveKeepsTheRegionLimitAndEnds` enumerates all targets over 8 sites. Under the former rule it fails without any lost group: a write that is two moves behind the map could enter a full region before another stripe had left it. With two further sites in new regions, every enumerated cycle is broken.
+
+**Cost.** In the 6-site example, `rebalance` now ends with an error that names the secret, which keeps 2 + 1 + 1 stripes until it is put again.

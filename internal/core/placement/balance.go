@@ -38,22 +38,17 @@ func (m *Map) PlanMoves() []PlannedMove {
 	return p.moves
 }
 
-// PlanCycleBreak returns a move of the first of stripes to the least loaded group in a site
-// that the key range does not use. A secret has these stripes in each other's sites, so the group
-// must keep the region constraint as the replacement of any of them.
-func (m *Map) PlanCycleBreak(index RangeIndex, stripes []int) (move PlannedMove, isFound bool) {
-	p := newPlanner(m)
+// ListAlternativeMoves returns the moves of a stripe of a key range that keep the site and region
+// constraints, with the least loaded target first.
+func (m *Map) ListAlternativeMoves(index RangeIndex, stripe int) (moves []PlannedMove) {
+	p, source := newPlanner(m), m.Ranges[index][stripe]
 	p.sortByLoad()
 	for _, target := range p.active {
-		violatesConstraint := func(stripe int) bool {
-			_, isRegionFree := p.checkTarget(index, stripe, target)
-			return !isRegionFree
-		}
-		if !slices.ContainsFunc(stripes, violatesConstraint) {
-			return PlannedMove{Range: index, Stripe: stripes[0], From: m.Ranges[index][stripes[0]], To: target}, true
+		if _, isRegionFree := p.checkTarget(index, stripe, target); isRegionFree && target != source {
+			moves = append(moves, PlannedMove{Range: index, Stripe: stripe, From: source, To: target})
 		}
 	}
-	return move, false
+	return moves
 }
 
 func (m *Map) listActiveGroups() (active []GroupID) {

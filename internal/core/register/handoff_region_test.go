@@ -9,7 +9,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // newRegionalCluster has one site and group for each letter of regions. Groups 0 to 3 are the primary groups of scenarioPath.
@@ -193,35 +192,6 @@ func TestMoveAwaitsAReturnThatKeepsTheRegionLimit(t *testing.T) {
 		step, _ = PlanMove(clusterMap, key, &value)
 		require.Equal(t, MoveByCommand, step, "%s, after the return", name)
 	}
-}
-
-// Group 4 holds stripe 1 for group 1, which is lost while stripe 0 moves from group 0 to group 5.
-// Before that move, the secret survives the loss of any region.
-func TestMoveBesideALostPrimaryGroupExceedsTheRegionLimit(t *testing.T) {
-	clusterMap := newRegionalCluster(t, "bbacaa").clusterMap.CreateSuccessor()
-	key := clusterMap.HashPath(scenarioPath)
-	value := Value{Version: 1, Locations: GetHomeLocations(clusterMap.GetPrimaries(key))}
-	value.Locations[1].IsHandedOff, value.Locations[1].HandoffGroup = true, 4
-	countStripesInRegionA := func() (stripeCount int) {
-		for _, location := range value.Locations {
-			if clusterMap.GetRegion(location.GetHolder()) == "a" {
-				stripeCount++
-			}
-		}
-		return stripeCount
-	}
-	require.Equal(t, 2, countStripesInRegionA())
-	clusterMap.StartMove(key.GetRange(), 0, 5)
-	clusterMap.Groups[1].State = placement.GroupRemoved
-
-	// A move that waited for stripe 1 would never end: that stripe gets no other group before then.
-	step, command := PlanMove(clusterMap, key, &value)
-	require.Equal(t, MoveByCommand, step)
-	require.Empty(t, ListCyclicStripes(clusterMap, key, &value))
-	value.Locations[command.Stripe] = command.Target
-	value.Locations[command.Stripe].endHandoff()
-	knownbugtest.ExpectSymptom(t, "move-beside-a-lost-group", clusterMap.ExceedsRegionLimit(countStripesInRegionA()),
-		"region a holds %d stripes", countStripesInRegionA())
 }
 
 // queueingCluster has the queueing delay that late replies can cause, which lengthens the store timeout.

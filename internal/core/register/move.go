@@ -49,25 +49,6 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 	return step, command
 }
 
-// ListCyclicStripes returns the stripes of value that await a site, if each other misplaced stripe has a
-// removed primary group. None can then move until the map gives a stripe another primary group. Without a
-// removed one, they await each other's sites.
-func ListCyclicStripes(clusterMap *placement.Map, key placement.KeyID, value *Value) (stripes []int) {
-	if step, _ := PlanMove(clusterMap, key, value); step != MoveAfterReturn {
-		return nil
-	}
-	targets := clusterMap.GetPrimaries(key)
-	for stripe, target := range targets {
-		location, step := value.Locations.planStripe(clusterMap, targets, stripe)
-		if step == MoveAfterReturn {
-			stripes = append(stripes, stripe)
-		} else if location.GetHolder() != target && !clusterMap.IsRemoved(target) {
-			return nil
-		}
-	}
-	return stripes
-}
-
 // RefreshAwaitsRebuild reports whether the next step of value is a refresh that may need a rebuild first: a stripe
 // that has left a removed group has no items until then. A rebuild can restore each stripe of such a value.
 func RefreshAwaitsRebuild(clusterMap *placement.Map, key placement.KeyID, value *Value) (awaitsRebuild bool) {
@@ -188,30 +169,28 @@ func (l *Locations) planStripe(clusterMap *placement.Map, targets [placement.Str
 	}
 	if !clusterMap.IsRemoved(holder) {
 		moved.IsHandedOff, moved.HandoffGroup, moved.HandoffSpares = true, holder, spares
-		if l.awaitsReturnFromRegion(clusterMap, targets, stripe) {
+		if l.awaitsRegion(clusterMap, targets, stripe) {
 			return moved, MoveAfterReturn
 		}
 	}
 	return moved, l.checkSite(clusterMap, stripe, clusterMap.GetSite(target))
 }
 
-// awaitsReturnFromRegion reports whether stripe would exceed the limit of its target's region until a
-// handed-off stripe has left that region. It awaits only a return that needs no move, so it forms no cycle.
-func (l *Locations) awaitsReturnFromRegion(clusterMap *placement.Map, targets [placement.StripeCount]placement.GroupID, stripe int) bool {
+// awaitsRegion reports whether stripe would exceed the limit of its target's region until a stripe
+// with a target elsewhere, or a removed one, has left that region.
+func (l *Locations) awaitsRegion(clusterMap *placement.Map, targets [placement.StripeCount]placement.GroupID, stripe int) bool {
 	isInRegion := func(group placement.GroupID) bool {
 		return !clusterMap.IsRemoved(group) && clusterMap.GetRegion(group) == clusterMap.GetRegion(targets[stripe])
 	}
-	stripeCount, hasPendingReturn := 1, false
+	stripeCount, hasLeavingStripe := 1, false
 	for other, location := range l {
 		// Stripes return in any order, so one that is yet to return to the region counts too.
-		primary := location.PrimaryGroup
-		if other != stripe && (isInRegion(location.GetHolder()) || isInRegion(primary)) {
+		if other != stripe && (isInRegion(location.GetHolder()) || isInRegion(location.PrimaryGroup)) {
 			stripeCount++
-			isLeaving := primary == targets[other] && !clusterMap.IsRemoved(primary) && !isInRegion(primary)
-			hasPendingReturn = hasPendingReturn || isLeaving
+			hasLeavingStripe = hasLeavingStripe || !isInRegion(targets[other])
 		}
 	}
-	return hasPendingReturn && !isInRegion(l[stripe].GetHolder()) && clusterMap.ExceedsRegionLimit(stripeCount)
+	return hasLeavingStripe && !isInRegion(l[stripe].GetHolder()) && clusterMap.ExceedsRegionLimit(stripeCount)
 }
 
 // checkSite permits a site that has received no other stripe, and this one only in its

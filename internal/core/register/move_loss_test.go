@@ -35,6 +35,7 @@ func (m *moveModel) applySteps(t *testing.T) {
 			for stripe, sites := range m.sites {
 				require.False(t, stripe != int(command.Stripe) && sites.Contains(site), "site %d receives a second stripe under %v", site, m.clusterMap.Ranges)
 			}
+			m.checkRegionLimit(t, command)
 			m.hasEmptyStripe = m.hasEmptyStripe || m.clusterMap.IsRemoved(m.value.Locations[command.Stripe].GetHolder())
 			command.Target.endHandoff()
 			m.value.Locations[command.Stripe], m.sites[command.Stripe] = command.Target, m.sites[command.Stripe].Add(site)
@@ -58,12 +59,25 @@ func (m *moveModel) applySteps(t *testing.T) {
 	t.Fatalf("the steps do not end under %v with %+v", m.clusterMap.Ranges, m.value.Locations)
 }
 
+// checkRegionLimit fails if command takes the items of a stripe into a region that is full.
+func (m *moveModel) checkRegionLimit(t *testing.T, command Command) {
+	source, region := m.value.Locations[command.Stripe].GetHolder(), m.clusterMap.GetRegion(command.Target.PrimaryGroup)
+	stripeCount := 1
+	for _, location := range m.value.Locations {
+		if holder := location.GetHolder(); !m.clusterMap.IsRemoved(holder) && m.clusterMap.GetRegion(holder) == region {
+			stripeCount++
+		}
+	}
+	if !m.clusterMap.IsRemoved(source) && m.clusterMap.GetRegion(source) != region && m.clusterMap.ExceedsRegionLimit(stripeCount) {
+		t.Fatalf("region %s receives stripe %d of %+v under %v", region, command.Stripe, m.value.Locations, m.clusterMap.Ranges)
+	}
+}
+
 // breakCycle moves the lost stripe of a cycle to a fifth site.
 func (m *moveModel) breakCycle(t *testing.T) {
-	isLost := func(stripe int) bool { return m.clusterMap.IsRemoved(m.value.Locations[stripe].GetHolder()) }
 	stripes := ListCyclicStripes(m.clusterMap, placement.KeyID{}, &m.value)
-	if lost := slices.IndexFunc(stripes, isLost); lost >= 0 {
-		move, isFound := m.clusterMap.PlanCycleBreak(0, stripes[lost:])
+	if m.value.Locations.FindLostStripe(m.clusterMap, stripes) >= 0 {
+		move, isFound := PlanCycleBreak(m.clusterMap, placement.KeyID{}, &m.value)
 		require.True(t, isFound)
 		m.clusterMap.Ranges[0][move.Stripe] = move.To
 		m.applySteps(t)

@@ -10,53 +10,66 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 )
 
-// recordCycle reports whether stripes of value, which a ballot has chosen for key, await each other's sites.
-func (r *runner) recordCycle(key placement.KeyID, value *register.Value) (isCyclic bool) {
-	stripes := register.ListCyclicStripes(r.current, key, value)
-	isLost := func(stripe int) bool { return r.current.IsRemoved(value.Locations[stripe].GetHolder()) }
+const maxReportedPathCount = 100
+
+// recordCycle reports whether stripes of value, which a ballot has chosen for path, await each other.
+func (r *runner) recordCycle(path string, value *register.Value) (isCyclic bool) {
+	key := r.current.HashPath(path)
+	if register.ListCyclicStripes(r.current, key, value) == nil {
+		return false
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if stripes != nil && r.cyclicStripes != nil {
-		r.cyclicStripes[key.GetRange()] = stripes
+	if r.cyclicSecrets != nil {
+		r.cyclicSecrets[path] = *value
 	}
-	if lost := slices.IndexFunc(stripes, isLost); lost >= 0 && r.lostCyclicStripes != nil {
-		// The first stripe moves. Another one may have no items yet in the other secrets of the key range.
-		r.lostCyclicStripes[key.GetRange()] = slices.Concat(stripes[lost:], stripes[:lost])
+	return true
+}
+
+// planCycleBreaks moves all secrets, and returns at most one move for each key range that ends a cycle. With
+// requiresLostStripe, it considers only cycles with a stripe in a removed group. The paths have a cycle without such a move.
+func (r *runner) planCycleBreaks(ctx context.Context, requiresLostStripe bool) (moves []placement.PlannedMove, blockedPaths []string, err error) {
+	r.cyclicSecrets = map[string]register.Value{}
+	defer func() { r.cyclicSecrets = nil }()
+	if err := r.moveAllSecrets(ctx); err != nil {
+		return nil, nil, err
 	}
-	return stripes != nil
+	var hasMove [placement.RangeCount]bool
+	for _, path := range slices.Sorted(maps.Keys(r.cyclicSecrets)) {
+		key, value := r.current.HashPath(path), r.cyclicSecrets[path]
+		hasLostStripe := value.Locations.FindLostStripe(r.current, register.ListCyclicStripes(r.current, key, &value)) >= 0
+		if hasMove[key.GetRange()] || requiresLostStripe && !hasLostStripe {
+			continue
+		}
+		if move, isFound := register.PlanCycleBreak(r.current, key, &value); isFound {
+			moves, hasMove[key.GetRange()] = append(moves, move), true
+		} else {
+			blockedPaths = append(blockedPaths, path)
+		}
+	}
+	return moves, blockedPaths, nil
 }
 
 // moveLostStripes precedes a rebuild, which restores a stripe only in its primary group. It returns the moves
 // that break the cycles with a lost stripe. A cycle without such a move must not prevent the rebuild of other secrets.
 func (r *runner) moveLostStripes(ctx context.Context) (cycleBreaks []placement.PlannedMove, err error) {
-	r.lostCyclicStripes = map[placement.RangeIndex][]int{}
 	// Any key range can have a stripe that was handed off to a lost group.
-	if err := r.moveAllSecrets(ctx); err != nil {
-		return nil, err
-	}
-	for _, index := range slices.Sorted(maps.Keys(r.lostCyclicStripes)) {
-		if move, isFound := r.current.PlanCycleBreak(index, r.lostCyclicStripes[index]); isFound {
-			cycleBreaks = append(cycleBreaks, move)
-		}
-	}
-	return cycleBreaks, nil
+	cycleBreaks, _, err = r.planCycleBreaks(ctx, true)
+	return cycleBreaks, err
 }
 
 // moveRemainingSecrets follows the last batch. For each key range that still has a secret with a cycle, it
-// moves one of those stripes to a fifth site: a holder sends items only to the group of its signed map.
+// moves one of those stripes to a further site: a holder sends items only to the group of its signed map.
+// It fails only once no other work remains.
 func (r *runner) moveRemainingSecrets(ctx context.Context) (hasStartedMoves bool, err error) {
-	r.cyclicStripes = map[placement.RangeIndex][]int{}
-	if err := r.moveAllSecrets(ctx); err != nil || len(r.cyclicStripes) == 0 {
-		return false, err
+	moves, blockedPaths, err := r.planCycleBreaks(ctx, false)
+	if len(moves) > 0 {
+		return true, r.startMoves(ctx, nil, selectBatch(moves, r.BatchRangeCount))
 	}
-	var moves []placement.PlannedMove
-	for _, index := range slices.Sorted(maps.Keys(r.cyclicStripes)) {
-		move, isFound := r.current.PlanCycleBreak(index, r.cyclicStripes[index])
-		if !isFound {
-			return false, fmt.Errorf("a secret of key range %d has the stripes %v in each other's sites, and no further site can take one within the region limit; add a site",
-				index, r.cyclicStripes[index])
-		}
-		moves = append(moves, move)
+	if len(blockedPaths) > 0 {
+		err = fmt.Errorf("%d secrets, among them %q, have stripes that await each other's site or region, and no further "+
+			"site can take one within the region limit; put each again or add a site, and run rebalance again",
+			len(blockedPaths), blockedPaths[:min(len(blockedPaths), maxReportedPathCount)])
 	}
-	return true, r.startMoves(ctx, nil, selectBatch(moves, r.BatchRangeCount))
+	return false, err
 }

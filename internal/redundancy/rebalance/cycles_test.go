@@ -17,6 +17,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
+const cyclicPath = "accounts/1"
+
 // newLostCycleRunner returns a runner in which each scan records one secret: the removed group 0 holds its
 // stripe 0, whose target holds stripe 1. The target of stripe 1 is in the site of group 0.
 func newLostCycleRunner(t *testing.T, siteCount int) *runner {
@@ -30,7 +32,7 @@ func newLostCycleRunner(t *testing.T, siteCount int) *runner {
 	r := &runner{Session: &Session{current: current, maps: &mapsync.Exchanger{Map: placement.NewLiveMap(current)}}}
 	r.StallTimeout, r.BatchRangeCount = time.Minute, 1
 	r.call = func(_ context.Context, _ placement.NodeID, request protocol.Request, reply codec.Message) error {
-		r.recordCycle(placement.KeyID{}, &value)
+		r.recordCycle(cyclicPath, &value)
 		*reply.(*ScanReply) = ScanReply{MapVersion: current.Version, Next: request.(*ScanRequest).Span.End}
 		return nil
 	}
@@ -38,9 +40,10 @@ func newLostCycleRunner(t *testing.T, siteCount int) *runner {
 }
 
 func TestLostStripeOfACycleMovesToAFifthSite(t *testing.T) {
-	cycleBreaks, err := newLostCycleRunner(t, 5).moveLostStripes(t.Context())
+	r := newLostCycleRunner(t, 5)
+	cycleBreaks, err := r.moveLostStripes(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []placement.PlannedMove{{From: 1, To: 5}}, cycleBreaks)
+	require.Equal(t, []placement.PlannedMove{{Range: r.current.HashPath(cyclicPath).GetRange(), From: 1, To: 5}}, cycleBreaks)
 }
 
 func TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite(t *testing.T) {
@@ -48,6 +51,7 @@ func TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite(t *testing.T) {
 	cycleBreaks, err := r.moveLostStripes(t.Context())
 	require.NoError(t, err)
 	_, err = r.moveRemainingSecrets(t.Context())
+	require.ErrorContains(t, err, cyclicPath)
 	isRefused := len(cycleBreaks) == 0 && err != nil && strings.Contains(err.Error(), "no further site can take one")
 	knownbugtest.ExpectSymptom(t, "cycle-without-fifth-site-fails-rebalance", isRefused, "the moves are %v, and the error is %v", cycleBreaks, err)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
@@ -63,10 +64,8 @@ type runner struct {
 
 	mutex  sync.Mutex
 	report Report
-	// cyclicStripes holds, by key range, the stripes that a ballot has shown in each other's sites.
-	cyclicStripes map[placement.RangeIndex][]int
-	// lostCyclicStripes holds those of a secret in which one of them has a removed holder.
-	lostCyclicStripes map[placement.RangeIndex][]int
+	// cyclicSecrets holds, by path, the values whose stripes await each other. It is nil outside [runner.planCycleBreaks].
+	cyclicSecrets map[string]register.Value
 }
 
 // Run applies options.Change, publishes the groups that the map file adds, and moves key

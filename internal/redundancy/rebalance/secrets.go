@@ -179,7 +179,7 @@ func (p *pass) startKey(ctx context.Context, reporter placement.NodeID, entry En
 		if err != nil {
 			p.recordFailure(ctx, err)
 		}
-		if err != nil || !p.recordCycle(key, chosen) && !p.awaitsRebuild(key, chosen) {
+		if err != nil || !p.recordCycle(entry.Path, chosen) && !p.awaitsRebuild(key, chosen) {
 			p.isPending[key.GetRange()].Store(true)
 		}
 		return nil
