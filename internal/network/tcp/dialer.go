@@ -21,8 +21,8 @@ type Dialer struct {
 	resolver *resolver
 }
 
-// DialTCP connects to address, a host:port. It tries the IP addresses of the host in order.
-func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+// dialAddresses returns the first connection for which verify succeeds, and closes the others.
+func (d Dialer) dialAddresses(ctx context.Context, address string, verify func(Conn) error) (Conn, error) {
 	dialer := net.Dialer{Timeout: d.ConnectTimeout, KeepAliveConfig: keepAliveConfig}
 	if d.SourceAddress != "" {
 		ip, err := netip.ParseAddr(d.SourceAddress)
@@ -52,23 +52,25 @@ func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, erro
 			return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ipAddress, port))
 		})
 		if tcpConn, isConnected := conn.(*net.TCPConn); isConnected {
-			return tcpConn, nil
+			if dialError = verify(tcpConn); dialError == nil {
+				return tcpConn, nil
+			}
+			_ = conn.Close() // dialError is the relevant error.
 		}
 		err = errors.Join(err, dialError)
 	}
 	return nil, err
 }
 
-// DialTLS is [Dialer.DialStream] followed by a handshake. It returns a [*tls.Conn], and does
+// DialTLS is [Dialer.DialVerified] with a handshake. It returns a [*tls.Conn], and does
 // not set config.ServerName.
 func (d Dialer) DialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
-	conn, err := d.DialStream(ctx, address)
+	var tlsConn *tls.Conn
+	_, err := d.DialVerified(ctx, address, func(conn Conn) error {
+		tlsConn = tls.Client(conn, config)
+		return tlsConn.HandshakeContext(ctx)
+	})
 	if err != nil {
-		return nil, err
-	}
-	tlsConn := tls.Client(conn, config)
-	if err := tlsConn.HandshakeContext(ctx); err != nil {
-		_ = conn.Close() // The handshake's error is the relevant one.
 		return nil, err
 	}
 	return tlsConn, nil

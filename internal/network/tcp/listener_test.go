@@ -19,10 +19,10 @@ func startListener(t *testing.T) *Listener {
 }
 
 func dialListener(t *testing.T, listener *Listener) *net.TCPConn {
-	conn, err := Dialer{}.DialTCP(t.Context(), listener.Addr().String())
+	conn, err := Dialer{}.DialVerified(t.Context(), listener.Addr().String(), acceptServer)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	return conn
+	return conn.(*net.TCPConn)
 }
 
 func TestBothEndsSendKeepAlivesWithinAMinute(t *testing.T) {
@@ -88,3 +88,5 @@ func TestListenerLeavesReservedDescriptorsAndRecovers(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "accepted", string(content))
 }
+
+func acceptServer(Conn) error { return nil }

@@ -32,13 +32,13 @@ func TestOnlyBBRIsReplaced(t *testing.T) {
 
 func TestNeitherEndOfAConnectionUsesBBR(t *testing.T) {
 	listener := startListener(t)
-	dialed, err := Dialer{}.DialTCP(t.Context(), listener.Addr().String())
+	dialed, err := Dialer{}.DialVerified(t.Context(), listener.Addr().String(), acceptServer)
 	require.NoError(t, err)
 	defer dialed.Close()
 	accepted, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	defer accepted.Close()
-	for _, conn := range []*net.TCPConn{dialed, accepted} {
+	for _, conn := range []*net.TCPConn{dialed.(*net.TCPConn), accepted} {
 		rawConn, err := conn.SyscallConn()
 		require.NoError(t, err)
 		require.NoError(t, rawConn.Control(func(descriptor uintptr) {

@@ -2,6 +2,7 @@ package tcp
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -78,7 +79,7 @@ func newTestDialer(primary, hedged *mockNameserver) Dialer {
 func dialTestHost(t *testing.T, dialer Dialer) error {
 	_, port, err := net.SplitHostPort(startListener(t).Addr().String())
 	require.NoError(t, err)
-	conn, err := dialer.DialTCP(t.Context(), net.JoinHostPort(testHost, port))
+	conn, err := dialer.DialVerified(t.Context(), net.JoinHostPort(testHost, port), acceptServer)
 	if err != nil {
 		return err
 	}
@@ -134,4 +135,29 @@ func TestHedgedLookupsQueryDistinctNameservers(t *testing.T) {
 		}
 	}
 	require.Equal(t, nameservers, dialed)
+}
+
+func TestDialContinuesAfterAnAddressOfAnotherServer(t *testing.T) {
+	first := startListener(t)
+	_, port, err := net.SplitHostPort(first.Addr().String())
+	require.NoError(t, err)
+	second, err := Listen(net.JoinHostPort("127.0.0.2", port))
+	require.NoError(t, err)
+	defer func() { _ = second.Close() }()
+	server := startNameserver(t)
+	server.ipAddresses.Store(&[][4]byte{{127, 0, 0, 1}, {127, 0, 0, 2}})
+
+	var verified []Conn
+	rejectFirst := func(conn Conn) error {
+		if verified = append(verified, conn); len(verified) == 1 {
+			return errors.New("wrong server")
+		}
+		return nil
+	}
+	conn, err := newTestDialer(server, server).DialVerified(t.Context(), net.JoinHostPort(testHost, port), rejectFirst)
+	require.NoError(t, err)
+	require.Len(t, verified, 2)
+	require.NotEqual(t, verified[0].RemoteAddr(), conn.RemoteAddr())
+	require.ErrorIs(t, verified[0].Close(), net.ErrClosed)
+	require.NoError(t, conn.Close())
 }

@@ -34,7 +34,7 @@ type VirtualDescriptor interface {
 // virtualNetworks maps a netip.Prefix to its VirtualNetwork.
 var virtualNetworks sync.Map
 
-// RegisterNetwork routes [ListenStream] and [Dialer.DialStream] for the addresses of prefix to network.
+// RegisterNetwork routes [ListenStream] and [Dialer.DialVerified] for the addresses of prefix to network.
 // isRegistered is false if prefix already has a network.
 func RegisterNetwork(prefix netip.Prefix, network VirtualNetwork) (unregister func(), isRegistered bool) {
 	_, isInUse := virtualNetworks.LoadOrStore(prefix, network)
@@ -64,15 +64,20 @@ func ListenStream(address string) (net.Listener, error) {
 	return listener, nil
 }
 
-// DialStream is [Dialer.DialTCP] for a client that needs only a [Conn].
-func (d Dialer) DialStream(ctx context.Context, address string) (Conn, error) {
+// DialVerified connects to address, a host:port. It tries the IP addresses of the host in order, and also
+// continues with the next if verify fails, because a stale address can belong to another server.
+func (d Dialer) DialVerified(ctx context.Context, address string, verify func(Conn) error) (Conn, error) {
 	if network, parsed := findVirtualNetwork(address); network != nil {
 		source, _ := netip.ParseAddr(d.SourceAddress) // An empty address selects the default.
-		return network.Dial(ctx, source, parsed)
+		conn, err := network.Dial(ctx, source, parsed)
+		if err != nil {
+			return nil, err
+		}
+		if err := verify(conn); err != nil {
+			_ = conn.Close() // err is the relevant error.
+			return nil, err
+		}
+		return conn, nil
 	}
-	conn, err := d.DialTCP(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
+	return d.dialAddresses(ctx, address, verify)
 }

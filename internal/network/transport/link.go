@@ -189,25 +189,21 @@ func (l *link) openConnection() (*secureConn, error) {
 		return nil, err
 	}
 	dialer := tcp.Dialer{ConnectTimeout: dialTimeout, SourceAddress: l.pool.options.SourceAddress}
-	tcpConn, err := dialer.DialStream(l.pool.ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := performHandshake(l.pool.ctx, tcpConn, false, l.pool.credentials.GetSnapshot())
+	var conn *secureConn
+	_, err = dialer.DialVerified(l.pool.ctx, address, func(tcpConn tcp.Conn) (err error) {
+		if conn, err = performHandshake(l.pool.ctx, tcpConn, false, l.pool.credentials.GetSnapshot()); err != nil {
+			return err
+		}
+		// The handshake is complete, so the server has proved that it holds the certificate's key.
+		if conn.peer.Role != identity.RoleNode || conn.peer.Node != l.peer.node {
+			return fmt.Errorf("server at %s is %s, expected node %s", tcpConn.RemoteAddr(), conn.peer, l.peer.node)
+		}
+		return l.peer.checkIncarnation(conn.peer.Incarnation)
+	})
 	if err != nil {
 		return nil, err
 	}
 	conn.socket.gate = gate
-	// The handshake is complete, so the server has proved that it holds the certificate's key.
-	if conn.peer.Role != identity.RoleNode || conn.peer.Node != l.peer.node {
-		err = fmt.Errorf("server at %s is %s, expected node %s", tcpConn.RemoteAddr(), conn.peer, l.peer.node)
-	} else {
-		err = l.peer.checkIncarnation(conn.peer.Incarnation)
-	}
-	if err != nil {
-		_ = tcpConn.Close()
-		return nil, err
-	}
 	if onReplacement := l.pool.options.OnReplacement; onReplacement != nil && conn.peer.Incarnation > 1 {
 		onReplacement(conn.certificate)
 	}

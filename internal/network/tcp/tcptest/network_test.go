@@ -20,12 +20,12 @@ func TestEveryByteArrivesInOrderAndAfterADelay(t *testing.T) {
 	const byteCount = 200
 	synctest.Test(t, func(t *testing.T) {
 		StartNetwork(t, netip.MustParsePrefix("127.16.0.0/24"))
-		_, err := tcp.Dialer{}.DialStream(t.Context(), testAddress)
+		_, err := tcp.Dialer{}.DialVerified(t.Context(), testAddress, acceptServer)
 		require.ErrorIs(t, err, syscall.ECONNREFUSED)
 		listener, err := tcp.ListenStream(testAddress)
 		require.NoError(t, err)
 		defer listener.Close()
-		dialed, err := tcp.Dialer{}.DialStream(t.Context(), testAddress)
+		dialed, err := tcp.Dialer{}.DialVerified(t.Context(), testAddress, acceptServer)
 		require.NoError(t, err)
 		accepted, err := listener.Accept()
 		require.NoError(t, err)
@@ -50,3 +50,5 @@ func TestEveryByteArrivesInOrderAndAfterADelay(t *testing.T) {
 		require.ErrorIs(t, err, io.EOF)
 	})
 }
+
+func acceptServer(tcp.Conn) error { return nil }
