@@ -164,14 +164,19 @@ func checkVoters(content *Content, clusterMap *placement.Map) error {
 	return err
 }
 
-// listConfigurations returns the latest complete configuration and its successors, oldest first. It omits
-// one whose write quorums all include a group that clusterMap has removed.
+// listConfigurations returns the stored configurations that are in effect.
 func (s *Set) listConfigurations(clusterMap *placement.Map) (configurations []configuration) {
 	for _, entry := range s.ListEntries(kindVoters) {
 		if stored, err := decodeConfiguration(&entry.Content); err == nil {
 			configurations = append(configurations, stored)
 		}
 	}
+	return selectConfigurations(clusterMap, configurations)
+}
+
+// selectConfigurations returns the latest complete configuration and its successors, oldest first. It omits
+// one whose write quorums all include a group that clusterMap has removed.
+func selectConfigurations(clusterMap *placement.Map, configurations []configuration) []configuration {
 	slices.SortFunc(configurations, func(a, b configuration) int { return cmp.Compare(a.mapVersion, b.mapVersion) })
 	for index, stored := range slices.Backward(configurations) {
 		if stored.isComplete {
@@ -193,8 +198,12 @@ func (j jointVoters) isQuorum(isQuorumOf func(Voters, MemberCounter) bool, count
 }
 
 // getJointVoters returns the voters of each operation. Before the first write, they follow from clusterMap.
-func (s *Set) getJointVoters(clusterMap *placement.Map) (joint jointVoters) {
-	for _, stored := range s.listConfigurations(clusterMap) {
+func (s *Set) getJointVoters(clusterMap *placement.Map) jointVoters {
+	return joinVoters(clusterMap, s.listConfigurations(clusterMap))
+}
+
+func joinVoters(clusterMap *placement.Map, configurations []configuration) (joint jointVoters) {
+	for _, stored := range configurations {
 		joint = append(joint, stored.voters)
 	}
 	if joint == nil {

@@ -50,6 +50,9 @@ func (n *node) getStatus() *status.Node {
 	backlog := n.dueWrites.GetBacklog()
 	report.OverexposedWriteCount, report.MaxRetiredHolderCount = uint64(backlog.WriteCount), uint64(backlog.MaxHolderCount)
 	report.OverexposedWaitSeconds = uint64(backlog.MaxWait.Seconds())
+	if n.signedSet != nil {
+		report.SignedSet = n.signedSet.GetState()
+	}
 	report.RecoveryGap = n.catchUp.GetEvidenceGap()
 	report.Resources = n.resources.readResources(n.pool.GetCredentials())
 	for missingCount, stripeCount := range repairs.CountsByMissingShares {

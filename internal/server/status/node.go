@@ -2,6 +2,7 @@
 package status
 
 import (
+	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
@@ -140,6 +141,8 @@ type Node struct {
 	MaxLostGroupCount uint8  `json:"-"`
 	// Handoffs lists where the stripes of the node's group are that it does not hold.
 	Handoffs []Handoff `json:"-"`
+	// SignedSet catches up independently of the records.
+	SignedSet signedset.NodeState `json:"-"`
 	Exposure
 	Resources
 	Counters
@@ -159,6 +162,7 @@ func (n *Node) Code(c *codec.Codec) {
 	}
 	c.String(&n.StorageProblem)
 	n.RecoveryGap.Code(c)
+	n.SignedSet.Code(c)
 	codec.List(c, &n.FalseEvidence, (*FalseEvidence).Code)
 	codec.List(c, &n.ClientCertificates, (*Certificate).Code)
 	c.Require(len(n.ClientCertificates) <= MaxClientCertificateCount)

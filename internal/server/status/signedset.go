@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
@@ -12,33 +13,63 @@ import (
 // request needs the former, and each put the latter.
 type signedSetState struct {
 	isReadable, isWritable bool
+	// catchingUpCount counts the reachable nodes that do not count yet.
+	catchingUpCount int
+	// hasOutdatedVoters is true if the nodes store other voters than those of the map.
+	hasOutdatedVoters bool
 	// tolerance is that of reads of the set.
 	tolerance Tolerance
 }
 
-func (r *Report) evaluateSignedSet() (state signedSetState) {
-	voters, counts := signedset.PlanVoters(r.clusterMap), make([]int, len(r.clusterMap.Groups))
+// evaluateSignedSet applies the rule of an operation: it needs a quorum of each of the stored voters, of nodes
+// that have caught up.
+func (r *Report) evaluateSignedSet() signedSetState {
+	state := signedSetState{isReadable: true, isWritable: true}
+	states, counts := map[placement.GroupID][]signedset.NodeState{}, map[placement.GroupID]int{}
 	for index := range r.Groups {
-		counts[r.Groups[index].ID] = r.Groups[index].CountReachableNodes()
+		group := &r.Groups[index]
+		for _, node := range group.selectNodes(func(*Node) bool { return true }) {
+			if states[group.ID] = append(states[group.ID], node.SignedSet); !node.SignedSet.IsCatchingUp {
+				counts[group.ID]++
+			} else {
+				state.catchingUpCount++
+			}
+		}
 	}
 	countMembers := func(group placement.GroupID) int { return counts[group] }
-	state.isReadable, state.isWritable = voters.IsReadQuorum(countMembers), voters.IsWriteQuorum(countMembers)
-	if !state.isReadable {
-		return state
+	planned := signedset.PlanVoters(r.clusterMap)
+	for index, voters := range signedset.ListRequiredVoters(r.clusterMap, states) {
+		state.isReadable = state.isReadable && voters.IsReadQuorum(countMembers)
+		state.isWritable = state.isWritable && voters.IsWriteQuorum(countMembers)
+		state.hasOutdatedVoters = state.hasOutdatedVoters || !slices.Equal(voters, planned)
+		if tolerance := computeReadTolerance(voters, maps.Clone(counts)); index == 0 {
+			state.tolerance = tolerance
+		} else {
+			state.tolerance.lowerTo(tolerance)
+		}
+	}
+	return state
+}
+
+// computeReadTolerance modifies counts, which has the members of each group that count.
+func computeReadTolerance(voters signedset.Voters, counts map[placement.GroupID]int) Tolerance {
+	countMembers := func(group placement.GroupID) int { return counts[group] }
+	if !voters.IsReadQuorum(countMembers) {
+		return Tolerance{}
 	}
 	// The heaviest voters fail first, and of those the ones with the fewest members.
 	remaining := slices.SortedFunc(slices.Values(voters), func(a, b signedset.Voter) int {
 		return cmp.Or(cmp.Compare(b.Weight, a.Weight), cmp.Compare(counts[a.Group], counts[b.Group]))
 	})
-	state.tolerance = Tolerance{SiteCount: -1, NodeCount: -1}
+	tolerance := Tolerance{SiteCount: -1, NodeCount: -1}
 	for _, voter := range remaining {
 		if counts[voter.Group] >= signedset.ReadMemberCount && voters.IsReadQuorum(countMembers) {
-			state.tolerance.SiteCount++
-			state.tolerance.NodeCount += counts[voter.Group] - signedset.ReadMemberCount + 1
+			tolerance.SiteCount++
+			tolerance.NodeCount += counts[voter.Group] - signedset.ReadMemberCount + 1
 			counts[voter.Group] = 0
 		}
 	}
-	return state
+	return tolerance
 }
 
 // limitAvailability lowers reads and writes to what the set permits. Reads of the library do not need it, so
@@ -60,6 +91,13 @@ func (s signedSetState) listProblems() []Problem {
 		problem.State, problem.Text = StateAtRisk, "Too few sites answer to create or revoke a token"
 	default:
 		return nil
+	}
+	if s.catchingUpCount > 0 {
+		problem.Details = append(problem.Details, "Not counted until the tokens are copied from other sites: "+
+			formatQuantity(s.catchingUpCount, "restarted node"))
+	}
+	if s.hasOutdatedVoters {
+		problem.Details = append(problem.Details, "The sites of an earlier cluster map still vote on tokens")
 	}
 	return []Problem{problem}
 }
