@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxRequestCount bounds the witnesses that are asked to record a lease. A majority of them must.
+	// maxRequestCount bounds the witnesses that are asked first to record a lease. A majority of them must.
 	maxRequestCount = 5
 	// minIntersectionCount witnesses of a lease answer a starting member.
 	minIntersectionCount = 2

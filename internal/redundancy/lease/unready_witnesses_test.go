@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -9,19 +8,17 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
-func TestThreeUnreadyWitnessesBlockALease(t *testing.T) {
+func TestOtherWitnessesRecordALeaseIfThreeAreUnready(t *testing.T) {
 	c := newTestCluster(referenceTopology, 0)
 	q := newQuorum(c.Map, c.Self.Group)
 	unreadyGroups := q.selectRecorders(slices.Clone(q.witnesses))[:3]
 	c.changeReply = func(node placement.NodeID, reply *catchup.CompareReply) {
 		reply.IsReady = !slices.Contains(unreadyGroups, node.Group)
 	}
-	err := c.openLease(t)
-	knownbugtest.ExpectSymptom(t, "unready-witnesses-block-a-lease", errors.Is(err, ErrNoQuorum), "the error is %v", err)
+	require.NoError(t, c.openLease(t))
 
-	c.stopGroups(unreadyGroups...)
-	require.NoError(t, c.openLease(t), "the other witnesses form a quorum")
+	unreadyGroups = q.witnesses[2:]
+	require.ErrorIs(t, c.openLease(t), ErrNoQuorum, "2 ready witnesses are no quorum")
 }

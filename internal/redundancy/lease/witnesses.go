@@ -63,14 +63,18 @@ func (w *Witnesses) CanRecord() bool {
 	return q.isRecordQuorum(w.selectReachable(q.witnesses))
 }
 
-// RecordLeases returns nil once a quorum of witnesses holds the member's known leases durably.
+// RecordLeases returns nil once a quorum of witnesses holds the member's known leases durably. If the
+// preferred witnesses form no quorum, it asks all that are reachable.
 func (w *Witnesses) RecordLeases(ctx context.Context) error {
 	q := newQuorum(w.Map, w.Self.Group)
 	isValid := func(*catchup.CompareReply) bool { return true }
-	if !w.exchangeLeases(ctx, q.selectRecorders(w.selectReachable(q.witnesses)), isValid, q.isRecordQuorum) {
-		return ErrNoQuorum
+	reachable := w.selectReachable(q.witnesses)
+	preferred := q.selectRecorders(reachable)
+	if w.exchangeLeases(ctx, preferred, isValid, q.isRecordQuorum) ||
+		len(preferred) < len(reachable) && w.exchangeLeases(ctx, reachable, isValid, q.isRecordQuorum) {
+		return nil
 	}
-	return nil
+	return ErrNoQuorum
 }
 
 // CollectLeases merges the leases that the witnesses know, and reports whether those include
