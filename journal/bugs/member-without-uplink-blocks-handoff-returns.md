@@ -8,6 +8,8 @@
 
 **Cost.** Such a stripe has 6 items in its primary group until repair. During a site outage, each owner with handoffs asks its members once in 10 s for each absent group. A member that runs another's step names a spare for a dead home after 10 s, whatever `repair_delay` is.
 
-**Open.** Two such holders of one stripe still block it: with 5 items, a liar could leave it undecodable. By reading, a member that runs another's step also cannot list a secret for [renewal](k20-stuck-stripes.md).
+**Two or three such holders (fixed later).** Ending with 5 items would let a liar leave the stripe undecodable. The owner now plans their slots onto spares, by ordinary repair, and those send them. No new message or check is needed. It uses spares of the handoff group, which the end of the handoff frees.
 
-**Tests.** In `repair`: `TestHandoffEndsWithoutTheItemOfAHolderWithoutAnUplink`, `TestAnotherMemberReturnsTheStripeOfAnOwnerWithoutAnUplink`, `TestCheckReturn`; expected to fail: `TestTwoHoldersWithoutAnUplinkBlockAReturn`.
+**Open.** By reading, a member that runs another's step also cannot list a secret for [renewal](k20-stuck-stripes.md).
+
+**Tests.** In `repair`: `TestHandoffEndsWithoutTheItemOfAHolderWithoutAnUplink`, `TestAnotherMemberReturnsTheStripeOfAnOwnerWithoutAnUplink`, `TestCheckReturn`, `TestSparesReturnTheItemsOfHoldersWithoutAnUplink`.

@@ -15,6 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
+	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 )
 
 func (plaintextKeys) GetPairwiseKey(placement.MemberIndex) [32]byte { return [32]byte{1} }
@@ -24,6 +25,23 @@ func (g *surveyGroup) enableRepairs() {
 	for _, agent := range g.agents {
 		agent.Sync, agent.SynchronizeMembers = func(context.Context) error { return nil }, func(context.Context) {}
 		agent.HasWorker = func() bool { return true }
+	}
+}
+
+// enableClaims lets orders to spares succeed: the witnesses record every lease.
+func (g *surveyGroup) enableClaims() {
+	for _, agent := range g.agents {
+		call := agent.Call
+		agent.MarkBindingsComplete()
+		agent.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+			comparison, isComparison := request.(*catchup.CompareRequest)
+			if !isComparison {
+				return call(ctx, node, request, reply)
+			}
+			answer := reply.(*catchup.CompareReply)
+			answer.IsReady, answer.Leases = true, comparison.Leases
+			return nil
+		}
 	}
 }
 

@@ -112,6 +112,9 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 				}
 			}
 		}
+		if status.Isolated = 0; status.Stripe.IsHandoff {
+			status.Isolated = s.findIsolatedMembers()
+		}
 		status.IsOverdue = s.isOverdue != nil && s.isOverdue(status.Key)
 		task.plan = PlanRepair(status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		*task.finding = newFinding(status, &task.plan, s.unready)

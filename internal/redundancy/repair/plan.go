@@ -31,6 +31,9 @@ type StripeStatus struct {
 	Awaited placement.MemberSet
 	// Deferred holds the members outside the epoch whose slots count as missing, but do not move to spares yet.
 	Deferred placement.MemberSet
+	// Isolated holds the members that cannot send the items of a handoff stripe to its primary group.
+	// Spares get copies of those.
+	Isolated placement.MemberSet
 	// IsOverdue is true if earlier steps have postponed an order with 4 helpers without progress.
 	IsOverdue bool
 	Holdings  [placement.GroupSize]Holding
@@ -102,7 +105,7 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 		}
 		holding := &status.Holdings[member]
 		plan.Bindings = plan.Bindings.Merge(holding.Bindings, incarnations)
-		if holding.HasItem {
+		if holding.HasItem && !(status.Isolated.Contains(member) && plan.Available.Contains(holding.Slot)) {
 			plan.Holders[holding.Slot], plan.Available = member, plan.Available.Add(holding.Slot)
 		}
 	}
@@ -123,6 +126,11 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint32) (canDecode bool) {
 	home, isAvailable := status.Positions[slot], p.Available.Contains(slot)
 	switch {
+	case isAvailable && status.Isolated.Contains(p.Holders[slot]):
+		p.copyIsolatedItem(status, slot, preference)
+		return false
+	case isAvailable && status.Isolated.Contains(home):
+		return false
 	case isAvailable && p.Holders[slot] == home:
 		for _, spare := range status.Positions[placement.SlotsPerStripe:] {
 			if holding := &status.Holdings[spare]; status.Answered.Contains(spare) && holding.HasItem && holding.Slot == slot {
@@ -152,6 +160,19 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 	// An item on a spare has yet to move to a home that answers.
 	p.IsFinal = p.IsFinal && hasTarget && !isAvailable && (target == home || !status.Answered.Contains(home))
 	return !isAvailable
+}
+
+// copyIsolatedItem orders slot onto a spare that can send it, if one is eligible.
+func (p *Plan) copyIsolatedItem(status *StripeStatus, slot sharing.Slot, preference uint32) {
+	sources := p.selectHelperSlots(status, p.Available.Remove(slot))
+	helperSlots, hasHelpers := sharing.ChooseHelpers(int(status.Stripe.Index), slot, sources, preference)
+	if !hasHelpers {
+		return
+	}
+	if spare, isFound := p.bindSpare(status, slot, status.getWritableMembers()&^status.Isolated); isFound {
+		p.AwaitingCount, p.IsFinal = p.AwaitingCount+1, false
+		p.addOrder(status.Key, &status.Stripe, Holder{Member: spare, Slot: slot}, helperSlots)
+	}
 }
 
 // selectHelperSlots returns those of slots whose holders can contribute.

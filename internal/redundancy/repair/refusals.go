@@ -100,6 +100,15 @@ func (a *Agent) findRefusingMembers(group placement.GroupID) (members placement.
 	return members
 }
 
+// findIsolatedMembers returns the members of this group that keep sending no item, if there are several.
+// A handoff can end without the item of one.
+func (a *Agent) findIsolatedMembers() placement.MemberSet {
+	if members := a.findRefusingMembers(a.Self.Group); members.Count() > 1 {
+		return members
+	}
+	return 0
+}
+
 // hasRefusingHome reports whether a home of the stripe in its primary group keeps refusing items.
 func (a *Agent) hasRefusingHome(status *taskStatus) bool {
 	group := status.Stripe.PrimaryGroup

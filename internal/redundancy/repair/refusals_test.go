@@ -12,7 +12,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // handoffGroup is a [surveyGroup] that holds the stripe of key for group 1.
@@ -112,13 +111,17 @@ func TestHandoffEndsWithoutTheItemOfAHolderWithoutAnUplink(t *testing.T) {
 	})
 }
 
-func TestTwoHoldersWithoutAnUplinkBlockAReturn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newHandoffGroup(t)
-		g.attemptReturnsWithoutUplinks(t.Context(), 2)
-		knownbugtest.ExpectSymptom(t, "member-without-uplink-blocks-handoff-returns", !g.isEnded && g.receivers.Count() == 5,
-			"the primary group has %d items; the handoff has ended: %t", g.receivers.Count(), g.isEnded)
-	})
+func TestSparesReturnTheItemsOfHoldersWithoutAnUplink(t *testing.T) {
+	for holderCount := 2; holderCount <= 3; holderCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			g := newHandoffGroup(t)
+			g.enableRepairs()
+			g.enableClaims()
+			g.attemptReturnsWithoutUplinks(t.Context(), holderCount)
+			require.True(t, g.isEnded, "the handoff has ended with %d such holders", holderCount)
+			require.Equal(t, placement.SlotsPerStripe, g.receivers.Count())
+		})
+	}
 }
 
 // The failure detector considers a node reachable until a call to it has failed.
