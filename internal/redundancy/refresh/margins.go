@@ -59,14 +59,14 @@ func (w *ListedWrite) Code(c *codec.Codec) {
 
 // MarginSource is the part of [repair.Scheduler] that knows the spare margins.
 type MarginSource interface {
-	GetMarginCounts() (counts repair.MarginCounts, isKnown bool)
+	GetMarginCounts() (counts repair.MarginCounts, isComplete bool)
 	TakeLowMarginKeys(level, limit int) []placement.KeyID
 }
 
 // HandleMargins answers request, with the writes whose paths isVisible accepts.
 func (h *Holder) HandleMargins(request *MarginRequest, source MarginSource, isVisible func(path string) bool) (*MarginReply, error) {
 	reply := new(MarginReply)
-	counts, _ := source.GetMarginCounts() // Unknown counts are zero.
+	counts, _ := source.GetMarginCounts() // Incomplete counts are lower bounds.
 	for level, count := range counts {
 		reply.Counts[level] = uint32(count)
 	}

@@ -11,15 +11,22 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
-// maxChangedKeyCount bounds the keys that await their evaluation to 4 MiB. Beyond it, a scan replaces them.
-const maxChangedKeyCount = 1 << 18
+const (
+	// maxChangedKeyCount bounds the keys that await their evaluation to 4 MiB. Beyond it, a scan replaces them.
+	maxChangedKeyCount = 1 << 18
+	// marginBatchSize is the number of keys after which a scan checks its epoch.
+	marginBatchSize = 128
+)
 
 // marginTracker keeps the spare margins of the keys that this member owns. It reads all of them
-// once in each epoch, and afterwards only those that change.
+// once in each epoch, and afterwards only those that change. A scan starts where an unfinished one has
+// stopped, and its keys are listed at once, so that frequent epochs starve no key of its renewal.
 type marginTracker struct {
 	index marginIndex
-	// indexed is nil unless index is complete.
+	// indexed is the basis of the entries of index, or nil while they are being removed.
 	indexed atomic.Pointer[marginBasis]
+	// position is that of the next key of an unfinished scan.
+	position *cursorPosition
 	// comparison selects the keys of index. It is fixed from one scan of the margins to the next,
 	// so that index holds no key whose changes are ignored.
 	comparison *recordComparison
@@ -34,6 +41,8 @@ type marginTracker struct {
 type marginBasis struct {
 	epoch       placement.Epoch
 	generations []uint64
+	// isComplete is true once the scan has evaluated every key.
+	isComplete bool
 }
 
 // HandleStripeChange has the spare margin of key evaluated again. It does not block.
@@ -54,9 +63,15 @@ func (t *marginTracker) takeChangedKeys() (keys []placement.KeyID, isComplete bo
 	return keys, isComplete
 }
 
+// isMarginBasisCurrent reports whether basis, which may be nil, holds in view.
+func (s *Scheduler) isMarginBasisCurrent(basis *marginBasis, view *View) bool {
+	return view != nil && basis != nil && basis.epoch == view.Epoch &&
+		slices.Equal(basis.generations, s.agent.Replica.GetGenerations())
+}
+
 func (s *Scheduler) hasMargins(view *View) bool {
 	basis := s.margins.indexed.Load()
-	return view != nil && basis != nil && basis.epoch == view.Epoch && slices.Equal(basis.generations, s.agent.Replica.GetGenerations())
+	return s.isMarginBasisCurrent(basis, view) && basis.isComplete
 }
 
 // isMarginUpdateDue starts each scan after that of repair, which is more urgent, and which gives
@@ -84,16 +99,18 @@ func (s *Scheduler) scanMargins(ctx context.Context, view *View) {
 	cursor := s.newKeyCursor(func(bucket replica.Bucket) []placement.KeyID {
 		return s.selectMarginKeys(view, s.agent.Replica.ListKeys(bucket))
 	})
-	s.margins.comparison = s.agent.comparison.Load()
+	cursor.start, s.margins.comparison = s.margins.position, s.agent.comparison.Load()
 	s.margins.index.removeAllKeys()
+	s.margins.indexed.Store(basis)
 	s.agent.mismatches.retainKeys(func(key placement.KeyID) bool { return s.isMarginOwner(view, key) })
 	for ctx.Err() == nil && (session{Agent: s.agent, view: view}).isCurrent() && s.evaluateChangedKeys(ctx, view) {
-		keys := cursor.takeKeys(maxInspectionSize)
+		keys := cursor.takeKeys(marginBatchSize)
 		if len(keys) == 0 {
-			s.margins.indexed.Store(basis)
+			s.margins.indexed.Store(&marginBasis{epoch: basis.epoch, generations: basis.generations, isComplete: true})
 			return
 		}
 		s.evaluateMargins(ctx, view, keys)
+		s.margins.position = cursor.getPosition()
 	}
 }
 
@@ -129,22 +146,22 @@ func (s *Scheduler) evaluateMargins(ctx context.Context, view *View, keys []plac
 	})
 }
 
-// GetMarginCounts returns the counts of the keys that this member owns. isKnown is false until it
+// GetMarginCounts returns the counts of the keys that this member owns. isComplete is false until it
 // has evaluated them all in the active epoch.
-func (s *Scheduler) GetMarginCounts() (counts MarginCounts, isKnown bool) {
+func (s *Scheduler) GetMarginCounts() (counts MarginCounts, isComplete bool) {
 	basis := s.margins.indexed.Load()
 	counts = s.margins.index.getCounts()
-	if !s.hasMargins(s.agent.GetView()) || basis != s.margins.indexed.Load() {
+	if !s.isMarginBasisCurrent(basis, s.agent.GetView()) || basis != s.margins.indexed.Load() {
 		return MarginCounts{}, false
 	}
-	return counts, true
+	return counts, basis.isComplete
 }
 
 // TakeLowMarginKeys returns up to limit keys that [MarginCounts] counts at index level, and omits them
 // from the next calls. It returns none while repair awaits an absent member, whose return may
 // restore the margin.
 func (s *Scheduler) TakeLowMarginKeys(level, limit int) []placement.KeyID {
-	if s.isDelayed() || !s.hasMargins(s.agent.GetView()) {
+	if s.isDelayed() || !s.isMarginBasisCurrent(s.margins.indexed.Load(), s.agent.GetView()) {
 		return nil
 	}
 	return s.margins.index.takeKeys(level, limit, s.agent.Replica.GetTime())

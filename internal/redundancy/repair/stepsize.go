@@ -19,8 +19,8 @@ const (
 	maxStepDuration = 1500 * time.Millisecond
 	minKeyLimit     = 128
 	// A step costs up to 200 exchanges and many syncs at any size, and those dominate on overloaded members.
-	// From a step above maxStepDuration until one below minCongestedDuration, an owner therefore runs only
-	// congestedWorkerCount steps, which are congestedSizeFactor times as large.
+	// From a step of up to minKeyLimit keys above maxStepDuration until one below minCongestedDuration, an owner
+	// therefore runs only congestedWorkerCount steps, which are congestedSizeFactor times as large.
 	minCongestedDuration = 500 * time.Millisecond
 	congestedWorkerCount = 2
 	congestedSizeFactor  = 4
@@ -92,8 +92,10 @@ func (s *stepSizer) recordStep(cost stepCost) {
 	if cost.progressCount > 0 {
 		s.bytesPerKey = max(cost.byteCount/cost.progressCount, s.bytesPerKey/2, 1)
 	}
-	if cost.duration > maxStepDuration || cost.duration < minCongestedDuration && cost.progressCount > 0 {
-		s.isCongested.Store(cost.duration > maxStepDuration)
+	if cost.duration > maxStepDuration && cost.orderedCount <= minKeyLimit {
+		s.isCongested.Store(true) // A larger step is only made smaller.
+	} else if cost.duration < minCongestedDuration && cost.progressCount > 0 {
+		s.isCongested.Store(false)
 	}
 	if cost.duration > maxStepDuration {
 		s.keyLimit = max(int(time.Duration(cost.orderedCount)*maxStepDuration/cost.duration), minKeyLimit)

@@ -27,6 +27,15 @@ func TestStepSizeFollowsTheBudgetAndTheSlowestTarget(t *testing.T) {
 	require.Equal(t, maxBatchSize, runSteps(largeStepBytes, time.Microsecond))
 }
 
+func TestOnlyASmallSlowStepReducesTheConcurrency(t *testing.T) {
+	sizer := newStepSizer()
+	sizer.recordStep(stepCost{maxBatchSize, maxBatchSize, maxBatchSize, 2 * maxStepDuration})
+	require.False(t, sizer.isCongested.Load())
+	require.Equal(t, maxBatchSize/2, sizer.getKeyCount(1<<30))
+	sizer.recordStep(stepCost{minKeyLimit, minKeyLimit, minKeyLimit, 2 * maxStepDuration})
+	require.True(t, sizer.isCongested.Load())
+}
+
 // The estimates are 10% too low, and the steps stall together for one second.
 func TestConcurrentStepsStayWithinTheBudgetInEachSecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -79,7 +79,7 @@ func newGroupWithSecrets(t *testing.T, secrets [][]byte) *surveyGroup {
 		})
 	}
 	for index, secret := range secrets {
-		path, writeID := fmt.Sprint("path-", index), sharing.WriteID{1, byte(index)}
+		path, writeID := fmt.Sprint("path-", index), sharing.WriteID{1, byte(index), byte(index >> 8)}
 		layout := clusterMap.GetLayout(clusterMap.HashPath(path))
 		stripe, _ := layout.FindStripe(0)
 		split, err := sharing.SplitSecret(seedtest.GetStream(t), path, writeID, secret)
