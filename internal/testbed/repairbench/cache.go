@@ -12,14 +12,18 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
-// prepareDisks seeds the local members, or restores them from CacheDirectory.
-func (g *group) prepareDisks(ctx context.Context) error {
-	if g.CacheDirectory == "" {
-		return g.seedDisks(ctx)
+// prepareSeeds sets seedDirectory, and seeds the local members there unless an earlier run has.
+func (g *group) prepareSeeds(ctx context.Context) error {
+	// Another build may store another format, and another writer signs other records.
+	executable, err := os.ReadFile("/proc/self/exe")
+	if err != nil {
+		return err
 	}
-	cache := filepath.Join(g.CacheDirectory, fmt.Sprintf("secrets-%d-members-%010b", g.SecretCount, g.Members))
-	if _, err := os.Stat(cache); !errors.Is(err, fs.ErrNotExist) {
-		return cloneDisks(g.Directory, cache, g.Members)
+	signature, _ := g.signer.SignMessage(executable)
+	name := fmt.Sprintf("secrets-%d-members-%010b-%x", g.SecretCount, g.Members, signature.Value[:4])
+	g.seedDirectory = filepath.Join(g.CacheDirectory, name)
+	if _, err := os.Stat(g.seedDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if err := errors.Join(os.MkdirAll(g.CacheDirectory, 0o700), g.seedDisks(ctx)); err != nil {
 		return err
@@ -31,7 +35,17 @@ func (g *group) prepareDisks(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(incomplete))
 	}
-	return os.Rename(incomplete, cache)
+	return os.Rename(incomplete, g.seedDirectory)
+}
+
+// restoreMember gives a stopped member its seeded disk and first incarnation.
+func (g *group) restoreMember(member placement.MemberIndex) error {
+	directory := g.getNodeSettings(member).DataDirectory
+	err := errors.Join(os.RemoveAll(directory), os.RemoveAll(directory+replacedSuffix), g.createMember(member, 1))
+	if err != nil {
+		return err
+	}
+	return cloneDisks(g.Directory, g.seedDirectory, placement.MemberSet(0).Add(member))
 }
 
 // cloneDisks clones the data directories and node keys of members.

@@ -2,6 +2,7 @@ package repairbench
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 	"github.com/wayward-custody/sharevault/internal/testbed/topology"
 	"github.com/wayward-custody/sharevault/internal/testbed/workload"
 )
@@ -22,10 +24,16 @@ const (
 	absentAddress = "127.0.0.1:0"
 	// seedTime is the birth of the first secret, in 2025.
 	seedTime register.Timestamp = 1_750_000_000_000_000
+	// maxSeededVersion is the most writes of a seeded secret.
+	maxSeededVersion = 4
+	// seededWriteInterval is about the time in which the design load rewrites a path.
+	seededWriteInterval register.Timestamp = 10_000_000_000
+	// ballotDelay is the time from the birth of a command to its ballot.
+	ballotDelay register.Timestamp = 1000
 )
 
 // newMap returns the same map on every machine.
-func newMap(addresses []string) (*placement.Map, error) {
+func newMap(addresses []string, witnessHost string) (*placement.Map, error) {
 	sites := topology.GetReference().Sites
 	groups := make([]placement.Group, len(sites)*groupsPerSite)
 	for index := range groups {
@@ -39,50 +47,78 @@ func newMap(addresses []string) (*placement.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return clusterMap, setWitnessAddresses(clusterMap)
+	return clusterMap, setWitnessAddresses(clusterMap, witnessHost)
 }
 
 // secret is a function of its index, so each machine can seed its own members and
 // a reader can verify any share.
 type secret struct {
+	index     int
 	primaries [placement.StripeCount]placement.GroupID
 	path      string
 	key       placement.KeyID
 	stripe    int
 	positions placement.Positions
-	birth     register.Timestamp
-	writeID   sharing.WriteID
-	seed      [sha256.Size]byte
 }
 
-// getSecret returns the secret at index, which has a stripe in the measured group.
+// getSecret returns the secret at index, which has a stripe in the measured group. Its path has
+// about 54 bytes, of which 24 differ from its neighbours'.
 func getSecret(clusterMap *placement.Map, index int) *secret {
-	s := &secret{birth: seedTime + register.Timestamp(index)}
-	prefix := fmt.Appendf(make([]byte, 0, 64), "accounts/%08d/recovery-", index)
+	s := &secret{index: index}
+	random := rand.NewPCG(uint64(index), 0)
+	prefix := fmt.Appendf(make([]byte, 0, 64), "tenants/%05d/users/%016x/keys/recovery-", index%50_000, random.Uint64())
 	for attempt, isPrimary := int64(0), false; !isPrimary; attempt++ {
 		s.path = string(strconv.AppendInt(prefix, attempt, 10))
 		s.key = clusterMap.HashPath(s.path)
 		s.primaries = clusterMap.GetPrimaries(s.key)
 		s.stripe, isPrimary = clusterMap.FindStripe(s.key, measuredGroup)
 	}
-	s.positions, s.seed = placement.GetPositions(s.key, measuredGroup), sha256.Sum256([]byte(s.path))
-	s.writeID = sharing.WriteID(s.seed[:])
+	s.positions = placement.GetPositions(s.key, measuredGroup)
 	return s
 }
 
-func (s *secret) computeSplit() (*sharing.Split, error) {
-	random := rand.NewChaCha8(s.seed)
-	return sharing.SplitSecret(random, s.path, s.writeID, make([]byte, workload.ReferenceSizes.DrawSize(rand.New(random))))
+// getSeed returns the source of the write ID, the size and the coefficients of one version.
+func (s *secret) getSeed(version uint64) [sha256.Size]byte {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(s.key[:], version))
 }
 
-// getRecord returns the settled record after one write.
-func (s *secret) getRecord() *register.Record {
-	proposer := rand.NewChaCha8(s.seed).Uint64()
-	return &register.Record{Path: s.path, Committed: register.Proposal{
-		Ballot: register.Ballot{Time: s.birth, Proposer: proposer},
-		State: register.State{
-			Value:     register.Value{Version: 1, WriteID: s.writeID, CreatedAt: s.birth, Locations: register.GetHomeLocations(s.primaries)},
-			Decisions: []register.Decision{{Tag: proposer, Birth: s.birth, Version: 1}},
+func (s *secret) getWriteID(version uint64) sharing.WriteID {
+	seed := s.getSeed(version)
+	return sharing.WriteID(seed[:])
+}
+
+func (s *secret) computeSplit(version uint64) (*sharing.Split, error) {
+	random := rand.NewChaCha8(s.getSeed(version))
+	value := make([]byte, writerkey.Overhead+workload.ReferenceSizes.DrawSize(rand.New(random)))
+	return sharing.SplitSecret(random, s.path, s.getWriteID(version), value)
+}
+
+// getItem returns one slot of split, the items of the current write of state.
+func (s *secret) getItem(state *register.State, split *sharing.Split, slot sharing.Slot) register.Item {
+	return register.Item{
+		ItemHeader: register.ItemHeader{
+			Key: s.key, WriteID: state.WriteID, Birth: state.CreatedAt, Stripe: uint8(s.stripe), Slot: slot,
 		},
-	}}
+		Digests: split.Digests[s.stripe], Data: split.Items[s.stripe][slot],
+	}
+}
+
+// getNextProposal returns the unsigned proposal of a put onto the homes, born at birth.
+func (s *secret) getNextProposal(state register.State, birth register.Timestamp) register.Proposal {
+	seed := s.getSeed(state.Version + 1)
+	state.Apply(&register.Command{
+		Kind: register.CommandPut, WriteID: s.getWriteID(state.Version + 1), Birth: birth, IssuedAt: birth,
+		Locations: register.GetHomeLocations(s.primaries),
+	})
+	proposer := binary.BigEndian.Uint64(seed[len(sharing.WriteID{}):])
+	return register.Proposal{Ballot: register.Ballot{Time: birth + ballotDelay, Proposer: proposer}, State: state}
+}
+
+// getSeededProposal returns the unsigned proposal after 1 to maxSeededVersion writes.
+func (s *secret) getSeededProposal() (proposal register.Proposal) {
+	for writeIndex := range register.Timestamp(1 + s.index%maxSeededVersion) {
+		birth := seedTime + writeIndex*seededWriteInterval + register.Timestamp(s.index)
+		proposal = s.getNextProposal(proposal.State, birth)
+	}
+	return proposal
 }

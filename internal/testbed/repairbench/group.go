@@ -1,6 +1,7 @@
 package repairbench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,20 +9,32 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
+	"github.com/wayward-custody/sharevault/internal/security/signing"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster/process"
 )
 
-const nodeKeySuffix = ".nodekey"
+const (
+	nodeKeySuffix = ".nodekey"
+	// replacedSuffix names the data directory of a member before its replacement.
+	replacedSuffix = "-replaced"
+)
 
 // group is the files and processes of the members on this machine.
 type group struct {
 	Options
 	clusterMap *placement.Map
 	authority  *identity.Authority
+	// writer is the client that has signed every record, and signer signs for it.
+	writer *identity.Credentials
+	signer *signing.Authenticator
+	// seedDirectory holds the seeded stores, which no node opens.
+	seedDirectory string
 }
 
 func (g *group) getPath(name string) string { return filepath.Join(g.Directory, name) }
@@ -41,6 +54,36 @@ func (g *group) loadAuthority() (err error) {
 		return err
 	}
 	return g.authority.Save(g.getAuthorityFile(), keyFile)
+}
+
+// loadWriter creates the writer's credentials beside the authority unless they exist. All machines
+// need the same key, so that their records have equal signatures.
+func (g *group) loadWriter() (err error) {
+	certificateFile := filepath.Join(g.AuthorityDirectory, "writer.pem")
+	keyFile := filepath.Join(g.AuthorityDirectory, "writer.key")
+	g.writer, err = identity.LoadCredentials(g.getAuthorityFile(), certificateFile, keyFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		peer := identity.Peer{Role: identity.RoleClient, Name: "load", Rights: access.GetFullRights()}
+		if g.writer, err = g.authority.Issue(peer); err != nil {
+			return err
+		}
+		err = g.writer.Save(certificateFile, keyFile)
+	}
+	g.signer = signing.NewAuthenticator(g.writer)
+	return err
+}
+
+// offsetPort returns the address whose port is offset above that of address, on host unless that is empty.
+func offsetPort(address, host string, offset int) (string, error) {
+	ownHost, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", err
+	}
+	port, err := strconv.Atoi(portText)
+	if err != nil {
+		return "", fmt.Errorf("port of %s: %w", address, err)
+	}
+	return net.JoinHostPort(cmp.Or(host, ownHost), strconv.Itoa(port+offset)), nil
 }
 
 func getMemberName(member placement.MemberIndex) string { return fmt.Sprintf("node-%d", member) }
@@ -90,19 +133,9 @@ func (g *group) startMember(member placement.MemberIndex) error {
 	return g.getProcess(member).Start(command)
 }
 
-// checkProcesses returns an error if a local one of members has exited.
-func (g *group) checkProcesses(members placement.MemberSet) error {
-	for member := range (g.Members & members).All() {
-		if state, _, err := g.getProcess(member).GetState(); err != nil || state == process.Exited {
-			return errors.Join(err, fmt.Errorf("member %d exited; its log ends with %q", member, g.getProcess(member).ReadLastLogLine()))
-		}
-	}
-	return nil
-}
-
 func (g *group) stopMembers() (err error) {
 	for member := range g.Members.All() {
-		err = errors.Join(err, g.getProcess(member).Terminate(terminationTimeout))
+		err = errors.Join(err, g.getProcess(member).Kill())
 	}
 	return err
 }

@@ -4,25 +4,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
-	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
-// driver applies the scenarios from the machine of the failing member.
+// inspectionInterval is the period at which the driver looks for exited processes.
+const inspectionInterval = 2 * time.Second
+
+// faults holds the action that begins each scenario.
+var faults = map[Scenario]action{
+	ScenarioQuiet: actionInspect, ScenarioRestart: actionRestart, ScenarioReplace: actionReplace,
+	ScenarioKill: actionKill, ScenarioDeath: actionSilence, ScenarioRefill: actionReplace,
+}
+
+// driver runs the scenarios.
 type driver struct {
 	*group
-	client, operator *transport.Pool
-	incarnation      placement.Incarnation
+	credentials *identity.Credentials
+	supervisors *transport.Pool
+	// operator belongs to one run, because a pool refuses the first incarnation after a second.
+	operator  *transport.Pool
+	witnesses witnesses
 }
 
 // snapshot is the state of the group at one time.
@@ -31,73 +43,94 @@ type snapshot struct {
 	takenAt time.Time
 }
 
-func (g *group) openPool(peer identity.Peer) (*transport.Pool, error) {
-	credentials, err := g.authority.Issue(peer)
-	if err != nil {
-		return nil, err
-	}
-	return transport.NewPool(credentials, g.clusterMap.GetAddress, transport.PoolOptions{}), nil
-}
-
 func (g *group) runScenarios(ctx context.Context) (results []Result, err error) {
-	d := &driver{group: g, incarnation: 1}
-	if d.client, err = g.openPool(identity.Peer{Role: identity.RoleClient, Name: "probe", Rights: access.GetFullRights()}); err != nil {
+	d := &driver{group: g}
+	defer d.witnesses.closeServers()
+	d.credentials, err = g.authority.Issue(identity.Peer{Role: identity.RoleOperator, Name: "benchmark"})
+	if err = errors.Join(err, d.witnesses.startServers(g)); err != nil {
 		return nil, err
 	}
-	defer d.client.Close()
-	if d.operator, err = g.openPool(identity.Peer{Role: identity.RoleOperator, Name: "benchmark"}); err != nil {
-		return nil, err
-	}
-	defer d.operator.Close()
-	snapshots, err := d.waitUntilHealthy(ctx, placement.AllMembers, func(*snapshot) bool { return true })
-	if err != nil {
-		return nil, err
-	}
-	g.Logger.Info("the group is healthy", "duration", time.Since(snapshots[0].takenAt))
-	for member := range placement.AllMembers.All() {
-		d.client.Connect(getNodeID(member))
-	}
-	for _, scenario := range g.Scenarios {
+	d.supervisors = transport.NewPool(d.credentials, g.getSupervisorAddress, transport.PoolOptions{})
+	defer d.supervisors.Close()
+	for _, scenario := range slices.Repeat(g.Scenarios, g.RepeatCount) {
 		result, err := d.runScenario(ctx, scenario)
 		if err != nil {
 			return results, fmt.Errorf("scenario %s: %w", scenario, err)
 		}
-		g.Logger.Info("finished a scenario", "scenario", scenario, "seconds", result.HealthySeconds)
+		g.Logger.Info("finished a scenario", "scenario", scenario, "seconds", result.RebuiltSeconds)
 		results = append(results, result)
 	}
 	return results, nil
 }
 
-func (d *driver) takeSnapshot(ctx context.Context) *snapshot {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// applyAction returns the highest peak memory that the supervisors of members report.
+func (d *driver) applyAction(ctx context.Context, members placement.MemberSet, requested action) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
 	defer cancel()
-	nodes := make([][placement.GroupSize]*status.Node, len(d.clusterMap.Groups))
-	for member, reply := range callMembers[status.Node](ctx, d.operator, slices.Collect(placement.AllMembers.All()), protocol.TypeStatus, nil) {
+	var peaks [placement.GroupSize]uint64
+	var errs [placement.GroupSize]error
+	list := slices.Collect(members.All())
+	rpc.RunAll(len(list), func(index int) {
+		body, err := d.callSupervisor(ctx, list[index], requested)
+		var report processReport
+		if err == nil {
+			err = codec.Decode(body, &report)
+		}
+		if err != nil {
+			errs[index] = fmt.Errorf("member %d: %w", list[index], err)
+		}
+		peaks[index] = report.peakResidentBytes
+	})
+	return slices.Max(peaks[:]), errors.Join(errs[:]...)
+}
+
+// callSupervisor waits for a supervisor that does not listen yet, because its machine is still seeding.
+func (d *driver) callSupervisor(ctx context.Context, member placement.MemberIndex, requested action) ([]byte, error) {
+	for {
+		body, err := d.supervisors.Call(ctx, getNodeID(member), uint8(requested), transport.PriorityClient, nil)
+		if !errors.Is(err, transport.ErrUnreachable) || timing.SleepFor(ctx, pollInterval) != nil {
+			return body, err
+		}
+	}
+}
+
+func (d *driver) takeSnapshot(ctx context.Context, members placement.MemberSet) *snapshot {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	nodes, list := make([][placement.GroupSize]*status.Node, len(d.clusterMap.Groups)), slices.Collect(members.All())
+	for index, reply := range callMembers[status.Node](ctx, d.operator, list, protocol.TypeStatus, nil) {
 		if reply.Incarnation != 0 {
-			nodes[measuredGroup][member] = &reply
+			nodes[measuredGroup][list[index]] = &reply
 		}
 	}
 	return &snapshot{Group: status.NewReport(d.clusterMap, nodes).Groups[measuredGroup], takenAt: time.Now()}
 }
 
-// waitUntilHealthy takes snapshots until exactly members hold every item and mayEnd is true.
-func (d *driver) waitUntilHealthy(ctx context.Context, members placement.MemberSet, mayEnd func(*snapshot) bool) (snapshots []*snapshot, err error) {
+// waitUntilHealthy takes snapshots until exactly members are healthy and mayEnd is true.
+func (d *driver) waitUntilHealthy(
+	ctx context.Context, members placement.MemberSet, mayEnd func(*snapshot) bool,
+) (snapshots []*snapshot, err error) {
 	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
 	defer cancel()
-	for {
-		current := d.takeSnapshot(ctx)
+	for inspectedAt := time.Now(); ; {
+		current := d.takeSnapshot(ctx, members)
 		snapshots = append(snapshots, current)
-		if current.Problem == "" && len(current.Members) == members.Count() && current.countMissingItems(d.SecretCount) <= 0 && mayEnd(current) {
+		if current.Problem == "" && len(current.Members) == members.Count() && mayEnd(current) {
 			return snapshots, nil
 		}
-		d.Logger.Debug("waiting", "problem", current.Problem, "missing_items", current.countMissingItems(d.SecretCount))
-		if err := errors.Join(d.checkProcesses(members), timing.SleepFor(ctx, pollInterval)); err != nil {
-			return nil, fmt.Errorf("group is not healthy (%s): %w", current.Problem, err)
+		missingCount := current.countMissingItems(d.SecretCount)
+		if time.Since(inspectedAt) > inspectionInterval {
+			d.Logger.Debug("waiting", "problem", current.Problem, "missing_items", missingCount)
+			_, err = d.applyAction(ctx, members, actionInspect)
+			inspectedAt = time.Now()
+		}
+		if err = errors.Join(err, timing.SleepFor(ctx, pollInterval)); err != nil {
+			return nil, fmt.Errorf("group is not healthy (%s; %d items missing): %w", current.Problem, missingCount, err)
 		}
 	}
 }
 
-// countMissingItems is negative while spares hold items that their homes have too.
+// countMissingItems is too low by the items that await erasure.
 func (s *snapshot) countMissingItems(secretCount int) int {
 	count := secretCount * placement.SlotsPerStripe
 	for _, node := range s.Nodes {
@@ -108,45 +141,101 @@ func (s *snapshot) countMissingItems(secretCount int) int {
 	return count
 }
 
-func (d *driver) runScenario(ctx context.Context, scenario Scenario) (Result, error) {
-	probes, before := &prober{group: d.group, pool: d.client}, d.takeSnapshot(ctx)
-	probeContext, stopProbes := context.WithCancel(ctx)
-	var load sync.WaitGroup
-	load.Go(func() { probes.runProbes(probeContext) })
-	var snapshots []*snapshot
-	members, err := d.injectFault(scenario)
-	if err == nil {
-		snapshots, err = d.waitUntilHealthy(ctx, members, func(current *snapshot) bool {
-			return current.Epoch != before.Epoch || scenario == ScenarioQuiet && time.Since(before.takenAt) > d.QuietDuration
-		})
+// restartFromSeeds removes the effects of earlier runs: used spares, garbage and peak memory.
+func (d *driver) restartFromSeeds(ctx context.Context) error {
+	if _, err := d.applyAction(ctx, placement.AllMembers, actionRestore); err != nil {
+		return err
 	}
-	stopProbes()
-	if load.Wait(); err != nil {
+	d.witnesses.clearLeases()
+	if _, err := d.applyAction(ctx, placement.AllMembers, actionStart); err != nil {
+		return err
+	}
+	_, err := d.waitUntilHealthy(ctx, placement.AllMembers, func(*snapshot) bool { return true })
+	return err
+}
+
+func (d *driver) repairOntoSpares(ctx context.Context) error {
+	if _, err := d.applyAction(ctx, placement.MemberSet(0).Add(failingMember), actionKill); err != nil {
+		return err
+	}
+	hasAllItems := func(current *snapshot) bool { return current.countMissingItems(d.SecretCount) == 0 }
+	_, err := d.waitUntilHealthy(ctx, placement.AllMembers.Remove(failingMember), hasAllItems)
+	return err
+}
+
+func (d *driver) runScenario(ctx context.Context, scenario Scenario) (Result, error) {
+	d.operator = transport.NewPool(d.credentials, d.clusterMap.GetAddress, transport.PoolOptions{})
+	defer d.operator.Close()
+	if err := d.restartFromSeeds(ctx); err != nil {
 		return Result{}, err
 	}
-	result := newResult(scenario, d.SecretCount, before, snapshots)
-	result.Reads, result.LostReads, result.Writes = probes.reads.summarizeLatencies(), probes.lostReads.summarizeLatencies(), probes.writes.summarizeLatencies()
-	if mismatchCount := snapshots[len(snapshots)-1].DigestMismatchCount; probes.wrongShareCount > 0 || mismatchCount > 0 {
-		return result, fmt.Errorf("%d shares in replies and %d rebuilt items were wrong, expected none", probes.wrongShareCount, mismatchCount)
+	members := placement.AllMembers
+	if scenario == ScenarioKill || scenario == ScenarioDeath {
+		members = members.Remove(failingMember)
+	}
+	if scenario == ScenarioRefill {
+		if err := d.repairOntoSpares(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	load := newLoadGenerator(d.group)
+	defer load.pool.Close()
+	result, err := d.measureUnderLoad(ctx, scenario, members, load)
+	if err != nil {
+		return result, err
+	}
+	result.QuietReads, result.QuietWrites = load.quiet.reads.summarizeLatencies(), load.quiet.writes.summarizeLatencies()
+	result.Reads, result.Writes = load.faulty.reads.summarizeLatencies(), load.faulty.writes.summarizeLatencies()
+	result.LostReads = load.faulty.lostReads.summarizeLatencies()
+	if result.PeakResidentBytes, err = d.applyAction(ctx, members, actionInspect); err != nil {
+		return result, err
+	}
+	if failureCount := result.QuietWrites.FailureCount + result.Writes.FailureCount; failureCount > 0 {
+		return result, fmt.Errorf("%d writes did not commit within %v, expected none", failureCount, writeTimeout)
+	}
+	// Once the superseded items are erased, the count checks the nodes' report of their health.
+	hasAllItems := func(current *snapshot) bool { return current.countMissingItems(d.SecretCount) == 0 }
+	settled, err := d.waitUntilHealthy(ctx, members, hasAllItems)
+	if err != nil {
+		return result, err
+	}
+	if mismatchCount := settled[len(settled)-1].DigestMismatchCount; load.wrongShareCount > 0 || mismatchCount > 0 {
+		return result, fmt.Errorf("%d shares in replies and %d rebuilt items were wrong, expected none",
+			load.wrongShareCount, mismatchCount)
 	}
 	return result, nil
 }
 
-// injectFault returns the members that run afterwards.
-func (d *driver) injectFault(scenario Scenario) (placement.MemberSet, error) {
-	if scenario == ScenarioQuiet {
-		return placement.AllMembers, nil
+// measureUnderLoad runs load from QuietDuration before the fault until members are healthy.
+func (d *driver) measureUnderLoad(
+	ctx context.Context, scenario Scenario, members placement.MemberSet, load *loadGenerator,
+) (Result, error) {
+	loadContext, stopLoad := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { load.runLoad(loadContext) })
+	defer running.Wait()
+	defer stopLoad()
+	startedAt, quietMembers := time.Now(), placement.AllMembers
+	if scenario == ScenarioRefill {
+		quietMembers = quietMembers.Remove(failingMember)
 	}
-	if err := d.getProcess(failingMember).Kill(); err != nil || scenario == ScenarioKill {
-		return placement.AllMembers.Remove(failingMember), err
+	quiet, err := d.waitUntilHealthy(ctx, quietMembers, func(*snapshot) bool { return time.Since(startedAt) > d.QuietDuration })
+	if err != nil {
+		return Result{}, err
 	}
-	if scenario == ScenarioReplace {
-		d.incarnation++
-		// Removing gigabytes takes seconds, which are no part of a repair.
-		directory := d.getNodeSettings(failingMember).DataDirectory
-		if err := errors.Join(os.Rename(directory, fmt.Sprintf("%s-before-%d", directory, d.incarnation)), d.createMember(failingMember, d.incarnation)); err != nil {
-			return 0, err
+	before := quiet[len(quiet)-1]
+	load.markFault()
+	if _, err := d.applyAction(ctx, placement.MemberSet(0).Add(failingMember), faults[scenario]); err != nil {
+		return Result{}, err
+	}
+	snapshots, err := d.waitUntilHealthy(ctx, members, func(current *snapshot) bool {
+		if scenario == ScenarioQuiet {
+			return time.Since(before.takenAt) > d.QuietDuration
 		}
+		return current.Epoch != before.Epoch && current.countMissingItems(d.SecretCount) <= 0
+	})
+	if err != nil {
+		return Result{}, err
 	}
-	return placement.AllMembers, d.startMember(failingMember)
+	return newResult(scenario, quiet, snapshots), nil
 }

@@ -80,7 +80,11 @@ func (g *group) seedDisks(ctx context.Context) (err error) {
 	for member := range g.Members.All() {
 		openers.Go(func() (err error) {
 			disks[member], err = openDisk(ctx, g.clusterMap, g.getNodeSettings(member))
-			return err
+			if err != nil {
+				return err
+			}
+			signature, certificate := g.signer.SignMessage(nil)
+			return disks[member].replica.AddSigner(signature.Signer, certificate)
 		})
 	}
 	if err := openers.Wait(); err != nil {
@@ -91,7 +95,7 @@ func (g *group) seedDisks(ctx context.Context) (err error) {
 	for start := 0; start < g.SecretCount && workerContext.Err() == nil; start += seedChunkSize {
 		workers.Go(func() error {
 			for index := start; index < min(start+seedChunkSize, g.SecretCount); index++ {
-				if err := seedSecret(&disks, getSecret(g.clusterMap, index)); err != nil {
+				if err := g.seedSecret(&disks, getSecret(g.clusterMap, index)); err != nil {
 					return err
 				}
 			}
@@ -106,9 +110,11 @@ func (g *group) seedDisks(ctx context.Context) (err error) {
 	return errors.Join(workers.Wait(), ctx.Err())
 }
 
-func seedSecret(disks *[placement.GroupSize]*seededDisk, s *secret) (err error) {
+func (g *group) seedSecret(disks *[placement.GroupSize]*seededDisk, s *secret) (err error) {
 	var split *sharing.Split
-	record := s.getRecord()
+	record := &register.Record{Path: s.path, Committed: s.getSeededProposal()}
+	record.Committed.Sign(g.signer, s.path)
+	state := &record.Committed.State
 	for position, member := range s.positions {
 		if disks[member] == nil {
 			continue
@@ -120,14 +126,12 @@ func seedSecret(disks *[placement.GroupSize]*seededDisk, s *secret) (err error) 
 			continue
 		}
 		if split == nil {
-			if split, err = s.computeSplit(); err != nil {
+			if split, err = s.computeSplit(state.Version); err != nil {
 				return err
 			}
 		}
-		if err := disks[member].replica.AddRebuiltItem(&register.Item{
-			ItemHeader: register.ItemHeader{Key: s.key, WriteID: s.writeID, Birth: s.birth, Stripe: uint8(s.stripe), Slot: sharing.Slot(position)},
-			Digests:    split.Digests[s.stripe], Data: split.Items[s.stripe][position],
-		}); err != nil {
+		item := s.getItem(state, split, sharing.Slot(position))
+		if err := disks[member].replica.AddRebuiltItem(&item); err != nil {
 			return err
 		}
 	}

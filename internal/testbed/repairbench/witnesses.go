@@ -2,8 +2,6 @@ package repairbench
 
 import (
 	"fmt"
-	"net"
-	"strconv"
 	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -28,21 +26,14 @@ func listWitnesses(clusterMap *placement.Map) (nodes []placement.NodeID) {
 	return nodes
 }
 
-// setWitnessAddresses puts the witnesses on the machine of the failing member.
-func setWitnessAddresses(clusterMap *placement.Map) error {
-	host, portText, err := net.SplitHostPort(clusterMap.GetAddress(getNodeID(failingMember)))
-	if err != nil {
-		return err
-	}
-	port, err := strconv.Atoi(portText)
-	if err != nil {
-		return fmt.Errorf("port of member %d: %w", failingMember, err)
-	}
+// setWitnessAddresses puts the witnesses on host, or on the machine of the failing member if that is empty.
+func setWitnessAddresses(clusterMap *placement.Map, host string) error {
 	for index, node := range listWitnesses(clusterMap) {
-		clusterMap.Groups[node.Group].Addresses[node.Member] = net.JoinHostPort(
-			host,
-			strconv.Itoa(port+witnessPortOffset+index),
-		)
+		address, err := offsetPort(clusterMap.GetAddress(getNodeID(failingMember)), host, witnessPortOffset+index)
+		if err != nil {
+			return err
+		}
+		clusterMap.Groups[node.Group].Addresses[node.Member] = address
 	}
 	return nil
 }
@@ -80,6 +71,13 @@ func (w *witnesses) closeServers() {
 	for _, server := range w.servers {
 		server.Close()
 	}
+}
+
+// clearLeases must follow the stop of all members, whose seeded disks know no lease.
+func (w *witnesses) clearLeases() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.leases = replica.GroupLeases{}
 }
 
 func (w *witnesses) handleRequest(request *transport.Request) {
