@@ -69,6 +69,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 - [Storage engine](storage.md)
 - [The cost of a commit](fsync.md)
+- [Erasing items in place](erasure-in-place.md)
 - [A full node on one vCPU](full-node.md)
 - [Transport: CPU per message](transport.md)
 - [Congestion control](congestion-control.md)

@@ -74,6 +74,6 @@ These held: a rebalance and a drain beside a backlog, without a loop; three hand
 
 Not fixed:
 
-- The hour until erasure exposes an expected 13 to 95 secrets a year at full size, in rare events. The count grows with the fifth power of that time, so the store is the place to lower it.
+- The hour until erasure exposes an expected 13 to 95 secrets a year at full size, in rare events. The count grows with the fifth power of that time, so the store is the place to lower it. ([Since done](erasure-in-place.md).)
 - No refresh has a write quorum during a region outage. The threat model states both bounds, and that of a fast clock.
 - By reading, a rebound spare hides one holder only if it died while its home was absent or within an hour after that, and was bound again before the refresh.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
 // computeExposureProbability returns the probability that maxHolderCount independent items of a write are on
@@ -52,7 +53,9 @@ func countCombinations(total, chosen int) float64 {
 // The expected values are the figures of docs/threat-model.md.
 func TestExposureBoundsOfTheThreatModel(t *testing.T) {
 	const refreshesPerYear = 209 * 365 * 86400
-	for window, expectedCount := range map[time.Duration]float64{time.Hour: 13, 90 * time.Minute: 95} {
+	const erasureTime = 10*time.Second + store.DefaultErasureDelay // The node first retires the item.
+	for delay, expectedCount := range map[time.Duration]float64{20 * time.Minute: 0.06, 30 * time.Minute: 0.45} {
+		window := delay + erasureTime
 		actualCount := refreshesPerYear * computeExposureProbability(DueHolderCount, window)
 		require.InEpsilon(t, expectedCount, actualCount, 0.05, "erasure %v after the third death", window)
 	}

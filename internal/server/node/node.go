@@ -172,7 +172,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 
 	n.store, err = store.Open(store.Options{
 		Directory: settings.DataDirectory, NodeKey: nodeKeys.Current, PreviousNodeKeys: nodeKeys.Previous, FS: options.FS, OnFatal: n.stop, Logger: logger,
-		Gate: n.gate, BulkTables: []store.Table{replica.TableItems},
+		Gate: n.gate, BulkTables: []store.Table{replica.TableItems}, ErasedTables: []store.Table{replica.TableItems},
 		// A request that is refused its receipt adds no register record either.
 		GrowthTables: []store.Table{replica.TableItems, msglog.ReceiptTable},
 	})

@@ -136,7 +136,12 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 	open.data = active.cipher.sealRecord(open.data, &appended, value)
 	s.queuedBytes += int(header.getEncodedSize())
 	active.records = append(active.records, appended)
-	s.applyRecord(active, &appended)
+	if superseded := s.applyRecord(active, &appended); superseded.owner != nil {
+		s.scheduleErasure(superseded)
+		if superseded.owner.liveBytes == 0 || s.hasExcessGarbage(0) {
+			sendSignal(s.compactorSignal)
+		}
+	}
 	if !header.isCommitMarker() {
 		delete(s.suspects, recordKey{header.table, header.id})
 	}
@@ -185,8 +190,15 @@ func (s *Store) countRecord(owner *segment, counted *record) {
 	}
 }
 
+// obsoleteValue is a value that a later record has superseded. Its zero value means none.
+type obsoleteValue struct {
+	owner *segment
+	table Table
+	at    location
+}
+
 // applyRecord updates the index and space accounting for the next record of owner.
-func (s *Store) applyRecord(owner *segment, applied *record) {
+func (s *Store) applyRecord(owner *segment, applied *record) (superseded obsoleteValue) {
 	s.countRecord(owner, applied)
 	var previous location
 	var existed bool
@@ -200,23 +212,14 @@ func (s *Store) applyRecord(owner *segment, applied *record) {
 		previous, existed = s.tables[applied.table].removeLocation(applied.id)
 	}
 	if !existed {
-		return
+		return obsoleteValue{}
 	}
 	previousOwner := s.handles[previous.segment]
 	previousOwner.liveBytes -= getDiskUse(previous.size)
 	previousOwner.liveCounts[applied.table]--
 	s.statistics.LiveBytes -= getDiskUse(previous.size)
-	switch isFirst := previousOwner.rewriteTime.IsZero(); {
-	case owner != s.activeSegment: // Open or compaction is running, so the compactor needs no signal.
-		if isFirst {
-			previousOwner.rewriteTime = s.getErasureDeadline(previousOwner)
-		}
-	case isFirst:
-		previousOwner.rewriteTime = time.Now().Add(s.options.ErasureDelay)
-		sendSignal(s.compactorSignal)
-	case s.hasExcessGarbage(0):
-		sendSignal(s.compactorSignal)
-	}
+	previousOwner.hasObsoleteValues = true
+	return obsoleteValue{previousOwner, applied.table, previous}
 }
 
 // getTargetSegmentSize grows with the store: a small store reclaims space in small

@@ -19,7 +19,7 @@ const readRetryInterval = 5 * time.Second
 func (s *Store) runCompactor() {
 	for s.lifetime.Err() == nil {
 		s.mutex.Lock()
-		victims, nextRewriteTime := s.chooseVictims(time.Now())
+		victims, retryTime := s.chooseVictims(time.Now())
 		if victims != nil && victims[0].segment == s.activeSegment && !s.statistics.IsDiskFull {
 			s.sealActiveSegment()
 		}
@@ -40,8 +40,8 @@ func (s *Store) runCompactor() {
 			continue
 		case victims != nil:
 			timeout = time.After(spaceRetryInterval)
-		case !nextRewriteTime.IsZero():
-			timeout = time.After(time.Until(nextRewriteTime))
+		case !retryTime.IsZero():
+			timeout = time.After(time.Until(retryTime))
 		}
 		select {
 		case <-s.compactorSignal:
@@ -55,12 +55,10 @@ func (s *Store) sleepFor(duration time.Duration) {
 	_ = timing.SleepFor(s.lifetime, duration)
 }
 
-// getErasureDeadline returns when a value in holder that became obsolete at an unknown
-// time is due for removal. It counts from the creation of holder, so neither a restart
-// nor a copy of the record that superseded the value extends the deadline.
-func (s *Store) getErasureDeadline(holder *segment) time.Time {
-	now := time.Now()
-	return now.Add(s.options.ErasureDelay - max(0, now.Sub(holder.getCreationTime())))
+// scheduleRewrite makes compaction of the damaged segment target due. The caller holds mutex.
+func (s *Store) scheduleRewrite(target *segment) {
+	target.needsRewrite, target.hasObsoleteValues = true, true
+	sendSignal(s.compactorSignal)
 }
 
 // compactSegments copies the records of victims that are still needed to new segments,

@@ -55,54 +55,6 @@ func TestDiskUseIsBounded(t *testing.T) {
 	}
 }
 
-func TestObsoleteValuesAreErased(t *testing.T) {
-	for name, makeObsolete := range map[string]func(*store.Store) error{
-		"deleted":     func(s *store.Store) error { return s.Delete(0, makeID(0)) },
-		"overwritten": func(s *store.Store) error { return s.Put(0, makeID(0), nil) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				fs := storetest.NewFS()
-				s := openStore(t, makeOptions(fs))
-				putDurably(t, s, 0, makeValue(0, 1000))
-				putDurably(t, s, 1, []byte("live"))
-				require.NoError(t, makeObsolete(s))
-				time.Sleep(store.DefaultErasureDelay + time.Second)
-				requireValue(t, s, 1, []byte("live"))
-				require.NoError(t, s.Close())
-				for path, content := range fs.ReadFiles() {
-					if len(content) >= 1000 {
-						t.Errorf("%s has %d bytes, so it may hold the obsolete value", path, len(content))
-					}
-				}
-			})
-		})
-	}
-}
-
-func TestRestartsDoNotPostponeErasure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const restartCount, valueSize = 4, 200
-		fs := storetest.NewFS()
-		s := openStore(t, makeOptions(fs))
-		putDurably(t, s, 0, makeValue(0, valueSize))
-		// The live value keeps the garbage below the ratio that starts a compaction.
-		putDurably(t, s, 1, makeValue(1, 10*valueSize))
-		valuePath := listPaths(fs, ".log")[0]
-		require.NoError(t, s.Delete(0, makeID(0)))
-		for restartIndex := range restartCount {
-			require.NoError(t, s.Close())
-			s = openStore(t, makeOptions(fs))
-			time.Sleep(store.DefaultErasureDelay/restartCount + time.Second)
-			if isPresent := slices.Contains(listPaths(fs, ".log"), valuePath); isPresent != (restartIndex < restartCount-1) {
-				t.Fatalf("after restart %d, segment of the deleted value is present: %t", restartIndex, isPresent)
-			}
-		}
-		requireValue(t, s, 1, makeValue(1, 10*valueSize))
-		requireGetError(t, s, 0, store.ErrNotFound)
-	})
-}
-
 // openStoreWithTombstone writes a segment with the deleted record 0 and the live record 1,
 // and then one with the tombstone and record 2.
 func openStoreWithTombstone(t *testing.T, fs *storetest.FS) (s *store.Store, segmentPaths []string) {
@@ -153,7 +105,8 @@ func TestCompactionSeparatesBulkTables(t *testing.T) {
 			require.NoError(t, s.Put(1, makeID(number), makeValue(number, bulkSize)))
 			putDurably(t, s, number, makeValue(number, smallSize))
 		}
-		time.Sleep(2 * store.DefaultErasureDelay)
+		store.ScheduleRewrites(s, 0)
+		time.Sleep(time.Minute)
 		require.NoError(t, s.Close())
 		counter := &readCountingFS{FS: fs}
 		s = openStore(t, makeOptions(counter))
@@ -185,19 +138,4 @@ func (f *readCountingFS) OpenFile(path string, isReadOnly bool) (store.File, err
 func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fs.readBytes.Add(int64(len(buffer)))
 	return f.File.ReadAt(buffer, offset)
-}
-
-func TestRestartAfterACopyOfATombstoneDoesNotPostponeErasure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fs := storetest.NewFS()
-		s, paths := openStoreWithTombstone(t, fs)
-		time.Sleep(store.DefaultErasureDelay / 2)
-		putDurably(t, s, 2, nil)
-		time.Sleep(time.Minute)
-		require.NotContains(t, listPaths(fs, ".log"), paths[1], "segment of the tombstone")
-		require.NoError(t, s.Close())
-		openStore(t, makeOptions(fs))
-		time.Sleep(store.DefaultErasureDelay / 2)
-		require.NotContains(t, listPaths(fs, ".log"), paths[0], "segment of the deleted value")
-	})
 }

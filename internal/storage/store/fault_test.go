@@ -216,7 +216,8 @@ func TestCompactionOfDamagedSegment(t *testing.T) {
 		fs.FlipBit(path, headerSize)       // value of record 0
 		fs.FlipBit(path, recordOverhead+5) // header of record 1
 		require.NoError(t, s.Delete(0, makeID(2)))
-		time.Sleep(store.DefaultErasureDelay + time.Millisecond)
+		store.ScheduleRewrites(s, 0)
+		time.Sleep(time.Millisecond)
 		if slices.Contains(listPaths(fs, ".log"), path) {
 			t.Fatal("the damaged segment was not compacted")
 		}

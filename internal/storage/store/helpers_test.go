@@ -19,7 +19,9 @@ import (
 const testSegmentSize = 8 << 10
 
 func makeOptions(fs store.FS) store.Options {
-	return store.WithMinSegmentSize(store.Options{Directory: "/data", NodeKey: [32]byte{1}, FS: fs, BulkTables: []store.Table{1}}, testSegmentSize)
+	return store.WithMinSegmentSize(store.Options{
+		Directory: "/data", NodeKey: [32]byte{1}, FS: fs, BulkTables: []store.Table{1}, ErasedTables: []store.Table{0, 1},
+	}, testSegmentSize)
 }
 
 // openStore ignores the result of the final Close, which fails after a simulated crash.

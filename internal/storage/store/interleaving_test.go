@@ -51,8 +51,10 @@ func (f *interleavingFile) Close() error {
 	return f.File.Close()
 }
 
+const compactionDelay = time.Second
+
 // openInterleavingStore returns a store whose next compaction, due after
-// DefaultErasureDelay, copies record 0 and nothing else.
+// compactionDelay, copies record 0 and nothing else.
 func openInterleavingStore(t *testing.T) (*store.Store, *interleavingFS) {
 	disk := storetest.NewFS()
 	fs := &interleavingFS{FS: disk, disk: disk}
@@ -61,13 +63,14 @@ func openInterleavingStore(t *testing.T) (*store.Store, *interleavingFS) {
 	putDurably(t, s, 1, []byte("garbage"))
 	require.NoError(t, s.Delete(0, makeID(1)))
 	require.NoError(t, s.Sync(t.Context()))
+	store.ScheduleRewrites(s, compactionDelay)
 	return s, fs
 }
 
 func TestGetFollowsARecordThatCompactionMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, fs := openInterleavingStore(t)
-		fs.beforeNextRead.Store(new(func() { time.Sleep(2 * store.DefaultErasureDelay) }))
+		fs.beforeNextRead.Store(new(func() { time.Sleep(2 * compactionDelay) }))
 		requireValue(t, s, 0, []byte("first"))
 		if s.GetStatistics().CompactedBytes == 0 {
 			t.Error("compaction copied 0 bytes during the read")
@@ -83,7 +86,7 @@ func TestCompactionKeepsAConcurrentPut(t *testing.T) {
 				t.Error(err)
 			}
 		}))
-		time.Sleep(2 * store.DefaultErasureDelay)
+		time.Sleep(2 * compactionDelay)
 		requireValue(t, s, 0, []byte("second"))
 	})
 }
@@ -96,26 +99,8 @@ func TestReplayAppliesACopyBeforeAConcurrentDelete(t *testing.T) {
 				t.Error(err)
 			}
 		}))
-		time.Sleep(store.DefaultErasureDelay + time.Minute)
+		time.Sleep(compactionDelay + time.Minute)
 		require.NotZero(t, s.GetStatistics().CompactedBytes)
 		requireGetError(t, openStore(t, makeOptions(fs.disk.LosePower(nil))), 0, store.ErrNotFound)
-	})
-}
-
-func TestCopyOfAConcurrentlyDeletedRecordIsErased(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, fs := openInterleavingStore(t)
-		// The live value keeps the output of compaction from becoming empty.
-		putDurably(t, s, 2, makeValue(2, 1000))
-		fs.beforeNextRead.Store(new(func() {
-			if err := s.Delete(0, makeID(0)); err != nil {
-				t.Error(err)
-			}
-		}))
-		time.Sleep(store.DefaultErasureDelay + time.Minute)
-		outputPath := listPaths(fs.disk, ".log")[0]
-		time.Sleep(store.DefaultErasureDelay)
-		require.NotContains(t, listPaths(fs.disk, ".log"), outputPath)
-		requireValue(t, s, 2, makeValue(2, 1000))
 	})
 }

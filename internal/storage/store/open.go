@@ -42,6 +42,7 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		writerSignal:    make(chan struct{}, 1),
 		pacer:           newSyncPacer(),
 		compactorSignal: make(chan struct{}, 1),
+		eraserSignal:    make(chan struct{}, 1),
 		segments:        make(map[segmentNumber]*segment),
 		suspects:        make(map[recordKey]bool),
 		createProbe:     newProbeFactory(options.FS),
@@ -61,6 +62,7 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		s.options.FS = retryingFS{FS: options.FS, store: s}
 		s.workers.Go(s.runWriter)
 		s.workers.Go(s.runCompactor)
+		s.workers.Go(s.runEraser)
 	}
 	return s, nil
 }
@@ -117,6 +119,9 @@ func (s *Store) replayLog() error {
 			return err
 		}
 	}
+	for _, current := range segments {
+		current.erasureTime = time.Unix(-int64(current.number), 0) // In the past, and the newest first.
+	}
 	return nil
 }
 
@@ -170,10 +175,17 @@ func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, er
 	for chunk := range slices.Chunk(records, PrefetchCount) {
 		prefetchRecords(&s.tables, chunk)
 		for i := range chunk {
-			s.applyRecord(current, &chunk[i])
+			if int64(chunk[i].offset) != current.size {
+				s.scheduleRewrite(current) // A value with a damaged header is not indexed, but must be erased.
+			}
+			s.scheduleErasure(s.applyRecord(current, &chunk[i]))
 		}
 	}
 	if hasSummary {
+		// A power loss may have undone the truncation of a torn tail.
+		if !s.isReadOnly && current.fileSize > current.size && current.file.Truncate(current.size) == nil {
+			current.fileSize = current.size
+		}
 		current.summarySize, current.isSealed = getSummarySize(records), true
 		return nil
 	}
@@ -207,13 +219,10 @@ func (s *Store) recoverRecords(source *segment) ([]record, error) {
 	}
 	if reader.damagedPageCount > 0 {
 		// An unreadable page may hold acknowledged records, also after the last readable one.
-		result.damagedCount, source.retryTime = max(result.damagedCount, 1), time.Now().Add(s.options.ErasureDelay)
+		result.damagedCount, source.retryTime = max(result.damagedCount, 1), time.Now().Add(UnreadableRetention)
+		s.scheduleRewrite(source)
 	}
 	s.statistics.DamagedRecordCount += result.damagedCount
-	if result.damagedCount > 0 && source.rewriteTime.IsZero() {
-		// A value with a damaged header is not indexed, but must still be erased.
-		source.rewriteTime = s.getErasureDeadline(source)
-	}
 	if tornCount := len(result.records) - result.committedCount; result.damagedCount > 0 || tornCount > 0 {
 		s.options.Logger.Warn("segment has damaged records or a torn tail",
 			"segment", source.number, "damaged_records", result.damagedCount, "torn_records", tornCount)

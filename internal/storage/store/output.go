@@ -179,7 +179,8 @@ func (s *Store) publishOutput(target *output) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	target.records, target.summarySize, target.isSealed = nil, getSummarySize(target.copies), true
+	target.records, target.summarySize = nil, getSummarySize(target.copies)
+	target.isSealed, target.isSummaryDurable = true, true
 	return nil
 }
 
@@ -195,13 +196,14 @@ func (s *Store) publishCopies(owner *segment, copies []record, origins []locatio
 		if copied.isTombstone {
 			s.countRecord(owner, copied)
 		} else if current, _ := s.tables[copied.table].findLocation(copied.id); current == origins[index] {
-			s.applyRecord(owner, copied)
+			s.applyRecord(owner, copied) // The removal of its segment erases the original.
 			if copied.isCorrupt {
 				s.addSuspect(recordKey{copied.table, copied.id})
 			}
 		} else {
 			s.countRecord(owner, copied)
-			owner.rewriteTime = s.getErasureDeadline(owner)
+			owner.hasObsoleteValues = true
+			s.scheduleErasure(obsoleteValue{owner, copied.table, copied.getLocation(owner)})
 		}
 	}
 	return true

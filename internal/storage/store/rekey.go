@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"slices"
-	"time"
 )
 
 // deriveSegment returns the segment of name under the node key that wrote it. One
@@ -17,9 +16,7 @@ func deriveSegment(options *Options, name segmentName, fileName string) (*segmen
 		if derived.keyCheck != name.keyCheck {
 			continue
 		}
-		if index > 0 {
-			derived.rewriteTime = time.Unix(int64(name.number), 0) // In the past, and in log order.
-		}
+		derived.needsRewrite = index > 0
 		return derived, nil
 	}
 	return nil, fmt.Errorf("%w: file %s", ErrWrongKey, fileName)

@@ -146,10 +146,13 @@ func scanSegment(reader *segmentReader, c recordCipher) (scanResult, error) {
 			result.committedCount, batchDamages = len(result.records), 0
 		}
 		if !current.isTombstone && !current.isCorrupt {
-			if _, isAuthentic, err = reader.readValue(c, &current); err != nil {
+			if encoded, err = reader.readBytes(offset, int(current.getEncodedSize())); err != nil {
 				return result, err
-			} else if !isAuthentic {
-				batchDamages++
+			}
+			if !isErased(encoded[headerSize:]) {
+				if _, err := c.openValue(encoded, current.offset); err != nil {
+					batchDamages++
+				}
 			}
 		}
 		result.records = append(result.records, current)

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -152,9 +151,8 @@ func (s *Store) listRecords(ctx context.Context, source *segment) ([]record, err
 	records = append(records, s.listIndexedRecords(source)...)
 	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.offset, b.offset) })
 	s.mutex.Lock()
-	source.rewriteTime = time.Now()
+	s.scheduleRewrite(source)
 	s.mutex.Unlock()
-	sendSignal(s.compactorSignal)
 	return records, nil
 }
 

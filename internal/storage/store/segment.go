@@ -6,7 +6,6 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -38,15 +37,9 @@ type segmentName struct {
 	keyCheck [8]byte
 }
 
-// generateSalt returns the Unix time in seconds (4 bytes) and 12 random bytes.
 func generateSalt() (salt [16]byte) {
-	binary.BigEndian.PutUint32(salt[:], uint32(time.Now().Unix()))
-	_, _ = rand.Read(salt[4:]) // crypto/rand.Read never returns an error.
+	_, _ = rand.Read(salt[:]) // crypto/rand.Read never returns an error.
 	return salt
-}
-
-func (n segmentName) getCreationTime() time.Time {
-	return time.Unix(int64(binary.BigEndian.Uint32(n.salt[:])), 0)
 }
 
 var (
@@ -105,9 +98,15 @@ type segment struct {
 	tombstoneBytes     int64
 	liveCounts         [TableCount]int32
 	maxDeletionSegment segmentNumber
-	// rewriteTime is when compaction of the segment is due. It is zero unless the
-	// segment has obsolete values, a corrupt summary or a previous node key.
-	rewriteTime time.Time
+	// hasObsoleteValues is true if the segment may hold a value that a tombstone must hide.
+	hasObsoleteValues bool
+	// needsRewrite makes compaction due: the segment is damaged, or has a previous node key.
+	needsRewrite bool
+	// unerased lists the obsolete values that the eraser overwrites at erasureTime.
+	unerased    []valueExtent
+	erasureTime time.Time
+	// isSummaryDurable belongs to the eraser once the segment is sealed.
+	isSummaryDurable bool
 	// retryTime postpones compaction of a segment that has unreadable bytes.
 	retryTime time.Time
 }

@@ -33,7 +33,10 @@ const (
 	// MaxValueSize is the size limit of a value, in bytes.
 	MaxValueSize = 1 << 20
 	// DefaultErasureDelay is the default of [Options.ErasureDelay].
-	DefaultErasureDelay = time.Hour
+	DefaultErasureDelay = 20 * time.Second
+	// UnreadableRetention is how long the store keeps unreadable bytes that it could discard: a value
+	// of [Options.BulkTables] that awaits its replacement, or a segment that Open could not scan.
+	UnreadableRetention = time.Hour
 )
 
 var (
@@ -75,8 +78,11 @@ type Options struct {
 	OnFatal func(error)
 	// Logger receives damage and disk-full reports; nil discards them.
 	Logger *slog.Logger
-	// ErasureDelay is the time, across restarts, after which compaction starts to
-	// remove a deleted or overwritten value; 0 selects [DefaultErasureDelay].
+	// ErasedTables have confidential values, which the store overwrites on the disk once they are
+	// deleted or superseded. The obsolete values of other tables stay until compaction needs their space.
+	ErasedTables []Table
+	// ErasureDelay is the longest time for which such a value waits for others in its segment, which
+	// share one sync; 0 selects [DefaultErasureDelay].
 	ErasureDelay time.Duration
 	// Gate, if set, lets requests run between the records that compaction copies.
 	Gate *background.Gate
@@ -124,6 +130,7 @@ type Store struct {
 	writerSignal    chan struct{}
 	pacer           *syncPacer
 	compactorSignal chan struct{}
+	eraserSignal    chan struct{}
 	// lifetime is canceled by Close and by a fatal error.
 	lifetime       context.Context
 	cancelLifetime context.CancelFunc

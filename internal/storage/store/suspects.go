@@ -63,7 +63,7 @@ func (s *Store) markUnreadable(owner *segment, unreadable *record) {
 // of the store must call it about once a second, because a suspect delays the compaction of its segment.
 //
 // An unreadable record is deleted after [diskio.BadSectorDelay], or in one of [Options.BulkTables]
-// after [Options.ErasureDelay] too. No time counts in which the whole disk fails.
+// after [UnreadableRetention] too. No time counts in which the whole disk fails.
 func (s *Store) CheckSuspects(ctx context.Context, report func(Table, ID, Condition)) error {
 	s.mutex.Lock()
 	keys := slices.Collect(maps.Keys(s.suspects))
@@ -84,7 +84,7 @@ func (s *Store) checkSuspect(key recordKey, report func(Table, ID, Condition)) e
 	value, source, at, err := s.readCurrentValue(key.table, key.id, ReadOptions{})
 	clear(value)
 	awaitsReplacement := errors.Is(err, ErrUnreadable) && slices.Contains(s.options.BulkTables, key.table) &&
-		diskio.GetFaultDuration(err) < s.options.ErasureDelay
+		diskio.GetFaultDuration(err) < UnreadableRetention
 	switch {
 	case err == nil:
 		s.mutex.Lock()

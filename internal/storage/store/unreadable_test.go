@@ -113,7 +113,7 @@ func TestBadSectorAtTheEndOfASegmentIsNoTornTail(t *testing.T) {
 		f.Store = openAfterBadSectorDelay(t, makeOptions(f.faults))
 		require.Positive(t, f.GetStatistics().DamagedRecordCount)
 		f.requireValues(recordCountInPage)
-		time.Sleep(store.DefaultErasureDelay / 2)
+		time.Sleep(store.UnreadableRetention / 2)
 		require.NoError(t, f.Close())
 		f.faults.FailReads(nil)
 		f.openStore()
@@ -136,7 +136,8 @@ func TestReadScrubAndCompactionEraseNothingWhileTheDiskFailsReads(t *testing.T) 
 		synctest.Test(t, func(t *testing.T) {
 			f := newReadFaultFixture(t, table, true)
 			f.openStore()
-			require.NoError(t, f.Delete(table, makeID(faultRecordCount-1))) // Compaction becomes due.
+			require.NoError(t, f.Delete(table, makeID(faultRecordCount-1)))
+			store.ScheduleRewrites(f.Store, time.Minute)
 			summaryPath := listPaths(f.disk, ".summary")[0]
 			// The page cache holds the summary.
 			f.faults.FailReads(func(path string, _, _ int64) bool { return path != summaryPath })
@@ -146,7 +147,7 @@ func TestReadScrubAndCompactionEraseNothingWhileTheDiskFailsReads(t *testing.T) 
 			require.ErrorIs(t, f.VisitValues(t.Context(), table, store.VisitOptions{}, nil), store.ErrUnreadable)
 			require.Empty(t, scrubStore(t, f.Store))
 			require.Equal(t, map[store.Condition]int{store.ConditionUnreadable: faultRecordCount - 1},
-				f.checkSuspectsFor(store.DefaultErasureDelay+time.Minute))
+				f.checkSuspectsFor(store.UnreadableRetention+time.Minute))
 			require.False(t, f.HasIntact(table, makeID(1)))
 
 			f.faults.FailReads(nil)
@@ -174,7 +175,7 @@ func TestRepeatedShortFaultsOfOneFileProveNothing(t *testing.T) {
 }
 
 func TestRecordsInABadSectorAreDeletedAfterTheirDelay(t *testing.T) {
-	for table, delay := range map[store.Table]time.Duration{0: diskio.BadSectorDelay, bulkTable: store.DefaultErasureDelay} {
+	for table, delay := range map[store.Table]time.Duration{0: diskio.BadSectorDelay, bulkTable: store.UnreadableRetention} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newReadFaultFixture(t, table, true)
 			f.openStore()
@@ -186,7 +187,7 @@ func TestRecordsInABadSectorAreDeletedAfterTheirDelay(t *testing.T) {
 			require.NoError(t, f.Put(table, makeID(0), makeValue(0, faultValueSize)))
 			require.Equal(t, map[store.Condition]int{store.ConditionDeleted: recordCountInPage - 1},
 				f.checkSuspectsFor(time.Minute))
-			time.Sleep(store.DefaultErasureDelay)
+			time.Sleep(store.DefaultErasureDelay + 2*diskio.BadSectorDelay)
 			require.NotContains(t, listPaths(f.disk, ".log"), f.logPath)
 			f.requireValues(1)
 			require.Equal(t, 1+faultRecordCount-recordCountInPage, f.Count(table))
@@ -201,7 +202,8 @@ func TestCorruptionThatCompactionFindsIsReportedWithoutAScrub(t *testing.T) {
 		f.openStore()
 		f.disk.FlipBit(f.logPath, headerSize)
 		require.NoError(t, f.Delete(bulkTable, makeID(1)))
-		time.Sleep(store.DefaultErasureDelay + time.Second)
+		store.ScheduleRewrites(f.Store, 0)
+		time.Sleep(time.Second)
 		require.False(t, f.HasIntact(bulkTable, makeID(0)))
 		require.Equal(t, map[store.Condition]int{store.ConditionDeleted: 1}, f.checkSuspectsFor(time.Second))
 		require.False(t, f.Has(bulkTable, makeID(0)))

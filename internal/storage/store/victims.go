@@ -57,16 +57,16 @@ func (s *Store) hasExcessGarbage(marginPercent int64) bool {
 func (s *Store) findTombstoneHorizon(excluded *segment) segmentNumber {
 	horizon := segmentNumber(math.MaxUint32)
 	for _, candidate := range s.segments {
-		if candidate != excluded && !candidate.rewriteTime.IsZero() {
+		if candidate != excluded && candidate.hasObsoleteValues {
 			horizon = min(horizon, candidate.number)
 		}
 	}
 	return horizon
 }
 
-// chooseVictims returns the segments to compact now, or else the time at which the
-// next one is due, if any. Only the first may be unsealed.
-func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime time.Time) {
+// chooseVictims returns the segments to compact now, or else the time at which to
+// examine a postponed one, if any. Only the first may be unsealed.
+func (s *Store) chooseVictims(now time.Time) (victims []victim, retryTime time.Time) {
 	var (
 		horizon                                     = s.findTombstoneHorizon(nil)
 		candidates                                  = make([]victim, 0, len(s.segments))
@@ -82,7 +82,7 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 			retainedBytes += current.tombstoneBytes
 		}
 		if s.isPostponed(current, now) {
-			nextRewriteTime = now.Add(readRetryInterval)
+			retryTime = now.Add(readRetryInterval)
 			postponedBytes += current.usedBytes - candidate.copiedBytes
 			isHorizonPostponed = isHorizonPostponed || current.number == horizon
 			continue
@@ -99,7 +99,7 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 		if current.number == horizon {
 			oldest = candidate
 		}
-		if !current.rewriteTime.IsZero() && (earliest.segment == nil || current.rewriteTime.Before(earliest.rewriteTime)) {
+		if current.needsRewrite && (earliest.segment == nil || current.number < earliest.number) {
 			earliest = candidate
 		}
 		if s.isSmall(current) {
@@ -119,7 +119,7 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 	hasExcess := s.hasExcessGarbage(0)
 	var first victim
 	switch {
-	case earliest.segment != nil && !earliest.rewriteTime.After(now) && !s.hasExcessGarbage(urgentMarginPercent):
+	case earliest.segment != nil && !s.hasExcessGarbage(urgentMarginPercent):
 		first = earliest
 	case hasExcess && oldest.segment != nil && retainedBytes > (s.usedBytes-s.statistics.LiveBytes)/2:
 		first = oldest // makes the retained tombstones removable
@@ -129,11 +129,9 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, nextRewriteTime 
 		first = mixed
 	case smallCount > maxSmallSegmentCount && !s.isInReserve.Load():
 		first = smallest
-	case earliest.segment != nil && nextRewriteTime.IsZero():
-		return nil, earliest.rewriteTime
 	}
 	if first.segment == nil {
-		return nil, nextRewriteTime
+		return nil, retryTime
 	}
 	return s.addMergeableSegments(first, candidates, smallCount > maxSmallSegmentCount), time.Time{}
 }

@@ -19,8 +19,8 @@ func TestGarbageThatAPostponedSegmentRetainsCompactsNoOtherSegment(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &Store{options: Options{minSegmentSize: mebibyte}, segments: map[segmentNumber]*segment{}}
-			retaining[0].retryTime, retaining[0].rewriteTime = now.Add(readRetryInterval), now.Add(time.Hour)
-			dense := &segment{usedBytes: 16 * mebibyte, liveBytes: 16*mebibyte - 100, rewriteTime: now.Add(time.Hour)}
+			retaining[0].retryTime, retaining[0].hasObsoleteValues = now.Add(readRetryInterval), true
+			dense := &segment{usedBytes: 16 * mebibyte, liveBytes: 16*mebibyte - 100, hasObsoleteValues: true}
 			for index, added := range append(retaining, dense) {
 				added.number, added.isSealed, added.size = segmentNumber(index+1), true, added.usedBytes
 				s.segments[added.number] = added

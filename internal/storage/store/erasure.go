@@ -1,0 +1,196 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wayward-custody/sharevault/internal/base/timing"
+)
+
+// The eraser overwrites each obsolete value of [Options.ErasedTables] in place. Two rules make a
+// power loss at any moment harmless:
+//
+//   - The record that superseded the value is durable first, so a replay never indexes an erased value.
+//   - The segment has a durable summary first, so no scan takes a partly erased value for a torn write.
+//
+// A write changes only the bytes of the value. The other bytes of its sectors are equal before and
+// after it, as in an append. See journal/erasure-in-place.md.
+
+const (
+	// erasureByte differs from the zeros of a torn write.
+	erasureByte = 0xe5
+	// erasuresPerSync bounds the pages for which a commit queues behind the eraser: about 1 MiB.
+	erasuresPerSync = 256
+	// erasurePhaseCount is the number of different delays, which spread the syncs of the segments.
+	erasurePhaseCount = 61
+)
+
+// erasureMark is as long as the shortest ciphertext.
+var erasureMark = bytes.Repeat([]byte{erasureByte}, tagSize)
+
+var errNoSummary = errors.New("segment has no summary")
+
+// isErased reports whether the eraser has overwritten all or a part of ciphertext.
+func isErased(ciphertext []byte) bool { return bytes.Contains(ciphertext, erasureMark) }
+
+// valueExtent is the position of a value's ciphertext in its segment.
+type valueExtent struct{ offset, size uint32 }
+
+// scheduleErasure queues value if it exists and is confidential. The caller holds mutex.
+func (s *Store) scheduleErasure(value obsoleteValue) {
+	if value.owner != nil && !s.isReadOnly && slices.Contains(s.options.ErasedTables, value.table) {
+		s.queueErasure(value.owner, valueExtent{value.at.offset + uint32(headerSize), value.at.size - uint32(headerSize)})
+	}
+}
+
+// queueErasure makes extent due within [Options.ErasureDelay]. The caller holds mutex.
+func (s *Store) queueErasure(owner *segment, extent valueExtent) {
+	if len(owner.unerased) == 0 {
+		phase := time.Duration(owner.number % erasurePhaseCount)
+		owner.erasureTime = time.Now().Add(s.options.ErasureDelay - s.options.ErasureDelay/2*phase/erasurePhaseCount)
+		sendSignal(s.eraserSignal)
+	}
+	owner.unerased = append(owner.unerased, extent)
+}
+
+// runEraser sleeps until a segment is due for erasure.
+func (s *Store) runEraser() {
+	for s.lifetime.Err() == nil {
+		target, extents, nextErasureTime := s.takeDueErasures(time.Now())
+		if target != nil {
+			s.handleErasureError(target, s.eraseValues(target, extents))
+			continue
+		}
+		var timeout <-chan time.Time
+		if !nextErasureTime.IsZero() {
+			timeout = time.After(time.Until(nextErasureTime))
+		}
+		select {
+		case <-s.eraserSignal:
+		case <-timeout:
+		case <-s.lifetime.Done():
+		}
+	}
+}
+
+// takeDueErasures returns the queued extents of the sealed segment that is due first, or else the
+// time at which to call it again, if any. It seals the active segment if that is due.
+func (s *Store) takeDueErasures(now time.Time) (target *segment, extents []valueExtent, nextTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range s.segments {
+		if len(candidate.unerased) == 0 || candidate.isObsolete {
+			continue
+		}
+		dueTime := candidate.erasureTime
+		if !candidate.isSealed && !dueTime.After(now) {
+			if candidate == s.activeSegment && !s.statistics.IsDiskFull {
+				s.sealActiveSegment()
+			}
+			dueTime = now.Add(spaceRetryInterval)
+		}
+		if nextTime.IsZero() || dueTime.Before(nextTime) {
+			target, nextTime = candidate, dueTime
+		}
+	}
+	if target == nil || nextTime.After(now) {
+		return nil, nil, nextTime
+	}
+	extents, target.unerased = target.unerased, nil
+	return target, extents, time.Time{}
+}
+
+// eraseValues durably overwrites extents of target. It queues those again that it cannot read yet.
+func (s *Store) eraseValues(target *segment, extents []valueExtent) error {
+	if err := s.waitUntilDurable(s.lifetime); err != nil {
+		return err
+	}
+	if err := s.syncSummary(target); err != nil {
+		return err
+	}
+	slices.SortFunc(extents, func(a, b valueExtent) int { return cmp.Compare(a.offset, b.offset) })
+	var buffer []byte
+	for step := range slices.Chunk(extents, erasuresPerSync) {
+		var stepError error
+		startedAt := time.Now()
+		s.options.Gate.RunEach(len(step), func(index int) {
+			buffer = slices.Grow(buffer[:0], int(step[index].size))[:step[index].size]
+			stepError = cmp.Or(stepError, s.overwriteValue(target, step[index], buffer))
+		})
+		// The sync also covers what a previous process overwrote and left in the page cache.
+		if err := target.file.Sync(); err != nil {
+			// The page cache would show the next process an erasure that the disk lacks.
+			return errors.Join(err, target.file.DropCache())
+		}
+		if stepError != nil {
+			return stepError
+		}
+		if len(step) == erasuresPerSync {
+			if err := timing.SleepFor(s.lifetime, min(time.Since(startedAt), spaceRetryInterval)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// overwriteValue writes nothing if the value is erased already, as most are that Open has queued.
+func (s *Store) overwriteValue(target *segment, extent valueExtent, buffer []byte) error {
+	_, err := s.newCheckedReader(target.file, target.logPath).ReadAt(buffer, int64(extent.offset))
+	if err != nil && !s.isDamage(err) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.queueErasure(target, extent)
+		return nil
+	}
+	if err != nil || bytes.Count(buffer, erasureMark[:1]) == len(buffer) {
+		return err
+	}
+	for filled := copy(buffer, erasureMark); filled < len(buffer); {
+		filled += copy(buffer[filled:], buffer[:filled])
+	}
+	_, err = target.file.WriteAt(buffer, int64(extent.offset))
+	return err
+}
+
+// syncSummary makes the summary of the sealed segment target durable.
+func (s *Store) syncSummary(target *segment) error {
+	if target.isSummaryDurable {
+		return nil
+	}
+	if target.summarySize == 0 {
+		return errNoSummary
+	}
+	err := s.retryWhileOutOfDescriptors(s.lifetime, func() error {
+		file, err := s.options.FS.OpenFile(target.summaryPath, false)
+		if err != nil {
+			return err
+		}
+		if err = file.Sync(); err != nil {
+			err = errors.Join(err, file.DropCache())
+		}
+		return errors.Join(err, file.Close())
+	})
+	if err == nil {
+		err = s.options.FS.SyncDirectory(s.options.Directory)
+	}
+	target.isSummaryDurable = err == nil
+	return err
+}
+
+// handleErasureError leaves the values of target to compaction if err is not nil.
+func (s *Store) handleErasureError(target *segment, err error) {
+	s.mutex.Lock()
+	isRelevant := err != nil && !target.isObsolete && s.checkWritable() == nil
+	if isRelevant {
+		s.scheduleRewrite(target)
+	}
+	s.mutex.Unlock()
+	if isRelevant {
+		s.options.Logger.Warn("erasure in place failed; compaction will remove the segment",
+			"segment", target.number, "error", err)
+	}
+}

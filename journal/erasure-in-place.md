@@ -1,0 +1,35 @@
+# Erasing items in place
+
+Compaction was the only way in which bytes left a disk. One timer, an hour, therefore set two costs against each other:
+
+- Dead disks determined an expected 13 to 95 secrets a year (`retirement.TestExposureBoundsOfTheThreatModel`). That grows with the fifth power of the time from the third death to the erasure.
+- Every store was rewritten each hour: 1 TB a day on a node of 400 million secrets.
+
+## Options
+
+Only the chosen one was built. The bytes are calculated for a node's share of the design load, 197 obsolete items a second, and 18.7 million stored items.
+
+|Option|GB a day for erasure|Why not|
+|-|-|-|
+|Hourly rewrite|1,000, or 430 with compact items|The exposure|
+|Rewrite every 5 minutes|5,200||
+|A key for each item in a dense file; overwrite the key|70|I expected 256 keys to share a page write. But 4,000 random keys in 20 s hit 73,000 pages, so hardly any do. It also needs 300 MB of memory, or a second disk read for each item|
+|A tree of keys, rewritten by path into a log|About 10|The same memory, a key schedule for each read, and one damaged page loses all items below it|
+|Erase promptly only after a refresh|4|Overwritten versions with 2 retired holders would still give about 1 secret a year, and the store would have two rules|
+|**Overwrite the ciphertext**|80: 1.15 pages each||
+
+The cost follows the write rate, and no longer the size of the store. No format changes: a store of an earlier release is erased at its first start.
+
+|Refresh after the third death|Secrets a year, before|After|
+|-|-|-|
+|20 minutes|53|0.06|
+|30 minutes|95|0.45|
+
+What remains is the time of the refresh, so a delay below 20 s would gain nothing.
+
+## Hazards
+
+- **Zeros were the obvious filler, and would lose data.** A scan takes a valid header with a value of zeros in the last commit for a torn write, and drops the acknowledged records after it. The filler is `e5`, which no torn write produces.
+- A torn erasure can leave fewer than 16 such bytes. The summary is therefore synced first, so that no scan follows that power loss. Without this, `TestCrashDuringErasureDamagesNoOtherValue` fails, but only since its value ends 6 bytes into a sector: my first size passed.
+- The eraser never syncs the active segment. Linux reports a write error once for each descriptor, so it could take the error that the next commit must see.
+- No durable mark says what is erased. Compaction moves records below any such position, so a start instead reads each obsolete item again.
