@@ -56,6 +56,8 @@ type referenceState struct {
 	entry         *signedset.Entry
 	table         *earlierTable
 	readStartTime time.Time
+	// mayHaveEnded is true if a declaration may have ended with a retired authority.
+	mayHaveEnded bool
 }
 
 // earlierTable describes the token table of an earlier release, which was under the cluster's writer key.
@@ -95,6 +97,10 @@ func (s *referenceState) findReference(
 
 // checkRing returns an error if the readers of cluster may be unable to verify a write under ring.
 func (s *referenceState) checkRing(ring *writerkey.Ring, cluster writerkey.ClusterID) error {
+	// Version 0, like the table, shows only the key of an earlier release.
+	if s.mayHaveEnded && (s.entry == nil || s.entry.Version == 0) {
+		return errNoReference
+	}
 	reference, err := s.findReference(ring, cluster)
 	if err != nil {
 		return err
@@ -197,7 +203,9 @@ func getRefreshTimeout(ctx context.Context) time.Duration {
 
 // readReference needs readSemaphore.
 func (c *Client) readReference(ctx context.Context, timeout time.Duration) (*referenceState, error) {
-	state := &referenceState{readStartTime: time.Now()}
+	state := &referenceState{
+		readStartTime: time.Now(), mayHaveEnded: c.pool.GetCredentials().GetSnapshot().HasSuccessorAuthority(),
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := c.keyReference.signedSet.ReadEntries(ctx)

@@ -11,12 +11,13 @@ import (
 )
 
 func newAuthorityAddCommand() *cobra.Command {
-	var flags clientFlags
+	var flags operatorFlags
 	command := &cobra.Command{
 		Use:   "add NEW_KEY_FILE",
 		Short: "Generate a new authority and trust it beside the current one",
 		Long: "Write the new authority's key to NEW_KEY_FILE, and put its certificate first in the\n" +
-			"authority_file of the configuration. Copy that file to every host before any renewal.",
+			"authority_file of the configuration. Copy that file to every host before any renewal.\n" +
+			"If no writer key is declared yet, also declare the active one, which renewed clients require.",
 		Example: "  sharevault keys authority add ca-2.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -27,11 +28,18 @@ func newAuthorityAddCommand() *cobra.Command {
 			if err := identity.AddAuthority(settings.TLS.AuthorityFile, arguments[0]); err != nil {
 				return err
 			}
+			// A rotation must also work while the cluster is down, as after the expiry of its certificates.
+			if err := flags.runAsOperator(func(operator *keyadmin.Operator) error {
+				return operator.EnsureWriterKeyDeclared(command.Context())
+			}); err != nil {
+				command.PrintErrf("warning: unless a writer key is declared, "+
+					"renewed clients refuse puts until `sharevault keys sign`: %v\n", err)
+			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "%s: added an authority; copy the file to every host\n", settings.TLS.AuthorityFile)
 			return err
 		},
 	}
-	flags.addFlags(command)
+	flags.clientFlags.addFlags(command)
 	return command
 }
 
@@ -63,6 +71,6 @@ func newAuthorityRetireCommand() *cobra.Command {
 		},
 	}
 	flags.clientFlags.addFlags(command)
-	command.Flags().BoolVar(&isForced, "force", false, "skip all checks")
+	command.Flags().BoolVar(&isForced, "force", false, "skip all checks; without \"keys sign\", tokens end and puts are refused")
 	return command
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/mapservice"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
+	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
@@ -45,6 +46,30 @@ func (o *Operator) SignRecords(ctx context.Context) (revocationCount int, err er
 		return 0, err
 	}
 	return len(subjects), o.useRegistry(func(registry token.Registry) error { return registry.SignTable(ctx) })
+}
+
+// EnsureWriterKeyDeclared declares the active writer key, unless an operator has declared one. A certificate
+// of a successor authority writes only after such a declaration.
+func (o *Operator) EnsureWriterKeyDeclared(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	vault, err := client.OpenConfig(o.settings)
+	if err != nil {
+		return err
+	}
+	defer vault.Close()
+	replica := vault.OpenSignedSet()
+	if _, err := replica.ReadEntries(ctx); err != nil {
+		return err
+	}
+	if entry := replica.GetEntry(signedset.Key{Kind: signedset.KindWriterKey}); entry != nil && entry.Version > 0 {
+		return nil
+	}
+	declaration, err := vault.PlanWriterKeyEntry(ctx)
+	if err != nil {
+		return err
+	}
+	return replica.WriteEntries(ctx, replica.SignEntries(declaration)...)
 }
 
 func listSubjects(orders []revocation.Order) (subjects []revocation.PublicKey) {

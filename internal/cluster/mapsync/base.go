@@ -92,7 +92,7 @@ func (e *Exchanger) selectBase(
 	if confirmed == installed {
 		return installed, nil
 	}
-	switch err := e.CheckInstalledSigner(ctx, installed); {
+	switch err := e.CheckInstalledSigner(ctx, installed, nil); {
 	case confirmed == nil:
 		return installed, err
 	case errors.Is(err, ErrRevokedSigner):

@@ -38,8 +38,10 @@ func (e *Exchanger) InstallStoredMap(ctx context.Context, document []byte, pullF
 }
 
 // CheckInstalledSigner is [Exchanger.checkSignerRevocation] for installed, which may be from a file of this machine.
-func (e *Exchanger) CheckInstalledSigner(ctx context.Context, installed *placement.Map) error {
-	err := e.checkSignerRevocation(ctx, installed, nil)
+func (e *Exchanger) CheckInstalledSigner(
+	ctx context.Context, installed *placement.Map, pullFromServers RevocationPuller,
+) error {
+	err := e.checkSignerRevocation(ctx, installed, pullFromServers)
 	if errors.Is(err, ErrRevokedSigner) {
 		err = fmt.Errorf("%w; %s", err, localMapRemedy)
 	}

@@ -137,7 +137,7 @@ func (s *Session) loadLatestMap(ctx context.Context) error {
 		return nil
 	}
 	// The nodes may need new addresses before they can answer.
-	err = s.maps.CheckInstalledSigner(ctx, s.current)
+	err = s.maps.CheckInstalledSigner(ctx, s.current, nil)
 	if s.isSignerUnchecked = errors.Is(err, mapsync.ErrUnknownRevocations); s.isSignerUnchecked {
 		return nil
 	}
@@ -218,10 +218,10 @@ func (s *Session) Publish(ctx context.Context, next *placement.Map) error {
 		case err != nil:
 			return fmt.Errorf("the cluster map is unchanged: %w\nstart the nodes; if their addresses have changed, run `sharevault map set-address --without-nodes`", err)
 		}
-		if s.isSignerUnchecked {
-			if err := s.maps.CheckInstalledSigner(ctx, s.current); err != nil {
-				return err
-			}
+	}
+	if s.isSignerUnchecked {
+		if err := s.maps.CheckInstalledSigner(ctx, s.current, s.createServiceClient().PullRevocations); err != nil {
+			return err
 		}
 	}
 	if s.maps.Map.Get() != s.current {

@@ -27,6 +27,10 @@ const (
 	httpsLifetime = 2 * 365 * 24 * time.Hour
 	// maxClockSkew is subtracted from the start of each validity period.
 	maxClockSkew = 24 * time.Hour
+
+	firstAuthorityName = "sharevault cluster authority"
+	// successorAuthorityName is the common name of each authority that a rotation adds.
+	successorAuthorityName = "sharevault cluster successor authority"
 )
 
 // Authority signs the certificates of one cluster. Its key is ECDSA P-256,
@@ -37,12 +41,14 @@ type Authority struct {
 }
 
 // NewAuthority generates a self-signed authority.
-func NewAuthority() (*Authority, error) {
+func NewAuthority() (*Authority, error) { return generateAuthority(firstAuthorityName) }
+
+func generateAuthority(commonName string) (*Authority, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	template := newTemplate("sharevault cluster authority", authorityLifetime)
+	template := newTemplate(commonName, authorityLifetime)
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
 	certificate, err := (&Authority{certificate: template, key: key}).signCertificate(template, key.Public())

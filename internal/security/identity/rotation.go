@@ -26,7 +26,7 @@ func AddAuthority(authorityFile, keyFile string) error {
 	if err != nil {
 		return err
 	}
-	added, err := NewAuthority()
+	added, err := generateAuthority(successorAuthorityName)
 	if err != nil {
 		return err
 	}
@@ -38,6 +38,12 @@ func AddAuthority(authorityFile, keyFile string) error {
 		return fmt.Errorf("create the authority key: %w", err)
 	}
 	return atomicfile.Replace(authorityFile, encodeCertificates(slices.Concat([]*x509.Certificate{added.certificate}, trusted)))
+}
+
+// HasSuccessorAuthority reports whether a rotation has added the issuer of the certificate. The holder then
+// reaches nodes that have retired an earlier authority, and with it everything that was signed under it.
+func (s *Snapshot) HasSuccessorAuthority() bool {
+	return s.Certificate.Issuer.CommonName == successorAuthorityName
 }
 
 // RetireAuthorities moves all but the first certificate of authorityFile to the
