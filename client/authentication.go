@@ -21,10 +21,10 @@ func openWriterKeys(settings *config.Client) (*writerkey.RingFile, error) {
 }
 
 // splitValue returns the items of value with the tag of the active key of ring.
-func splitValue(ring *writerkey.Ring, path string, writeID sharing.WriteID, value []byte) (*sharing.Split, error) {
+func (c *Client) splitValue(ring *writerkey.Ring, path string, writeID sharing.WriteID, value []byte) (*sharing.Split, error) {
 	envelope := ring.SealValue(path, writeID, value)
 	defer clear(envelope)
-	return sharing.SplitSecret(rand.Reader, path, writeID, envelope)
+	return c.itemFormat.SplitSecret(rand.Reader, path, writeID, envelope)
 }
 
 // authenticateValue returns the verified envelope in combined, or zeroes combined.

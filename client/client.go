@@ -44,6 +44,7 @@ type Client struct {
 	keyReference                    keyReference
 	readContention, writeContention *contentionTable
 	deleteRetention                 time.Duration
+	itemFormat                      sharing.Format
 }
 
 // Open returns a client for the cluster that the TOML file configFile describes.
@@ -79,6 +80,7 @@ func OpenConfig(settings *config.Client) (*Client, error) {
 		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
 		readContention: newContentionTable(), writeContention: newContentionTable(),
 		deleteRetention: cmp.Or(time.Duration(settings.DeleteRetentionSeconds)*time.Second, DefaultDeleteRetention),
+		itemFormat:      settings.ItemFormat,
 	}
 	c.pool.StartPeriodicTask(referenceCheckInterval, c.refreshReference)
 	return c, nil
@@ -196,7 +198,7 @@ func (c *Client) runWrite(ctx context.Context, path string, command register.Com
 			return Metadata{}, err
 		}
 		return c.runCommand(ctx, path, command, func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Split, error) {
-			return splitValue(ring, path, writeID, value)
+			return c.splitValue(ring, path, writeID, value)
 		})
 	}
 	return c.runCommand(ctx, path, command, nil)

@@ -45,7 +45,7 @@ func (c *Client) RewriteValue(ctx context.Context, path string, shouldRewrite Re
 	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID}
 	_, err = c.runCommand(ctx, path, command, func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Split, error) {
 		keyID = ring.GetActiveID()
-		split, err := splitValue(ring, path, value.GetPayloadWriteID(), secret.Value)
+		split, err := c.splitValue(ring, path, value.GetPayloadWriteID(), secret.Value)
 		if err == nil {
 			split.SetDigests(writeID)
 		}

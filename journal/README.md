@@ -12,6 +12,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 - [The register](register.md)
 - [Shamir shares against encrypt-then-disperse](dispersal.md)
+- [Compact items](compact-items.md)
 - [A write quorum of 8 members](write-quorum.md)
 - [Abstention in a catch-up](abstention.md)
 - [A write is acknowledged after its commit](commit-before-acknowledgement.md)

@@ -28,7 +28,7 @@ slow. Reads then became degraded reads, and writes used spares, whose repair and
 |669c360|1,577, 1,010, 890|10,976, 9,521, 12,304|36, 27, 23|
 |11c1e4b|546, 693, 607|5,435, 4,595, 6,246|17, 24, 20|
 
-The last row includes [compact items](compact-items.md) and the store's changes. Reads are back at the cost of 1dced01, although they
+The last row includes [compact items](../compact-items.md) and the store's changes. Reads are back at the cost of 1dced01, although they
 now also rank nodes, check the log file and feed a collector (2 to 5%). Writes cost 38% less. **Neither is halved.**
 
 Commit c20e6eb alone ignores delays below a multiple of the congestion: reads 1,822 to 982 and 844 µs, and writes 15,189 to 9,162

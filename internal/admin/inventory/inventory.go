@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
 // DefaultStateDirectory is the directory that the systemd units make writable.
@@ -25,6 +26,8 @@ type Inventory struct {
 	AllowsSharedHosts bool `toml:"allow_shared_hosts,omitempty"`
 	// AllowsPrivilegedPorts permits ports below 1024, which the systemd units lack the capability to bind.
 	AllowsPrivilegedPorts bool `toml:"allow_privileged_ports,omitempty"`
+	// ItemFormat is copied to each configuration of a client, a gateway or an operator.
+	ItemFormat sharing.Format `toml:"item_format,omitempty"`
 	// RepairDelay and RepairBytesPerSecond are copied to each node's configuration.
 	RepairDelay          string `toml:"repair_delay,omitempty"`
 	RepairBytesPerSecond int64  `toml:"repair_bytes_per_second,omitempty"`

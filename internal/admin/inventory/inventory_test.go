@@ -53,6 +53,7 @@ func TestParseNamesEachViolation(t *testing.T) {
 		{`map_server =`, `#`, `4 sites have a map server, expected 3 or 5`},
 		{`format_version = 1`, ``, `format_version is 0`},
 		{`format_version = 1`, "format_version = 1\nrepair_delay = \"soon\"", `repair_delay: is "soon"`},
+		{`format_version = 1`, "format_version = 1\nitem_format = \"full\"", `item_format: is "full"`},
 		{address, "n3.west-1.example.com:8201", `is also that of site "west-1", group 0, member 3`},
 		{address, "n3.west-1.example.com:8202", `is in another site at site "west-1", group 0, member 3`},
 		{address, "n2.west-2.example.com:8202", `is in rack "r3" here, and in rack "r2"`},

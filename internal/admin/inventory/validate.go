@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
 const (
@@ -48,6 +49,9 @@ func (i *Inventory) Validate() error {
 	v := &validator{inventory: i, entriesByAddress: map[Address]string{}, locationsByHost: map[string]location{}}
 	if i.StateDirectory == "" {
 		v.addViolation("state_directory", "is empty")
+	}
+	if i.ItemFormat.Validate() != nil {
+		v.addViolation("item_format", "is %q, expected %q or %q", i.ItemFormat, sharing.FormatCompact, sharing.FormatShamir)
 	}
 	if delay, err := time.ParseDuration(i.RepairDelay); i.RepairDelay != "" && (err != nil || delay < 0) {
 		v.addViolation("repair_delay", "is %q, expected a non-negative duration such as \"30s\"", i.RepairDelay)

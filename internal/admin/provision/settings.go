@@ -18,7 +18,7 @@ const configRoot = ".."
 // The operator's changes of all other keys stay.
 var inventoryKeys = []string{
 	"listen_address", "advertised_address", "map_service_addresses", "collector_addresses", "gateway_urls",
-	"repair_delay", "repair_bytes_per_second",
+	"repair_delay", "repair_bytes_per_second", "item_format",
 }
 
 // SaveConfig creates file, or updates the keys in it that follow the inventory.
@@ -35,7 +35,7 @@ func (o Options) NewClientConfig(root, name string) config.Client {
 	client := config.Client{
 		MapFile: filepath.Join(root, MapFile), WriterKeyFile: filepath.Join(root, WriterKeyFile),
 		MapServiceAddresses: o.Inventory.ListMapServers(), TLS: GetTLSFiles(root, name),
-		CollectorAddresses: o.Inventory.ListCollectorAddresses(),
+		CollectorAddresses: o.Inventory.ListCollectorAddresses(), ItemFormat: o.Inventory.ItemFormat,
 	}
 	if o.Local != nil && o.Local.PartitionFile != "" {
 		client.PartitionFile = filepath.Join(root, o.Local.PartitionFile)

@@ -6,6 +6,11 @@ import "errors"
 type Collector struct {
 	ListenAddress string `toml:"listen_address"`
 	DataDirectory string `toml:"data_directory"`
+	// NodeTemplateFile is the configuration from which a joining node derives its own. If it is
+	// empty, the collector serves no join.
+	NodeTemplateFile string `toml:"node_template_file,omitempty"`
+	// JoinLimitPeriodSeconds is the period of the limits on joins. 0 selects a day.
+	JoinLimitPeriodSeconds int64 `toml:"join_limit_period_seconds,omitempty"`
 	// Client has the collector's certificate, with which it also fetches the cluster map from nodes.
 	Client Client `toml:"client"`
 }
@@ -28,6 +33,8 @@ func (c *Collector) resolveFields(directory string) error {
 	return errors.Join(
 		validateAddress("listen_address", c.ListenAddress),
 		resolvePath(directory, "data_directory", &c.DataDirectory),
+		resolveOptionalPath(directory, "node_template_file", &c.NodeTemplateFile),
+		validateOptionalRange("join_limit_period_seconds", c.JoinLimitPeriodSeconds, 1, 30*24*60*60),
 		c.Client.resolveFields(directory, "client."),
 	)
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
@@ -77,6 +78,8 @@ type Client struct {
 	// WriterKeyFile is the key ring that authenticates values. Every process that
 	// reads or writes a secret or the tokens needs it.
 	WriterKeyFile string `toml:"writer_key_file,omitempty"`
+	// ItemFormat is the format of the secrets that this client writes. It reads all formats.
+	ItemFormat sharing.Format `toml:"item_format,omitempty"`
 	// MessageLogDirectory receives one chain of log files for each process. If it is
 	// empty, it is [DefaultMessageLogDirectory] beside MapFile.
 	MessageLogDirectory string `toml:"message_log_directory,omitempty"`
@@ -121,6 +124,7 @@ func (c *Client) resolveFields(directory, keyPrefix string) error {
 	return errors.Join(
 		resolvePath(directory, keyPrefix+"map_file", &c.MapFile),
 		resolveOptionalPath(directory, keyPrefix+"writer_key_file", &c.WriterKeyFile),
+		c.ItemFormat.Validate(),
 		resolveOptionalPath(directory, keyPrefix+"message_log_directory", &c.MessageLogDirectory),
 		validateSourceAddress(keyPrefix+"source_address", c.SourceAddress),
 		resolveOptionalPath(directory, keyPrefix+"partition_file", &c.PartitionFile),

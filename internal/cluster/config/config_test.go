@@ -125,3 +125,24 @@ func FuzzDecodeFiles(f *testing.F) {
 		}
 	})
 }
+
+func TestItemFormatIsCompactUnlessConfigured(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "client.toml")
+	loadClient := func(setting string) (*Client, error) {
+		const required = "format_version = 1\nmap_file = 'a'\n" +
+			"tls = {authority_file = 'b', certificate_file = 'c', key_file = 'd'}\n"
+		require.NoError(t, os.WriteFile(file, []byte(required+setting), 0o600))
+		return LoadClient(file)
+	}
+	for setting, expectedSize := range map[string]int{
+		"": 216, "item_format = 'compact'": 216, "item_format = 'shamir'": 1536,
+	} {
+		settings, err := loadClient(setting)
+		require.NoError(t, err)
+		require.Equal(t, expectedSize, settings.ItemFormat.GetItemSize(1400), setting)
+	}
+	_, err := loadClient("item_format = 'full'")
+	require.ErrorContains(t, err, `item_format is "full", expected "compact" or "shamir"`)
+	_, err = loadClient("item_format = 1")
+	require.ErrorContains(t, err, "line 4")
+}

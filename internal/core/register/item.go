@@ -40,11 +40,34 @@ func (i *Item) MatchesDigest() bool {
 	return sharing.HashItem(i.WriteID, int(i.Stripe), i.Slot, i.Data) == i.Digests[i.Slot]
 }
 
-// Code implements [codec.Message].
+// layout2Offset is added to the stripe index of an item in layout 2.
+const layout2Offset = placement.StripeCount
+
+// Code implements [codec.Message]. It encodes layout 2, and also decodes stored items of layout 1, whose
+// digests have all 32 bytes of SHA-256.
 func (i *Item) Code(c *codec.Codec) {
-	i.ItemHeader.Code(c)
-	for slot := range i.Digests {
-		c.Array(i.Digests[slot][:])
+	i.Key.Code(c)
+	c.Array(i.WriteID[:])
+	i.codeAfterWriteID(c)
+}
+
+func (i *Item) codeAfterWriteID(c *codec.Codec) {
+	codec.Uint(c, &i.Birth)
+	current := i.Stripe + layout2Offset
+	layoutAndStripe := current
+	codec.Index(c, &layoutAndStripe, layout2Offset+placement.StripeCount)
+	if layoutAndStripe != current { // Encoding must not write, because goroutines may share the item.
+		i.Stripe = layoutAndStripe % layout2Offset
+	}
+	codec.Index(c, &i.Slot, placement.SlotsPerStripe)
+	if layoutAndStripe < layout2Offset {
+		var secondHalf sharing.Digest
+		for slot := range i.Digests {
+			c.Array(i.Digests[slot][:])
+			c.Array(secondHalf[:])
+		}
+	} else {
+		i.Digests.Code(c)
 	}
 	c.Bytes(&i.Data)
 }

@@ -9,31 +9,33 @@ import (
 	"time"
 )
 
-func benchmarkSecretSizes(b *testing.B, runOperation func(secret []byte, split *Split) error) {
+func benchmarkSecretSizes(b *testing.B, runOperation func(format Format, secret []byte, split *Split) error) {
 	b.Helper()
-	for _, size := range []int{256, 1400, 4096} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			secret := generateBytes(newRandom(0), size)
-			split := mustSplit(b, newRandom(1), secret)
-			b.ReportAllocs()
-			for b.Loop() {
-				if err := runOperation(secret, split); err != nil {
-					b.Fatal(err)
+	for _, format := range allFormats {
+		for _, size := range []int{256, 1400, 4096} {
+			b.Run(fmt.Sprintf("%s/%d", format, size), func(b *testing.B) {
+				secret := generateBytes(newRandom(0), size)
+				split := mustSplitAs(b, format, newRandom(1), secret)
+				b.ReportAllocs()
+				for b.Loop() {
+					if err := runOperation(format, secret, split); err != nil {
+						b.Fatal(err)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
 func BenchmarkSplitSecret(b *testing.B) {
-	benchmarkSecretSizes(b, func(secret []byte, _ *Split) error {
-		_, err := SplitSecret(cryptorand.Reader, testPath, testWriteID, secret)
+	benchmarkSecretSizes(b, func(format Format, secret []byte, _ *Split) error {
+		_, err := format.SplitSecret(cryptorand.Reader, testPath, testWriteID, secret)
 		return err
 	})
 }
 
 func BenchmarkHashItem(b *testing.B) {
-	benchmarkSecretSizes(b, func(_ []byte, split *Split) error {
+	benchmarkSecretSizes(b, func(_ Format, _ []byte, split *Split) error {
 		split.Digests[0][0] = HashItem(testWriteID, 0, 0, split.Items[0][0])
 		return nil
 	})
@@ -50,20 +52,20 @@ func combineLastShares(split *Split) error {
 }
 
 func BenchmarkCombineShares(b *testing.B) {
-	benchmarkSecretSizes(b, func(_ []byte, split *Split) error { return combineLastShares(split) })
+	benchmarkSecretSizes(b, func(_ Format, _ []byte, split *Split) error { return combineLastShares(split) })
 }
 
 func BenchmarkComputeContribution(b *testing.B) {
-	spec := newTestRepairSpec()
-	benchmarkSecretSizes(b, func(_ []byte, split *Split) error {
-		_, _, err := computeContribution(spec, 1, split.Items[1][1], getConstantKey)
+	spec, contributor, output := newTestRepairSpec(), NewContributor(1, getConstantKey), make([]byte, MaxItemSize)
+	benchmarkSecretSizes(b, func(_ Format, _ []byte, split *Split) error {
+		_, err := contributor.WriteContribution(spec, split.Items[1][1], output[:len(split.Items[1][1])])
 		return err
 	})
 }
 
 func BenchmarkComputeRebuildContribution(b *testing.B) {
 	spec := newTestRebuildSpec()
-	benchmarkSecretSizes(b, func(_ []byte, split *Split) error {
+	benchmarkSecretSizes(b, func(_ Format, _ []byte, split *Split) error {
 		_, _, err := ComputeRebuildContribution(spec, spec.Helpers[0].Node, split.Items[1][0], getConstantKey)
 		return err
 	})
@@ -76,13 +78,13 @@ func BenchmarkComputeRebuildContribution(b *testing.B) {
 func BenchmarkTimingLeakage(b *testing.B) {
 	for _, hasSeededLeak := range []bool{false, true} {
 		b.Run(fmt.Sprintf("seeded_leak=%t", hasSeededLeak), func(b *testing.B) {
-			random, payload := newRandom(21), make([]byte, GetItemSize(256))
-			split, shareBytes := allocateSplit(len(payload))
+			random, payload := newRandom(21), make([]byte, GetItemSize(4096))
+			split, firstShares := allocateSplit(len(payload))
 			shares := [threshold]Share(listShares(split)[threshold:])
 			var durations [2][]time.Duration
 			for b.Loop() {
 				class := byte(random.Uint64() & 1)
-				for _, operand := range [][]byte{payload, shareBytes[:randomShareCount*len(payload)]} {
+				for _, operand := range [][]byte{payload, firstShares} {
 					_, _ = random.Read(operand)
 					for index := range operand {
 						operand[index] *= class
@@ -94,8 +96,10 @@ func BenchmarkTimingLeakage(b *testing.B) {
 						payload[index] = multiplyBytes(value, 3)
 					}
 				}
-				getEncoder().encodeItems(payload, split)
-				interpolatePayload(payload, &shares)
+				getEncoder().encodeItems(split)
+				p := interpolateShares(&shares)
+				copy(payload, p.evaluate(0))
+				p.release()
 				durations[class] = append(durations[class], time.Since(start))
 			}
 			b.ReportMetric(computeRankStatistic(durations[0], durations[1]), "z")

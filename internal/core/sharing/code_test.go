@@ -166,11 +166,18 @@ func interpolateCoefficients(split *Split) (coefficients [threshold][]byte) {
 func TestItemsEqualTheirLinearForms(t *testing.T) {
 	random := newRandom(1)
 	secret := generateBytes(random, 700)
-	split := mustSplit(t, random, secret)
+	split := mustSplitAs(t, FormatShamir, random, secret)
 	coefficients := interpolateCoefficients(split)
 	if !bytes.Equal(coefficients[0][payloadHeaderSize:][:len(secret)], secret) {
 		t.Error("the constant term does not contain the secret")
 	}
+	checkLinearForms(t, split)
+	checkLinearForms(t, mustSplitAs(t, FormatCompact, random, secret))
+}
+
+func checkLinearForms(t *testing.T, split *Split) {
+	t.Helper()
+	coefficients := interpolateCoefficients(split)
 	for _, p := range listPositions() {
 		item, form := splitHalves(split.Items[p.stripe][p.slot]), getLinearForm(p)
 		for offset := range item[0] {

@@ -10,9 +10,9 @@ import (
 var (
 	// ErrTooFewShares reports fewer than 8 distinct share positions.
 	ErrTooFewShares = errors.New("fewer than 8 distinct shares")
-	// ErrIntegrity reports that no 8 shares yield a payload with a valid tag.
+	// ErrIntegrity reports that no 8 shares yield an authentic secret.
 	ErrIntegrity = errors.New("shares fail the integrity check")
-	// ErrUnsupportedFormat reports an authentic payload with an unknown layout.
+	// ErrUnsupportedFormat reports an authentic secret with an unknown layout.
 	ErrUnsupportedFormat = errors.New("unsupported payload format")
 )
 
@@ -41,16 +41,15 @@ func CombineShares(path string, writeID WriteID, shares []Share) ([]byte, error)
 	if countPositions(shares) < threshold {
 		return nil, ErrTooFewShares
 	}
-	var searchedSizes [MaxItemSize/itemAlignment + 1]bool
-	for _, share := range shares {
+	for index, share := range shares {
 		size := len(share.Data)
-		if !IsValidItemSize(size) || searchedSizes[size/itemAlignment] {
+		isSearched := slices.ContainsFunc(shares[:index], func(other Share) bool { return len(other.Data) == size })
+		if !IsValidItemSize(size) || isSearched {
 			continue
 		}
-		searchedSizes[size/itemAlignment] = true
 		candidates := appendCandidates(make([]Share, 0, shareCount), shares, size)
-		if payload := searchPayload(path, writeID, candidates); payload != nil {
-			return extractSecret(payload)
+		if frame := searchFrame(path, writeID, candidates); frame != nil {
+			return extractSecret(frame, size)
 		}
 	}
 	return nil, ErrIntegrity
@@ -80,13 +79,11 @@ func appendCandidates(candidates, shares []Share, size int) []Share {
 	return candidates
 }
 
-// searchPayload returns the first payload with a valid tag that 8 candidates
-// yield, or nil.
-func searchPayload(path string, writeID WriteID, candidates []Share) []byte {
+// searchFrame returns the first authentic framed secret that 8 candidates yield, or nil.
+func searchFrame(path string, writeID WriteID, candidates []Share) []byte {
 	if countPositions(candidates) < threshold {
 		return nil
 	}
-	payload := make([]byte, len(candidates[0].Data))
 	indexes := [threshold]int{0, 1, 2, 3, 4, 5, 6, 7}
 	for range maxSubsetCount {
 		var subset [threshold]Share
@@ -94,11 +91,9 @@ func searchPayload(path string, writeID WriteID, candidates []Share) []byte {
 			subset[rank] = candidates[index]
 		}
 		if countPositions(subset[:]) == threshold {
-			interpolatePayload(payload, &subset)
-			if verifyPayload(payload, path, writeID) {
-				return payload
+			if frame := combineSubset(path, writeID, &subset); frame != nil {
+				return frame
 			}
-			clear(payload)
 		}
 		if advanceSubset(indexes[:]); indexes[threshold-1] == len(candidates) {
 			break
@@ -117,13 +112,12 @@ func advanceSubset(indexes []int) {
 	indexes[rank]++
 }
 
-// interpolatePayload adds the value at 0 of the polynomial through shares to payload.
-func interpolatePayload(payload []byte, shares *[threshold]Share) {
-	var points [threshold]byte
-	for index, share := range shares {
-		points[index] = evaluationPoints[share.getPosition().getShareIndex()]
+// combineSubset returns the framed secret of shares, or nil if they are not authentic.
+func combineSubset(path string, writeID WriteID, shares *[threshold]Share) []byte {
+	p := interpolateShares(shares)
+	defer p.release()
+	if getFormat(p.itemSize) == FormatShamir {
+		return combineShamirShares(&p, path, writeID)
 	}
-	for index, weight := range computeLagrangeWeights(&points, 0) {
-		activeKernel.addProduct(weight, shares[index].Data, payload)
-	}
+	return combineCompactShares(&p, path, writeID)
 }

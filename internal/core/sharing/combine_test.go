@@ -19,30 +19,34 @@ func requireCombineError(t *testing.T, shares []Share, expected error) {
 }
 
 func TestCombineRequiresExactlyEightShares(t *testing.T) {
-	shares := listShares(mustSplit(t, newRandom(6), testSecret))
-	for mask := range uint(1 << shareCount) {
-		var subset []Share
-		for rest := mask; rest != 0; rest &= rest - 1 {
-			subset = append(subset, shares[bits.TrailingZeros(rest)])
+	runEachFormat(t, func(t *testing.T, format Format) {
+		shares := listShares(mustSplitAs(t, format, newRandom(6), testSecret))
+		for mask := range uint(1 << shareCount) {
+			var subset []Share
+			for rest := mask; rest != 0; rest &= rest - 1 {
+				subset = append(subset, shares[bits.TrailingZeros(rest)])
+			}
+			if len(subset) < threshold {
+				requireCombineError(t, subset, ErrTooFewShares)
+			} else {
+				requireSecret(t, subset, testSecret)
+			}
 		}
-		if len(subset) < threshold {
-			requireCombineError(t, subset, ErrTooFewShares)
-		} else {
-			requireSecret(t, subset, testSecret)
-		}
-	}
+	})
 }
 
 func TestCombineDetectsEveryBitFlip(t *testing.T) {
-	shares := listShares(mustSplit(t, newRandom(7), testSecret))[4:12]
-	for _, share := range shares {
-		for bit := range 8 * len(share.Data) {
-			share.Data[bit/8] ^= 1 << (bit % 8)
-			requireCombineError(t, shares, ErrIntegrity)
-			share.Data[bit/8] ^= 1 << (bit % 8)
+	runEachFormat(t, func(t *testing.T, format Format) {
+		shares := listShares(mustSplitAs(t, format, newRandom(7), testSecret))[4:12]
+		for _, share := range shares {
+			for bit := range 8 * len(share.Data) {
+				share.Data[bit/8] ^= 1 << (bit % 8)
+				requireCombineError(t, shares, ErrIntegrity)
+				share.Data[bit/8] ^= 1 << (bit % 8)
+			}
 		}
-	}
-	requireSecret(t, shares, testSecret)
+		requireSecret(t, shares, testSecret)
+	})
 }
 
 func TestCombineIgnoresInvalidPositions(t *testing.T) {
@@ -55,7 +59,7 @@ func TestCombineIgnoresInvalidPositions(t *testing.T) {
 }
 
 func TestCombineRejectsInvalidLengths(t *testing.T) {
-	for _, size := range []int{0, 1, 64, 127, 129, MaxItemSize + itemAlignment} {
+	for _, size := range []int{0, 1, 8, 24, 32, 48, 64, 127, 129, GetItemSize(MaxSecretSize) + 16, MaxItemSize + 128} {
 		shares := listShares(mustSplit(t, newRandom(9), testSecret))
 		for index := range shares {
 			shares[index].Data = make([]byte, size)
@@ -65,34 +69,38 @@ func TestCombineRejectsInvalidLengths(t *testing.T) {
 }
 
 func TestCombineToleratesWrongShares(t *testing.T) {
-	random := newRandom(10)
-	correct := listShares(mustSplit(t, random, testSecret))
-	corrupt := slices.Clone(correct)
-	for index := range corrupt {
-		corrupt[index].Data = generateBytes(random, itemAlignment)
-	}
-	otherVersion, err := SplitSecret(random, testPath, WriteID{9}, []byte("another value"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	longer := listShares(mustSplit(t, random, make([]byte, 500)))
-	wrongShares := map[string][]Share{
-		"one corrupt share":           corrupt[15:],
-		"false duplicate":             corrupt[:1],
-		"9 corrupt shares":            corrupt[7:],
-		"8 shares of another version": listShares(otherVersion)[8:],
-		"other lengths":               slices.Concat(longer[:7], []Share{{3, 0, nil}, {3, 1, []byte{1}}}, corrupt[7:]),
-		"repeated entries":            slices.Repeat(slices.Concat(corrupt[:2], correct[:2]), 20),
-	}
-	for name, wrong := range wrongShares {
-		t.Run(name, func(t *testing.T) {
-			requireCombineError(t, slices.Concat(wrong, correct[:7], corrupt[7:8]), ErrIntegrity)
-			shares := slices.Concat(wrong, correct[:8])
-			requireSecret(t, shares, testSecret)
-			rand.New(random).Shuffle(len(shares), func(a, b int) { shares[a], shares[b] = shares[b], shares[a] })
-			requireSecret(t, shares, testSecret)
-		})
-	}
+	runEachFormat(t, func(t *testing.T, format Format) {
+		random := newRandom(10)
+		correct := listShares(mustSplitAs(t, format, random, testSecret))
+		corrupt := slices.Clone(correct)
+		for index := range corrupt {
+			corrupt[index].Data = generateBytes(random, format.GetItemSize(len(testSecret)))
+		}
+		otherVersion, err := format.SplitSecret(random, testPath, WriteID{9}, []byte("another value"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		longer := listShares(mustSplitAs(t, format, random, make([]byte, 500)))
+		otherFormat := listShares(mustSplitAs(t, allFormats[1-slices.Index(allFormats, format)], random, testSecret))
+		wrongShares := map[string][]Share{
+			"7 shares of the other format": otherFormat[9:],
+			"one corrupt share":            corrupt[15:],
+			"false duplicate":              corrupt[:1],
+			"9 corrupt shares":             corrupt[7:],
+			"8 shares of another version":  listShares(otherVersion)[8:],
+			"other lengths":                slices.Concat(longer[:7], []Share{{3, 0, nil}, {3, 1, []byte{1}}}, corrupt[7:]),
+			"repeated entries":             slices.Repeat(slices.Concat(corrupt[:2], correct[:2]), 20),
+		}
+		for name, wrong := range wrongShares {
+			t.Run(name, func(t *testing.T) {
+				requireCombineError(t, slices.Concat(wrong, correct[:7], corrupt[7:8]), ErrIntegrity)
+				shares := slices.Concat(wrong, correct[:8])
+				requireSecret(t, shares, testSecret)
+				rand.New(random).Shuffle(len(shares), func(a, b int) { shares[a], shares[b] = shares[b], shares[a] })
+				requireSecret(t, shares, testSecret)
+			})
+		}
+	})
 }
 
 // An unbounded search of 64 shares would visit 4.4e9 subsets.
@@ -101,7 +109,7 @@ func TestCombineBoundsTheSearch(t *testing.T) {
 	var shares []Share
 	for index := range 64 {
 		p := getSharePosition(index % shareCount)
-		shares = append(shares, Share{p.stripe, p.slot, generateBytes(random, itemAlignment)})
+		shares = append(shares, Share{p.stripe, p.slot, generateBytes(random, minCompactSize)})
 	}
 	requireCombineError(t, shares, ErrIntegrity)
 }

@@ -65,17 +65,34 @@ func invertElement(e element) element {
 	return multiplyElements(conjugate, element(invertByte(norm)))
 }
 
-// computeLagrangeWeights returns the weights of a polynomial's values at the
-// distinct points whose sum is its value at x, which is not one of the points.
-func computeLagrangeWeights(points *[threshold]byte, x byte) (weights [threshold]byte) {
+// lagrangeBasis interpolates at 8 distinct points.
+type lagrangeBasis struct {
+	points [threshold]byte
+	// exponents holds the logarithm of the product of each point's differences from the others.
+	exponents [threshold]uint
+}
+
+func newLagrangeBasis(points *[threshold]byte) lagrangeBasis {
+	basis := lagrangeBasis{points: *points}
 	for index, point := range points {
-		exponent := 0
-		for _, other := range points {
-			if other != point {
-				exponent += unitCount + int(logarithms[x^other]) - int(logarithms[point^other])
-			}
+		for otherIndex, other := range points[:index] {
+			exponent := uint(logarithms[point^other])
+			basis.exponents[index] += exponent
+			basis.exponents[otherIndex] += exponent
 		}
-		weights[index] = powers[exponent%unitCount]
+	}
+	return basis
+}
+
+// computeWeights returns the weights of a polynomial's values at the points whose sum is its
+// value at x, which is not one of the points.
+func (b *lagrangeBasis) computeWeights(x byte) (weights [threshold]byte) {
+	productExponent := uint(threshold * unitCount) // This multiple keeps the differences positive.
+	for _, point := range b.points {
+		productExponent += uint(logarithms[x^point])
+	}
+	for index, point := range b.points {
+		weights[index] = powers[(productExponent-uint(logarithms[x^point])-b.exponents[index])%unitCount]
 	}
 	return weights
 }

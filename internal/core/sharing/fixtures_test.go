@@ -3,10 +3,12 @@ package sharing
 import (
 	"bytes"
 	"crypto/sha256"
+	"io"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/klauspost/reedsolomon"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
@@ -25,11 +27,36 @@ func generateBytes(random *rand.ChaCha8, size int) []byte {
 
 func mustSplit(tb testing.TB, random *rand.ChaCha8, secret []byte) *Split {
 	tb.Helper()
-	split, err := SplitSecret(random, testPath, testWriteID, secret)
-	if err != nil {
-		tb.Fatal(err)
-	}
+	return mustSplitAs(tb, FormatCompact, random, secret)
+}
+
+func mustSplitAs(tb testing.TB, format Format, random io.Reader, secret []byte) *Split {
+	tb.Helper()
+	split, err := format.SplitSecret(random, testPath, testWriteID, secret)
+	require.NoError(tb, err)
 	return split
+}
+
+// mustRefresh returns the refreshed items of split, without digests.
+func mustRefresh(tb testing.TB, random io.Reader, split *Split) *Split {
+	tb.Helper()
+	deltas, err := SplitZero(random, WriteID{2}, len(split.Items[0][0]))
+	require.NoError(tb, err)
+	refreshed := new(Split)
+	for _, p := range listPositions() {
+		refreshed.Items[p.stripe][p.slot] = bytes.Clone(split.Items[p.stripe][p.slot])
+		require.NoError(tb, AddDelta(refreshed.Items[p.stripe][p.slot], deltas.Items[p.stripe][p.slot]))
+	}
+	return refreshed
+}
+
+var allFormats = []Format{FormatCompact, FormatShamir}
+
+func runEachFormat(t *testing.T, test func(t *testing.T, format Format)) {
+	t.Helper()
+	for _, format := range allFormats {
+		t.Run(string(format), func(t *testing.T) { test(t, format) })
+	}
 }
 
 func mustSum(tb testing.TB, contributions [][]byte) []byte {

@@ -1,24 +1,10 @@
 package sharing
 
-import (
-	"crypto/sha256"
+import "github.com/wayward-custody/sharevault/internal/core/codec"
 
-	"github.com/wayward-custody/sharevault/internal/core/codec"
-)
-
-const maskIDLabel = "sharevault mask id v1"
-
-// MaskID is a public, one-way image of the key of a mask. Two masks have equal
+// MaskID is the public first block of a mask's keystream, which masks nothing. Two masks have equal
 // identifiers if and only if they have the same keystream.
 type MaskID [16]byte
-
-func identifyMask(maskKey *[keySize]byte) MaskID {
-	var input [len(maskIDLabel) + keySize]byte
-	defer clear(input[:])
-	copy(input[copy(input[:], maskIDLabel):], maskKey[:])
-	digest := sha256.Sum256(input[:])
-	return MaskID(digest[:])
-}
 
 // Mask names one keystream that a helper added to its contribution.
 type Mask struct {

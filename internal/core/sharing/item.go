@@ -1,4 +1,4 @@
-// Package sharing splits a secret into 16 Shamir shares and 12 repair pieces,
+// Package sharing splits a secret into 16 shares and 12 repair pieces,
 // combines any 8 shares, and restores a lost item from a masked sum. It performs
 // no I/O, and all functions are safe for concurrent use. No memory address or
 // branch depends on a secret byte. docs/sharing-format.md specifies the format.
@@ -31,12 +31,11 @@ const (
 	// MaxSecretSize is the length of the longest secret in bytes: a value of 64 KiB
 	// and the 41 bytes of its writer's envelope.
 	MaxSecretSize = 64<<10 + 41
-	// MaxItemSize is the length of each item of the longest secret in bytes.
-	MaxItemSize = (payloadHeaderSize + MaxSecretSize + itemAlignment - 1) / itemAlignment * itemAlignment
+	// MaxItemSize is the length of the longest item of any format in bytes.
+	MaxItemSize = (payloadHeaderSize + MaxSecretSize + lengthGranularity - 1) / lengthGranularity * lengthGranularity
 
-	// itemAlignment makes each half of an item a multiple of vectorSize.
-	itemAlignment = 2 * vectorSize
-	digestLabel   = "sharevault item v1"
+	keySize     = 32
+	digestLabel = "sharevault item v1"
 )
 
 // WriteID is the random name of one split.
@@ -78,11 +77,20 @@ func (s SlotSet) All() iter.Seq[Slot] {
 	}
 }
 
-// Digest is the result of [HashItem].
-type Digest [sha256.Size]byte
+// Digest is the result of [HashItem]. A node that wants to pass a wrong item needs a second preimage
+// for one write, stripe and slot, which takes 2^128 trials. A collision helps only the party that
+// supplies the digest, and that party can supply a false one anyway.
+type Digest [sha256.Size / 2]byte
 
 // StripeDigests holds the writer's digest of each slot of a stripe.
 type StripeDigests [slotsPerStripe]Digest
+
+// Code implements [codec.Message].
+func (d *StripeDigests) Code(c *codec.Codec) {
+	for slot := range d {
+		c.Array(d[slot][:])
+	}
+}
 
 // HashItem returns the digest that binds item to its write, stripe and slot.
 func HashItem(writeID WriteID, stripe int, slot Slot, item []byte) Digest {
@@ -91,26 +99,8 @@ func HashItem(writeID WriteID, stripe int, slot Slot, item []byte) Digest {
 	hash.Write(writeID[:])
 	hash.Write([]byte{byte(stripe), byte(slot)})
 	hash.Write(item)
-	var digest Digest
-	hash.Sum(digest[:0])
-	return digest
-}
-
-// GetItemSize returns the length of each item of a secret of secretSize bytes.
-func GetItemSize(secretSize int) int {
-	return (payloadHeaderSize + secretSize + itemAlignment - 1) / itemAlignment * itemAlignment
-}
-
-// IsValidItemSize reports whether some secret has items of size bytes.
-func IsValidItemSize(size int) bool {
-	return size > 0 && size <= MaxItemSize && size%itemAlignment == 0
-}
-
-func validateItemSize(size int) error {
-	if !IsValidItemSize(size) {
-		return fmt.Errorf("item has %d bytes, expected a positive multiple of %d up to %d", size, itemAlignment, MaxItemSize)
-	}
-	return nil
+	var sum [sha256.Size]byte
+	return Digest(hash.Sum(sum[:0]))
 }
 
 // position names one of the 28 items of a write.

@@ -1,9 +1,9 @@
 package sharing
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
-	"sync"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -24,9 +24,6 @@ type kernel interface {
 // matrixProduct takes one input per matrix column followed by one output per
 // matrix row, all of one length, and overwrites the outputs.
 type matrixProduct func(operands [][]byte)
-
-// getEncoder builds the encoder on first use, because nodes never split.
-var getEncoder = sync.OnceValue(func() *encoder { return newEncoder(activeKernel) })
 
 var activeKernel = selectKernel()
 
@@ -100,10 +97,16 @@ func splitHalves(item []byte) [2][]byte { return [2][]byte{item[:len(item)/2], i
 
 // addItemProduct adds coefficient times item to output, over GF(2^16).
 func addItemProduct(coefficient element, item, output []byte) {
+	paddedSize := getPaddedSize(len(item) / 2)
+	scratch := acquireScratch(4 * paddedSize)
+	defer scratch.release()
 	inputs, outputs := splitHalves(item), splitHalves(output)
+	inputs[0], inputs[1] = scratch.takePadded(inputs[0]), scratch.takePadded(inputs[1])
 	for outputHalf, row := range coefficient.getMatrix() {
+		product := scratch.take(paddedSize)
 		for inputHalf, factor := range row {
-			activeKernel.addProduct(factor, inputs[inputHalf], outputs[outputHalf])
+			activeKernel.addProduct(factor, inputs[inputHalf], product)
 		}
+		subtle.XORBytes(outputs[outputHalf], outputs[outputHalf], product[:len(item)/2])
 	}
 }

@@ -40,30 +40,27 @@ func TestUnalignedOperandUsesTheProductTable(t *testing.T) {
 // Combining and repairing verify all 28 items, so a table lookup in any
 // operation yields a wrong result.
 func TestNoOperationUsesTheProductTable(t *testing.T) {
-	for secretSize := range MaxSecretSize + 1 {
-		if itemSize := GetItemSize(secretSize); !IsValidItemSize(itemSize) || itemSize/2%vectorSize != 0 {
-			t.Fatalf("a secret of %d bytes has items of %d bytes", secretSize, itemSize)
-		}
-	}
 	corruptProductTable(t)
 	random := newRandom(19)
 	secret := generateBytes(random, MaxSecretSize)
 	for name, k := range listKernels() {
 		t.Run(name, func(t *testing.T) {
 			useKernel(t, k)
-			for itemSize := itemAlignment; itemSize <= MaxItemSize; itemSize += itemAlignment {
+			for secretSize := 0; secretSize < MaxSecretSize+lengthGranularity; secretSize += lengthGranularity {
 				// The default kernel runs every item size, and the slower ones a sample.
-				if name == "default" || itemSize <= 4224 || itemSize == MaxItemSize {
-					checkAllOperations(t, secret[:min(itemSize-payloadHeaderSize, MaxSecretSize)])
+				if name == "default" || secretSize <= 4096 || secretSize >= MaxSecretSize {
+					for _, format := range allFormats {
+						checkAllOperations(t, format, secret[:min(secretSize, MaxSecretSize)])
+					}
 				}
 			}
 		})
 	}
 }
 
-func checkAllOperations(t *testing.T, secret []byte) {
+func checkAllOperations(t *testing.T, format Format, secret []byte) {
 	t.Helper()
-	split := mustSplit(t, newRandom(20), secret)
+	split := mustSplitAs(t, format, newRandom(20), secret)
 	requireSecret(t, listShares(split)[:threshold], secret)
 	requireSecret(t, listShares(split)[threshold:], secret)
 	for _, target := range listPositions() {

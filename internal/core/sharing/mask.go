@@ -1,17 +1,20 @@
 package sharing
 
 import (
-	"crypto/hmac"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
+	"math/bits"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 )
+
+const maskKeyLabel = "sharevault mask key v2"
 
 // maskedSum is a validated request for one item as a weighted sum of others.
 // Local repair and cross-site rebuild differ only in how they construct it.
@@ -23,48 +26,103 @@ type maskedSum struct {
 	coefficients []element
 }
 
+// maxShortMaskSize is the size up to which single blocks cost less than the allocation in [cipher.NewCTR].
+const maxShortMaskSize = 320
+
 // masker holds what one helper reuses between contributions.
 type masker struct {
 	transcript []byte
-	maskKey    [keySize]byte
+	// block is here because the arguments of a cipher escape to the heap.
+	block [aes.BlockSize]byte
+	// keystream is that of a short mask, with its identifier.
+	keystream [maxShortMaskSize + aes.BlockSize]byte
 }
 
-// newMaskMAC returns the function from a transcript to the mask key of one pair of helpers.
-func newMaskMAC(pairwiseKey [keySize]byte) (hash.Hash, error) {
+// newMaskCipher returns the cipher of all masks under key, which it zeroes. One key schedule serves a
+// whole batch; a key for each mask would cost more than the keystream of a compact item.
+func newMaskCipher(key [keySize]byte) cipher.Block {
+	var input [len(maskKeyLabel) + keySize]byte
+	defer clear(input[:])
+	defer clear(key[:])
+	copy(input[copy(input[:], maskKeyLabel):], key[:])
+	key = sha256.Sum256(input[:])
+	return newBlockCipher(&key)
+}
+
+// newPairwiseCipher is [newMaskCipher] for the key of one pair of helpers.
+func newPairwiseCipher(pairwiseKey [keySize]byte) (cipher.Block, error) {
 	defer clear(pairwiseKey[:])
 	// A missing key would make the mask public.
 	if zeroKey := [keySize]byte{}; subtle.ConstantTimeCompare(pairwiseKey[:], zeroKey[:]) == 1 {
 		return nil, errors.New("pairwise key is zero")
 	}
-	return hmac.New(sha256.New, pairwiseKey[:]), nil
+	return newMaskCipher(pairwiseKey), nil
+}
+
+// addMask adds the mask for a transcript to output. The initial counter is the CBC-MAC of all 32 bytes
+// of transcriptDigest, so a target, which chooses transcripts, cannot search for two with one keystream.
+func (m *masker) addMask(maskCipher cipher.Block, transcriptDigest *[sha256.Size]byte, output []byte) MaskID {
+	block := m.block[:]
+	clear(block)
+	for input := range slices.Chunk(transcriptDigest[:], aes.BlockSize) {
+		subtle.XORBytes(block, block, input)
+		maskCipher.Encrypt(block, block)
+	}
+	if len(output) <= maxShortMaskSize {
+		return m.addShortMask(maskCipher, output)
+	}
+	keystream := cipher.NewCTR(maskCipher, block)
+	clear(block)
+	keystream.XORKeyStream(block, block)
+	keystream.XORKeyStream(output, output)
+	return m.block
+}
+
+// addShortMask is counter mode from m.block, which it zeroes.
+func (m *masker) addShortMask(maskCipher cipher.Block, output []byte) MaskID {
+	high, low := binary.BigEndian.Uint64(m.block[:]), binary.BigEndian.Uint64(m.block[8:])
+	clear(m.block[:])
+	keystream := m.keystream[:(len(output)+2*aes.BlockSize-1)/aes.BlockSize*aes.BlockSize]
+	defer clear(keystream)
+	for offset := 0; offset < len(keystream); offset += aes.BlockSize {
+		binary.BigEndian.PutUint64(keystream[offset:], high)
+		binary.BigEndian.PutUint64(keystream[offset+8:], low)
+		var carry uint64
+		low, carry = bits.Add64(low, 1, 0)
+		high += carry
+	}
+	for block := range slices.Chunk(keystream, aes.BlockSize) {
+		maskCipher.Encrypt(block, block)
+	}
+	subtle.XORBytes(output, output, keystream[aes.BlockSize:])
+	return MaskID(keystream)
 }
 
 // addContribution adds to output the weighted item of the helper at selfIndex and
 // one mask per other helper. Both helpers of a pair add the same mask, so the
 // masks cancel in the sum of all contributions and in no partial sum.
-func (m *masker) addContribution(sum maskedSum, selfIndex int, item, output []byte, getMAC func(helperIndex int) (hash.Hash, error)) (Form, error) {
+func (m *masker) addContribution(sum maskedSum, selfIndex int, item, output []byte,
+	getCipher func(helperIndex int) (cipher.Block, error),
+) (Form, error) {
 	if selfIndex < 0 {
 		return Form{}, errors.New("this node is not one of the helpers")
 	}
 	if err := validateItemSize(len(item)); err != nil {
 		return Form{}, err
 	}
-	defer clear(m.maskKey[:])
 	m.transcript = sum.appendTranscript(m.transcript[:0], len(item))
+	transcriptDigest := sha256.Sum256(m.transcript)
 	form := Form{Coefficient: uint16(sum.coefficients[selfIndex]), Masks: make([]Mask, 0, len(sum.coefficients)-1)}
 	for helperIndex := range sum.coefficients {
 		if helperIndex == selfIndex {
 			continue
 		}
-		mac, err := getMAC(helperIndex)
+		maskCipher, err := getCipher(helperIndex)
 		if err != nil {
 			return Form{}, fmt.Errorf("helper index %d: %w", helperIndex, err)
 		}
-		mac.Reset()
-		mac.Write(m.transcript)
-		mac.Sum(m.maskKey[:0])
-		addKeystream(&m.maskKey, output)
-		form.Masks = append(form.Masks, Mask{Partner: uint8(helperIndex), ID: identifyMask(&m.maskKey)})
+		maskID := m.addMask(maskCipher, &transcriptDigest, output)
+		form.Masks = append(form.Masks, Mask{Partner: uint8(helperIndex), ID: maskID})
 	}
 	addItemProduct(sum.coefficients[selfIndex], item, output)
 	return form, nil

@@ -109,7 +109,7 @@ func TestContributionFromAnotherSplitFailsTheDigest(t *testing.T) {
 }
 
 func TestSumContributionsRejectsInvalidInput(t *testing.T) {
-	item := make([]byte, 2*itemAlignment)
+	item := make([]byte, 256)
 	for name, contributions := range map[string][][]byte{
 		"none":            nil,
 		"2 contributions": {item, item},

@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -53,13 +52,8 @@ type Pad struct {
 func (p Pad) AddKeystream(seed *PadSeed, buffer []byte) MaskID {
 	transcript := codec.Append(append(make([]byte, 0, 96), padLabel...), p.Spec)
 	transcript = append(append(append(transcript, p.WriteID[:]...), byte(p.Sender)), p.Nonce[:]...)
-	mac := hmac.New(sha256.New, seed[:])
-	mac.Write(binary.BigEndian.AppendUint32(transcript, uint32(len(buffer))))
-	var key [keySize]byte
-	defer clear(key[:])
-	mac.Sum(key[:0])
-	addKeystream(&key, buffer)
-	return identifyMask(&key)
+	transcriptDigest := sha256.Sum256(binary.BigEndian.AppendUint32(transcript, uint32(len(buffer))))
+	return new(masker).addMask(newMaskCipher(*seed), &transcriptDigest, buffer)
 }
 
 // AllHelperSets iterates over the minimal sets of slots that determine the slot target of stripe.

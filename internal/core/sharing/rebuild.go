@@ -1,8 +1,8 @@
 package sharing
 
 import (
+	"crypto/cipher"
 	"fmt"
-	"hash"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -116,8 +116,8 @@ func ComputeRebuildContribution(spec *RebuildSpec, self placement.NodeID, share 
 	sum := maskedSum{label: rebuildLabel, spec: spec, coefficients: coefficients}
 	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Holder) bool { return helper.Node == self })
 	contribution := make([]byte, len(share))
-	form, err := new(masker).addContribution(sum, selfIndex, share, contribution, func(index int) (hash.Hash, error) {
-		return newMaskMAC(getPairwiseKey(spec.Helpers[index].Node))
+	form, err := new(masker).addContribution(sum, selfIndex, share, contribution, func(index int) (cipher.Block, error) {
+		return newPairwiseCipher(getPairwiseKey(spec.Helpers[index].Node))
 	})
 	if err != nil {
 		return nil, Form{}, err

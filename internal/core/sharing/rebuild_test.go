@@ -85,7 +85,7 @@ func TestInvalidRebuildSpecYieldsNoContribution(t *testing.T) {
 	for name, mutateSpec := range mutations {
 		spec := newTestRebuildSpec()
 		mutateSpec(spec)
-		contribution, _, err := ComputeRebuildContribution(spec, spec.Helpers[0].Node, make([]byte, itemAlignment), getConstantKey)
+		contribution, _, err := ComputeRebuildContribution(spec, spec.Helpers[0].Node, make([]byte, lengthGranularity), getConstantKey)
 		if spec.Validate() == nil || err == nil || contribution != nil {
 			t.Errorf("%s: spec was accepted", name)
 		}

@@ -1,8 +1,8 @@
 package sharing
 
 import (
+	"crypto/cipher"
 	"fmt"
-	"hash"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -97,7 +97,7 @@ type Contributor struct {
 	masker
 	self           placement.MemberIndex
 	getPairwiseKey func(placement.MemberIndex) [32]byte
-	macs           [placement.GroupSize]hash.Hash
+	ciphers        [placement.GroupSize]cipher.Block
 	coefficients   [slotsPerStripe]element
 }
 
@@ -138,12 +138,12 @@ func (c *Contributor) writeTerm(label string, spec *RepairSpec, item, output []b
 		sum.coefficients[index] = equation.coefficients[helper.Slot]
 	}
 	selfIndex := slices.IndexFunc(spec.Helpers, func(helper Helper) bool { return helper.Member == c.self })
-	form, err := c.addContribution(sum, selfIndex, item, output, func(index int) (mac hash.Hash, err error) {
+	form, err := c.addContribution(sum, selfIndex, item, output, func(index int) (_ cipher.Block, err error) {
 		member := spec.Helpers[index].Member
-		if c.macs[member] == nil {
-			c.macs[member], err = newMaskMAC(c.getPairwiseKey(member))
+		if c.ciphers[member] == nil {
+			c.ciphers[member], err = newPairwiseCipher(c.getPairwiseKey(member))
 		}
-		return c.macs[member], err
+		return c.ciphers[member], err
 	})
 	if err != nil {
 		clear(output)

@@ -55,7 +55,7 @@ func TestInvalidRepairSpecYieldsNoContribution(t *testing.T) {
 	for name, mutateSpec := range mutations {
 		spec := newTestRepairSpec()
 		mutateSpec(spec)
-		contribution, _, err := computeContribution(spec, 1, make([]byte, itemAlignment), getConstantKey)
+		contribution, _, err := computeContribution(spec, 1, make([]byte, lengthGranularity), getConstantKey)
 		if spec.Validate() == nil || err == nil || contribution != nil {
 			t.Errorf("%s: spec was accepted", name)
 		}

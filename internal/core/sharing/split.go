@@ -1,13 +1,11 @@
 package sharing
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"fmt"
 	"io"
 )
 
-// randomShareCount shares are drawn at random. With the payload they determine
+// randomShareCount shares are drawn at random. With the constant term they determine
 // the polynomial. The map from these shares to the 7 nonconstant coefficients is
 // a bijection, so the coefficients are uniform, and only 9 shares need arithmetic.
 const randomShareCount = threshold - 1
@@ -27,43 +25,37 @@ func (s *Split) Clear() {
 	}
 }
 
-// SplitSecret returns the 28 items of secret, which has at most [MaxSecretSize]
-// bytes. It reads 64 bytes from random, which must be cryptographically secure.
-// The shares combine only with the same path and writeID.
+// SplitSecret is [Format.SplitSecret] for the default format.
 func SplitSecret(random io.Reader, path string, writeID WriteID, secret []byte) (*Split, error) {
+	return FormatCompact.SplitSecret(random, path, writeID, secret)
+}
+
+// SplitSecret returns the 28 items of secret, which has at most [MaxSecretSize] bytes. It reads
+// the key and every random share from random, which must be cryptographically secure.
+// The shares combine only with the same path and writeID.
+func (f Format) SplitSecret(random io.Reader, path string, writeID WriteID, secret []byte) (*Split, error) {
 	if len(secret) > MaxSecretSize {
 		return nil, fmt.Errorf("secret has %d bytes, expected at most %d", len(secret), MaxSecretSize)
 	}
-	var seed [2 * keySize]byte
-	defer clear(seed[:])
-	if _, err := io.ReadFull(random, seed[:]); err != nil {
-		return nil, fmt.Errorf("read the random source: %w", err)
+	if err := f.Validate(); err != nil {
+		return nil, err
 	}
-	itemSize := GetItemSize(len(secret))
-	split, shareBytes := allocateSplit(itemSize)
-	addKeystream((*[keySize]byte)(seed[keySize:]), shareBytes[:randomShareCount*itemSize])
-
-	// The payload occupies the buffer of a piece until that piece overwrites it.
-	payload := split.Items[0][sharesPerStripe]
-	encodePayload(payload, seed[:keySize], path, writeID, secret)
-	getEncoder().encodeItems(payload, split)
-	split.SetDigests(writeID)
+	writeShares := writeCompactShares
+	if f == FormatShamir {
+		writeShares = writeShamirShares
+	}
+	split, firstShares := allocateSplit(f.GetItemSize(len(secret)))
+	if err := writeShares(firstShares, random, path, writeID, secret); err != nil {
+		split.Clear()
+		return nil, err
+	}
+	split.deriveItems(writeID)
 	return split, nil
 }
 
-// SetDigests prepares the items for storage under writeID. As after a refresh, that may differ
-// from the write ID with which they combine.
-func (s *Split) SetDigests(writeID WriteID) {
-	for stripe := range s.Items {
-		for slot, item := range s.Items[stripe] {
-			s.Digests[stripe][slot] = HashItem(writeID, stripe, Slot(slot), item)
-		}
-	}
-}
-
 // allocateSplit returns a split with zeroed items, and the concatenation of its
-// shares in index order.
-func allocateSplit(itemSize int) (split *Split, shareBytes []byte) {
+// first 8 shares in index order.
+func allocateSplit(itemSize int) (split *Split, firstShares []byte) {
 	split = new(Split)
 	buffer := make([]byte, itemCount*itemSize)
 	shares, pieces := buffer[:shareCount*itemSize], buffer[shareCount*itemSize:]
@@ -76,65 +68,43 @@ func allocateSplit(itemSize int) (split *Split, shareBytes []byte) {
 			split.Items[stripe][slot], *unused = (*unused)[:itemSize:itemSize], (*unused)[itemSize:]
 		}
 	}
-	return split, buffer[:shareCount*itemSize]
+	return split, buffer[:threshold*itemSize]
 }
 
-// addKeystream adds the AES-256-CTR keystream of key, from counter 0, to buffer.
-func addKeystream(key *[keySize]byte, buffer []byte) {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(fmt.Sprintf("sharing: AES rejects a key of %d bytes: %v", keySize, err))
-	}
-	var counter [aes.BlockSize]byte
-	cipher.NewCTR(block, counter[:]).XORKeyStream(buffer, buffer)
+// deriveItems computes the other 20 items from the first 8 shares, and all digests.
+func (s *Split) deriveItems(writeID WriteID) {
+	getEncoder().encodeItems(s)
+	s.SetDigests(writeID)
 }
 
-// encoder holds the matrices that derive all items from the payload and the
-// random shares.
-type encoder struct {
-	// deriveShares maps the payload and shares 0 to 6 to shares 7 to 15.
-	deriveShares matrixProduct
-	// derivePieces maps the halves of a stripe's shares to those of its pieces.
-	derivePieces [stripeCount]matrixProduct
-}
-
-func newEncoder(k kernel) *encoder {
-	var knownPoints [threshold]byte // The payload is the value at 0.
-	copy(knownPoints[1:], evaluationPoints[:randomShareCount])
-	var shareMatrix [][]byte
-	for _, point := range evaluationPoints[randomShareCount:] {
-		weights := computeLagrangeWeights(&knownPoints, point)
-		shareMatrix = append(shareMatrix, weights[:])
-	}
-	e := &encoder{deriveShares: k.compileMatrix(shareMatrix)}
-	for stripe, multipliers := range pieceMultipliers {
-		pieceMatrix := make([][]byte, 2*piecesPerStripe)
-		for piece, multiplier := range multipliers {
-			for _, coefficient := range getPieceRow(piece, multiplier) {
-				for half, row := range coefficient.getMatrix() {
-					pieceMatrix[2*piece+half] = append(pieceMatrix[2*piece+half], row[:]...)
-				}
-			}
+// SetDigests prepares the items for storage under writeID.
+func (s *Split) SetDigests(writeID WriteID) {
+	for stripe := range s.Items {
+		for slot, item := range s.Items[stripe] {
+			s.Digests[stripe][slot] = HashItem(writeID, stripe, Slot(slot), item)
 		}
-		e.derivePieces[stripe] = k.compileMatrix(pieceMatrix)
 	}
-	return e
 }
 
-// encodeItems overwrites all items of split except the random shares. The buffer
-// of payload may be that of a piece.
-func (e *encoder) encodeItems(payload []byte, split *Split) {
-	operands := append(make([][]byte, 0, 1+shareCount), payload)
-	for stripe := range split.Items {
-		operands = append(operands, split.Items[stripe][:sharesPerStripe]...)
+// writeRandomShares fills shares with the first 8 shares of a uniform Shamir sharing of constant.
+func writeRandomShares(shares []byte, random io.Reader, constant []byte) error {
+	size := len(constant)
+	if err := readRandom(random, shares[:randomShareCount*size]); err != nil {
+		return err
 	}
-	e.deriveShares(operands)
-	for stripe := range split.Items {
-		operands = operands[:0]
-		for _, item := range split.Items[stripe] {
-			halves := splitHalves(item)
-			operands = append(operands, halves[:]...)
-		}
-		e.derivePieces[stripe](operands)
+	points, values := [threshold]byte{0}, [threshold][]byte{constant}
+	for index := range randomShareCount {
+		points[1+index], values[1+index] = evaluationPoints[index], shares[index*size:][:size]
 	}
+	p := newPolynomial(&points, &values)
+	defer p.release()
+	copy(shares[randomShareCount*size:], p.evaluate(evaluationPoints[randomShareCount]))
+	return nil
+}
+
+func readRandom(random io.Reader, buffer []byte) error {
+	if _, err := io.ReadFull(random, buffer); err != nil {
+		return fmt.Errorf("read the random source: %w", err)
+	}
+	return nil
 }

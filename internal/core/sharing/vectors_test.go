@@ -9,7 +9,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 type hexBytes []byte
@@ -22,7 +25,8 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 type splitVector struct {
 	Path           string
 	WriteID        hexBytes `json:"write_id"`
-	Seed, Secret   hexBytes
+	Format         Format
+	Random, Secret hexBytes
 	Items, Digests [stripeCount][slotsPerStripe]hexBytes
 }
 
@@ -40,12 +44,21 @@ type failureVector struct {
 type maskedSumVector struct {
 	Spec          hexBytes
 	Contributions []hexBytes
+	// MaskIDs holds the concatenated identifiers of each helper's masks.
+	MaskIDs []hexBytes `json:"mask_ids"`
+}
+
+// refreshVector applies to the items of the first split vector.
+type refreshVector struct {
+	Random hexBytes
+	Items  [stripeCount][slotsPerStripe]hexBytes
 }
 
 func TestVectorsOnEveryKernel(t *testing.T) {
 	var vectors struct {
 		Splits          []splitVector
 		Failures        []failureVector
+		Refresh         refreshVector
 		Repair, Rebuild maskedSumVector
 	}
 	data, err := os.ReadFile("testdata/vectors.json")
@@ -73,13 +86,16 @@ func TestVectorsOnEveryKernel(t *testing.T) {
 			split := splits[0]
 			checkMaskedSumVector(t, vectors.Repair, computeRepairContributions(t, &repairSpec, split), split.Items[repairSpec.Stripe][repairSpec.TargetSlot])
 			checkMaskedSumVector(t, vectors.Rebuild, computeRebuildContributions(t, &rebuildSpec, split), split.Items[rebuildSpec.Target.Stripe][rebuildSpec.Target.Slot])
+			checkMaskIDs(t, &repairSpec, split, vectors.Repair.MaskIDs[0])
+			checkRefreshVector(t, &vectors.Refresh, split)
 		})
 	}
 }
 
 func checkSplitVector(t *testing.T, vector *splitVector) *Split {
 	t.Helper()
-	split, err := SplitSecret(bytes.NewReader(vector.Seed), vector.Path, WriteID(vector.WriteID), vector.Secret)
+	random := bytes.NewReader(vector.Random)
+	split, err := vector.Format.SplitSecret(random, vector.Path, WriteID(vector.WriteID), vector.Secret)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,6 +110,27 @@ func checkSplitVector(t *testing.T, vector *splitVector) *Split {
 		}
 	}
 	return split
+}
+
+// checkMaskIDs checks the masks of the first helper of spec.
+func checkMaskIDs(t *testing.T, spec *RepairSpec, split *Split, expected []byte) {
+	t.Helper()
+	getKey := func(member placement.MemberIndex) [32]byte {
+		isMember := func(helper Helper) bool { return helper.Member == member }
+		return derivePairwiseKey(0, slices.IndexFunc(spec.Helpers, isMember))
+	}
+	first := spec.Helpers[0]
+	_, form, err := computeContribution(spec, first.Member, split.Items[spec.Stripe][first.Slot], getKey)
+	require.NoError(t, err)
+	require.Equal(t, expected, slices.Concat(form.Masks[0].ID[:], form.Masks[1].ID[:]))
+}
+
+func checkRefreshVector(t *testing.T, vector *refreshVector, split *Split) {
+	t.Helper()
+	refreshed := mustRefresh(t, bytes.NewReader(vector.Random), split)
+	for _, p := range listPositions() {
+		require.Equal(t, []byte(vector.Items[p.stripe][p.slot]), refreshed.Items[p.stripe][p.slot], "%v", p)
+	}
 }
 
 func checkFailureVector(t *testing.T, vector failureVector) {

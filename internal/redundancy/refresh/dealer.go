@@ -179,7 +179,9 @@ func (d *Dealer) storeItems(ctx context.Context, path string, s *survey, command
 			Header: register.ItemHeader{Key: s.layout.Key, WriteID: command.WriteID, Birth: command.Birth, Stripe: uint8(stripe), Slot: slot},
 		}
 		if request, restored := &requests[index], s.restored[stripe][slot]; restored != nil {
-			sharing.AddDelta(restored, request.Delta)
+			if err := sharing.AddDelta(restored, request.Delta); err != nil {
+				return err
+			}
 			request.PreviousWriteID, request.Delta, request.DeltaDigest = sharing.WriteID{}, restored, sharing.HashItem(command.WriteID, stripe, slot, restored)
 		}
 	}

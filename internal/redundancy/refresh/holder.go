@@ -95,10 +95,14 @@ func (h *Holder) addDelta(request *DealRequest) (sum register.Item, isAdded bool
 	if !isPresent {
 		return register.Item{}, false
 	}
-	if previous.Stripe != header.Stripe || previous.Slot != header.Slot || len(previous.Data) != len(request.Delta) {
+	if previous.Stripe != header.Stripe || previous.Slot != header.Slot {
 		clear(previous.Data)
 		return register.Item{}, false
 	}
-	sharing.AddDelta(previous.Data, request.Delta)
+	// The holder's own item determines the format, whatever other nodes told the dealer.
+	if err := sharing.AddDelta(previous.Data, request.Delta); err != nil {
+		clear(previous.Data)
+		return register.Item{}, false
+	}
 	return register.Item{ItemHeader: *header, Data: previous.Data}, true
 }

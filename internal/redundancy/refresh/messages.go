@@ -85,11 +85,7 @@ func (m *DealRequest) Code(c *codec.Codec) {
 	m.Header.Code(c)
 	c.Bytes(&m.Delta)
 	c.Array(m.DeltaDigest[:])
-	codec.Optional(c, &m.Digests, func(digests *sharing.StripeDigests, c *codec.Codec) {
-		for slot := range digests {
-			c.Array(digests[slot][:])
-		}
-	})
+	codec.Optional(c, &m.Digests, (*sharing.StripeDigests).Code)
 }
 
 // IsRestored reports whether Delta is the whole new item.

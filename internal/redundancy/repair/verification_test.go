@@ -48,7 +48,7 @@ func newHomeFixture(t *testing.T) *homeFixture {
 		OnItemLoss: func(placement.KeyID) { f.lossCount++ }, OnRecordLoss: func(error) {},
 	})
 	require.NoError(t, err)
-	split, err := sharing.SplitSecret(seedtest.GetStream(t), path, f.name.WriteID, make([]byte, 4096))
+	split, err := sharing.FormatShamir.SplitSecret(seedtest.GetStream(t), path, f.name.WriteID, make([]byte, 4096))
 	require.NoError(t, err)
 	value := register.Value{Version: 1, WriteID: f.name.WriteID, Locations: register.GetHomeLocations(layout.Primaries)}
 	committed := register.Proposal{Ballot: register.Ballot{Time: 1}, State: register.State{Value: value}}

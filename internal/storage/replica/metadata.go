@@ -16,9 +16,10 @@ import (
 // FormatVersion is the version of the record layouts in the store's tables. Format 2 adds
 // signatures and soft deletion, format 3 [register.Value.CheckedVersion], format 4
 // [register.Record.Origin], format 5 [register.Record.SourceGroup], [register.Record.Displaced]
-// with its source, the discarded votes and the negation of [register.Record.IsLegacy], and format 6
-// [register.Record.Unconfirmed]. A record of an earlier format is also one of format 6.
-const FormatVersion = 6
+// with its source, the discarded votes and the negation of [register.Record.IsLegacy], format 6
+// [register.Record.Unconfirmed], and format 7 the second layout of [register.Item] and compact items.
+// A record of an earlier format is also one of format 7.
+const FormatVersion = 7
 
 // metadataRecord is the record of [TableMetadata] with the zero ID.
 type metadataRecord struct {

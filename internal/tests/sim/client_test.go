@@ -163,7 +163,8 @@ func (c *client) attemptWrite(ctx context.Context, path *pathRecord, command reg
 		secret := make([]byte, 8+w.random.IntN(40))
 		_, _ = w.entropy.Read(secret)
 		var err error
-		split, err = sharing.SplitSecret(w.entropy, path.name, command.WriteID, secret)
+		format := []sharing.Format{sharing.FormatCompact, sharing.FormatShamir}[command.WriteID[0]%2]
+		split, err = format.SplitSecret(w.entropy, path.name, command.WriteID, secret)
 		requireNoError(err)
 		w.checker.addWrite(&writeRecord{id: command.WriteID, path: path, value: value, secret: secret, split: split})
 	}

@@ -27,7 +27,7 @@ var mutations = []struct {
 }{
 	{"combine two writes", []replacement{
 		{"core/register/reader.go", "if share.WriteID == value.WriteID {", "if true {"},
-		{"core/sharing/payload.go", "hmac.Equal(", "(func(a, b []byte) bool { return hmac.Equal(a, a) })("},
+		{"core/sharing/shamir.go", "hmac.Equal(", "(func(a, b []byte) bool { return hmac.Equal(a, a) })("},
 	}, errWrongSecret},
 	{"commit a repair without reconfirmation", []replacement{
 		{"redundancy/repair/target.go", "if !confirmed.Contains(helper.Member) {", "if !(confirmed | answered).Contains(helper.Member) {"},

@@ -19,7 +19,7 @@ func (c *Cluster) Refresh(path string, previous register.State) register.State {
 			deltas, err = sharing.SplitZero(rand.Reader, command.WriteID, len(item.Data))
 			c.checkError(err)
 		}
-		sharing.AddDelta(item.Data, deltas.Items[item.Stripe][item.Slot])
+		c.checkError(sharing.AddDelta(item.Data, deltas.Items[item.Stripe][item.Slot]))
 		item.WriteID, item.Birth = command.WriteID, command.Birth
 		item.Digests[item.Slot] = sharing.HashItem(item.WriteID, int(item.Stripe), item.Slot, item.Data)
 		c.getReplica(node).HandleStore(&register.StoreRequest{PrepareRequest: register.PrepareRequest{Path: path}, Item: *item}, func(*register.Vote) {})

@@ -1,6 +1,6 @@
 # Compact items
 
-**Not shipped.** The code of this entry exists only in commit 66d0846, which squashes the commits named below.
+Built and measured in commit 66d0846, which squashes the commits named below, and ported from there without the shorter votes.
 
 ## Problem
 
