@@ -31,6 +31,7 @@ const (
 type Storage interface {
 	Get(table store.Table, id store.ID) ([]byte, error)
 	Read(table store.Table, id store.ID, options store.ReadOptions) ([]byte, error)
+	ReadEach(table store.Table, ids []store.ID, visit store.IndexedVisitor)
 	Count(table store.Table) int
 	Has(table store.Table, id store.ID) bool
 	HasIntact(table store.Table, id store.ID) bool

@@ -122,7 +122,7 @@ func TestCompactionSeparatesBulkTables(t *testing.T) {
 
 type readCountingFS struct {
 	store.FS
-	readBytes atomic.Int64
+	readBytes, readCount atomic.Int64
 }
 
 type readCountingFile struct {
@@ -136,6 +136,7 @@ func (f *readCountingFS) OpenFile(path string, isReadOnly bool) (store.File, err
 }
 
 func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fs.readCount.Add(1)
 	f.fs.readBytes.Add(int64(len(buffer)))
 	return f.File.ReadAt(buffer, offset)
 }

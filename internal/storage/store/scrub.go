@@ -57,11 +57,15 @@ func (s *Store) createScanReader(source *segment, size int64) *segmentReader {
 func (s *Store) createReader(source *segment) segmentReader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	reader := segmentReader{file: s.newCheckedReader(source.file, source.logPath), size: source.size}
+	return segmentReader{file: s.newCheckedReader(source.file, source.logPath), size: s.getDurableSize(source)}
+}
+
+// getDurableSize returns the offset of the first queued record of source, or its size. The caller holds mutex.
+func (s *Store) getDurableSize(source *segment) int64 {
 	if i := slices.IndexFunc(s.queue, func(queued *batch) bool { return queued.segment == source }); i >= 0 {
-		reader.size = s.queue[i].offset
+		return s.queue[i].offset
 	}
-	return reader
+	return source.size
 }
 
 func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {

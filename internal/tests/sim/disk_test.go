@@ -92,6 +92,13 @@ func (d *disk) Read(table store.Table, id store.ID, _ store.ReadOptions) ([]byte
 	return d.Get(table, id)
 }
 
+func (d *disk) ReadEach(table store.Table, ids []store.ID, visit store.IndexedVisitor) {
+	for index, id := range ids {
+		value, err := d.Get(table, id)
+		visit(index, value, err)
+	}
+}
+
 func (d *disk) Count(table store.Table) int { return len(d.tables[table]) }
 
 func (d *disk) Has(table store.Table, id store.ID) bool { return d.tables[table][id] != nil }
