@@ -3,7 +3,7 @@
 //
 // [Run] has three phases. It reads each chain in order, checks what one chain can
 // show, and writes facts to shard files. It then evaluates all facts with one
-// key together: a write, an epoch, a checkpoint, and then a mask. Last, it decides what
+// key together: a write, an epoch, a checkpoint or a pad. Last, it decides what
 // the gaps in the logs leave unproved.
 //
 // A [Continuous] audit runs the same phases in rounds. Each round reads the new blocks, and
@@ -80,8 +80,6 @@ type auditor struct {
 	round     *round
 	options   Options
 	startedAt time.Time
-	// isDistributed makes the first phase write the mask facts, so that machines exchange facts once.
-	isDistributed bool
 	// until and margin are in microseconds.
 	until, margin uint64
 	// path is nil without Options.Path.

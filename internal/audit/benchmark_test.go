@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
@@ -75,7 +76,6 @@ func (l *designLoad) createDesignItem(id sharing.WriteID, index int) (p payload)
 
 func (l *designLoad) saveWrites() {
 	shared := transaction{database: l.continuous.database, batch: l.continuous.database.NewBatch(), isImport: true}
-	shared.recordCounts = map[keyPrefix]int{}
 	output := shared.newStateWriter()
 	var w write
 	for index := range *savedWriteCount {
@@ -169,8 +169,7 @@ func (l *designLoad) logRepairs() {
 		id := l.takeSavedID()
 		target, spec := l.createDesignItem(id, 0), template[0].Repair
 		target.receiver.Node.Member = (target.receiver.Node.Member + spareMember) % placement.GroupSize
-		spec.WriteID, spec.RepairID, spec.Target.Member, spec.Helpers =
-			id, generateID(), target.receiver.Node.Member, slices.Clone(spec.Helpers)
+		spec.WriteID, spec.Target.Member, spec.Helpers = id, target.receiver.Node.Member, slices.Clone(spec.Helpers)
 		for helper := range spec.Helpers {
 			spec.Helpers[helper].Member = l.createDesignItem(id, int(spec.Helpers[helper].Slot)).receiver.Node.Member
 		}
@@ -179,9 +178,11 @@ func (l *designLoad) logRepairs() {
 			p := l.createDesignItem(id, int(term.Slot))
 			p.sender, p.receiver, p.Purpose, p.Repair, p.Digest =
 				p.receiver, target.receiver, msglog.PurposeRepair, spec, generateID()
-			p.Coefficient, p.Masks = term.Coefficient, slices.Clone(term.Masks)
-			for position := range p.Masks {
-				p.Masks[position].ID = maskIDs[helper+int(p.Masks[position].Partner)-1]
+			p.Form = sharing.Form{Coefficient: term.Coefficient, SpecDigest: sharing.HashSpec(codec.Encode(&spec))}
+			for partner := range template {
+				if partner != helper {
+					p.AddMask(partner, maskIDs[helper+partner-1])
+				}
 			}
 			l.logPayloads(p)
 		}

@@ -234,8 +234,6 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 	return runWorkers(ctx, len(batches), func(indexes func(func(int) bool)) error {
 		s := &scanner{auditor: a, factWriter: factWriter{files: files}, messageTimes: map[placement.NodeID]uint64{}}
 		s.usedGroups = map[placement.GroupID]bool{}
-		s.contributions.auditor, s.contributions.facts.files = a, files
-		defer s.contributions.worker.Wait()
 		for index := range indexes {
 			for _, current := range batches[index] {
 				if err := s.scanChain(ctx, current); err != nil {
@@ -248,7 +246,7 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 			a.addMessageTimes(s.messageTimes)
 			maps.Copy(a.UsedGroups, s.usedGroups)
 		})
-		return errors.Join(s.flushFacts(), s.contributions.flushContributions())
+		return s.flushFacts()
 	})
 }
 
@@ -267,6 +265,7 @@ type segmentScan struct {
 }
 
 func (s *scanner) scanChain(ctx context.Context, current *chain) error {
+	s.recentMasks = nil
 	for _, copies := range current.segments {
 		if current.IsFinished || copies[0].Index < current.NextSegment {
 			continue

@@ -27,8 +27,9 @@ func TestContinuousAuditFindsEachSeededLeak(t *testing.T) {
 	// The remaining leaks are only in the log of that target, or are a difference between two logs.
 	isInSendersLog := map[string]bool{
 		"unmasked repair": true, "one unmasked helper": true, "mask reused in one write": true,
-		"mask reused in two writes": true,
-		"mask without a partner":    true, "item of a second stripe without a receipt": true,
+		"mask reused in two writes": true, "masks that do not depend on their transcript": true,
+		"one mask for two pairs": true, "two payloads under the masks of one sum": true,
+		"mask without a partner": true, "item of a second stripe without a receipt": true,
 		"contribution in a superseded epoch": true,
 		"repair in an epoch of 6":            true, "repair before the installation": true, "merge with 9 confirmations": true,
 	}
@@ -273,7 +274,7 @@ func TestStateFollowsLiveWrites(t *testing.T) {
 		require.Zero(t, report.History.UnreceivedCount)
 		require.Zero(t, c.countKeys(prefixWrite))
 	})
-	runWithCollector(t, "a mask is remembered after its write, for two epochs", func(t *testing.T, c *collector) {
+	runWithCollector(t, "a reused mask is found after its write was dropped", func(t *testing.T, c *collector) {
 		id := c.storeWrite()
 		repair := c.createRepair(id, c.getNode(1, spareMember))
 		c.logRepair(repair)
@@ -284,12 +285,9 @@ func TestStateFollowsLiveWrites(t *testing.T) {
 		checkReport(t, c.settleAudit(), proved)
 		require.Zero(t, c.countKeys(prefixWrite))
 		reused := c.createRepair(c.storeWrite(), c.getNode(1, spareMember))[0]
-		reused.Masks = repair[0].Masks
+		reused.copyMasks(repair[0])
 		c.logPayloads(reused)
 		checkReport(t, c.runSteps(stepDuration), statuses{ClaimUniqueMasks: StatusViolated})
-		c.startEpoch(1)
-		c.settleAudit()
-		require.Zero(t, c.countKeys(prefixMask))
 	})
 	runWithCollector(t, "nothing grows with the number of deaths", func(t *testing.T, c *collector) {
 		c.runSteps(stepDuration)
@@ -316,7 +314,7 @@ func TestStateFollowsLiveWrites(t *testing.T) {
 			_, err := loadProgress(c.continuous.database, &saved)
 			require.NoError(t, err)
 			return []int{
-				c.countKeys(prefixWrite), c.countKeys(prefixMask), c.countKeys(prefixAwaited), c.countCollectedFiles(),
+				c.countKeys(prefixWrite), c.countKeys(prefixAwaited), c.countCollectedFiles(),
 				len(saved.Chains),
 				len(saved.History.Gaps), len(saved.History.Incarnations),
 				len(saved.History.Groups[0].Epochs),

@@ -1,100 +1,173 @@
 package audit
 
 import (
-	"bytes"
-	"sync"
+	"encoding/binary"
+	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
-// contributionBatchSize amortizes the start of a goroutine.
-const contributionBatchSize = 1024
+// recentMaskCount is the size of the hash table in which a scanner compares the mask sums of one chain. It
+// makes a false match less likely than 1 in 100,000 among 10^10 contributions.
+const recentMaskCount = 4096
 
-// contribution is a record and its transfer, which still lacks the spec and the form.
-type contribution struct {
-	material msglog.Material
-	transfer transfer
+// participant is a helper or the target of a spec.
+type participant struct {
+	nodeIncarnation
+	item
 }
 
-// contributionWriter turns the contributions of one scanner into facts on a second
-// processor. They are the most expensive records, and a repair's target logs most of them.
-type contributionWriter struct {
-	*auditor
-	pending []contribution
-	worker  sync.WaitGroup
-
-	// The remaining fields belong to the worker while it runs.
-	facts factWriter
-	batch []contribution
-	masks []mask
-	// specDigest is the digest of the encoding in hashedSpec. nextSpec is reused memory.
-	specDigest           factKey
-	hashedSpec, nextSpec []byte
+// sumPlan is what a spec prescribes.
+type sumPlan struct {
+	specDigest factKey
+	writeID    sharing.WriteID
+	target     participant
+	helpers    []participant
+	// coefficients is zero if the spec is invalid.
+	coefficients sharing.Coefficients
 }
 
-// addContribution retains the slices of material.
-func (w *contributionWriter) addContribution(material *msglog.Material, t *transfer) {
-	if w.pending = append(w.pending, contribution{*material, *t}); len(w.pending) == contributionBatchSize {
-		w.startBatch()
-	}
+// maskOrigin is the contribution in which a mask sum occurred.
+type maskOrigin struct {
+	sum        sharing.MaskSum
+	specDigest factKey
+	sender     nodeIncarnation
 }
 
-func (w *contributionWriter) startBatch() {
-	w.worker.Wait()
-	w.batch, w.pending = w.pending, w.batch[:0]
-	w.worker.Go(func() {
-		for index := range w.batch {
-			w.writeContribution(&w.batch[index].material, &w.batch[index].transfer)
+// contributionScanner turns the contributions of one scanner into terms.
+type contributionScanner struct {
+	// plan is that of the last contribution, because a target logs one sum in consecutive records. It has
+	// the spec with planEncoding and the group planGroup.
+	plan                   sumPlan
+	planEncoding, encoding []byte
+	planGroup              placement.GroupID
+	// rebuildCoefficients is indexed by the items of the target and the helpers.
+	rebuildCoefficients map[[placement.ShareThreshold + 1]item]sharing.Coefficients
+	// recentMasks is nil until the current chain has a contribution.
+	recentMasks *[recentMaskCount]maskOrigin
+}
+
+// addContribution completes s.transfer, and writes it.
+func (s *scanner) addContribution(material *msglog.Material) {
+	t := &s.transfer
+	plan := s.getPlan(material)
+	t.specDigest, t.coefficient = plan.specDigest, material.Coefficient
+	t.maskSpec, t.maskSum = material.SpecDigest, material.MaskSum
+	clear(t.digest[termDigestSize:])
+	sender := participant{t.sender.getIncarnation(), t.item}
+	for index := range placement.ShareThreshold {
+		switch {
+		case !material.Partners.Contains(index):
+		case index < len(plan.helpers) && plan.helpers[index].node != sender.node &&
+			s.options.Map.HasGroup(plan.helpers[index].node.Group):
+			t.partners[t.partnerCount] = plan.helpers[index].nodeIncarnation
+			t.partnerCount++
+		default: // Such a mask counts as public, so it is left out.
+			s.addViolation(ClaimUniqueMasks, "a mask of %v in write %x has no partner in the cluster",
+				t.sender, material.WriteID)
 		}
-	})
+	}
+	isBound := t.hasOwnMasks() && plan.writeID == material.WriteID
+	if t.partnerCount > 0 {
+		s.checkMaskSum(material.WriteID, isBound)
+	}
+	t.regularity = termIrregular
+	if index := slices.Index(plan.helpers, sender); index >= 0 && plan.coefficients != (sharing.Coefficients{}) &&
+		isBound && t.sender.isNode() && t.receiver.getIncarnation() == plan.target.nodeIncarnation &&
+		t.coefficient == plan.coefficients[index] && int(t.partnerCount) == len(plan.helpers)-1 {
+		t.termRole = termRole{termRegular, plan.target.item, uint8(index), uint8(len(plan.helpers))}
+	}
+	s.addFact(factKey(material.WriteID), kindTerm, (*termFact)(t))
 }
 
-// flushContributions writes all facts, and returns the first error of any write.
-func (w *contributionWriter) flushContributions() error {
-	w.startBatch()
-	w.worker.Wait()
-	return w.facts.flushFacts()
+// checkMaskSum requires that the masks of s.transfer depend on its spec: by the digest of their
+// transcript, and by their identifiers.
+func (s *scanner) checkMaskSum(writeID sharing.WriteID, isBound bool) {
+	t := &s.transfer
+	if !isBound {
+		s.addViolation(ClaimUniqueMasks, "%v sent a payload of write %x with the masks of another sum", t.sender, writeID)
+		return
+	}
+	if s.recentMasks == nil {
+		s.recentMasks = new([recentMaskCount]maskOrigin)
+	}
+	origin := maskOrigin{t.maskSum, t.specDigest, t.sender.getIncarnation()}
+	recent := &s.recentMasks[binary.BigEndian.Uint64(t.maskSum[:])%recentMaskCount]
+	// The two helpers of a pair have equal sums if they have no other mask.
+	isMirror := recent.specDigest == t.specDigest && t.partnerCount == 1 && t.partners[0] == recent.sender
+	if recent.sum == origin.sum && *recent != origin && !isMirror {
+		s.addViolation(ClaimUniqueMasks, "the masks of %v in write %x cancel, or are also in another payload",
+			t.sender, writeID)
+	}
+	*recent = origin
 }
 
-func (w *contributionWriter) writeContribution(material *msglog.Material, t *transfer) {
-	t.coefficient, t.masks = material.Coefficient, w.masks[:0]
-	if t.purpose == msglog.PurposeRepair {
-		t.specDigest = w.hashSpec(&material.Repair)
+// getPlan returns the plan of the spec of material, whose ends are those of s.transfer.
+func (s *scanner) getPlan(material *msglog.Material) *sumPlan {
+	var spec codec.Message = &material.Rebuild
+	if material.Purpose == msglog.PurposeRepair {
+		spec = &material.Repair
+	}
+	group, plan := s.transfer.sender.Node.Group, &s.plan
+	s.encoding = codec.Append(append(s.encoding[:0], byte(material.Purpose)), spec)
+	if slices.Equal(s.encoding, s.planEncoding) && (group == s.planGroup || material.Purpose != msglog.PurposeRepair) {
+		return plan
+	}
+	s.encoding, s.planEncoding, s.planGroup = s.planEncoding, s.encoding, group
+	plan.specDigest, plan.helpers = hashEncoding(s.planEncoding[1:]), plan.helpers[:0]
+	if material.Purpose == msglog.PurposeRepair {
+		plan.setRepair(&material.Repair, group)
 	} else {
-		t.specDigest = w.hashSpec(&material.Rebuild)
+		s.setRebuildPlan(&material.Rebuild)
 	}
-	for _, added := range material.Masks {
-		// A mask without a partner in the cluster counts as public, so it is left out.
-		if partner := getHelper(material, t, int(added.Partner)); w.isClusterNode(&partner) {
-			t.masks = append(t.masks, mask{id: added.ID, partner: partner})
-		} else {
-			w.addViolation(ClaimUniqueMasks, "mask %x of %v in write %x has no partner in the cluster", added.ID, t.sender, material.WriteID)
+	return plan
+}
+
+func (p *sumPlan) setRepair(spec *sharing.RepairSpec, group placement.GroupID) {
+	getParticipant := func(member sharing.Participant, slot sharing.Slot) participant {
+		node := placement.NodeID{Group: group, Member: member.Member}
+		return participant{nodeIncarnation{node, member.Incarnation}, item{uint8(spec.Stripe), slot}}
+	}
+	p.writeID, p.target = spec.WriteID, getParticipant(spec.Target, spec.TargetSlot)
+	for _, helper := range spec.Helpers {
+		p.helpers = append(p.helpers, getParticipant(helper.Participant, helper.Slot))
+	}
+	p.coefficients, _ = spec.ComputeCoefficients() // They are zero after an error.
+}
+
+func (s *scanner) setRebuildPlan(spec *sharing.RebuildSpec) {
+	getParticipant := func(holder sharing.Holder) participant {
+		return participant{nodeIncarnation{holder.Node, holder.Incarnation}, item{uint8(holder.Stripe), holder.Slot}}
+	}
+	plan, clusterMap := &s.plan, s.options.Map
+	plan.writeID, plan.target, plan.coefficients = spec.WriteID, getParticipant(spec.Target), sharing.Coefficients{}
+	isValid := len(spec.Helpers) == placement.ShareThreshold && clusterMap.HasGroup(plan.target.node.Group)
+	for _, holder := range spec.Helpers {
+		helper := getParticipant(holder)
+		isValid = isValid && clusterMap.HasGroup(helper.node.Group) && helper.node != plan.target.node &&
+			!slices.ContainsFunc(plan.helpers, func(other participant) bool { return other.node == helper.node }) &&
+			(helper.stripe == plan.target.stripe ||
+				clusterMap.GetSite(helper.node.Group) != clusterMap.GetSite(plan.target.node.Group))
+		plan.helpers = append(plan.helpers, helper)
+	}
+	if !isValid {
+		return
+	}
+	items := [placement.ShareThreshold + 1]item{plan.target.item}
+	for index, helper := range plan.helpers {
+		items[index+1] = helper.item
+	}
+	if len(s.rebuildCoefficients) >= maxCachedSpanCount || s.rebuildCoefficients == nil {
+		s.rebuildCoefficients = map[[placement.ShareThreshold + 1]item]sharing.Coefficients{}
+	}
+	var isCached bool
+	if plan.coefficients, isCached = s.rebuildCoefficients[items]; !isCached {
+		var err error
+		if plan.coefficients, err = spec.ComputeCoefficients(); err == nil {
+			s.rebuildCoefficients[items] = plan.coefficients
 		}
-	}
-	w.masks = t.masks
-	if w.facts.addFact(factKey(material.WriteID), kindTransfer, t); w.isDistributed {
-		w.facts.addMaskFacts(material.WriteID, t)
-	}
-}
-
-// hashSpec reuses the last digest, because a target logs one repair in consecutive records.
-func (w *contributionWriter) hashSpec(spec codec.Message) factKey {
-	if w.nextSpec = codec.Append(w.nextSpec[:0], spec); !bytes.Equal(w.nextSpec, w.hashedSpec) {
-		w.hashedSpec, w.nextSpec, w.specDigest = w.nextSpec, w.hashedSpec, hashEncoding(w.nextSpec)
-	}
-	return w.specDigest
-}
-
-// getHelper returns the helper at index in the spec of material, or else the zero party.
-func getHelper(material *msglog.Material, t *transfer, index int) party {
-	switch repair, rebuild := material.Repair.Helpers, material.Rebuild.Helpers; {
-	case t.purpose == msglog.PurposeRepair && index < len(repair):
-		return getNodeParty(placement.NodeID{Group: t.sender.Node.Group, Member: repair[index].Member}, repair[index].Incarnation)
-	case t.purpose == msglog.PurposeRebuild && index < len(rebuild):
-		return getNodeParty(rebuild[index].Node, rebuild[index].Incarnation)
-	default:
-		return party{}
 	}
 }

@@ -55,8 +55,6 @@ type groupHistory struct {
 	Epochs []*epochRecord
 	// The epochs with numbers up to ForgottenNumber are concluded and removed.
 	ForgottenNumber uint64
-	// ActiveCount counts all witnessed active epochs, and ConcludedCount the concluded ones.
-	ActiveCount, ConcludedCount uint64
 	// AbsentFrom holds for each member the time from which no forgotten active epoch contains it, or else 0.
 	AbsentFrom [placement.GroupSize]uint64
 	// AddedAt is the end of the logs that were audited before the map had the group.
@@ -112,10 +110,8 @@ func (a *auditor) addInstallation(group placement.GroupID, claim installation, i
 			return
 		case record.isWitnessed():
 			record.InstalledAt = min(record.InstalledAt, claim.InstalledAt)
-		case record.addClaim(claim, isWitnessed) && record.isActive():
-			if a.Groups[group].ActiveCount++; record.IsConcluded {
-				a.Groups[group].ConcludedCount++
-			}
+		default:
+			record.addClaim(claim, isWitnessed)
 		}
 		if !record.isWitnessed() {
 			return
@@ -127,8 +123,8 @@ func (a *auditor) addInstallation(group placement.GroupID, claim installation, i
 	})
 }
 
-// addClaim reports whether the installation of r, which was not witnessed, now is.
-func (r *epochRecord) addClaim(claim installation, isWitnessed bool) bool {
+// addClaim adds to r, which is not witnessed yet.
+func (r *epochRecord) addClaim(claim installation, isWitnessed bool) {
 	isRepeated := false
 	for _, other := range r.Unwitnessed {
 		if other.Event.Member == claim.Event.Member {
@@ -145,7 +141,6 @@ func (r *epochRecord) addClaim(claim installation, isWitnessed bool) bool {
 	} else if !isRepeated {
 		r.Unwitnessed = append(r.Unwitnessed, claim)
 	}
-	return isWitnessed
 }
 
 // addGroups adds the epochs from the logs of another machine.
@@ -285,9 +280,6 @@ func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, en
 	// An awaited log can add a second member, and an overdue one can remove it.
 	if isPast && (isFinal || (record.Event.Members&^record.Closed).Count() < 2) {
 		target, record.IsConcluded = a.findings, true
-		if record.isWitnessed() {
-			a.Groups[group].ConcludedCount++
-		}
 	}
 	if len(unlogged) < 2 {
 		return
@@ -347,23 +339,4 @@ func (h *groupHistory) forgetEpochs() {
 		}
 		h.ForgottenNumber, h.Epochs = record.Event.Epoch.Number, h.Epochs[1:]
 	}
-}
-
-// maskExpiry is the number of active epochs that a group had when one of its masks was first used.
-type maskExpiry struct {
-	group      placement.GroupID
-	epochCount uint64
-}
-
-func (h *history) getMaskExpiry(use *maskUse) maskExpiry {
-	expiry := maskExpiry{group: use.sender.Node.Group}
-	if saved := h.Groups[expiry.group]; saved != nil {
-		expiry.epochCount = saved.ActiveCount
-	}
-	return expiry
-}
-
-func (h *history) isExpired(expiry maskExpiry) bool {
-	saved := h.getGroup(expiry.group)
-	return saved.ConcludedCount > expiry.epochCount || saved.RemovedAt != 0 && saved.ConcludedCount == saved.ActiveCount
 }

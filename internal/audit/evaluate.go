@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -15,10 +14,8 @@ type evaluator struct {
 	reader factReader
 	// output receives what later rounds need. It is nil without a saved state.
 	output *stateWriter
-	// masks receives the facts of the mask phase, and maskUses and maskSum are reused memory.
-	masks    factWriter
+	// maskUses is reused memory.
 	maskUses []maskUse
-	maskSum  maskUse
 	counts   HistoryCounts
 	worst    Exposures
 	write    write
@@ -29,23 +26,10 @@ type evaluator struct {
 	lastDroppedSentAt, lastUnloggedSentAt uint64
 }
 
-// evaluateAllFacts evaluates the facts in spilled, and then the masks in them.
+// evaluateAllFacts evaluates the facts in spilled.
 func (a *auditor) evaluateAllFacts(ctx context.Context, spilled *shardFiles) error {
-	return useSpillFiles(spilled.directory, func(masks *shardFiles) error {
-		if err := errors.Join(a.evaluateShards(ctx, spilled, masks), masks.closeFiles()); err != nil {
-			return err
-		}
-		return a.evaluateShards(ctx, masks, nil)
-	})
-}
-
-// evaluateShards adds the masks of each write to masks, which may be nil if spilled has no write.
-func (a *auditor) evaluateShards(ctx context.Context, spilled, masks *shardFiles) error {
 	return runWorkers(ctx, shardCount, func(shards func(func(int) bool)) error {
-		e := &evaluator{
-			auditor: a, masks: factWriter{files: masks},
-			reader: newFactReader(a.options.maxLoadSize, spilled.directory),
-		}
+		e := &evaluator{auditor: a, reader: newFactReader(a.options.maxLoadSize, spilled.directory)}
 		if a.round != nil {
 			e.output = a.round.newStateWriter()
 			defer e.output.closeWriter()
@@ -63,7 +47,7 @@ func (a *auditor) evaluateShards(ctx context.Context, spilled, masks *shardFiles
 			report.Worst.addExposures(&e.worst)
 			a.Strays.addAll(&e.strays)
 		})
-		return e.masks.flushFacts()
+		return nil
 	})
 }
 
@@ -72,14 +56,8 @@ func (e *evaluator) evaluateGroup(group []fact) error {
 	case kindTransfer:
 		return e.evaluateWrite(group)
 	case kindMaskUse:
-		if err := evaluateFacts(group, &e.maskUses, e.evaluateMask); err != nil || e.output == nil {
-			return err
-		}
 		// A pad needs no saved record: see [chainState.PadSequence].
-		if e.maskUses[0].isPad() {
-			return nil
-		}
-		return e.updateMaskRecord(group[0].getKey(), e.maskUses)
+		return evaluateFacts(group, &e.maskUses, e.evaluateMask)
 	case kindEpochKey:
 		return evaluateFacts(group, new([]epochKey), e.evaluateEpoch)
 	case kindCheckpoint:

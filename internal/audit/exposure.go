@@ -180,26 +180,71 @@ type spanCache struct {
 	byMatrix map[string]*sharing.Span
 	// The remaining fields are reused memory.
 	matrix      []byte
-	maskIndexes map[sharing.MaskID]int
+	maskIndexes map[maskName]int
+}
+
+// maskName identifies the mask that two helpers derive from one spec. first precedes second.
+type maskName struct {
+	spec          factKey
+	first, second party
+}
+
+func newMaskName(spec factKey, sender, partner party) maskName {
+	if compareParties(&sender, &partner) > 0 {
+		return maskName{spec, partner, sender}
+	}
+	return maskName{spec, sender, partner}
+}
+
+// reduceRegularSums removes from terms, which are sorted by their specs, each sum that is regular and of whose
+// masks a set of nodes knows none. Such masks cancel only in the complete sum, whose item is then in items.
+func reduceRegularSums(terms []*transfer, isOwn func(party) bool) (rest []*transfer, items uint32) {
+	rest = terms[:0]
+	for len(terms) > 0 {
+		count, isRegular, helpers := 0, true, uint(0)
+		for ; count < len(terms) && terms[count].specDigest == terms[0].specDigest; count++ {
+			isRegular, helpers = isRegular && terms[count].regularity == termRegular, helpers|1<<terms[count].helperIndex
+		}
+		// The partners of one regular contribution are all other helpers.
+		first := terms[0]
+		for index := 0; isRegular && index < int(first.partnerCount); index++ {
+			isRegular = !isOwn(first.partners[index].getParty())
+		}
+		if !isRegular {
+			rest = append(rest, terms[:count]...)
+		} else if helpers == 1<<first.helperCount-1 {
+			items |= 1 << first.sum.getIndex()
+		}
+		terms = terms[count:]
+	}
+	return rest, items
 }
 
 // computeSpan returns what the holders of known derive together. They are the whole
 // of one set of level, and they know each mask that one of the set's nodes shares.
 func (e *evaluator) computeSpan(level scope, known []knowledge) *sharing.Span {
 	cache, owner := &e.spans, known[0].id.getOwner(level)
-	isOwn := func(node *party) bool { return node.isNode() && e.getHolderID(node).getOwner(level) == owner }
+	isOwn := func(node party) bool { return node.isNode() && e.getHolderID(&node).getOwner(level) == owner }
 	var items uint32
 	contributions := e.write.terms[:0]
 	for _, entry := range known {
 		// A contribution from inside the set is a function of an item and masks that the set has.
 		if entry.received == nil || !entry.received.purpose.IsContribution() {
 			items |= 1 << entry.item.getIndex()
-		} else if !isOwn(&entry.received.sender) {
+		} else if !isOwn(entry.received.sender) {
 			contributions = append(contributions, entry.received)
 		}
 	}
 	if e.write.terms = contributions; len(cache.byItems) >= maxCachedSpanCount || len(cache.byMatrix) >= maxCachedSpanCount || cache.byItems == nil {
-		*cache = spanCache{byItems: map[uint32]*sharing.Span{}, byMatrix: map[string]*sharing.Span{}, maskIndexes: map[sharing.MaskID]int{}}
+		*cache = spanCache{byItems: map[uint32]*sharing.Span{}, byMatrix: map[string]*sharing.Span{}, maskIndexes: map[maskName]int{}}
+	}
+	slices.SortFunc(contributions, func(a, b *transfer) int {
+		return cmp.Or(slices.Compare(a.specDigest[:], b.specDigest[:]), cmp.Compare(a.getIndex(), b.getIndex()))
+	})
+	if !e.write.hasForeignMasks {
+		var sums uint32
+		contributions, sums = reduceRegularSums(contributions, isOwn)
+		items |= sums
 	}
 	if len(contributions) == 0 {
 		if cache.byItems[items] == nil {
@@ -207,22 +252,21 @@ func (e *evaluator) computeSpan(level scope, known []knowledge) *sharing.Span {
 		}
 		return cache.byItems[items]
 	}
-	slices.SortFunc(contributions, func(a, b *transfer) int {
-		return cmp.Or(slices.Compare(a.specDigest[:], b.specDigest[:]), cmp.Compare(a.getIndex(), b.getIndex()))
-	})
 	clear(cache.maskIndexes)
 	terms := listItemTerms(items)
 	cache.matrix = binary.BigEndian.AppendUint32(cache.matrix[:0], items)
 	for _, t := range contributions {
 		term := sharing.Term{Stripe: int(t.stripe), Slot: t.slot, Coefficient: t.coefficient}
 		cache.matrix = binary.BigEndian.AppendUint16(append(cache.matrix, byte(t.getIndex())), t.coefficient)
-		for index := range t.masks {
-			if added := &t.masks[index]; !isOwn(&added.partner) {
-				if _, isNumbered := cache.maskIndexes[added.id]; !isNumbered {
-					cache.maskIndexes[added.id] = len(cache.maskIndexes)
+		maskSpec := e.write.findMaskSpec(t)
+		for _, partner := range t.listPartners() {
+			if !isOwn(partner.getParty()) {
+				name := newMaskName(maskSpec, t.sender, partner.getParty())
+				if _, isNumbered := cache.maskIndexes[name]; !isNumbered {
+					cache.maskIndexes[name] = len(cache.maskIndexes)
 				}
-				term.MaskIndexes = append(term.MaskIndexes, cache.maskIndexes[added.id])
-				cache.matrix = binary.AppendUvarint(cache.matrix, uint64(cache.maskIndexes[added.id])+1)
+				term.MaskIndexes = append(term.MaskIndexes, cache.maskIndexes[name])
+				cache.matrix = binary.AppendUvarint(cache.matrix, uint64(cache.maskIndexes[name])+1)
 			}
 		}
 		terms, cache.matrix = append(terms, term), append(cache.matrix, 0)

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	extractFormatVersion = 5
+	extractFormatVersion = 6
 	// summaryFile, in an extract, holds an extractSummary.
 	summaryFile = "summary"
 	// MaxPartCount bounds the files that [Extract] holds open.
@@ -70,7 +70,6 @@ func Extract(ctx context.Context, options Options, partCount int, directory stri
 	if err != nil {
 		return nil, err
 	}
-	a.isDistributed = true
 	files := &shardFiles{directory: filepath.Join(directory, spillPrefix)}
 	if err := cmp.Or(os.Mkdir(directory, 0o700), os.Mkdir(files.directory, 0o700)); err != nil {
 		return nil, fmt.Errorf("create extract: %w", err)

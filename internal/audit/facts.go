@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"crypto/sha256"
-	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -34,6 +33,8 @@ const (
 	// These occur only in [writeRecord.facts]. A kindInferredSend has no body.
 	kindDropHorizon
 	kindInferredSend
+	// kindTerm is a contribution, which is a kindTransfer before format 6. It has the write ID as its key.
+	kindTerm
 )
 
 // getFamily is equal for the kinds that share a key space.
@@ -143,17 +144,6 @@ func (i *item) Code(c *codec.Codec) {
 	codec.Index(c, &i.slot, placement.SlotsPerStripe)
 }
 
-// mask is known to the sender of its contribution and to partner.
-type mask struct {
-	id      sharing.MaskID
-	partner party
-}
-
-func (m *mask) Code(c *codec.Codec) {
-	c.Array(m.id[:])
-	m.partner.Code(c)
-}
-
 // transfer is one payload: coefficient times item, plus masks.
 type transfer struct {
 	item
@@ -164,25 +154,26 @@ type transfer struct {
 	digest           msglog.Digest
 	unixMicroseconds uint64
 	// The remaining fields are zero unless the purpose is a contribution.
-	specDigest  factKey
-	coefficient uint16
-	masks       []mask
+	termForm
+	termRole
 }
 
+// Code does not encode a contribution: see [transfer.getFact].
 func (t *transfer) Code(c *codec.Codec) {
 	t.item.Code(c)
 	t.key.Code(c)
+	if t.codeExchange(c); t.purpose.IsContribution() {
+		t.decodeListedMasks(c)
+	}
+}
+
+func (t *transfer) codeExchange(c *codec.Codec) {
 	t.sender.Code(c)
 	t.receiver.Code(c)
 	codec.Index(c, &t.purpose, purposeNextRefresh+1)
 	codec.Uint(c, &t.evidence)
 	c.Array(t.digest[:])
 	codec.Uint(c, &t.unixMicroseconds)
-	if t.purpose.IsContribution() {
-		c.Array(t.specDigest[:])
-		codec.Uint(c, &t.coefficient)
-		codec.List(c, &t.masks, (*mask).Code)
-	}
 }
 
 // isSamePayload reports whether t and other can be the two ends, or two
@@ -193,8 +184,7 @@ func (t *transfer) isSamePayload(other *transfer) bool {
 		return false
 	}
 	if t.purpose.IsContribution() {
-		return t.sender == other.sender && t.receiver == other.receiver && t.digest == other.digest &&
-			t.coefficient == other.coefficient && slices.Equal(t.masks, other.masks)
+		return t.sender == other.sender && t.receiver == other.receiver && t.digest == other.digest && t.termForm == other.termForm
 	}
 	return t.sender == other.sender && t.digest == other.digest
 }
@@ -234,7 +224,8 @@ type emptyBody struct{}
 
 func (emptyBody) Code(*codec.Codec) {}
 
-// maskUse is one occurrence of the mask that is its key.
+// maskUse is one occurrence of the pad that is its key, whose partner is its sender. A state of format 1
+// also has those of masks.
 type maskUse struct {
 	writeID         sharing.WriteID
 	specDigest      factKey

@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"crypto/subtle"
 	"strings"
 	"testing"
 
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
@@ -60,21 +62,27 @@ func TestCorrectHistoryIsProved(t *testing.T) {
 	}
 }
 
-// editMasks passes each mask of payloads through edit, and removes it unless isKept.
-func editMasks(payloads []payload, edit func(index int, mask *sharing.Mask) (isKept bool)) []payload {
+// setMasks gives each of payloads, which are one sum, the mask getMask(lower index, higher index) for each
+// other helper. It omits a zero mask.
+func setMasks(payloads []payload, getMask func(index, partnerIndex int) sharing.MaskID) []payload {
 	for index := range payloads {
-		var kept []sharing.Mask
-		for _, mask := range payloads[index].Masks {
-			if edit(index, &mask) {
-				kept = append(kept, mask)
+		form := &payloads[index].Form
+		form.Partners, form.MaskSum = 0, sharing.MaskSum{}
+		for partnerIndex := range payloads {
+			if id := getMask(min(index, partnerIndex), max(index, partnerIndex)); partnerIndex != index && id != (sharing.MaskID{}) {
+				form.AddMask(partnerIndex, id)
 			}
 		}
-		payloads[index].Masks = kept
 	}
 	return payloads
 }
 
-func removeMask(int, *sharing.Mask) bool { return false }
+func omitMask(_, _ int) sharing.MaskID { return sharing.MaskID{} }
+
+// copyMasks has p use the masks of source, as a helper would that kept the transcript of source.
+func (p *payload) copyMasks(source payload) {
+	p.Partners, p.SpecDigest, p.MaskSum = source.Partners, source.SpecDigest, source.MaskSum
+}
 
 // seededLeak adds a defect to the logs of a stored write.
 type seededLeak struct {
@@ -88,39 +96,64 @@ type seededLeak struct {
 func listSeededLeaks() []seededLeak {
 	return []seededLeak{
 		{"unmasked repair", func(f *fixture, id sharing.WriteID) {
-			f.logRepair(editMasks(f.createRepair(id, f.getNode(1, spareMember)), removeMask))
+			f.logRepair(setMasks(f.createRepair(id, f.getNode(1, spareMember)), omitMask))
 		}, []ClaimName{ClaimOneSlotPerNode}, [...]int{3, 4, 4}},
 		{"one unmasked helper", func(f *fixture, id sharing.WriteID) {
-			f.logRepair(editMasks(f.createRepair(id, f.getNode(1, spareMember)), func(index int, mask *sharing.Mask) bool { return index != 0 && mask.Partner != 0 }))
+			f.logRepair(setMasks(f.createRepair(id, f.getNode(1, spareMember)), func(index, _ int) sharing.MaskID {
+				return sharing.MaskID{byte(index)}
+			}))
 		}, []ClaimName{ClaimOneSlotPerNode}, [...]int{2, 4, 4}},
 		{"unmasked rebuild", func(f *fixture, id sharing.WriteID) {
-			f.logPayloads(editMasks(f.createRebuild(id, 0), removeMask)...)
+			f.logPayloads(setMasks(f.createRebuild(id, 0), omitMask)...)
 		}, []ClaimName{ClaimSecrecy, ClaimOneSlotPerNode, ClaimOneStripe}, [...]int{8, 8, 8}},
 		{"masks known to the target's group", func(f *fixture, id sharing.WriteID) {
-			terms := editMasks(f.createRebuild(id, 0), func(_ int, mask *sharing.Mask) bool {
-				mask.Partner, mask.ID = 0, generateID()
-				return true
-			})[1:2]
-			terms[0].Rebuild.Helpers[0].Node = f.getNode(0, 9).Node
-			f.logPayloads(terms...)
+			term := f.createRebuild(id, 0)[1]
+			term.Rebuild.Helpers[0].Node = f.getNode(0, 9).Node
+			term.Partners, term.SpecDigest = 1, sharing.HashSpec(codec.Encode(&term.Rebuild))
+			f.logPayloads(term)
 		}, []ClaimName{ClaimOneStripe}, [...]int{1, 5, 5}},
 		{"mask reused in one write", func(f *fixture, id sharing.WriteID) {
 			first, second := f.createRepair(id, f.getNode(1, spareMember)), f.createRepair(id, f.getNode(1, spareMember))
-			second[1].Masks = first[0].Masks
+			second[0].copyMasks(first[0])
+			second[0].Coefficient++
 			f.logRepair(first)
-			f.logPayloads(second[1])
+			f.logPayloads(second[0])
 		}, []ClaimName{ClaimUniqueMasks, ClaimOneSlotPerNode}, [...]int{2, 4, 4}},
 		{"mask reused in two writes", func(f *fixture, id sharing.WriteID) {
 			first, second := f.createRepair(id, f.getNode(1, spareMember)), f.createRepair(f.storeWrite(), f.getNode(1, spareMember))
 			for index := range second {
-				second[index].Masks = first[index].Masks
+				second[index].copyMasks(first[index])
 			}
 			f.logRepair(first)
 			f.logRepair(second)
 		}, []ClaimName{ClaimUniqueMasks}, [...]int{1, 4, 4}},
+		{"masks that do not depend on their transcript", func(f *fixture, id sharing.WriteID) {
+			first, second := f.createRepair(id, f.getNode(1, spareMember)), f.createRepair(f.storeWrite(), f.getNode(1, spareMember))
+			for index := range second {
+				second[index].MaskSum = first[index].MaskSum
+			}
+			f.logRepair(first)
+			f.logRepair(second)
+		}, []ClaimName{ClaimUniqueMasks}, [...]int{1, 4, 4}},
+		{"one mask for two pairs", func(f *fixture, id sharing.WriteID) {
+			f.logRepair(setMasks(f.createRepair(id, f.getNode(1, spareMember)), func(index, _ int) sharing.MaskID {
+				return sharing.MaskID{byte(1 + index)}
+			}))
+		}, []ClaimName{ClaimUniqueMasks}, [...]int{1, 4, 4}},
+		{"masks that cancel in a part of a sum", func(f *fixture, id sharing.WriteID) {
+			terms := f.createRebuild(id, 0)
+			subtle.XORBytes(terms[2].MaskSum[:], terms[0].MaskSum[:], terms[1].MaskSum[:])
+			f.logPayloads(terms...)
+		}, []ClaimName{ClaimUniqueMasks}, [...]int{1, 4, 4}},
+		{"two payloads under the masks of one sum", func(f *fixture, id sharing.WriteID) {
+			contributions := f.createRepair(id, f.getNode(1, spareMember))
+			f.logRepair(contributions)
+			contributions[0].SetPayload([]byte{1})
+			f.logPayloads(contributions[0])
+		}, []ClaimName{ClaimUniqueMasks}, [...]int{1, 4, 4}},
 		{"mask without a partner", func(f *fixture, id sharing.WriteID) {
 			contributions := f.createRepair(id, f.getNode(1, spareMember))
-			contributions[0].Masks[0].Partner = 7
+			contributions[0].Partners ^= 1<<1 | 1<<7
 			f.logPayloads(contributions[0])
 		}, []ClaimName{ClaimUniqueMasks}, [...]int{1, 4, 4}},
 		{"second stripe in another group of a site", func(f *fixture, id sharing.WriteID) {
@@ -202,7 +235,7 @@ func listSeededLeaks() []seededLeak {
 		{"receipt with other masks than its send", func(f *fixture, id sharing.WriteID) {
 			contribution := f.createRepair(id, f.getNode(1, spareMember))[0]
 			f.logReceipt(contribution)
-			contribution.Masks = contribution.Masks[:1]
+			contribution.Partners = 1 << 1
 			f.logSend(contribution)
 		}, []ClaimName{ClaimMatching}, [scopeCount]int{}},
 		{"other bytes under the name of an item", func(f *fixture, id sharing.WriteID) {

@@ -73,7 +73,6 @@ func TestGapOfARemovedGroupEnds(t *testing.T) {
 			report := c.settleAudit()
 			checkReport(t, report, statuses{ClaimSecrecy: StatusReconstructed, ClaimOneSlotPerNode: StatusGap})
 			require.True(t, report.hasLaterProof(), report.FormatText())
-			require.Equal(t, isDeclared, c.countKeys(prefixMask) == 0)
 
 			c.logSend(c.createItem(id, 3, 1, c.getNode(3, 0)))
 			checkReport(t, c.settleAudit(), statuses{ClaimOneSlotPerNode: StatusViolated})

@@ -63,7 +63,6 @@ func mergeExtracts(options Options, directories []string) (m *mergedExtracts, er
 			return nil, fmt.Errorf("extract %s: %w", directories[index], err)
 		}
 	}
-	m.isDistributed = true
 	m.sortLives()
 	m.checkContinuity()
 	return m, nil
@@ -131,7 +130,7 @@ func EvaluatePart(ctx context.Context, options Options, extractDirectories []str
 	// Conclude repeats the findings up to here.
 	m.findings = newFindings()
 	m.revocable = m.findings
-	if err := m.evaluateShards(ctx, files, nil); err != nil {
+	if err := m.evaluateAllFacts(ctx, files); err != nil {
 		return nil, err
 	}
 	m.mergeGaps()

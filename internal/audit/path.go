@@ -49,7 +49,7 @@ func (i item) getName() string { return fmt.Sprintf("stripe %d slot %d", i.strip
 func (t *transfer) getEvent() Event {
 	form := t.getName()
 	if t.purpose.IsContribution() {
-		form = fmt.Sprintf("%#04x * (%s) + %d masks", t.coefficient, form, len(t.masks))
+		form = fmt.Sprintf("%#04x * (%s) + %d masks", t.coefficient, form, t.partnerCount)
 	}
 	description := fmt.Sprintf("%-7s  %s from %v to %v", purposeDescriptions[t.purpose], form, t.sender, t.receiver)
 	if t.receiver.isNode() && !t.evidence.containsAll(evidenceReceived) {

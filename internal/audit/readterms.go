@@ -38,9 +38,9 @@ func (s *scanner) checkReadTerm(material *msglog.Material) {
 			t.sender, material.WriteID, material.Sequence, previous)
 	}
 	s.state.PadSequence = max(s.state.PadSequence, material.Sequence)
-	t.specDigest, t.masks = hashMessage(&material.Repair), []mask{{id: material.Pad, partner: t.sender}}
-	s.addMaskFacts(material.WriteID, t)
+	s.maskUse = maskUse{
+		writeID: material.WriteID, specDigest: hashMessage(&material.Repair), sender: t.sender, partner: t.sender,
+		digest: t.digest,
+	}
+	s.addFact(factKey(material.Pad), kindMaskUse, &s.maskUse)
 }
-
-// isPad reports whether no other node knows the keystream of u.
-func (u *maskUse) isPad() bool { return u.partner == u.sender }

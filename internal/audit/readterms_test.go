@@ -17,7 +17,7 @@ func (f *fixture) createReadTerms(id sharing.WriteID) []payload {
 	for index := range terms {
 		term := &terms[index]
 		term.Purpose, term.Pad, term.ReaderRole = msglog.PurposeReadTerm, generateID(), identity.RoleClient
-		term.receiver, term.Masks, term.Repair.Target.Incarnation = f.getNode(1, 4), nil, 0
+		term.receiver, term.Repair.Target.Incarnation = f.getNode(1, 4), 0
 	}
 	return terms
 }

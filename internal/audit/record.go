@@ -15,7 +15,7 @@ import (
 type digestPrefix [4]byte
 
 // holdingFlags describe how a node obtained an item. They are part of the state format.
-type holdingFlags uint8
+type holdingFlags uint16
 
 const (
 	// receivedItem and receivedDelta give the kinds of material that were sent to the node.
@@ -30,6 +30,10 @@ const (
 	hasSum
 	// lacksReceipt is counted in [HistoryCounts.UnreceivedCount].
 	lacksReceipt
+	// hasTermDigests is set with hasSum, since format 6.
+	hasTermDigests
+	// hasDroppedTerms is described at [evaluator.dropRedundantTerms].
+	hasDroppedTerms
 )
 
 func (f holdingFlags) containsAll(other holdingFlags) bool { return f&other == other }
@@ -58,8 +62,11 @@ type holding struct {
 	holder                  party
 	flags                   holdingFlags
 	itemDigest, deltaDigest digestPrefix
-	// specDigest is that of the last sum that gave holder the item.
+	// These are of the last sum that gave holder the item.
 	specDigest digestPrefix
+	// specDigestEnd continues specDigest, so that a violation does not rest on a match of 4 bytes.
+	specDigestEnd digestPrefix
+	termDigests   termDigests
 }
 
 // Code takes 8 bytes for the usual holding, of which the state has 28 for each write.
@@ -81,6 +88,10 @@ func (h *holding) Code(c *codec.Codec) {
 	}
 	if h.flags.containsAll(hasSum) {
 		c.Array(h.specDigest[:])
+	}
+	if h.flags.containsAll(hasTermDigests) {
+		c.Array(h.specDigestEnd[:])
+		codec.Uint(c, &h.termDigests)
 	}
 }
 
@@ -161,7 +172,8 @@ func (e *evaluator) saveWrite() error {
 	w, output := &e.write, e.output
 	output.facts = output.facts[:0]
 	for index := range w.transfers {
-		output.facts = appendFact(output.facts, factKey(w.id), kindTransfer, &w.transfers[index])
+		kind, body := w.transfers[index].getFact()
+		output.facts = appendFact(output.facts, factKey(w.id), kind, body)
 	}
 	for index := range w.commits {
 		output.facts = appendFact(output.facts, factKey(w.id), kindCommit, &w.commits[index])
@@ -230,8 +242,9 @@ func (w *write) trackStorage(transfers []transfer, commits []commit) {
 // applyHoldings adds to t what the holdings say about the same payload.
 func (w *write) applyHoldings(t *transfer) {
 	if t.purpose.IsContribution() {
-		// The mask records show whether a retransmitted term is equal.
-		if w.hasSettledSum(t.specDigest, &t.receiver) {
+		// [evaluator.checkSettledMasks] shows whether a retransmitted term is equal.
+		if w.hasSettledSum(t.specDigest, &t.receiver) ||
+			t.regularity == termRegular && w.hasDroppedTerms(t.sum, &t.receiver) {
 			t.evidence |= evidenceSent | evidenceRepeated
 		}
 		return

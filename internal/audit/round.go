@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	stateFormatVersion = 5
+	stateFormatVersion = 6
+	// lastMaskRecordVersion is the last with the records of prefixMask.
+	lastMaskRecordVersion = 5
 	// usedGroupsVersion is the first with [history.UsedGroups].
 	usedGroupsVersion = 4
 	// firstReadVersion is the first with [progress.LastUnloggedSentAt] and [progress.LastDroppedChainStart].
@@ -23,7 +25,7 @@ const (
 	minProgressVersion = 2
 )
 
-// progress is the saved state apart from the records of writes and masks. Each round
+// progress is the saved state apart from the records of writes. Each round
 // rewrites it, and its size is proportional to the number of nodes. Times are in Unix microseconds.
 type progress struct {
 	FormatVersion int
@@ -53,8 +55,8 @@ type progress struct {
 	LastUnloggedSentAt uint64
 	// LastDroppedChainStart is the latest start of a client's chain that the state has dropped.
 	LastDroppedChainStart uint64
-	// SweepKeys holds the key at which the sweep of each part continues.
-	SweepKeys [sweepPartCount][]byte
+	// SweepPositions holds the key at which the sweep of each part continues.
+	SweepPositions [sweepPartCount][]byte
 
 	// These are the permanent findings.
 	Claims        []Claim
@@ -105,7 +107,7 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 		return nil, err
 	}
 	r := &round{hasDeadline: !options.Until.IsZero(), previousNotices: c.noticedAt, notices: map[any]time.Time{}}
-	r.transaction = transaction{database: c.database, batch: c.database.NewBatch(), recordCounts: map[keyPrefix]int{}}
+	r.transaction = transaction{database: c.database, batch: c.database.NewBatch()}
 	if a.round, a.revocable, c.noticedAt = r, newFindings(), r.notices; !r.hasDeadline {
 		r.gracePeriod = a.options.TimeMargin
 	}
@@ -136,6 +138,9 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	}
 	if r.FormatVersion < firstReadVersion || r.isImport {
 		r.LastUnloggedSentAt, r.LastDroppedChainStart = getMicroseconds(a.startedAt), getMicroseconds(a.startedAt)
+	}
+	if err == nil && r.FormatVersion <= lastMaskRecordVersion {
+		err = r.batch.DeleteRange([]byte{byte(prefixMask)}, []byte{byte(prefixMask + 1)}, nil)
 	}
 	r.FormatVersion = stateFormatVersion
 	a.history, a.affectedUntil = r.History, r.AffectedUntil

@@ -16,11 +16,12 @@ type scanner struct {
 	factWriter
 	// segmentScan is that of the current segment.
 	*segmentScan
-	totals        ReadCounts
-	record        msglog.Record
-	transfer      transfer
-	erasure       erasure
-	contributions contributionWriter
+	totals   ReadCounts
+	record   msglog.Record
+	transfer transfer
+	erasure  erasure
+	contributionScanner
+	maskUse maskUse
 	// messageTimes is this worker's part of [history.LastMessageTimes].
 	messageTimes map[placement.NodeID]uint64
 	// usedGroups is this worker's part of [history.UsedGroups].
@@ -129,7 +130,7 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 		s.updateReport(func(*Report) { s.Operators.WrittenKeys[t.key] = true })
 	}
 	if t.purpose.IsContribution() {
-		s.contributions.addContribution(material, t)
+		s.addContribution(material)
 	} else {
 		s.addFact(factKey(material.WriteID), kindTransfer, t)
 	}

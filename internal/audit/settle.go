@@ -33,6 +33,7 @@ func (e *evaluator) settleFacts() {
 			e.settleSum(t.specDigest, t.receiver)
 		}
 	}
+	e.dropRedundantTerms()
 	w.transfers = slices.DeleteFunc(w.transfers, func(t transfer) bool { return t.evidence == 0 })
 }
 
@@ -79,8 +80,8 @@ func (e *evaluator) settleItem(t *transfer) {
 }
 
 // settleSum replaces the matched terms of one sum if they give their target one item, and
-// give its site nothing else. Only a reuse of their masks could then reveal more, and the
-// mask records detect that. It clears the evidence of those terms.
+// give its site nothing else. Only a reuse of their masks could then reveal more, and
+// [evaluator.checkSettledMasks] detects that. It clears the evidence of those terms.
 func (e *evaluator) settleSum(specDigest factKey, target party) {
 	w := &e.write
 	known := w.knowledge[:0]
@@ -89,7 +90,7 @@ func (e *evaluator) settleSum(specDigest factKey, target party) {
 		if t.evidence == 0 || t.specDigest != specDigest || t.receiver != target {
 			continue
 		}
-		if !t.evidence.containsAll(evidenceSent) ||
+		if !t.evidence.containsAll(evidenceSent) || t.regularity == termIrregular ||
 			t.purpose == msglog.PurposeRebuild && !t.evidence.containsAll(evidenceReceived) {
 			return
 		}
@@ -109,14 +110,25 @@ func (e *evaluator) settleSum(specDigest factKey, target party) {
 	if siteSpan := e.computeSpan(scopeSite, known); siteSpan.Rank != 0 && *siteSpan != *span {
 		return
 	}
+	var digests termDigests
+	hasDigests := true
 	for _, entry := range known {
-		if t := entry.received; t.sender.isNode() {
+		t := entry.received
+		if t.sender.isNode() {
 			w.getHolding(t.item, &t.sender)
 		}
-		entry.received.evidence = 0
+		if hasDigests = hasDigests && t.regularity == termRegular; hasDigests {
+			digest, _ := getTermDigest(t)
+			digests |= digest
+		}
+		t.evidence = 0
 	}
 	held := w.getHolding(sum, &target)
-	held.flags, held.specDigest = held.flags|receivedItem|hasSum, digestPrefix(specDigest[:])
+	held.flags, held.specDigest = held.flags&^hasTermDigests|receivedItem|hasSum, digestPrefix(specDigest[:])
+	if hasDigests {
+		held.flags, held.termDigests = held.flags|hasTermDigests, digests
+		held.specDigestEnd = digestPrefix(specDigest[len(held.specDigest):])
+	}
 	if commitIndex >= 0 {
 		held.flags, held.itemDigest = held.flags|hasItemDigest, digestPrefix(w.commits[commitIndex].digest[:])
 		w.commits = slices.Delete(w.commits, commitIndex, commitIndex+1)

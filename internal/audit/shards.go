@@ -117,8 +117,6 @@ type factWriter struct {
 	files   *shardFiles
 	buffers [shardCount][]byte
 	err     error
-	// maskUse is reused memory.
-	maskUse maskUse
 }
 
 func (w *factWriter) addFact(key factKey, kind factKind, body codec.Message) {

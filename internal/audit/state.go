@@ -24,8 +24,9 @@ type keyPrefix byte
 const (
 	// prefixProgress is the whole key of the progress.
 	prefixProgress keyPrefix = 'c'
-	// prefixMask precedes the ID of a maskRecord, and prefixWrite that of a writeRecord.
-	prefixMask  keyPrefix = 'm'
+	// prefixMask starts the records of masks, which only the formats before 6 have.
+	prefixMask keyPrefix = 'm'
+	// prefixWrite precedes the ID of a writeRecord.
 	prefixWrite keyPrefix = 'w'
 	// prefixAwaited starts the keys of [awaitedLog.getKey].
 	prefixAwaited keyPrefix = 'a'
@@ -107,8 +108,8 @@ type transaction struct {
 
 	mutex sync.Mutex
 	batch *pebble.Batch
-	// recordCounts counts the records that the round has written.
-	recordCounts map[keyPrefix]int
+	// recordCount counts the records that the round has written.
+	recordCount int
 	// These facts are not in the database. The next round evaluates some of them again.
 	epochKeys   []epochKey
 	checkpoints []checkpoint
@@ -133,12 +134,12 @@ func (t *transaction) commitBatch() error {
 
 // stateWriter buffers the changes of one worker. A nil stateWriter discards them.
 type stateWriter struct {
-	shared       *transaction
-	batch        *pebble.Batch
-	recordCounts map[keyPrefix]int
-	epochKeys    []epochKey
-	checkpoints  []checkpoint
-	err          error
+	shared      *transaction
+	batch       *pebble.Batch
+	recordCount int
+	epochKeys   []epochKey
+	checkpoints []checkpoint
+	err         error
 	// iterator serves all lookups, which are cheaper in the order of their keys.
 	iterator *pebble.Iterator
 	// The remaining fields are reused memory.
@@ -146,7 +147,7 @@ type stateWriter struct {
 }
 
 func (t *transaction) newStateWriter() *stateWriter {
-	return &stateWriter{shared: t, batch: t.database.NewBatch(), recordCounts: map[keyPrefix]int{}}
+	return &stateWriter{shared: t, batch: t.database.NewBatch()}
 }
 
 func (w *stateWriter) getKey(prefix keyPrefix, id []byte) []byte {
@@ -179,7 +180,7 @@ func (w *stateWriter) closeWriter() {
 // setRecord returns the first error of any change.
 func (w *stateWriter) setRecord(prefix keyPrefix, id []byte, record codec.Message) error {
 	w.encoding = codec.Append(w.encoding[:0], record)
-	w.recordCounts[prefix]++
+	w.recordCount++
 	w.setValue(w.getKey(prefix, id), w.encoding)
 	return w.err
 }
@@ -209,12 +210,9 @@ func (w *stateWriter) submitChanges() error {
 	t := w.shared
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for prefix, count := range w.recordCounts {
-		t.recordCounts[prefix] += count
-	}
+	t.recordCount, w.recordCount = t.recordCount+w.recordCount, 0
 	t.epochKeys, t.checkpoints = append(t.epochKeys, w.epochKeys...), append(t.checkpoints, w.checkpoints...)
 	err := errors.Join(w.err, t.batch.Apply(w.batch, nil))
-	clear(w.recordCounts)
 	w.batch.Reset()
 	if w.epochKeys, w.checkpoints = nil, nil; err == nil && t.isImport {
 		return t.commitBatch()

@@ -49,7 +49,7 @@ func TestSavedStateReplacesPrunedSegments(t *testing.T) {
 		}, statuses{ClaimOneSlotPerNode: StatusViolated}},
 		{"reused mask", func(f *fixture, _ sharing.WriteID, repair []payload) {
 			contribution := f.createRepair(f.storeWrite(), f.getNode(1, spareMember))[0]
-			contribution.Masks = repair[0].Masks
+			contribution.copyMasks(repair[0])
 			f.logPayloads(contribution)
 		}, statuses{ClaimUniqueMasks: StatusViolated}},
 		{"rollback of an audited log", func(f *fixture, _ sharing.WriteID, _ []payload) {

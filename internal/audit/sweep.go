@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -21,23 +20,19 @@ const (
 	// more. About one record in sweepFactor is then obsolete.
 	sweepFactor   = 4
 	minSweepCount = 20_000
-	// The keys of each of sweptPrefixes form rangeCount parts, which are swept in parallel.
-	rangeCount     = 16
-	sweepPartCount = rangeCount * len(sweptPrefixes)
+	// The keys form sweepPartCount ranges, which are swept in parallel.
+	sweepPartCount = 16
 	// minHelperCount is the number of items that a local repair needs.
 	minHelperCount = placement.SharesPerStripe - 1
 )
 
-var sweptPrefixes = [...]keyPrefix{prefixWrite, prefixMask}
-
 // sweepRecords deletes the obsolete records among the next ones of the saved state.
 func (a *auditor) sweepRecords(ctx context.Context) error {
-	recordCounts := maps.Clone(a.round.recordCounts)
+	budget := (minSweepCount + sweepFactor*a.round.recordCount) / sweepPartCount
 	return runWorkers(ctx, sweepPartCount, func(parts func(func(int) bool)) error {
 		e := &evaluator{auditor: a, output: a.round.newStateWriter()}
 		defer e.output.closeWriter()
 		for part := range parts {
-			budget := (minSweepCount + sweepFactor*recordCounts[sweptPrefixes[part/rangeCount]]) / rangeCount
 			if err := e.sweepPart(part, budget); err != nil {
 				return err
 			}
@@ -52,9 +47,9 @@ func (a *auditor) sweepRecords(ctx context.Context) error {
 }
 
 func (e *evaluator) sweepPart(part, budget int) error {
-	const rangeSize = (math.MaxUint8 + 1) / rangeCount
-	prefix, position := sweptPrefixes[part/rangeCount], &e.round.SweepKeys[part]
-	start := uint16(prefix)<<8 + uint16(part%rangeCount*rangeSize)
+	const rangeSize = (math.MaxUint8 + 1) / sweepPartCount
+	position := &e.round.SweepPositions[part]
+	start := uint16(prefixWrite)<<8 + uint16(part*rangeSize)
 	iterator, err := e.round.database.NewIter(&pebble.IterOptions{
 		LowerBound: binary.BigEndian.AppendUint16(nil, start),
 		UpperBound: binary.BigEndian.AppendUint16(nil, start+rangeSize),
@@ -62,19 +57,14 @@ func (e *evaluator) sweepPart(part, budget int) error {
 	if err != nil {
 		return err
 	}
-	isObsolete := e.isMaskObsolete
-	if prefix == prefixWrite {
-		isObsolete = e.isWriteObsolete
-	}
 	for iterator.SeekGE(*position); budget > 0 && iterator.Valid(); budget-- {
-		shouldDelete, err := isObsolete(iterator.Value())
+		shouldDelete, err := e.isWriteObsolete(iterator.Value())
 		if err != nil {
 			return errors.Join(fmt.Errorf("sweep the saved record %x: %w", iterator.Key(), err), iterator.Close())
 		}
 		if shouldDelete {
-			if e.output.deleteKey(iterator.Key()); prefix == prefixWrite {
-				e.recordDrop()
-			}
+			e.output.deleteKey(iterator.Key())
+			e.recordDrop()
 		}
 		iterator.Next()
 	}
@@ -99,12 +89,6 @@ func (e *evaluator) recordDrop() {
 	if w.hasInferredSend || slices.Contains(isLogged[:], false) {
 		e.lastUnloggedSentAt = max(e.lastUnloggedSentAt, sentAt)
 	}
-}
-
-func (e *evaluator) isMaskObsolete(value []byte) (bool, error) {
-	var record maskRecord
-	err := codec.Decode(value, &record)
-	return err == nil && e.isExpired(record.expiry), err
 }
 
 // isWriteObsolete reports whether no node can send material of the write with the record value

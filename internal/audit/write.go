@@ -19,6 +19,8 @@ type write struct {
 	dropHorizon dropHorizon
 	// hasInferredSend is true if the loss of a client's log has explained a receipt. That log may still arrive.
 	hasInferredSend bool
+	// hasForeignMasks is true if some contribution has the masks of another spec.
+	hasForeignMasks bool
 	// reportedClaims is violatedClaims before this evaluation.
 	reportedClaims claimSet
 	// storageEvents is described in record.go, and knowledge and terms in exposure.go.
@@ -34,6 +36,9 @@ func (w *write) decodeFact(encoded fact) (err error) {
 		t := &w.transfers[len(w.transfers)-1]
 		err = encoded.decodeBody(t)
 		w.key = t.key
+	case kindTerm:
+		w.transfers = append(w.transfers, transfer{})
+		err = encoded.decodeBody((*termFact)(&w.transfers[len(w.transfers)-1]))
 	case kindCommit:
 		w.commits = append(w.commits, commit{})
 		err = encoded.decodeBody(&w.commits[len(w.commits)-1])
@@ -93,9 +98,7 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 	e.checkContinuation()
 	e.checkDigests()
 	e.matchTransfers()
-	if !e.isDistributed {
-		e.addMaskUses()
-	}
+	e.checkMasks()
 	e.checkCommits()
 	worst := e.computeExposures()
 	if e.path != nil && w.key == e.path.key && (e.round == nil || e.round.explainsPath) {
@@ -208,6 +211,9 @@ func (e *evaluator) mergeTransfer(t *transfer, earlier []*transfer) (isRepeated 
 			continue
 		}
 		if other.evidence |= t.evidence & evidenceSent; other.receiver == t.receiver {
+			if other.regularity == termUnchecked {
+				other.termRole = t.termRole
+			}
 			other.unixMicroseconds, isRepeated = min(other.unixMicroseconds, t.unixMicroseconds), true
 			if t.evidence&(evidenceReceived|evidenceRecovered) == evidenceReceived {
 				other.evidence &^= evidenceRecovered
@@ -269,21 +275,6 @@ func (c *HistoryCounts) addTransfer(t *transfer, increment int64) {
 	}
 }
 
-// addMaskUses passes the masks of the write to the next phase. Matching has merged
-// the two ends of each contribution, so this yields half the facts that the logs would.
-func (e *evaluator) addMaskUses() {
-	for index := range e.write.transfers {
-		e.masks.addMaskFacts(e.write.id, &e.write.transfers[index])
-	}
-}
-
-func (w *factWriter) addMaskFacts(writeID sharing.WriteID, t *transfer) {
-	for _, added := range t.masks {
-		w.maskUse = maskUse{writeID: writeID, specDigest: t.specDigest, sender: t.sender, partner: added.partner, digest: t.digest}
-		w.addFact(factKey(added.id), kindMaskUse, &w.maskUse)
-	}
-}
-
 // checkCommits requires the receipt of every helper's contribution to each stored sum.
 func (e *evaluator) checkCommits() {
 	w := &e.write
@@ -299,7 +290,7 @@ func (e *evaluator) checkCommits() {
 				missing = missing.Remove(t.sender.Node.Member)
 			}
 		}
-		if missing != 0 {
+		if missing != 0 && !w.hasDroppedTerms(stored.item, &stored.target) {
 			e.addWriteViolation(ClaimMatching, "%v stored a repair of write %x, but no log has %d of its contributions",
 				stored.target, w.id, missing.Count())
 		}

@@ -112,7 +112,7 @@ func (m *masker) addContribution(sum maskedSum, selfIndex int, item, output []by
 	}
 	m.transcript = sum.appendTranscript(m.transcript[:0], len(item))
 	transcriptDigest := sha256.Sum256(m.transcript)
-	form := Form{Coefficient: uint16(sum.coefficients[selfIndex]), Masks: make([]Mask, 0, len(sum.coefficients)-1)}
+	form := Form{Coefficient: uint16(sum.coefficients[selfIndex]), SpecDigest: HashSpec(sum.getSpecBytes(m.transcript))}
 	for helperIndex := range sum.coefficients {
 		if helperIndex == selfIndex {
 			continue
@@ -122,7 +122,7 @@ func (m *masker) addContribution(sum maskedSum, selfIndex int, item, output []by
 			return Form{}, fmt.Errorf("helper index %d: %w", helperIndex, err)
 		}
 		maskID := m.addMask(maskCipher, &transcriptDigest, output)
-		form.Masks = append(form.Masks, Mask{Partner: uint8(helperIndex), ID: maskID})
+		form.AddMask(helperIndex, maskID)
 	}
 	addItemProduct(sum.coefficients[selfIndex], item, output)
 	return form, nil
@@ -135,6 +135,11 @@ func (m maskedSum) appendTranscript(transcript []byte, itemSize int) []byte {
 		transcript = binary.BigEndian.AppendUint16(transcript, uint16(coefficient))
 	}
 	return binary.BigEndian.AppendUint32(transcript, uint32(itemSize))
+}
+
+// getSpecBytes returns the part of transcript between the label and the coefficients.
+func (m maskedSum) getSpecBytes(transcript []byte) []byte {
+	return transcript[len(m.label) : len(transcript)-2*len(m.coefficients)-4]
 }
 
 // SumContributions returns the sum of the contributions of all helpers to one

@@ -122,7 +122,10 @@ func checkMaskIDs(t *testing.T, spec *RepairSpec, split *Split, expected []byte)
 	first := spec.Helpers[0]
 	_, form, err := computeContribution(spec, first.Member, split.Items[spec.Stripe][first.Slot], getKey)
 	require.NoError(t, err)
-	require.Equal(t, expected, slices.Concat(form.Masks[0].ID[:], form.Masks[1].ID[:]))
+	expectedForm := Form{Coefficient: form.Coefficient, SpecDigest: HashSpec(codec.Encode(spec))}
+	expectedForm.AddMask(1, MaskID(expected))
+	expectedForm.AddMask(2, MaskID(expected[len(MaskID{}):]))
+	require.Equal(t, expectedForm, form)
 }
 
 func checkRefreshVector(t *testing.T, vector *refreshVector, split *Split) {

@@ -1,6 +1,8 @@
 package rebuild
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -31,7 +33,7 @@ func (s *Service) describeTerms(
 				continue
 			}
 			source := sum[slices.IndexFunc(sum, func(source Source) bool { return source.Node == helper.Node })]
-			material.Key, material.WriteID, material.Stripe, material.Slot = task.Key, task.WriteID, source.Stripe, source.Slot
+			material.WriteID, material.Stripe, material.Slot = task.WriteID, source.Stripe, source.Slot
 			material.Form, material.Rebuild = reply.Forms[termIndex], *current.getSpec(task, holder, sum)
 			material.SetPayload(reply.Terms[termIndex])
 			records = append(records, material)
@@ -42,17 +44,22 @@ func (s *Service) describeTerms(
 
 // logReplies returns once the records of the terms that this target received are durable.
 func (s *Service) logReplies(ctx context.Context, id OrderID, replies map[placement.NodeID]*Contributions) error {
+	var records []msglog.Material
 	err := s.useSession(id, func(current *session) error {
 		for node, reply := range replies {
 			helper := identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: current.participants[node].incarnation}
-			for _, material := range s.describeTerms(current, helper, s.self, reply) {
-				if err := s.MessageLog.AppendMaterial(&material); err != nil {
-					return err
-				}
-			}
+			records = append(records, s.describeTerms(current, helper, s.self, reply)...)
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	// Consecutive records of one sum share its spec in the log.
+	slices.SortFunc(records, func(a, b msglog.Material) int {
+		return cmp.Or(bytes.Compare(a.WriteID[:], b.WriteID[:]), bytes.Compare(a.SpecDigest[:], b.SpecDigest[:]))
+	})
+	err = s.MessageLog.AppendContributionsIf(records, nil)
 	if err != nil {
 		return err
 	}

@@ -67,23 +67,6 @@ func codePeer(c *codec.Codec, peer *identity.Peer) {
 	codec.Uint(c, &peer.Incarnation)
 }
 
-// contributionDetails are the fields that only a contribution has.
-type contributionDetails Material
-
-func (m *contributionDetails) Code(c *codec.Codec) {
-	m.Form.Code(c)
-	switch m.Purpose {
-	case PurposeReadTerm:
-		c.Array(m.Pad[:])
-		codec.Uint(c, &m.ReaderRole)
-		m.Repair.Code(c)
-	case PurposeRepair:
-		m.Repair.Code(c)
-	default:
-		m.Rebuild.Code(c)
-	}
-}
-
 func (p Purpose) hasDetails() bool { return p.IsContribution() || p == PurposeReadTerm }
 
 type replicatedCheckpoint struct {
@@ -105,6 +88,7 @@ type blockContext struct {
 	epoch   placement.Epoch
 	key     placement.KeyID
 	writeID sharing.WriteID
+	sum     sumContext
 }
 
 // blockEncoder builds the payload of one block. Messages and items, which are
@@ -112,8 +96,10 @@ type blockContext struct {
 type blockEncoder struct {
 	blockContext
 	data []byte
-	// details is a copy of the last contribution, which keeps each material off the heap.
-	details contributionDetails
+	// details is a copy of the last term of a degraded read, which keeps each material off the heap.
+	details materialDetails
+	// nextSpec is reused memory.
+	nextSpec sumSpec
 }
 
 func getFlag(isSet bool, flag byte) byte {
@@ -144,6 +130,10 @@ func (e *blockEncoder) appendMessage(peer PeerReference, message *Message) {
 
 // appendMaterial ignores material.Peer.
 func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
+	if material.Purpose.IsContribution() {
+		e.appendContribution(peer, material)
+		return
+	}
 	if material.IsAbbreviated {
 		data := binary.AppendUvarint(append(e.data, shareTag|material.Stripe<<slotBitCount|byte(material.Slot)), uint64(peer))
 		e.data = append(append(data, material.Key[:abbreviationSize]...), material.WriteID[:abbreviationSize]...)
@@ -167,7 +157,7 @@ func (e *blockEncoder) appendMaterial(peer PeerReference, material *Material) {
 		data = append(data, material.PreviousWriteID[:]...)
 	}
 	if e.data = data; material.Purpose.hasDetails() {
-		e.details = contributionDetails(*material)
+		e.details = materialDetails(*material)
 		e.appendBody(&e.details)
 	}
 }
@@ -189,6 +179,8 @@ type blockDecoder struct {
 	data      []byte
 	hasFailed bool
 	peers     []identity.Peer
+	// repairHelpers is nil, or else equivalent to the helpers of sum.spec.
+	repairHelpers []sharing.Helper
 }
 
 func (d *blockDecoder) requireValid(isValid bool) {
@@ -226,13 +218,17 @@ func (d *blockDecoder) readBody(body codec.Message) {
 	d.requireValid(codec.Decode(d.readBytes(int(d.readUint(maxBlockSize))), body) == nil)
 }
 
+// getNode returns the node with a number in the whole cluster.
+func (d *blockDecoder) getNode(number uint64) placement.NodeID {
+	group, member := number/placement.GroupSize, number%placement.GroupSize
+	d.requireValid(group < 1<<16)
+	return placement.NodeID{Group: placement.GroupID(group), Member: placement.MemberIndex(member)}
+}
+
 func (d *blockDecoder) readPeer(peer *identity.Peer) {
 	reference := d.readUint(1<<32 - 1)
 	if number := reference >> 1; reference&1 == 0 {
-		d.requireValid(number/placement.GroupSize < 1<<16)
-		*peer = identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{
-			Group: placement.GroupID(number / placement.GroupSize), Member: placement.MemberIndex(number % placement.GroupSize),
-		}}
+		*peer = identity.Peer{Role: identity.RoleNode, Node: d.getNode(number)}
 	} else if d.requireValid(number < uint64(len(d.peers))); !d.hasFailed {
 		*peer = d.peers[number]
 	}
@@ -309,7 +305,7 @@ func (d *blockDecoder) readMaterial(tag byte, material *Material) {
 		copy(material.PreviousWriteID[:], d.readBytes(len(material.PreviousWriteID)))
 	}
 	if material.Key, material.WriteID = d.key, d.writeID; material.Purpose.hasDetails() {
-		d.readBody((*contributionDetails)(material))
+		d.readBody((*materialDetails)(material))
 	}
 }
 
@@ -330,9 +326,19 @@ func (d *blockDecoder) readOtherRecord(record *Record) {
 		copy(record.ErasedWriteID[:], d.readBytes(len(record.ErasedWriteID)))
 	case KindWitnessedSend:
 		d.readPeer(&record.Sender)
-		tag := d.readByte()
-		d.readMaterial(tag, &record.Material)
-		d.requireValid(tag&(messageTag|materialTag) == materialTag && record.Material.IsSent)
+		if tag := d.readByte(); Kind(tag) == kindContribution {
+			d.readContribution(&record.Material)
+		} else {
+			d.requireValid(tag&(messageTag|materialTag) == materialTag)
+			d.readMaterial(tag, &record.Material)
+		}
+		d.requireValid(record.Material.IsSent)
+	case kindContribution:
+		record.Kind = KindMaterial
+		d.readContribution(&record.Material)
+	case kindShortCommit:
+		record.Kind = KindRepairCommit
+		d.readCommit(&record.RepairCommit)
 	case KindAnnouncedLife:
 		d.readBody(announcedLife{&record.Sender, &record.AnnouncedChain})
 	case KindAnnouncedEpoch:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
@@ -54,7 +55,12 @@ func listSampleRecords() []Record {
 		Helpers: []sharing.Helper{{Slot: 0}, {Participant: sharing.Participant{Member: 1, Incarnation: 1}, Slot: 1}, {Slot: 5}},
 	}
 	rebuild := sharing.RebuildSpec{RebuildID: [16]byte{9}, Target: sharing.Holder{Stripe: 1}, Helpers: []sharing.Holder{{Node: testNode.Node, Stripe: 3, Slot: 2}}}
-	form := sharing.Form{Coefficient: 0xbeef, Masks: []sharing.Mask{{Partner: 1, ID: sharing.MaskID{1}}, {Partner: 2, ID: sharing.MaskID{2}}}}
+	getForm := func(spec codec.Message) sharing.Form {
+		form := sharing.Form{Coefficient: 0xbeef, SpecDigest: sharing.HashSpec(codec.Encode(spec))}
+		form.AddMask(1, sharing.MaskID{1})
+		form.AddMask(2, sharing.MaskID{2})
+		return form
+	}
 	dialed := identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{Group: 65535, Member: 9}}
 	event := EpochEvent{Epoch: testEpoch, Members: placement.AllMembers, Incarnations: [10]placement.Incarnation{1, 2}, Member: 4, KeyFingerprint: [8]byte{5}}
 	return []Record{
@@ -64,13 +70,13 @@ func listSampleRecords() []Record {
 		{Kind: KindMessage, Message: Message{IsSent: true, Peer: dialed, Type: protocol.TypeContribute, Size: 8 << 20, Count: 1, Epoch: testEpoch}},
 		{Kind: KindMaterial, Material: *newItem(1)},
 		{Kind: KindMaterial, Material: *newItem(1)},
-		{Kind: KindMaterial, Material: Material{Purpose: PurposeRepair, IsSent: true, Peer: testNode, Form: form, Repair: repair, Digest: Digest{3}}},
-		{Kind: KindMaterial, Material: Material{Purpose: PurposeRebuild, Peer: testNode, WriteID: sharing.WriteID{4}, Form: form, Rebuild: rebuild}},
+		{Kind: KindMaterial, Material: Material{Purpose: PurposeRepair, IsSent: true, Peer: testNode, Form: getForm(&repair), Repair: repair, Digest: Digest{3}}},
+		{Kind: KindMaterial, Material: Material{Purpose: PurposeRebuild, Peer: testNode, WriteID: sharing.WriteID{4}, Form: getForm(&rebuild), Rebuild: rebuild}},
 		{Kind: KindMaterial, Material: *newItem(2)},
 		{Kind: KindPromise, Epoch: event},
 		{Kind: KindConfirmation, Epoch: event},
 		{Kind: KindInstall, Epoch: event},
-		{Kind: KindRepairCommit, RepairCommit: RepairCommit{Key: placement.KeyID{2}, Spec: repair, Confirmed: 7, Digest: Digest{6}}},
+		{Kind: KindRepairCommit, RepairCommit: RepairCommit{Spec: repair, Confirmed: 7, Digest: Digest{6}}},
 		{Kind: KindReplicatedCheckpoint, CheckpointOwner: testNode, Checkpoint: Checkpoint{Position: Position{BlockCount: 9, Hash: Hash{1}}, Signature: [64]byte{2}}},
 	}
 }

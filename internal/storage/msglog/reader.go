@@ -197,7 +197,7 @@ func (r *Reader) Close() error {
 	return r.file.Close()
 }
 
-// ReadRecord overwrites record with the next one. Its slices are new allocations.
+// ReadRecord overwrites record with the next one. Its slices stay valid, but records may share them.
 // It returns [io.EOF] at the end of the segment, also a torn one, and [ErrCorrupt]
 // for an edit. After an error, it returns the same error again.
 func (r *Reader) ReadRecord(record *Record) error {

@@ -39,7 +39,9 @@ func TestFormatVector(t *testing.T) {
 	require.NoError(t, err)
 	parsed, err := parseSegment(content)
 	require.NoError(t, err)
-	if !reflect.DeepEqual(parsed.records, slices.Repeat(listSampleRecords(), 2)) || parsed.Seal != SealClosed {
+	expected := listSampleRecords()
+	expected[12].RepairCommit.Key[0] = 2 // Only the formats before 5 have that field.
+	if !reflect.DeepEqual(parsed.records, slices.Repeat(expected, 2)) || parsed.Seal != SealClosed {
 		t.Errorf("vector has seal %d and records %+v, expected the closed sample", parsed.Seal, parsed.records)
 	}
 }

@@ -44,6 +44,9 @@ const (
 	KindAnnouncedEpoch // Record.AnnouncedEpoch
 	// KindRemoval states that the writer's cluster map has removed its group. Since format 4.
 	KindRemoval
+	// The Reader returns these as KindMaterial and KindRepairCommit. Since format 5.
+	kindContribution
+	kindShortCommit
 )
 
 // Record is one decoded record. Only the fields that Kind names are valid.
@@ -131,11 +134,12 @@ func ClassifyKey(peer *identity.Peer, clusterMap *placement.Map, path string, ke
 	}
 }
 
-// Digest is the first half of a SHA-256 digest of a payload.
+// Digest is the first half of a SHA-256 digest of a payload. That of a contribution is zero after
+// contributionDigestSize bytes, since format 5.
 type Digest [sha256.Size / 2]byte
 
 // Material describes one payload as a linear form: Coefficient times the item at
-// (Stripe, Slot) of the write, plus Masks. The two ends log equal values, except
+// (Stripe, Slot) of the write, plus masks. The two ends log equal values, except
 // for IsSent, IsRecovered, Peer, KeyClass and Sequence. A retransmission is logged again.
 //
 // A helper's record of a repair contribution precedes its promise of any later
@@ -152,7 +156,8 @@ type Material struct {
 	// Peer is the other end. The sender of an item does not know the receiver's
 	// incarnation and logs 0. All other peers are authenticated or from the spec.
 	Peer identity.Peer
-	Key  placement.KeyID
+	// Key is not logged for a contribution, since format 5.
+	Key placement.KeyID
 	// KeyClass is set by a node if the sender of an item, or a reader, is an operator.
 	KeyClass KeyClass
 	WriteID  sharing.WriteID
@@ -196,6 +201,9 @@ func (m *Material) MatchesWrite(key placement.KeyID, id sharing.WriteID) bool {
 // item, it is a prefix of the writer's digest.
 func (m *Material) HashPayload(payload []byte) Digest {
 	digest := sharing.HashItem(m.WriteID, int(m.Stripe), m.Slot, payload)
+	if m.Purpose.IsContribution() {
+		clear(digest[contributionDigestSize:])
+	}
 	return Digest(digest[:])
 }
 
@@ -235,6 +243,7 @@ func (e *EpochEvent) Code(c *codec.Codec) {
 // RepairCommit is logged by the target of a local repair, after its records of the
 // contributions and before it stores their sum, which has matched the writer's digest.
 type RepairCommit struct {
+	// Key is not logged since format 5.
 	Key  placement.KeyID
 	Spec sharing.RepairSpec
 	// Confirmed holds the members that confirmed Spec.Epoch after they contributed.
@@ -243,7 +252,7 @@ type RepairCommit struct {
 	Digest Digest
 }
 
-// Code implements [codec.Message].
+// Code implements [codec.Message] for the formats before 5.
 func (r *RepairCommit) Code(c *codec.Codec) {
 	r.Key.Code(c)
 	r.Spec.Code(c)

@@ -14,10 +14,11 @@ import (
 // and the payload. The first frame holds the signed header; the others are blocks.
 const (
 	// segmentMagic ends with the format version. Format 1 has neither counted messages nor
-	// abbreviated shares, format 2 has no announcements, key classes or sequence numbers, and format 3 no removals.
-	segmentMagic    = "SVMLOG\x00\x04"
+	// abbreviated shares, format 2 has no announcements, key classes or sequence numbers, format 3 no removals,
+	// and format 4 no short contributions or commits.
+	segmentMagic    = "SVMLOG\x00\x05"
 	versionIndex    = len(segmentMagic) - 1
-	formatVersion   = 4
+	formatVersion   = 5
 	framePrefixSize = 4 + 8 + 4
 	maxBlockSize    = 64 << 20
 	maxHeaderSize   = 64 << 10
@@ -27,7 +28,7 @@ const (
 // distinguishes it from a damaged version byte.
 var headerLabels = [formatVersion]string{
 	"sharevault message log header v1", "sharevault message log header v1",
-	"sharevault message log header v3", "sharevault message log header v4",
+	"sharevault message log header v3", "sharevault message log header v4", "sharevault message log header v5",
 }
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)

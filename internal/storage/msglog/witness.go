@@ -48,10 +48,8 @@ func (r *WitnessRequest) Code(c *codec.Codec) {
 // durable here and at a third node. Two nodes of different groups can lose their disks together,
 // and the log of that witness then still has their exchange.
 func (w *Writer) LogRemoteSends(ctx context.Context, sends []Material) (err error) {
-	for index := range sends {
-		if err := w.AppendMaterial(&sends[index]); err != nil {
-			return err
-		}
+	if err := w.AppendContributionsIf(sends, nil); err != nil {
+		return err
 	}
 	waitForSync := w.StartSync()
 	for chunk := range slices.Chunk(sends, maxWitnessedCount) {

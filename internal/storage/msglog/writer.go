@@ -189,16 +189,7 @@ func (w *Writer) AppendEpochEvent(kind Kind, event *EpochEvent) { w.appendRecord
 
 // AppendRepairCommitIf logs commit under the condition of [Writer.AppendMaterialIf].
 func (w *Writer) AppendRepairCommitIf(commit *RepairCommit, isCurrent func() bool) error {
-	if w == nil {
-		return nil
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if !isCurrent() {
-		return errNotCurrent
-	}
-	w.block.appendRecord(KindRepairCommit, commit)
-	return nil
+	return w.AppendRepairCommitsIf([]RepairCommit{*commit}, isCurrent)
 }
 
 // AppendReplicatedCheckpoint logs the checkpoint that owner sent.

@@ -192,8 +192,8 @@ func (f *evidenceFixture) verifyForms(t *testing.T) {
 	rebuildMasks := map[string][][]byte{}
 	for _, send := range f.sends {
 		masks := addItems(send.data, multiplyItem(send.Coefficient, f.items[send.getItemName()]))
-		if isMasked := !bytes.Equal(masks, make([]byte, len(masks))); isMasked != (len(send.Masks) > 0) || isMasked != send.Purpose.IsContribution() {
-			t.Errorf("payload of purpose %d has %d logged masks, but differs from its multiple of %+v: %t", send.Purpose, len(send.Masks), send.getItemName(), isMasked)
+		if isMasked := !bytes.Equal(masks, make([]byte, len(masks))); isMasked != (send.Partners != 0) || isMasked != send.Purpose.IsContribution() {
+			t.Errorf("payload of purpose %d has the logged partners %b, but differs from its multiple of %+v: %t", send.Purpose, send.Partners, send.getItemName(), isMasked)
 		}
 		switch send.Purpose {
 		case msglog.PurposeRepair:

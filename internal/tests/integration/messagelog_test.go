@@ -100,7 +100,7 @@ func TestBothEndsLogEveryKindOfMaterial(t *testing.T) {
 			expected := sent[name]
 			// Only the sender numbers its batches.
 			expected.IsSent, expected.IsRecovered, expected.Peer, expected.Sequence = false, actual.IsRecovered, actual.Peer, 0
-			if !reflect.DeepEqual(actual, expected) || actual.Purpose.IsContribution() != (len(actual.Masks) > 0) {
+			if !reflect.DeepEqual(actual, expected) || actual.Purpose.IsContribution() != (actual.Partners != 0) {
 				t.Fatalf("receiver logged %+v, and the sender %+v", actual, sent[name])
 			}
 		}

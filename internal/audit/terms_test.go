@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
+)
+
+// measureRecords returns the bytes of the saved state apart from the progress.
+func (c *collector) measureRecords() (byteCount int) {
+	iterator, err := c.continuous.database.NewIter(nil)
+	require.NoError(c.t, err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if keyPrefix(iterator.Key()[0]) != prefixProgress {
+			byteCount += len(iterator.Key()) + len(iterator.Value())
+		}
+	}
+	require.NoError(c.t, iterator.Close())
+	return byteCount
+}
+
+// maxSumBytes bounds the growth of the state for each item that a sum has restored.
+const maxSumBytes = 30
+
+func TestStateDoesNotGrowWithSums(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "rebuilds with late copies of the sends", func(t *testing.T, c *collector) {
+		id := c.storeWrite()
+		c.runSteps(stepDuration)
+		initialBytes := c.measureRecords()
+		for range 3 {
+			var terms []payload
+			for index := range 3 * placement.SlotsPerStripe {
+				terms = append(terms, c.createRebuild(id, index%placement.SlotsPerStripe)...)
+			}
+			c.logPayloads(terms...)
+			c.runSteps(stepDuration)
+			for _, term := range terms {
+				c.logSend(term)
+			}
+			report := c.runSteps(stepDuration)
+			checkReport(t, report, proved)
+			require.Zero(t, report.History.UnreceivedCount)
+			require.LessOrEqual(t, c.measureRecords(), initialBytes+placement.SlotsPerStripe*maxSumBytes)
+		}
+	})
+	runWithCollector(t, "failed and repeated repairs, whose ends arrive in any order", func(t *testing.T, c *collector) {
+		id, target := c.storeWrite(), c.getNode(1, spareMember)
+		c.runSteps(stepDuration)
+		initialBytes := c.measureRecords()
+		c.logPayloads(c.createRepair(id, target)[:2]...)
+		c.logRepair(c.createRepair(id, target))
+		for _, delayed := range []party{target, c.getNode(1, 2)} {
+			c.runSteps(stepDuration)
+			c.logRepair(c.createRepair(id, target))
+			c.isDelayed[delayed.getSubject()] = true
+			c.runSteps(stepDuration)
+			clear(c.isDelayed)
+		}
+		checkReport(t, c.settleAudit(), proved)
+		require.LessOrEqual(t, c.measureRecords(), initialBytes+maxSumBytes)
+	})
+}
+
+func TestTermIsComparedWithSettledSums(t *testing.T) {
+	t.Parallel()
+	violated := statuses{ClaimUniqueMasks: StatusViolated}
+	for name, test := range map[string]struct {
+		editTerm func(term *payload, earlier payload)
+		expected statuses
+	}{
+		"retransmission":      {func(*payload, payload) {}, proved},
+		"another payload":     {func(term *payload, _ payload) { term.SetPayload([]byte{1}) }, violated},
+		"another coefficient": {func(term *payload, _ payload) { term.Coefficient++ }, violated},
+		"another item": {func(term *payload, _ payload) { term.Slot++ },
+			statuses{ClaimUniqueMasks: StatusViolated, ClaimOneSlotPerNode: StatusViolated}},
+		"another coefficient in an earlier sum": {func(term *payload, earlier payload) {
+			*term = earlier
+			term.Coefficient++
+		}, statuses{ClaimOneSlotPerNode: StatusGap, ClaimOneStripe: StatusGap}},
+	} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			id := c.storeWrite()
+			earlier, last := c.createRebuild(id, 0), c.createRebuild(id, 0)
+			for _, terms := range [][]payload{earlier, last} {
+				c.logPayloads(terms...)
+				checkReport(t, c.runSteps(stepDuration), proved)
+			}
+			c.reopenState()
+			test.editTerm(&last[0], earlier[0])
+			c.logSend(last[0])
+			checkReport(t, c.settleAudit(), test.expected)
+		})
+	}
+}
+
+// format5Term is the encoding of a contribution in a state of format 5.
+type format5Term struct {
+	transfer
+	maskIDs []sharing.MaskID
+}
+
+func (t *format5Term) Code(c *codec.Codec) {
+	t.item.Code(c)
+	t.key.Code(c)
+	t.codeExchange(c)
+	c.Array(t.specDigest[:])
+	codec.Uint(c, &t.coefficient)
+	codec.Uint(c, &t.partnerCount)
+	for index, partner := range t.listPartners() {
+		c.Array(t.maskIDs[index][:])
+		new(partner.getParty()).Code(c)
+	}
+}
+
+func TestFormat5StateLosesItsMaskRecordsAndKeepsItsTerms(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "receipt that awaits its send", func(t *testing.T, c *collector) {
+		id := c.storeWrite()
+		terms := c.createRepair(id, c.getNode(1, spareMember))
+		c.logReceipt(terms[0])
+		c.runSteps(stepDuration)
+		database, key := c.continuous.database, slices.Concat([]byte{byte(prefixWrite)}, id[:])
+		value, closer, err := database.Get(key)
+		require.NoError(t, err)
+		var record writeRecord
+		require.NoError(t, codec.Decode(slices.Clone(value), &record))
+		require.NoError(t, closer.Close())
+		saved := format5Term{maskIDs: make([]sharing.MaskID, 2)}
+		require.NoError(t, fact(record.facts).decodeBody((*termFact)(&saved.transfer)))
+		copy(saved.maskIDs[1][:], saved.maskSum[:])
+		record.facts = appendFact(nil, factKey(id), kindTransfer, &saved)
+		require.NoError(t, database.Set(key, codec.Encode(&record), pebble.NoSync))
+		require.NoError(t, database.Set([]byte{byte(prefixMask), 1}, nil, pebble.NoSync))
+		var previous progress
+		_, err = loadProgress(database, &previous)
+		require.NoError(t, err)
+		previous.FormatVersion = lastMaskRecordVersion
+		require.NoError(t, (&transaction{database: database, batch: database.NewBatch()}).commitChanges(&previous))
+
+		c.logSend(terms[0])
+		c.logPayloads(terms[1:]...)
+		c.logCommit(terms[0], placement.AllMembers)
+		report := c.settleAudit()
+		checkReport(t, report, proved)
+		require.EqualValues(t, len(terms), report.History.ContributionCount)
+		require.Zero(t, c.countKeys(prefixMask)+c.countKeys(prefixAwaited))
+	})
+}
