@@ -127,10 +127,10 @@ func (c *Client) readSecret(ctx context.Context, path string, includesSoftDelete
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	if err := c.acquireSlot(ctx); err != nil {
+	if err := c.acquireSlot(ctx, admission.ClassRead); err != nil {
 		return Secret{}, nil, err
 	}
-	defer c.limiter.ReleaseSlot()
+	defer c.limiter.ReleaseSlot(ctx, admission.ClassRead)
 	entry, read := c.readContention.getEntry(path), c.coordinator.Read
 	if includesSoftDeleted {
 		read = c.coordinator.ReadRetained
@@ -211,10 +211,10 @@ type splitFunc func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Spl
 func (c *Client) runCommand(ctx context.Context, path string, command register.Command, createSplit splitFunc) (Metadata, error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	if err := c.acquireSlot(ctx); err != nil {
+	if err := c.acquireSlot(ctx, admission.ClassWrite); err != nil {
 		return Metadata{}, err
 	}
-	defer c.limiter.ReleaseSlot()
+	defer c.limiter.ReleaseSlot(ctx, admission.ClassWrite)
 	result, err := c.coordinator.RetryWrite(ctx, command, func(command register.Command) (register.WriterResult, error) {
 		return c.attemptWrite(ctx, path, command, createSplit)
 	})
@@ -277,17 +277,6 @@ func (c *Client) runWriter(ctx context.Context, path string, command register.Co
 	})
 	entry.recordResult(result.IsContended)
 	return result
-}
-
-// IsOverloaded reports whether the cluster is so congested that operations wait
-// before they start, or soon will.
-func (c *Client) IsOverloaded() bool { return c.limiter.IsOverloaded() }
-
-func (c *Client) acquireSlot(ctx context.Context) error {
-	if err := c.limiter.AcquireSlot(ctx); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	return nil
 }
 
 func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -109,7 +109,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, readiness.accessLog, maxInFlightCount)
 	routes := drainer.WrapHandler(instrumentGateway(handler, settings, readiness, credentials, getCertificate))
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault.IsOverloaded), getCertificate, routes, logger)
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault), getCertificate, routes, logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.

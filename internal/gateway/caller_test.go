@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/network/tcp"
 )
 
 // startCheckedRequest sends a request, and returns its exchange, whose handler has not returned. The
@@ -22,8 +24,10 @@ func startCheckedRequest(ctx context.Context, t *testing.T, isHTTP2 bool) *excha
 	certificateSource.EnableHTTP2 = isHTTP2
 	certificateSource.StartTLS()
 	t.Cleanup(certificateSource.Close)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	tcpListener, err := tcp.Listen("127.0.0.1:0")
 	require.NoError(t, err)
+	// The check must work through the listener that a gateway uses.
+	listener := PaceListener(tcpListener, fixedLoad{})
 	requests := make(chan *http.Request)
 	go func() {
 		_ = ServeHTTPS(t.Context(), listener, func(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -99,7 +100,10 @@ func (e *responseError) formatBody() []byte {
 	if e.message != "" {
 		messages = append(messages, e.message)
 	}
-	return appendJSON(nil, object{"errors": messages})
+	body, _ := json.Marshal(struct { // Strings always have an encoding.
+		Errors []string `json:"errors"`
+	}{messages})
+	return body
 }
 
 // IsOverloadRefusal reports whether response is a refusal because of overload.

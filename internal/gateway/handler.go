@@ -32,6 +32,9 @@ type Store interface {
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 }
 
+// capacityChecker is a [Store] that can refuse a change before its body is parsed and its start is logged.
+type capacityChecker interface{ CheckWriteCapacity() error }
+
 // TokenVerifier is the part of [token.Verifier] that the gateway uses.
 type TokenVerifier interface {
 	VerifyToken(ctx context.Context, text string) (token.Record, error)
@@ -133,6 +136,11 @@ func (e *exchange) runOperation(selected operation) error {
 		return err
 	}
 	if selected.required != access.Read {
+		if checker, canCheck := e.store.(capacityChecker); canCheck {
+			if err := checker.CheckWriteCapacity(); err != nil {
+				return err
+			}
+		}
 		if err := e.logStart(); err != nil {
 			return err
 		}

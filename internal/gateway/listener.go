@@ -5,44 +5,75 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 )
 
 const (
-	// congestedAcceptInterval leaves TLS handshakes about a tenth of each processor.
-	congestedAcceptInterval = 5 * time.Millisecond
+	// handshakesPerProcessor leaves the TLS handshakes of a second about a tenth of each processor.
+	handshakesPerProcessor = 200
+	// A caller may open a connection for each request in flight at once, but not while requests are refused.
+	handshakeBurst         = DefaultMaxInFlightCount
+	sheddingHandshakeBurst = 32
+	// A connection that has waited for lateAcceptDelay shows an overload whose requests do not reach the client.
+	lateAcceptDelay = 100 * time.Millisecond
 	// maxAcceptDelay bounds the wait in the kernel's accept queue under overload. In a
 	// longer queue, every request would reach its timeout during or just after its handshake.
 	maxAcceptDelay = time.Second
 )
 
-// pacedListener accepts connections slowly under overload. Callers open a
-// connection for each late response, and those handshakes would otherwise displace
-// the requests on established connections. See journal/overload.md.
+// LoadSource is the part of [client.Client] that [PaceListener] uses.
+type LoadSource interface {
+	IsOverloaded() bool
+	IsShedding() bool
+}
+
+// pacedListener limits the rate of handshakes under overload. Callers open a connection for each late
+// response, and those handshakes would otherwise displace the requests on established connections. It
+// closes the excess at once, because a wait would hide the backlog from admission control, and a caller
+// that queues its requests for a connection learns of the overload only from a failed dial.
+// See journal/overload.md.
 type pacedListener struct {
 	*tcp.Listener
-	isOverloaded func() bool
+	load                   LoadSource
+	budget, sheddingBudget *rate.Limiter
 }
 
-// PaceListener returns listener. While isOverloaded returns true, it is slowed down, and
-// closes the connections that have waited too long.
-func PaceListener(listener *tcp.Listener, isOverloaded func() bool) net.Listener {
-	return pacedListener{Listener: listener, isOverloaded: isOverloaded}
-}
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	if l.isOverloaded() {
-		time.Sleep(congestedAcceptInterval / time.Duration(runtime.GOMAXPROCS(0)))
+// PaceListener returns listener. While load is overloaded, it closes the connections that exceed a
+// rate or have waited too long.
+func PaceListener(listener *tcp.Listener, load LoadSource) net.Listener {
+	handshakeRate := rate.Limit(handshakesPerProcessor * runtime.GOMAXPROCS(0))
+	return pacedListener{
+		Listener: listener, load: load,
+		budget:         rate.NewLimiter(handshakeRate, handshakeBurst),
+		sheddingBudget: rate.NewLimiter(handshakeRate, sheddingHandshakeBurst),
 	}
+}
+
+// Accept returns a [*net.TCPConn], which [trackingListener] needs for the check of a disconnect.
+func (l pacedListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.AcceptTCP()
 		if err != nil {
 			return nil, err
 		}
-		if !l.isOverloaded() || getReceiveAge(conn) <= maxAcceptDelay {
+		if l.admitConnection(getReceiveAge(conn)) {
 			return conn, nil
 		}
 		_ = conn.Close() // Nothing was read or written.
+	}
+}
+
+func (l pacedListener) admitConnection(acceptDelay time.Duration) bool {
+	isOverloaded := l.load.IsOverloaded()
+	switch {
+	case isOverloaded && acceptDelay > maxAcceptDelay:
+		return false
+	case l.load.IsShedding():
+		return l.sheddingBudget.Allow()
+	default:
+		return l.budget.Allow() || !isOverloaded && acceptDelay < lateAcceptDelay
 	}
 }
 

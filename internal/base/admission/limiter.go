@@ -1,5 +1,9 @@
 // Package admission bounds the operations that a client runs at once, so that
 // overload causes quick refusals instead of timeouts, hedges and retries.
+//
+// A [Limiter] delays operations only while the cluster is congested. That suffices for callers that
+// wait for their earlier operations. It sheds load, by refusals on arrival, once the callers have
+// shown that delays do not slow them down. See journal/overload.md for the choice of the constants.
 package admission
 
 import (
@@ -10,69 +14,127 @@ import (
 	"time"
 )
 
-// A new operation is refused if the oldest waiting one has waited for
-// maxQueueingTime, or for maxLongQueueingTime while longQueueLength others wait. A
-// closed loop with few workers is thus only slowed down, and an open loop is refused
-// before it needs many connections.
+// Class is a kind of operation with a queue of its own.
+type Class uint8
+
+// Each class may always use half of the limit, and also what the other leaves unused.
 const (
-	maxQueueingTime     = 2 * time.Second
-	longQueueLength     = 512
-	maxLongQueueingTime = 400 * time.Millisecond
-	maxQueueLength      = 1 << 14
+	ClassRead Class = iota
+	ClassWrite
+	classCount
 )
 
-// A refusal shows that the load does not slow down with the cluster. For sheddingTime
-// after each, the limit can fall to minSheddingLimit, and the queue is no longer than
-// the limit. A slow cluster would otherwise spend all its time on operations that reach
-// their timeouts. See journal/overload.md.
-const (
-	sheddingTime     = 2 * time.Second
-	minSheddingLimit = 32
+// classCosts is proportional to the messages that one operation has in flight.
+var classCosts = [classCount]int{ClassRead: 1, ClassWrite: 4}
+
+// A policy is the congestion at which the limit aims, and the constant part of its lower bound.
+type policy struct {
+	targetCongestion time.Duration
+	minCost          int
+}
+
+var (
+	// The target is far above the queueing of a cluster below its capacity, and far below the
+	// timeouts that send items to spares.
+	delayingPolicy = policy{targetCongestion: 100 * time.Millisecond, minCost: 256}
+	// A gateway that is short of CPU time also delays its refusals by the congestion.
+	sheddingPolicy = policy{targetCongestion: 30 * time.Millisecond, minCost: 16}
 )
 
 const (
-	minLimit = 256
-	maxLimit = 4096
-	// targetCongestion is far above the queueing of a cluster below its capacity,
-	// and far below the timeouts that send items to spares.
-	targetCongestion = 100 * time.Millisecond
-	// The limit changes at most once per adjustmentInterval. It rises more slowly than
-	// it falls, because the estimate of the congestion lags behind.
-	adjustmentInterval = 100 * time.Millisecond
-	decreaseDivisor    = 8
-	increaseDivisor    = 24
+	// maxLimit is a cost.
+	maxLimit = 1 << 14
+	// The cost that completes in minServiceTime may always run. The congestion can have other causes
+	// than this client, and a lower limit would then only lower the throughput.
+	minServiceTime = 250 * time.Millisecond
+	// In each interval the limit falls by 1/decreaseDivisor or rises by 1/increaseDivisor. It rises
+	// slowly, because the estimate of the congestion lags behind.
+	decreaseDivisor = 12
+	increaseDivisor = 24
+)
+
+// Shedding starts if a queue reaches maxQueueingTime or maxQueueLength, or if the cluster is
+// congested, the backlog needs more than maxBacklogTime, and one of these holds:
+//   - The backlog has grown for shortGrowthTime to more than largeBacklog, or for longGrowthTime to the
+//     work of that time. The workers of a closed loop start sooner, and then add nothing.
+//   - Callers have abandoned minAbandonmentCount operations, and one per completionsPerAbandonment.
+const (
+	maxQueueingTime           = 2 * time.Second
+	maxQueueLength            = 1 << 13
+	maxBacklogTime            = 500 * time.Millisecond
+	longGrowthTime            = time.Second
+	shortGrowthTime           = 300 * time.Millisecond
+	largeBacklog              = 256
+	minAbandonmentCount       = 8
+	completionsPerAbandonment = 8
+	// Shedding ends sheddingTime after the last refusal.
+	sheddingTime = time.Second
+	// Until then, an operation that has waited for maxSheddingWait is refused. It was queued under a
+	// higher limit, and would start only to be abandoned.
+	maxSheddingWait = 700 * time.Millisecond
 )
 
 // ErrOverloaded reports an operation that was refused before it started.
 var ErrOverloaded = errors.New("the cluster is overloaded, and too many earlier operations are waiting")
 
-// Limiter lowers its limit while the cluster is congested and raises it otherwise.
-// Operations above the limit wait in arrival order. It is safe for concurrent use.
+// Limiter lowers its limit while the cluster is congested and raises it otherwise. Operations
+// above the limit wait in arrival order within their class. It is safe for concurrent use.
 type Limiter struct {
 	getCongestion func() time.Duration
+	// All other times are relative to createdAt.
+	createdAt time.Time
 
-	mutex               sync.Mutex
-	limit, runningCount int
-	adjustedAt          time.Time
-	refusedAt           time.Time
-	waiters             list.List
+	mutex         sync.Mutex
+	limit         int
+	lanes         [classCount]lane
+	history       loadHistory
+	sheddingUntil time.Duration
+}
+
+// lane holds the operations of one class. None waits while one may start.
+type lane struct {
+	runningCount int
+	waiters      list.List
+}
+
+func (l *lane) getLongestWait(now time.Duration) time.Duration {
+	if oldest := l.waiters.Front(); oldest != nil {
+		return now - oldest.Value.(*waiter).queuedAt
+	}
+	return 0
+}
+
+func (l *lane) endOldestWait(err error) {
+	oldest := l.waiters.Remove(l.waiters.Front()).(*waiter)
+	oldest.err = err
+	close(oldest.done)
 }
 
 type waiter struct {
-	queuedAt time.Time
-	admitted chan struct{}
+	queuedAt time.Duration
+	// done is closed once err is the result.
+	done chan struct{}
+	err  error
 }
 
 // NewLimiter returns a limiter that reads the cluster's queueing delay from getCongestion.
 func NewLimiter(getCongestion func() time.Duration) *Limiter {
-	return &Limiter{getCongestion: getCongestion, limit: maxLimit}
+	return &Limiter{getCongestion: getCongestion, createdAt: time.Now(), limit: maxLimit}
 }
 
-// IsOverloaded reports whether operations are waiting or the limit is falling.
+// IsOverloaded reports whether operations are waiting or being refused, or the limit is falling.
 func (l *Limiter) IsOverloaded() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.waiters.Len() > 0 || l.getCongestion() > targetCongestion
+	return l.lanes[ClassRead].waiters.Len()+l.lanes[ClassWrite].waiters.Len() > 0 ||
+		time.Since(l.createdAt) < l.sheddingUntil || l.getCongestion() > delayingPolicy.targetCongestion
+}
+
+// IsShedding reports whether an operation was refused in the last second.
+func (l *Limiter) IsShedding() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.createdAt) < l.sheddingUntil
 }
 
 type exemptionKey struct{}
@@ -83,72 +145,163 @@ func WithExemption(ctx context.Context) context.Context {
 	return context.WithValue(ctx, exemptionKey{}, true)
 }
 
-// AcquireSlot returns nil once the operation may start; the caller must then call
-// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded].
-func (l *Limiter) AcquireSlot(ctx context.Context) error {
+// CheckCapacity returns [ErrOverloaded] if [Limiter.AcquireSlot] would at present. It spares the
+// caller the preparation of an operation that is then refused.
+func (l *Limiter) CheckCapacity(class Class) error {
+	now := time.Since(l.createdAt)
 	l.mutex.Lock()
-	oldest := l.waiters.Front()
-	if oldest == nil && l.runningCount < l.limit || ctx.Value(exemptionKey{}) != nil {
-		l.runningCount++
-		l.mutex.Unlock()
-		return nil
+	defer l.mutex.Unlock()
+	l.advanceTime(now)
+	if now < l.sheddingUntil && l.isQueueFull(class) {
+		return l.refuseOperation(now)
 	}
-	now := time.Now()
-	if oldest != nil && l.isQueueFull(now, oldest.Value.(*waiter)) {
-		l.refusedAt = now
-		l.mutex.Unlock()
-		return ErrOverloaded
+	return nil
+}
+
+// AcquireSlot returns nil once the operation may start; the caller must then call
+// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded], at once unless ctx ends
+// or shedding starts during the wait.
+func (l *Limiter) AcquireSlot(ctx context.Context, class Class) error {
+	element, err := l.enqueueOperation(ctx, class)
+	if element == nil {
+		return err
 	}
-	queued := &waiter{queuedAt: now, admitted: make(chan struct{})}
-	element := l.waiters.PushBack(queued)
-	l.mutex.Unlock()
+	queued := element.Value.(*waiter)
 	select {
-	case <-queued.admitted:
-		return nil
+	case <-queued.done:
+		return queued.err
 	case <-ctx.Done():
-		return l.cancelWait(element)
+		return l.cancelWait(class, element)
 	}
 }
 
-func (l *Limiter) isShedding(now time.Time) bool { return now.Sub(l.refusedAt) < sheddingTime }
+// enqueueOperation returns no element if the operation has started or is refused.
+func (l *Limiter) enqueueOperation(ctx context.Context, class Class) (*list.Element, error) {
+	now, own := time.Since(l.createdAt), &l.lanes[class]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.advanceTime(now)
+	if now >= l.sheddingUntil && l.shouldStartShedding(now, class) {
+		l.sheddingUntil = now + sheddingTime
+		if l.getCongestion() > sheddingPolicy.targetCongestion {
+			l.limit = min(l.limit, sheddingPolicy.minCost+l.history.estimateCost(minServiceTime))
+		}
+	}
+	switch {
+	case l.canStart(class), ctx.Value(exemptionKey{}) != nil:
+		own.runningCount++
+		return nil, nil
+	case now < l.sheddingUntil && l.isQueueFull(class):
+		return nil, l.refuseOperation(now)
+	default:
+		return own.waiters.PushBack(&waiter{queuedAt: now, done: make(chan struct{})}), nil
+	}
+}
 
-func (l *Limiter) isQueueFull(now time.Time, oldest *waiter) bool {
-	length, longestWait := l.waiters.Len(), now.Sub(oldest.queuedAt)
-	return longestWait >= maxQueueingTime || length >= longQueueLength && longestWait >= maxLongQueueingTime ||
-		length >= maxQueueLength || l.isShedding(now) && length >= l.limit
+func (l *Limiter) refuseOperation(now time.Duration) error {
+	l.sheddingUntil = now + sheddingTime
+	return ErrOverloaded
+}
+
+func (l *Limiter) getRunningCost() (cost int) {
+	for class := range classCount {
+		cost += l.lanes[class].runningCount * classCosts[class]
+	}
+	return cost
+}
+
+func (l *Limiter) canStart(class Class) bool {
+	return l.getRunningCost() < l.limit || l.lanes[class].runningCount*classCosts[class] < l.limit/2
+}
+
+// isQueueFull applies while shedding. By Little's law, it bounds the mean latency to windowLength.
+func (l *Limiter) isQueueFull(class Class) bool {
+	own := &l.lanes[class]
+	return !l.canStart(class) && own.runningCount+own.waiters.Len() >= l.history.latestWindow.completionCounts[class]
+}
+
+func (l *Limiter) shouldStartShedding(now time.Duration, class Class) bool {
+	backlog, backlogCost := 0, 0
+	for class := range classCount {
+		count := l.lanes[class].runningCount + l.lanes[class].waiters.Len()
+		backlog, backlogCost = backlog+count, backlogCost+count*classCosts[class]
+	}
+	l.history.addBacklog(now, backlog)
+	if own := &l.lanes[class]; own.waiters.Len() >= maxQueueLength || own.getLongestWait(now) >= maxQueueingTime {
+		return true
+	}
+	if backlogCost <= l.history.estimateCost(maxBacklogTime) || l.getCongestion() <= sheddingPolicy.targetCongestion {
+		return false
+	}
+	recent := &l.history.latestWindow
+	completionCount, _ := recent.sumCompletions()
+	return backlog > largeBacklog && l.history.hasGrownFor(shortGrowthTime) ||
+		backlogCost > l.history.estimateCost(longGrowthTime) && l.history.hasGrownFor(longGrowthTime) ||
+		recent.abandonmentCount >= max(minAbandonmentCount, completionCount/completionsPerAbandonment)
+}
+
+// advanceTime adjusts the limit at most once in each interval.
+func (l *Limiter) advanceTime(now time.Duration) {
+	if !l.history.advanceTime(now) {
+		return
+	}
+	current := delayingPolicy
+	if now < l.sheddingUntil {
+		current = sheddingPolicy
+		for class := range classCount {
+			for own := &l.lanes[class]; own.getLongestWait(now) > maxSheddingWait; {
+				own.endOldestWait(ErrOverloaded)
+			}
+		}
+	}
+	switch congestion, runningCost := l.getCongestion(), l.getRunningCost(); {
+	case congestion <= sheddingPolicy.targetCongestion && now >= l.sheddingUntil:
+		l.limit = maxLimit
+	case congestion <= current.targetCongestion:
+		l.limit += l.limit/increaseDivisor + 1
+	case runningCost <= l.limit+l.limit/2: // Otherwise the last decrease has yet to take effect.
+		l.limit = min(l.limit, runningCost)
+		l.limit -= l.limit / decreaseDivisor
+	}
+	l.limit = min(max(l.limit, current.minCost+l.history.estimateCost(minServiceTime)), maxLimit)
+	l.admitWaiters()
+}
+
+// admitWaiters starts reads first.
+func (l *Limiter) admitWaiters() {
+	for class := range classCount {
+		for own := &l.lanes[class]; own.waiters.Len() > 0 && l.canStart(class); own.runningCount++ {
+			own.endOldestWait(nil)
+		}
+	}
 }
 
 // cancelWait returns nil if the waiter was admitted in the meantime.
-func (l *Limiter) cancelWait(element *list.Element) error {
+func (l *Limiter) cancelWait(class Class, element *list.Element) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	queued := element.Value.(*waiter)
 	select {
-	case <-element.Value.(*waiter).admitted:
-		return nil
+	case <-queued.done:
+		return queued.err
 	default:
-		l.waiters.Remove(element)
+		l.lanes[class].waiters.Remove(element)
+		l.history.getInterval(0).abandonmentCount++
 		return ErrOverloaded
 	}
 }
 
-// ReleaseSlot ends an operation.
-func (l *Limiter) ReleaseSlot() {
-	now := time.Now()
+// ReleaseSlot ends the operation that [Limiter.AcquireSlot] has started with ctx and class.
+func (l *Limiter) ReleaseSlot(ctx context.Context, class Class) {
+	now, isAbandoned := time.Since(l.createdAt), ctx.Err() != nil
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now.Sub(l.adjustedAt) >= adjustmentInterval {
-		l.adjustedAt = now
-		if l.getCongestion() > targetCongestion {
-			used := min(l.limit, l.runningCount)
-			l.limit = max(used-used/decreaseDivisor, minSheddingLimit)
-		} else {
-			l.limit = min(l.limit+l.limit/increaseDivisor, maxLimit)
-		}
-		if !l.isShedding(now) {
-			l.limit = max(l.limit, minLimit)
-		}
+	l.advanceTime(now)
+	if counts := l.history.getInterval(0); isAbandoned {
+		counts.abandonmentCount++
+	} else {
+		counts.completionCounts[class]++
 	}
-	for l.runningCount--; l.runningCount < l.limit && l.waiters.Len() > 0; l.runningCount++ {
-		close(l.waiters.Remove(l.waiters.Front()).(*waiter).admitted)
-	}
+	l.lanes[class].runningCount--
+	l.admitWaiters()
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // cluster serves one operation per serviceTime, after a round trip.
@@ -49,10 +47,10 @@ func offerLoad(t *testing.T, serviceTime, interval, warmup time.Duration) (serve
 		time.Sleep(interval)
 		operations.Go(func() {
 			startedAt := time.Now()
-			err := limiter.AcquireSlot(t.Context())
+			err := limiter.AcquireSlot(t.Context(), ClassRead)
 			if err == nil {
 				server.runOperation()
-				limiter.ReleaseSlot()
+				limiter.ReleaseSlot(t.Context(), ClassRead)
 			} else if time.Since(startedAt) > 0 {
 				t.Errorf("a refusal took %s, expected no wait", time.Since(startedAt))
 			}
@@ -103,12 +101,13 @@ func TestSlowClusterAnswersWithinASecondUnderOverload(t *testing.T) {
 	}
 }
 
-func TestSlowClusterServesBelowCapacityEarlyInAnOverload(t *testing.T) {
+func TestSlowClusterServesItsCapacityEarlyInAnOverload(t *testing.T) {
 	const slowServiceTime = 10 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		servedCount, _, maxLatency := offerLoad(t, slowServiceTime, slowServiceTime/2, 10*time.Second)
-		knownbugtest.ExpectSymptom(t, "k37-loosened-tests", servedCount >= 700 && servedCount < 900 && maxLatency <= time.Second,
-			"served %d with a latency of up to %s, expected at least 900 within 1s", servedCount, maxLatency)
+		if servedCount < 900 || maxLatency > time.Second {
+			t.Errorf("served %d with a latency of up to %s, expected at least 900 within 1s", servedCount, maxLatency)
+		}
 	})
 }
 
@@ -120,12 +119,12 @@ func TestClosedLoopIsSlowedButNeverRefused(t *testing.T) {
 		for range 700 {
 			workers.Go(func() {
 				for range 20 {
-					if err := limiter.AcquireSlot(t.Context()); err != nil {
+					if err := limiter.AcquireSlot(t.Context(), ClassRead); err != nil {
 						t.Errorf("AcquireSlot = %v, expected a wait", err)
 						return
 					}
 					server.runOperation()
-					limiter.ReleaseSlot()
+					limiter.ReleaseSlot(t.Context(), ClassRead)
 				}
 			})
 		}
@@ -137,23 +136,23 @@ func TestFullLimiterHonorsDeadlinesAndExemptions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := NewLimiter(func() time.Duration { return 0 })
 		for range maxLimit {
-			if err := limiter.AcquireSlot(t.Context()); err != nil {
+			if err := limiter.AcquireSlot(t.Context(), ClassRead); err != nil {
 				t.Fatal(err)
 			}
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if err := limiter.AcquireSlot(ctx); !errors.Is(err, ErrOverloaded) {
+		if err := limiter.AcquireSlot(ctx, ClassRead); !errors.Is(err, ErrOverloaded) {
 			t.Fatalf("AcquireSlot = %v, expected ErrOverloaded at the deadline", err)
 		}
 		var isAdmitted atomic.Bool
-		go func() { isAdmitted.Store(limiter.AcquireSlot(t.Context()) == nil) }()
+		go func() { isAdmitted.Store(limiter.AcquireSlot(t.Context(), ClassRead) == nil) }()
 		time.Sleep(maxQueueingTime)
-		if err := limiter.AcquireSlot(WithExemption(t.Context())); err != nil {
+		if err := limiter.AcquireSlot(WithExemption(t.Context()), ClassRead); err != nil {
 			t.Fatalf("exempt AcquireSlot = %v, expected nil", err)
 		}
 		for _, expected := range []bool{false, true} {
-			limiter.ReleaseSlot()
+			limiter.ReleaseSlot(t.Context(), ClassRead)
 			if synctest.Wait(); isAdmitted.Load() != expected {
 				t.Fatalf("waiter is admitted: %t, expected %t", !expected, expected)
 			}
