@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -13,16 +12,14 @@ import (
 // does not fit in a remainder of the disk that is too small for ordinary records.
 const outcomeLogFailed = "access-log-write-failed-earlier"
 
-// appendTimeout is the wait after which a stalled disk counts as unwritable.
-const appendTimeout = client.DefaultTimeout
+// AccessLogTimeout is the wait after which a stalled disk counts as unwritable.
+const AccessLogTimeout = client.DefaultTimeout
 
 // MonitoredLog is an [AccessLog] that knows whether it is writable.
 type MonitoredLog struct {
 	log AccessLog
 	// failedRecord is nil unless the latest append has failed.
 	failedRecord atomic.Pointer[accesslog.Record]
-	// stalledCount is the number of appends that still run after their timeout.
-	stalledCount atomic.Int64
 }
 
 // NewMonitoredLog returns a log that appends to log.
@@ -30,37 +27,13 @@ func NewMonitoredLog(log AccessLog) *MonitoredLog { return &MonitoredLog{log: lo
 
 // Append implements [AccessLog].
 func (m *MonitoredLog) Append(record *accesslog.Record) error {
-	err := m.appendWithTimeout(*record)
+	err := m.log.Append(record)
 	if err != nil {
 		m.failedRecord.Store(new(*record))
 	} else if m.failedRecord.Load() != nil {
 		m.failedRecord.Store(nil)
 	}
 	return err
-}
-
-// appendWithTimeout fails at once during a stall, so that blocked appends do not accumulate.
-func (m *MonitoredLog) appendWithTimeout(record accesslog.Record) error {
-	if m.stalledCount.Load() > 0 {
-		return os.ErrDeadlineExceeded
-	}
-	var err error
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		err = m.log.Append(&record)
-	}()
-	select {
-	case <-done:
-		return err
-	case <-time.After(appendTimeout):
-	}
-	m.stalledCount.Add(1)
-	go func() {
-		<-done
-		m.stalledCount.Add(-1)
-	}()
-	return os.ErrDeadlineExceeded
 }
 
 // IsWritable reports whether records can be appended. After a failure it logs that failure
@@ -72,7 +45,7 @@ func (m *MonitoredLog) IsWritable() bool {
 	}
 	record := *failed
 	record.Time, record.Outcome, record.Status, record.OmittedCount = time.Now().UTC(), outcomeLogFailed, 0, 0
-	if m.appendWithTimeout(record) != nil {
+	if m.log.Append(&record) != nil {
 		return false
 	}
 	m.failedRecord.CompareAndSwap(failed, nil)

@@ -97,11 +97,14 @@ func TestWriteEndsWithItsCallerAndItsDeadline(t *testing.T) {
 func TestStalledAccessLogRefusesRequestsAndReadiness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resumesAt := time.Now().Add(time.Minute)
-		log := NewMonitoredLog(hookedLog(func() { time.Sleep(time.Until(resumesAt)) }))
+		log := NewMonitoredLog(&accesslog.Queue{Timeout: AccessLogTimeout, WriteLines: func([]byte) error {
+			time.Sleep(time.Until(resumesAt))
+			return nil
+		}})
 		handler, startedAt := NewHandler(&clienttest.MemoryStore{}, testTokens, log, 1), time.Now()
 		runSteps(t, handler, []step{{"PUT", dataRoute, `{"data":{}}`, 503, "access log"}, {"GET", dataRoute, "", 503, "access log"}})
 		require.False(t, log.IsWritable())
-		require.Equal(t, appendTimeout, time.Since(startedAt), "only the first append waits")
+		require.Equal(t, AccessLogTimeout, time.Since(startedAt), "only the first append waits")
 		time.Sleep(time.Minute)
 		require.True(t, log.IsWritable())
 		runSteps(t, handler, []step{{"GET", dataRoute, "", 404, ""}})

@@ -4,7 +4,6 @@ package accesslog
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 )
 
 const (
@@ -28,38 +26,15 @@ const (
 
 var fileNamePattern = regexp.MustCompile(`^access-v1-(\d{10})\.jsonl$`)
 
-// Record is one line of the log.
-type Record struct {
-	Time time.Time `json:"time"`
-	// Request is equal in the two records of a write or delete.
-	Request       string `json:"request"`
-	RemoteAddress string `json:"remote_address,omitempty"`
-	// Command, User and Certificate identify the source of a record of a [Client].
-	Command     string `json:"command,omitempty"`
-	User        string `json:"user,omitempty"`
-	Certificate string `json:"certificate,omitempty"`
-	// Accessor and TokenName are empty if the token is unknown.
-	Accessor  string `json:"accessor,omitempty"`
-	TokenName string `json:"token_name,omitempty"`
-	Operation string `json:"operation"`
-	Path      string `json:"path,omitempty"`
-	Outcome   string `json:"outcome"`
-	Status    int    `json:"status,omitempty"`
-	Version   uint64 `json:"version,omitempty"`
-	// OmittedCount is the number of earlier requests without a known token that a
-	// rate limit kept out of the log.
-	OmittedCount int64 `json:"omitted_count,omitempty"`
-}
-
 // Log is safe for concurrent use. Logs without a size limit can share a directory.
 type Log struct {
+	Queue
 	directory   string
 	maxFileSize int64
 	isLimited   bool
 	logger      *slog.Logger
 	rotations   sync.WaitGroup
 	syncFile    func(*os.File) error
-	queue       batchQueue
 
 	mutex sync.Mutex
 	// file is nil after a failed rotation.
@@ -78,32 +53,16 @@ type Log struct {
 // is 0, the oldest files are removed so that all files together stay below maxSize bytes.
 func Open(directory string, maxSize int64, logger *slog.Logger) (*Log, error) {
 	log := &Log{directory: directory, maxFileSize: cmp.Or(maxSize/maxFileCount, defaultMaxFileSize), isLimited: maxSize > 0, logger: logger}
-	log.syncFile = (*os.File).Sync
+	log.syncFile, log.WriteLines, log.MaxBatchSize = (*os.File).Sync, log.writeBatch, log.maxFileSize
 	if err := log.startFile(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
 	}
 	return log, nil
 }
 
-// Append returns once record is durable. Concurrent calls share one write and one sync.
-func (l *Log) Append(record *Record) error {
-	line, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	batch, isFirst := l.queue.addLine(append(line, '\n'), l.maxFileSize)
-	if isFirst {
-		batch.err = l.writeBatch(batch)
-		close(batch.done)
-	}
-	<-batch.done
-	return batch.err
-}
-
-func (l *Log) writeBatch(batch *lineBatch) error {
+func (l *Log) writeBatch(lines []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	lines := l.queue.takeLines(batch)
 	if l.isClosed {
 		return os.ErrClosed
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -71,6 +72,27 @@ func TestPathCannotForgeARecord(t *testing.T) {
 	require.NoError(t, log.Append(&expected))
 	if records, _ := readRecords(t, directory); len(records) != 1 || records[0] != expected {
 		t.Errorf("records before Close are %+v, expected %+v", records, expected)
+	}
+}
+
+func TestLineEqualsTheReflectedEncoding(t *testing.T) {
+	for _, text := range []string{"", "accounts/42", "a\"b", "a\\b", "\n", "<&>", "\x7f", "\xff", "é\u2028"} {
+		record := Record{Time: time.Unix(1799999999, int64(len(text))).UTC()}
+		for _, field := range reflect.ValueOf(&record).Elem().Fields() {
+			switch {
+			case field.Kind() == reflect.String:
+				field.SetString(text)
+			case field.CanInt():
+				field.SetInt(int64(len(text)))
+			case field.CanUint():
+				field.SetUint(uint64(len(text)))
+			default:
+				require.IsType(t, record.Time, field.Interface())
+			}
+		}
+		expected, err := json.Marshal(record)
+		require.NoError(t, err)
+		require.Equal(t, string(expected)+"\n", string(record.appendLine(nil)))
 	}
 }
 
