@@ -82,7 +82,8 @@ func parseBody(body []byte) (members, error) {
 	case !utf8.Valid(body):
 		return nil, newInvalidError("failed to parse JSON input: request body is not valid UTF-8")
 	}
-	if err := checkDepth(measureJSONDepth(body) - 1); err != nil {
+	depth, _ := scanJSON(body)
+	if err := checkDepth(depth - 1); err != nil {
 		return nil, newInvalidError("%v", err)
 	}
 	return nil, newInvalidError("failed to parse JSON input: body is not one JSON object, or has an unpaired surrogate")

@@ -87,10 +87,7 @@ func getObjectText(value []byte) (text []byte, isObject bool) {
 	if !hasSuffix {
 		return nil, false
 	}
-	compactText, err := compactObject(text)
-	defer clear(compactText)
-	// Compaction only removes bytes.
-	if err != nil || len(compactText) != len(text) {
+	if isCompact, err := validateObject(text); err != nil || !isCompact {
 		return nil, false
 	}
 	// The mutual recursion ends because each level decodes to a shorter value.
@@ -129,21 +126,42 @@ func decodeRawEnvelope(text []byte) (value []byte, isEnvelope bool) {
 	return value, true
 }
 
-// compactObject validates the JSON object data and removes its whitespace. Its
-// errors never quote data.
-func compactObject(data []byte) ([]byte, error) {
+// validateObject returns an error, which never quotes data, unless data is a JSON object. It accepts
+// duplicate names and unpaired surrogates. isCompact is true if data has no whitespace outside strings.
+func validateObject(data []byte) (isCompact bool, err error) {
 	if !utf8.Valid(data) {
-		return nil, errors.New("data is not valid UTF-8")
+		return false, errors.New("data is not valid UTF-8")
 	}
-	if err := checkDepth(measureJSONDepth(data)); err != nil {
+	depth, hasWhitespace := scanJSON(data)
+	if err := checkDepth(depth); err != nil {
+		return false, err
+	}
+	value := jsontext.Value(data)
+	if value.Kind() != '{' || !value.IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) {
+		return false, errors.New("data is not a JSON object")
+	}
+	return !hasWhitespace, nil
+}
+
+// compactObject returns a copy of the JSON object data without whitespace. Its errors never quote data.
+func compactObject(data []byte) ([]byte, error) {
+	isCompact, err := validateObject(data)
+	if err != nil {
 		return nil, err
 	}
-	text := bytes.NewBuffer(make([]byte, 0, len(data)+len(objectSuffix)))
-	if json.Compact(text, data) != nil || !bytes.HasPrefix(text.Bytes(), []byte("{")) {
-		clear(text.Bytes()[:text.Cap()])
-		return nil, errors.New("data is not a JSON object")
+	text := make([]byte, 0, len(data)+len(objectSuffix))
+	if isCompact {
+		return append(text, data...), nil
 	}
-	return text.Bytes(), nil
+	for index := 0; index < len(data); index++ {
+		if data[index] == '"' {
+			end := findStringEnd(data, index)
+			text, index = append(text, data[index:end+1]...), end
+		} else if data[index] > ' ' {
+			text = append(text, data[index])
+		}
+	}
+	return text, nil
 }
 
 func checkDepth(depth int) error {
@@ -153,22 +171,34 @@ func checkDepth(depth int) error {
 	return nil
 }
 
-func measureJSONDepth(text []byte) int {
-	depth, maxDepth, isInString := 0, 0, false
-	for index := 0; index < len(text); index++ {
-		switch character := text[index]; {
-		case character == '"':
-			isInString = !isInString
-		case isInString:
-			if character == '\\' {
-				index++
-			}
-		case character == '{' || character == '[':
+// scanJSON returns the nesting depth of text, and whether it has whitespace outside strings.
+func scanJSON(text []byte) (maxDepth int, hasWhitespace bool) {
+	for index, depth := 0, 0; index < len(text); index++ {
+		switch text[index] {
+		case '"':
+			index = findStringEnd(text, index)
+		case '{', '[':
 			depth++
 			maxDepth = max(maxDepth, depth)
-		case character == '}' || character == ']':
+		case '}', ']':
 			depth--
+		case ' ', '\t', '\r', '\n':
+			hasWhitespace = true
 		}
 	}
-	return maxDepth
+	return maxDepth, hasWhitespace
+}
+
+// findStringEnd returns the index of the quote that closes the one at start, or len(text).
+func findStringEnd(text []byte, start int) int {
+	for index := start + 1; ; index++ {
+		offset := bytes.IndexByte(text[index:], '"')
+		if offset < 0 {
+			return len(text)
+		}
+		index += offset
+		if backslashCount := index - len(bytes.TrimRight(text[:index], `\`)); backslashCount%2 == 0 {
+			return index
+		}
+	}
 }

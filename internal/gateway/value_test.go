@@ -6,6 +6,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/wayward-custody/sharevault/client"
 )
@@ -62,6 +63,23 @@ func FuzzRoundTrips(f *testing.F) {
 			if data := appendData(nil, value); !reflect.DeepEqual(decodeJSON(t, data), decodeJSON(t, input)) {
 				t.Fatalf("data %s reads back as %s", input, data)
 			}
+		}
+	})
+}
+
+// FuzzCompactObject compares compactObject with the standard library.
+func FuzzCompactObject(f *testing.F) {
+	for _, seed := range []string{
+		` { "a b" : [ 1 , "\\" , "\" ]" ] }` + "\r\n\t", `{"a":"\ud800","a":1e999}`, `{"a":"\\\"`, `{} {}`, `[]`, `{"`, "{\"\x01\":1}",
+	} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var expected bytes.Buffer
+		depth, _ := scanJSON(data)
+		isValid := json.Compact(&expected, data) == nil && expected.Bytes()[0] == '{' && utf8.Valid(data) && depth <= maxJSONDepth
+		if text, err := compactObject(data); (err == nil) != isValid || isValid && !bytes.Equal(text, expected.Bytes()) {
+			t.Fatalf("compactObject(%q) = %q, %v; expected %q", data, text, err, &expected)
 		}
 	})
 }
