@@ -7,14 +7,12 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
-	"sync/atomic"
-	"time"
+	"strings"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/gateway"
@@ -22,15 +20,10 @@ import (
 )
 
 const (
-	maxResponseSize = 1 << 20
+	// requestHeaderSize suffices for usual paths and tokens.
+	requestHeaderSize = 256
 	// conflictMessage is what distinguishes a failed check-and-set in a response of Vault.
 	conflictMessage = "check-and-set parameter did not match"
-	// maxConnectionCount exceeds the requests that an overloaded gateway holds. Without
-	// a limit, each late response starts a TLS handshake, which starves the generator.
-	maxConnectionCount = 1536
-	// maxConnectionWait keeps a request from starting just before its deadline, at
-	// which the transport would close its connection.
-	maxConnectionWait = time.Second
 )
 
 // errMalformedValue is a wrong answer, not a refusal.
@@ -50,11 +43,9 @@ type HTTPOptions struct {
 // HTTPStore is a [Store] on a gateway or any other KV version 2 server. It never
 // resends a write.
 type HTTPStore struct {
-	transport *http.Transport
-	dataURL   *url.URL
-	token     string
-	// connections holds a value for each request in flight.
-	connections chan struct{}
+	connections *connectionPool
+	// dataPath is escaped, and headers holds the lines that all requests share.
+	dataPath, headers string
 }
 
 // NewHTTPStore returns a store that uses one HTTP/1.1 connection per request in flight.
@@ -69,20 +60,19 @@ func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
 			return nil, err
 		}
 	}
+	if !httpguts.ValidHeaderFieldValue(options.Token) {
+		return nil, errors.New("token has a control character")
+	}
 	return &HTTPStore{
-		transport: &http.Transport{
-			TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount, DisableCompression: true,
-			ReadBufferSize: 8 << 10, WriteBufferSize: 8 << 10,
-		},
-		dataURL:     address.JoinPath("v1", options.Mount, "data"),
-		token:       options.Token,
-		connections: make(chan struct{}, maxConnectionCount),
+		connections: newConnectionPool(address, tlsConfig),
+		dataPath:    "/" + strings.TrimPrefix(address.JoinPath("v1", options.Mount, "data").EscapedPath(), "/"),
+		headers:     "Host: " + address.Host + "\r\nX-Vault-Token: " + options.Token + "\r\n",
 	}, nil
 }
 
 // Close closes the idle connections.
 func (s *HTTPStore) Close() error {
-	s.transport.CloseIdleConnections()
+	s.connections.closeIdleConnections()
 	return nil
 }
 
@@ -124,38 +114,23 @@ func (s *HTTPStore) writeValue(ctx context.Context, path string, value []byte, o
 
 // sendRequest passes the "data" member of a successful response to parseData.
 func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body []byte, parseData func(gjson.Result) error) error {
-	select {
-	case s.connections <- struct{}{}:
-		defer func() { <-s.connections }()
-	case <-time.After(maxConnectionWait):
-		return fmt.Errorf("%w: all %d connections were busy for %s", client.ErrUnavailable, maxConnectionCount, maxConnectionWait)
+	request := fmt.Appendf(make([]byte, 0, len(body)+requestHeaderSize), "%s %s/%s HTTP/1.1\r\n%s",
+		method, s.dataPath, (&url.URL{Path: path}).EscapedPath(), s.headers)
+	if body != nil {
+		request = fmt.Appendf(request, "Content-Length: %d\r\n", len(body))
 	}
-	var hasConnection atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }})
-	request, err := http.NewRequestWithContext(ctx, method, s.dataURL.JoinPath(path).String(), bytes.NewReader(body))
+	response, content, err := s.connections.sendRequest(ctx, append(append(request, "\r\n"...), body...))
 	if err != nil {
-		return err
-	}
-	request.Header.Set("X-Vault-Token", s.token)
-	response, err := s.transport.RoundTrip(request)
-	if err != nil && !hasConnection.Load() {
-		return fmt.Errorf("%w: request was not sent: %w", client.ErrUnavailable, err)
-	} else if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	content := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseSize)+bytes.MinRead))
-	if _, err := content.ReadFrom(io.LimitReader(response.Body, maxResponseSize)); err != nil {
 		return err
 	}
 	switch {
 	case method == http.MethodDelete && response.StatusCode/100 == 2:
 		return nil
 	case response.StatusCode == http.StatusOK:
-		return parseData(gjson.GetBytes(content.Bytes(), "data"))
+		return parseData(gjson.GetBytes(content, "data"))
 	case response.StatusCode == http.StatusNotFound:
 		return client.ErrNotFound
-	case response.StatusCode == http.StatusBadRequest && bytes.Contains(content.Bytes(), []byte(conflictMessage)):
+	case response.StatusCode == http.StatusBadRequest && bytes.Contains(content, []byte(conflictMessage)):
 		return fmt.Errorf("%w: HTTP %d: %.200s", client.ErrConflict, response.StatusCode, content)
 	case gateway.IsOverloadRefusal(response):
 		return fmt.Errorf("%w: %w: HTTP %d", client.ErrUnavailable, client.ErrOverloaded, response.StatusCode)
