@@ -308,18 +308,24 @@ type ReadReply struct {
 // NewReadReply returns the reply of record to request, without shares. voter
 // must be zero unless the record is durable. If request takes the vote, it updates retraction.
 func NewReadReply(record *Record, retraction *Retraction, request *ReadRequest, voter Voter) *ReadReply {
-	reply := &ReadReply{
+	reply := new(ReadReply)
+	reply.SetRecord(record, retraction, request, voter)
+	return reply
+}
+
+// SetRecord makes m the result of [NewReadReply].
+func (m *ReadReply) SetRecord(record *Record, retraction *Retraction, request *ReadRequest, voter Voter) {
+	*m = ReadReply{
 		IsReady: true, Floor: record.GetFloor(), Accepted: record.Accepted,
 		CommittedBallot: record.Committed.Ballot, Committed: record.Committed.State.Value,
 	}
-	reply.CanOmitAccepted = record.Accepted != nil && retraction.canOmitAccepted(record)
+	m.CanOmitAccepted = record.Accepted != nil && retraction.canOmitAccepted(record)
 	if request.NeedsVote && retraction.TakeVote(record) || retraction.hasIrrevocableVote(record) {
-		reply.Voter = voter
+		m.Voter = voter
 	}
 	if record.Accepted != nil && !request.NeedsState {
-		reply.Accepted = &Proposal{Ballot: record.Accepted.Ballot, State: State{Value: record.Accepted.State.Value}}
+		m.Accepted = &Proposal{Ballot: record.Accepted.Ballot, State: State{Value: record.Accepted.State.Value}}
 	}
-	return reply
 }
 
 // GetReadFloor returns the lowest ballot whose value the node permits a read to return.
@@ -332,7 +338,11 @@ func (m *ReadReply) GetReadFloor() Ballot {
 
 // ListWriteIDs returns the writes whose shares answer request.
 func (m *ReadReply) ListWriteIDs(request *ReadRequest) []sharing.WriteID {
-	writeIDs := make([]sharing.WriteID, 0, 2)
+	return m.AppendWriteIDs(make([]sharing.WriteID, 0, 2), request)
+}
+
+// AppendWriteIDs appends the result of [ReadReply.ListWriteIDs] to the empty slice writeIDs.
+func (m *ReadReply) AppendWriteIDs(writeIDs []sharing.WriteID, request *ReadRequest) []sharing.WriteID {
 	if request.WriteID != (sharing.WriteID{}) {
 		return append(writeIDs, request.WriteID)
 	}

@@ -74,8 +74,8 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 		reply.HasRecoveredGroup = recovered.containsLife(requester.Member, request.Life)
 	}
 	for _, known := range request.Ranges {
-		if digests := s.Replica.GetBucketDigests(known.Index, request.Scope, request.Salt); digests.GetRangeDigest() != known.Digest {
-			reply.Ranges = append(reply.Ranges, RangeBuckets{Index: known.Index, Digests: digests})
+		if own := s.Replica.GetRangeSnapshot(known.Index, request.Scope, request.Salt); own.Digest != known.Digest {
+			reply.Ranges = append(reply.Ranges, RangeBuckets{Index: known.Index, Digests: own.Buckets})
 		}
 	}
 	if s.Replica.HasLostRecord() {
@@ -163,10 +163,10 @@ func (s *Service) runPull(ctx context.Context, donor placement.NodeID, ranges []
 	// liar requests meanwhile could offset those that it has withheld.
 	known := map[placement.RangeIndex]*replica.BucketDigests{}
 	for _, index := range ranges {
-		digests := s.Replica.GetBucketDigests(index, scope, request.Salt)
-		request.Ranges = append(request.Ranges, RangeDigest{Index: index, Digest: digests.GetRangeDigest()})
-		if digests != (replica.BucketDigests{}) {
-			known[index] = new(digests)
+		own := s.Replica.GetRangeSnapshot(index, scope, request.Salt)
+		request.Ranges = append(request.Ranges, RangeDigest{Index: index, Digest: own.Digest})
+		if own.Digest != (replica.Digest{}) {
+			known[index] = &own.Buckets
 		}
 	}
 	var reply CompareReply

@@ -27,8 +27,7 @@ func (n *node) newDegradedService() *degraded.Service {
 // serveRead answers a read. One that waits for the disk gets a goroutine of its own, so
 // that the later requests of its connection need not wait too.
 func (n *node) serveRead(request *transport.Request, message *register.ReadRequest) {
-	if reply, isCached := n.replica.HandleCachedRead(message); isCached {
-		n.completeRead(request, message, reply)
+	if n.replica.ServeCachedRead(message, func(reply *register.ReadReply) { n.completeRead(request, message, reply) }) {
 		return
 	}
 	n.runtime.WaitForSignal(context.Background(), n.diskReadSlots, timing.NoTimeout)

@@ -64,6 +64,8 @@ type rangeDigests struct {
 	buckets  BucketDigests
 	sections [BucketsPerRange]SectionDigests
 	commits  [BucketsPerRange]commitSet
+	// snapshot is nil, or the current result of [Replica.GetRangeSnapshot] for [ScopeCommitted].
+	snapshot *RangeSnapshot
 }
 
 // GetRangeDigest returns a hash of d. A range has too many records for a sum of times.
@@ -174,6 +176,7 @@ func (k *keyRange) replaceBallot(key placement.KeyID, previous, current register
 	change := getCommitDigest(currentHash, current)
 	change.subtractDigest(getCommitDigest(previousHash, previous))
 	bucketIndex, sectionIndex := getBucketIndex(key), getSectionIndex(key)
+	k.digests.snapshot = nil
 	k.digests.buckets[bucketIndex].addDigest(change)
 	k.digests.sections[bucketIndex][sectionIndex].addDigest(change)
 	k.digests.commits[bucketIndex].replaceHash(sectionIndex, previousHash, currentHash)
@@ -198,6 +201,37 @@ func (r *Replica) GetBucketDigests(rangeIndex placement.RangeIndex, scope Scope,
 		}
 	}
 	return digests
+}
+
+// RangeSnapshot holds the digests of one range at one moment. It is immutable.
+type RangeSnapshot struct {
+	Buckets BucketDigests
+	// Digest is [BucketDigests.GetRangeDigest] of Buckets.
+	Digest Digest
+}
+
+var emptyRangeSnapshot RangeSnapshot
+
+// GetRangeSnapshot is [Replica.GetBucketDigests] with their hash. In [ScopeCommitted], it
+// computes nothing for a range without a commit since the previous call.
+func (r *Replica) GetRangeSnapshot(rangeIndex placement.RangeIndex, scope Scope, salt Salt) *RangeSnapshot {
+	if scope != ScopeCommitted {
+		return newRangeSnapshot(new(r.GetBucketDigests(rangeIndex, scope, salt)))
+	}
+	keys := &r.ranges[rangeIndex]
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	if keys.digests == nil {
+		return &emptyRangeSnapshot
+	}
+	if keys.digests.snapshot == nil {
+		keys.digests.snapshot = newRangeSnapshot(&keys.digests.buckets)
+	}
+	return keys.digests.snapshot
+}
+
+func newRangeSnapshot(buckets *BucketDigests) *RangeSnapshot {
+	return &RangeSnapshot{Buckets: *buckets, Digest: buckets.GetRangeDigest()}
 }
 
 // GetSectionDigests returns the digests of one bucket.

@@ -40,6 +40,7 @@ func (r *Replica) scheduleExpiry(keys *keyRange, key placement.KeyID, value *reg
 	if retryAt, isScheduled := schedule.dueAt[key]; isScheduled && r.GetWallTime != nil {
 		dueAt = max(dueAt, min(retryAt, addDuration(r.GetWallTime(), resolveInterval)))
 	}
+	r.needsSweep[key.GetRange()].Store(true)
 	schedule.dueAt[key], schedule.earliest = dueAt, min(schedule.earliest, dueAt)
 }
 

@@ -61,13 +61,21 @@ func (r *Replica) GetItem(key placement.KeyID, writeID sharing.WriteID) (*regist
 
 // ReadItem is [Replica.GetItem], but the item's data is in buffer if that is large enough.
 func (r *Replica) ReadItem(key placement.KeyID, writeID sharing.WriteID, buffer []byte) (*register.Item, bool) {
-	item, err := r.readItem(key, writeID, store.ReadOptions{Buffer: buffer})
-	return item, err == nil && item.Key == key
+	item := new(register.Item)
+	if r.readItem(key, writeID, store.ReadOptions{Buffer: buffer}, item) != nil {
+		return nil, false
+	}
+	return item, item.Key == key
 }
 
-// readItem is loadItem with the effects of [Replica.GetItem].
-func (r *Replica) readItem(key placement.KeyID, writeID sharing.WriteID, options store.ReadOptions) (*register.Item, error) {
-	item, err := r.loadItem(writeID, options)
+// readItem fills the zero value item, with the effects of [Replica.GetItem].
+func (r *Replica) readItem(
+	key placement.KeyID, writeID sharing.WriteID, options store.ReadOptions, item *register.Item,
+) error {
+	data, err := r.Storage.Read(TableItems, store.ID(writeID), options)
+	if err == nil {
+		err = r.decodeItemInto(item, writeID, data)
+	}
 	if isItemCorrupt(err) {
 		// The next read retries after an error.
 		_ = r.trackItem(key, func(state *keyState) error {
@@ -81,7 +89,7 @@ func (r *Replica) readItem(key placement.KeyID, writeID sharing.WriteID, options
 	if isItemCorrupt(err) || errors.Is(err, store.ErrUnreadable) {
 		r.OnItemLoss(key)
 	}
-	return item, err
+	return err
 }
 
 func (r *Replica) loadItem(writeID sharing.WriteID, options store.ReadOptions) (*register.Item, error) {
@@ -94,14 +102,22 @@ func (r *Replica) loadItem(writeID sharing.WriteID, options store.ReadOptions) (
 
 func (r *Replica) decodeItem(writeID sharing.WriteID, data []byte) (*register.Item, error) {
 	item := new(register.Item)
-	err := codec.Decode(data, item)
-	if err == nil && !item.IsShare() {
-		item.Data, err = r.Pieces.OpenPiece(writeID[:], item.Data)
-	}
-	if err != nil {
-		return nil, errors.Join(errInvalidItem, err)
+	if err := r.decodeItemInto(item, writeID, data); err != nil {
+		return nil, err
 	}
 	return item, nil
+}
+
+func (r *Replica) decodeItemInto(item *register.Item, writeID sharing.WriteID, data []byte) error {
+	err := codec.Decode(data, item)
+	if err == nil && !item.IsShare() {
+		// The copy keeps writeID off the heap when the item is a share.
+		item.Data, err = r.Pieces.OpenPiece(new(writeID)[:], item.Data)
+	}
+	if err != nil {
+		return errors.Join(errInvalidItem, err)
+	}
+	return nil
 }
 
 // addItem stores item unless the node already has it.
@@ -137,6 +153,7 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	}
 	codec.UseEncoding(&stored, func(data []byte) { err = r.Storage.Put(TableItems, store.ID(item.WriteID), data) })
 	if err == nil {
+		r.invalidateRead(state.key)
 		if isNew {
 			r.summarizeItemChange(state, item.WriteID)
 		}
@@ -239,6 +256,7 @@ func (r *Replica) deleteItem(state *keyState, writeID sharing.WriteID) error {
 	}
 	err := r.Storage.Delete(TableItems, store.ID(writeID))
 	if err == nil {
+		r.invalidateRead(state.key)
 		r.summarizeItemChange(state, writeID)
 	}
 	return err
@@ -255,8 +273,7 @@ func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID)
 	if isTransient(err) {
 		return false, err
 	}
-	var item register.Item
-	return err == nil && codec.Decode(data, &item) == nil && item.Key != key, nil
+	return err == nil && codec.Decode(data, &scratch.item) == nil && scratch.item.Key != key, nil
 }
 
 // RescanItem classifies an item that has become readable, which [Replica.ScanItems] may have skipped.

@@ -29,6 +29,9 @@ type PendingWrite struct {
 func (r *Replica) ListPendingWrites(limit time.Duration) (writes []PendingWrite, isComplete bool) {
 	isComplete = r.hasScannedItems.Load()
 	for index := range r.Map.Get().Ranges {
+		if !r.needsSweep[index].Load() {
+			continue
+		}
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
 		for _, state := range keys.active {

@@ -52,13 +52,11 @@ func TestPageCacheMissIsNeitherAnAnswerNorALoss(t *testing.T) {
 	require.False(t, opened.HandleRead(request).LacksItem)
 
 	for _, storage.evictedTable = range []store.Table{replica.TableRecords, replica.TableItems, replica.TableBindings} {
+		request.WriteID = item.WriteID // The read cache would need no page.
 		expected := opened.HandleRead(request)
 		require.Len(t, expected.Shares, 1)
 		require.Equal(t, item.Data, expected.Shares[0].Data)
-		reply, isCached := opened.HandleCachedRead(request)
+		isCached := opened.ServeCachedRead(request, func(reply *register.ReadReply) { require.Equal(t, expected, reply) })
 		require.Equal(t, storage.evictedTable == replica.TableBindings, isCached, "evicted table %d", storage.evictedTable)
-		if isCached {
-			require.Equal(t, expected, reply)
-		}
 	}
 }

@@ -98,9 +98,12 @@ type Replica struct {
 	ranges           [placement.RangeCount]keyRange
 	bindings         [bindingShardCount]bindingShard
 	metadata         metadata
-	leases           leaseTable
-	retired          retirementQueue
-	departed         retirementQueue
+	reads            readCache
+	// needsSweep is true for each range that has an active key or a scheduled expiry.
+	needsSweep [placement.RangeCount]atomic.Bool
+	leases     leaseTable
+	retired    retirementQueue
+	departed   retirementQueue
 }
 
 // keyRange guards the records of one key range.
@@ -119,6 +122,8 @@ type keyRange struct {
 	primaryCount int
 	// peakActiveCount is the largest size that a sweep found in the current active map.
 	peakActiveCount int
+	// changeCount counts the calls of [Replica.invalidateRead].
+	changeCount uint64
 }
 
 // keyState is the decoded record of a key. It stays in memory while the key is
@@ -126,6 +131,8 @@ type keyRange struct {
 type keyState struct {
 	key    placement.KeyID
 	record register.Record
+	// isActive is true once [keyRange.active] has the state.
+	isActive bool
 	// retraction belongs to record.Accepted, which keeps the key active.
 	retraction register.Retraction
 	// renewedBallot is that of the last inherited proposal that [Replica.renewVote] tried to accept.
@@ -296,7 +303,10 @@ func (r *Replica) activateKey(keys *keyRange, state *keyState) {
 	if keys.active == nil {
 		keys.active = map[placement.KeyID]*keyState{}
 	}
-	keys.active[state.key], state.changedAt = state, r.GetTime()
+	if state.changedAt = r.GetTime(); !state.isActive {
+		keys.active[state.key], state.isActive = state, true
+		r.needsSweep[state.key.GetRange()].Store(true)
+	}
 }
 
 // saveRecord replaces the record of state. On error, nothing changes.
@@ -305,6 +315,9 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	codec.UseEncoding(record, func(data []byte) { err = r.Storage.Put(TableRecords, store.ID(state.key), data) })
 	if err != nil {
 		return err
+	}
+	if state.record.IsSettled() {
+		r.invalidateRead(state.key)
 	}
 	r.reportPresence(record.Path, &state.record, record)
 	if record.Accepted != nil && record.Accepted.State.WriteID != state.record.GetLatest().State.WriteID {
@@ -327,7 +340,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		r.reportStripeChange(state.key)
 	}
 	// Catch-up merges millions of settled records, which must not stay in memory.
-	if !record.IsSettled() || keys.active[state.key] != nil {
+	if !record.IsSettled() || state.isActive {
 		r.activateKey(keys, state)
 	}
 	return nil

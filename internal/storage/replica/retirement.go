@@ -95,6 +95,7 @@ func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err 
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
 	if mayErase && err == nil {
+		r.invalidateRead(key)
 		err = r.deleteBindings(keys, key, writeID)
 	}
 	if err == nil {

@@ -13,12 +13,13 @@ const ItemBufferSize = 5 << 10
 // whereas a new allocation is not.
 type scratchSpace struct {
 	record register.Record
+	item   register.Item
 	buffer [ItemBufferSize]byte
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratchSpace) }}
 
-// acquireScratch returns a scratch space whose record is the zero value.
+// acquireScratch returns a scratch space whose record and item are zero values.
 func acquireScratch() *scratchSpace {
 	scratch, _ := scratchPool.Get().(*scratchSpace)
 	return scratch
@@ -26,6 +27,6 @@ func acquireScratch() *scratchSpace {
 
 // releaseScratch does not clear the buffer. A caller that read an item must.
 func releaseScratch(scratch *scratchSpace) {
-	scratch.record = register.Record{}
+	scratch.record, scratch.item = register.Record{}, register.Item{}
 	scratchPool.Put(scratch)
 }

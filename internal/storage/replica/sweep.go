@@ -39,7 +39,7 @@ type Resolution struct {
 func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) {
 	now := r.GetTime()
 	r.eraseRetiredItems(now)
-	rangeOrder := r.drawRangeOrder(now)
+	rangeOrder := slices.DeleteFunc(r.drawRangeOrder(now), func(index int) bool { return !r.needsSweep[index].Load() })
 	for _, index := range rangeOrder {
 		keys := &r.ranges[index]
 		keys.mutex.Lock()
@@ -55,6 +55,9 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 			}
 		}
 		keys.shrinkActiveMap()
+		if len(keys.active) == 0 && len(keys.expiries.dueAt) == 0 {
+			r.needsSweep[index].Store(false)
+		}
 		// Map order is random; a seeded simulation needs a fixed one.
 		slices.SortFunc(due, func(a, b *keyState) int { return bytes.Compare(a.key[:], b.key[:]) })
 		overdueCount += len(due)
