@@ -9,7 +9,7 @@ import (
 // ItemBufferSize holds the stored item of a secret of 4 KiB. A larger value gets its own buffer.
 const ItemBufferSize = 5 << 10
 
-// scratchSpace is the working memory of one read. A reused one is in the CPU cache,
+// scratchSpace is the working memory of one read or vote. A reused one is in the CPU cache,
 // whereas a new allocation is not.
 type scratchSpace struct {
 	record register.Record
@@ -29,4 +29,11 @@ func acquireScratch() *scratchSpace {
 func releaseScratch(scratch *scratchSpace) {
 	scratch.record, scratch.item = register.Record{}, register.Item{}
 	scratchPool.Put(scratch)
+}
+
+// copyRecord returns a copy of original with path, which is valid until releaseScratch.
+func (s *scratchSpace) copyRecord(original *register.Record, path string) *register.Record {
+	s.record = *original
+	s.record.Path = path
+	return &s.record
 }

@@ -14,7 +14,7 @@ const reservationTime = 400 * time.Millisecond
 var errNotReady = errors.New("node is catching up or has no usable epoch")
 
 // voteFunc changes record and fills vote, which it grants only if isVoter is true.
-// It runs with the key's range locked.
+// It runs with the key's range locked. record is reused afterwards, so vote must not point into it.
 type voteFunc func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (isChanged bool, err error)
 
 // castVote applies apply and passes the vote to reply once it is durable.
@@ -41,11 +41,12 @@ func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, vo
 		return err
 	}
 	r.activateKey(keys, state)
-	record := state.record
-	record.Path = path
-	isChanged, err := apply(state, &record, vote, isVoter)
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	record := scratch.copyRecord(&state.record, path)
+	isChanged, err := apply(state, record, vote, isVoter)
 	if err == nil && (isChanged || state.record.Path == "") {
-		err = r.saveRecord(keys, state, &record)
+		err = r.saveRecord(keys, state, record)
 	}
 	if err != nil {
 		return err
@@ -67,7 +68,7 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 		return false, nil
 	}
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
-		record.ReportProposals(vote)
+		new(*record).ReportProposals(vote) // The vote is encoded after the sync.
 		if record.Accepted != nil {
 			vote.Certificate, vote.Origin = r.GetCertificate(record.Accepted), r.getOrigin(record)
 		}
@@ -169,7 +170,7 @@ func (r *Replica) HandleWithdraw(notice *register.WithdrawNotice) error {
 	return r.updateRecord(notice.Path, true, func(record *register.Record) bool { return record.Withdraw(notice.Ballot) })
 }
 
-// updateRecord applies a change that needs no reply.
+// updateRecord applies a change that needs no reply. update must not retain its argument.
 func (r *Replica) updateRecord(path string, isNotice bool, update func(*register.Record) (isChanged bool)) error {
 	key := r.Map.HashPath(path)
 	keys := r.lockRange(key)
@@ -178,12 +179,13 @@ func (r *Replica) updateRecord(path string, isNotice bool, update func(*register
 	if err != nil {
 		return err
 	}
-	record, previous := state.record, state.record.Committed.State.Value
-	record.Path = path
-	if !update(&record) {
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	record, previous := scratch.copyRecord(&state.record, path), state.record.Committed.State.Value
+	if !update(record) {
 		return nil
 	}
-	if err := r.saveRecord(keys, state, &record); err != nil {
+	if err := r.saveRecord(keys, state, record); err != nil {
 		return err
 	}
 	if value := &record.Committed.State.Value; *value != previous && (isNotice || r.IsReady()) {

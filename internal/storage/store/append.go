@@ -225,7 +225,7 @@ func (s *Store) applyRecord(owner *segment, applied *record) (superseded obsolet
 // getTargetSegmentSize grows with the store: a small store reclaims space in small
 // steps, and a large one needs few file descriptors.
 func (s *Store) getTargetSegmentSize() int64 {
-	return min(max(s.statistics.LiveBytes/16, s.options.minSegmentSize), maxSegmentSize)
+	return min(max(s.statistics.LiveBytes/16, s.getGarbageLimit()/8, s.options.minSegmentSize), maxSegmentSize)
 }
 
 // reserveSegmentNumbers makes the count numbers after lastOutputNumber available.

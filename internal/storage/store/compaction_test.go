@@ -55,6 +55,36 @@ func TestDiskUseIsBounded(t *testing.T) {
 	}
 }
 
+// sizedFS is an empty file system of totalBytes.
+type sizedFS struct {
+	store.FS
+	totalBytes int64
+}
+
+func (f sizedFS) GetSpace(string) (availableBytes, totalBytes int64, err error) {
+	return f.totalBytes, f.totalBytes, nil
+}
+
+func TestSmallStoreCopiesLessOnALargeDisk(t *testing.T) {
+	const recordCount, valueSize = 1000, 200
+	copiedBytes := map[int64]int64{}
+	for totalBytes, maxDiskPercent := range map[int64]int64{1 << 20: 150, 1 << 40: 320} {
+		synctest.Test(t, func(t *testing.T) {
+			s, random := openStore(t, makeOptions(sizedFS{storetest.NewFS(), totalBytes})), rand.New(rand.NewPCG(1, 1))
+			for step := range 10 * recordCount {
+				require.NoError(t, s.Put(2, makeID(random.IntN(recordCount)), makeValue(step, valueSize)))
+				if step%100 == 0 {
+					time.Sleep(2 * time.Second)
+					statistics := s.GetStatistics()
+					require.Less(t, statistics.DiskBytes, statistics.LiveBytes*maxDiskPercent/100+4*testSegmentSize)
+				}
+			}
+			copiedBytes[totalBytes] = s.GetStatistics().CompactedBytes
+		})
+	}
+	require.Less(t, copiedBytes[1<<40], copiedBytes[1<<20]/5)
+}
+
 // openStoreWithTombstone writes a segment with the deleted record 0 and the live record 1,
 // and then one with the tombstone and record 2.
 func openStoreWithTombstone(t *testing.T, fs *storetest.FS) (s *store.Store, segmentPaths []string) {

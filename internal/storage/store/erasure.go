@@ -16,7 +16,7 @@ import (
 //   - The record that superseded the value is durable first, so a replay never indexes an erased value.
 //   - The segment has a durable summary first, so no scan takes a partly erased value for a torn write.
 //
-// A write changes only the bytes of the value. The other bytes of its sectors are equal before and
+// A write changes only the bytes of obsolete values. The other bytes of its sectors are equal before and
 // after it, as in an append. See journal/erasure-in-place.md.
 
 const (
@@ -38,6 +38,8 @@ func isErased(ciphertext []byte) bool { return bytes.Contains(ciphertext, erasur
 
 // valueExtent is the position of a value's ciphertext in its segment.
 type valueExtent struct{ offset, size uint32 }
+
+func (e valueExtent) getEndOffset() uint32 { return e.offset + e.size }
 
 // scheduleErasure queues value if it exists and is confidential. The caller holds mutex.
 func (s *Store) scheduleErasure(value obsoleteValue) {
@@ -112,14 +114,10 @@ func (s *Store) eraseValues(target *segment, extents []valueExtent) error {
 		return err
 	}
 	slices.SortFunc(extents, func(a, b valueExtent) int { return cmp.Compare(a.offset, b.offset) })
-	var buffer []byte
 	for step := range slices.Chunk(extents, erasuresPerSync) {
 		var stepError error
-		startedAt := time.Now()
-		s.options.Gate.RunEach(len(step), func(index int) {
-			buffer = slices.Grow(buffer[:0], int(step[index].size))[:step[index].size]
-			stepError = cmp.Or(stepError, s.overwriteValue(target, step[index], buffer))
-		})
+		startedAt, runs := time.Now(), splitIntoRuns(step)
+		s.options.Gate.RunEach(len(runs), func(index int) { stepError = cmp.Or(stepError, s.overwriteRun(target, runs[index])) })
 		// The sync also covers what a previous process overwrote and left in the page cache.
 		if err := target.file.Sync(); err != nil {
 			// The page cache would show the next process an erasure that the disk lacks.
@@ -137,22 +135,46 @@ func (s *Store) eraseValues(target *segment, extents []valueExtent) error {
 	return nil
 }
 
-// overwriteValue writes nothing if the value is erased already, as most are that Open has queued.
-func (s *Store) overwriteValue(target *segment, extent valueExtent, buffer []byte) error {
-	_, err := s.newCheckedReader(target.file, target.logPath).ReadAt(buffer, int64(extent.offset))
-	if err != nil && !s.isDamage(err) {
+// splitIntoRuns groups sorted extents so that one write can cover each group, and dirties no further page.
+func splitIntoRuns(extents []valueExtent) (runs [][]valueExtent) {
+	start := 0
+	for index := 1; index <= len(extents); index++ {
+		if index == len(extents) || extents[index].offset-extents[index-1].getEndOffset() >= pageSize ||
+			extents[index].getEndOffset()-extents[start].offset > maxCoalescedSize {
+			runs, start = append(runs, extents[start:index]), index
+		}
+	}
+	return runs
+}
+
+// overwriteRun writes nothing if the values are erased already, as most are that Open has queued.
+func (s *Store) overwriteRun(target *segment, run []valueExtent) error {
+	start := run[0].offset
+	size := int(run[len(run)-1].getEndOffset() - start)
+	s.erasureBuffer = slices.Grow(s.erasureBuffer[:0], size)[:size]
+	if _, err := s.newCheckedReader(target.file, target.logPath).ReadAt(s.erasureBuffer, int64(start)); err != nil {
+		if s.isDamage(err) {
+			return err
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.queueErasure(target, extent)
+		for _, extent := range run {
+			s.queueErasure(target, extent)
+		}
 		return nil
 	}
-	if err != nil || bytes.Count(buffer, erasureMark[:1]) == len(buffer) {
-		return err
+	isChanged := false
+	for _, extent := range run {
+		value := s.erasureBuffer[extent.offset-start:][:extent.size]
+		isChanged = isChanged || bytes.Count(value, erasureMark[:1]) < len(value)
+		for filled := copy(value, erasureMark); filled < len(value); {
+			filled += copy(value[filled:], value[:filled])
+		}
 	}
-	for filled := copy(buffer, erasureMark); filled < len(buffer); {
-		filled += copy(buffer[filled:], buffer[:filled])
+	if !isChanged {
+		return nil
 	}
-	_, err = target.file.WriteAt(buffer, int64(extent.offset))
+	_, err := target.file.WriteAt(s.erasureBuffer, int64(start))
 	return err
 }
 

@@ -57,7 +57,11 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", options.Directory, err), s.Close())
 	}
 	if !isReadOnly {
-		s.space, _ = options.FS.(spaceReporter)
+		if s.space, _ = options.FS.(spaceReporter); s.space != nil {
+			if _, totalBytes, err := s.space.GetSpace(options.Directory); err == nil {
+				s.smallGarbageLimit = min(smallGarbageAllowance, totalBytes/smallGarbageDivisor)
+			}
+		}
 		s.checkReserve()
 		s.options.FS = retryingFS{FS: options.FS, store: s}
 		s.workers.Go(s.runWriter)

@@ -137,11 +137,14 @@ type Store struct {
 	workers        sync.WaitGroup
 	closeOnce      func() error
 	readAheadMutex sync.Mutex
+	erasureBuffer  []byte // belongs to the eraser
 
 	descriptorWaiterCount atomic.Int32
 	// space may be nil. isInReserve is true while Options.GrowthTables may not grow.
 	space       spaceReporter
 	isInReserve atomic.Bool
+	// smallGarbageLimit is 0 if the size of the file system is unknown.
+	smallGarbageLimit int64
 
 	// mutex guards the fields below and the mutable fields of segments and
 	// batches. It is never held during I/O. Lookups are too short to gain from a

@@ -14,6 +14,11 @@ const (
 	garbageAllowance  = 512 << 20
 	minGarbagePercent = 17
 	maxGarbagePercent = 30
+	// A small store may have more, up to the least of smallGarbageAllowance, smallGarbagePercent of the
+	// live bytes and 1/smallGarbageDivisor of the file system.
+	smallGarbageAllowance = 64 << 20
+	smallGarbagePercent   = 200
+	smallGarbageDivisor   = 64
 	// urgentMarginPercent is the further garbage at which compaction stops yielding to other writes.
 	urgentMarginPercent = 2
 
@@ -43,11 +48,19 @@ type victim struct {
 // postponedBytes, exceed their limit by marginPercent of the live bytes plus one small segment.
 func (s *Store) hasExcessGarbage(marginPercent int64) bool {
 	liveBytes := s.statistics.LiveBytes
-	limit := min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100)
+	limit := s.getGarbageLimit() + liveBytes*marginPercent/100 + s.options.minSegmentSize
+	return s.usedBytes-liveBytes-s.postponedBytes > limit
+}
+
+func (s *Store) getGarbageLimit() int64 {
+	liveBytes := s.statistics.LiveBytes
 	if s.isInReserve.Load() {
-		limit = liveBytes * reserveGarbagePercent / 100
+		return liveBytes * reserveGarbagePercent / 100
 	}
-	return s.usedBytes-liveBytes-s.postponedBytes > limit+liveBytes*marginPercent/100+s.options.minSegmentSize
+	return max(
+		min(max(garbageAllowance, liveBytes*minGarbagePercent/100), liveBytes*maxGarbagePercent/100),
+		min(s.smallGarbageLimit, liveBytes*smallGarbagePercent/100),
+	)
 }
 
 // findTombstoneHorizon returns the number of the oldest segment, other than
