@@ -77,6 +77,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Congestion control](congestion-control.md)
 - [Batching messages, and backing up a missing share](batching.md)
 - [CPU per operation](cpu-per-operation.md)
+- [Huge pages](huge-pages.md)
 - [Overload that sustains itself](overload.md)
 - [Baseline](baseline.md)
 - [What the correctness fixes cost together](cost-of-fixes.md)

@@ -1,4 +1,4 @@
-// Package heap tunes the garbage collector.
+// Package heap tunes the garbage collector and the pages of the process.
 package heap
 
 import (

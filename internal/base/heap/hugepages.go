@@ -1,0 +1,95 @@
+package heap
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	hugePageSize     = 2 << 20
+	collapseInterval = 2 * time.Second
+	// minResidentPercent of a huge page must be resident before it is collapsed, which bounds the added memory.
+	minResidentPercent = 80
+	// minFaultCount page faults since the previous pass start another.
+	minFaultCount = 256
+
+	hugePageModeFile = "/sys/kernel/mm/transparent_hugepage/enabled"
+)
+
+// mapping is a range of virtual addresses that begins and ends at multiples of hugePageSize.
+type mapping struct {
+	start, end uintptr
+}
+
+// CollapseHugePages moves the program and the densely used memory of the process to huge pages, until ctx ends.
+// A server handles each message with a cold TLB, and in a virtual machine the misses take a tenth of its time.
+//
+// It does not use MADV_HUGEPAGE, with which a request's page fault could wait for memory compaction. It has no
+// effect before Linux 6.1, or if the system disables huge pages. See journal/huge-pages.md.
+func CollapseHugePages(ctx context.Context) {
+	if mode, err := os.ReadFile(hugePageModeFile); err != nil || bytes.Contains(mode, []byte("[never]")) {
+		return
+	}
+	ticker := time.NewTicker(collapseInterval)
+	defer ticker.Stop()
+	for previousCount := int64(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var usage unix.Rusage
+		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || int64(usage.Minflt)-previousCount < minFaultCount {
+			continue
+		}
+		previousCount = int64(usage.Minflt)
+		table, _ := os.ReadFile("/proc/self/maps") // Without it, no mapping is collapsed.
+		executable, _ := os.Executable()
+		for _, m := range parseMappings(string(table), executable) {
+			m.collapseDensePages()
+		}
+	}
+}
+
+// parseMappings returns the huge pages of the program and of anonymous memory in table, which has the format
+// of /proc/self/maps.
+func parseMappings(table, executable string) (mappings []mapping) {
+	const permissionsIndex, inodeIndex = 1, 4
+	for line := range strings.Lines(table) {
+		var m mapping
+		fields := strings.Fields(line)
+		if _, err := fmt.Sscanf(line, "%x-%x", &m.start, &m.end); err != nil || len(fields) <= inodeIndex {
+			continue
+		}
+		m.start, m.end = (m.start+hugePageSize-1)&^(hugePageSize-1), m.end&^(hugePageSize-1)
+		isWritable := fields[permissionsIndex] == "rw-p"
+		isProgram := !isWritable && executable != "" && strings.HasSuffix(line, " "+executable+"\n")
+		if m.start < m.end && (isProgram || isWritable && fields[inodeIndex] == "0") {
+			mappings = append(mappings, m)
+		}
+	}
+	return mappings
+}
+
+// collapseDensePages ignores failures, because a later pass repeats them and small pages also work.
+// A collapse changes no content, so m may have been unmapped or replaced.
+func (m mapping) collapseDensePages() {
+	residency := make([]byte, hugePageSize/os.Getpagesize())
+	for start := m.start; start < m.end; start += hugePageSize {
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, start, hugePageSize, uintptr(unsafe.Pointer(&residency[0])))
+		residentCount := 0
+		for _, flags := range residency {
+			residentCount += int(flags & 1)
+		}
+		if errno == 0 && residentCount*100 >= len(residency)*minResidentPercent {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugePageSize, unix.MADV_COLLAPSE)
+		}
+	}
+}
