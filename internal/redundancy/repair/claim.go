@@ -127,7 +127,6 @@ func (s session) serveClaims(ctx context.Context, requester placement.MemberInde
 	reply := claimReply{isGranted: make([]bool, len(claims))}
 	var transcripts [placement.GroupSize]claimTranscript
 	var grants [placement.GroupSize][]byte
-	s.readAheadRecords(ctx, claims)
 	s.runEachWrite(
 		len(claims),
 		func(index int) sharing.WriteName { return claims[index].WriteName },
@@ -152,24 +151,7 @@ func (s session) serveClaims(ctx context.Context, requester placement.MemberInde
 	for helper := range s.view.Members.Remove(requester).All() {
 		reply.tags[helper], _ = s.computeTag(s.Self.Member, helper, requester, &transcripts[helper], grants[helper])
 	}
-	return reply, s.Sync(ctx)
-}
-
-// readAheadRecords covers the claims for which [replica.Replica.BindSpare] reads the record
-// because this member has no item.
-func (s session) readAheadRecords(ctx context.Context, claims []claim) {
-	var names []sharing.WriteName
-	s.runEachWrite(
-		len(claims),
-		func(index int) sharing.WriteName { return claims[index].WriteName },
-		itemTables,
-		func(index int) {
-			if !s.Replica.HasItem(claims[index].WriteID) {
-				names = append(names, claims[index].WriteName)
-			}
-		},
-	)
-	s.readAhead(ctx, replica.TableRecords, len(names), func(index int) sharing.WriteName { return names[index] })
+	return reply, s.syncBindings(ctx)
 }
 
 // verifyAttestations returns the members, other than target, whose grants in orders are authentic.

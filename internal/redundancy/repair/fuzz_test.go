@@ -6,6 +6,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/codec/codectest"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
 func newSampleBatch[T any, P element[T]](value T) codec.Message {
@@ -24,7 +25,7 @@ func FuzzMessages(f *testing.F) {
 	codectest.FuzzMessages(f, useMessage, &Envelope{Sealed: []byte{1}}, newSampleBatch(sharing.WriteName{}), newSampleBatch(Holding{HasItem: true}),
 		newSampleBatch(surveyRequest{}), newSampleBatch(surveyReply{sections: []surveyedSection{{index: 1}}}),
 		newSampleBatch(claimRequest{claims: []claim{{}}}), newSampleBatch(claimReply{isGranted: []bool{true}}),
-		newSampleBatch(bindingsPageRequest{}), newSampleBatch(bindingsPage{entries: []writeBindings{{}}}),
+		newSampleBatch(bindingsPageRequest{}), newSampleBatch(bindingsPage{entries: []replica.WriteBindings{{}}}),
 		&DescribeRequest{Names: []sharing.WriteName{{}}}, &DescribeReply{Items: []ItemDescription{{IsPresent: true}}},
 		newSampleBatch(Order{isClaimed: true, attestations: new(attestations)}),
 		newSampleBatch(lossNotice{}), newSampleBatch(result{itemSize: 1}), newSampleBatch(contribution{itemSize: 1}), newSampleBatch(Order{sizeLimit: 1}),

@@ -119,8 +119,16 @@ func (a *Agent) closeIdleLease(ctx context.Context) error {
 	return a.closeLease(ctx, known.Number)
 }
 
+// syncBindings returns once all earlier changes of bindings are durable.
+func (a *Agent) syncBindings(ctx context.Context) (err error) {
+	if a.Gate.RunEach(1, func(int) { err = a.Replica.SaveBindings() }); err != nil {
+		return err
+	}
+	return a.Sync(ctx)
+}
+
 func (a *Agent) closeLease(ctx context.Context, number uint64) error {
-	if err := a.Sync(ctx); err != nil {
+	if err := a.syncBindings(ctx); err != nil {
 		return err
 	}
 	if err := a.Replica.SetClosedLease(number); err != nil {

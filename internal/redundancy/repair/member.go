@@ -20,7 +20,6 @@ func (s session) getPosition(key placement.KeyID) int {
 
 func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) ([]Holding, error) {
 	holdings, getName := make([]Holding, len(names)), func(index int) sharing.WriteName { return names[index] }
-	s.readAhead(ctx, replica.TableBindings, len(names), getName)
 	// A home stores no slot but its own, so only a spare reads its item.
 	var spareIndexes []int
 	cannotHelp := s.MessageLog.CheckHealth() != nil
@@ -46,9 +45,6 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 			clear(item.Data)
 		}
 	})
-	if s.Replica.HasLostRecord() {
-		return nil, errNotReady // The bindings may be incomplete.
-	}
 	return holdings, nil
 }
 
@@ -74,7 +70,7 @@ func (s session) serveBind(ctx context.Context, requests []bindRequest) ([]resul
 		merged, err := s.Replica.MergeBindings(request.WriteName, request.bindings, s.getSpareIncarnations(request.Key))
 		results[index].isSuccess = err == nil && merged == request.bindings
 	})
-	return results, s.Sync(ctx)
+	return results, s.syncBindings(ctx)
 }
 
 func (s session) getSpareIncarnations(key placement.KeyID) replica.SpareIncarnations {
@@ -83,7 +79,7 @@ func (s session) getSpareIncarnations(key placement.KeyID) replica.SpareIncarnat
 
 // getSpareHistory returns this member's own record of the spares of key.
 func (s session) getSpareHistory(key placement.KeyID, stripe *replica.Stripe) spareHistory {
-	positions, bindings := placement.GetPositions(key, s.Self.Group), s.Replica.GetRecentBindings(stripe.WriteID)
+	positions, bindings := placement.GetPositions(key, s.Self.Group), s.Replica.GetBindings(stripe.WriteID)
 	return spareHistory{stripe: stripe, positions: &positions, incarnations: &s.view.Incarnations, bindings: &bindings}
 }
 
@@ -113,7 +109,10 @@ func (s session) mayReceive(order *Order) bool {
 	if position < placement.SlotsPerStripe {
 		return position == int(order.Target.Slot)
 	}
-	stripe, isHeld := s.Replica.GetStripe(order.Key)
+	stripe, isHeld := replica.Stripe{WriteID: order.WriteID}, false
+	if stripe.Index, isHeld = s.Replica.FindVacancy(order.getWriteName()); !isHeld {
+		stripe, isHeld = s.Replica.GetStripe(order.Key)
+	}
 	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
 		s.getSpareHistory(order.Key, &stripe).getSlots(position-placement.SlotsPerStripe).Remove(order.Target.Slot) == 0
 }

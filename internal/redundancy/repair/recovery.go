@@ -28,8 +28,8 @@ const (
 	// absentDonorTimeout is the wait for an absent member without which too few donors remain.
 	// Its return spares the group a refresh of all its secrets.
 	absentDonorTimeout = 15 * time.Second
-	// prefixCount is the number of prefixes by which a store lists write IDs.
-	prefixCount         = 1 << 16
+	// shardCount is the number of parts in which a donor lists its bindings.
+	shardCount          = replica.BindingShardCount
 	maxPageBindingCount = 8192
 )
 
@@ -49,8 +49,8 @@ const (
 // bindingRecovery is the progress of one life towards complete bindings.
 type bindingRecovery struct {
 	state atomic.Uint32
-	// nextPrefixes holds the first prefix that has yet to be merged from each donor.
-	nextPrefixes [placement.GroupSize]uint32
+	// nextShards holds the first shard that has yet to be merged from each donor.
+	nextShards   [placement.GroupSize]uint32
 	attemptCount int
 	// shortageStartTime is nil unless the epoch has too few members that may become donors.
 	shortageStartTime *time.Time
@@ -58,29 +58,21 @@ type bindingRecovery struct {
 	writes []sharing.WriteName
 }
 
-// bindingsPageRequest asks for the bindings from firstPrefix on. With prefixCount it asks only for the state.
-type bindingsPageRequest struct{ firstPrefix uint32 }
+// bindingsPageRequest asks for the bindings from firstShard on. With shardCount it asks only for the state.
+type bindingsPageRequest struct{ firstShard uint32 }
 
-func (r *bindingsPageRequest) Code(c *codec.Codec) { codec.Index(c, &r.firstPrefix, prefixCount+1) }
+func (r *bindingsPageRequest) Code(c *codec.Codec) { codec.Index(c, &r.firstShard, shardCount+1) }
 
 type bindingsPage struct {
-	state      bindingState
-	nextPrefix uint32
-	entries    []writeBindings
-}
-
-type writeBindings struct {
-	writeID  sharing.WriteID
-	bindings replica.Bindings
+	state     bindingState
+	nextShard uint32
+	entries   []replica.WriteBindings
 }
 
 func (p *bindingsPage) Code(c *codec.Codec) {
 	codec.Index(c, &p.state, bindingStateCount)
-	codec.Index(c, &p.nextPrefix, prefixCount+1)
-	codec.List(c, &p.entries, func(entry *writeBindings, c *codec.Codec) {
-		c.Array(entry.writeID[:])
-		entry.bindings.Code(c)
-	})
+	codec.Index(c, &p.nextShard, shardCount+1)
+	codec.List(c, &p.entries, (*replica.WriteBindings).Code)
 }
 
 func (a *Agent) getBindingState() bindingState { return bindingState(a.recovery.state.Load()) }
@@ -123,13 +115,14 @@ func (s *Scheduler) maintainBindings(ctx context.Context, _ *groupState) {
 	}
 }
 
-// MaintainBindings makes one attempt to complete the bindings, or else closes an idle lease.
+// MaintainBindings makes one attempt to complete the bindings, or else closes an idle lease and compacts them.
 // Calls must not be concurrent.
 func (a *Agent) MaintainBindings(ctx context.Context) error {
 	s := session{Agent: a, view: a.GetView()}
 	switch {
 	case a.HasCompleteBindings():
-		return errors.Join(s.recordFirstLease(ctx), a.closeIdleLease(ctx), a.getWitnesses().SaveMapVersion())
+		return errors.Join(s.recordFirstLease(ctx), a.closeIdleLease(ctx), a.getWitnesses().SaveMapVersion(),
+			a.Replica.CompactBindings(func() error { return a.Sync(ctx) }))
 	case s.view == nil || !a.Replica.IsReady():
 		return nil
 	case a.getBindingState() == bindingsUnverified:
@@ -148,8 +141,7 @@ func (a *Agent) MaintainBindings(ctx context.Context) error {
 
 // recordFirstLease makes the loss of the bindings detectable that a release without leases stored.
 func (s session) recordFirstLease(ctx context.Context) error {
-	if known, _ := s.Replica.GetOwnLease(); known.Number != 0 || s.view == nil ||
-		s.Replica.Storage.Count(replica.TableBindings) == 0 {
+	if known, _ := s.Replica.GetOwnLease(); known.Number != 0 || s.view == nil || s.Replica.CountBindings() == 0 {
 		return nil
 	}
 	defer s.releaseLease()
@@ -157,31 +149,23 @@ func (s session) recordFirstLease(ctx context.Context) error {
 }
 
 func (s session) serveBindingsPage(request *bindingsPageRequest) (bindingsPage, error) {
-	page := bindingsPage{state: s.getBindingState(), nextPrefix: request.firstPrefix}
-	if s.Replica.Storage.Count(replica.TableBindings) == 0 {
-		page.nextPrefix = prefixCount
+	page := bindingsPage{state: s.getBindingState(), nextShard: request.firstShard}
+	if s.Replica.CountBindings() == 0 {
+		page.nextShard = shardCount
 	}
-	s.runEach(prefixCount-int(page.nextPrefix), func(int) {
+	s.runEach(shardCount-int(page.nextShard), func(int) {
 		if len(page.entries) < maxPageBindingCount {
-			for _, id := range s.Replica.Storage.ListIDs(replica.TableBindings, uint16(page.nextPrefix)) {
-				page.entries = append(
-					page.entries,
-					writeBindings{sharing.WriteID(id), s.Replica.GetBindings(sharing.WriteID(id))},
-				)
-			}
-			page.nextPrefix++
+			page.entries = s.Replica.ListBindings(page.entries, int(page.nextShard))
+			page.nextShard++
 		}
 	})
-	if s.Replica.HasLostRecord() {
-		return bindingsPage{}, errNotReady // An entry may have been unreadable.
-	}
 	return page, nil
 }
 
 func (s session) fetchPages(
 	ctx context.Context,
 	members placement.MemberSet,
-	firstPrefix uint32,
+	firstShard uint32,
 ) ([placement.GroupSize][]bindingsPage, placement.MemberSet) {
 	return callMembers[bindingsPage](
 		ctx,
@@ -189,7 +173,7 @@ func (s session) fetchPages(
 		protocol.TypeListBindings,
 		members,
 		func(placement.MemberIndex) []bindingsPageRequest {
-			return []bindingsPageRequest{{firstPrefix}}
+			return []bindingsPageRequest{{firstShard}}
 		},
 	)
 }
@@ -198,7 +182,7 @@ func (s session) fetchPages(
 // theirs or are absent, it marks all spares as used.
 func (s session) recoverBindings(ctx context.Context) error {
 	known, _ := s.Replica.GetOwnLease()
-	pages, answered := s.fetchPages(ctx, s.view.Members, prefixCount)
+	pages, answered := s.fetchPages(ctx, s.view.Members, shardCount)
 	var donors []placement.MemberIndex
 	lostCount, possibleDonors := 0, s.view.Members
 	for member := range answered.All() {
@@ -250,8 +234,8 @@ func (s session) measureDonorShortage(possibleDonors placement.MemberSet) time.D
 func (s session) mergeDonors(ctx context.Context, donors []placement.MemberIndex) (err error) {
 	progress := &s.recovery
 	countMerged := func() (count int) {
-		for _, prefix := range progress.nextPrefixes {
-			count += int(prefix / prefixCount)
+		for _, shard := range progress.nextShards {
+			count += int(shard / shardCount)
 		}
 		return count
 	}
@@ -270,23 +254,23 @@ func (s session) mergeDonors(ctx context.Context, donors []placement.MemberIndex
 // mergeDonor transfers every binding. Section digests would be cheaper, but a member can choose
 // bindings that make two of them collide.
 func (s session) mergeDonor(ctx context.Context, donor placement.MemberIndex) error {
-	for next := &s.recovery.nextPrefixes[donor]; *next < prefixCount; {
+	for next := &s.recovery.nextShards[donor]; *next < shardCount; {
 		pages, answered := s.fetchPages(ctx, placement.MemberSet(0).Add(donor), *next)
-		if answered == 0 || pages[donor][0].state < bindingsComplete || pages[donor][0].nextPrefix <= *next {
-			return fmt.Errorf("member %d did not return its bindings from prefix %d", donor, *next)
+		if answered == 0 || pages[donor][0].state < bindingsComplete || pages[donor][0].nextShard <= *next {
+			return fmt.Errorf("member %d did not return its bindings from shard %d", donor, *next)
 		}
 		if err := s.mergePage(ctx, pages[donor][0].entries); err != nil {
 			return err
 		}
-		*next = pages[donor][0].nextPrefix
+		*next = pages[donor][0].nextShard
 	}
 	return nil
 }
 
-func (s session) mergePage(ctx context.Context, entries []writeBindings) (err error) {
-	var missing []writeBindings
+func (s session) mergePage(ctx context.Context, entries []replica.WriteBindings) (err error) {
+	var missing []replica.WriteBindings
 	s.runEach(len(entries), func(index int) {
-		if !s.Replica.GetBindings(entries[index].writeID).Covers(entries[index].bindings) {
+		if !s.Replica.GetBindings(entries[index].WriteID).Covers(entries[index].Bindings) {
 			missing = append(missing, entries[index])
 		}
 	})
@@ -297,14 +281,14 @@ func (s session) mergePage(ctx context.Context, entries []writeBindings) (err er
 	s.runEach(len(missing), func(index int) {
 		position, isFound := slices.BinarySearchFunc(
 			writes,
-			sharing.WriteName{WriteID: missing[index].writeID},
+			sharing.WriteName{WriteID: missing[index].WriteID},
 			compareWriteIDs,
 		)
 		if isFound && err == nil {
-			err = s.restoreBindings(writes[position], missing[index].bindings)
+			err = s.restoreBindings(writes[position], missing[index].Bindings)
 		}
 	})
-	return errors.Join(err, s.Sync(ctx))
+	return errors.Join(err, s.syncBindings(ctx))
 }
 
 func compareWriteIDs(a, b sharing.WriteName) int { return bytes.Compare(a.WriteID[:], b.WriteID[:]) }
@@ -356,7 +340,7 @@ func (s session) exhaustSpares(ctx context.Context) error {
 				err = s.restoreBindings(batch[index], bindings)
 			}
 		})
-		if err = errors.Join(err, s.Sync(ctx)); err != nil {
+		if err = errors.Join(err, s.syncBindings(ctx)); err != nil {
 			break
 		}
 	}

@@ -60,6 +60,10 @@ func (s session) runEachWrite(count int, getName func(index int) sharing.WriteNa
 		if index%len(ids) == 0 {
 			ids := ids[:min(len(ids), count-index)]
 			for _, table := range tables {
+				if table == replica.TableBindings {
+					s.Replica.PrefetchWrites(len(ids), func(offset int) sharing.WriteName { return getName(index + offset) })
+					continue
+				}
 				for offset := range ids {
 					ids[offset] = getStoreID(table, getName(index+offset))
 				}
@@ -75,7 +79,6 @@ var (
 	recordTables  = []store.Table{replica.TableRecords}
 	holdingTables = []store.Table{replica.TableItems, replica.TableBindings}
 	itemTables    = []store.Table{replica.TableItems}
-	storeTables   = []store.Table{replica.TableRecords, replica.TableItems}
 )
 
 // processBytes calls process, whose cost is proportional to byteCount. A small

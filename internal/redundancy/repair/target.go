@@ -70,7 +70,6 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		return nil, err
 	}
 	waitForLog := s.MessageLog.StartSync()
-	s.readAhead(ctx, replica.TableRecords, len(orders), getOrderNames(orders))
 
 	// The commit point. The target and 3 helpers are 4 members that had promised no
 	// later epoch after the contributions arrived, so no later epoch was active.
@@ -102,9 +101,9 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	if !s.isCurrent() {
 		return nil, ErrEpochMismatch
 	}
-	s.runEachOrder(orders, storeTables, func(index int) {
+	s.runEachOrder(orders, holdingTables, func(index int) {
 		if item := computeItem(index, itemBuffer); item != nil {
-			if results[index].isSuccess = s.Replica.AddRebuiltItemWithPath(item, orders[index].path) == nil; results[index].isSuccess {
+			if results[index].isSuccess = s.Replica.AddVerifiedItem(item, orders[index].path) == nil; results[index].isSuccess {
 				s.rebuiltCounts[len(orders[index].Helpers)].Add(1)
 			}
 			clear(item.Data)

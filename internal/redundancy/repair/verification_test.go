@@ -137,10 +137,14 @@ func TestUnreadableBindingsAreNotOverwritten(t *testing.T) {
 	expected := replica.Bindings{{Incarnation: 1, Slots: 0b01}}
 	_, err := f.Replica.MergeBindings(f.name, expected, incarnations)
 	require.NoError(t, err)
+	require.NoError(t, f.Replica.SaveBindings())
 	require.NoError(t, f.store.Sync(t.Context()))
 	f.faults.FailAllReads()
-	_, err = f.Replica.MergeBindings(f.name, replica.Bindings{{Incarnation: 1, Slots: 0b10}}, incarnations)
+	require.False(t, f.Replica.BindSpare(f.name, 0, 1, incarnations), "a second slot")
+	_, err = replica.Open(f.Replica.Options)
 	require.ErrorIs(t, err, store.ErrUnreadable)
 	f.faults.FailReads(nil)
-	require.Equal(t, expected, f.Replica.GetBindings(f.name.WriteID))
+	reopened, err := replica.Open(f.Replica.Options)
+	require.NoError(t, err)
+	require.True(t, reopened.GetBindings(f.name.WriteID).Covers(expected))
 }

@@ -2,16 +2,12 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
-	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
 // GrantQuorum is the number of other members that must know a spare's slot, and no other for it,
@@ -84,48 +80,30 @@ func (b *Bindings) Code(c *codec.Codec) {
 // ErrNotCurrent reports bindings for a write that this node does not hold.
 var ErrNotCurrent = errors.New("write is not the committed value on this node")
 
-// GetBindings returns the node's record of the spares of writeID. A corrupt
-// record counts as empty, because 6 other members hold it too.
+// GetBindings returns the node's record of the spares of writeID. It reads no disk.
 func (r *Replica) GetBindings(writeID sharing.WriteID) Bindings {
-	bindings, _ := r.loadBindings(writeID) // An error has stopped the replica.
-	return bindings
+	r.bindings.mutex.Lock()
+	defer r.bindings.mutex.Unlock()
+	return r.bindings.getShard(writeID).getBindings(writeID)
 }
 
-// loadBindings stops the replica after a transient read error, which all members may have at once.
-func (r *Replica) loadBindings(writeID sharing.WriteID) (Bindings, error) {
-	data, err := r.Storage.Get(TableBindings, store.ID(writeID))
-	if isTransient(err) {
-		r.ReportRecordLoss(fmt.Errorf("read bindings: %w", err))
-		return Bindings{}, err
-	}
-	if err != nil {
-		return Bindings{}, nil //nolint:nilerr // The record is absent or corrupt.
-	}
-	return decodeBindings(data), nil
+// ListBindings appends the bindings of the writes in the shard at index, below [BindingShardCount].
+func (r *Replica) ListBindings(entries []WriteBindings, index int) []WriteBindings {
+	r.bindings.mutex.Lock()
+	defer r.bindings.mutex.Unlock()
+	return r.bindings.shards[index].appendEntries(entries)
 }
 
-func decodeBindings(data []byte) (bindings Bindings) {
-	if codec.Decode(data, &bindings) != nil {
-		return Bindings{}
-	}
-	return bindings
-}
-
-// GetRecentBindings is [Replica.GetBindings], but needs no disk read soon after a merge.
-// Its result may outlive the record.
-func (r *Replica) GetRecentBindings(writeID sharing.WriteID) Bindings {
-	shard := r.lockBindings(writeID)
-	defer shard.mutex.Unlock()
-	if shard.recent != nil {
-		if entry := shard.getEntry(writeID); entry.writeID == writeID {
-			return entry.bindings
-		}
-	}
-	return r.GetBindings(writeID)
+// CountBindings returns the number of writes with bindings.
+func (r *Replica) CountBindings() int {
+	r.bindings.mutex.Lock()
+	defer r.bindings.mutex.Unlock()
+	return r.bindings.count
 }
 
 // MergeBindings adds bindings to the record of a write, and returns the result. The record
 // must be erased with the write, so the write must be committed or accepted, or have an item here.
+// The change reaches the store with [Replica.SaveBindings].
 func (r *Replica) MergeBindings(
 	name sharing.WriteName,
 	bindings Bindings,
@@ -133,14 +111,20 @@ func (r *Replica) MergeBindings(
 ) (Bindings, error) {
 	keys := r.lockRange(name.Key)
 	defer keys.mutex.Unlock()
-	return r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID), func(record *register.Record) bool {
-		return record.Committed.State.IsCurrent(name.WriteID) || record.GetLatest().State.IsCurrent(name.WriteID)
-	})
+	merged, isChanged, err := r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID),
+		func(record *register.Record) bool {
+			return record.Committed.State.IsCurrent(name.WriteID) || record.GetLatest().State.IsCurrent(name.WriteID)
+		})
+	if isChanged {
+		r.reportStripeChange(name.Key)
+	}
+	return merged, err
 }
 
 // BindSpare binds the current incarnation of a spare to slot, and reports whether that is its
 // only slot. This group must hold the write as the committed value: the bindings of any other
-// write may be erased already, while members that are behind still have its items.
+// write may be erased already, while members that are behind still have its items. The change
+// reaches the store with [Replica.SaveBindings].
 func (r *Replica) BindSpare(
 	name sharing.WriteName,
 	spare int,
@@ -151,96 +135,54 @@ func (r *Replica) BindSpare(
 	defer keys.mutex.Unlock()
 	var bindings Bindings
 	bindings[spare] = Binding{Incarnation: current[spare], Slots: sharing.SlotSet(0).Add(slot)}
-	merged, err := r.mergeBindings(
-		keys,
-		name,
-		bindings,
-		current,
-		r.hasOrdinaryItem(keys, name.Key, name.WriteID),
+	merged, isChanged, err := r.mergeBindings(keys, name, bindings, current, r.hasOrdinaryItem(keys, name.Key, name.WriteID),
 		func(record *register.Record) bool {
 			stripe, isHeld := r.findStripe(&record.Committed.State.Value)
 			return isHeld && stripe.WriteID == name.WriteID
-		},
-	)
+		})
+	if isChanged {
+		r.reportStripeChange(name.Key)
+	}
 	return err == nil && merged[spare] == bindings[spare]
 }
 
-// mergeBindings requires isValid of the key's record, unless hasItem is true and the merge only
-// adds. hasItem does not prove that name.Key, which selects current, is the key of the write.
+// mergeBindings requires a vacancy or isValid of the key's record, unless hasItem is true and the merge only
+// adds. hasItem does not prove that name.Key, which selects current, is the key of the write. The caller has
+// locked keys: erasure removes the item first, and then the bindings under that lock.
 func (r *Replica) mergeBindings(keys *keyRange, name sharing.WriteName, bindings Bindings, current SpareIncarnations,
 	hasItem bool, isValid func(*register.Record) bool,
-) (Bindings, error) {
-	key, writeID := name.Key, name.WriteID
-	shard := r.lockBindings(writeID)
-	defer shard.mutex.Unlock()
-	// Erasure removes the item first, and then the bindings with the range locked.
-	stored, err := r.loadBindings(writeID)
-	if err != nil {
-		return Bindings{}, err
-	}
-	merged := stored.Merge(bindings, current)
-	if !hasItem || !merged.Covers(stored) {
-		if state, err := r.loadKey(keys, key); err != nil || !isValid(&state.record) {
-			return Bindings{}, cmp.Or(err, ErrNotCurrent)
+) (merged Bindings, isChanged bool, err error) {
+	// The record is read without the lock of the bindings.
+	for isProved := !hasItem && keys.isVacant(name); ; isProved = true {
+		if isProved || hasItem {
+			r.bindings.mutex.Lock()
+			stored := r.bindings.getShard(name.WriteID).getBindings(name.WriteID)
+			merged = stored.Merge(bindings, current)
+			isAllowed := isProved || merged.Covers(stored)
+			if isAllowed && merged != stored {
+				r.replaceBindings(keys, name, stored, merged)
+			}
+			if r.bindings.mutex.Unlock(); isAllowed {
+				return merged, merged != stored, nil
+			}
+		}
+		if state, err := r.loadKey(keys, name.Key); err != nil || !isValid(&state.record) {
+			return Bindings{}, false, cmp.Or(err, ErrNotCurrent)
 		}
 	}
-	if shard.recent == nil {
-		shard.recent = new([recentBindingCount]recentBindings)
-	}
-	entry := shard.getEntry(writeID)
-	if *entry = (recentBindings{writeID, merged}); merged == stored {
-		return merged, nil
-	}
-	codec.UseEncoding(
-		&entry.bindings,
-		func(data []byte) { err = r.Storage.Put(TableBindings, store.ID(writeID), data) },
-	)
-	if err != nil {
-		entry.bindings = stored
-		return merged, err
-	}
-	keys.toggleBindings(key, hashBindings(writeID, stored)^hashBindings(writeID, merged))
-	r.reportStripeChange(key)
-	return merged, nil
 }
 
-func (r *Replica) deleteBindings(keys *keyRange, key placement.KeyID, writeID sharing.WriteID) error {
-	if !r.Storage.Has(TableBindings, store.ID(writeID)) {
-		return nil
+// replaceBindings needs keys and the bindings locked.
+func (r *Replica) replaceBindings(keys *keyRange, name sharing.WriteName, stored, next Bindings) {
+	r.storeBindings(name.WriteID, next)
+	r.bindings.unsaved = append(r.bindings.unsaved, WriteBindings{name.WriteID, next})
+	keys.toggleBindings(name.Key, hashBindings(name.WriteID, stored)^hashBindings(name.WriteID, next))
+}
+
+func (r *Replica) deleteBindings(keys *keyRange, name sharing.WriteName) {
+	r.bindings.mutex.Lock()
+	defer r.bindings.mutex.Unlock()
+	if stored := r.bindings.getShard(name.WriteID).getBindings(name.WriteID); stored != (Bindings{}) {
+		r.replaceBindings(keys, name, stored, Bindings{})
 	}
-	stored := r.GetBindings(writeID)
-	err := r.Storage.Delete(TableBindings, store.ID(writeID))
-	if err == nil {
-		keys.toggleBindings(key, hashBindings(writeID, stored))
-	}
-	return err
-}
-
-// A replica that has merged bindings caches those of 65,536 writes, in 4 MiB. The steps
-// that 9 owners have in progress cover up to 28,000.
-const (
-	bindingShardCount  = 64
-	recentBindingCount = 1024
-)
-
-// bindingShard serializes the merges of its writes. Its mutex is taken after a key range's.
-type bindingShard struct {
-	mutex sync.Mutex
-	// recent is a direct-mapped cache, and is nil before the first merge.
-	recent *[recentBindingCount]recentBindings
-}
-
-type recentBindings struct {
-	writeID  sharing.WriteID
-	bindings Bindings
-}
-
-func (r *Replica) lockBindings(writeID sharing.WriteID) *bindingShard {
-	shard := &r.bindings[writeID[0]%bindingShardCount]
-	shard.mutex.Lock()
-	return shard
-}
-
-func (s *bindingShard) getEntry(writeID sharing.WriteID) *recentBindings {
-	return &s.recent[binary.BigEndian.Uint16(writeID[1:])%recentBindingCount]
 }

@@ -41,7 +41,6 @@ func TestBindSpareGrantsOneSlotOfTheCommittedWrite(t *testing.T) {
 	f.addItem("a", 1, 1)
 	require.True(t, f.BindSpare(name, 0, 2, current))
 	require.True(t, f.BindSpare(name, 0, 2, current), "the same slot again")
-	require.Equal(t, f.GetBindings(name.WriteID), f.GetRecentBindings(name.WriteID))
 
 	// Another key puts a member with a higher incarnation at the spare's position.
 	otherName := sharing.WriteName{Key: f.Map.HashPath("b"), WriteID: name.WriteID}

@@ -1,78 +1,217 @@
 package replica
 
 import (
-	"context"
+	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
-	"sync"
+	"runtime"
 
-	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
-// bindingsTable is a linear-probing table of the result of hashBindings for each write.
-// A member of a repaired group has bindings for most writes, and [Open] would otherwise
-// need a random disk read for each. A Go map needs three times the memory.
-type bindingsTable struct {
-	seed    maphash.Seed
-	entries []bindingsEntry
-}
+const (
+	// BindingShardCount is the number of parts in which [Replica.ListBindings] returns the bindings.
+	BindingShardCount = 1024
+	minShardCapacity  = 8
+	// A shard grows by a third at maxLoadPercent, and shrinks by half below minLoadPercent.
+	maxLoadPercent = 80
+	minLoadPercent = 25
+	// expectedLoadPercent leaves room for the differences between shards.
+	expectedLoadPercent = 75
+	// prefetchedEntryCount entries cover most searches for an absent write.
+	prefetchedEntryCount = 8
+)
 
-// bindingsEntry is empty if hash is 0.
-type bindingsEntry struct {
-	// tag is a 64-bit keyed hash of the write ID. A collision makes a summary differ from
-	// those of the other members, which costs an inspection of one section.
-	tag  [2]uint32
-	hash uint32
-}
+// bindingSeed keeps a writer from choosing write IDs that collide.
+var bindingSeed = maphash.MakeSeed()
 
-func loadBindingsTable(storage Storage, options store.VisitOptions) (bindingsTable, error) {
-	table := bindingsTable{seed: maphash.MakeSeed(), entries: make([]bindingsEntry, storage.Count(TableBindings)*4/3+1)}
-	var mutex sync.Mutex
-	bindings := new(Bindings)
-	err := storage.VisitValues(context.Background(), TableBindings, options, func(id store.ID, data []byte, readError error) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		// An unreadable record counts as empty, as in [Replica.GetBindings].
-		if *bindings = (Bindings{}); readError == nil && codec.Decode(data, bindings) == nil {
-			tag, slot := table.locateID(id)
-			*table.findEntry(tag, slot) = bindingsEntry{tag, hashBindings(sharing.WriteID(id), *bindings)}
+// packedBindings holds the incarnation of each spare above its slots.
+type packedBindings [placement.SpareCount]uint16
+
+// overflowMarker stands for the bindings in bindingShard.overflow.
+var overflowMarker = packedBindings{1<<16 - 1}
+
+// packBindings returns overflowMarker if an incarnation is too large.
+func packBindings(bindings Bindings) (packed packedBindings) {
+	for spare, binding := range bindings {
+		if binding.Incarnation >= 1<<(16-placement.SlotsPerStripe)-1 {
+			return overflowMarker
 		}
-		return nil
-	})
-	return table, err
-}
-
-func (t *bindingsTable) locateID(id store.ID) (tag [2]uint32, initialSlot int) {
-	sum := maphash.Comparable(t.seed, id)
-	slot, _ := bits.Mul64(sum, uint64(len(t.entries)))
-	return [2]uint32{uint32(sum), uint32(sum >> 32)}, int(slot)
-}
-
-// findEntry returns the entry of tag, or the empty one where it belongs.
-func (t *bindingsTable) findEntry(tag [2]uint32, slot int) *bindingsEntry {
-	for t.entries[slot].hash != 0 && t.entries[slot].tag != tag {
-		slot = (slot + 1) % len(t.entries)
+		packed[spare] = uint16(binding.Incarnation)<<placement.SlotsPerStripe | uint16(binding.Slots)
 	}
-	return &t.entries[slot]
+	return packed
 }
 
-// findHashes returns 0 for each of ids that has no bindings.
-func (t *bindingsTable) findHashes(ids []store.ID) (hashes [store.PrefetchCount]uint32) {
-	var tags [store.PrefetchCount][2]uint32
-	var slots [store.PrefetchCount]int
+// bindingEntry is empty if packed is zero.
+type bindingEntry struct {
+	writeID sharing.WriteID
+	packed  packedBindings
+}
+
+func (e *bindingEntry) isEmpty() bool { return e.packed == packedBindings{} }
+
+// bindingShard is a linear-probing table of the bindings of the writes with one prefix. A
+// member of a repaired group has bindings for most writes, and a Go map needs twice the memory.
+type bindingShard struct {
+	entries  []bindingEntry
+	count    int
+	overflow map[sharing.WriteID]Bindings
+}
+
+func (l *bindingLog) getShard(writeID sharing.WriteID) *bindingShard {
+	return &l.shards[binary.BigEndian.Uint16(writeID[:])%BindingShardCount]
+}
+
+func (s *bindingShard) getInitialIndex(writeID sharing.WriteID) int {
+	index, _ := bits.Mul64(maphash.Comparable(bindingSeed, writeID), uint64(len(s.entries)))
+	return int(index)
+}
+
+func (s *bindingShard) getNextIndex(index int) int {
+	if index+1 == len(s.entries) {
+		return 0
+	}
+	return index + 1
+}
+
+// findIndex returns the index of writeID, or that of the empty entry where it belongs.
+func (s *bindingShard) findIndex(writeID sharing.WriteID) int {
+	index := s.getInitialIndex(writeID)
+	for !s.entries[index].isEmpty() && s.entries[index].writeID != writeID {
+		index = s.getNextIndex(index)
+	}
+	return index
+}
+
+func (s *bindingShard) unpackEntry(entry *bindingEntry) (bindings Bindings) {
+	if entry.packed == overflowMarker {
+		return s.overflow[entry.writeID]
+	}
+	for spare, packed := range entry.packed {
+		bindings[spare] = Binding{
+			Incarnation: placement.Incarnation(packed >> placement.SlotsPerStripe),
+			Slots:       sharing.SlotSet(packed) & sharing.AllSlots,
+		}
+	}
+	return bindings
+}
+
+func (s *bindingShard) getBindings(writeID sharing.WriteID) Bindings {
+	if s.count == 0 {
+		return Bindings{}
+	}
+	return s.unpackEntry(&s.entries[s.findIndex(writeID)])
+}
+
+func (s *bindingShard) isFull() bool { return 100*s.count >= maxLoadPercent*len(s.entries) }
+
+// storeBindings is [bindingShard.setBindings] with fewer resizes. The loss of a member binds about as many
+// writes as this member has items, so a shard triples until it can hold its part of those.
+func (r *Replica) storeBindings(writeID sharing.WriteID, bindings Bindings) {
+	shard := r.bindings.getShard(writeID)
+	if shard.isFull() && bindings != (Bindings{}) {
+		expectedCapacity := r.Storage.Count(TableItems) / BindingShardCount * 100 / expectedLoadPercent
+		shard.resizeEntries(max(min(3*len(shard.entries), expectedCapacity), len(shard.entries)*4/3))
+	}
+	r.bindings.count -= shard.count
+	shard.setBindings(writeID, bindings)
+	r.bindings.count += shard.count
+}
+
+// setBindings removes the entry of writeID if bindings is zero.
+func (s *bindingShard) setBindings(writeID sharing.WriteID, bindings Bindings) {
+	if s.overflow != nil {
+		delete(s.overflow, writeID)
+	}
+	if bindings == (Bindings{}) {
+		s.removeEntry(writeID)
+		return
+	}
+	packed := packBindings(bindings)
+	if packed == overflowMarker {
+		if s.overflow == nil {
+			s.overflow = map[sharing.WriteID]Bindings{}
+		}
+		s.overflow[writeID] = bindings
+	}
+	if s.isFull() {
+		s.resizeEntries(len(s.entries) * 4 / 3)
+	}
+	entry := &s.entries[s.findIndex(writeID)]
+	if entry.isEmpty() {
+		s.count++
+	}
+	*entry = bindingEntry{writeID, packed}
+}
+
+func (s *bindingShard) removeEntry(writeID sharing.WriteID) {
+	if s.count == 0 {
+		return
+	}
+	index := s.findIndex(writeID)
+	if s.entries[index].isEmpty() {
+		return
+	}
+	s.entries[index] = bindingEntry{}
+	s.count--
+	// The later entries of the run may have probed past the removed one.
+	for index = s.getNextIndex(index); !s.entries[index].isEmpty(); index = s.getNextIndex(index) {
+		moved := s.entries[index]
+		s.entries[index] = bindingEntry{}
+		s.entries[s.findIndex(moved.writeID)] = moved
+	}
+	if 100*s.count < minLoadPercent*len(s.entries) && len(s.entries) > minShardCapacity {
+		s.resizeEntries(len(s.entries) / 2)
+	}
+}
+
+func (s *bindingShard) resizeEntries(capacity int) {
+	previous := s.entries
+	s.entries = make([]bindingEntry, max(capacity, minShardCapacity))
+	for index := range previous {
+		if entry := &previous[index]; !entry.isEmpty() {
+			s.entries[s.findIndex(entry.writeID)] = *entry
+		}
+	}
+}
+
+func (s *bindingShard) appendEntries(entries []WriteBindings) []WriteBindings {
+	for index := range s.entries {
+		if entry := &s.entries[index]; !entry.isEmpty() {
+			entries = append(entries, WriteBindings{entry.writeID, s.unpackEntry(entry)})
+		}
+	}
+	return entries
+}
+
+// prefetchEntries loads the entries of the first [store.PrefetchCount] of count writes into the CPU
+// cache, with overlapping misses.
+func (l *bindingLog) prefetchEntries(count int, getWriteID func(index int) sharing.WriteID) {
+	var runs [store.PrefetchCount][]bindingEntry
+	for index := range min(count, len(runs)) {
+		writeID := getWriteID(index)
+		shard := l.getShard(writeID)
+		runs[index] = shard.entries[shard.getInitialIndex(writeID):]
+	}
+	var sum uint16
+	for _, run := range runs {
+		for index := 0; index < min(len(run), prefetchedEntryCount); index += 2 {
+			sum += run[index].packed[0]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// findHashes returns the result of hashBindings for each of ids. It takes no lock, and so is only for [Open].
+func (l *bindingLog) findHashes(ids []store.ID) (hashes [store.PrefetchCount]uint32) {
+	if l.count == 0 {
+		return hashes
+	}
+	l.prefetchEntries(len(ids), func(index int) sharing.WriteID { return sharing.WriteID(ids[index]) })
 	for index, id := range ids {
-		tags[index], slots[index] = t.locateID(id)
-	}
-	// The loads of this loop are independent, so their cache misses overlap.
-	for index := range ids {
-		hashes[index] = t.entries[slots[index]].hash
-	}
-	for index := range ids {
-		if hashes[index] != 0 {
-			hashes[index] = t.findEntry(tags[index], slots[index]).hash
-		}
+		hashes[index] = hashBindings(sharing.WriteID(id), l.getShard(sharing.WriteID(id)).getBindings(sharing.WriteID(id)))
 	}
 	return hashes
 }

@@ -145,6 +145,16 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	if isTransient(err) && !state.record.Committed.State.IsCurrent(item.WriteID) {
 		return err // The stored item may be intact, and may have another slot.
 	}
+	if err = r.putItem(item); err == nil {
+		if isNew {
+			r.summarizeItemChange(state, item.WriteID)
+		}
+		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime(), mapVersion: r.Map.Get().Version})
+	}
+	return err
+}
+
+func (r *Replica) putItem(item *register.Item) (err error) {
 	stored := *item
 	if !item.IsShare() {
 		if stored.Data, err = r.Pieces.SealPiece(item.WriteID[:], item.Data); err != nil {
@@ -153,11 +163,7 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 	}
 	codec.UseEncoding(&stored, func(data []byte) { err = r.Storage.Put(TableItems, store.ID(item.WriteID), data) })
 	if err == nil {
-		r.invalidateRead(state.key)
-		if isNew {
-			r.summarizeItemChange(state, item.WriteID)
-		}
-		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime(), mapVersion: r.Map.Get().Version})
+		r.invalidateRead(item.Key)
 	}
 	return err
 }

@@ -96,7 +96,7 @@ type Replica struct {
 	// votes of each key range that its group joined.
 	inheritedVersion atomic.Uint64
 	ranges           [placement.RangeCount]keyRange
-	bindings         [bindingShardCount]bindingShard
+	bindings         bindingLog
 	metadata         metadata
 	reads            readCache
 	// needsSweep is true for each range that has an active key or a scheduled expiry.
@@ -115,6 +115,7 @@ type keyRange struct {
 	summary *RangeSummary
 	// exceptions is nil until the first exception.
 	exceptions *exceptionCounts
+	vacancies  vacancyTable
 	expiries   expirySchedule
 	holders    []holderCount
 	active     map[placement.KeyID]*keyState
@@ -176,11 +177,10 @@ func Open(options Options) (*Replica, error) {
 		return nil, err
 	}
 	visitOptions := store.VisitOptions{WorkerCount: min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)}
-	bindings, err := loadBindingsTable(r.Storage, visitOptions)
-	if err != nil {
+	if err := r.loadBindings(); err != nil {
 		return nil, err
 	}
-	summaries := &summaryBuilder{replica: r, bindings: bindings}
+	summaries := &summaryBuilder{replica: r}
 	if err := r.Storage.VisitValues(context.Background(), TableRecords, visitOptions, func(id store.ID, data []byte, readError error) error {
 		return r.indexRecord(summaries, id, data, readError)
 	}); err != nil {

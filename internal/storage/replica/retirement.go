@@ -84,6 +84,7 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 			}
 		}
 	}
+	_ = r.SaveBindings() // The next call repeats it.
 }
 
 func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err error) {
@@ -96,7 +97,7 @@ func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err 
 	defer keys.mutex.Unlock()
 	if mayErase && err == nil {
 		r.invalidateRead(key)
-		err = r.deleteBindings(keys, key, writeID)
+		r.deleteBindings(keys, sharing.WriteName{Key: key, WriteID: writeID})
 	}
 	if err == nil {
 		keys.addExceptions(key, -1)

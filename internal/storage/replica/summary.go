@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -84,12 +84,17 @@ func hashBindings(writeID sharing.WriteID, bindings Bindings) uint32 {
 	if bindings == (Bindings{}) {
 		return 0
 	}
-	input := append(make([]byte, 0, 64), writeID[:]...)
-	for _, binding := range bindings {
-		input = append(binary.AppendUvarint(input, uint64(binding.Incarnation)), byte(binding.Slots))
+	// The summaries only select what to inspect, so the hash need not resist collisions that a member chooses.
+	const multiplier = 0x9e3779b97f4a7c15
+	mix := func(state, input uint64) uint64 {
+		high, low := bits.Mul64(state^input, multiplier)
+		return high ^ low
 	}
-	digest := sha256.Sum256(input)
-	return binary.BigEndian.Uint32(digest[:])
+	state := mix(mix(multiplier, binary.BigEndian.Uint64(writeID[:])), binary.BigEndian.Uint64(writeID[8:]))
+	for _, binding := range bindings {
+		state = mix(state, uint64(binding.Incarnation)<<placement.SlotsPerStripe|uint64(binding.Slots))
+	}
+	return uint32(state>>32) | 1
 }
 
 func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool) bool {
@@ -103,7 +108,15 @@ func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool)
 func (r *Replica) summarizeCommit(keys *keyRange, key placement.KeyID, previous, current *register.Value) {
 	stripe, isHeld := r.findStripe(previous)
 	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe, r.isItemStored(stripe.WriteID))
-	if stripe, isHeld = r.findStripe(current); wasIrregular != (isHeld && r.isIrregular(key, &stripe, r.isItemStored(stripe.WriteID))) {
+	if isHeld {
+		keys.removeVacancy(sharing.WriteName{Key: key, WriteID: stripe.WriteID})
+	}
+	stripe, isHeld = r.findStripe(current)
+	hasItem := isHeld && r.isItemStored(stripe.WriteID)
+	if isHeld && !hasItem {
+		keys.addVacancy(key, &stripe)
+	}
+	if wasIrregular != (isHeld && r.isIrregular(key, &stripe, hasItem)) {
 		keys.toggleIrregular(key)
 	}
 }
@@ -111,15 +124,19 @@ func (r *Replica) summarizeCommit(keys *keyRange, key placement.KeyID, previous,
 // summarizeItemChange records that the item of writeID was added or removed.
 func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) {
 	if stripe, isHeld := r.findStripe(&state.record.Committed.State.Value); isHeld && stripe.WriteID == writeID && !stripe.IsHandoff {
-		r.ranges[state.key.GetRange()].toggleIrregular(state.key)
+		keys := &r.ranges[state.key.GetRange()]
+		if keys.toggleIrregular(state.key); r.isItemStored(writeID) {
+			keys.removeVacancy(sharing.WriteName{Key: state.key, WriteID: writeID})
+		} else {
+			keys.addVacancy(state.key, &stripe)
+		}
 	}
 }
 
 // summaryBuilder computes the summaries during [Open]. It batches the lookups, which
 // would otherwise wait for memory with the store locked. It is safe for concurrent use.
 type summaryBuilder struct {
-	replica  *Replica
-	bindings bindingsTable
+	replica *Replica
 	// batches outnumber the workers, so that these rarely wait for each other.
 	batches [4 * maxOpenWorkerCount]stripeBatch
 }
@@ -158,11 +175,14 @@ func (b *summaryBuilder) flushBatches() {
 func (b *summaryBuilder) summarizeBatch(batch *stripeBatch) {
 	r, ids := b.replica, batch.ids[:batch.count]
 	r.Storage.HasEach(TableItems, ids, batch.hasItem[:len(ids)])
-	bindingsHashes := b.bindings.findHashes(ids)
+	bindingsHashes := r.bindings.findHashes(ids)
 	for index, key := range batch.keys[:len(ids)] {
 		stripe, bindingsHash := &batch.stripes[index], bindingsHashes[index]
-		if isIrregular := r.isIrregular(key, stripe, batch.hasItem[index]); isIrregular || bindingsHash != 0 {
+		if isIrregular := r.isIrregular(key, stripe, batch.hasItem[index]); isIrregular || bindingsHash != 0 || !batch.hasItem[index] {
 			keys := r.lockRange(key)
+			if !batch.hasItem[index] {
+				keys.addVacancy(key, stripe)
+			}
 			if keys.toggleBindings(key, bindingsHash); isIrregular {
 				keys.toggleIrregular(key)
 			}

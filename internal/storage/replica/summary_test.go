@@ -66,10 +66,10 @@ func (f *summaryFixture) addItem(path string, version, birth uint64) {
 	split, err := sharing.SplitSecret(seedtest.GetStream(f.t), path, writeID, []byte("secret"))
 	require.NoError(f.t, err)
 	if !f.HasItem(writeID) {
-		require.NoError(f.t, f.AddRebuiltItem(&register.Item{
+		require.NoError(f.t, f.AddVerifiedItem(&register.Item{
 			ItemHeader: register.ItemHeader{Key: key, WriteID: writeID, Birth: register.Timestamp(birth), Stripe: uint8(stripe), Slot: slot},
 			Digests:    split.Digests[stripe], Data: split.Items[stripe][slot],
-		}))
+		}, ""))
 	}
 }
 
@@ -99,6 +99,7 @@ func TestSummaryFollowsCommitsItemsAndBindings(t *testing.T) {
 			_, err := f.MergeBindings(sharing.WriteName{Key: key, WriteID: getTestWriteID(path, version)},
 				replica.Bindings{{Incarnation: 1, Slots: 1 << random.IntN(2)}}, replica.SpareIncarnations{})
 			require.NoError(t, err)
+			require.NoError(t, f.SaveBindings())
 		}
 		versions[path], f.now = version, f.now+time.Minute
 		f.confirmDepartures()

@@ -38,6 +38,15 @@ func (s forgetfulStorage) Has(table store.Table, id store.ID) bool {
 	return table != replica.TableItems && table != replica.TableBindings && s.disk.Has(table, id)
 }
 
+func (s forgetfulStorage) VisitValues(
+	ctx context.Context, table store.Table, options store.VisitOptions, visit store.Visitor,
+) error {
+	if table == replica.TableBindings {
+		return nil
+	}
+	return s.disk.VisitValues(ctx, table, options, visit)
+}
+
 func (forgetfulStorage) Delete(store.Table, store.ID) error { return nil }
 
 func (s forgetfulStorage) Put(table store.Table, _ store.ID, value []byte) error {
