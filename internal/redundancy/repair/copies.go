@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -59,11 +58,7 @@ func (a *Agent) describeItem(name sharing.WriteName, itemBuffer []byte) (descrip
 }
 
 func computeFingerprint(item *register.Item, buffer []byte) [sha256.Size]byte {
-	input := binary.BigEndian.AppendUint64(append(buffer[:0], item.Stripe), uint64(item.Birth))
-	for _, digest := range item.Digests {
-		input = append(input, digest[:]...)
-	}
-	return sha256.Sum256(input)
+	return sha256.Sum256(appendMetadata(append(buffer[:0], item.Stripe), item))
 }
 
 // ConfirmReturnedItem reports whether another member of the group of sender holds an item with the

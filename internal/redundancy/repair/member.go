@@ -132,7 +132,7 @@ func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.Repair
 	}
 	*spec = sharing.RepairSpec{
 		Helpers: spec.Helpers[:0],
-		Epoch:   s.view.Epoch, RepairID: order.RepairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
+		Epoch:   s.view.Epoch, RepairID: s.repairID, WriteID: order.WriteID, Stripe: int(order.Stripe),
 		TargetSlot: order.Target.Slot, Target: getParticipant(order.Target),
 	}
 	for _, helper := range order.Helpers {
@@ -142,6 +142,9 @@ func (s session) setSpec(spec *sharing.RepairSpec, order *Order) *sharing.Repair
 }
 
 func (s session) serveContribute(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]contribution, error) {
+	if len(orders) > 0 && orders[0].repairID != nil {
+		s.repairID = *orders[0].repairID
+	}
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
 	itemBuffer, attesters := make([]byte, replica.ItemBufferSize), s.verifyAttestations(requester, orders)
@@ -182,5 +185,10 @@ func (s session) computeContribution(contributor *sharing.Contributor, itemBuffe
 	if err != nil {
 		return contribution{}
 	}
-	return contribution{birth: item.Birth, digests: item.Digests, form: form, data: data}
+	metadata := appendMetadata(s.contributions.allocateBytes(metadataSize)[:0], item)
+	if order.Helpers[0].Member != s.Self.Member {
+		hash := hashMetadata(metadata)
+		metadata = append(metadata[:0], hash[:]...)
+	}
+	return contribution{data: data, metadata: metadata, form: form}
 }

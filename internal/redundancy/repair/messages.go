@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -115,15 +118,16 @@ func (h *Holder) Code(c *codec.Codec) {
 	codec.Index(c, &h.Slot, placement.SlotsPerStripe)
 }
 
+// repairID is random, and is chosen by the target for each batch.
+type repairID [16]byte
+
 // Order tells a target to rebuild one item, or a helper to contribute to it.
 type Order struct {
-	// RepairID is random, and is set by the target.
-	RepairID [16]byte
-	Key      placement.KeyID
-	WriteID  sharing.WriteID
-	Stripe   uint8
-	Target   Holder
-	Helpers  []Holder
+	Key     placement.KeyID
+	WriteID sharing.WriteID
+	Stripe  uint8
+	Target  Holder
+	Helpers []Holder
 	// path is set for a pending write, of whose key the target may have no record.
 	path string
 	// sizeLimit, if nonzero, is the size of the largest item for which a helper contributes.
@@ -134,6 +138,8 @@ type Order struct {
 	grants    placement.MemberSet
 	// attestations is set in the first claimed order of such a request, and covers all of them.
 	attestations *attestations
+	// repairID is set in the first order of a request to a helper, and applies to all of them.
+	repairID *repairID
 }
 
 func (o *Order) getWriteName() sharing.WriteName {
@@ -149,15 +155,20 @@ func (o *Order) getHelperMembers() (members placement.MemberSet) {
 
 // Code implements [codec.Message].
 func (o *Order) Code(c *codec.Codec) {
-	c.Array(o.RepairID[:])
 	o.Key.Code(c)
 	c.Array(o.WriteID[:])
 	codec.Index(c, &o.Stripe, placement.StripeCount)
 	o.Target.Code(c)
 	codec.List(c, &o.Helpers, (*Holder).Code)
-	hasPath, hasSizeLimit := o.path != "", o.sizeLimit != 0
-	if c.Flags(&o.isClaimed, &hasPath, &hasSizeLimit); hasPath {
+	hasPath, hasSizeLimit, hasRepairID := o.path != "", o.sizeLimit != 0, o.repairID != nil
+	if c.Flags(&o.isClaimed, &hasPath, &hasSizeLimit, &hasRepairID); hasPath {
 		c.String(&o.path)
+	}
+	if hasRepairID && o.repairID == nil {
+		o.repairID = new(repairID)
+	}
+	if hasRepairID {
+		c.Array(o.repairID[:])
 	}
 	if hasSizeLimit {
 		codeItemSize(c, &o.sizeLimit)
@@ -171,21 +182,53 @@ func (o *Order) Code(c *codec.Codec) {
 // contribution is a helper's masked term of one item. Data is empty if the
 // helper refuses.
 type contribution struct {
-	birth   register.Timestamp
-	digests sharing.StripeDigests
-	form    sharing.Form
-	data    []byte
+	data []byte
+	// metadata is the result of appendMetadata from the first helper of an order, and its hashMetadata from each other.
+	metadata []byte
+	form     sharing.Form
 	// itemSize is nonzero if the helper refuses because its item exceeds the size limit of the order.
 	itemSize uint32
 }
 
 func (m *contribution) Code(c *codec.Codec) {
-	codec.Uint(c, &m.birth)
-	for slot := range m.digests {
-		c.Array(m.digests[slot][:])
-	}
-	m.form.Code(c)
 	if c.Bytes(&m.data); len(m.data) == 0 {
 		codec.Index(c, &m.itemSize, sharing.MaxItemSize+1)
+		return
 	}
+	c.Bytes(&m.metadata)
+	m.form.Code(c)
+}
+
+const (
+	birthSize    = 8
+	digestSize   = len(sharing.Digest{})
+	metadataSize = birthSize + len(sharing.StripeDigests{})*digestSize
+	// metadataHashSize suffices, because a lying helper would need a second preimage of the writer's metadata.
+	metadataHashSize = 16
+)
+
+// appendMetadata appends what item has in common with the others of its stripe, beyond the fields of an order.
+func appendMetadata(output []byte, item *register.Item) []byte {
+	output = binary.BigEndian.AppendUint64(output, uint64(item.Birth))
+	for slot := range item.Digests {
+		output = append(output, item.Digests[slot][:]...)
+	}
+	return output
+}
+
+// parseMetadata sets the fields of item that appendMetadata covers, unless metadata has another size.
+func parseMetadata(metadata []byte, item *register.Item) (isValid bool) {
+	if len(metadata) != metadataSize {
+		return false
+	}
+	item.Birth = register.Timestamp(binary.BigEndian.Uint64(metadata))
+	for slot := range item.Digests {
+		item.Digests[slot] = sharing.Digest(metadata[birthSize+slot*digestSize:])
+	}
+	return true
+}
+
+func hashMetadata(metadata []byte) [metadataHashSize]byte {
+	digest := sha256.Sum256(metadata)
+	return [metadataHashSize]byte(digest[:])
 }

@@ -28,6 +28,8 @@ type session struct {
 	pacer *orderPacer
 	// contributions, if set, holds the data of the contributions that this member computes.
 	contributions *batchBuffer
+	// repairID is that of the batch of which this member is the target or a helper.
+	repairID repairID
 }
 
 // runEach calls task for each index below count, at background priority.

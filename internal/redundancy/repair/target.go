@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -42,20 +43,21 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		}
 		defer s.Runtime.SendSignal(slots)
 	}
-	var repairID [16]byte
-	if _, err := io.ReadFull(s.Random, repairID[:]); err != nil {
+	id := new(repairID)
+	if _, err := io.ReadFull(s.Random, id[:]); err != nil {
 		return nil, err
 	}
+	s.repairID = *id
 	results, itemBuffer := make([]result, len(orders)), make([]byte, replica.ItemBufferSize)
 	isRequested, requestedCount, commit := make([]bool, len(orders)), 0, new(msglog.RepairCommit)
 	s.runEachOrder(orders, itemTables, func(index int) {
 		order := &orders[index]
-		order.RepairID, order.isClaimed, order.attestations = repairID, false, nil
+		order.repairID, order.isClaimed, order.attestations = nil, false, nil
 		// An order of this member is from a fresh plan, and each helper validates it too.
 		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.mayReceive(order) || s.setSpec(&commit.Spec, order).Validate() != nil {
 			return
 		}
-		results[index].isSuccess = s.Replica.VerifyItem(order.Key, order.WriteID, itemBuffer)
+		results[index].isSuccess = s.Replica.HasItem(order.WriteID) && s.Replica.VerifyItem(order.Key, order.WriteID, itemBuffer)
 		if !results[index].isSuccess {
 			isRequested[index], requestedCount = true, requestedCount+1
 		}
@@ -63,6 +65,9 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	s.wireBytes = new(atomic.Int64)
 	claims := s.claimSlots(ctx, orders, isRequested)
 	requests, batchIndexes := claims.createRequests(orders, isRequested)
+	for member := range requests.members.All() {
+		requests.batches[member][0].repairID = id
+	}
 	s.intake.waitForOrders(ctx, requestedCount)
 	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
 	s.intake.recordOrders(requestedCount, int(s.wireBytes.Load()))
@@ -132,13 +137,14 @@ func (s session) logReplies(requests *memberBatches[Order], replies *[placement.
 // The item's data is in itemBuffer if that is large enough.
 func (s session) commitSum(commit *msglog.RepairCommit, itemBuffer []byte, order *Order, terms []*contribution, confirmed placement.MemberSet,
 ) (item *register.Item, isMismatch bool) {
-	item = &register.Item{Digests: terms[0].digests, ItemHeader: register.ItemHeader{
-		Key: order.Key, WriteID: order.WriteID, Birth: terms[0].birth, Stripe: order.Stripe, Slot: order.Target.Slot,
+	item = &register.Item{ItemHeader: register.ItemHeader{
+		Key: order.Key, WriteID: order.WriteID, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
-	summands, isConsistent := make([][]byte, len(terms), placement.SharesPerStripe), true
+	summands, isConsistent := make([][]byte, len(terms), placement.SharesPerStripe), parseMetadata(terms[0].metadata, item)
+	expectedHash := hashMetadata(terms[0].metadata)
 	for index, term := range terms {
 		summands[index] = term.data
-		isConsistent = isConsistent && term.digests == item.Digests && term.birth == item.Birth
+		isConsistent = isConsistent && (index == 0 || bytes.Equal(term.metadata, expectedHash[:]))
 	}
 	var err error
 	item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)

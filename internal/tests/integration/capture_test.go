@@ -104,14 +104,23 @@ func (c *capture) listMessages(t *testing.T) (messages []capturedMessage) {
 type contributionReply struct{ terms [][]byte }
 
 func (r *contributionReply) Code(c *codec.Codec) {
-	codec.List(c, &r.terms, func(term *[]byte, c *codec.Codec) {
-		codec.Uint(c, new(register.Timestamp))
-		c.Array(make([]byte, len(sharing.StripeDigests{})*len(sharing.Digest{})))
-		new(sharing.Form).Code(c)
-		if c.Bytes(term); len(*term) == 0 {
-			codec.Uint(c, new(uint32)) // The size of an item above the order's limit.
+	codec.List(c, &r.terms, func(term *[]byte, c *codec.Codec) { codeContribution(c, term, new(sharing.StripeDigests)) })
+}
+
+// codeContribution decodes one element of such a reply. Only that of the first helper sets digests.
+func codeContribution(c *codec.Codec, term *[]byte, digests *sharing.StripeDigests) {
+	if c.Bytes(term); len(*term) == 0 {
+		codec.Uint(c, new(uint32)) // The size of an item above the order's limit.
+		return
+	}
+	const birthSize, digestSize = 8, len(sharing.Digest{})
+	var metadata []byte
+	if c.Bytes(&metadata); len(metadata) == birthSize+len(digests)*digestSize {
+		for slot := range digests {
+			digests[slot] = sharing.Digest(metadata[birthSize+slot*digestSize:])
 		}
-	})
+	}
+	new(sharing.Form).Code(c)
 }
 
 // listPayloads returns the items or contributions in m, some of which may be empty.

@@ -12,7 +12,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/repair"
@@ -240,7 +239,6 @@ func (s *testStripe) codeOrder(
 	helper placement.MemberIndex,
 ) codeFunc {
 	return func(c *codec.Codec) {
-		c.Array(make([]byte, 16))
 		s.Code(c)
 		c.Array([]byte{s.index, byte(target.Member), byte(target.Slot), byte(helpers.Count())})
 		for slot := range helpers.All() {
@@ -270,16 +268,7 @@ func (l *lyingMember) obtainSlot(s *testStripe, slot sharing.Slot, presented *gr
 				s.codeOrder(repair.Holder{Member: l.id.Member, Slot: slot}, helpers, presented, helper),
 			)
 			require.NoError(l.t, refusal, "contribution of member %d", helper)
-			require.NoError(l.t, codec.Decode(reply, codeFunc(func(c *codec.Codec) {
-				codec.Uint(c, new(register.Timestamp))
-				for index := range digests {
-					c.Array(digests[index][:])
-				}
-				new(sharing.Form).Code(c)
-				if c.Bytes(&term); len(term) == 0 {
-					codec.Uint(c, new(uint32)) // The size of an item above the order's limit.
-				}
-			})))
+			require.NoError(l.t, codec.Decode(reply, codeFunc(func(c *codec.Codec) { codeContribution(c, &term, &digests) })))
 			terms = append(terms, term)
 		}
 		item, err := sharing.SumContributions(terms)
