@@ -73,11 +73,12 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 		reply.SharesEpoch = view.containsLife(requester.Member, request.Life)
 		reply.HasRecoveredGroup = recovered.containsLife(requester.Member, request.Life)
 	}
-	for _, known := range request.Ranges {
+	s.Gate.RunEach(len(request.Ranges), func(index int) {
+		known := &request.Ranges[index]
 		if own := s.Replica.GetRangeSnapshot(known.Index, request.Scope, request.Salt); own.Digest != known.Digest {
 			reply.Ranges = append(reply.Ranges, RangeBuckets{Index: known.Index, Digests: own.Buckets})
 		}
-	}
+	})
 	if s.Replica.HasLostRecord() {
 		return nil, errDonorDamaged
 	}
@@ -161,14 +162,12 @@ func (s *Service) runPull(ctx context.Context, donor placement.NodeID, ranges []
 	}
 	// The reply is compared with these digests, which precede the donor's. In later ones, commits that a
 	// liar requests meanwhile could offset those that it has withheld.
-	known := map[placement.RangeIndex]*replica.BucketDigests{}
-	for _, index := range ranges {
-		own := s.Replica.GetRangeSnapshot(index, scope, request.Salt)
-		request.Ranges = append(request.Ranges, RangeDigest{Index: index, Digest: own.Digest})
-		if own.Digest != (replica.Digest{}) {
-			known[index] = &own.Buckets
-		}
-	}
+	known := make([]*replica.RangeSnapshot, len(ranges))
+	request.Ranges = make([]RangeDigest, len(ranges))
+	s.Gate.RunEach(len(ranges), func(offset int) {
+		known[offset] = s.Replica.GetRangeSnapshot(ranges[offset], scope, request.Salt)
+		request.Ranges[offset] = RangeDigest{Index: ranges[offset], Digest: known[offset].Digest}
+	})
 	var reply CompareReply
 	if err := s.Call(ctx, donor, request, &reply); err != nil {
 		if scope == replica.ScopeAll && len(s.Map.Get().Moves) > 0 {
@@ -198,10 +197,10 @@ func (s *Service) runPull(ctx context.Context, donor placement.NodeID, ranges []
 			s.OnFalseEvidence(donor)
 			return DonorStatus{}, errFalseRecord
 		}
-		ranges = ranges[offset+1:]
-		local := known[remote.Index]
+		local := &known[offset].Buckets
+		ranges, known = ranges[offset+1:], known[offset+1:]
 		for index, digest := range remote.Digests {
-			if digest != (replica.Digest{}) && (local == nil || digest != local[index]) {
+			if digest != (replica.Digest{}) && digest != local[index] {
 				buckets = append(buckets, replica.Bucket(int(remote.Index)*replica.BucketsPerRange+index))
 			}
 		}

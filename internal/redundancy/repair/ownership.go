@@ -38,11 +38,11 @@ func (s session) serveDigests(requests []digestRequest) ([]digestReply, error) {
 		return nil, newBatchSizeError(len(requests), placement.RangeCount)
 	}
 	replies := make([]digestReply, len(requests))
-	for index, request := range requests {
-		if own := s.Replica.GetBucketDigests(request.index, replica.ScopeCommitted, 0); own.GetRangeDigest() != request.digest {
-			replies[index].buckets = new(own)
+	s.runEach(len(requests), func(index int) {
+		if own := s.Replica.GetRangeSnapshot(requests[index].index, replica.ScopeCommitted, 0); own.Digest != requests[index].digest {
+			replies[index].buckets = &own.Buckets
 		}
-	}
+	})
 	return replies, nil
 }
 
@@ -96,13 +96,13 @@ func (s *Scheduler) repeatComparison(ctx context.Context, state *groupState) {
 func (a *Agent) compareRecords(ctx context.Context, view *View) (comparison *recordComparison, byteCount int) {
 	s := session{Agent: a, view: view, wireBytes: new(atomic.Int64)}
 	var requests []digestRequest
-	var own []replica.BucketDigests
-	for index := range placement.RangeIndex(placement.RangeCount) {
-		if a.Replica.HasRecords(index) {
-			buckets := a.Replica.GetBucketDigests(index, replica.ScopeCommitted, 0)
-			requests, own = append(requests, digestRequest{index, buckets.GetRangeDigest()}), append(own, buckets)
+	var own []*replica.BucketDigests
+	s.runEach(placement.RangeCount, func(offset int) {
+		if index := placement.RangeIndex(offset); a.Replica.HasRecords(index) {
+			snapshot := a.Replica.GetRangeSnapshot(index, replica.ScopeCommitted, 0)
+			requests, own = append(requests, digestRequest{index, snapshot.Digest}), append(own, &snapshot.Buckets)
 		}
-	}
+	})
 	others := view.Members.Remove(a.Self.Member)
 	getRequests := func(placement.MemberIndex) []digestRequest { return requests }
 	replies, answered := callMembers[digestReply](ctx, s, protocol.TypeCompareDigests, others, getRequests)
@@ -110,7 +110,7 @@ func (a *Agent) compareRecords(ctx context.Context, view *View) (comparison *rec
 	for member := range answered.All() {
 		for index, reply := range replies[member] {
 			if reply.buckets != nil {
-				comparison.addDifferences(requests[index].index, member, &own[index], reply.buckets)
+				comparison.addDifferences(requests[index].index, member, own[index], reply.buckets)
 			}
 		}
 	}
