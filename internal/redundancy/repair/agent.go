@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/background"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
@@ -45,6 +46,8 @@ type Options struct {
 	Call    CallFunc
 	// IsReachable is the failure detector's estimate for node.
 	IsReachable func(node placement.NodeID) bool
+	// IsHostSilent, if set, reports whether a connection request to node gets no answer within timeout.
+	IsHostSilent func(ctx context.Context, node placement.NodeID, timeout time.Duration) bool
 	// Sync returns once the replica's earlier changes are durable.
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.

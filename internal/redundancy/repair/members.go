@@ -2,6 +2,7 @@ package repair
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -18,6 +19,8 @@ const (
 	// urgent. fullGroupReadinessTimeout replaces it if no member is absent.
 	readinessTimeout          = 20 * time.Second
 	fullGroupReadinessTimeout = 2 * time.Minute
+	// catchUpTimePerRecord extends fullGroupReadinessTimeout. It is twice what a replacement takes.
+	catchUpTimePerRecord = 30 * time.Microsecond
 )
 
 // memberTimes is one row of a [memberTable].
@@ -26,6 +29,9 @@ type memberTimes struct {
 	noticeAt time.Time
 	// bindAt is the end of the repair delay of an absent member.
 	bindAt time.Time
+	// deadBindAt replaces bindAt once the member's machine has ignored silentProbeCount probes in a row.
+	deadBindAt       time.Time
+	silentProbeCount int
 	// unreadySince is the time of the first probe that the member failed after its last answer, or zero.
 	unreadySince time.Time
 }
@@ -35,6 +41,8 @@ type memberTimes struct {
 type memberTable struct {
 	mutex sync.Mutex
 	times [placement.GroupSize]memberTimes
+	// recordCount is that of this member.
+	recordCount atomic.Int64
 	// epoch and members are those of the last view.
 	epoch   placement.Epoch
 	members placement.MemberSet
@@ -60,6 +68,8 @@ type groupState struct {
 	// deferred holds the absent members whose slots no spare may take yet, until deferralEndAt at the latest.
 	deferred      placement.MemberSet
 	deferralEndAt time.Time
+	// restarting holds those of deferred whose delay would be shorter if their machine were dead.
+	restarting placement.MemberSet
 }
 
 // scanBasis identifies the members that can answer a scan. Each new basis needs a scan.
@@ -103,6 +113,9 @@ func (t *memberTable) applyView(
 		if !now.Before(bindAt) {
 			continue
 		}
+		if bindAt.Equal(t.times[member].bindAt) && t.times[member].deadBindAt.Before(bindAt) {
+			state.restarting = state.restarting.Add(member)
+		}
 		if state.deferred = state.deferred.Add(member); bindAt.After(state.deferralEndAt) {
 			state.deferralEndAt = bindAt
 		}
@@ -112,7 +125,7 @@ func (t *memberTable) applyView(
 	}
 	timeout := readinessTimeout
 	if view.Members == placement.AllMembers {
-		timeout = fullGroupReadinessTimeout
+		timeout = max(fullGroupReadinessTimeout, time.Duration(t.recordCount.Load())*catchUpTimePerRecord)
 	}
 	for member := range state.unready.All() {
 		state.awaitsReadiness = state.awaitsReadiness || now.Sub(t.times[member].unreadySince) < timeout
@@ -137,11 +150,17 @@ func (t *memberTable) setMembers(
 	if t.members, t.planned = members, (t.planned|departed)&^members; departed == 0 {
 		return
 	}
-	bindAt := now.Add(getDelay(remaining))
+	bindAt, deadBindAt := now.Add(getDelay(remaining)), now.Add(getDelay(0))
+	if remaining != members {
+		deadBindAt = bindAt // The machines of a site boot at different speeds.
+	}
 	for member := range (placement.AllMembers &^ members).All() {
 		times := &t.times[member]
 		if departed.Contains(member) || bindAt.Before(times.bindAt) {
 			times.bindAt = bindAt
+		}
+		if departed.Contains(member) {
+			times.deadBindAt, times.silentProbeCount = deadBindAt, 0
 		}
 		if departed.Contains(member) && now.Sub(times.noticeAt) > maxNoticeAge {
 			t.planned = 0

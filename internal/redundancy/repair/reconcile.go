@@ -9,6 +9,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
 // A job is one kind of work that the reconciliation loop starts. It runs as a task, so that its
@@ -32,6 +33,7 @@ type job struct {
 func (s *Scheduler) listJobs() []*job {
 	return []*job{
 		{run: s.probeMembers, isDue: isProbeDue, interval: idleInterval / 2, needsEpoch: true, wakesLoop: true},
+		{run: s.probeHosts, isDue: s.isHostProbeDue, interval: idleInterval, wakesLoop: true},
 		{run: s.synchronizeRecords, isDue: s.isSynchronizationDue, needsEpoch: true, wakesLoop: true},
 		{run: s.startScan, isDue: s.isScanDue, needsEpoch: true, wakesLoop: true},
 		{run: s.repeatComparison, isDue: s.isComparisonDue, interval: comparisonInterval, needsEpoch: true},
@@ -101,6 +103,7 @@ func (s *Scheduler) updateState() *groupState {
 	previous, view, now := s.state.Load(), s.agent.GetView(), s.runtime.GetTime()
 	state := &groupState{deferred: previous.deferred}
 	if view != nil && s.agent.Replica.IsReady() {
+		s.agent.members.recordCount.Store(int64(s.agent.Replica.Storage.Count(replica.TableRecords)))
 		state = s.agent.members.applyView(view, s.getDelay, now)
 		s.budget.setGroupPace(s.getBudget().Pace, view.Members.Count())
 	}

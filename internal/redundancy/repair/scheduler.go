@@ -26,7 +26,8 @@ const (
 
 // GetDefaultDelay returns how long members wait before spares take the slots of the
 // others. If only one is absent, the delay outlasts its restart with recordCount
-// records: a spare stays bound for life, so a rolling restart would use up all 3.
+// records: a spare stays bound for life, so a rolling restart would use up all 3. A dead machine
+// gets the delay of an empty set of members.
 func GetDefaultDelay(members placement.MemberSet, recordCount int) time.Duration {
 	if members.Count() < placement.GroupSize-1 {
 		return DefaultDelay
@@ -91,6 +92,9 @@ func (s *Scheduler) AddKey(key placement.KeyID) {
 	}
 	s.queue.addKey(&Finding{Key: key, MissingShareCount: min(1+s.agent.countAbsentShares(key, 0), placement.SharesPerStripe)})
 }
+
+// HandleViewChange has the loop apply the current view at once. It does not block.
+func (s *Scheduler) HandleViewChange() { s.runtime.SendSignal(s.wakeup) }
 
 // HandleCommit queues key if its newly learned stripe needs an inspection. It does not block.
 func (s *Scheduler) HandleCommit(key placement.KeyID, stripe replica.Stripe, isNotice bool) {

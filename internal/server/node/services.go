@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/network/tcp"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
@@ -64,6 +66,12 @@ func (n *node) createServices(settings *config.Node) {
 			return peer == n.self.Node || n.caller.GetPeerState(peer).IsReachable
 		},
 	})
+	if n.pool != nil {
+		n.agent.IsHostSilent = func(ctx context.Context, peer placement.NodeID, timeout time.Duration) bool {
+			dialer := tcp.Dialer{ConnectTimeout: timeout, SourceAddress: settings.SourceAddress}
+			return dialer.IsHostSilent(ctx, n.clusterMap.GetAddress(peer))
+		}
+	}
 	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots, GetView: n.agent.GetView}
 	n.degraded = n.newDegradedService()
 	getBudget := func() repair.Budget {
@@ -91,6 +99,9 @@ func (n *node) handleDisconnect(peer placement.NodeID) {
 
 func (n *node) handleViewChange() {
 	n.runtime.SendSignal(n.viewChanged)
+	if n.hasStarted() {
+		n.scheduler.HandleViewChange()
+	}
 	if n.hasStarted() && n.epochs.GetView() != nil {
 		n.runtime.StartTask(n.parked.releaseRequests)
 		n.announceEpoch()
