@@ -30,15 +30,20 @@ const (
 	stepBudgetTime = 100 * time.Millisecond
 )
 
-// The default budget rebuilds a node of any size up to a full one in about 35 s. The risk
-// of a loss depends on that time, and the delay of requests on the rate. See journal/repair-pace.md.
+// The default budget rebuilds a node of any size up to a full one in the same time. The risk of a loss
+// depends on that time, and the delay of requests on the rate. See journal/repair-pace.md.
 const (
-	minDefaultPace = 20_000_000
-	maxDefaultPace = 360_000_000
-	// pacePerRecord is for secrets of the reference sizes, and pacePerStoredByte for larger ones.
-	// A replacement has its records before its items.
-	pacePerRecord     = 140
-	pacePerStoredByte = 0.09
+	defaultRepairSeconds = 21
+	minDefaultPace       = 10_000_000
+	maxDefaultPace       = 360_000_000
+	// A node with more than maxPacedRecordCount records repairs as many items a second as one of that size,
+	// because each item costs the same CPU time.
+	maxPacedRecordCount = 3_200_000
+	// repairBytesPerRecord is for secrets of the reference sizes. A replacement has its records before its items.
+	repairBytesPerRecord = 950
+	// Three helpers also send what a node stores beyond referenceRecordBytes.
+	repairBytesPerStoredByte = 3
+	referenceRecordBytes     = 750
 )
 
 // Budget is the repair traffic of one group, in bytes per second.
@@ -52,8 +57,10 @@ type Budget struct {
 // GetDefaultBudget returns the budget of a group whose members each store recordCount
 // records, and storedBytes in all.
 func GetDefaultBudget(recordCount int, storedBytes int64) Budget {
-	pace := max(float64(recordCount)*pacePerRecord, float64(storedBytes)*pacePerStoredByte, minDefaultPace)
-	return Budget{Pace: min(pace, maxDefaultPace), Limit: maxDefaultPace}
+	extraBytes := max(storedBytes-int64(recordCount)*referenceRecordBytes, 0)
+	byteCount := float64(recordCount)*repairBytesPerRecord + float64(extraBytes)*repairBytesPerStoredByte
+	seconds := defaultRepairSeconds * max(float64(recordCount)/maxPacedRecordCount, 1)
+	return Budget{Pace: min(max(byteCount/seconds, minDefaultPace), maxDefaultPace), Limit: maxDefaultPace}
 }
 
 // waitForBytes takes byteCount tokens from limiter, and waits until it has covered them.

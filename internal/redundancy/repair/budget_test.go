@@ -1,6 +1,10 @@
 package repair
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestDefaultBudgetFollowsTheNodeSize(t *testing.T) {
 	for _, testCase := range []struct {
@@ -9,14 +13,15 @@ func TestDefaultBudgetFollowsTheNodeSize(t *testing.T) {
 		storedBytes  int64
 		expectedPace float64
 	}{
-		{"empty node", 0, 0, 20e6},
-		{"replacement with records only", 1_000_000, 200e6, 140e6},
-		{"few large secrets", 20_000, 1e9, 90e6},
-		{"full node", 2_670_000, 4.1e9, 360e6},
+		{"empty node", 0, 0, 10e6},
+		{"replacement with records only", 1_000_000, 200e6, 45e6},
+		{"few large secrets", 20_000, 1e9, 142e6},
+		{"full node", 2_670_000, 1.8e9, 121e6},
+		{"full node with the items of an earlier release", 2_670_000, 4.1e9, 360e6},
+		{"node of ten times the size", 26_700_000, 18e9, 145e6},
 	} {
-		expected := Budget{Pace: testCase.expectedPace, Limit: 360e6}
-		if actual := GetDefaultBudget(testCase.recordCount, testCase.storedBytes); actual != expected {
-			t.Errorf("%s has the budget %+v, expected %+v", testCase.name, actual, expected)
-		}
+		actual := GetDefaultBudget(testCase.recordCount, testCase.storedBytes)
+		require.InEpsilon(t, testCase.expectedPace, actual.Pace, 0.01, testCase.name)
+		require.InDelta(t, 360e6, actual.Limit, 0, testCase.name)
 	}
 }

@@ -133,14 +133,12 @@ func (s *Scheduler) isMarginOwner(view *View, key placement.KeyID) bool {
 
 func (s *Scheduler) evaluateMargins(ctx context.Context, view *View, keys []placement.KeyID) {
 	step, maxMargin := session{Agent: s.agent, view: view}, GetMaxSpareMargin(view.Members)
-	step.readAhead(ctx, replica.TableRecords, len(keys), func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} })
-	step.runEach(len(keys), func(index int) {
+	step.readStripes(ctx, keys, func(index int, stripe *replica.Stripe, isHeld bool) {
 		margin := maxMargin
-		stripe, isHeld := step.Replica.GetStripe(keys[index])
 		if step.mismatches.checkWrite(sharing.WriteName{Key: keys[index], WriteID: stripe.WriteID}) {
 			margin = -1 // Like an item without a spare, it needs a dealer that restores it.
 		} else if isHeld {
-			margin = step.getSpareHistory(keys[index], &stripe).computeMargin(view.Members)
+			margin = step.getSpareHistory(keys[index], stripe).computeMargin(view.Members)
 		}
 		s.margins.index.setMargin(keys[index], margin, maxMargin)
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
@@ -36,14 +37,10 @@ func (s session) serveInventory(ctx context.Context, names []sharing.WriteName) 
 			spareIndexes = append(spareIndexes, index)
 		}
 	})
-	getSpareName, itemBuffer := func(index int) sharing.WriteName { return names[spareIndexes[index]] }, make([]byte, replica.ItemBufferSize)
-	s.readAhead(ctx, replica.TableItems, len(spareIndexes), getSpareName)
-	s.runEach(len(spareIndexes), func(index int) {
-		name, holding := getSpareName(index), &holdings[spareIndexes[index]]
-		if item, isPresent := s.Replica.ReadItem(name.Key, name.WriteID, itemBuffer); isPresent {
-			holding.HasItem, holding.Slot = true, item.Slot
-			clear(item.Data)
-		}
+	getSpareName := func(index int) sharing.WriteName { return names[spareIndexes[index]] }
+	s.readItems(ctx, len(spareIndexes), getSpareName, func(index int, item *register.Item) {
+		holding := &holdings[spareIndexes[index]]
+		holding.HasItem, holding.Slot = true, item.Slot
 	})
 	return holdings, nil
 }
@@ -147,14 +144,13 @@ func (s session) serveContribute(ctx context.Context, requester placement.Member
 	}
 	contributions, byteCount := make([]contribution, len(orders)), 0
 	contributor, material := sharing.NewContributor(s.Self.Member, s.view.Keys.GetPairwiseKey), new(msglog.Material)
-	itemBuffer, attesters := make([]byte, replica.ItemBufferSize), s.verifyAttestations(requester, orders)
+	attesters := s.verifyAttestations(requester, orders)
 	var err error
-	s.readAhead(ctx, replica.TableItems, len(orders), getOrderNames(orders))
-	s.runEachOrder(orders, itemTables, func(index int) {
+	s.readItems(ctx, len(orders), getOrderNames(orders), func(index int, item *register.Item) {
 		order := &orders[index]
 		if err == nil && byteCount < maxContributionBytes && order.Target.Member == requester &&
 			order.getHelperMembers().Contains(s.Self.Member) && s.mayContribute(order, attesters) {
-			contributions[index] = s.computeContribution(contributor, itemBuffer, order, s.setSpec(&material.Repair, order))
+			contributions[index] = s.computeContribution(contributor, item, order, s.setSpec(&material.Repair, order))
 			byteCount += len(contributions[index].data)
 			err = s.logContribution(material, order, s.Self.Member, &contributions[index])
 		}
@@ -165,12 +161,9 @@ func (s session) serveContribute(ctx context.Context, requester placement.Member
 	return contributions, s.MessageLog.Sync(ctx)
 }
 
-func (s session) computeContribution(contributor *sharing.Contributor, itemBuffer []byte, order *Order, spec *sharing.RepairSpec) contribution {
-	item, isPresent := s.Replica.ReadItem(order.Key, order.WriteID, itemBuffer)
-	if !isPresent {
-		return contribution{}
-	}
-	defer clear(item.Data)
+func (s session) computeContribution(
+	contributor *sharing.Contributor, item *register.Item, order *Order, spec *sharing.RepairSpec,
+) contribution {
 	// A helper outside the epoch has no pairwise key, so its mask would be known.
 	if item.Stripe != order.Stripe || slices.ContainsFunc(order.Helpers, func(helper Holder) bool {
 		return !s.view.Members.Contains(helper.Member) || helper.Member == s.Self.Member && helper.Slot != item.Slot

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxBatchSize is the number of keys in one step.
-	maxBatchSize = 512
+	maxBatchSize = 1024
 	// maxElementCount bounds the elements of one request.
 	maxElementCount = maxBatchSize * placement.SlotsPerStripe
 	// maxReportedByteCount bounds what one member's results charge to the owner's budget. A target
@@ -71,17 +71,14 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	findings = make([]Finding, len(keys))
 	var names memberBatches[sharing.WriteName]
 	held := make([]stripeTask, 0, len(keys))
-	getName := func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} }
-	s.readAhead(ctx, replica.TableRecords, len(keys), getName)
-	s.runEachWrite(len(keys), getName, recordTables, func(index int) {
+	s.readStripes(ctx, keys, func(index int, stripe *replica.Stripe, isHeld bool) {
 		key := keys[index]
-		stripe, isHeld := s.Replica.GetStripe(key)
 		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
 			findings[index].IsUnverified = true // Until the inventory succeeds.
 			task := stripeTask{finding: &findings[index], status: taskStatus{
-				Key: key, Stripe: stripe, Positions: placement.GetPositions(key, s.Self.Group),
+				Key: key, Stripe: *stripe, Positions: placement.GetPositions(key, s.Self.Group),
 			}}
-			task.status.Asked = s.chooseInventoryMembers(key, &stripe)
+			task.status.Asked = s.chooseInventoryMembers(key, stripe)
 			for member := range task.status.Asked.All() {
 				names.addElement(member, task.getWriteName())
 			}

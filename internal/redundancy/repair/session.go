@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
@@ -46,6 +47,48 @@ func (s session) readAhead(ctx context.Context, table store.Table, count int, ge
 		ids[index] = getStoreID(table, getName(index))
 	}
 	s.Replica.Storage.ReadAhead(ctx, table, ids)
+}
+
+// readChunkSize records are read and processed in about one time slice of the gate.
+const readChunkSize = 32
+
+// runEachChunk calls task for consecutive ranges of the indexes below count.
+func (s session) runEachChunk(count int, task func(start, end int)) {
+	s.runEach((count+readChunkSize-1)/readChunkSize, func(chunk int) {
+		task(chunk*readChunkSize, min((chunk+1)*readChunkSize, count))
+	})
+}
+
+// readItems calls visit, in no defined order, with each item of the writes of getName that this member has.
+// The item is valid during the call.
+func (s session) readItems(
+	ctx context.Context, count int, getName func(index int) sharing.WriteName, visit func(index int, item *register.Item),
+) {
+	s.readAhead(ctx, replica.TableItems, count, getName)
+	names := make([]sharing.WriteName, min(count, readChunkSize))
+	s.runEachChunk(count, func(start, end int) {
+		for index := range end - start {
+			names[index] = getName(start + index)
+		}
+		s.Replica.ReadItems(names[:end-start], func(index int, item *register.Item) { visit(start+index, item) })
+	})
+}
+
+// readStripes calls visit, in the order of keys, with the result of [replica.Replica.GetStripe] for each.
+func (s session) readStripes(
+	ctx context.Context, keys []placement.KeyID, visit func(index int, stripe *replica.Stripe, isHeld bool),
+) {
+	getName := func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} }
+	s.readAhead(ctx, replica.TableRecords, len(keys), getName)
+	stripes, areHeld := make([]replica.Stripe, min(len(keys), readChunkSize)), [readChunkSize]bool{}
+	s.runEachChunk(len(keys), func(start, end int) {
+		s.Replica.ReadStripes(keys[start:end], func(index int, stripe replica.Stripe, isHeld bool) {
+			stripes[index], areHeld[index] = stripe, isHeld
+		})
+		for index := range end - start {
+			visit(start+index, &stripes[index], areHeld[index])
+		}
+	})
 }
 
 func getStoreID(table store.Table, name sharing.WriteName) store.ID {
