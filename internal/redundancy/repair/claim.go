@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"hash"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -34,12 +33,11 @@ type claim struct {
 type claimRequest struct{ claims []claim }
 
 func (r *claimRequest) Code(c *codec.Codec) {
-	codec.List(c, &r.claims, func(claim *claim, c *codec.Codec) {
+	codeElements(c, &r.claims, func(claim *claim, c *codec.Codec) {
 		claim.Code(c)
 		codec.Index(c, &claim.slot, placement.SlotsPerStripe)
 		codec.Index(c, &claim.helpers, placement.AllMembers+1)
 	})
-	c.Require(len(r.claims) <= maxElementCount)
 }
 
 // attestations holds one tag for each member: the helper in a reply, the attester in an order.
@@ -57,23 +55,23 @@ type claimReply struct {
 }
 
 func (r *claimReply) Code(c *codec.Codec) {
-	codec.List(c, &r.isGranted, func(isGranted *bool, c *codec.Codec) { c.Bool(isGranted) })
+	codeElements(c, &r.isGranted, func(isGranted *bool, c *codec.Codec) { c.Bool(isGranted) })
 	r.tags.Code(c)
 }
 
 // claimTranscript is the sequence of the claims for one helper.
 type claimTranscript struct {
-	digest hash.Hash
-	buffer []byte
+	claims []byte
+	// digest is that of claims, once a tag has needed it.
+	digest *[sha256.Size]byte
 }
 
 func (t *claimTranscript) addClaim(name sharing.WriteName, slot sharing.Slot) {
-	if t.digest == nil {
-		t.digest = sha256.New()
-	}
-	t.buffer = append(append(append(t.buffer[:0], name.Key[:]...), name.WriteID[:]...), byte(slot))
-	t.digest.Write(t.buffer)
+	t.claims = append(append(append(t.claims, name.Key[:]...), name.WriteID[:]...), byte(slot))
 }
+
+// claimSize is what addClaim appends.
+const claimSize = len(placement.KeyID{}) + len(sharing.WriteID{}) + 1
 
 // computeTag returns the tag with which attester tells helper which claims of target it has
 // granted. This member is one of the two. grants has one byte for each claim of transcript.
@@ -88,19 +86,16 @@ func (s session) computeTag(
 	}
 	defer clear(key[:])
 	// A member outside the epoch has no pairwise key.
-	if err != nil || transcript.digest == nil || !s.view.Members.Contains(attester) ||
+	if err != nil || len(transcript.claims) == 0 || !s.view.Members.Contains(attester) ||
 		!s.view.Members.Contains(helper) {
 		return tag, false
 	}
+	if transcript.digest == nil {
+		transcript.digest = new(sha256.Sum256(transcript.claims))
+	}
 	mac := hmac.New(sha256.New, key[:])
-	mac.Write(
-		transcript.digest.Sum(
-			codec.Append(
-				append([]byte(attestationLabel), byte(attester), byte(helper), byte(target)),
-				new(s.view.Epoch),
-			),
-		),
-	)
+	mac.Write(codec.Append(append([]byte(attestationLabel), byte(attester), byte(helper), byte(target)), &s.view.Epoch))
+	mac.Write(transcript.digest[:])
 	mac.Write(grants)
 	return [16]byte(mac.Sum(nil)), true
 }
@@ -125,33 +120,34 @@ func (s session) serveClaims(ctx context.Context, requester placement.MemberInde
 		}
 	}
 	reply := claimReply{isGranted: make([]bool, len(claims))}
-	var transcripts [placement.GroupSize]claimTranscript
-	var grants [placement.GroupSize][]byte
-	s.runEachWrite(
-		len(claims),
-		func(index int) sharing.WriteName { return claims[index].WriteName },
-		holdingTables,
-		func(index int) {
-			claim, positions := &claims[index], placement.GetPositions(claims[index].Key, s.Self.Group)
-			spare := positions.FindPosition(requester) - placement.SlotsPerStripe
-			isBound := spare >= 0 &&
-				s.Replica.BindSpare(
-					claim.WriteName,
-					spare,
-					claim.slot,
-					replica.GetSpareIncarnations(&positions, &s.view.Incarnations),
-				)
-			reply.isGranted[index] = isBound && mayGrant
-			for helper := range claim.helpers.All() {
-				transcripts[helper].addClaim(claim.WriteName, claim.slot)
-				grants[helper] = append(grants[helper], encodeGrant(reply.isGranted[index]))
-			}
-		},
-	)
-	for helper := range s.view.Members.Remove(requester).All() {
-		reply.tags[helper], _ = s.computeTag(s.Self.Member, helper, requester, &transcripts[helper], grants[helper])
+	getName := func(index int) sharing.WriteName { return claims[index].WriteName }
+	s.runEachWrite(len(claims), getName, holdingTables, func(index int) {
+		claim, positions := &claims[index], placement.GetPositions(claims[index].Key, s.Self.Group)
+		spare := positions.FindPosition(requester) - placement.SlotsPerStripe
+		incarnations := replica.GetSpareIncarnations(&positions, &s.view.Incarnations)
+		reply.isGranted[index] = spare >= 0 && s.Replica.BindSpare(claim.WriteName, spare, claim.slot, incarnations) && mayGrant
+	})
+	if mayGrant {
+		s.attestGrants(requester, claims, &reply)
 	}
 	return reply, s.syncBindings(ctx)
+}
+
+// attestGrants sets the tags of reply.
+func (s session) attestGrants(requester placement.MemberIndex, claims []claim, reply *claimReply) {
+	buffer := acquireBatchBuffer()
+	defer buffer.releaseBuffer()
+	memory, grants := buffer.allocateBytes(claimSize*len(claims)), buffer.allocateBytes(len(claims))
+	s.runEach(placement.GroupSize, func(index int) {
+		helper, transcript, grants := placement.MemberIndex(index), claimTranscript{claims: memory[:0]}, grants[:0]
+		for index := range claims {
+			if claim := &claims[index]; claim.helpers.Contains(helper) && helper != requester {
+				transcript.addClaim(claim.WriteName, claim.slot)
+				grants = append(grants, encodeGrant(reply.isGranted[index]))
+			}
+		}
+		reply.tags[helper], _ = s.computeTag(s.Self.Member, helper, requester, &transcript, grants)
+	})
 }
 
 // verifyAttestations returns the members, other than target, whose grants in orders are authentic.
@@ -160,18 +156,22 @@ func (s session) verifyAttestations(target placement.MemberIndex, orders []Order
 	if first < 0 || orders[first].attestations == nil {
 		return 0
 	}
-	var transcript claimTranscript
-	var grants [placement.GroupSize][]byte
+	buffer := acquireBatchBuffer()
+	defer buffer.releaseBuffer()
+	transcript := claimTranscript{claims: buffer.allocateBytes(claimSize * len(orders))[:0]}
+	memory, granters := buffer.allocateBytes(len(orders)), make([]placement.MemberSet, 0, len(orders))
 	for index := range orders {
 		if order := &orders[index]; order.isClaimed {
 			transcript.addClaim(order.getWriteName(), order.Target.Slot)
-			for member := range placement.AllMembers.All() {
-				grants[member] = append(grants[member], encodeGrant(order.grants.Contains(member)))
-			}
+			granters = append(granters, order.grants)
 		}
 	}
 	for attester := range s.view.Members.Remove(target).All() {
-		expected, isValid := s.computeTag(attester, s.Self.Member, target, &transcript, grants[attester])
+		grants := memory[:len(granters)]
+		for index, members := range granters {
+			grants[index] = encodeGrant(members.Contains(attester))
+		}
+		expected, isValid := s.computeTag(attester, s.Self.Member, target, &transcript, grants)
 		if isValid && hmac.Equal(expected[:], orders[first].attestations[attester][:]) {
 			attesters = attesters.Add(attester)
 		}
@@ -181,8 +181,6 @@ func (s session) verifyAttestations(target placement.MemberIndex, orders []Order
 
 // claimResults is what a target has obtained for one batch of orders.
 type claimResults struct {
-	// helpers holds those of the claim of each order, and is empty for an order without a claim.
-	helpers []placement.MemberSet
 	// tags is indexed by helper.
 	tags [placement.GroupSize]attestations
 }
@@ -190,16 +188,12 @@ type claimResults struct {
 // claimSlots claims the slot of each requested order for which this member is a spare. It sets
 // the grants of those orders, and clears isRequested of each that has too few.
 func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []bool) *claimResults {
-	results := &claimResults{helpers: make([]placement.MemberSet, len(orders))}
-	var request claimRequest
-	var orderIndexes []int
+	results, request := new(claimResults), claimRequest{claims: make([]claim, 0, len(orders))}
+	orderIndexes := make([]int, 0, len(orders))
 	s.runEach(len(orders), func(index int) {
 		if order := &orders[index]; isRequested[index] && s.getPosition(order.Key) >= placement.SlotsPerStripe {
-			results.helpers[index], order.isClaimed, order.grants = order.getHelperMembers(), true, 0
-			request.claims = append(
-				request.claims,
-				claim{WriteName: order.getWriteName(), slot: order.Target.Slot, helpers: results.helpers[index]},
-			)
+			order.isClaimed, order.grants = true, 0
+			request.claims = append(request.claims, claim{order.getWriteName(), order.Target.Slot, order.getHelperMembers()})
 			orderIndexes = append(orderIndexes, index)
 		}
 	})
@@ -227,35 +221,41 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 	return results
 }
 
-// createRequests returns the orders for each helper of a requested order, and the index of each
-// order in the batch of each of its helpers. A helper also gets the other orders that its tags cover.
-func (r *claimResults) createRequests(
-	orders []Order,
-	isRequested []bool,
-) (*memberBatches[Order], [][placement.SharesPerStripe]int) {
-	requests, batchIndexes := new(memberBatches[Order]), make([][placement.SharesPerStripe]int, len(orders))
-	var allHelpers, attested placement.MemberSet
+// createRequests returns the orders for each helper of a requested order. A helper also gets the other
+// orders that its tags cover.
+func (r *claimResults) createRequests(id *repairID, orders []Order, isRequested []bool) *helperExchange {
+	exchange := &helperExchange{indexes: make([][placement.SharesPerStripe]int32, len(orders))}
+	var orderCounts [placement.GroupSize]int
 	for index := range orders {
 		if isRequested[index] {
-			allHelpers |= orders[index].getHelperMembers()
-		}
-	}
-	for index, order := range orders {
-		recipients := r.helpers[index] & allHelpers
-		if isRequested[index] {
-			recipients |= order.getHelperMembers()
-		}
-		for recipient := range recipients.All() {
-			order.attestations = nil
-			if order.isClaimed && !attested.Contains(recipient) {
-				order.attestations, attested = &r.tags[recipient], attested.Add(recipient)
-			}
-			batchIndex := requests.addElement(recipient, order)
-			isRecipient := func(helper Holder) bool { return helper.Member == recipient }
-			if helperIndex := slices.IndexFunc(order.Helpers, isRecipient); helperIndex >= 0 {
-				batchIndexes[index][helperIndex] = batchIndex
+			for _, helper := range orders[index].Helpers {
+				exchange.members = exchange.members.Add(helper.Member)
+				orderCounts[helper.Member]++
 			}
 		}
 	}
-	return requests, batchIndexes
+	for member := range exchange.members.All() {
+		exchange.batches[member] = make([]Order, 0, orderCounts[member])
+	}
+	var attested placement.MemberSet
+	for index := range orders {
+		if !isRequested[index] && !orders[index].isClaimed {
+			continue
+		}
+		for helperIndex, helper := range orders[index].Helpers {
+			if !exchange.members.Contains(helper.Member) {
+				continue
+			}
+			batchIndex := exchange.addElement(helper.Member, orders[index])
+			exchange.indexes[index][helperIndex] = int32(batchIndex) + 1
+			order := &exchange.batches[helper.Member][batchIndex]
+			if batchIndex == 0 {
+				order.repairID = id
+			}
+			if order.isClaimed && !attested.Contains(helper.Member) {
+				order.attestations, attested = &r.tags[helper.Member], attested.Add(helper.Member)
+			}
+		}
+	}
+	return exchange
 }

@@ -92,6 +92,12 @@ type memberBatches[T any] struct {
 	members placement.MemberSet
 }
 
+// newMemberBatches returns batches with room for count elements of this member.
+func newMemberBatches[T any](s session, count int) (b memberBatches[T]) {
+	b.batches[s.Self.Member] = make([]T, 0, count)
+	return b
+}
+
 // addElement appends value to the batch of member and returns its index there.
 func (b *memberBatches[T]) addElement(member placement.MemberIndex, value T) int {
 	b.batches[member], b.members = append(b.batches[member], value), b.members.Add(member)
@@ -111,9 +117,6 @@ func serveBatch[Request any, RequestPointer element[Request], Reply any, ReplyPo
 	var request batch[Request, RequestPointer]
 	if err := s.openMessage(envelope, getAssociatedData(envelope.Type, requester, s.Self.Member, false), &request); err != nil {
 		return nil, err
-	}
-	if len(request.elements) > maxElementCount {
-		return nil, newBatchSizeError(len(request.elements), maxElementCount)
 	}
 	replies, err := handle(request.elements)
 	if err != nil {

@@ -152,7 +152,7 @@ func (s session) serveContribute(ctx context.Context, requester placement.Member
 			order.getHelperMembers().Contains(s.Self.Member) && s.mayContribute(order, attesters) {
 			contributions[index] = s.computeContribution(contributor, item, order, s.setSpec(&material.Repair, order))
 			byteCount += len(contributions[index].data)
-			err = s.logContribution(material, order, s.Self.Member, &contributions[index])
+			err = s.logContribution(material, order, item.Slot, &contributions[index])
 		}
 	})
 	if err != nil || byteCount == 0 {

@@ -48,7 +48,18 @@ type element[T any] interface {
 type batch[T any, P element[T]] struct{ elements []T }
 
 func (b *batch[T, P]) Code(c *codec.Codec) {
-	codec.List(c, &b.elements, func(value *T, c *codec.Codec) { P(value).Code(c) })
+	codeElements(c, &b.elements, func(value *T, c *codec.Codec) { P(value).Code(c) })
+}
+
+// codeElements is [codec.List] for up to maxElementCount elements, which it allocates at once.
+func codeElements[T any](c *codec.Codec, elements *[]T, codeElement func(*T, *codec.Codec)) {
+	count := uint32(len(*elements))
+	if codec.Index(c, &count, maxElementCount+1); int(count) != len(*elements) && count <= maxElementCount {
+		*elements = make([]T, count) // Only a decoding changes the count.
+	}
+	for index := range *elements {
+		codeElement(&(*elements)[index], c)
+	}
 }
 
 // Holding is one member's answer to an inventory of one write.

@@ -83,8 +83,7 @@ func selectRound(tasks []*stripeTask, stepBytes int) (taskCount, byteCount int) 
 // callTargets sends getOrders of each of tasks, and returns the bytes that the targets moved. An order
 // that exceeds a nonzero sizeLimit becomes one of the task's oversizedOrders, and does not count as failed.
 func (s session) callTargets(ctx context.Context, tasks []*stripeTask, getOrders func(*stripeTask) []Order, sizeLimit uint32) (byteCount int) {
-	var orders memberBatches[Order]
-	var orderTasks memberBatches[*stripeTask]
+	orders, orderTasks := newMemberBatches[Order](s, len(tasks)), newMemberBatches[*stripeTask](s, len(tasks))
 	for _, task := range tasks {
 		for _, order := range getOrders(task) {
 			order.sizeLimit = sizeLimit

@@ -69,7 +69,7 @@ func (s session) takeInventory(ctx context.Context, names *memberBatches[sharing
 // planStripes returns a finding for each key, and a task for each that has work.
 func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findings []Finding, tasks []*stripeTask) {
 	findings = make([]Finding, len(keys))
-	var names memberBatches[sharing.WriteName]
+	names := newMemberBatches[sharing.WriteName](s, len(keys))
 	held := make([]stripeTask, 0, len(keys))
 	s.readStripes(ctx, keys, func(index int, stripe *replica.Stripe, isHeld bool) {
 		key := keys[index]

@@ -35,6 +35,23 @@ func (a *Agent) chooseRebuildSlots(orders []Order) timing.Signal {
 	return a.RebuildSlots
 }
 
+// helperExchange holds the requests of one batch of orders to their helpers, and the replies.
+type helperExchange struct {
+	memberBatches[Order]
+	// indexes holds, for each order, 1 plus its index in the request to each of its helpers, or else 0.
+	indexes [][placement.SharesPerStripe]int32
+	replies [placement.GroupSize][]contribution
+}
+
+// findReply returns the answer of member, the helper at helperIndex, to the order at index, or nil.
+func (e *helperExchange) findReply(index, helperIndex int, member placement.MemberIndex) *contribution {
+	// An order from another member may name any number of helpers.
+	if helperIndex >= placement.SharesPerStripe || e.indexes[index][helperIndex] == 0 || e.replies[member] == nil {
+		return nil
+	}
+	return &e.replies[member][e.indexes[index][helperIndex]-1]
+}
+
 // serveRebuild rebuilds the items of orders on this member.
 func (s session) serveRebuild(ctx context.Context, requester placement.MemberIndex, orders []Order) ([]result, error) {
 	if slots := s.chooseRebuildSlots(orders); slots != nil {
@@ -63,15 +80,12 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		}
 	})
 	s.wireBytes = new(atomic.Int64)
-	claims := s.claimSlots(ctx, orders, isRequested)
-	requests, batchIndexes := claims.createRequests(orders, isRequested)
-	for member := range requests.members.All() {
-		requests.batches[member][0].repairID = id
-	}
+	exchange := s.claimSlots(ctx, orders, isRequested).createRequests(id, orders, isRequested)
 	s.intake.waitForOrders(ctx, requestedCount)
-	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, requests.members, requests.getBatch)
+	replies, answered := callMembers[contribution](ctx, s, protocol.TypeContribute, exchange.members, exchange.getBatch)
+	exchange.replies = replies
 	s.intake.recordOrders(requestedCount, int(s.wireBytes.Load()))
-	if err := s.logReplies(requests, &replies); err != nil {
+	if err := s.logReplies(orders, exchange); err != nil {
 		return nil, err
 	}
 	waitForLog := s.MessageLog.StartSync()
@@ -88,7 +102,7 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 			if !confirmed.Contains(helper.Member) {
 				continue
 			}
-			term := &replies[helper.Member][batchIndexes[index][helperIndex]]
+			term := exchange.findReply(index, helperIndex, helper.Member)
 			if results[index].itemSize = max(results[index].itemSize, term.itemSize); len(term.data) > 0 {
 				terms = append(terms, term)
 			}
@@ -118,19 +132,6 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		results[0].byteCount = uint32(s.wireBytes.Load())
 	}
 	return results, s.Sync(ctx)
-}
-
-// logReplies logs the contributions that this member received for requests.
-func (s session) logReplies(requests *memberBatches[Order], replies *[placement.GroupSize][]contribution) (err error) {
-	material := new(msglog.Material)
-	for member := range requests.members.All() {
-		s.runEach(len(replies[member]), func(index int) {
-			if err == nil {
-				err = s.logContribution(material, &requests.batches[member][index], member, &replies[member][index])
-			}
-		})
-	}
-	return err
 }
 
 // commitSum logs and returns the sum of terms, or nil if it differs from the writer's digest.

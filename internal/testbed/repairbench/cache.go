@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
@@ -30,7 +30,7 @@ func (g *group) prepareSeeds(ctx context.Context) error {
 	}
 	incomplete, err := os.MkdirTemp(g.CacheDirectory, "incomplete-")
 	if err == nil {
-		err = cloneDisks(incomplete, g.Directory, g.Members)
+		err = moveDisks(incomplete, g.Directory, g.Members)
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(incomplete))
@@ -46,6 +46,15 @@ func (g *group) restoreMember(member placement.MemberIndex) error {
 		return err
 	}
 	return cloneDisks(g.Directory, g.seedDirectory, placement.MemberSet(0).Add(member))
+}
+
+func moveDisks(destination, source string, members placement.MemberSet) (err error) {
+	for member := range members.All() {
+		for _, name := range []string{getMemberName(member), getMemberName(member) + nodeKeySuffix} {
+			err = errors.Join(err, os.Rename(filepath.Join(source, name), filepath.Join(destination, name)))
+		}
+	}
+	return err
 }
 
 // cloneDisks clones the data directories and node keys of members.
@@ -64,14 +73,17 @@ func cloneDisks(destination, source string, members placement.MemberSet) error {
 	return nil
 }
 
-// cloneFile links a segment, which no later life modifies, and copies any other file.
+// cloneFile makes a copy, because a node overwrites obsolete items in its segments.
 func cloneFile(destination, source, name string) error {
-	if strings.HasPrefix(filepath.Base(name), "segment-") {
-		return os.Link(filepath.Join(source, name), filepath.Join(destination, name))
-	}
-	content, err := os.ReadFile(filepath.Join(source, name))
+	input, err := os.Open(filepath.Join(source, name))
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(destination, name), content, 0o600)
+	defer input.Close()
+	output, err := os.OpenFile(filepath.Join(destination, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, input)
+	return errors.Join(err, output.Close())
 }

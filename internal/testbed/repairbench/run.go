@@ -179,6 +179,9 @@ func (g *group) createFiles(ctx context.Context) (err error) {
 		return fmt.Errorf("seed the stores: %w", err)
 	}
 	g.Logger.Info("seeded the local members", "secrets", g.SecretCount, "duration", time.Since(startedAt))
+	if len(g.Scenarios) > 0 {
+		return nil // Each run restores the members.
+	}
 	for member := range g.Members.All() {
 		err = errors.Join(err, g.restoreMember(member))
 	}
