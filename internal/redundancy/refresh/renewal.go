@@ -33,9 +33,13 @@ func GetDefaultRenewalRate() float64 {
 }
 
 const (
-	// secretsPerNodeSecond is the rate for each node that has work. It bounds the rate for one
-	// group at any number of workers.
+	// The rate for a node renews its largest backlog in renewalDuration, at any size and any number of workers.
+	// The risk of a loss depends on that time, and the delay of requests on the rate.
+	renewalDuration = 10 * time.Minute
+	// secretsPerNodeSecond is the least rate for a node with an item that no spare can take.
 	secretsPerNodeSecond = 50
+	// minClusterRate is the least rate of all workers together.
+	minClusterRate = 50
 	// After each batchDuration, a worker decides its order and rate again.
 	batchDuration = 2 * time.Second
 	// overloadRateFraction keeps renewal going under a lasting overload.
@@ -69,18 +73,29 @@ func (o *RenewalOptions) Validate() error {
 	return nil
 }
 
-// computeRate returns the refreshes per second for the counts of the polled nodes. A maximum above
-// the default rate for a group raises that too.
-func (o *RenewalOptions) computeRate(needs []nodeNeed) float64 {
-	dueNodeCount := 0
+// computeRate returns the refreshes per second for the counts of the polled nodes, of nodeCount in the
+// cluster. A maximum above the default rate for a group raises that too.
+func (r *renewal) computeRate(needs []nodeNeed, nodeCount int) float64 {
+	secretsPerSecond, previousPeaks := 0.0, r.peakCounts
+	r.peakCounts = map[placement.NodeID]float64{}
 	for _, need := range needs {
-		if slices.Max(need.reply.Counts[:1+o.MinSpareCount]) > 0 {
-			dueNodeCount++
+		dueCount := 0.0
+		for _, count := range need.reply.Counts[:1+r.MinSpareCount] {
+			dueCount += float64(count)
 		}
+		if dueCount == 0 {
+			continue
+		}
+		r.peakCounts[need.node] = max(previousPeaks[need.node], dueCount)
+		nodeRate := r.peakCounts[need.node] / renewalDuration.Seconds()
+		if need.reply.Counts[0] > 0 || r.MaxSecretsPerSecond > placement.GroupSize*secretsPerNodeSecond {
+			nodeRate = max(nodeRate, secretsPerNodeSecond, r.MaxSecretsPerSecond/placement.GroupSize)
+		}
+		secretsPerSecond += nodeRate
 	}
-	nodeRate := max(secretsPerNodeSecond, o.MaxSecretsPerSecond/placement.GroupSize)
-	secretsPerSecond := min(nodeRate*float64(dueNodeCount), o.MaxSecretsPerSecond)
-	if o.IsOverloaded != nil && o.IsOverloaded() {
+	secretsPerSecond = max(secretsPerSecond, minClusterRate*float64(len(needs))/float64(nodeCount))
+	secretsPerSecond = min(secretsPerSecond, r.MaxSecretsPerSecond)
+	if r.IsOverloaded != nil && r.IsOverloaded() {
 		secretsPerSecond *= overloadRateFraction
 	}
 	return max(secretsPerSecond, 1)
@@ -103,6 +118,8 @@ type renewal struct {
 	RenewalOptions
 	assigned NodeAssignment
 	logger   *slog.Logger
+	// peakCounts holds the largest backlog of each node since it last had none.
+	peakCounts map[placement.NodeID]float64
 
 	mutex sync.Mutex
 	// report counts the results since loggedAt.
@@ -124,7 +141,7 @@ func (s *Session) RenewSpares(ctx context.Context, assigned NodeAssignment, opti
 	for ctx.Err() == nil {
 		dealer := s.GetDealer()
 		needs := r.pollNodes(ctx, dealer)
-		secretsPerSecond := r.computeRate(needs)
+		secretsPerSecond := r.computeRate(needs, len(slices.Collect(dealer.Map.AllNodes())))
 		limiter.SetLimit(rate.Limit(secretsPerSecond))
 		targets := r.takeTargets(ctx, dealer, needs, int(secretsPerSecond*batchDuration.Seconds()))
 		for _, target := range targets {

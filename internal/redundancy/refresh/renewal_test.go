@@ -2,6 +2,7 @@ package refresh
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,25 +13,36 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-func createNeeds(nodeCount, level int) (needs []nodeNeed) {
-	for range nodeCount {
-		need := nodeNeed{node: placement.NodeID{Group: placement.GroupID(level)}}
-		need.reply.Counts[level] = 1000
+func createNeeds(nodeCount, level int, dueCount uint32) (needs []nodeNeed) {
+	for index := range nodeCount {
+		need := nodeNeed{node: placement.NodeID{Group: placement.GroupID(100*level + index)}}
+		need.reply.Counts[level] = dueCount
 		needs = append(needs, need)
 	}
 	return needs
 }
 
-func TestRenewalRateFollowsTheNodesWithWork(t *testing.T) {
+func TestRenewalRateFollowsTheBacklog(t *testing.T) {
+	const nodeCount = 600
 	isOverloaded := false
-	options := RenewalOptions{MinSpareCount: 1, MaxSecretsPerSecond: 500, IsOverloaded: func() bool { return isOverloaded }}
-	require.InDelta(t, 100, options.computeRate(append(createNeeds(2, 1), createNeeds(30, 2)...)), 0.01)
-	require.InDelta(t, 500, options.computeRate(createNeeds(50, 0)), 0.01)
-	limited := RenewalOptions{MinSpareCount: 1, MaxSecretsPerSecond: 120}
-	require.InDelta(t, 100, limited.computeRate(createNeeds(2, 1)), 0.01)
-	require.InDelta(t, 120, limited.computeRate(createNeeds(3, 1)), 0.01)
+	r := renewal{RenewalOptions: RenewalOptions{
+		MinSpareCount: 1, MaxSecretsPerSecond: 500, IsOverloaded: func() bool { return isOverloaded },
+	}}
+	verifyRate := func(description string, expected float64, needs ...[]nodeNeed) {
+		t.Helper()
+		require.InDelta(t, expected, r.computeRate(slices.Concat(needs...), nodeCount), 0.01, description)
+	}
+	verifyRate("a tenth of the nodes with little work", 5, createNeeds(60, 1, 10))
+	verifyRate("two full nodes", 120, createNeeds(2, 1, 36_000), createNeeds(30, 2, 36_000))
+	verifyRate("the end of their backlog", 120, createNeeds(2, 1, 100))
+	verifyRate("no backlog", 1, createNeeds(2, 1, 0))
+	verifyRate("a node of five times the size", 300, createNeeds(1, 1, 180_000))
+	verifyRate("items without a spare", 100, createNeeds(2, 0, 10))
+	verifyRate("the maximum", 500, createNeeds(50, 0, 10))
 	isOverloaded = true
-	require.InDelta(t, 50, options.computeRate(createNeeds(50, 0)), 0.01)
+	verifyRate("overload", 50, createNeeds(50, 0, 10))
+	isOverloaded, r.MaxSecretsPerSecond = false, 1000
+	verifyRate("a raised maximum", 200, createNeeds(2, 1, 10))
 }
 
 func TestRenewalTakesTheFewestSparesFirst(t *testing.T) {
@@ -50,7 +62,7 @@ func TestRenewalTakesTheFewestSparesFirst(t *testing.T) {
 	} {
 		var needs []nodeNeed
 		for level := range 4 {
-			needs = append(needs, createNeeds(2, level)...)
+			needs = append(needs, createNeeds(2, level, 1000)...)
 		}
 		actual := map[Target]int{}
 		for _, target := range r.takeTargets(t.Context(), dealer, needs, limit) {

@@ -115,6 +115,13 @@ func NewAgent(options Options) *Agent {
 // countBuckets returns the number of buckets in the key ranges of the map.
 func (a *Agent) countBuckets() int { return len(a.Map.Get().Ranges) * replica.BucketsPerRange }
 
+// runEachBucket calls task for each of those buckets at background priority. Other tasks run between the ranges.
+func (a *Agent) runEachBucket(task func(replica.Bucket)) {
+	for first := 0; first < a.countBuckets(); first += replica.BucketsPerRange {
+		a.Gate.RunEach(replica.BucketsPerRange, func(offset int) { task(replica.Bucket(first + offset)) })
+	}
+}
+
 // ErrEpochMismatch reports a message from outside the receiver's active epoch.
 var ErrEpochMismatch = errors.New("repair message is not from the active epoch")
 

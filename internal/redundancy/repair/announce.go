@@ -108,8 +108,8 @@ func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (recover
 	}
 	listed := s.announcements.state.Load()
 	hasRecovery := !slices.Equal(generations, listed.generations)
-	for bucket := range s.agent.countBuckets() {
-		for _, key := range s.agent.ListOwnedKeys(view, replica.Bucket(bucket)) {
+	s.agent.runEachBucket(func(bucket replica.Bucket) {
+		for _, key := range s.agent.ListOwnedKeys(view, bucket) {
 			isInherited := GetOwner(new(placement.GetPositions(key, s.agent.Self.Group)), listed.members) != s.agent.Self.Member
 			if !hasRecovery && !isInherited {
 				continue
@@ -131,7 +131,7 @@ func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (recover
 				}
 			}
 		}
-	}
+	})
 	return recovered, inherited
 }
 

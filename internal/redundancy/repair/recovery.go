@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,7 @@ const (
 	// shardCount is the number of parts in which a donor lists its bindings.
 	shardCount          = replica.BindingShardCount
 	maxPageBindingCount = 8192
+	sortPartCount       = 4096
 )
 
 // bindingState tells whether a member has every binding that it granted in an earlier life.
@@ -299,13 +301,22 @@ func (s session) listWrites() (writes []sharing.WriteName, err error) {
 	if s.recovery.writes != nil {
 		return s.recovery.writes, nil
 	}
-	writes = make([]sharing.WriteName, 0, s.Replica.Storage.Count(replica.TableRecords))
-	s.runEach(s.countBuckets(), func(bucket int) {
+	// One sort of all writes would hold the processor for a second.
+	parts := make([][]sharing.WriteName, sortPartCount)
+	s.runEachBucket(func(bucket replica.Bucket) {
 		if err == nil {
-			writes, err = s.Replica.AppendWrites(writes, replica.Bucket(bucket))
+			writes, err = s.Replica.AppendWrites(writes[:0], bucket)
+		}
+		for _, name := range writes {
+			part := &parts[int(binary.BigEndian.Uint16(name.WriteID[:]))*sortPartCount>>16]
+			*part = append(*part, name)
 		}
 	})
-	slices.SortFunc(writes, compareWriteIDs)
+	writes = make([]sharing.WriteName, 0, s.Replica.Storage.Count(replica.TableRecords))
+	s.runEach(len(parts), func(index int) {
+		slices.SortFunc(parts[index], compareWriteIDs)
+		writes, parts[index] = append(writes, parts[index]...), nil
+	})
 	s.recovery.writes = writes
 	return writes, err
 }

@@ -45,6 +45,10 @@ func (g *group) restoreMember(member placement.MemberIndex) error {
 	if err != nil {
 		return err
 	}
+	if g.CacheDirectory == g.Directory && g.isDriver() && len(g.Scenarios)*g.RepeatCount == 1 {
+		// A copy would double the disk use of the only run.
+		return moveDisks(g.Directory, g.seedDirectory, placement.MemberSet(0).Add(member))
+	}
 	return cloneDisks(g.Directory, g.seedDirectory, placement.MemberSet(0).Add(member))
 }
 

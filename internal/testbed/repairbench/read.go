@@ -40,10 +40,9 @@ func (l *loadGenerator) readSecret(ctx context.Context, s *secret, state *regist
 			l.wrongShareCount++
 		}
 	}
-	samples := l.getSamplesLocked(scheduledAt)
-	samples.reads.addSample(latency, isComplete)
+	l.reads.addSample(scheduledAt, latency, isComplete)
 	if slices.Contains(s.positions[:placement.SharesPerStripe], failingMember) {
-		samples.lostReads.addSample(latency, isComplete)
+		l.lostReads.addSample(scheduledAt, latency, isComplete)
 	}
 }
 

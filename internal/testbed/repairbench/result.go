@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/server/status"
@@ -69,7 +70,11 @@ type Result struct {
 	Reads       Latencies `json:"reads"`
 	// LostReads covers the reads that need a share of the failing member.
 	LostReads Latencies `json:"reads_of_lost_shares"`
-	Writes    Latencies `json:"writes"`
+	// RebuildingReads covers the reads from FirstItemSeconds to RebuiltSeconds, and so not the detection of the fault.
+	RebuildingReads Latencies `json:"reads_while_rebuilding"`
+	Writes          Latencies `json:"writes"`
+
+	faultAt time.Time
 }
 
 const (
@@ -81,7 +86,7 @@ const (
 // newResult evaluates the snapshots before and after the fault.
 func newResult(scenario Scenario, quiet, snapshots []*snapshot) Result {
 	before, last := quiet[len(quiet)-1], snapshots[len(snapshots)-1]
-	r := Result{Scenario: scenario, HealthySeconds: last.getSecondsSince(before)}
+	r := Result{Scenario: scenario, faultAt: before.takenAt, HealthySeconds: last.getSecondsSince(before)}
 	findSnapshot := func(matches func(*snapshot) bool) *snapshot {
 		if index := slices.IndexFunc(snapshots, func(s *snapshot) bool { return s.Epoch != before.Epoch && matches(s) }); index >= 0 {
 			return snapshots[index]
@@ -127,6 +132,17 @@ func newResult(scenario Scenario, quiet, snapshots []*snapshot) Result {
 		r.RepairBytesPerItem = float64(r.RepairBytes) / float64(r.RebuiltItemCount)
 	}
 	return r
+}
+
+// addLatencies summarizes load, which has ended.
+func (r *Result) addLatencies(load *loadGenerator) {
+	getTime := func(seconds float64) time.Time { return r.faultAt.Add(time.Duration(seconds * float64(time.Second))) }
+	var start time.Time
+	end := time.Now()
+	r.QuietReads, r.Reads = load.reads.summarizeLatencies(start, r.faultAt), load.reads.summarizeLatencies(r.faultAt, end)
+	r.QuietWrites, r.Writes = load.writes.summarizeLatencies(start, r.faultAt), load.writes.summarizeLatencies(r.faultAt, end)
+	r.LostReads = load.lostReads.summarizeLatencies(r.faultAt, end)
+	r.RebuildingReads = load.reads.summarizeLatencies(getTime(r.FirstItemSeconds), getTime(r.RebuiltSeconds))
 }
 
 func getRebuiltCount(n *status.Node) uint64 { return n.RebuiltItemCount }
@@ -202,8 +218,8 @@ func FormatText(results []Result) string {
 			float64(r.RepairBytes)/1e6, r.SteadyBytesPerSecond/1e6, r.PeakBytesPerSecond/1e6)
 		fmt.Fprintf(&text, "  largest node    %.0f MB live on disk before, %.0f MB after; peak resident memory %d MiB\n",
 			float64(r.LiveBytes)/1e6, float64(r.FinalLiveBytes)/1e6, r.PeakResidentBytes>>20)
-		fmt.Fprintf(&text, "  quiet reads     %v\n  reads           %v\n  of lost shares  %v\n",
-			r.QuietReads, r.Reads, r.LostReads)
+		fmt.Fprintf(&text, "  quiet reads     %v\n  reads           %v\n  of lost shares  %v\n  in the rebuild  %v\n",
+			r.QuietReads, r.Reads, r.LostReads, r.RebuildingReads)
 		fmt.Fprintf(&text, "  quiet writes    %v\n  writes          %v\n", r.QuietWrites, r.Writes)
 	}
 	return text.String()

@@ -184,9 +184,7 @@ func (d *driver) runScenario(ctx context.Context, scenario Scenario) (Result, er
 	if err != nil {
 		return result, err
 	}
-	result.QuietReads, result.QuietWrites = load.quiet.reads.summarizeLatencies(), load.quiet.writes.summarizeLatencies()
-	result.Reads, result.Writes = load.faulty.reads.summarizeLatencies(), load.faulty.writes.summarizeLatencies()
-	result.LostReads = load.faulty.lostReads.summarizeLatencies()
+	result.addLatencies(load)
 	if result.PeakResidentBytes, err = d.applyAction(ctx, members, actionInspect); err != nil {
 		return result, err
 	}
@@ -224,7 +222,6 @@ func (d *driver) measureUnderLoad(
 		return Result{}, err
 	}
 	before := quiet[len(quiet)-1]
-	load.markFault()
 	if _, err := d.applyAction(ctx, placement.MemberSet(0).Add(failingMember), faults[scenario]); err != nil {
 		return Result{}, err
 	}

@@ -47,7 +47,7 @@ func (l *loadGenerator) writeSecret(ctx context.Context, s *secret, state *regis
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.getSamplesLocked(scheduledAt).writes.addSample(time.Since(scheduledAt), isCommitted)
+	l.writes.addSample(scheduledAt, time.Since(scheduledAt), isCommitted)
 }
 
 // callVoter reports whether member grants request.
