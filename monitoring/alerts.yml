@@ -109,10 +109,29 @@ groups:
       - alert: SharevaultRequestsFailing
         expr: >-
           sum by (instance) (rate(sharevault_gateway_requests_total{outcome=~"unavailable|indeterminate|overloaded"}[5m]))
-          / sum by (instance) (rate(sharevault_gateway_requests_total{outcome!~"denied|invalid|unsupported"}[5m])) > 0.01
+          / sum by (instance) (rate(sharevault_gateway_requests_total{outcome!~"denied|invalid|unsupported|rate-limited"}[5m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Gateway {{ $labels.instance }} fails over 1% of its requests."}
+      - record: name:sharevault_gateway_token_requests_total:increase5m
+        expr: sum by (kind, name) (increase(sharevault_gateway_token_requests_total{outcome=~"admitted|rate-limited"}[5m]))
+      - alert: SharevaultTokenVolumeUnusual
+        expr: >-
+          name:sharevault_gateway_token_requests_total:increase5m > 1000
+          unless name:sharevault_gateway_token_requests_total:increase5m
+          <= 3 * max_over_time(name:sharevault_gateway_token_requests_total:increase5m[7d] offset 1h)
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.kind }} {{ $labels.name }} made over 3 times its last week's peak of requests."}
+      - alert: SharevaultTokenUsedFromForeignAddress
+        expr: sum by (kind, name) (increase(sharevault_gateway_token_requests_total{outcome="address-denied"}[15m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A valid credential of the {{ $labels.kind }} {{ $labels.name }} came from outside its networks."}
+      - alert: SharevaultTokenRefused
+        expr: >-
+          sum by (kind, name, outcome)
+          (increase(sharevault_gateway_token_requests_total{outcome=~"rate-limited|right-denied|expired"}[5m])) > 100
+        labels: {severity: warning}
+        annotations: {summary: "Over 100 requests of the {{ $labels.kind }} {{ $labels.name }} were {{ $labels.outcome }}."}
       - alert: SharevaultReadsSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(sharevault_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.25
         for: 10m

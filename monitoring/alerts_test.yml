@@ -418,3 +418,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The map service and the nodes have different cluster maps."}
+  - interval: 1m
+    input_series:
+      - {series: 'sharevault_gateway_token_requests_total{kind="role",name="busy",outcome="admitted"}', values: 0+1000x99 101900+2900x50}
+      - {series: 'sharevault_gateway_token_requests_total{kind="token",name="quiet",outcome="admitted"}', values: 0+1x99 10100+1x50}
+      - {series: 'sharevault_gateway_token_requests_total{kind="role",name="busy",outcome="address-denied"}', values: 0+0x99 1+0x50}
+      - {series: 'sharevault_gateway_token_requests_total{kind="role",name="busy",outcome="right-denied"}', values: 0+19x99 2000+21x50}
+    alert_rule_test:
+      - {alertname: SharevaultTokenVolumeUnusual, eval_time: 99m}
+      - alertname: SharevaultTokenVolumeUnusual
+        eval_time: 103m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: token, name: quiet}
+            exp_annotations: {summary: "The token quiet made over 3 times its last week's peak of requests."}
+      - {alertname: SharevaultTokenUsedFromForeignAddress, eval_time: 99m}
+      - alertname: SharevaultTokenUsedFromForeignAddress
+        eval_time: 110m
+        exp_alerts:
+          - exp_labels: {severity: critical, kind: role, name: busy}
+            exp_annotations: {summary: "A valid credential of the role busy came from outside its networks."}
+      - {alertname: SharevaultTokenRefused, eval_time: 99m}
+      - alertname: SharevaultTokenRefused
+        eval_time: 110m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: role, name: busy, outcome: right-denied}
+            exp_annotations: {summary: "Over 100 requests of the role busy were right-denied."}

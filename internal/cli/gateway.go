@@ -15,6 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/gateway"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
+	"github.com/wayward-custody/sharevault/internal/gateway/login"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -96,7 +97,12 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	}
 	maxTokenAge := cmp.Or(time.Duration(settings.TokenMaxAgeSeconds)*time.Second, token.DefaultMaxAge)
 	tokens := token.NewVerifier(token.Registry{Store: vault, Credentials: credentials}, maxTokenAge)
-	go tokens.Run(ctx, logger)
+	logins := login.NewService(tokens, logger)
+	// Both outlast ctx, because the requests in flight at a shutdown need them.
+	tokenContext, stopTokens := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopTokens()
+	go tokens.Run(tokenContext, logger)
+	go logins.Run(tokenContext)
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return err
@@ -108,8 +114,13 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 		drainer:   drainer,
 		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens, getHTTPSCertificate: getCertificate,
 	}
-	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), tokens, readiness.accessLog, maxInFlightCount)
-	routes := drainer.WrapHandler(instrumentGateway(handler, settings, readiness, credentials, getCertificate))
+	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), logins, readiness.accessLog, maxInFlightCount)
+	handler.EnableLogins(logins)
+	collectUsage := func() metrics.UsageCounts {
+		return handler.GetMeter().CollectCounts(logins.ListRoleNames(), tokens.ListNames())
+	}
+	routes := drainer.WrapHandler(
+		instrumentGateway(handler, settings, readiness, credentials, getCertificate, collectUsage))
 	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault), getCertificate, routes, logger)
 }
 
@@ -124,12 +135,12 @@ func validateMonitoringTokens(settings *config.Gateway) error {
 
 func instrumentGateway(
 	api http.Handler, settings *config.Gateway, readiness gatewayReadiness,
-	credentials *identity.Credentials, getCertificate gateway.CertificateSource,
+	credentials *identity.Credentials, getCertificate gateway.CertificateSource, collectUsage func() metrics.UsageCounts,
 ) http.Handler {
 	return metrics.InstrumentGateway(api, metrics.GatewayOptions{
 		Tokens: metrics.TokenFile(settings.MonitoringTokenFile), GetReadinessProblem: readiness.getProblem,
 		GetLogBacklogBytes: readiness.coordinator.GetLogBacklogBytes, GetReadCounts: readiness.coordinator.GetReadCounts,
-		CountUnreachableNodes: readiness.countUnreachableNodes,
+		CountUnreachableNodes: readiness.countUnreachableNodes, CollectUsage: collectUsage,
 		GetCertificateExpiry: func() time.Time {
 			_ = credentials.ReloadFiles() // After an error, the previous certificate is still in use.
 			expiresAt := credentials.GetSnapshot().Certificate.NotAfter

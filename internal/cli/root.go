@@ -14,6 +14,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/hardening"
+	"github.com/wayward-custody/sharevault/internal/gateway/login"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/server/node"
@@ -76,7 +77,8 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(), newCollectorCommand(),
 		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRenewSparesCommand(),
 		newRecoverCommand(), newInitCommand(), newBootstrapCommand(), newRebalanceCommand(), newMapCommand(),
-		newCertificateCommand(), newKeysCommand(), newTokenCommand(), newAuditCommand(), newLogCommand(),
+		newCertificateCommand(), newKeysCommand(), newTokenCommand(), newRoleCommand(),
+		newAuditCommand(), newLogCommand(),
 		newBenchCommand(), newRepairBenchCommand(), newVersionCommand(), newDevCommand(), newDemoCommand(),
 	)
 	addCompletions(root)
@@ -85,7 +87,8 @@ func newRootCommand() *cobra.Command {
 
 func getExitCode(err error) int {
 	switch {
-	case errors.Is(err, client.ErrNotFound), errors.Is(err, token.ErrNoAccessor):
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, token.ErrNoAccessor),
+		errors.Is(err, login.ErrNoRole), errors.Is(err, login.ErrNoSecretID):
 		return exitNotFound
 	case errors.Is(err, client.ErrConflict):
 		return exitConflict

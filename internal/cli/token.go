@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/gateway/login"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 )
 
@@ -39,6 +41,31 @@ func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.C
 	})
 }
 
+// grantFlags are the flags that a token and a role have in common.
+type grantFlags struct {
+	grants, boundCIDRs []string
+	rateLimit          uint32
+}
+
+func (f *grantFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringArrayVar(&f.grants, "allow", nil,
+		`grant, such as read+write+delete:app/db; the prefix "*" covers all paths; repeatable`)
+	command.Flags().StringSliceVar(&f.boundCIDRs, "bound-cidr", nil,
+		"network from which requests may come, such as 192.0.2.0/24; repeatable (default: any)")
+	command.Flags().Uint32Var(&f.rateLimit, "rate-limit", 0,
+		"requests per second that each gateway admits for one token (default: no limit)")
+	cobra.CheckErr(command.MarkFlagRequired("allow"))
+}
+
+func (f *grantFlags) parseFlags() (rights access.Rights, limits token.Limits, err error) {
+	if rights, err = access.ParseRights(f.grants...); err != nil {
+		return rights, limits, err
+	}
+	limits.RateLimit = f.rateLimit
+	limits.BoundCIDRs, err = token.ParseCIDRs(f.boundCIDRs)
+	return rights, limits, err
+}
+
 func newTokenCommand() *cobra.Command {
 	command := newCommandGroup("token", "Create, revoke and list gateway tokens",
 		newTokenCreateCommand(), newTokenRevokeCommand(), newTokenListCommand())
@@ -48,7 +75,7 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	var flags tokenFlags
-	var grants []string
+	var grant grantFlags
 	var lifetime time.Duration
 	command := &cobra.Command{
 		Use:   "create NAME --allow PERMISSIONS:PREFIX",
@@ -58,12 +85,12 @@ func newTokenCreateCommand() *cobra.Command {
 		Example: "  VAULT_TOKEN=$(sharevault token create billing --allow read+write:accounts --allow read:shared --ttl 24h)",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			rights, err := access.ParseRights(grants...)
+			rights, limits, err := grant.parseFlags()
 			if err != nil {
 				return err
 			}
 			return flags.runAsOperator(command.Context(), func(ctx context.Context, registry token.Registry) error {
-				text, record, err := registry.CreateToken(ctx, arguments[0], rights, lifetime)
+				text, record, err := registry.CreateLimitedToken(ctx, arguments[0], rights, lifetime, limits)
 				if err != nil {
 					return err
 				}
@@ -73,16 +100,16 @@ func newTokenCreateCommand() *cobra.Command {
 						token.Record
 					}{text, record})
 				}
-				fmt.Fprintf(command.ErrOrStderr(), "created token %s, accessor %s, expires %s\n", record.Name, record.Accessor, formatTokenExpiry(record))
+				fmt.Fprintf(command.ErrOrStderr(), "created token %s, accessor %s, expires %s\n",
+					record.Name, record.Accessor, formatExpiryTime(record.ExpiresAt))
 				_, err = fmt.Fprintln(command.OutOrStdout(), text)
 				return err
 			})
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().StringArrayVar(&grants, "allow", nil, `grant, such as read+write+delete:app/db; the prefix "*" covers all paths; repeatable`)
+	grant.addFlags(command)
 	command.Flags().DurationVar(&lifetime, "ttl", defaultTokenLifetime, "time until the token expires; 0 means never")
-	cobra.CheckErr(command.MarkFlagRequired("allow"))
 	return command
 }
 
@@ -111,6 +138,13 @@ func newTokenRevokeCommand() *cobra.Command {
 					}
 					return printReport(command.OutOrStdout(), flags.isJSON, struct{}{}, "revoked all tokens\n")
 				}
+				if accessor := arguments[0]; login.IsAccessor(accessor) {
+					if err := (login.Admin{Registry: registry}).RevokeToken(ctx, accessor); err != nil {
+						return err
+					}
+					return printReport(command.OutOrStdout(), flags.isJSON, map[string]string{"accessor": accessor},
+						fmt.Sprintf("revoked login token, accessor %s\n", accessor))
+				}
 				record, err := registry.RevokeToken(ctx, arguments[0])
 				if err != nil {
 					return err
@@ -120,7 +154,7 @@ func newTokenRevokeCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().BoolVar(&revokesAll, "all", false, "revoke every token")
+	command.Flags().BoolVar(&revokesAll, "all", false, "revoke every token, including those from logins")
 	return command
 }
 
@@ -128,7 +162,7 @@ func newTokenListCommand() *cobra.Command {
 	var flags tokenFlags
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List the tokens that have not expired",
+		Short:   "List the tokens from `token create` that have not expired",
 		Example: "  sharevault token list --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -147,16 +181,31 @@ func newTokenListCommand() *cobra.Command {
 
 func formatTokens(records []token.Record) string {
 	var text strings.Builder
-	fmt.Fprintln(&text, "ACCESSOR\tNAME\tEXPIRES\tRIGHTS")
+	fmt.Fprintln(&text, "ACCESSOR\tNAME\tEXPIRES\tRIGHTS\tLIMITS")
 	for _, record := range records {
-		fmt.Fprintf(&text, "%s\t%s\t%s\t%v\n", record.Accessor, record.Name, formatTokenExpiry(record), record.Rights)
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%v\t%s\n",
+			record.Accessor, record.Name, formatExpiryTime(record.ExpiresAt), record.Rights, formatLimits(record.Limits))
 	}
 	return formatTable(text.String())
 }
 
-func formatTokenExpiry(record token.Record) string {
-	if record.ExpiresAt.IsZero() {
+func formatExpiryTime(expiresAt time.Time) string {
+	if expiresAt.IsZero() {
 		return "never"
 	}
-	return record.ExpiresAt.Format(time.RFC3339)
+	return expiresAt.Format(time.RFC3339)
+}
+
+func formatLimits(limits token.Limits) string {
+	var parts []string
+	if limits.RateLimit != 0 {
+		parts = append(parts, fmt.Sprintf("%d/s", limits.RateLimit))
+	}
+	if limits.TotalRateLimit != 0 {
+		parts = append(parts, fmt.Sprintf("total:%d/s", limits.TotalRateLimit))
+	}
+	for _, prefix := range limits.BoundCIDRs {
+		parts = append(parts, prefix.String())
+	}
+	return cmp.Or(strings.Join(parts, ","), "none")
 }

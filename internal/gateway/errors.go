@@ -33,6 +33,7 @@ const (
 	classNotFound      errorClass = "not-found"
 	classConflict      errorClass = "conflict"
 	classOverloaded    errorClass = "overloaded"
+	classRateLimited   errorClass = "rate-limited"
 	classUnavailable   errorClass = "unavailable"
 	classIndeterminate errorClass = "indeterminate"
 )
@@ -115,5 +116,5 @@ func IsOverloadRefusal(response *http.Response) bool {
 // serve the request, and that the request has no effect.
 func IsRefusal(response *http.Response) bool {
 	class := errorClass(response.Header.Get(errorClassHeader))
-	return class == classUnavailable || class == classOverloaded
+	return class == classUnavailable || class == classOverloaded || class == classRateLimited
 }

@@ -1,15 +1,14 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
+	"github.com/wayward-custody/sharevault/internal/gateway/usage"
 )
 
 const (
@@ -36,31 +35,9 @@ type exchange struct {
 	hasStartRecord bool
 }
 
-func getRequestToken(request *http.Request) string {
-	if text := request.Header.Get("X-Vault-Token"); text != "" {
-		return text
-	}
-	if text, isBearer := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer "); isBearer {
-		return text
-	}
-	return ""
-}
-
-func (e *exchange) authenticateRequest() (err error) {
-	e.token, err = e.tokens.VerifyToken(e.request.Context(), getRequestToken(e.request))
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, token.ErrUnavailable):
-		return &responseError{http.StatusServiceUnavailable, classUnavailable, err.Error()}
-	default:
-		// Vault Agent and Vault Proxy authenticate again only after the text "invalid token".
-		return newDeniedError(err.Error() + " (invalid token)")
-	}
-}
-
 func (e *exchange) authorizeRequest(required access.Permission) error {
 	if missing := required &^ e.token.Rights.GetPermissions(e.path); missing != 0 {
+		e.meter.CountOutcome(&e.token, usage.OutcomeRightDenied)
 		return newDeniedError(fmt.Sprintf("token lacks the right %v on %q", missing, e.path))
 	}
 	return nil

@@ -15,7 +15,9 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
+	"github.com/wayward-custody/sharevault/internal/gateway/login"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
+	"github.com/wayward-custody/sharevault/internal/gateway/usage"
 )
 
 // DefaultMaxInFlightCount is the default limit on concurrent secret operations.
@@ -56,6 +58,9 @@ type Handler struct {
 	anonymousLimiter *rate.Limiter
 	omittedCount     atomic.Int64
 	patches          patchQueues
+	meter            *usage.Meter
+	// logins is nil until [Handler.EnableLogins].
+	logins *login.Service
 }
 
 // NewHandler returns a handler that authorizes each request with tokens and
@@ -66,6 +71,7 @@ func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCou
 		store: store, tokens: tokens, log: log, maxInFlightCount: int64(maxInFlightCount),
 		anonymousLimiter: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
 		patches:          patchQueues{queues: map[string]*patchQueue{}},
+		meter:            usage.NewMeter(),
 	}
 }
 
@@ -100,8 +106,8 @@ func (e *exchange) routeRequest() error {
 			e.path = path
 		}
 	}
-	if err := refuseLogin(e.request); err != nil {
-		return err
+	if isLoginPath(e.request.URL.Path) {
+		return e.serveLogin(queryErr)
 	}
 	if err := e.authenticateRequest(); err != nil {
 		return err

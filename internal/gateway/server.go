@@ -32,10 +32,14 @@ type CertificateSource = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 func ServeHTTPS(ctx context.Context, listener net.Listener, getCertificate CertificateSource, handler http.Handler, logger *slog.Logger) error {
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
+	// The handshake proves the key of an optional client certificate, and a login verifies its chain.
+	tlsConfig := &tls.Config{
+		GetCertificate: getCertificate, MinVersion: tls.VersionTLS12, ClientAuth: tls.RequestClientCert,
+	}
 	server := &http.Server{
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		Handler:           handler,
-		TLSConfig:         &tls.Config{GetCertificate: getCertificate, MinVersion: tls.VersionTLS12},
+		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,

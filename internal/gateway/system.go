@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -45,45 +44,21 @@ func writePublicStatus(writer http.ResponseWriter, request *http.Request, conten
 	writeBody(writer, status, appendJSON(nil, content))
 }
 
-// refuseLogin precedes authentication, because a login request has no token.
-func refuseLogin(request *http.Request) error {
-	route, isAuth := strings.CutPrefix(request.URL.Path, "/v1/auth/")
-	if mount, _, _ := strings.Cut(route, "/"); isAuth && mount != "token" {
-		return &responseError{http.StatusMethodNotAllowed, classUnsupported, fmt.Sprintf(
-			"unsupported login method %.40q: sharevault accepts only tokens from `sharevault token create`", mount)}
-	}
-	return nil
-}
-
-// serveSystem answers the authenticated calls that clients make before KV calls.
+// serveSystem answers the authenticated calls outside the KV engine.
 func (e *exchange) serveSystem() error {
-	request := e.request
-	if request.URL.Path == "/v1/auth/token/create" {
-		return &responseError{http.StatusMethodNotAllowed, classUnsupported,
-			"unsupported operation: a token cannot create tokens; in Terraform, set skip_child_token = true"}
+	if call, isTokenCall := strings.CutPrefix(e.request.URL.Path, tokenPrefix); isTokenCall {
+		return e.serveTokenCall(call)
 	}
-	mountPath, isPreflight := strings.CutPrefix(request.URL.Path, "/v1/sys/internal/ui/mounts/")
-	if request.Method != http.MethodGet || !isPreflight && request.URL.Path != "/v1/auth/token/lookup-self" {
-		return newUnsupportedError(request)
+	mountPath, isPreflight := strings.CutPrefix(e.request.URL.Path, "/v1/sys/internal/ui/mounts/")
+	if e.request.Method != http.MethodGet || !isPreflight {
+		return newUnsupportedError(e.request)
 	}
 	if err := e.checkInput(false); err != nil {
 		return err
 	}
-	if isPreflight {
-		if mount, _, _ := strings.Cut(mountPath, "/"); mount != "secret" {
-			return newInvalidError(`mount %.40q does not exist: the only mount is "secret"`, mount)
-		}
-		e.writeWrappedObject(object{"path": "secret/", "type": "kv", "options": object{"version": "2"}})
-		return nil
+	if mount, _, _ := strings.Cut(mountPath, "/"); mount != "secret" {
+		return newInvalidError(`mount %.40q does not exist: the only mount is "secret"`, mount)
 	}
-	description := object{
-		"id": getRequestToken(request), "accessor": e.token.Accessor, "policies": []string{"default"}, "ttl": 0, "expire_time": nil,
-		"renewable": false, "display_name": e.token.Name, "meta": object{"rights": e.token.Rights}, "type": "service",
-	}
-	if expiresAt := e.token.ExpiresAt; !expiresAt.IsZero() {
-		// A ttl of 0 would mean no expiry.
-		description["ttl"], description["expire_time"] = max(1, int64(time.Until(expiresAt).Seconds())), expiresAt
-	}
-	e.writeWrappedObject(description)
+	e.writeWrappedObject(object{"path": "secret/", "type": "kv", "options": object{"version": "2"}})
 	return nil
 }

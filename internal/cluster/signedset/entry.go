@@ -1,5 +1,5 @@
-// Package signedset replicates a small map of signed entries on every node: gateway tokens, their
-// revocations and the ID of the writer key. It depends on no key range.
+// Package signedset replicates a small map of signed entries on every node: gateway tokens, login
+// roles, revocations and the ID of the writer key. It depends on no key range.
 //
 // Copies merge in any order, because each key keeps its highest entry. A write reaches 7 members of one
 // group in more than half of the sites, and a read 5 members in at least half, so each read includes an
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -22,8 +23,10 @@ import (
 )
 
 const (
-	// formatVersion follows the versions 1 and 2 of the token table.
-	formatVersion = 3
+	// formatVersion adds kinds and horizon indexes to minFormatVersion, whose entries keep their encoding.
+	// Versions 1 and 2 are those of the token table.
+	formatVersion    = 4
+	minFormatVersion = 3
 	// signatureLabel separates entries from every other use of the signer's key.
 	signatureLabel = "sharevault signed set entry v3\x00"
 	// MaxPayloadSize exceeds the largest token table of an earlier release.
@@ -34,6 +37,8 @@ const (
 
 	// RevokedVersion is the version of a token's revocation, which no other entry replaces.
 	RevokedVersion = math.MaxUint64
+	// kindBitCount is the number of low bits that hold the kind, in the number that starts an entry.
+	kindBitCount = 7
 )
 
 // Kind is a namespace of subjects. The values are part of the format.
@@ -42,14 +47,23 @@ type Kind uint8
 const (
 	// kindVoters has one entry for each [Voters].
 	kindVoters Kind = iota
-	// kindHorizon has one entry, whose version is a time. All entries that expire by then are dropped.
+	// kindHorizon has one entry for each [HorizonIndex], whose version is a time.
 	kindHorizon
 	// KindWriterKey has one entry, which names the writer key that all readers have.
 	KindWriterKey
 	// KindMigration has one entry, which holds the token table of an earlier release, or replaces it.
 	KindMigration
 	// KindToken has one entry for each token, whose digest is the subject.
+	// A replica with [Options.OmitsTokens] lacks it and all later kinds.
 	KindToken
+	// KindRole has one entry for each name of a login role.
+	KindRole
+	// KindSecretID has one entry for each AppRole secret ID, whose digest is the subject.
+	KindSecretID
+	// KindRenewals has entries that each extend the lifetimes of several login tokens.
+	KindRenewals
+	// KindRevocation has one entry for each [Revocation].
+	KindRevocation
 	kindCount
 )
 
@@ -68,21 +82,32 @@ type Content struct {
 	Version uint64
 	// ExpiryUnixMilliseconds is 0 if the entry does not expire. No higher entry of a key may expire earlier.
 	ExpiryUnixMilliseconds uint64
-	Payload                []byte
+	// HorizonIndex is the same in all entries of a key.
+	HorizonIndex HorizonIndex
+	Payload      []byte
 }
 
 // Code implements [codec.Message].
 func (m *Content) Code(c *codec.Codec) {
-	codec.Index(c, &m.Kind, kindCount)
+	original := uint64(m.HorizonIndex)<<kindBitCount | uint64(m.Kind)
+	header := original
+	if codec.Index(c, &header, (math.MaxUint32+1)<<kindBitCount); header != original {
+		m.HorizonIndex, m.Kind = HorizonIndex(header>>kindBitCount), Kind(header%(1<<kindBitCount))
+	}
+	c.Require(m.Kind < kindCount)
 	c.Array(m.Subject[:])
 	codec.Uint(c, &m.Version)
 	codec.Uint(c, &m.ExpiryUnixMilliseconds)
 	c.Bytes(&m.Payload)
 	c.Require(len(m.Payload) <= MaxPayloadSize && (!m.IsRevocation() || len(m.Payload) == 0))
+	c.Require(m.Kind != KindRevocation || m.isCanonicalRevocation())
+	c.Require(m.Kind >= KindToken || m.ExpiryUnixMilliseconds == 0)
 }
 
-// IsRevocation reports whether m revokes a token.
-func (m *Content) IsRevocation() bool { return m.Kind == KindToken && m.Version == RevokedVersion }
+// IsRevocation reports whether m replaces the entry of a token, or is a [Revocation].
+func (m *Content) IsRevocation() bool {
+	return m.Kind == KindRevocation || m.Kind == KindToken && m.Version == RevokedVersion
+}
 
 func (m *Content) compareTo(other *Content) int {
 	// The subtraction orders 0, which never expires, last.
@@ -97,11 +122,17 @@ func (m *Content) getSignedMessage(salt []byte) []byte {
 	return codec.Append(slices.Concat([]byte(signatureLabel), saltDigest[:]), m)
 }
 
-// isSignableBy lets a maintainer choose the voters, and copy what the token table of an earlier release says.
+// isSignableBy lets a maintainer choose the voters, copy what the token table of an earlier release says, renew
+// and revoke tokens, and drop what has expired. Only an operator grants a right.
 func (m *Content) isSignableBy(peer *identity.Peer) bool {
 	isCopy := m.Version == 0 && (m.Kind == KindWriterKey || m.Kind == KindMigration)
-	return peer.Role == identity.RoleOperator || IsMaintainer(peer) && (m.Kind == kindVoters || isCopy)
+	isMaintenance := m.Kind == kindVoters || m.Kind == kindHorizon || m.Kind == KindRenewals || m.Kind == KindRevocation
+	return peer.Role == identity.RoleOperator || IsMaintainer(peer) && (isMaintenance || isCopy)
 }
+
+// getMaxCounterVersion bounds the version of a writer key or a role. The bound rises by 1 each millisecond, so
+// no signer can write a version that has no successor.
+func getMaxCounterVersion() uint64 { return math.MaxUint32 + uint64(max(time.Now().UnixMilli(), 0)) }
 
 // IsMaintainer reports whether peer may deliver entries to nodes: an operator, or a client that may read
 // and write all paths.
@@ -137,7 +168,7 @@ type batch []Entry
 func (b *batch) Code(c *codec.Codec) {
 	version := uint8(formatVersion)
 	codec.Uint(c, &version)
-	c.Require(version == formatVersion)
+	c.Require(version >= minFormatVersion && version <= formatVersion)
 	var certificates [][]byte
 	indexes := map[string]uint32{}
 	for _, entry := range *b {
@@ -210,7 +241,8 @@ func (e *parsedEntry) verifySignature(salt []byte) error {
 		return fmt.Errorf("%w: its signer is %v", ErrUntrusted, e.signer.peer)
 	case e.signer.authorityRank == 0:
 		return nil // Anyone can make such a signature, so only two witnesses or a maintainer confirm this revocation.
-	case !e.isSignableBy(&e.signer.peer):
+	case !e.isSignableBy(&e.signer.peer),
+		(e.Kind == KindWriterKey || e.Kind == KindRole) && e.Version > getMaxCounterVersion():
 		return fmt.Errorf("%v may not sign version %d of an entry of kind %d", e.signer.peer, e.Version, e.Kind)
 	}
 	return e.signer.certificate.CheckSignature(x509.PureEd25519, e.getSignedMessage(salt), e.signature[:])

@@ -26,7 +26,7 @@ type Options struct {
 	MayBeRevoked func(peer identity.Peer, certificate *x509.Certificate) bool
 	// SearchMap, if set, starts a search for a later map when no node answers. It must not block.
 	SearchMap func()
-	// OmitsTokens leaves out the entries of [KindToken]. Such a replica cannot run [Replica.UpdateVoters].
+	// OmitsTokens leaves out [KindToken] and all later kinds. Such a replica cannot run [Replica.UpdateVoters].
 	OmitsTokens bool
 }
 
@@ -53,6 +53,17 @@ func NewReplica(options Options) *Replica {
 
 // GetPeer returns the identity with which r signs.
 func (r *Replica) GetPeer() identity.Peer { return r.credentials.GetPeer() }
+
+// GetCredentials returns the credentials with which r signs.
+func (r *Replica) GetCredentials() *identity.Credentials { return r.credentials }
+
+// GetSalt returns the salt of the cluster map, which distinguishes clusters that share an authority.
+func (r *Replica) GetSalt() []byte { return r.salt }
+
+// MayBeRevoked is [Options.MayBeRevoked].
+func (r *Replica) MayBeRevoked(peer identity.Peer, certificate *x509.Certificate) bool {
+	return r.options.MayBeRevoked(peer, certificate)
+}
 
 // ReadEntries returns once the set has each entry that was written before the call, or a higher one.
 // quorumTime is a wall time that the clocks of every answering site have reached.

@@ -40,6 +40,8 @@ type Set struct {
 	cursor      cursor
 	authorities []*x509.Certificate
 	signers     map[string]*signer
+	// dropCount is the number of horizons that have arrived.
+	dropCount uint64
 	// changedKeys is nil unless a [Server] saves the set.
 	changedKeys map[Key]struct{}
 }
@@ -144,17 +146,6 @@ func (s *Set) listEntries(firstKind, endKind Kind, isSelected func(*heldEntry) b
 	return entries
 }
 
-// CreateHorizon returns the content that drops, from every copy, the entries that expire by unixMilliseconds.
-// A revocation thus lasts as long as its token, whatever the clock of a node or a gateway shows.
-func CreateHorizon(unixMilliseconds uint64) Content {
-	return Content{Key: Key{Kind: kindHorizon}, Version: unixMilliseconds}
-}
-
-func (s *Set) isDroppedLocked(content *Content) bool {
-	horizon := s.getEntryLocked(Key{Kind: kindHorizon})
-	return horizon != nil && content.ExpiryUnixMilliseconds != 0 && content.ExpiryUnixMilliseconds <= horizon.Version
-}
-
 // isRedundant reports whether adding entry would change nothing.
 func (s *Set) isRedundant(entry *parsedEntry) bool {
 	s.mutex.RLock()
@@ -165,7 +156,7 @@ func (s *Set) isRedundant(entry *parsedEntry) bool {
 func (s *Set) isRedundantLocked(entry *parsedEntry) bool {
 	held := s.entries[entry.Kind][entry.Subject]
 	return held != nil && held.isInEffect() && !entry.isHigherThan(&held.parsedEntry) ||
-		s.isDroppedLocked(&entry.Content)
+		s.isDroppedLocked(entry.ExpiryUnixMilliseconds, entry.HorizonIndex)
 }
 
 func (s *Set) parseEntry(entry Entry) (*parsedEntry, error) {
@@ -218,11 +209,7 @@ func (s *Set) addEntry(entry *parsedEntry) {
 	held.sequence = s.cursor.Sequence
 	s.entries[entry.Kind][entry.Subject], s.entriesByID[entry.id], s.log = held, held, append(s.log, held)
 	if entry.Kind == kindHorizon {
-		for _, other := range s.entriesByID {
-			if s.isDroppedLocked(&other.Content) {
-				s.removeEntryLocked(other.Key)
-			}
-		}
+		s.dropEntriesLocked()
 	}
 	if len(s.log) > 2*len(s.entriesByID) {
 		s.log = slices.DeleteFunc(s.log, func(logged *heldEntry) bool { return s.entriesByID[logged.id] != logged })
@@ -264,21 +251,51 @@ func (s *Set) fillFetchedEntries(reply *Reply, ids []ID) {
 	}
 }
 
+// findLogIndexLocked returns the index in s.log of the first arrival after sequence.
+func (s *Set) findLogIndexLocked(sequence uint64) int {
+	index, _ := slices.BinarySearchFunc(s.log, sequence+1, func(held *heldEntry, nextSequence uint64) int {
+		return cmp.Compare(held.sequence, nextSequence)
+	})
+	return index
+}
+
+// Position is the state of a reader of [Set.ListArrivals]. The zero value precedes all entries.
+type Position struct {
+	cursor    cursor
+	dropCount uint64
+}
+
+// ListArrivals returns the entries that have arrived after position, and advances it. If entries may have been
+// dropped or have lost their authority since, it returns all entries, and isReset is true. The caller must not
+// modify them.
+func (s *Set) ListArrivals(position *Position) (entries []*Entry, isReset bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	start := 0
+	if isReset = position.cursor.Life != s.cursor.Life || position.dropCount != s.dropCount; !isReset {
+		start = s.findLogIndexLocked(position.cursor.Sequence)
+	}
+	for _, held := range s.log[start:] {
+		if s.entriesByID[held.id] == held && held.isInEffect() {
+			entries = append(entries, &held.Entry)
+		}
+	}
+	*position = Position{cursor: s.cursor, dropCount: s.dropCount}
+	return entries, isReset
+}
+
 // fillChanges gives reply one page of the entries that have arrived after request.cursor.
 func (s *Set) fillChanges(reply *Reply, request *Request) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	start := 0
 	if request.cursor.Life == s.cursor.Life {
-		nextSequence := request.cursor.Sequence + 1
-		start, _ = slices.BinarySearchFunc(s.log, nextSequence, func(held *heldEntry, sequence uint64) int {
-			return cmp.Compare(held.sequence, sequence)
-		})
+		start = s.findLogIndexLocked(request.cursor.Sequence)
 	}
 	reply.cursor = s.cursor
 	size := 0
 	for _, held := range s.log[start:] {
-		if request.omitsTokens && held.Kind == KindToken || s.entriesByID[held.id] != held || !held.isInEffect() {
+		if request.omitsTokens && held.Kind >= KindToken || s.entriesByID[held.id] != held || !held.isInEffect() {
 			continue
 		}
 		if size >= pageSize {

@@ -55,7 +55,7 @@ func TestHorizonDropsExpiredEntriesForGood(t *testing.T) {
 		operator, replayed := f.openOperator(0), createToken(1)
 		replayed.ExpiryUnixMilliseconds = 100
 		require.NoError(t, f.writeContents(operator, contents...))
-		require.NoError(t, f.writeContents(operator, signedset.CreateHorizon(100)))
+		require.NoError(t, f.writeContents(operator, signedset.CreateHorizon(0, 100)))
 		require.NoError(t, f.writeContents(operator, replayed))
 		disks := f.CopyDisks(signedsettest.ListNodes(0, 1, 2, 3)...)
 		for _, disk := range disks {

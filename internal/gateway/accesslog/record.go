@@ -22,6 +22,8 @@ type Record struct {
 	// Accessor and TokenName are empty if the token is unknown.
 	Accessor  string `json:"accessor,omitempty"`
 	TokenName string `json:"token_name,omitempty"`
+	// Subject is the identity that a login has proved.
+	Subject   string `json:"subject,omitempty"`
 	Operation string `json:"operation"`
 	Path      string `json:"path,omitempty"`
 	Outcome   string `json:"outcome"`
@@ -43,6 +45,7 @@ func (r *Record) appendLine(line []byte) []byte {
 	line = appendOptionalString(line, `,"certificate":`, r.Certificate)
 	line = appendOptionalString(line, `,"accessor":`, r.Accessor)
 	line = appendOptionalString(line, `,"token_name":`, r.TokenName)
+	line = appendOptionalString(line, `,"subject":`, r.Subject)
 	line = appendString(line, `,"operation":`, r.Operation)
 	line = appendOptionalString(line, `,"path":`, r.Path)
 	line = appendString(line, `,"outcome":`, r.Outcome)

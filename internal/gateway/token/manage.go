@@ -15,19 +15,28 @@ import (
 // ErrNoAccessor reports a revocation of a token that does not exist or is already revoked.
 var ErrNoAccessor = errors.New("no token has this accessor")
 
-// CreateToken adds a token and returns its text, which is stored nowhere. A lifetime
+// CreateToken is [Registry.CreateLimitedToken] without limits.
+func (r Registry) CreateToken(
+	ctx context.Context, name string, rights access.Rights, lifetime time.Duration,
+) (text string, record Record, err error) {
+	return r.CreateLimitedToken(ctx, name, rights, lifetime, Limits{})
+}
+
+// CreateLimitedToken adds a token and returns its text, which is stored nowhere. A lifetime
 // of 0 means no expiry. It also declares the operator's writer key, and drops the expired tokens.
-func (r Registry) CreateToken(ctx context.Context, name string, rights access.Rights, lifetime time.Duration) (text string, record Record, err error) {
-	switch {
-	case !namePattern.MatchString(name):
-		return "", Record{}, errors.New(`token name must have 1 to 64 letters, digits, "_", ".", "@" or "-", and start with a letter or digit`)
+func (r Registry) CreateLimitedToken(
+	ctx context.Context, name string, rights access.Rights, lifetime time.Duration, limits Limits,
+) (text string, record Record, err error) {
+	switch err := cmp.Or(ValidateName(name), limits.ValidateFields()); {
+	case err != nil:
+		return "", Record{}, fmt.Errorf("token %w", err)
 	case rights.IsZero():
 		return "", Record{}, errors.New("token has no rights, expected at least one grant")
 	case lifetime < 0:
 		return "", Record{}, fmt.Errorf("token lifetime is %v, expected 0 or more", lifetime)
 	}
 	text = generateText()
-	record = Record{Name: name, Rights: rights, CreatedAt: time.Now().UTC().Truncate(time.Millisecond)}
+	record = Record{Name: name, Rights: rights, CreatedAt: time.Now().UTC().Truncate(time.Millisecond), Limits: limits}
 	record.digest, _ = hashText(text)
 	record.Accessor = record.digest.formatAccessor()
 	if lifetime > 0 {
@@ -39,20 +48,24 @@ func (r Registry) CreateToken(ctx context.Context, name string, rights access.Ri
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	listContents := func(*view) []signedset.Content { return []signedset.Content{content} }
+	listContents := func(current *view) []signedset.Content {
+		content.HorizonIndex = current.replica.SelectHorizonIndex(content.ExpiryUnixMilliseconds)
+		return []signedset.Content{content}
+	}
 	current, err := r.writeWithMaintenance(ctx, listContents)
 	if err != nil {
 		return "", Record{}, err
 	}
-	if current.replica.GetEntry(content.Key) == nil && !record.IsExpired(time.Now()) {
+	isLost := current.replica.GetEntry(content.Key) == nil || record.IsExpired(current.quorumTime)
+	if isLost && !record.IsExpired(time.Now()) {
 		return "", Record{}, fmt.Errorf("the nodes drop a token that expires at %s: this host's clock is slow, "+
-			"or theirs have been fast; correct it, or choose a longer lifetime", record.ExpiresAt.Format(time.RFC3339))
+			"or theirs are fast; correct it, or choose a longer lifetime", record.ExpiresAt.Format(time.RFC3339))
 	}
 	return text, record, nil
 }
 
 // writeWithMaintenance converts the table of an earlier release. It then writes the result of listContents, with
-// the operator's writer key and a horizon.
+// the operator's writer key and the horizons.
 func (r Registry) writeWithMaintenance(ctx context.Context, listContents func(*view) []signedset.Content) (*view, error) {
 	replica, err := r.openAsOperator()
 	if err != nil {
@@ -69,8 +82,8 @@ func (r Registry) writeWithMaintenance(ctx context.Context, listContents func(*v
 	if err := current.convertEarlierTable(ctx); err != nil {
 		return nil, err
 	}
-	horizon := signedset.CreateHorizon(uint64(current.getExpiryTime().UnixMilli()))
-	return current, writeContents(ctx, replica, append(listContents(current), writerKey, horizon)...)
+	contents := append(replica.PlanHorizons(uint64(current.getExpiryTime().UnixMilli())), writerKey)
+	return current, writeContents(ctx, replica, append(contents, listContents(current)...)...)
 }
 
 // RevokeToken revokes the token of accessor. Its errors never quote accessor, which
@@ -101,23 +114,20 @@ func (r Registry) RevokeToken(ctx context.Context, accessor string) (Record, err
 	return Record{}, ErrNoAccessor
 }
 
-// RevokeAllTokens revokes each token that was created before the call. It does not read the table of
-// an earlier release, so it also discards one that is lost or no longer verifies.
+// RevokeAllTokens revokes each token that was created, or has logged in, before the call. It does not read the
+// table of an earlier release, so it also discards one that is lost or no longer verifies.
 func (r Registry) RevokeAllTokens(ctx context.Context) error {
-	replica, err := r.openAsOperator()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := applyDefaultTimeout(ctx)
-	defer cancel()
-	if _, err := readEntries(ctx, replica); err != nil {
-		return err
-	}
-	contents := []signedset.Content{{Key: migrationKey, Version: versionDiscarded}}
-	for _, entry := range replica.ListEntries(signedset.KindToken) {
-		contents = append(contents, createRevocation(entry.Content))
-	}
-	return writeContents(ctx, replica, contents...)
+	_, err := r.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
+		contents := []signedset.Content{{Key: migrationKey, Version: versionDiscarded}}
+		for _, entry := range set.ListEntries(signedset.KindToken) {
+			contents = append(contents, createRevocation(entry.Content))
+		}
+		for _, role := range set.ListEntries(signedset.KindRole) {
+			contents = append(contents, set.PlanGenerationRevocations(role.Subject)...)
+		}
+		return contents, nil
+	})
+	return err
 }
 
 // SignTable signs each entry again that depends on an old authority, and declares the operator's writer key.

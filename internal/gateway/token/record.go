@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"regexp"
 	"strings"
 	"time"
@@ -26,6 +27,15 @@ const (
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
+
+// ValidateName returns an error unless name can name a token or a role.
+func ValidateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return errors.New(`name must have 1 to 64 letters, digits, "_", ".", "@" or "-", ` +
+			"and start with a letter or digit")
+	}
+	return nil
+}
 
 // digest is the SHA-256 of a token's text.
 type digest [sha256.Size]byte
@@ -56,6 +66,9 @@ type Record struct {
 	CreatedAt time.Time     `json:"created_time"`
 	// ExpiresAt is zero for a token that does not expire.
 	ExpiresAt time.Time `json:"expire_time,omitzero"`
+	Limits
+	// IsFromLogin is true if Name is that of a role, at which the token has logged in.
+	IsFromLogin bool `json:"-"`
 
 	digest digest
 	// isMigrated marks a token from the table of an earlier release.
@@ -73,29 +86,39 @@ func (r *Record) codeFields(c *codec.Codec) {
 	c.String(&r.Name)
 	c.Require(namePattern.MatchString(r.Name))
 	r.Rights.Code(c)
-	codeTime(c, &r.CreatedAt)
-	codeTime(c, &r.ExpiresAt)
+	CodeTime(c, &r.CreatedAt)
+	CodeTime(c, &r.ExpiresAt)
 }
 
-// codeTime codes Unix milliseconds, with 0 for the zero time.
-func codeTime(c *codec.Codec, value *time.Time) {
+// CodeTime codes Unix milliseconds, with 0 for the zero time.
+func CodeTime(c *codec.Codec, value *time.Time) {
 	const yearTenThousand = 253_402_300_800_000 // JSON has no later time.
 	var milliseconds uint64
 	if !value.IsZero() {
 		milliseconds = uint64(value.UnixMilli())
 	}
-	if codec.Index(c, &milliseconds, yearTenThousand); milliseconds != 0 {
+	original := milliseconds
+	if codec.Index(c, &milliseconds, yearTenThousand); milliseconds != original {
 		*value = time.UnixMilli(int64(milliseconds)).UTC()
 	}
 }
 
-// tokenVersion is the version of a token's entry until its revocation.
-const tokenVersion = 1
+// tokenVersion is the version of a token's entry until its revocation. Entries of version 1 have no limits.
+const tokenVersion = 2
 
-// Code implements [codec.Message] for the payload of an entry.
-func (r *Record) Code(c *codec.Codec) {
-	r.codeFields(c)
-	c.Bool(&r.isMigrated)
+// payload is the payload of an entry of the given version.
+type payload struct {
+	*Record
+	version uint64
+}
+
+// Code implements [codec.Message].
+func (p payload) Code(c *codec.Codec) {
+	p.codeFields(c)
+	c.Bool(&p.isMigrated)
+	if p.version > 1 {
+		p.Limits.Code(c)
+	}
 }
 
 func (d digest) getKey() signedset.Key {
@@ -103,7 +126,8 @@ func (d digest) getKey() signedset.Key {
 }
 
 func (r *Record) createContent() signedset.Content {
-	content := signedset.Content{Key: r.digest.getKey(), Version: tokenVersion, Payload: codec.Encode(r)}
+	content := signedset.Content{Key: r.digest.getKey(), Version: tokenVersion}
+	content.Payload = codec.Encode(payload{r, tokenVersion})
 	if !r.ExpiresAt.IsZero() {
 		content.ExpiryUnixMilliseconds = uint64(r.ExpiresAt.UnixMilli())
 	}

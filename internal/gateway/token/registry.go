@@ -76,6 +76,36 @@ func newWriteError(cause error) error {
 	return fmt.Errorf("%w: write the tokens: %w", client.ErrIndeterminate, cause)
 }
 
+// ReadEntries returns a current copy of the signed set.
+func (r Registry) ReadEntries(ctx context.Context) (*signedset.Set, error) {
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	replica := r.Store.OpenSignedSet()
+	_, err := readEntries(ctx, replica)
+	return replica.Set, err
+}
+
+// ChangeEntries reads the signed set as an operator, and writes the contents that planContents returns for it.
+// The returned set also holds the concurrent changes that the write has met.
+func (r Registry) ChangeEntries(
+	ctx context.Context, planContents func(*signedset.Set) ([]signedset.Content, error),
+) (*signedset.Set, error) {
+	replica, err := r.openAsOperator()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	if _, err := readEntries(ctx, replica); err != nil {
+		return nil, err
+	}
+	contents, err := planContents(replica.Set)
+	if err != nil {
+		return nil, err
+	}
+	return replica.Set, writeContents(ctx, replica, contents...)
+}
+
 // view holds all tokens after a read.
 type view struct {
 	replica    *signedset.Replica
@@ -85,6 +115,13 @@ type view struct {
 	migrationVersion uint64
 	tableCopy        []byte
 	earlierRecords   map[digest]*Record
+	// decodedEntries is nil except in a [Verifier].
+	decodedEntries *Cache[digest, decodedEntry]
+}
+
+type decodedEntry struct {
+	entry  *signedset.Entry
+	record Record
 }
 
 // readView reads replica. tableCopy is that of an earlier view, or nil.
@@ -127,15 +164,42 @@ func (v *view) getExpiryTime() time.Time {
 // reveals nothing about a token.
 func (v *view) findRecord(tokenDigest digest) *Record {
 	entry := v.replica.GetEntry(tokenDigest.getKey())
-	if entry == nil {
-		return v.earlierRecords[tokenDigest]
+	record := v.earlierRecords[tokenDigest]
+	if entry != nil {
+		record = v.decodeEntry(entry)
 	}
-	record := new(Record)
-	if entry.IsRevocation() || codec.Decode(entry.Payload, record) != nil ||
-		record.isMigrated && v.migrationVersion == versionDiscarded {
+	if record == nil || record.isMigrated && v.migrationVersion == versionDiscarded ||
+		v.replica.IsRevoked(getSelfRevocation(record, entry)) {
 		return nil
 	}
 	return record
+}
+
+// getSelfRevocation returns the revocation that a gateway writes for the holder of a token. entry is nil for a
+// token that is only in the table of an earlier release.
+func getSelfRevocation(record *Record, entry *signedset.Entry) signedset.Revocation {
+	if entry != nil {
+		return entry.GetRevocation()
+	}
+	content := record.createContent()
+	return content.GetRevocation()
+}
+
+// decodeEntry returns nil for a revocation. The caller must not modify the result.
+func (v *view) decodeEntry(entry *signedset.Entry) *Record {
+	if v.decodedEntries != nil {
+		if cached := v.decodedEntries.GetValue(digest(entry.Subject)); cached != nil && cached.entry == entry {
+			return &cached.record
+		}
+	}
+	decoded := &decodedEntry{entry: entry}
+	if entry.IsRevocation() || codec.Decode(entry.Payload, payload{&decoded.record, entry.Version}) != nil {
+		return nil
+	}
+	if v.decodedEntries != nil {
+		v.decodedEntries.SetValue(digest(entry.Subject), decoded)
+	}
+	return &decoded.record
 }
 
 // listContents returns one element for each token and each revocation.

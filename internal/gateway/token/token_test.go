@@ -243,14 +243,28 @@ func BenchmarkVerifyToken(b *testing.B) {
 	}
 }
 
-// The horizon was written while the clocks of the operator and the nodes were a day fast.
-func TestCreationFailsIfTheHorizonDropsTheToken(t *testing.T) {
+func TestTokenKeepsItsLimits(t *testing.T) {
 	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
-		horizon := signedset.CreateHorizon(uint64(time.Now().Add(24 * time.Hour).UnixMilli()))
-		require.NoError(t, writeContents(t.Context(), f.operator.Store.OpenSignedSet(), horizon))
-		_, _, err := f.operator.CreateToken(t.Context(), "dropped", access.GetFullRights(), time.Hour)
-		require.ErrorContains(t, err, "longer lifetime")
-		text, _ := f.createToken(25 * time.Hour)
-		f.requireVerdict(f.startVerifier(testGateway, 0), text, nil)
+		prefixes, err := ParseCIDRs([]string{"192.0.2.0/24", "2001:db8::/32", "0.0.0.0/0"})
+		require.NoError(t, err)
+		limits := Limits{RateLimit: 50, BoundCIDRs: prefixes}
+		text, _, err := f.operator.CreateLimitedToken(t.Context(), "limited", access.GetFullRights(), 0, limits)
+		require.NoError(t, err)
+		actual, err := f.startVerifier(testGateway, 0).VerifyToken(t.Context(), text)
+		require.NoError(t, err)
+		require.Equal(t, limits, actual.Limits)
+	})
+}
+
+func TestEntryOfVersion1IsATokenWithoutLimits(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		text := generateText()
+		tokenDigest, _ := hashText(text)
+		content := signedset.Content{Key: tokenDigest.getKey(), Version: 1}
+		content.Payload = []byte(string(tokenDigest[:]) + "\x03old\x06read:a\x01\x00\x00")
+		require.NoError(t, writeContents(t.Context(), f.operator.Store.OpenSignedSet(), content))
+		actual, err := f.startVerifier(testGateway, 0).VerifyToken(t.Context(), text)
+		require.NoError(t, err)
+		require.Equal(t, "read:a", actual.Rights.String())
 	})
 }

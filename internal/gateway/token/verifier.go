@@ -27,6 +27,10 @@ const (
 	waitTimeout    = 2 * time.Second
 	// maintenanceTimeout bounds one attempt to change the voters, which copies all tokens.
 	maintenanceTimeout = 2 * time.Minute
+	// Every horizonCheckInterval, a gateway drops the expired entries if one is overdue by maxDropDelay. The
+	// delay spaces the horizons of all gateways, each of which makes every copy scan its entries.
+	horizonCheckInterval = time.Minute
+	maxDropDelay         = 10 * time.Minute
 )
 
 // Errors of [Verifier.VerifyToken].
@@ -50,6 +54,12 @@ type Verifier struct {
 	replica  *signedset.Replica
 	maxAge   time.Duration
 
+	decodedEntries Cache[digest, decodedEntry]
+	// afterRead is called between a read and the use of its result.
+	afterRead func()
+	// horizonCheckedAt belongs to the maintenance goroutine.
+	horizonCheckedAt time.Time
+
 	current     atomic.Pointer[snapshot]
 	waiterCount atomic.Int64
 	demand      chan struct{}
@@ -59,15 +69,21 @@ type Verifier struct {
 
 // NewVerifier returns a verifier that accepts tokens once [Verifier.Run] runs.
 func NewVerifier(registry Registry, maxAge time.Duration) *Verifier {
-	v := &Verifier{registry: registry, replica: registry.Store.OpenSignedSet(), maxAge: maxAge}
+	v := &Verifier{registry: registry, replica: registry.Store.OpenSignedSet(), maxAge: maxAge, afterRead: func() {}}
 	v.demand = make(chan struct{}, 1)
 	v.current.Store(&snapshot{view: view{replica: v.replica}})
 	v.nextRefresh.Store(new(make(chan struct{})))
 	return v
 }
 
+// GetReplica returns the copy of the signed set, whose age [Verifier.GetReadTime] tells.
+func (v *Verifier) GetReplica() *signedset.Replica { return v.replica }
+
+// SetReadHook makes each successful read call afterRead before it counts. It must precede [Verifier.Run].
+func (v *Verifier) SetReadHook(afterRead func()) { v.afterRead = afterRead }
+
 // Run refreshes the copy until ctx ends. With a maintainer's certificate it also keeps the voters those of the
-// cluster map, and copies the table of an earlier release into the signed set.
+// cluster map, drops expired entries, and copies the table of an earlier release into the signed set.
 func (v *Verifier) Run(ctx context.Context, logger *slog.Logger) {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
@@ -106,7 +122,21 @@ func newFailureLogger(ctx context.Context, logger *slog.Logger, action string) f
 func (v *Verifier) maintainSet(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(admission.WithExemption(ctx), maintenanceTimeout)
 	defer cancel()
-	return errors.Join(v.registry.copyEarlierTable(ctx, &v.current.Load().view), v.replica.UpdateVoters(ctx))
+	current := &v.current.Load().view
+	return errors.Join(
+		v.registry.copyEarlierTable(ctx, current), v.replica.UpdateVoters(ctx), v.dropExpiredEntries(ctx, current))
+}
+
+func (v *Verifier) dropExpiredEntries(ctx context.Context, current *view) error {
+	if time.Since(v.horizonCheckedAt) < horizonCheckInterval {
+		return nil
+	}
+	v.horizonCheckedAt = time.Now()
+	expiryTime := current.getExpiryTime()
+	if len(v.replica.PlanHorizons(uint64(max(expiryTime.Add(-maxDropDelay).UnixMilli(), 0)))) == 0 {
+		return nil
+	}
+	return writeContents(ctx, v.replica, v.replica.PlanHorizons(uint64(expiryTime.UnixMilli()))...)
 }
 
 func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) {
@@ -123,6 +153,8 @@ func (v *Verifier) refreshSnapshot(ctx context.Context) error {
 	defer cancel()
 	latest, err := v.registry.readView(ctx, v.replica, v.current.Load().tableCopy)
 	if err == nil {
+		v.afterRead()
+		latest.decodedEntries = &v.decodedEntries
 		v.current.Store(&snapshot{view: *latest, readAt: readAt})
 	}
 	return err
@@ -137,6 +169,35 @@ func (v *Verifier) isFresh(current *snapshot, now time.Time) bool {
 // IsCurrent reports whether the copy is recent enough to verify tokens.
 func (v *Verifier) IsCurrent() bool { return v.isFresh(v.current.Load(), time.Now()) }
 
+// GetReadTime returns a time before which the copy reflects every change, and whether it is usable at now.
+// The caller must read the copy afterwards.
+func (v *Verifier) GetReadTime(now time.Time) (readAt time.Time, isFresh bool) {
+	current := v.current.Load()
+	return current.readAt, v.isFresh(current, now)
+}
+
+// PlanRevocation returns the revocation with which a gateway ends the token of text.
+func (v *Verifier) PlanRevocation(text string) (signedset.Revocation, error) {
+	tokenDigest, _ := hashText(text)
+	entry := v.replica.GetEntry(tokenDigest.getKey())
+	record := v.current.Load().findRecord(tokenDigest)
+	if record == nil {
+		return signedset.Revocation{}, ErrUnknown
+	}
+	return getSelfRevocation(record, entry), nil
+}
+
+// ListNames returns the name of each token that has not expired, in no defined order and with repetitions.
+func (v *Verifier) ListNames() (names []string) {
+	current, now := v.current.Load(), time.Now()
+	for _, content := range current.listContents() {
+		if record := current.findRecord(digest(content.Subject)); record != nil && !record.IsExpired(now) {
+			names = append(names, record.Name)
+		}
+	}
+	return names
+}
+
 // VerifyToken returns the record of text. A known token needs no I/O. Any other
 // waits for one refresh, so a token works as soon as its creation has returned.
 // With an error, the record holds what is known about the token, for the log.
@@ -149,7 +210,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, text string) (Record, error)
 	current, now := v.current.Load(), arrivedAt
 	record := current.findRecord(tokenDigest)
 	if record == nil || !v.isFresh(current, now) {
-		v.waitForRefresh(ctx)
+		v.WaitForRefresh(ctx)
 		current, now = v.current.Load(), time.Now()
 		record = current.findRecord(tokenDigest)
 	}
@@ -167,7 +228,8 @@ func (v *Verifier) VerifyToken(ctx context.Context, text string) (Record, error)
 	}
 }
 
-func (v *Verifier) waitForRefresh(ctx context.Context) {
+// WaitForRefresh requests a read, and waits for its end unless that takes long or too many callers wait.
+func (v *Verifier) WaitForRefresh(ctx context.Context) {
 	defer v.waiterCount.Add(-1)
 	if v.waiterCount.Add(1) > maxWaiterCount {
 		return

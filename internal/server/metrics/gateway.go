@@ -48,6 +48,7 @@ var outcomes = [...]outcome{
 	{name: "unavailable", isTimed: true, isFailure: true},
 	{name: "indeterminate", isTimed: true, isFailure: true},
 	{name: "overloaded", isFailure: true},
+	{name: "rate-limited"},
 	{name: "denied"},
 	{name: "unsupported"},
 	{name: "invalid"},
@@ -85,6 +86,8 @@ type GatewayOptions struct {
 	GetReadCounts func() register.ReadCounts
 	// CountUnreachableNodes returns the number of members of each group that the gateway cannot reach.
 	CountUnreachableNodes func() map[placement.GroupID]int
+	// CollectUsage, if set, returns the requests of each token name and role.
+	CollectUsage func() UsageCounts
 }
 
 type gatewayHandler struct {
@@ -119,6 +122,7 @@ func InstrumentGateway(api http.Handler, options GatewayOptions) http.Handler {
 	}, func() float64 { return float64(options.GetLogBacklogBytes()) })
 	collectors := append(newReadCounters(options.GetReadCounts), durations, counts, readiness, expiry, backlog)
 	collectors = append(collectors, reachabilityCollector(options.CountUnreachableNodes))
+	collectors = append(collectors, usageCollector(options.CollectUsage))
 	recentReads, recentWrites := newRequestWindow(), newRequestWindow()
 	collectors = slices.Concat(collectors, recentReads.newGauges(OperationRead), recentWrites.newGauges(OperationWrite))
 	return &gatewayHandler{

@@ -115,5 +115,6 @@ func TestExistingClients(t *testing.T) {
 		}
 	})
 	l.verifyHistories(secretSet{})
+	t.Run("logins", func(t *testing.T) { b.checkLoginClients(t, gateway) })
 	t.Run("reference", func(t *testing.T) { compareTranscripts(t, startReferenceVault(t)) })
 }

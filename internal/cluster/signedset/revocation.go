@@ -1,0 +1,85 @@
+package signedset
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+const generationLabel = "sharevault generation v4\x00"
+
+// Target names what a [Revocation] ends.
+type Target [20]byte
+
+// CreateTarget returns the target of name in the namespace label.
+func CreateTarget(label string, name []byte) Target {
+	digest := sha256.Sum256(append([]byte(label), name...))
+	return Target(digest[:])
+}
+
+// Revocation ends a credential that needs no entry of its own. All fields are part of the subject, so no signer
+// can replace a revocation with one that is dropped earlier.
+type Revocation struct {
+	Target Target
+	// ExpiryUnixMilliseconds is the latest time at which the credential can be valid, or 0.
+	ExpiryUnixMilliseconds uint64
+	HorizonIndex           HorizonIndex
+}
+
+func (r Revocation) getSubject() (subject Subject) {
+	fields := subject[copy(subject[:], r.Target[:]):]
+	binary.BigEndian.PutUint64(fields, r.ExpiryUnixMilliseconds)
+	binary.BigEndian.PutUint32(fields[8:], uint32(r.HorizonIndex))
+	return subject
+}
+
+// CreateContent returns the content that puts r into effect.
+func (r Revocation) CreateContent() Content {
+	return Content{
+		Key: Key{Kind: KindRevocation, Subject: r.getSubject()}, Version: RevokedVersion,
+		ExpiryUnixMilliseconds: r.ExpiryUnixMilliseconds, HorizonIndex: r.HorizonIndex,
+	}
+}
+
+// GetRevocation returns the revocation of the credential whose entry is m, with the start of its subject as target.
+func (m *Content) GetRevocation() Revocation {
+	return Revocation{Target(m.Subject[:]), m.ExpiryUnixMilliseconds, m.HorizonIndex}
+}
+
+func (m *Content) isCanonicalRevocation() bool {
+	return m.Version == RevokedVersion && m.Subject == m.GetRevocation().getSubject()
+}
+
+// IsRevoked reports whether the set holds one of revocations, or would have dropped it.
+func (s *Set) IsRevoked(revocations ...Revocation) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, revocation := range revocations {
+		if s.entries[KindRevocation][revocation.getSubject()] != nil ||
+			s.isDroppedLocked(revocation.ExpiryUnixMilliseconds, revocation.HorizonIndex) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetGenerationRevocation returns the revocation of all login tokens of one generation of a role.
+func GetGenerationRevocation(role Subject, generation uint64) Revocation {
+	return Revocation{Target: CreateTarget(generationLabel, binary.AppendUvarint(role[:], generation))}
+}
+
+// GetGeneration returns the first generation of role that is not revoked.
+func (s *Set) GetGeneration(role Subject) (generation uint64) {
+	for s.IsRevoked(GetGenerationRevocation(role, generation)) {
+		generation++
+	}
+	return generation
+}
+
+// PlanGenerationRevocations returns the contents that revoke all login tokens of role. It repeats the revocations
+// of the earlier generations, because their writes may have been interrupted.
+func (s *Set) PlanGenerationRevocations(role Subject) (contents []Content) {
+	for generation := range s.GetGeneration(role) + 1 {
+		contents = append(contents, GetGenerationRevocation(role, generation).CreateContent())
+	}
+	return contents
+}

@@ -1,0 +1,85 @@
+package login
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Certificate is the [Credential] of [MethodCertificate].
+type Certificate struct {
+	// RoleName may be empty if only one role accepts Chain.
+	RoleName string
+	// Chain starts with the certificate whose key the TLS handshake has proved.
+	Chain []*x509.Certificate
+}
+
+func (c Certificate) authenticate(attempt *attempt) (*proof, error) {
+	if len(c.Chain) == 0 {
+		return nil, newDenial("the connection has no client certificate")
+	}
+	var candidates []*Role
+	if c.RoleName == "" {
+		candidates = listRoles(attempt.set)
+	} else if role := findRole(attempt.set, getRoleKey(c.RoleName)); role != nil {
+		candidates = []*Role{role}
+	}
+	var accepted *proof
+	for _, role := range candidates {
+		subject := c.findSubject(role, attempt.now)
+		if subject != "" && accepted != nil {
+			return nil, newDenial(`several roles accept the certificate; select one with the field "name"`)
+		} else if subject != "" {
+			accepted = &proof{role: role, subject: subject}
+		}
+	}
+	if accepted == nil {
+		return nil, newDenial("no role accepts the authority, validity period, key usage and names of the certificate")
+	}
+	return accepted, nil
+}
+
+// findSubject returns the name under which role accepts the chain, or "".
+func (c Certificate) findSubject(role *Role, now time.Time) string {
+	leaf := c.Chain[0]
+	names := slices.Concat([]string{leaf.Subject.CommonName}, leaf.DNSNames, leaf.EmailAddresses)
+	for _, uri := range leaf.URIs {
+		names = append(names, uri.String())
+	}
+	index := slices.IndexFunc(names, func(name string) bool {
+		return name != "" && matchesAnyPattern(role.Subjects, name)
+	})
+	if role.Method != MethodCertificate || index < 0 {
+		return ""
+	}
+	options := x509.VerifyOptions{
+		Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool(), CurrentTime: now,
+		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	options.Roots.AppendCertsFromPEM(role.Authorities)
+	for _, intermediate := range c.Chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := leaf.Verify(options); err != nil {
+		return ""
+	}
+	return names[index]
+}
+
+// ConvertAuthorities returns the value of [Role.Authorities] for a PEM file. It refuses a file with other blocks,
+// because every client of the cluster can read a role.
+func ConvertAuthorities(content []byte) (converted []byte, err error) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if _, err := x509.ParseCertificate(block.Bytes); err != nil || block.Type != "CERTIFICATE" {
+			return nil, fmt.Errorf("a PEM block of type %.40q is not a valid certificate", block.Type)
+		}
+		converted = append(converted, pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: block.Bytes})...)
+	}
+	if converted == nil {
+		return nil, errors.New("found no PEM certificate")
+	}
+	return converted, nil
+}

@@ -1,0 +1,208 @@
+package login
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
+	"github.com/wayward-custody/sharevault/internal/gateway/token"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
+)
+
+// A renewal that would gain less than 1/minGainDivisor of its increment, and less than maxSkippedGain, is not
+// written. Vault Agent renews each token right after its login.
+const (
+	minGainDivisor = 10
+	maxSkippedGain = time.Minute
+)
+
+// ErrNotRenewable reports a renewal of a token from `token create`.
+var ErrNotRenewable = errors.New("lease is not renewable: only a token from a login is")
+
+// Service runs the logins of one gateway, and verifies all tokens. It is safe for concurrent use.
+type Service struct {
+	tokens  *token.Verifier
+	replica *signedset.Replica
+
+	sessions token.Cache[[32]byte, session]
+	// issuers is keyed by the DER form of a certificate.
+	issuers    token.Cache[string, issuer]
+	roles      token.Cache[signedset.Subject, decodedRole]
+	index      entryIndex
+	writer     entryWriter
+	remoteKeys remoteKeys
+}
+
+// NewService must precede [token.Verifier.Run] of tokens. Renewals and revocations wait for [Service.Run].
+func NewService(tokens *token.Verifier, logger *slog.Logger) *Service {
+	s := &Service{tokens: tokens, replica: tokens.GetReplica(), remoteKeys: remoteKeys{logger: logger}}
+	s.index.set = s.replica.Set
+	s.writer = entryWriter{replica: s.replica, index: &s.index, demand: make(chan struct{}, 1)}
+	tokens.SetReadHook(s.index.addArrivals)
+	return s
+}
+
+// Run writes renewals and revocations until ctx ends.
+func (s *Service) Run(ctx context.Context) { s.writer.runWrites(ctx) }
+
+// Credential is an [AppRole], a [JWT] or a [Certificate].
+type Credential interface {
+	authenticate(*attempt) (*proof, error)
+}
+
+// attempt is the environment of one login.
+type attempt struct {
+	ctx        context.Context //nolint:containedctx // An attempt is the arguments of one call.
+	set        *signedset.Set
+	now        time.Time
+	remoteKeys *remoteKeys
+}
+
+// proof is the result of an authentication.
+type proof struct {
+	role     *Role
+	subject  string
+	secretID secretIDAccessor
+}
+
+func newDenial(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", client.ErrPermissionDenied, fmt.Sprintf(format, arguments...))
+}
+
+// Grant is the result of a login.
+type Grant struct {
+	// Text is the token.
+	Text string
+	// Subject is the accessor of the secret ID, the "sub" of the JWT, or the accepted name of the certificate.
+	Subject string
+	token.Record
+}
+
+// LogIn returns a token for credential. It first reads the signed set, so it sees a new role or secret ID, and
+// does not issue a token of a generation that has just been revoked.
+func (s *Service) LogIn(ctx context.Context, credential Credential) (Grant, error) {
+	arrivedAt := time.Now()
+	s.tokens.WaitForRefresh(ctx)
+	now := time.Now().UTC().Truncate(time.Millisecond)
+	readAt, isFresh := s.tokens.GetReadTime(time.Now())
+	if !isFresh {
+		return Grant{}, token.ErrUnavailable
+	}
+	proved, err := credential.authenticate(&attempt{ctx: ctx, set: s.replica.Set, now: now, remoteKeys: &s.remoteKeys})
+	if errors.Is(err, client.ErrPermissionDenied) && readAt.Before(arrivedAt) {
+		return Grant{}, token.ErrUnavailable
+	} else if err != nil {
+		return Grant{}, err
+	}
+	text, err := s.signToken(proved, now)
+	if err != nil {
+		return Grant{}, err
+	}
+	record, err := s.VerifyToken(ctx, text)
+	return Grant{Text: text, Subject: proved.subject, Record: record}, err
+}
+
+// mayIssue reports whether tokens of role give nothing that peer lacks. Only a maintainer can write their renewals
+// and revocations, and the condition keeps other clients from acting under the name of a role.
+func mayIssue(peer *identity.Peer, role *Role) bool {
+	return peer.Role == identity.RoleClient && signedset.IsMaintainer(peer) && peer.Rights.Covers(role.Rights)
+}
+
+func (s *Service) signToken(proved *proof, now time.Time) (string, error) {
+	signer, role := s.replica.GetCredentials().GetSnapshot(), proved.role
+	if !mayIssue(&signer.Peer, role) {
+		return "", newDenial("this gateway cannot issue tokens: " +
+			"its certificate needs read+write:* and the rights of the role")
+	}
+	maxExpiry := getEarliest(now.Add(role.MaxTTL), signer.Certificate.NotAfter)
+	issued := claims{
+		roleName: role.Name, roleID: role.ID, generation: s.replica.GetGeneration(getRoleKey(role.Name).Subject),
+		secretID: proved.secretID, issuedAt: now, expiresAt: getEarliest(now.Add(role.TTL), maxExpiry),
+	}
+	issued.id.maxExpiryUnixMilliseconds = uint64(maxExpiry.UnixMilli())
+	issued.id.horizonIndex = s.replica.SelectHorizonIndex(issued.id.maxExpiryUnixMilliseconds)
+	tagSize := copy(issued.id.tagAndNonce[:], role.ID[:len(roleTag{})])
+	_, _ = rand.Read(issued.id.tagAndNonce[tagSize:]) // crypto/rand.Read never returns an error.
+	return issued.signText(signer, s.replica.GetSalt()), nil
+}
+
+func getEarliest(first, second time.Time) time.Time {
+	if second.Before(first) {
+		return second
+	}
+	return first
+}
+
+// RenewToken makes the token of text last for increment from now, or for the TTL of its role if that is 0, but not
+// beyond its maximum TTL. It never shortens a lifetime. Once it has returned nil, every gateway honours the result.
+func (s *Service) RenewToken(ctx context.Context, text string, increment time.Duration) (token.Record, error) {
+	if !IsLoginToken(text) {
+		return token.Record{}, ErrNotRenewable
+	}
+	verified, err := s.verifySession(ctx, text)
+	if err != nil {
+		return verified.record, err
+	}
+	if increment == 0 {
+		increment = verified.role.TTL
+	}
+	expiresAt := getEarliest(time.Now().UTC().Add(increment), verified.maxExpiry).Truncate(time.Millisecond)
+	// A renewal in the copy may be an interrupted one, so only the token's own expiry is certain.
+	signedExpiry := getEarliest(verified.session.expiresAt, verified.maxExpiry)
+	if !verified.record.ExpiresAt.After(signedExpiry) &&
+		expiresAt.Sub(signedExpiry) < min(increment/minGainDivisor, maxSkippedGain) {
+		return verified.record, nil
+	}
+	if expiresAt.After(verified.record.ExpiresAt) {
+		verified.record.ExpiresAt = expiresAt
+	}
+	extension := renewal{verified.session.id.tagAndNonce, uint64(verified.record.ExpiresAt.UnixMilli())}
+	if err := s.writer.submitChange(ctx, verified.session.id.getRoleTag(), &extension, nil); err != nil {
+		return verified.record, wrapWriteError(client.ErrUnavailable, "renewal", err)
+	}
+	return verified.record, nil
+}
+
+// RevokeToken revokes the token of text, which may also be one from `token create`.
+func (s *Service) RevokeToken(ctx context.Context, text string) error {
+	var revocation signedset.Revocation
+	var tag roleTag
+	if IsLoginToken(text) {
+		verified, err := s.verifySession(ctx, text)
+		if err != nil {
+			return err
+		}
+		revocation, tag = verified.session.id.getRevocation(), verified.session.id.getRoleTag()
+	} else {
+		var err error
+		if revocation, err = s.tokens.PlanRevocation(text); err != nil {
+			return err
+		}
+		tag = roleTag(revocation.Target[:])
+	}
+	if err := s.writer.submitChange(ctx, tag, nil, &revocation); err != nil {
+		return wrapWriteError(client.ErrIndeterminate, "revocation", err)
+	}
+	return nil
+}
+
+// wrapWriteError gives class to an error, unless it is a refusal without effect.
+func wrapWriteError(class error, change string, cause error) error {
+	if errors.Is(cause, client.ErrOverloaded) || errors.Is(cause, client.ErrPermissionDenied) {
+		return cause
+	}
+	return fmt.Errorf("%w: write the %s: %w", class, change, cause)
+}
+
+// ListRoleNames returns the names of the roles in the gateway's copy.
+func (s *Service) ListRoleNames() (names []string) {
+	for _, role := range listRoles(s.replica.Set) {
+		names = append(names, role.Name)
+	}
+	return names
+}
