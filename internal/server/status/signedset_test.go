@@ -25,7 +25,7 @@ func startSignedSet(t *testing.T) (*signedsettest.Cluster, *signedset.Replica) {
 	operator := signedset.NewReplica(set.CreateOptions(credentials, 3))
 	_, err := operator.ReadEntries(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, operator.WriteEntries(t.Context(), operator.SignEntries(signedset.CreateHorizon(1))...))
+	require.NoError(t, operator.WriteEntries(t.Context(), operator.SignEntries(signedset.CreateHorizon(0, 1))...))
 	return set, operator
 }
 
