@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
@@ -64,6 +65,12 @@ type Options struct {
 	Since time.Time
 	// Path, if set, selects the writes for [Report.Writes].
 	Path string
+
+	// Partition selects the writes that a round of a [Continuous] audit evaluates. It must be within that of
+	// the saved state. The other writes are proved only by Peers.
+	Partition writerange.Partition
+	// Peers has the address of each other collector, with its current report, or nil if it has not answered.
+	Peers map[string]*PartitionReport
 
 	// maxLoadSize replaces defaultMaxLoadSize.
 	maxLoadSize int64

@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"context"
 	"encoding/binary"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
@@ -24,6 +27,9 @@ import (
 var (
 	savedWriteCount = flag.Int("audit.writes", 1_000_000, "live writes in the saved state of BenchmarkDesignLoad")
 	loadSeconds     = flag.Int("audit.seconds", 30, "seconds of load in BenchmarkDesignLoad")
+	rebuiltCount    = flag.Int("audit.stripes", roundStripeCount, "rebuilt stripes in BenchmarkDesignLoad")
+	loadFactor      = flag.Int("audit.load", 1, "multiple of the design load in BenchmarkDesignLoad")
+	partitionText   = flag.String("audit.partition", "", "partition of the collector in BenchmarkDesignLoad")
 	rackItemCount   = flag.Int("audit.repairs", roundRepairCount, "repaired items in BenchmarkDesignLoad")
 )
 
@@ -37,7 +43,8 @@ const (
 	// countedMessageRate is the number of message records of one node.
 	countedMessageRate = 130
 	roundSeconds       = 5
-	roundRepairCount   = 500_000
+	roundRepairCount   = 250_000
+	roundStripeCount   = 10_000
 )
 
 // designLoad writes the logs of a cluster at the design size.
@@ -52,6 +59,8 @@ type designLoad struct {
 	report    *Report
 	// elapsedSeconds is the wall-clock time of the rounds of the last phase.
 	elapsedSeconds float64
+	// phase labels the samples of a profile.
+	phase string
 }
 
 // getSavedID returns IDs that ascend with index, and are uniform.
@@ -80,6 +89,9 @@ func (l *designLoad) saveWrites() {
 	var w write
 	for index := range *savedWriteCount {
 		id := getSavedID(index)
+		if !l.options.Partition.GetCells().ContainsID(id[0]) {
+			continue
+		}
 		w.resetRecord()
 		w.key, w.storageEvents = placement.KeyID(id), w.storageEvents[:0]
 		for itemIndex := range itemCount {
@@ -137,10 +149,10 @@ func (l *designLoad) logRequests() {
 	}
 	l.lateSends = l.lateSends[:0]
 	for second := range roundSeconds {
-		for index := range designWriteRate + designRefreshRate {
-			l.logOverwrite(index < designRefreshRate, second == roundSeconds-1)
+		for index := range *loadFactor * (designWriteRate + designRefreshRate) {
+			l.logOverwrite(index < *loadFactor*designRefreshRate, second == roundSeconds-1)
 		}
-		for range designReadRate {
+		for range *loadFactor * designReadRate {
 			id := getSavedID(rand.IntN(*savedWriteCount))
 			for index := range placement.ShareThreshold {
 				p := l.createDesignItem(id, index)
@@ -195,6 +207,48 @@ func (l *designLoad) logRepairs() {
 	l.syncLogs()
 }
 
+// logRebuilds restores stripe 0 of random saved writes from 3 sums for each item, with a witness of each send.
+func (l *designLoad) logRebuilds() {
+	coefficients, orderID := map[[2]int]sharing.Coefficients{}, generateID()
+	for index := range roundStripeCount {
+		id := l.takeSavedID()
+		getHolder := func(p payload) sharing.Holder {
+			return sharing.Holder{Node: p.receiver.Node, Incarnation: 1, Stripe: int(p.Stripe), Slot: p.Slot}
+		}
+		for sumIndex := range 3 * placement.SlotsPerStripe {
+			target, omittedStripe := l.createDesignItem(id, sumIndex/3), uint8(1+sumIndex%3)
+			spec := sharing.RebuildSpec{RebuildID: orderID, WriteID: id, Target: getHolder(target)}
+			var terms []payload
+			for itemIndex := placement.SlotsPerStripe; itemIndex < itemCount; itemIndex++ {
+				if p := l.createDesignItem(id, itemIndex); p.Slot.IsShare() && p.Stripe != omittedStripe {
+					terms, spec.Helpers = append(terms, p), append(spec.Helpers, getHolder(p))
+				}
+			}
+			sum := [2]int{sumIndex / 3, sumIndex % 3}
+			if coefficients[sum] == (sharing.Coefficients{}) {
+				coefficients[sum], _ = spec.ComputeCoefficients()
+			}
+			setMasks(terms, func(index, partnerIndex int) sharing.MaskID {
+				return sharing.MaskID(hashEncoding(append(id[:], byte(sumIndex), byte(index), byte(partnerIndex))))
+			})
+			specDigest := sharing.HashSpec(codec.Encode(&spec))
+			for helper, p := range terms {
+				p.sender, p.receiver, p.Purpose, p.Rebuild = p.receiver, target.receiver, msglog.PurposeRebuild, spec
+				p.Coefficient, p.SpecDigest, p.Digest = coefficients[sum][helper], specDigest, generateID()
+				l.logPayloads(p)
+				witness := l.getNode(int(p.sender.Node.Group), (int(p.sender.Node.Member)+1)%placement.GroupSize)
+				p.IsSent, p.Peer = true, p.receiver.getPeer()
+				request := &msglog.WitnessRequest{Sends: []msglog.Material{p.Material}}
+				require.NoError(l.t, l.writers[witness].AppendWitnessedSends(p.sender.getPeer(), request))
+			}
+		}
+		if index%2000 == 0 {
+			l.syncLogs()
+		}
+	}
+	l.syncLogs()
+}
+
 func getUsage(t testing.TB) (processorSeconds float64, usage syscall.Rusage) {
 	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), usage
@@ -206,9 +260,11 @@ func (l *designLoad) measureRounds() (processorSeconds float64) {
 	startedAt := time.Now()
 	for hasBacklog := true; hasBacklog; hasBacklog = l.report.HasBacklog {
 		var err error
-		l.report, err = l.continuous.RunRound(l.t.Context(), l.options)
+		pprof.Do(l.t.Context(), pprof.Labels("phase", l.phase), func(ctx context.Context) {
+			l.report, err = l.continuous.RunRound(ctx, l.options)
+		})
 		require.NoError(l.t, err)
-		checkReport(l.t, l.report, statuses{})
+		require.NoError(l.t, l.report.checkClaims(), l.report.FormatText())
 	}
 	l.elapsedSeconds += time.Since(startedAt).Seconds()
 	for l.continuous.database.Metrics().Compact.NumInProgress > 0 {
@@ -219,7 +275,7 @@ func (l *designLoad) measureRounds() (processorSeconds float64) {
 }
 
 // BenchmarkDesignLoad reports the processor time of the continuous audit of 600 nodes, for one
-// second of requests and for one repaired item. Run it with -benchtime 1x.
+// second of requests, one repaired item and one rebuilt stripe. Run it with -benchtime 1x.
 func BenchmarkDesignLoad(b *testing.B) {
 	l := &designLoad{fixture: newFixture(b, func(f *fixture) {
 		f.groupCount, f.checkpointInterval, f.segmentAge =
@@ -229,6 +285,7 @@ func BenchmarkDesignLoad(b *testing.B) {
 		l.gateways = append(l.gateways, party{Role: identity.RoleClient, Name: fmt.Sprint("gateway-", index)})
 		l.openLog(l.gateways[index])
 	}
+	l.options.Partition = parsePartition(b, *partitionText)
 	var err error
 	l.continuous, err = OpenContinuous(b.TempDir())
 	require.NoError(b, err)
@@ -238,24 +295,27 @@ func BenchmarkDesignLoad(b *testing.B) {
 	l.saveWrites()
 	l.measureRounds()
 	b.ReportMetric(float64(l.report.StateBytes)/float64(*savedWriteCount), "state-B/write")
-	measurePhase := func(roundCount int, logRound func()) (processorSeconds float64) {
-		l.elapsedSeconds = 0
+	measurePhase := func(phase string, roundCount int, logRound func()) (processorSeconds float64) {
+		l.phase, l.elapsedSeconds = phase, 0
 		for range roundCount {
 			logRound()
 			processorSeconds += l.measureRounds()
 		}
 		return processorSeconds
 	}
-	b.ReportMetric(measurePhase(1, func() {}), "cpu-s/idle-round")
-	b.ReportMetric(measurePhase(*loadSeconds/roundSeconds, l.logRequests)/float64(*loadSeconds), "cpu-s/load-s")
+	b.ReportMetric(measurePhase("idle", 1, func() {}), "cpu-s/idle-round")
+	b.ReportMetric(measurePhase("load", *loadSeconds/roundSeconds, l.logRequests)/float64(*loadSeconds), "cpu-s/load-s")
 	b.ReportMetric(l.elapsedSeconds/float64(*loadSeconds), "wall-s/load-s")
 	for _, p := range l.lateSends {
 		l.logSend(p)
 	}
-	b.ReportMetric(1e6*measurePhase(*rackItemCount/roundRepairCount, l.logRepairs)/float64(*rackItemCount),
+	b.ReportMetric(1e6*measurePhase("repair", *rackItemCount/roundRepairCount, l.logRepairs)/float64(*rackItemCount),
 		"cpu-µs/repair")
 	b.ReportMetric(1e6*l.elapsedSeconds/float64(*rackItemCount), "wall-µs/repair")
-	require.EqualValues(b, *rackItemCount, l.report.History.RepairCount)
+	partitionCount := writerange.CellCount / l.options.Partition.GetCells().CountCells()
+	require.InEpsilon(b, *rackItemCount/partitionCount, l.report.History.RepairCount, 0.05)
+	b.ReportMetric(1e6*measurePhase("rebuild", *rebuiltCount/roundStripeCount, l.logRebuilds)/float64(*rebuiltCount),
+		"cpu-µs/stripe")
 	_, usage := getUsage(b)
 	b.ReportMetric(float64(usage.Maxrss)/1024, "peak-MiB")
 	b.ReportMetric(float64(l.report.StateBytes)/(1<<20), "state-MiB")

@@ -232,7 +232,7 @@ func (a *auditor) scanChains(ctx context.Context, files *shardFiles) error {
 		}
 	}
 	return runWorkers(ctx, len(batches), func(indexes func(func(int) bool)) error {
-		s := &scanner{auditor: a, factWriter: factWriter{files: files}, messageTimes: map[placement.NodeID]uint64{}}
+		s := &scanner{auditor: a, factWriter: a.newFactWriter(files), messageTimes: map[placement.NodeID]uint64{}}
 		s.usedGroups = map[placement.GroupID]bool{}
 		for index := range indexes {
 			for _, current := range batches[index] {

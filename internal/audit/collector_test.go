@@ -63,23 +63,29 @@ func (c *collector) reopenState() {
 
 // shipLogs copies the segments that have grown, and deletes the sealed ones at their source.
 func (c *collector) shipLogs() {
+	for _, file := range c.copySegments(c.collectedDirectory, c.shippedSizes) {
+		require.NoError(c.t, os.Remove(file))
+	}
+}
+
+// copySegments copies the segments that exceed shippedSizes to directory, and returns the sealed ones.
+func (c *collector) copySegments(directory string, shippedSizes map[string]int) (sealedFiles []string) {
 	for owner := range c.writers {
 		if c.isDelayed[owner.getSubject()] {
 			continue
 		}
 		files := c.listFiles(owner)
-		for index, file := range files {
+		for _, file := range files {
 			content, err := os.ReadFile(file)
 			require.NoError(c.t, err)
-			if len(content) > c.shippedSizes[file] {
-				require.NoError(c.t, os.WriteFile(filepath.Join(c.collectedDirectory, filepath.Base(file)), content,
-					0o600))
+			if len(content) > shippedSizes[file] {
+				require.NoError(c.t, os.WriteFile(filepath.Join(directory, filepath.Base(file)), content, 0o600))
 			}
-			if c.shippedSizes[file] = len(content); index < len(files)-1 {
-				require.NoError(c.t, os.Remove(file))
-			}
+			shippedSizes[file] = len(content)
 		}
+		sealedFiles = append(sealedFiles, files[:max(len(files)-1, 0)]...)
 	}
+	return sealedFiles
 }
 
 func (c *collector) runRounds() *Report {

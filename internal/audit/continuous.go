@@ -108,12 +108,12 @@ func (c *Continuous) Close() (err error) {
 // RunRound audits the next blocks of each log, saves the result, and deletes the files that
 // the saved state replaces. The report covers the whole history up to [Report.Until], which is
 // as late as the logs permit. If [Report.HasBacklog] is true, the next round should follow at
-// once. Of options, it uses Map, which must be current, Authorities, LogDirectories and TimeMargin.
-// After an error, another round may succeed.
+// once. Of options, it uses Map, which must be current, Authorities, LogDirectories, TimeMargin,
+// Partition and Peers. After an error, another round may succeed.
 func (c *Continuous) RunRound(ctx context.Context, options Options) (*Report, error) {
 	a, err := c.runRound(ctx, Options{
 		Map: options.Map, Authorities: options.Authorities, LogDirectories: options.LogDirectories,
-		TimeMargin: options.TimeMargin,
+		TimeMargin: options.TimeMargin, Partition: options.Partition, Peers: options.Peers,
 	}, nil, false)
 	if err != nil {
 		return nil, err

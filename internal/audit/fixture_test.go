@@ -251,8 +251,9 @@ func generateID() (id [16]byte) {
 }
 
 // storeWrite sends each item to the group of its stripe and the member of its slot.
-func (f *fixture) storeWrite() sharing.WriteID {
-	id := generateID()
+func (f *fixture) storeWrite() sharing.WriteID { return f.storeWriteWithID(generateID()) }
+
+func (f *fixture) storeWriteWithID(id sharing.WriteID) sharing.WriteID {
 	for index := range itemCount {
 		stripe, slot := index/placement.SlotsPerStripe, index%placement.SlotsPerStripe
 		f.logPayloads(f.createItem(id, stripe, slot, f.getNode(stripe, slot)))

@@ -115,10 +115,14 @@ func (a *auditor) concludeStrayDeltas() {
 			return true
 		}
 		if isSeen[suspect] = true; isUnmasker[suspect.Holder] {
-			a.addViolation(ClaimOneSlotPerNode,
-				"%v has an item of write %x, and can derive another from a delta and a later write",
-				suspect.Holder.Node, suspect.WriteID)
+			a.addStrayViolation(suspect)
 		}
 		return isUnmasker[suspect.Holder]
 	})
+}
+
+func (a *auditor) addStrayViolation(suspect strayDelta) {
+	a.addViolation(ClaimOneSlotPerNode,
+		"%v has an item of write %x, and can derive another from a delta and a later write",
+		suspect.Holder.Node, suspect.WriteID)
 }

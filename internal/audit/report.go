@@ -2,11 +2,14 @@ package audit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 const (
@@ -190,6 +193,12 @@ type Report struct {
 	AffectedUntil time.Time `json:"affected_until,omitzero"`
 	// AwaitedLogs names the first logs whose delay keeps Until from advancing.
 	AwaitedLogs []string `json:"awaited_logs,omitempty"`
+	// Partition is that of the saved state. History and Writes cover only that, and the verdict all writes.
+	Partition writerange.Partition `json:"partition,omitzero"`
+	// UncoveredPartitions holds those for which no collector has reported within one time margin.
+	UncoveredPartitions []writerange.Partition `json:"uncovered_partitions,omitempty"`
+	// Own is the result for Partition. It is nil without a saved state.
+	Own *PartitionReport `json:"-"`
 	// HasBacklog is true if another round has work at once.
 	HasBacklog bool `json:"has_backlog,omitempty"`
 	// StateBytes is the size of the saved state.
@@ -229,9 +238,14 @@ func (r *Report) hasLaterProof() bool {
 // GetFailure returns nil only if every claim is proved or reconstructed, from Since up to RequiredUntil.
 func (r *Report) GetFailure() error { return cmp.Or(r.checkClaims(), r.checkPeriod()) }
 
+// ErrUncovered reports that [Report.UncoveredPartitions] is not empty.
+var ErrUncovered = errors.New("audit is not a proof: no collector reports")
+
 // checkPeriod returns an error if the report ends before the period that its caller asked for.
 func (r *Report) checkPeriod() error {
 	switch {
+	case len(r.UncoveredPartitions) > 0:
+		return fmt.Errorf("%w for the partitions %v", ErrUncovered, r.UncoveredPartitions)
 	case r.Until.Before(r.RequiredUntil):
 		return fmt.Errorf("audit is not a proof until %s: the logs cover only the time until %s", formatTime(r.RequiredUntil), formatTime(r.Until))
 	case !r.Since.IsZero() && !r.Since.Before(r.Until):

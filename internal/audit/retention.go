@@ -143,6 +143,8 @@ func (a *auditor) listPrunableFiles() {
 		for index, copies := range current.segments {
 			// A node links its next life to the last segment of its last chain.
 			isLink := current.Owner.isNode() && current == lives[len(lives)-1] && index == len(current.segments)-1
+			// A collector with a full disk can receive the segment after a rotation only once it has pruned this one.
+			isLink = isLink && (!a.isCollectorRound() || current.Seal != msglog.SealRotated)
 			addSegments(copies, !isLink &&
 				(current.IsFinished || copies[0].Index < current.NextSegment || a.isAbandoned(current)))
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
@@ -55,8 +56,10 @@ type progress struct {
 	LastUnloggedSentAt uint64
 	// LastDroppedChainStart is the latest start of a client's chain that the state has dropped.
 	LastDroppedChainStart uint64
-	// SweepPositions holds the key at which the sweep of each part continues.
-	SweepPositions [sweepPartCount][]byte
+	// SweepPositions holds the key at which the sweep of each cell continues.
+	SweepPositions [writerange.CellCount][]byte
+
+	Partitions partitionState
 
 	// These are the permanent findings.
 	Claims        []Claim
@@ -115,6 +118,7 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	saltDigest := sha256.Sum256(options.Map.Salt)
 	r.progress = progress{
 		History: a.history, Retirements: map[party]retirement{}, EvidenceSegments: map[segmentName]bool{},
+		Partitions: partitionState{ReportedSuspects: map[strayDelta]bool{}},
 	}
 	isSaved, err := loadProgress(c.database, &r.progress)
 	switch {
@@ -153,6 +157,9 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 		r.savedProofEnd = a.findProofEnd()
 		clear(a.lives)
 	}
+	if err == nil && a.isCollectorRound() {
+		err = a.updatePartition(!isSaved && !r.isImport)
+	}
 	return a, err
 }
 
@@ -177,6 +184,7 @@ func (c *Continuous) runRound(
 		return nil, err
 	}
 	a.concludeStrayDeltas()
+	a.checkForeignSuspects()
 	a.concludeOperatorReads()
 	a.preserveEvidence()
 	a.selectCarriedFacts()
@@ -222,7 +230,7 @@ func (a *auditor) collectFacts(ctx context.Context, files *shardFiles) error {
 	}
 	a.checkContinuity()
 	a.decideLogs()
-	facts := factWriter{files: files}
+	facts := a.newFactWriter(files)
 	for carried := range splitFacts(r.CarriedFacts) {
 		facts.addEncodedFact(carried, 0)
 	}
@@ -278,4 +286,5 @@ func (a *auditor) reportRound() {
 	}
 	report.HasBacklog, report.StateBytes = r.hasBacklog, r.database.Metrics().DiskSpaceUsage()
 	a.completeReport()
+	a.combinePartitions()
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 const (
@@ -117,14 +118,26 @@ type factWriter struct {
 	files   *shardFiles
 	buffers [shardCount][]byte
 	err     error
+	// foreignCells holds the writes and pads whose facts are omitted.
+	foreignCells writerange.CellSet
+}
+
+func (w *factWriter) isForeign(key factKey, kind factKind) bool {
+	return w.foreignCells.ContainsID(key[0]) && (kind.getFamily() == kindTransfer || kind == kindMaskUse)
 }
 
 func (w *factWriter) addFact(key factKey, kind factKind, body codec.Message) {
+	if w.isForeign(key, kind) {
+		return
+	}
 	shard := int(key[0]) % shardCount
 	w.setBuffer(shard, appendFact(w.buffers[shard], key, kind, body))
 }
 
 func (w *factWriter) addEncodedFact(f fact, keyIndex int) {
+	if w.isForeign(f.getKey(), f.getKind()) {
+		return
+	}
 	shard := int(f[keyIndex]) % shardCount
 	w.setBuffer(shard, append(w.buffers[shard], f...))
 }

@@ -3,16 +3,13 @@ package audit
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 const (
@@ -20,16 +17,14 @@ const (
 	// more. About one record in sweepFactor is then obsolete.
 	sweepFactor   = 4
 	minSweepCount = 20_000
-	// The keys form sweepPartCount ranges, which are swept in parallel.
-	sweepPartCount = 16
 	// minHelperCount is the number of items that a local repair needs.
 	minHelperCount = placement.SharesPerStripe - 1
 )
 
 // sweepRecords deletes the obsolete records among the next ones of the saved state.
 func (a *auditor) sweepRecords(ctx context.Context) error {
-	budget := (minSweepCount + sweepFactor*a.round.recordCount) / sweepPartCount
-	return runWorkers(ctx, sweepPartCount, func(parts func(func(int) bool)) error {
+	budget := (minSweepCount + sweepFactor*a.round.recordCount) / (^a.round.Partitions.ForeignCells).CountCells()
+	return runWorkers(ctx, writerange.CellCount, func(parts func(func(int) bool)) error {
 		e := &evaluator{auditor: a, output: a.round.newStateWriter()}
 		defer e.output.closeWriter()
 		for part := range parts {
@@ -46,14 +41,9 @@ func (a *auditor) sweepRecords(ctx context.Context) error {
 	})
 }
 
-func (e *evaluator) sweepPart(part, budget int) error {
-	const rangeSize = (math.MaxUint8 + 1) / sweepPartCount
-	position := &e.round.SweepPositions[part]
-	start := uint16(prefixWrite)<<8 + uint16(part*rangeSize)
-	iterator, err := e.round.database.NewIter(&pebble.IterOptions{
-		LowerBound: binary.BigEndian.AppendUint16(nil, start),
-		UpperBound: binary.BigEndian.AppendUint16(nil, start+rangeSize),
-	})
+func (e *evaluator) sweepPart(cell, budget int) error {
+	position := &e.round.SweepPositions[cell]
+	iterator, err := e.round.database.NewIter(getCellBounds(cell))
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 // FormatText returns the report for a terminal.
@@ -48,6 +50,12 @@ func (r *Report) FormatText() string {
 	if r.StateBytes > 0 {
 		printLine("state     %d writes in %d bytes; %d erased writes dropped",
 			r.History.WriteCount-r.History.DroppedWriteCount, r.StateBytes, r.History.DroppedWriteCount)
+	}
+	if r.Partition != (writerange.Partition{}) {
+		printLine("partition %v is counted above; the verdict includes the reports of the other collectors", r.Partition)
+	}
+	for _, uncovered := range r.UncoveredPartitions {
+		printLine("uncovered partition %v has no collector that reports", uncovered)
 	}
 	if len(r.EvidenceFiles) > 0 {
 		printLine("evidence  %d segment files are kept; --json lists them", len(r.EvidenceFiles))

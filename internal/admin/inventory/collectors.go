@@ -1,10 +1,13 @@
 package inventory
 
 import (
+	"fmt"
 	"math"
 	"net"
 	"slices"
 	"strconv"
+
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 const (
@@ -66,5 +69,23 @@ func findFreeAddress(mapServer Address, used []Address) Address {
 		if address := Address(net.JoinHostPort(host, strconv.Itoa(port))); !slices.Contains(used, address) {
 			return address
 		}
+	}
+}
+
+// checkCollectorPartitions requires that no write loses its audit with one collector.
+func (v *validator) checkCollectorPartitions(i *Inventory) {
+	var audited, auditedTwice writerange.CellSet
+	isPartitioned := false
+	for _, site := range i.Sites {
+		isPartial := site.CollectorPartition != writerange.Partition{}
+		if isPartitioned = isPartitioned || isPartial; site.Collector != "" {
+			cells := site.CollectorPartition.GetCells()
+			audited, auditedTwice = audited|cells, auditedTwice|audited&cells
+		} else if isPartial {
+			v.addViolation(fmt.Sprintf("site %q", site.Name), "has a collector_partition, but no collector")
+		}
+	}
+	if isPartitioned && auditedTwice != writerange.AllCells {
+		v.addViolation("collector_partition", "fewer than %d collectors audit %v", defaultCollectorCount, ^auditedTwice)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 // DefaultStateDirectory is the directory that the systemd units make writable.
@@ -41,10 +42,12 @@ type Site struct {
 	// RoundTripMilliseconds is optional, and has the names of other sites as keys.
 	RoundTripMilliseconds map[string]float64 `toml:"round_trip_ms,inline,omitempty"`
 	// MapServer, Monitor and Collector are optional. See [Inventory.ListCollectors].
-	Collector Address   `toml:"collector,omitempty"`
-	MapServer Address   `toml:"map_server,omitempty"`
-	Monitor   Address   `toml:"monitor,omitempty"`
-	Gateways  []Address `toml:"gateways,omitempty"`
+	Collector Address `toml:"collector,omitempty"`
+	// CollectorPartition holds the writes that Collector audits. The default is all of them.
+	CollectorPartition writerange.Partition `toml:"collector_partition,omitempty"`
+	MapServer          Address              `toml:"map_server,omitempty"`
+	Monitor            Address              `toml:"monitor,omitempty"`
+	Gateways           []Address            `toml:"gateways,omitempty"`
 	// GatewayNames are further names in the gateways' HTTPS certificates, such as
 	// that of a load balancer.
 	GatewayNames []string `toml:"gateway_names,omitempty"`

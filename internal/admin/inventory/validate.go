@@ -75,6 +75,7 @@ func (i *Inventory) Validate() error {
 		v.checkSite(entry, site)
 	}
 	v.checkRoundTrips(i)
+	v.checkCollectorPartitions(i)
 	if storingSiteCount < placement.StripeCount {
 		v.addViolation("site", "%d sites have a group, expected at least %d", storingSiteCount, placement.StripeCount)
 	}

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/admin/inventory"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 )
 
@@ -50,4 +52,29 @@ func TestInitAddsDefaultCollectorsToAnEarlierCluster(t *testing.T) {
 	monitor, err := config.LoadMonitor(filepath.Join(options.Directory, MonitorFile))
 	require.NoError(t, err)
 	require.Equal(t, expected, monitor.Client.CollectorAddresses)
+}
+
+func TestInitGivesEachCollectorItsPartition(t *testing.T) {
+	options := createExample(t)
+	sites, partitions := options.Inventory.Sites, []string{"1/2", "2/2", "1/2", "2/2"}
+	for index, partition := range partitions {
+		require.Equal(t, index == 0, options.Inventory.Validate() == nil, "with %d partitioned collectors", index)
+		if index == 0 {
+			for index := range sites {
+				sites[index].Collector = ""
+			}
+		}
+		sites[index].Collector = inventory.Address(fmt.Sprintf("audit-%d.example.com:8220", index))
+		require.NoError(t, sites[index].CollectorPartition.UnmarshalText([]byte(partition)))
+	}
+	require.NoError(t, options.Inventory.Validate())
+	_, err := WriteFiles(options)
+	require.NoError(t, err)
+	for index, partition := range partitions {
+		files, err := filepath.Glob(GetConfigFile(GetBundleDirectory(options.Directory, sites[index].Collector.GetHost()), "collector-*"))
+		require.NoError(t, err)
+		collector, err := config.LoadCollector(files[0])
+		require.NoError(t, err)
+		require.Equal(t, partition, collector.Partition.String())
+	}
 }

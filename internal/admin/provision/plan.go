@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/admin/inventory"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 // Kind is the program that a process runs, and the prefix of its name.
@@ -35,8 +36,10 @@ type Process struct {
 	// for KindGateway and KindMonitor.
 	node            placement.NodeID
 	certificateName string
-	siteIndex       int
-	httpsNames      []string
+	// partition is set for KindCollector.
+	partition  writerange.Partition
+	siteIndex  int
+	httpsNames []string
 }
 
 // GetNodeName returns node-SITE-GROUP-MEMBER, where GROUP counts within the site. It
@@ -294,7 +297,10 @@ func listProcesses(hosts *inventory.Inventory, clusterMap *placement.Map) (proce
 			processes = append(processes, Process{Name: formatServerName(KindMapServer, siteIndex, 0), Kind: KindMapServer, Address: site.MapServer, siteIndex: siteIndex})
 		}
 		if address := collectors[inventoryIndex]; address != "" {
-			processes = append(processes, Process{Name: formatServerName(KindCollector, siteIndex, 0), Kind: KindCollector, Address: address, siteIndex: siteIndex})
+			processes = append(processes, Process{
+				Name: formatServerName(KindCollector, siteIndex, 0), Kind: KindCollector, Address: address, siteIndex: siteIndex,
+				partition: site.CollectorPartition,
+			})
 		}
 		if site.Monitor != "" {
 			processes = append(processes, Process{

@@ -105,7 +105,7 @@ func (o Options) setStateFiles(client *config.Client, process Process) {
 func (o Options) newCollectorConfig(collector Process) config.Collector {
 	client, state := o.newServerClientConfig(collector), o.getStateDirectory(collector)
 	return config.Collector{
-		ListenAddress: getListenAddress(collector.Address), DataDirectory: state,
+		ListenAddress: getListenAddress(collector.Address), DataDirectory: state, Partition: collector.partition,
 		Client: config.Client{
 			MapFile: client.MapFile, RevocationFile: filepath.Join(state, "revocations.pem"),
 			SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,

@@ -1,6 +1,10 @@
 package config
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
+)
 
 // Collector configures a server that receives and audits message logs.
 type Collector struct {
@@ -11,6 +15,8 @@ type Collector struct {
 	NodeTemplateFile string `toml:"node_template_file,omitempty"`
 	// JoinLimitPeriodSeconds is the period of the limits on joins. 0 selects a day.
 	JoinLimitPeriodSeconds int64 `toml:"join_limit_period_seconds,omitempty"`
+	// Partition holds the writes that the collector audits. The default is all of them.
+	Partition writerange.Partition `toml:"partition,omitempty"`
 	// Client has the collector's certificate, with which it also fetches the cluster map from nodes.
 	Client Client `toml:"client"`
 }

@@ -29,6 +29,8 @@ const (
 	// requestTimeout lets the largest frame cross a slow link.
 	requestTimeout = time.Minute
 	maxReplySize   = 64 << 10
+	// maxReportSize holds the stray deltas of about 100,000 writes.
+	maxReportSize = 32 << 20
 )
 
 var errRevoked = errors.New("the certificate of the collector is revoked")
@@ -65,6 +67,7 @@ type client struct {
 	// partitions is nil outside local clusters.
 	partitions  *partition.Filter
 	revocations Revocations
+	replyLimit  int64
 	// certificate is that of the latest handshake, or nil.
 	certificate atomic.Pointer[x509.Certificate]
 }
@@ -77,7 +80,7 @@ func (c *client) checkRevocation(certificate *x509.Certificate) error {
 }
 
 func (n Network) newClient(address string) *client {
-	c := &client{address: address, revocations: n.Revocations}
+	c := &client{address: address, revocations: n.Revocations, replyLimit: maxReplySize}
 	dialer := tcp.Dialer{ConnectTimeout: dialTimeout, SourceAddress: n.SourceAddress}
 	if n.PartitionFile != "" {
 		source, _ := netip.ParseAddr(n.SourceAddress) // It is valid or empty.
@@ -129,7 +132,7 @@ func (c *client) callCollector(ctx context.Context, method, path string, body []
 		defer c.closeConnections()
 		return errors.Join(err, response.Body.Close())
 	}
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
+	content, err := io.ReadAll(io.LimitReader(response.Body, c.replyLimit))
 	switch err = errors.Join(err, response.Body.Close()); {
 	case err != nil:
 		return err
@@ -168,3 +171,27 @@ func (n Network) FetchStatuses(ctx context.Context) []Status {
 	calls.Wait()
 	return statuses
 }
+
+// Peer is a collector's connection to another collector.
+type Peer struct{ client *client }
+
+// OpenPeers returns a peer for each address. The caller must close each.
+func (n Network) OpenPeers() (peers []Peer) {
+	for _, address := range n.Addresses {
+		peer := Peer{n.newClient(address)}
+		peer.client.replyLimit = maxReportSize
+		peers = append(peers, peer)
+	}
+	return peers
+}
+
+// GetAddress returns the address of p.
+func (p Peer) GetAddress() string { return p.client.address }
+
+// FetchReport decodes the reply to [ReportPath] into reply.
+func (p Peer) FetchReport(ctx context.Context, reply any) error {
+	return p.client.callCollector(ctx, http.MethodGet, ReportPath, nil, reply)
+}
+
+// Close closes the connections of p.
+func (p Peer) Close() { p.client.closeConnections() }

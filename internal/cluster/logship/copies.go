@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
@@ -96,13 +97,17 @@ func (t *copyTable) hasAnyCopy(address string) bool {
 }
 
 // countRenewedCopies omits each collector that may have been wiped or revoked since its
-// confirmation. The caller holds mutex.
+// confirmation. It returns 0 unless the others audit all writes. The caller holds mutex.
 func (t *copyTable) countRenewedCopies(copies *fileCopies) (copyCount int) {
+	var cells writerange.CellSet
 	for address, confirmation := range copies.confirmations {
 		latest := t.renewals[address]
 		if latest.DirectoryID != "" && latest.DirectoryID == confirmation.directoryID && time.Since(latest.repliedAt) < maxRenewalAge {
-			copyCount++
+			copyCount, cells = copyCount+1, cells|latest.Partition.GetCells()
 		}
+	}
+	if cells != writerange.AllCells {
+		return 0
 	}
 	return copyCount
 }
@@ -152,8 +157,8 @@ func (t *copyTable) getConfirmation(file, address string) (confirmation collecto
 	return confirmation, isKnown
 }
 
-// deleteShippedFiles deletes the files that every collector has, except keptFile. One copy
-// suffices after maxRetention, and on a nearly full disk. Only renewed confirmations count.
+// deleteShippedFiles deletes the files that every collector has, except keptFile. One copy in each
+// partition suffices after maxRetention, and on a nearly full disk. Only renewed confirmations count.
 func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

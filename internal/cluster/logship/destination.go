@@ -156,7 +156,7 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 		err = file.Sync()
 	}
 	if err == nil {
-		err = d.sendFrames(ctx, segment, diskio.NewCheckedReader(file.File), information.Size(), state)
+		err = d.sendFrames(ctx, segment, diskio.NewCheckedReader(file.File), information.Size(), isFinished, state)
 	}
 	// The writer repairs its open segment after a failed write, and nothing repairs a finished one.
 	isDamaged := msglog.IsDamage(err)
@@ -174,7 +174,7 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 }
 
 func (d *destination) sendFrames(
-	ctx context.Context, segment msglog.Segment, file io.ReaderAt, fileSize int64, state *progress,
+	ctx context.Context, segment msglog.Segment, file io.ReaderAt, fileSize int64, isFinished bool, state *progress,
 ) error {
 	for state.size < fileSize {
 		source := io.NewSectionReader(file, state.size, fileSize-state.size)
@@ -184,6 +184,9 @@ func (d *destination) sendFrames(
 		}
 		path := fmt.Sprintf("%s%s?%s=%d&%s=%d&%s=%d", SegmentPath, segment.GetName(), SizeParameter, fileSize,
 			OffsetParameter, state.size, GroupCountParameter, len(d.shipper.Map.Get().Groups))
+		if isFinished {
+			path += "&" + FinishedParameter
+		}
 		if d.willRetry {
 			path += "&" + BacklogParameter
 		}

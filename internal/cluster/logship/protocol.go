@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
 // The requests of a collector, which serves HTTP over mutual TLS.
@@ -16,6 +18,9 @@ const (
 	OffsetParameter = "offset"
 	// SizeParameter is the size of the sender's file. It is optional, and delays the pruning of a shorter copy.
 	SizeParameter = "size"
+	// FinishedParameter states that the sender's file has its final size. A collector whose disk is down
+	// to its reserve may then still complete its copy, in order to prune it.
+	FinishedParameter = "finished"
 	// BacklogParameter marks a request of a sender that will retry. The
 	// collector may then store only a prefix of the frames.
 	BacklogParameter = "backlog"
@@ -28,6 +33,8 @@ const (
 	DirectoryPath = "/v1/directory"
 	// StatusPath returns a [Status] to an operator or a monitor.
 	StatusPath = "/v1/status"
+	// ReportPath returns the result for a collector's partition to another collector.
+	ReportPath = "/v1/report"
 )
 
 // StatementExtension ends the name of a statement file.
@@ -45,6 +52,8 @@ type AppendReply struct {
 	DirectoryID string `json:"directory_id,omitempty"`
 	// CollectorCount is the number of collectors in the collector's configuration, or 0 if that lists none.
 	CollectorCount int `json:"collector_count,omitempty"`
+	// Partition holds the writes that the collector audits.
+	Partition writerange.Partition `json:"partition,omitzero"`
 	// IsAuditLagging is [Status.IsLagging] of the collector.
 	IsAuditLagging bool `json:"is_audit_lagging,omitempty"`
 }
@@ -58,6 +67,8 @@ type Status struct {
 	IsUnverified bool `json:"is_unverified,omitempty"`
 	// Error is why the collector did not answer. The fields below are then zero.
 	Error string `json:"error,omitempty"`
+	// Partition holds the writes that the collector audits. Its verdict is for all writes.
+	Partition writerange.Partition `json:"partition,omitzero"`
 	// AuditedUntil is the time up to which the audit has complete logs. It is zero before the first round.
 	AuditedUntil time.Time `json:"audited_until,omitzero"`
 	// IsProved is true if every claim holds up to AuditedUntil. Otherwise Failure says why not.
@@ -98,6 +109,9 @@ func (s *Status) DescribeState(now time.Time) string {
 	}
 	if len(s.AwaitedLogs) > 0 && s.IsLagging(now) {
 		text += "; awaiting " + strings.Join(s.AwaitedLogs, ", ")
+	}
+	if s.Partition != (writerange.Partition{}) {
+		text += "; audits partition " + s.Partition.String()
 	}
 	if s.IsUnverified {
 		text += "; too few nodes answer to tell whether it is revoked"

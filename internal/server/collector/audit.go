@@ -2,7 +2,7 @@ package collector
 
 import (
 	"context"
-	"os"
+	"errors"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/audit"
@@ -21,6 +21,7 @@ func (s *server) runAudits(
 	ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap, authorityFile string,
 ) {
 	var loggedFailure string
+	startedAt := time.Now()
 	for pause := roundInterval; timing.SleepFor(ctx, pause) == nil; {
 		s.auditedMap.Store(clusterMap.Get())
 		report, err := s.runRound(ctx, state, authorityFile)
@@ -36,9 +37,19 @@ func (s *server) runAudits(
 			pause = roundInterval
 		}
 		status := describeRound(*s.status.Load(), report, err)
-		status.LogBytes = measureSegments(s.storage.directory)
+		// The collectors of a new cluster need a few rounds to exchange their first reports.
+		if err == nil && time.Since(startedAt) < audit.DefaultTimeMargin && status.AuditedUntil.IsZero() &&
+			errors.Is(report.GetFailure(), audit.ErrUncovered) {
+			status.Failure = ""
+		}
+		status.Partition, status.LogBytes = s.partition, measureSegments(s.storage.directory)
+		if report != nil {
+			status.Partition = report.Own.Audited
+			s.ownReport.Store(report.Own)
+			s.storage.reserveSpaceForLateLogs(report.Own.Until, status.StateBytes)
+		}
 		s.status.Store(&status)
-		s.storage.reserveSpaceForLateLogs(&status)
+		s.storage.logBytes.Store(status.LogBytes)
 		if status.Failure != loggedFailure && !status.IsProved {
 			s.logger.Error("the logs are not proved", "cause", status.Failure)
 		} else if status.Failure != loggedFailure {
@@ -58,6 +69,7 @@ func (s *server) runRound(ctx context.Context, state *audit.Continuous, authorit
 	}
 	return state.RunRound(ctx, audit.Options{
 		Map: s.auditedMap.Load(), Authorities: authorities, LogDirectories: []string{s.storage.directory},
+		Partition: s.partition, Peers: s.fetchPeerReports(ctx),
 	})
 }
 
@@ -93,9 +105,7 @@ func describeReport(report *audit.Report) logship.Status {
 func measureSegments(directory string) (byteCount int64) {
 	segments, _ := msglog.ListSegments(directory) // The round has reported the same error.
 	for _, segment := range segments {
-		if information, err := os.Stat(segment.File); err == nil {
-			byteCount += information.Size()
-		}
+		byteCount += getFileSize(segment.File)
 	}
 	return byteCount
 }

@@ -47,6 +47,8 @@ type testCollector struct {
 	*server
 	address, directory string
 	stopServer         func()
+	// getSpace applies from the next start.
+	getSpace func(string) (availableBytes, totalBytes int64, err error)
 }
 
 func newMap(t *testing.T, groupCount int) *placement.Map {
@@ -87,6 +89,7 @@ func (f *fixture) startCollector(c *testCollector, role identity.Role) {
 		storage: &storage{directory: c.directory, senders: map[string]*senderLog{}}, collectorCount: f.reportedCollectorCount,
 	}
 	s.auditedMap.Store(f.clusterMap)
+	s.storage.space.getSpace = c.getSpace
 	listener, err := net.Listen("tcp", c.address)
 	require.NoError(f.t, err)
 	s.directoryID, err = loadDirectoryID(c.directory, "collector")

@@ -34,6 +34,7 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle("GET "+logship.DirectoryPath,
 		s.authorizeEndpoint(s.getDirectoryID, identity.RoleNode, identity.RoleClient, identity.RoleOperator))
 	mux.Handle("GET "+logship.StatusPath, s.authorizeEndpoint(s.getStatus, identity.RoleOperator, identity.RoleMonitor))
+	mux.Handle("GET "+logship.ReportPath, s.authorizeEndpoint(s.getReport, identity.RoleCollector))
 	return mux
 }
 
@@ -100,21 +101,26 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 	if sender.IsForeignNode(audited) {
 		return nil, fmt.Errorf("%w: another group has the index of %v in the map", errForbidden, sender)
 	}
-	if query.Has(logship.BacklogParameter) {
+	file := s.storage.getCopyFile(sender, segment)
+	senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64)
+	isCompleting := sizeErr == nil && query.Has(logship.FinishedParameter) &&
+		s.storage.space.grantCompletion(s.storage.directory, file, int64(offset), int64(len(body)), senderSize)
+	if query.Has(logship.BacklogParameter) && !isCompleting {
 		var err error
 		if body, err = s.storage.selectFrames(sender, body, int64(offset)); err != nil {
 			return nil, err
 		}
 	}
 	size, err := s.storage.appendFrames(sender, segment, int64(offset), body)
-	if senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64); err == nil && sizeErr == nil {
-		s.storage.uploads.recordRequest(s.storage.getCopyFile(sender, segment), 0 < size && size < senderSize)
+	if err == nil && sizeErr == nil {
+		s.storage.uploads.recordRequest(file, 0 < size && size < senderSize)
 	}
 	return s.createReply(size), err
 }
 
 func (s *server) createReply(size int64) logship.AppendReply {
 	reply := logship.AppendReply{Size: size, DirectoryID: s.directoryID, CollectorCount: s.collectorCount}
+	reply.Partition = s.partition
 	// A collector has no verdict until its first round ends, and has then usually lagged for seconds.
 	if status := s.status.Load(); status != nil && (!status.AuditedUntil.IsZero() || status.Failure != "") {
 		reply.IsAuditLagging = status.IsLagging(time.Now())

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/audit"
-	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
@@ -58,7 +57,7 @@ func TestNearlyFullCollectorKeepsItsSpaceForTheLateLog(t *testing.T) {
 	startTime := node.getNextTime()
 	getItemTime := func(index int) time.Time { return startTime.Add(time.Duration(index) * itemInterval) }
 	finishRound := func(auditedUntil time.Time) {
-		copies.reserveSpaceForLateLogs(&logship.Status{AuditedUntil: auditedUntil, StateBytes: stateBytes})
+		copies.reserveSpaceForLateLogs(auditedUntil, stateBytes)
 	}
 
 	require.NoError(t, node.sendUntil(copies, getItemTime(2)))
@@ -124,9 +123,7 @@ func sendAfterStopOfSites(t *testing.T, siteCount int, isDeclaredLost bool) erro
 	require.NoError(t, errors.Join(err, state.Close()))
 	node := &frameSender{sender: testNode, content: content}
 	require.NoError(t, node.sendUntil(copies, time.Now().Add(-maxProofLag)))
-	status := describeReport(report)
-	status.StateBytes = stateBytes
-	copies.reserveSpaceForLateLogs(&status)
+	copies.reserveSpaceForLateLogs(report.Own.Until, stateBytes)
 	return node.sendUntil(copies, time.Now())
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -50,6 +51,11 @@ type server struct {
 	// auditedMap is the map of the running round of the audit, which reads logs as they arrive.
 	auditedMap atomic.Pointer[placement.Map]
 	status     atomic.Pointer[logship.Status]
+	// partition is that of the configuration. peers is empty if it has all writes.
+	partition writerange.Partition
+	peers     []logship.Peer
+	// ownReport is that of the last round, or nil.
+	ownReport atomic.Pointer[audit.PartitionReport]
 }
 
 // Run serves as the collector that settings describes until ctx ends.
@@ -80,7 +86,13 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	}
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
 	s.auditedMap.Store(clusterMap.Get())
-	s.status.Store(new(logship.Status))
+	s.status.Store(&logship.Status{Partition: settings.Partition})
+	if s.partition = settings.Partition; s.partition != (writerange.Partition{}) {
+		s.peers = logship.NewNetwork(&settings.Client, s.credentials, peerRevocations{s.denylist}).OpenPeers()
+	}
+	for _, peer := range s.peers {
+		defer peer.Close()
+	}
 	if err := s.storage.space.checkAuditSpace(logDirectory); err != nil {
 		return err
 	}

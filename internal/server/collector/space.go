@@ -2,7 +2,11 @@ package collector
 
 import (
 	"fmt"
+	"maps"
+	"os"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
 )
@@ -14,6 +18,10 @@ const (
 	maxReserveSize = 2 << 30
 	// pacingSpace is the available space below which backlogs are paced.
 	pacingSpace = 16 << 30
+	// maxUnpacedLogBytes is the size of the unpruned logs from which backlogs are paced on any disk.
+	maxUnpacedLogBytes = 2 << 30
+	// The completion of copies leaves 1/completionDivisor of the reserve.
+	completionDivisor = 4
 	// minAuditSpace is the space without which the database of the audit would fail fatally.
 	minAuditSpace = 128 << 10
 )
@@ -24,6 +32,76 @@ type spaceGuard struct {
 	getSpace func(path string) (availableBytes, totalBytes int64, err error)
 	// pendingBytes is the size of the appends in progress.
 	pendingBytes atomic.Int64
+
+	mutex sync.Mutex
+	// completions is indexed by file.
+	completions map[string]completion
+}
+
+// completion is the permission to extend one copy into the reserve.
+type completion struct {
+	// The copy has storedSize bytes, and the segment finalSize.
+	storedSize, finalSize int64
+	expiresAt             time.Time
+}
+
+// grantCompletion reports whether the byteCount bytes at offset of file may use the reserve. Only a whole
+// segment can be pruned, so incomplete copies would otherwise fill the disk for good. All that it grants
+// fit together, up to the finalSize of each.
+func (g *spaceGuard) grantCompletion(directory, file string, offset, byteCount, finalSize int64) bool {
+	availableBytes, reserveSize := g.measureSpace(directory)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(g.completions, func(_ string, granted completion) bool { return now.After(granted.expiresAt) })
+	if g.isGrantedLocked(file, offset+byteCount) {
+		return true
+	}
+	isRefused := reserveSize > 0 && availableBytes-g.pendingBytes.Load()-byteCount < reserveSize
+	if !isRefused || offset == 0 || offset+byteCount > finalSize || offset != getFileSize(file) {
+		return false
+	}
+	for _, granted := range g.completions {
+		availableBytes -= granted.finalSize - granted.storedSize
+	}
+	if availableBytes-(finalSize-offset) < reserveSize/completionDivisor {
+		return false
+	}
+	if g.completions == nil {
+		g.completions = map[string]completion{}
+	}
+	g.completions[file] = completion{offset, finalSize, now.Add(connectionTimeout)}
+	return true
+}
+
+func (g *spaceGuard) isGrantedLocked(file string, size int64) bool {
+	granted, exists := g.completions[file]
+	return exists && size <= granted.finalSize
+}
+
+// useCompletion reports whether file may grow to size in the reserve, and accounts for that.
+func (g *spaceGuard) useCompletion(file string, size int64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isGrantedLocked(file, size) {
+		return false
+	}
+	granted := g.completions[file]
+	if granted.storedSize = size; size == granted.finalSize {
+		delete(g.completions, file)
+	} else {
+		g.completions[file] = granted
+	}
+	return true
+}
+
+// getFileSize returns 0 for an absent file.
+func getFileSize(file string) int64 {
+	information, err := os.Stat(file)
+	if err != nil {
+		return 0
+	}
+	return information.Size()
 }
 
 // measureSpace returns a reserve of 0 for a file system that reports no size.
@@ -36,12 +114,12 @@ func (g *spaceGuard) measureSpace(directory string) (availableBytes, reserveSize
 	return availableBytes, min(totalBytes/reserveDivisor, maxReserveSize)
 }
 
-// admitFrames checks that byteCount bytes may be stored below directory.
+// admitFrames checks that byteCount bytes may be stored at offset of file, which is below directory.
 // The caller must call release after it has stored them, also after an error.
-func (g *spaceGuard) admitFrames(directory string, byteCount int64) (release func(), err error) {
+func (g *spaceGuard) admitFrames(directory, file string, offset, byteCount int64) (release func(), err error) {
 	pendingBytes := g.pendingBytes.Add(byteCount)
 	availableBytes, reserveSize := g.measureSpace(directory)
-	if reserveSize > 0 && availableBytes-pendingBytes < reserveSize {
+	if !g.useCompletion(file, offset+byteCount) && reserveSize > 0 && availableBytes-pendingBytes < reserveSize {
 		err = fmt.Errorf("the collector's disk has %d bytes available, of which %d are reserved for its audit",
 			availableBytes, reserveSize)
 	}

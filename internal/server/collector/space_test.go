@@ -1,6 +1,8 @@
 package collector
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -10,9 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/audit"
+	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // shipBacklog sends segments to a collector whose disk has totalBytes, of which its audit state takes stateBytes.
@@ -42,6 +45,7 @@ func (f *fixture) shipBacklog(segments []msglog.Segment, totalBytes, stateBytes 
 		for offset, retryCount := int64(0), 0; offset < int64(len(content)); {
 			_, frameTime := msglog.FindFrameAfter(content[offset:], offset, time.Time{})
 			size, _ := msglog.FindFrameAfter(content[offset:], offset, frameTime.Add(pacingWindow))
+			copies.space.grantCompletion(copies.directory, copies.getCopyFile(testNode, segment), offset, int64(size), int64(len(content)))
 			switch copySize, err := copies.appendFrames(testNode, segment, offset, content[offset:][:size]); {
 			case err == nil:
 				require.Greater(f.t, copySize, offset)
@@ -57,7 +61,7 @@ func (f *fixture) shipBacklog(segments []msglog.Segment, totalBytes, stateBytes 
 	return nil
 }
 
-func TestIncompleteSegmentAtTheReserveIsNeverPruned(t *testing.T) {
+func TestIncompleteSegmentAtTheReserveIsCompletedAndPruned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const segmentCount, recordInterval = 5, 20 * time.Second
 		f, directory := newFixture(t, 0), t.TempDir()
@@ -77,8 +81,55 @@ func TestIncompleteSegmentAtTheReserveIsNeverPruned(t *testing.T) {
 		totalBytes := 4 * segmentBytes
 
 		require.NoError(t, f.shipBacklog(segments, totalBytes, 2*segmentBytes), "1.5 segments fit beside the state")
-		err = f.shipBacklog(segments, totalBytes, segmentBytes*11/4)
-		isRefused := err != nil && strings.Contains(err.Error(), "reserved for its audit")
-		knownbugtest.ExpectSymptom(t, "collector-stalls-at-its-reserve", isRefused, "with space for 0.75 segments, the error is %v", err)
+		require.NoError(t, f.shipBacklog(segments, totalBytes, segmentBytes*11/4), "0.75 segments fit beside the state")
+		require.ErrorContains(t, f.shipBacklog(segments, totalBytes, segmentBytes*13/4), "reserved for its audit",
+			"a segment does not fit even with the reserve")
 	})
+}
+
+// The senders seal together, and their incomplete copies fill the disk down to the reserve.
+func TestSendersCompleteTheirSegmentsInTurnWithinTheReserve(t *testing.T) {
+	const senderCount = 6
+	f := newFixture(t, 1)
+	c, credentials := f.collectors[0], f.issueCredentials(testClient)
+	contents := map[string]string{}
+	sendFrames := func(name string, offset, end int, parameters string) int {
+		path := fmt.Sprintf("%s%s?offset=%d&groups=1&size=%d&backlog%s", logship.SegmentPath, name, offset, len(contents[name]), parameters)
+		statusCode, _ := f.sendRequest(credentials, http.MethodPut, path, contents[name][offset:end])
+		return statusCode
+	}
+	// frameEnds holds the end of the header, and that of the first block.
+	frameEnds, remainingBytes := map[string][2]int{}, 0
+	for range senderCount {
+		name, content := f.createSegment(testClient, t.TempDir())
+		var ends [2]int
+		for index, offset := 0, 0; index < len(ends); index++ {
+			source := strings.NewReader(content)
+			frames, err := msglog.ReadFrames(source, int64(offset), strings.NewReader(content[offset:]), 1)
+			require.NoError(t, err)
+			offset += len(frames.Data)
+			ends[index] = offset
+		}
+		contents[name], frameEnds[name], remainingBytes = content, ends, max(remainingBytes, len(content)-ends[0])
+		require.Equal(t, http.StatusOK, sendFrames(name, 0, ends[0], ""))
+	}
+	// Three quarters of the reserve hold the rest of 2 segments.
+	reserveSize, storedBytes := int64(3*remainingBytes), measureSegments(c.directory)
+	getAvailableBytes := func() int64 { return reserveSize + storedBytes - measureSegments(c.directory) }
+	c.stopServer()
+	c.getSpace = func(string) (int64, int64, error) { return getAvailableBytes(), reserveSize * reserveDivisor, nil }
+	f.startCollector(c, identity.RoleCollector)
+
+	var admitted []string
+	for name, ends := range frameEnds {
+		require.Equal(t, http.StatusServiceUnavailable, sendFrames(name, ends[0], ends[1], ""), "the segment may still grow")
+		if sendFrames(name, ends[0], ends[1], "&finished") == http.StatusOK {
+			admitted = append(admitted, name)
+		}
+	}
+	require.Len(t, admitted, 2)
+	for _, name := range admitted {
+		require.Equal(t, http.StatusOK, sendFrames(name, frameEnds[name][1], len(contents[name]), "&finished"))
+	}
+	require.GreaterOrEqual(t, getAvailableBytes(), reserveSize/completionDivisor)
 }

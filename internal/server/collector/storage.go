@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
@@ -52,6 +54,8 @@ type storage struct {
 	pacer    *backlogPacer
 	uploads  uploadTable
 	lateLogs lateLogGuard
+	// logBytes is the size of all copies after the last round.
+	logBytes atomic.Int64
 
 	mutex   sync.Mutex
 	senders map[string]*senderLog
@@ -82,16 +86,16 @@ func (s *storage) getCopyFile(sender identity.Peer, segment msglog.Segment) stri
 // selectFrames returns the prefix of data that a sender who will retry may append at offset now.
 func (s *storage) selectFrames(sender identity.Peer, data []byte, offset int64) ([]byte, error) {
 	data, err := s.lateLogs.selectFrames(sender, data, offset)
-	if err != nil || s.pacer == nil || !s.space.needsPacing(s.directory) {
+	if err != nil || s.pacer == nil || s.logBytes.Load() < maxUnpacedLogBytes && !s.space.needsPacing(s.directory) {
 		return data, err
 	}
 	return s.pacer.selectFrames(data, offset)
 }
 
-// reserveSpaceForLateLogs applies the status after an audit round.
-func (s *storage) reserveSpaceForLateLogs(status *logship.Status) {
-	s.lateLogs.updateCutoff(status.AuditedUntil, func(stateCopyCount int64) bool {
-		return s.space.lacksSpace(s.directory, stateCopyCount*min(status.StateBytes, maxReserveSize))
+// reserveSpaceForLateLogs applies the result of an audit round, whose own partition is proved until auditedUntil.
+func (s *storage) reserveSpaceForLateLogs(auditedUntil time.Time, stateBytes int64) {
+	s.lateLogs.updateCutoff(auditedUntil, func(stateCopyCount int64) bool {
+		return s.space.lacksSpace(s.directory, stateCopyCount*min(stateBytes, maxReserveSize))
 	})
 }
 
@@ -105,7 +109,7 @@ func (s *storage) appendFrames(sender identity.Peer, segment msglog.Segment, off
 		return 0, fmt.Errorf("%w: %v is replaced by incarnation %d", errForbidden, sender, log.incarnation)
 	}
 	segment.File = s.getCopyFile(sender, segment)
-	releaseSpace, err := s.space.admitFrames(s.directory, int64(len(data)))
+	releaseSpace, err := s.space.admitFrames(s.directory, segment.File, offset, int64(len(data)))
 	defer releaseSpace()
 	if err != nil {
 		return 0, err

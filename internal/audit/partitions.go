@@ -1,0 +1,234 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/core/writerange"
+)
+
+// PartitionReport is the result of one collector for the writes of its partition, and for all that
+// concerns no write. Collectors exchange it, so that each can give the verdict for all writes.
+type PartitionReport struct {
+	// Audited is the partition of the state. It contains Assigned, which is that of the configuration.
+	Audited  writerange.Partition `json:"audited"`
+	Assigned writerange.Partition `json:"assigned"`
+	// Until is the time up to which the logs are evaluated. Suspects has all stray deltas up to then.
+	Until    time.Time    `json:"until"`
+	Suspects []strayDelta `json:"suspects,omitempty"`
+	// CheckedUntil, which is at most Until, is the end of the proof. Up to then, the report has also been
+	// compared with the Suspects of all other partitions.
+	CheckedUntil  time.Time `json:"checked_until,omitzero"`
+	AffectedUntil time.Time `json:"affected_until,omitzero"`
+	Claims        []Claim   `json:"claims"`
+	Worst         Exposures `json:"worst"`
+}
+
+// isValid reports whether r has a known status for each claim.
+func (r *PartitionReport) isValid() bool {
+	return slices.EqualFunc(r.Claims, claimDefinitions, func(claim, definition Claim) bool {
+		return claim.Name == definition.Name && slices.Contains(statusOrder, claim.Status)
+	})
+}
+
+// peerState is what the saved state knows of another collector.
+type peerState struct {
+	// Report is the latest, and arrived at RepliedAt.
+	Report    PartitionReport
+	RepliedAt time.Time
+	// IsSilent is true if the last round of this collector was over one time margin after RepliedAt.
+	IsSilent bool
+}
+
+// partitionState is part of the progress. Its zero value audits all writes.
+type partitionState struct {
+	// ForeignCells holds the writes of which the state has no record. It only grows.
+	ForeignCells writerange.CellSet
+	// Peers is indexed by address.
+	Peers map[string]peerState
+	// ReportedSuspects holds the stray deltas of other partitions that are violations.
+	ReportedSuspects map[strayDelta]bool
+}
+
+func (s *partitionState) getAuditedPartition() writerange.Partition {
+	return (^s.ForeignCells).ListPartitions()[0]
+}
+
+// updatePartition applies Options.Partition and Options.Peers at the start of a collector's round. It
+// gives up a write only once another collector is assigned to it, because nothing can restore its record.
+func (a *auditor) updatePartition(isNewState bool) error {
+	r, foreignCells := a.round, ^a.options.Partition.GetCells()
+	if r.Partitions.ForeignCells&^foreignCells != 0 {
+		return fmt.Errorf("the state has only the partition %v, which does not contain the partition %v; "+
+			"correct the configuration, or copy the data directory of a collector that has it",
+			r.Partitions.getAuditedPartition(), a.options.Partition)
+	}
+	peers, assignedCells := map[string]peerState{}, writerange.CellSet(0)
+	for address, report := range a.options.Peers {
+		peer, isKnown := r.Partitions.Peers[address]
+		if report != nil && report.isValid() {
+			peer, isKnown = peerState{Report: *report, RepliedAt: a.startedAt}, true
+			assignedCells |= report.Assigned.GetCells() & report.Audited.GetCells()
+		}
+		if peer.IsSilent = a.startedAt.Sub(peer.RepliedAt) > a.options.TimeMargin; isKnown {
+			peers[address] = peer
+		}
+	}
+	r.Partitions.Peers = peers
+	droppedCells := foreignCells &^ r.Partitions.ForeignCells
+	if droppedCells == 0 || !isNewState && droppedCells&^assignedCells != 0 {
+		return nil
+	}
+	r.Partitions.ForeignCells = foreignCells
+	return a.deleteCells(droppedCells)
+}
+
+// deleteCells adds the deletion of all records of the writes in cells to the transaction.
+func (a *auditor) deleteCells(cells writerange.CellSet) error {
+	r := a.round
+	visitKeys := func(prefix keyPrefix, visit func(key []byte) error) error {
+		iterator, err := newIterator(r.database, prefix)
+		if err != nil {
+			return err
+		}
+		for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+			if key := iterator.Key(); cells.ContainsID(key[len(key)-len(sharing.WriteID{})]) {
+				err = visit(key)
+			}
+		}
+		return errors.Join(err, iterator.Close())
+	}
+	err := errors.Join(
+		visitKeys(prefixWrite, func([]byte) error { a.report.History.WriteCount--; return nil }),
+		visitKeys(prefixAwaited, func(key []byte) error { return r.batch.Delete(key, nil) }))
+	for cell := range writerange.CellCount {
+		if bounds := getCellBounds(cell); cells.ContainsCell(cell) {
+			err = errors.Join(err, r.batch.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil))
+		}
+	}
+	return err
+}
+
+// newFactWriter returns a writer that omits the writes of other partitions.
+func (a *auditor) newFactWriter(files *shardFiles) factWriter {
+	if a.round == nil {
+		return factWriter{files: files}
+	}
+	return factWriter{files: files, foreignCells: a.round.Partitions.ForeignCells}
+}
+
+// getCellBounds returns the range of the records of the writes in cell.
+func getCellBounds(cell int) *pebble.IterOptions {
+	getKey := func(cell int) []byte {
+		return []byte{byte(int(prefixWrite) + cell/writerange.CellCount), byte(cell * writerange.CellCount)}
+	}
+	return &pebble.IterOptions{LowerBound: getKey(cell), UpperBound: getKey(cell + 1)}
+}
+
+// checkForeignSuspects is [auditor.concludeStrayDeltas] for the suspects of the other partitions.
+func (a *auditor) checkForeignSuspects() {
+	r := a.round
+	var isUnmasker map[keyHolder]bool
+	for _, peer := range r.Partitions.Peers {
+		for _, suspect := range peer.Report.Suspects {
+			if isUnmasker == nil {
+				isUnmasker = map[keyHolder]bool{}
+				for _, holder := range a.Strays.Unmaskers {
+					isUnmasker[holder] = true
+				}
+			}
+			if isUnmasker[suspect.Holder] && !r.Partitions.ReportedSuspects[suspect] {
+				r.Partitions.ReportedSuspects[suspect] = true
+				a.addStrayViolation(suspect)
+			}
+		}
+	}
+}
+
+// combinePartitions sets [Report.Own], and turns the complete report of a round into that of all writes.
+func (a *auditor) combinePartitions() {
+	r, report := a.round, &a.report
+	own := &PartitionReport{
+		Audited: r.Partitions.getAuditedPartition(), Assigned: a.options.Partition, Until: report.Until, CheckedUntil: report.Until,
+		Suspects: a.Strays.Suspects, AffectedUntil: report.AffectedUntil, Claims: slices.Clone(report.Claims),
+		Worst: report.Worst,
+	}
+	if report.Own = own; r.Partitions.ForeignCells == 0 {
+		return
+	}
+	var uncoveredCells, lateCells writerange.CellSet
+	usedAddresses := map[string]bool{}
+	for cell := range writerange.CellCount {
+		if !r.Partitions.ForeignCells.ContainsCell(cell) {
+			continue
+		}
+		until, checkedUntil, isCovered := r.findCellCoverage(cell)
+		own.CheckedUntil, report.Until = getEarlier(own.CheckedUntil, until), getEarlier(report.Until, checkedUntil)
+		if !isCovered {
+			uncoveredCells |= 1 << cell
+		} else if own.Until.Sub(checkedUntil) > a.options.TimeMargin {
+			lateCells |= 1 << cell
+		}
+		// The last report of a dead collector may have a gap that a later log has ended.
+		for address, peer := range r.Partitions.Peers {
+			if peer.Report.Audited.GetCells().ContainsCell(cell) && (peer.Report.hasViolation() && !peer.IsSilent ||
+				checkedUntil.Sub(peer.Report.CheckedUntil) <= a.options.TimeMargin) {
+				usedAddresses[address] = true
+			}
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(usedAddresses)) {
+		report.addPeer(address, r.Partitions.Peers[address].Report)
+	}
+	for _, late := range lateCells.ListPartitions() {
+		report.AwaitedLogs = append(report.AwaitedLogs, "the audit of partition "+late.String())
+	}
+	report.Partition, report.UncoveredPartitions = own.Audited, uncoveredCells.ListPartitions()
+	report.Until = getTime(getMicroseconds(report.Until))
+	report.IsProved = report.GetFailure() == nil
+}
+
+func (r *PartitionReport) hasViolation() bool {
+	return slices.ContainsFunc(r.Claims, func(claim Claim) bool { return claim.Status == StatusViolated })
+}
+
+// findCellCoverage returns the latest times of any report of cell. isCovered is false unless one of
+// its collectors answers with a proof.
+func (r *round) findCellCoverage(cell int) (until, checkedUntil time.Time, isCovered bool) {
+	for _, peer := range r.Partitions.Peers {
+		if report := &peer.Report; report.Audited.GetCells().ContainsCell(cell) {
+			until, checkedUntil = getLater(until, report.Until), getLater(checkedUntil, report.CheckedUntil)
+			isCovered = isCovered || !peer.IsSilent && report.CheckedUntil.Unix() > 0
+		}
+	}
+	return until, checkedUntil, isCovered
+}
+
+// addPeer adds the findings of the collector at address that r lacks.
+func (r *Report) addPeer(address string, peer PartitionReport) {
+	r.Worst.addExposures(&peer.Worst)
+	r.AffectedUntil = getLater(r.AffectedUntil, peer.AffectedUntil)
+	for index, added := range peer.Claims {
+		claim := &r.Claims[index]
+		// All collectors read the same logs, so most of their findings are equal.
+		isWorse := slices.Index(statusOrder, added.Status) > slices.Index(statusOrder, claim.Status)
+		if !isWorse && (added.Status != StatusViolated || slices.Equal(added.Findings, claim.Findings)) {
+			continue
+		}
+		claim.addFindingCount(added.Status, added.FindingCount)
+		for _, finding := range added.Findings[:min(len(added.Findings), maxExampleCount-len(claim.Findings))] {
+			claim.Findings = append(slices.Clip(claim.Findings), fmt.Sprintf("%s (collector %s)", finding, address))
+		}
+	}
+}
+
+func getEarlier(a, b time.Time) time.Time {
+	return slices.MinFunc([]time.Time{a, b}, time.Time.Compare)
+}
+func getLater(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
