@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 // evaluator is one worker of the second phase.
@@ -20,6 +21,8 @@ type evaluator struct {
 	worst    Exposures
 	write    write
 	spans    spanCache
+	// incarnationStarts is set in a sweep, by [auditor.listIncarnationStarts].
+	incarnationStarts [][placement.GroupSize]uint64
 	// strays is this worker's part of those of the auditor.
 	strays strayDeltas
 	// These are this worker's parts of [progress.LastDroppedSentAt] and [progress.LastUnloggedSentAt].

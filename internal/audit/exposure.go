@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
@@ -101,12 +103,25 @@ func (e *evaluator) listKnowledge() {
 		w.knowledge = append(w.knowledge,
 			knowledge{id: e.getHolderID(&held.holder), holder: &held.holder, item: held.item, flags: held.flags})
 	}
-	slices.SortFunc(w.knowledge, func(a, b knowledge) int {
-		if a.id.siteAndGroup != b.id.siteAndGroup {
-			return cmp.Compare(a.id.siteAndGroup, b.id.siteAndGroup)
+	// Each sort key is the site, group and member of an entry, and then its index. That takes no comparison function.
+	w.sortKeys, w.unsorted = w.sortKeys[:0], append(w.unsorted[:0], w.knowledge...)
+	for index := range w.unsorted {
+		id := &w.unsorted[index].id
+		node := id.siteAndGroup>>32<<20 | id.siteAndGroup&math.MaxUint16<<4 | id.memberAndIncarnation>>32
+		w.sortKeys = append(w.sortKeys, node<<32|uint64(index))
+	}
+	slices.Sort(w.sortKeys)
+	for index, key := range w.sortKeys {
+		w.knowledge[index] = w.unsorted[uint32(key)]
+		// An insertion sort orders the incarnations of one node.
+		for known := w.knowledge[:index+1]; len(known) > 1; known = known[:len(known)-1] {
+			previous, last := &known[len(known)-2], &known[len(known)-1]
+			if previous.holder.Node != last.holder.Node || previous.holder.Incarnation <= last.holder.Incarnation {
+				break
+			}
+			*previous, *last = *last, *previous
 		}
-		return cmp.Compare(a.id.memberAndIncarnation, b.id.memberAndIncarnation)
-	})
+	}
 }
 
 // computeExposures checks the span of every node incarnation, group and site, and
@@ -223,6 +238,10 @@ func reduceRegularSums(terms []*transfer, isOwn func(party) bool) (rest []*trans
 // computeSpan returns what the holders of known derive together. They are the whole
 // of one set of level, and they know each mask that one of the set's nodes shares.
 func (e *evaluator) computeSpan(level scope, known []knowledge) *sharing.Span {
+	// Most nodes know one item.
+	if entry := &known[0]; len(known) == 1 && (entry.received == nil || !entry.received.purpose.IsContribution()) {
+		return &getItemSpans()[entry.item.getIndex()]
+	}
 	cache, owner := &e.spans, known[0].id.getOwner(level)
 	isOwn := func(node party) bool { return node.isNode() && e.getHolderID(&node).getOwner(level) == owner }
 	var items uint32
@@ -278,6 +297,15 @@ func (e *evaluator) computeSpan(level scope, known []knowledge) *sharing.Span {
 	}
 	return span
 }
+
+// getItemSpans returns the span of each single item.
+var getItemSpans = sync.OnceValue(func() *[itemCount]sharing.Span {
+	var spans [itemCount]sharing.Span
+	for index := range spans {
+		spans[index] = sharing.ComputeSpan(listItemTerms(1 << index))
+	}
+	return &spans
+})
 
 func listItemTerms(items uint32) (terms []sharing.Term) {
 	for index := range itemCount {

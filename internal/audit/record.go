@@ -123,15 +123,36 @@ type writeRecord struct {
 }
 
 func (r *writeRecord) Code(c *codec.Codec) {
+	(*recordHeader)(r).Code(c)
+	codeReusedList(c, &r.holdings, (*holding).Code)
+	c.Bytes(&r.facts)
+}
+
+// recordHeader is the start of a record, which usually shows that its write is live.
+type recordHeader writeRecord
+
+func (r *recordHeader) Code(c *codec.Codec) {
 	r.key.Code(c)
 	r.client.Code(c)
 	codec.Uint(c, &r.sentAt)
 	codec.Uint(c, &r.lastFactAt)
 	codec.Uint(c, &r.violatedClaims)
-	codec.List(c, &r.awaited, (*awaitedLog).Code)
-	codec.List(c, &r.storing, (*storingMembers).Code)
-	codec.List(c, &r.holdings, (*holding).Code)
-	c.Bytes(&r.facts)
+	codeReusedList(c, &r.awaited, (*awaitedLog).Code)
+	codeReusedList(c, &r.storing, (*storingMembers).Code)
+}
+
+// maxListLength bounds what the decoding of a damaged record allocates.
+const maxListLength = 1 << 20
+
+// codeReusedList is [codec.List], but decodes into the memory of list, which must be empty then.
+func codeReusedList[T any](c *codec.Codec, list *[]T, codeElement func(*T, *codec.Codec)) {
+	length := uint64(len(*list))
+	if codec.Index(c, &length, maxListLength); len(*list) == 0 && length < maxListLength {
+		*list = append(*list, make([]T, length)...)
+	}
+	for index := range *list {
+		codeElement(&(*list)[index], c)
+	}
 }
 
 func (r *writeRecord) resetRecord() {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +31,8 @@ const (
 	defaultMaxLoadSize = 32 << 20
 	// typicalFactSize is a little below the mean size of a fact.
 	typicalFactSize = 80
+	// maxBucketBitCount bounds the table of [factReader.sortEntries].
+	maxBucketBitCount = 20
 	// readBufferSize exceeds the size of any fact.
 	readBufferSize = 128 << 10
 
@@ -223,6 +226,8 @@ type factReader struct {
 	source         *bufio.Reader
 	data           []byte
 	entries        []factEntry
+	// sorted is reused memory.
+	sorted []factEntry
 }
 
 // factEntry locates a fact in factReader.data.
@@ -256,7 +261,7 @@ func (r *factReader) visitGroups(source factSource, keyIndex int, visit func([]f
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(r.entries, compareEntries)
+	r.sortEntries()
 	var group []fact
 	for index, entry := range r.entries {
 		group = append(group, r.data[entry.start:entry.end])
@@ -268,6 +273,33 @@ func (r *factReader) visitGroups(source factSource, keyIndex int, visit func([]f
 		}
 	}
 	return nil
+}
+
+// sortEntries distributes the entries by the first bytes of their keys, and then sorts each bucket. Most
+// buckets have one key, whose facts keep the order of their logs.
+func (r *factReader) sortEntries() {
+	shift := 64 - min(bits.Len(uint(len(r.entries))), maxBucketBitCount)
+	ends := make([]int32, 1<<(64-shift))
+	for index := range r.entries {
+		ends[r.entries[index].key[0]>>shift]++
+	}
+	start := int32(0)
+	for bucket, count := range ends {
+		ends[bucket], start = start, start+count
+	}
+	r.sorted = slices.Grow(r.sorted[:0], len(r.entries))[:len(r.entries)]
+	for _, entry := range r.entries {
+		end := &ends[entry.key[0]>>shift]
+		r.sorted[*end] = entry
+		*end++
+	}
+	r.entries, r.sorted, start = r.sorted, r.entries, 0
+	for _, end := range ends {
+		if bucket := r.entries[start:end]; !slices.IsSortedFunc(bucket, compareEntries) {
+			slices.SortFunc(bucket, compareEntries)
+		}
+		start = end
+	}
 }
 
 // visitParts divides source by the key's byte at keyIndex, and visits each part.

@@ -108,7 +108,7 @@ type transaction struct {
 
 	mutex sync.Mutex
 	batch *pebble.Batch
-	// recordCount counts the records that the round has written.
+	// recordCount counts the records that the round has created, or in which it has noted erasures.
 	recordCount int
 	// These facts are not in the database. The next round evaluates some of them again.
 	epochKeys   []epochKey
@@ -180,7 +180,6 @@ func (w *stateWriter) closeWriter() {
 // setRecord returns the first error of any change.
 func (w *stateWriter) setRecord(prefix keyPrefix, id []byte, record codec.Message) error {
 	w.encoding = codec.Append(w.encoding[:0], record)
-	w.recordCount++
 	w.setValue(w.getKey(prefix, id), w.encoding)
 	return w.err
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A sweep examines sweepFactor records for each one that the round wrote, and minSweepCount
-	// more. About one record in sweepFactor is then obsolete.
+	// A sweep examines sweepFactor records for each of [transaction.recordCount], and minSweepCount
+	// more. At most one record in sweepFactor is then obsolete.
 	sweepFactor   = 4
 	minSweepCount = 20_000
 	// minHelperCount is the number of items that a local repair needs.
@@ -24,8 +24,9 @@ const (
 // sweepRecords deletes the obsolete records among the next ones of the saved state.
 func (a *auditor) sweepRecords(ctx context.Context) error {
 	budget := (minSweepCount + sweepFactor*a.round.recordCount) / (^a.round.Partitions.ForeignCells).CountCells()
+	incarnationStarts := a.listIncarnationStarts()
 	return runWorkers(ctx, writerange.CellCount, func(parts func(func(int) bool)) error {
-		e := &evaluator{auditor: a, output: a.round.newStateWriter()}
+		e := &evaluator{auditor: a, output: a.round.newStateWriter(), incarnationStarts: incarnationStarts}
 		defer e.output.closeWriter()
 		for part := range parts {
 			if err := e.sweepPart(part, budget); err != nil {
@@ -85,6 +86,11 @@ func (e *evaluator) recordDrop() {
 // again, and all records of it have been read. [evaluator.checkOrigin] flags a node that does.
 func (e *evaluator) isWriteObsolete(value []byte) (bool, error) {
 	w := &e.write
+	// The decoder reports the bytes after the header as an error. The second one reports any other.
+	w.resetRecord()
+	if _ = codec.Decode(value, (*recordHeader)(&w.writeRecord)); e.hasOriginalItems() {
+		return false, nil
+	}
 	w.resetRecord()
 	if err := codec.Decode(value, &w.writeRecord); err != nil {
 		return false, err
@@ -130,6 +136,39 @@ func (e *evaluator) hasEnoughItems() bool {
 		}
 		count := (storing.members&^replaced | current).Count()
 		if totalCount += count; count >= minHelperCount || totalCount >= placement.ShareThreshold {
+			return true
+		}
+	}
+	return false
+}
+
+// listIncarnationStarts returns for each group and member an upper bound on the start of its latest
+// incarnation. It is 0 for the first.
+func (a *auditor) listIncarnationStarts() [][placement.GroupSize]uint64 {
+	starts := make([][placement.GroupSize]uint64, len(a.options.Map.Groups))
+	for subject, lives := range a.lives {
+		if !a.isClusterNode(&subject) || len(lives) == 0 {
+			continue
+		}
+		if latest := lives[len(lives)-1].Owner; latest.Incarnation > 1 {
+			first := slices.IndexFunc(lives, func(life *chain) bool { return life.Owner == latest })
+			starts[subject.Node.Group][subject.Node.Member] = lives[first].StartedAt + a.margin
+		}
+	}
+	return starts
+}
+
+// hasOriginalItems is a sufficient condition for [evaluator.hasEnoughItems] that needs no holdings: it
+// counts only the members that were not replaced since the write.
+func (e *evaluator) hasOriginalItems() bool {
+	for _, storing := range e.write.storing {
+		count := 0
+		for member := range (storing.members & placement.AllMembers).All() {
+			if int(storing.group) < len(e.incarnationStarts) && e.incarnationStarts[storing.group][member] <= e.write.sentAt {
+				count++
+			}
+		}
+		if count >= minHelperCount {
 			return true
 		}
 	}

@@ -23,10 +23,12 @@ type write struct {
 	hasForeignMasks bool
 	// reportedClaims is violatedClaims before this evaluation.
 	reportedClaims claimSet
-	// storageEvents is described in record.go, and knowledge and terms in exposure.go.
+	// storageEvents is described in record.go, and the other slices in exposure.go.
 	storageEvents []storageEvent
 	knowledge     []knowledge
 	terms         []*transfer
+	unsorted      []knowledge
+	sortKeys      []uint64
 }
 
 func (w *write) decodeFact(encoded fact) (err error) {
@@ -88,6 +90,9 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 	}
 	e.counts.ItemCount += int64(len(w.holdings) - savedHoldingCount)
 	if e.output != nil {
+		if !isSaved || len(w.storageEvents) > 0 {
+			e.output.recordCount++
+		}
 		w.trackStorage(w.transfers[savedTransferCount:], w.commits[savedCommitCount:])
 		e.updateDropHorizon(isSaved, w.transfers[savedTransferCount:])
 	}
