@@ -1,6 +1,6 @@
 # A collector stalls when incomplete segments and its state reach the reserve
 
-**Open. Found by** a model developer, who repeated the script of [the backlog bug](collector-backlog-fills-disk-permanently.md) at a load average of 260. On a disk of 14 MiB the proof stopped with 1,843,200 bytes available, 8 KiB above the reserve. A restart did not help, and 28 MiB did.
+**Fixed**, see the end. **Found by** a model developer, who repeated the script of [the backlog bug](collector-backlog-fills-disk-permanently.md) at a load average of 260. On a disk of 14 MiB the proof stopped with 1,843,200 bytes available, 8 KiB above the reserve. A restart did not help, and 28 MiB did.
 
 **Cause.** The audit prunes only whole segments, and `admitFrames` refuses the frames that would complete one as it refuses any other. The senders of a local cluster start together, so they also seal together. The state can take twice its size: the snapshot keeps the tables that a later compaction replaces. That compaction can then fail with ENOSPC.
 
@@ -25,4 +25,6 @@ The script has little margin: its control peaks at 10.8 of the 12.25 MiB below t
 - *A larger reserve.* It refuses the same frames earlier.
 - *Prune the audited prefix of a segment.* Appends and recovery verify a copy from its header, so this needs another stored format.
 
-**Test.** `collector.TestIncompleteSegmentAtTheReserveIsNeverPruned` is expected to fail. It runs the real storage and audit with a simulated disk size and a constant size of the state. Its control ships the same backlog through the same disk beside a smaller state.
+**Fix.** The first rejected idea, with a budget. A sender states that its segment is finished, and the collector commits the whole rest of it, for only as many segments as fit in three quarters of the reserve. Each of those can therefore be completed, audited and pruned. Such a request skips the pacing and the cutoff for late logs, which would otherwise hold a commitment for ever. A collector also prunes a node's last segment once it has a rotation seal; it used to wait for the next one, for which there was no space.
+
+**Tests.** `collector.TestIncompleteSegmentAtTheReserveIsCompletedAndPruned` is the former expected failure, and `TestSendersCompleteTheirSegmentsInTurnWithinTheReserve` checks the budget.
