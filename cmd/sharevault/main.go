@@ -5,7 +5,11 @@ package main
 import (
 	"os"
 
+	"github.com/wayward-custody/sharevault/internal/base/heap"
 	"github.com/wayward-custody/sharevault/internal/cli"
 )
 
-func main() { os.Exit(cli.Run(os.Args[1:])) }
+func main() {
+	go heap.CollapseHugePages()
+	os.Exit(cli.Run(os.Args[1:]))
+}

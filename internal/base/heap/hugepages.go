@@ -2,7 +2,6 @@ package heap
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"strings"
@@ -28,23 +27,17 @@ type mapping struct {
 	start, end uintptr
 }
 
-// CollapseHugePages moves the program and the densely used memory of the process to huge pages, until ctx ends.
+// CollapseHugePages moves the program and the densely used memory of the process to huge pages, until it exits.
 // A server handles each message with a cold TLB, and in a virtual machine the misses take a tenth of its time.
 //
 // It does not use MADV_HUGEPAGE, with which a request's page fault could wait for memory compaction. It has no
 // effect before Linux 6.1, or if the system disables huge pages. See journal/huge-pages.md.
-func CollapseHugePages(ctx context.Context) {
+func CollapseHugePages() {
+	time.Sleep(collapseInterval) // Most commands exit earlier.
 	if mode, err := os.ReadFile(hugePageModeFile); err != nil || bytes.Contains(mode, []byte("[never]")) {
 		return
 	}
-	ticker := time.NewTicker(collapseInterval)
-	defer ticker.Stop()
-	for previousCount := int64(0); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for previousCount := int64(0); ; time.Sleep(collapseInterval) {
 		var usage unix.Rusage
 		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || int64(usage.Minflt)-previousCount < minFaultCount {
 			continue
