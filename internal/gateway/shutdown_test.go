@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -36,7 +37,15 @@ func (l *pipeListener) Close() error {
 func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (l *pipeListener) dialPipe(context.Context, string, string) (net.Conn, error) {
-	clientEnd, serverEnd := net.Pipe()
+	// The relay buffers like a socket. Otherwise the TLS close alerts of both ends can block each other.
+	clientEnd, clientRelay := net.Pipe()
+	serverEnd, serverRelay := net.Pipe()
+	relayBytes := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go relayBytes(clientRelay, serverRelay)
+	go relayBytes(serverRelay, clientRelay)
 	l.connections <- serverEnd
 	return clientEnd, nil
 }
@@ -70,7 +79,6 @@ func TestShutdownAnswersEveryRequestInFlight(t *testing.T) {
 			require.NoError(t, response.Body.Close())
 			require.Equal(t, expectedStatus, response.StatusCode)
 			require.NoError(t, <-serveErrors)
-			time.Sleep(time.Minute) // Both ends of the pipe wait for the write deadline of the TLS close alert.
 		})
 	}
 }
