@@ -13,9 +13,11 @@ import (
 const (
 	// handshakesPerProcessor leaves the TLS handshakes of a second about a tenth of each processor.
 	handshakesPerProcessor = 200
-	// A caller may open a connection for each request in flight at once, but not while requests are refused.
-	handshakeBurst         = DefaultMaxInFlightCount
-	sheddingHandshakeBurst = 32
+	// Callers may open handshakeBurst connections at once, but not while requests are refused. That
+	// allowance returns in burstRefillTime.
+	burstRefillTime      = 10 * time.Second
+	handshakeBurst       = 1024
+	steadyHandshakeBurst = 32
 	// A connection that has waited for lateAcceptDelay shows an overload whose requests do not reach the client.
 	lateAcceptDelay = 100 * time.Millisecond
 	// maxAcceptDelay bounds the wait in the kernel's accept queue under overload. In a
@@ -36,8 +38,8 @@ type LoadSource interface {
 // See journal/overload.md.
 type pacedListener struct {
 	*tcp.Listener
-	load                   LoadSource
-	budget, sheddingBudget *rate.Limiter
+	load                      LoadSource
+	burstBudget, steadyBudget *rate.Limiter
 }
 
 // PaceListener returns listener. While load is overloaded, it closes the connections that exceed a
@@ -46,8 +48,8 @@ func PaceListener(listener *tcp.Listener, load LoadSource) net.Listener {
 	handshakeRate := rate.Limit(handshakesPerProcessor * runtime.GOMAXPROCS(0))
 	return pacedListener{
 		Listener: listener, load: load,
-		budget:         rate.NewLimiter(handshakeRate, handshakeBurst),
-		sheddingBudget: rate.NewLimiter(handshakeRate, sheddingHandshakeBurst),
+		burstBudget:  rate.NewLimiter(rate.Every(burstRefillTime/handshakeBurst), handshakeBurst),
+		steadyBudget: rate.NewLimiter(handshakeRate, steadyHandshakeBurst),
 	}
 }
 
@@ -66,14 +68,18 @@ func (l pacedListener) Accept() (net.Conn, error) {
 }
 
 func (l pacedListener) admitConnection(acceptDelay time.Duration) bool {
-	isOverloaded := l.load.IsOverloaded()
+	isOverloaded, isLate := l.load.IsOverloaded(), acceptDelay >= lateAcceptDelay
 	switch {
 	case isOverloaded && acceptDelay > maxAcceptDelay:
 		return false
-	case l.load.IsShedding():
-		return l.sheddingBudget.Allow()
+	case !l.load.IsShedding() && (l.burstBudget.Allow() || !isOverloaded && !isLate):
+		return true
+	case isLate || !l.steadyBudget.Allow():
+		return false
 	default:
-		return l.budget.Allow() || !isOverloaded && acceptDelay < lateAcceptDelay
+		// A gateway that is out of CPU time thus starts one handshake in each round of its scheduler.
+		runtime.Gosched()
+		return true
 	}
 }
 

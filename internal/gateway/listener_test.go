@@ -74,8 +74,8 @@ func TestHandshakeRateIsLimitedOnlyUnderOverload(t *testing.T) {
 	}{
 		{fixedLoad{}, 0, attemptCount},
 		{fixedLoad{}, lateAcceptDelay, handshakeBurst},
-		{fixedLoad{isOverloaded: true}, 0, handshakeBurst},
-		{fixedLoad{isOverloaded: true, isShedding: true}, 0, sheddingHandshakeBurst},
+		{fixedLoad{isOverloaded: true}, 0, handshakeBurst + steadyHandshakeBurst},
+		{fixedLoad{isOverloaded: true, isShedding: true}, 0, steadyHandshakeBurst},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			listener, admittedCount := PaceListener(nil, testCase.load).(pacedListener), 0
