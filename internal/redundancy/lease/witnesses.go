@@ -77,6 +77,18 @@ func (w *Witnesses) RecordLeases(ctx context.Context) error {
 	return ErrNoQuorum
 }
 
+// OpenConnections calls, one after another within duration, the nodes that [Witnesses.RecordLeases] would
+// ask first. It records nothing. Their handshakes would otherwise hold the member's processor all at once.
+func (w *Witnesses) OpenConnections(ctx context.Context, duration time.Duration) {
+	q := newQuorum(w.Map, w.Self.Group)
+	nodes := w.listReachableNodes(q.selectRecorders(w.selectReachable(q.witnesses)))
+	w.RunAll(len(nodes), func(index int) {
+		if w.Runtime.SleepFor(ctx, duration*time.Duration(index)/time.Duration(len(nodes))) == nil {
+			_ = w.Call(ctx, nodes[index], new(catchup.CompareRequest), new(catchup.CompareReply)) // The lease dials again.
+		}
+	})
+}
+
 // CollectLeases merges the leases that the witnesses know, and reports whether those include
 // every lease under which an earlier life of the member has granted a binding.
 func (w *Witnesses) CollectLeases(ctx context.Context) bool {
@@ -116,6 +128,13 @@ func (w *Witnesses) listReachableMembers(group placement.GroupID) (nodes []place
 	return nodes
 }
 
+func (w *Witnesses) listReachableNodes(groups []placement.GroupID) (nodes []placement.NodeID) {
+	for _, group := range groups {
+		nodes = append(nodes, w.listReachableMembers(group)...)
+	}
+	return nodes
+}
+
 func (w *Witnesses) selectReachable(groups []placement.GroupID) []placement.GroupID {
 	return slices.DeleteFunc(slices.Clone(groups), func(group placement.GroupID) bool {
 		return len(w.listReachableMembers(group)) < placement.MinActiveMemberCount
@@ -133,10 +152,7 @@ func (w *Witnesses) exchangeLeases(
 	}
 	ctx, cancel := w.Runtime.WithCancel(ctx)
 	defer cancel()
-	var nodes []placement.NodeID
-	for _, group := range groups {
-		nodes = append(nodes, w.listReachableMembers(group)...)
-	}
+	nodes := w.listReachableNodes(groups)
 	// A comparison of no key range carries the leases.
 	request := &catchup.CompareRequest{Scope: replica.ScopeAll, Leases: w.Replica.GetLeases()}
 	getNumber := func(leases replica.Leases) uint64 { return leases.GetGroup(w.Self.Group)[w.Self.Member].Number }

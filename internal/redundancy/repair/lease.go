@@ -43,6 +43,21 @@ func (a *Agent) getWitnesses() *lease.Witnesses {
 	}
 }
 
+// witnessDialDuration is most of the least repair delay.
+const witnessDialDuration = DefaultDelay * 3 / 4
+
+// isWitnessDialDue reports whether a member has failed since the last dial, so that spares will need a lease.
+func (s *Scheduler) isWitnessDialDue(state *groupState) bool {
+	return state.deferred != 0 && state.failureCount != s.dialedFailureCount
+}
+
+func (s *Scheduler) dialWitnesses(ctx context.Context, state *groupState) {
+	s.dialedFailureCount = state.failureCount
+	ctx, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	s.agent.getWitnesses().OpenConnections(ctx, witnessDialDuration)
+}
+
 // acquireLease returns nil once this member may grant the claims of spare. Whatever the result,
 // the caller must call releaseLease, after the bindings are stored.
 func (s session) acquireLease(ctx context.Context, spare placement.MemberIndex) error {

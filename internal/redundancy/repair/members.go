@@ -49,6 +49,8 @@ type memberTable struct {
 	// ready holds the members that have answered a probe in epoch. isProbed is true once a probe has ended.
 	ready    placement.MemberSet
 	isProbed bool
+	// failureCount counts the departures without a drain notice that this life has seen.
+	failureCount int
 	// planned holds the absent members of the hold-off, which keeps their slots off the spares while they restart.
 	planned placement.MemberSet
 	// reported holds the members during whose present absence this member found another loss,
@@ -69,7 +71,8 @@ type groupState struct {
 	deferred      placement.MemberSet
 	deferralEndAt time.Time
 	// restarting holds those of deferred whose delay would be shorter if their machine were dead.
-	restarting placement.MemberSet
+	restarting   placement.MemberSet
+	failureCount int
 }
 
 // scanBasis identifies the members that can answer a scan. Each new basis needs a scan.
@@ -103,7 +106,7 @@ func (t *memberTable) applyView(
 		t.epoch, t.ready, t.isProbed = view.Epoch, 0, false
 	}
 	t.setMembers(view.Members, getDelay, now)
-	state := &groupState{view: view, isProbed: t.isProbed}
+	state := &groupState{view: view, isProbed: t.isProbed, failureCount: t.failureCount}
 	holdUntil := t.updateHoldOff(now)
 	for member := range (placement.AllMembers &^ view.Members).All() {
 		bindAt := t.times[member].bindAt
@@ -163,7 +166,9 @@ func (t *memberTable) setMembers(
 			times.deadBindAt, times.silentProbeCount = deadBindAt, 0
 		}
 		if departed.Contains(member) && now.Sub(times.noticeAt) > maxNoticeAge {
-			t.planned = 0
+			if t.planned = 0; remaining == members {
+				t.failureCount++
+			}
 		}
 	}
 }

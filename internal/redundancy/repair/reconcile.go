@@ -34,6 +34,7 @@ func (s *Scheduler) listJobs() []*job {
 	return []*job{
 		{run: s.probeMembers, isDue: isProbeDue, interval: idleInterval / 2, needsEpoch: true, wakesLoop: true},
 		{run: s.probeHosts, isDue: s.isHostProbeDue, interval: idleInterval, wakesLoop: true},
+		{run: s.dialWitnesses, isDue: s.isWitnessDialDue},
 		{run: s.synchronizeRecords, isDue: s.isSynchronizationDue, needsEpoch: true, wakesLoop: true},
 		{run: s.startScan, isDue: s.isScanDue, needsEpoch: true, wakesLoop: true},
 		{run: s.repeatComparison, isDue: s.isComparisonDue, interval: comparisonInterval, needsEpoch: true},

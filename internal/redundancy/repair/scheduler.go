@@ -64,6 +64,7 @@ type Scheduler struct {
 	// formerRangePassCount counts the calls of checkFormerRanges since the group had no former range.
 	formerRangePassCount int
 	bindingsDueAt        time.Time
+	dialedFailureCount   int
 }
 
 // NewScheduler returns a scheduler that moves at most the current budget for the
