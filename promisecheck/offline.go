@@ -2,8 +2,10 @@ package main
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -116,6 +119,19 @@ func (s *scenario) probeAnyEightShares(seed uint64) {
 	}
 }
 
+// readDecompressed returns the content of the file name, which is compressed if it ends in ".gz".
+func readDecompressed(name string) ([]byte, error) {
+	content, err := os.ReadFile(name)
+	if err != nil || filepath.Ext(name) != ".gz" {
+		return content, err
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(content))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
+}
+
 // probePlaintext searches the files of the cluster. Only access logs may name paths.
 func (s *scenario) probePlaintext() {
 	for _, directory := range []string{"data", "message-logs", "logs", "run"} {
@@ -125,9 +141,9 @@ func (s *scenario) probePlaintext() {
 			if err != nil || entry.IsDir() {
 				return err
 			}
-			content, err := os.ReadFile(name)
+			content, err := readDecompressed(name)
 			for _, pattern := range patterns {
-				isAllowed := pattern == rootDirectory+"/" && filepath.Ext(name) == ".jsonl"
+				isAllowed := pattern == rootDirectory+"/" && filepath.Ext(strings.TrimSuffix(name, ".gz")) == ".jsonl"
 				if !isAllowed && bytes.Contains(content, []byte(pattern)) {
 					matchingFiles = append(matchingFiles, name)
 				}

@@ -78,6 +78,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 		return err
 	}
 	defer accessLog.Close()
+	accessLog.StartCompression()
 	accessLog.Timeout = gateway.AccessLogTimeout
 	getCertificate, err := identity.LoadHTTPSCertificate(settings.HTTPSCertificateFile, settings.HTTPSKeyFile)
 	if err != nil {

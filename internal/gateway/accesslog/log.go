@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 	fileNameFormat = "access-v1-%010d.jsonl"
 )
 
-var fileNamePattern = regexp.MustCompile(`^access-v1-(\d{10})\.jsonl$`)
+var fileNamePattern = regexp.MustCompile(`^access-v1-(\d{10})\.jsonl(\.gz)?$`)
 
 // Log is safe for concurrent use. Logs without a size limit can share a directory.
 type Log struct {
@@ -35,6 +37,13 @@ type Log struct {
 	logger      *slog.Logger
 	rotations   sync.WaitGroup
 	syncFile    func(*os.File) error
+
+	// hasRotated wakes the compression. stopCompression is nil without one.
+	hasRotated      chan struct{}
+	compression     sync.WaitGroup
+	stopCompression func()
+	// removalMutex keeps the size limit from missing or counting twice a file that changes its name.
+	removalMutex sync.Mutex
 
 	mutex sync.Mutex
 	// file is nil after a failed rotation.
@@ -54,6 +63,7 @@ type Log struct {
 func Open(directory string, maxSize int64, logger *slog.Logger) (*Log, error) {
 	log := &Log{directory: directory, maxFileSize: cmp.Or(maxSize/maxFileCount, defaultMaxFileSize), isLimited: maxSize > 0, logger: logger}
 	log.syncFile, log.WriteLines, log.MaxBatchSize = (*os.File).Sync, log.writeBatch, log.maxFileSize
+	log.hasRotated = make(chan struct{}, 1)
 	if err := log.startFile(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
 	}
@@ -137,7 +147,7 @@ func (l *Log) startFile() error {
 	if err := os.MkdirAll(l.directory, 0o700); err != nil {
 		return err
 	}
-	numbers, err := l.listFileNumbers()
+	numbers, err := listFileNumbers(l.directory)
 	if err != nil {
 		return err
 	}
@@ -147,17 +157,25 @@ func (l *Log) startFile() error {
 	if l.isLimited {
 		l.rotations.Go(func() { l.removeOldestFiles(numbers) })
 	}
+	select {
+	case l.hasRotated <- struct{}{}:
+	default:
+	}
 	return nil
 }
 
 // createFile makes the first unused number from number on the active file. With
 // O_APPEND, a write that follows a truncation leaves no hole.
 func (l *Log) createFile(number int64) error {
-	file, err := os.OpenFile(l.getFilePath(number), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(getFilePath(l.directory, number), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, os.ErrExist) {
 		return l.createFile(number + 1)
 	} else if err != nil {
 		return err
+	}
+	// A file system without locks also fails the lock of the compression, which then leaves each file as it is.
+	if errors.Is(lockFile(file), unix.EWOULDBLOCK) {
+		return errors.Join(file.Close(), l.createFile(number+1))
 	}
 	info, err := file.Stat()
 	if err != nil {
@@ -169,32 +187,37 @@ func (l *Log) createFile(number int64) error {
 
 // removeOldestFiles counts bytes, so the small files of restarts displace nothing.
 func (l *Log) removeOldestFiles(closedNumbers []int64) {
+	l.removalMutex.Lock()
+	defer l.removalMutex.Unlock()
 	remainingSize := l.maxFileSize * (maxFileCount - 1)
 	for _, number := range slices.Backward(closedNumbers) {
-		// Another rotation or an archiver may have removed the file.
-		if info, err := os.Stat(l.getFilePath(number)); err == nil {
-			remainingSize -= info.Size()
-		}
-		if remainingSize < 0 {
-			l.reportFailure(os.RemoveAll(l.getFilePath(number)))
+		for _, suffix := range []string{"", compressedSuffix} {
+			// Another rotation or an archiver may have removed the file.
+			path := getFilePath(l.directory, number) + suffix
+			if info, err := os.Stat(path); err == nil {
+				remainingSize -= info.Size()
+			}
+			if remainingSize < 0 {
+				l.reportFailure(os.RemoveAll(path))
+			}
 		}
 	}
 }
 
-// listFileNumbers returns the numbers in ascending order.
-func (l *Log) listFileNumbers() (numbers []int64, err error) {
-	entries, err := os.ReadDir(l.directory)
+// listFileNumbers returns each number once, in ascending order.
+func listFileNumbers(directory string) (numbers []int64, err error) {
+	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if match := fileNamePattern.FindStringSubmatch(entry.Name()); match != nil {
 			number, _ := strconv.ParseInt(match[1], 10, 64) // 10 digits always fit.
 			numbers = append(numbers, number)
 		}
 	}
-	return numbers, err
+	return slices.Compact(numbers), err
 }
 
-func (l *Log) getFilePath(number int64) string {
-	return filepath.Join(l.directory, fmt.Sprintf(fileNameFormat, number))
+func getFilePath(directory string, number int64) string {
+	return filepath.Join(directory, fmt.Sprintf(fileNameFormat, number))
 }
 
 func (l *Log) reportFailure(err error) {
@@ -208,6 +231,10 @@ func (l *Log) Close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isClosed = true
+	if l.stopCompression != nil {
+		l.stopCompression()
+	}
+	l.compression.Wait()
 	l.rotations.Wait()
 	if l.file == nil {
 		return nil

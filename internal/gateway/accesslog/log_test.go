@@ -127,11 +127,11 @@ func TestRecordsSurviveChangesToTheActiveFile(t *testing.T) {
 			log := openLog(t, directory, 0)
 			defer log.Close()
 			require.NoError(t, log.Append(&Record{Version: 1}))
-			require.NoError(t, change(log.getFilePath(1), filepath.Join(t.TempDir(), "archive")))
+			require.NoError(t, change(getFilePath(log.directory, 1), filepath.Join(t.TempDir(), "archive")))
 			require.NoError(t, log.Append(&Record{Version: 2}))
 			records, _ := readRecords(t, directory)
 			require.Contains(t, records, Record{Version: 2})
-			require.FileExists(t, log.getFilePath(2), "the name of the first file must not be reused")
+			require.FileExists(t, getFilePath(log.directory, 2), "the name of the first file must not be reused")
 		})
 	}
 }

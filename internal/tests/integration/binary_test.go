@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 )
 
 func TestBinaryServesThroughEveryInterfaceAndFault(t *testing.T) {
@@ -72,7 +73,7 @@ func TestBinaryServesThroughEveryInterfaceAndFault(t *testing.T) {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
-		content, err := os.ReadFile(file)
+		content, err := accesslog.ReadFile(file)
 		if strings.HasPrefix(entry.Name(), "access-") {
 			// An access log names paths by design.
 			content = bytes.ReplaceAll(content, []byte(`"path":"`+pathPrefix), nil)

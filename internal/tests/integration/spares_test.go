@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/redundancy/assignment"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -292,7 +292,7 @@ func TestGatewayRenewsSparesByDefault(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, accessLogs)
 	for _, file := range accessLogs {
-		content, err := os.ReadFile(file)
+		content, err := accesslog.ReadFile(file)
 		require.NoError(t, err)
 		require.False(t, strings.Contains(string(content), pathPrefix), "%s names a refreshed path", file)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/testbed/bench"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster"
@@ -121,7 +122,8 @@ func TestBinaryEnforcesTokensAndKeepsFilesPrivate(t *testing.T) {
 	waitForRefusal(t, isolated, "app/a", "unknown or revoked")
 	b.expectExitCode(exitSuccess, "dev", "down")
 
-	accessLog, err := os.ReadFile(filepath.Join(settings.AccessLogDirectory, "access-v1-0000000001.jsonl"))
+	// The restart has closed the first file.
+	accessLog, err := accesslog.ReadFile(filepath.Join(settings.AccessLogDirectory, "access-v1-0000000001.jsonl.gz"))
 	require.NoError(t, err)
 	for _, expected := range []string{
 		`"token_name":"reader","operation":"read","path":"app/a","outcome":"success"`, `"operation":"read","path":"app/a","outcome":"denied"`,
@@ -167,7 +169,7 @@ func checkPrivateFiles(t *testing.T, directory string, confidential map[string][
 		if entry.IsDir() {
 			return nil
 		}
-		content, err := os.ReadFile(file)
+		content, err := accesslog.ReadFile(file)
 		if name, isFound := findDisclosure(content, confidential); isFound {
 			t.Errorf("%s holds %s", file, name)
 		}
