@@ -202,24 +202,35 @@ func (s *Store) applyRecord(owner *segment, applied *record) (superseded obsolet
 	s.countRecord(owner, applied)
 	var previous location
 	var existed bool
+	s.indexMutex.Lock()
 	if !applied.isTombstone {
 		previous, existed = s.tables[applied.table].setLocation(applied.id, applied.getLocation(owner))
-		size := getDiskUse(applied.getEncodedSize())
-		owner.liveBytes += size
-		owner.liveCounts[applied.table]++
-		s.statistics.LiveBytes += size
+		s.countLiveValue(owner, applied)
 	} else if !applied.isCommitMarker() {
 		previous, existed = s.tables[applied.table].removeLocation(applied.id)
 	}
+	s.indexMutex.Unlock()
 	if !existed {
 		return obsoleteValue{}
 	}
-	previousOwner := s.handles[previous.segment]
-	previousOwner.liveBytes -= getDiskUse(previous.size)
-	previousOwner.liveCounts[applied.table]--
-	s.statistics.LiveBytes -= getDiskUse(previous.size)
-	previousOwner.hasObsoleteValues = true
-	return obsoleteValue{previousOwner, applied.table, previous}
+	return s.countObsoleteValue(applied.table, previous)
+}
+
+func (s *Store) countLiveValue(owner *segment, value *record) {
+	size := getDiskUse(value.getEncodedSize())
+	owner.liveBytes += size
+	owner.liveCounts[value.table]++
+	s.statistics.LiveBytes += size
+}
+
+// countObsoleteValue reverses countLiveValue for the value of table at a location.
+func (s *Store) countObsoleteValue(table Table, at location) obsoleteValue {
+	owner := s.handles[at.segment]
+	owner.liveBytes -= getDiskUse(at.size)
+	owner.liveCounts[table]--
+	owner.hasObsoleteValues = true
+	s.statistics.LiveBytes -= getDiskUse(at.size)
+	return obsoleteValue{owner, table, at}
 }
 
 // getTargetSegmentSize grows with the store: a small store reclaims space in small

@@ -116,7 +116,7 @@ func (s *Store) moveRecords(victims []victim) error {
 
 // copyRecords appends the needed records of source to outputs.
 func (s *Store) copyRecords(source *victim, outputs []*output) error {
-	records, err := s.listRecords(s.lifetime, source.segment)
+	records, err := s.listRecords(s.lifetime, source.segment, new(summaryMemory))
 	if err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (s *Store) runStep(target *output) error {
 }
 
 // isRecordCurrent reports whether the index agrees with a record of owner. The
-// caller holds mutex.
+// caller holds mutex or indexMutex.
 func (s *Store) isRecordCurrent(owner *segment, candidate *record) bool {
 	current, exists := s.tables[candidate.table].findLocation(candidate.id)
 	if candidate.isTombstone {

@@ -4,7 +4,7 @@ import "time"
 
 // WithMinSegmentSize lets a test fill many segments with little data.
 func WithMinSegmentSize(options Options, size int64) Options {
-	options.minSegmentSize = size
+	options.minSegmentSize, options.maxPendingChangeCount = size, int(size/64)
 	return options
 }
 

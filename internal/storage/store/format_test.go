@@ -98,7 +98,7 @@ func FuzzParseSummary(f *testing.F) {
 	_, records := encodeTestRecords(newTestSegment(f))
 	f.Add(encodeSummary(records))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
-		if parsed, err := parseSummary(plaintext); err == nil && !bytes.Equal(encodeSummary(parsed), plaintext) {
+		if parsed, err := parseSummary(nil, plaintext); err == nil && !bytes.Equal(encodeSummary(parsed), plaintext) {
 			t.Fatalf("summary %x changes when encoded again", plaintext)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 )
 
 // segmentHandle is the index of an open segment in Store.handles. It is never 0.
@@ -36,6 +37,8 @@ func makeIndexKey(id *ID) indexKey {
 	return indexKey{binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(id[8:])}
 }
 
+func (k indexKey) getBucketIndex() uint64 { return k.high >> (64 - bucketBitCount) }
+
 // indexEntry has 24 bytes and no pointers, so the garbage collector does not scan it.
 type indexEntry struct {
 	key indexKey
@@ -66,20 +69,27 @@ const (
 	// bucketBitCount is the length of the prefix that selects a bucket. More buckets would
 	// shorten each resize and ListIDs, but their headers would not stay in the CPU cache.
 	bucketBitCount = 12
+	bucketCount    = 1 << bucketBitCount
 	// A bucket grows above maxLoadPercent, and a resize leaves at most resizedLoadPercent.
 	maxLoadPercent     = 85
-	resizedLoadPercent = 70
+	resizedLoadPercent = 75
 	// minShrunkEntryCount keeps a bucket of short-lived records from being reallocated.
 	minShrunkEntryCount = 16
 )
 
 // index maps the IDs of one table to locations.
 type index struct {
-	buckets *[1 << bucketBitCount]bucket // allocated on use
+	buckets *[bucketCount]bucket // allocated on use
 	count   int
 }
 
-func (x *index) getBucket(key indexKey) *bucket { return &x.buckets[key.high>>(64-bucketBitCount)] }
+func (x *index) allocateBuckets() {
+	if x.buckets == nil {
+		x.buckets = new([bucketCount]bucket)
+	}
+}
+
+func (x *index) getBucket(key indexKey) *bucket { return &x.buckets[key.getBucketIndex()] }
 
 func (x *index) findLocation(id ID) (location, bool) {
 	if x.count == 0 {
@@ -96,9 +106,7 @@ func (x *index) findLocation(id ID) (location, bool) {
 
 // setLocation inserts or updates id and returns its previous location.
 func (x *index) setLocation(id ID, at location) (location, bool) {
-	if x.buckets == nil {
-		x.buckets = new([1 << bucketBitCount]bucket)
-	}
+	x.allocateBuckets()
 	key := makeIndexKey(&id)
 	b := x.getBucket(key)
 	if (b.count+1)*100 > len(b.entries)*maxLoadPercent {
@@ -122,6 +130,9 @@ func (x *index) removeLocation(id ID) (location, bool) {
 		b := x.getBucket(key)
 		b.clearSlot(b.findSlot(key))
 		x.count--
+		if len(b.entries) > minShrunkEntryCount && b.count*3 < len(b.entries) {
+			b.resizeEntries()
+		}
 	}
 	return previous, exists
 }
@@ -218,16 +229,22 @@ func (b *bucket) clearSlot(gap int) {
 		}
 	}
 	b.entries[gap] = indexEntry{}
-	if b.count--; size > minShrunkEntryCount && b.count*3 < size {
-		b.resizeEntries()
-	}
+	b.count--
 }
 
-func (b *bucket) resizeEntries() {
+func (b *bucket) resizeEntries() { b.moveEntries(allocateEntries(b.count, resizedLoadPercent)) }
+
+// allocateEntries returns empty entries, of which count are at most loadPercent.
+func allocateEntries(count, loadPercent int) []indexEntry {
+	// Grow rounds the capacity up to the allocator's size class.
+	entries := slices.Grow([]indexEntry(nil), count*100/loadPercent+2)
+	return entries[:cap(entries)]
+}
+
+// moveEntries makes b use entries, which are empty.
+func (b *bucket) moveEntries(entries []indexEntry) {
 	previous := b.entries
-	// Append rounds the capacity up to the allocator's size class.
-	b.entries = append([]indexEntry(nil), make([]indexEntry, b.count*100/resizedLoadPercent+2)...)
-	b.entries = b.entries[:cap(b.entries)]
+	b.entries = entries
 	for slot := range previous {
 		if entry := &previous[slot]; entry.packedLocation != 0 {
 			b.entries[b.findSlot(entry.key)] = *entry

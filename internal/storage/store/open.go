@@ -14,6 +14,9 @@ import (
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
 )
 
+// summaryLookahead is the number of summaries that Open loads at once.
+const summaryLookahead = 4
+
 // Open locks the directory, creating it if needed, and rebuilds the index. It
 // tolerates a torn tail and damaged records. With a wrong node key it returns
 // [ErrWrongKey] and changes no file. After [ErrUnreadable], the caller should try
@@ -36,6 +39,7 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 	}
 	options.ErasureDelay = cmp.Or(options.ErasureDelay, DefaultErasureDelay)
 	options.minSegmentSize = cmp.Or(options.minSegmentSize, defaultMinSegmentSize)
+	options.maxPendingChangeCount = cmp.Or(options.maxPendingChangeCount, defaultMaxPendingChangeCount)
 	s := &Store{
 		options:         options,
 		isReadOnly:      isReadOnly,
@@ -98,20 +102,20 @@ func (s *Store) replayLog() error {
 			return err
 		}
 	}
-	// The next summary is read and decrypted while this one is applied.
-	var loads sync.WaitGroup
-	defer loads.Wait()
-	startLoad := func(index int) func() ([]record, error) {
-		load := sync.OnceValues(func() ([]record, error) { return s.loadSummary(segments[index]) })
-		if index < len(segments) {
-			loads.Go(func() { _, _ = load() }) // The next call returns the same results.
-		}
-		return load
-	}
-	nextLoad := startLoad(0)
+	// Later summaries are read and decrypted while one is applied.
+	var memories [summaryLookahead]summaryMemory
+	var loaders sync.WaitGroup
+	defer loaders.Wait()
+	loads, builder := make([]func() ([]record, error), 0, len(segments)), indexBuilder{store: s}
 	for index, current := range segments {
-		load := nextLoad
-		nextLoad = startLoad(index + 1)
+		for len(loads) < min(index+summaryLookahead, len(segments)) {
+			next, memory := segments[len(loads)], &memories[len(loads)%summaryLookahead]
+			load := sync.OnceValues(func() ([]record, error) { return s.loadSummary(next, memory) })
+			loaders.Go(func() { _, _ = load() }) // The next call returns the same results.
+			loads = append(loads, load)
+		}
+		load := loads[index]
+		loads[index] = nil
 		if current.number == s.lastSegmentNumber {
 			return fmt.Errorf("two files have segment number %08x", current.number)
 		}
@@ -119,10 +123,11 @@ func (s *Store) replayLog() error {
 			return err
 		}
 		s.lastSegmentNumber = current.number
-		if err := s.replaySegment(current, load); err != nil {
+		if err := s.replaySegment(&builder, current, load); err != nil {
 			return err
 		}
 	}
+	builder.applyChanges()
 	for _, current := range segments {
 		current.erasureTime = time.Unix(-int64(current.number), 0) // In the past, and the newest first.
 	}
@@ -159,7 +164,9 @@ func (s *Store) listSegments() (segments []*segment, orphanSummaries []segmentNa
 	return segments, orphanSummaries, nil
 }
 
-func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, error)) (err error) {
+func (s *Store) replaySegment(
+	builder *indexBuilder, current *segment, loadSummary func() ([]record, error),
+) (err error) {
 	if current.file, err = s.options.FS.OpenFile(current.logPath, s.isReadOnly); err != nil {
 		return err
 	}
@@ -176,15 +183,7 @@ func (s *Store) replaySegment(current *segment, loadSummary func() ([]record, er
 			return err
 		}
 	}
-	for chunk := range slices.Chunk(records, PrefetchCount) {
-		prefetchRecords(&s.tables, chunk)
-		for i := range chunk {
-			if int64(chunk[i].offset) != current.size {
-				s.scheduleRewrite(current) // A value with a damaged header is not indexed, but must be erased.
-			}
-			s.scheduleErasure(s.applyRecord(current, &chunk[i]))
-		}
-	}
+	builder.addRecords(current, records)
 	if hasSummary {
 		// A power loss may have undone the truncation of a torn tail.
 		if !s.isReadOnly && current.fileSize > current.size && current.file.Truncate(current.size) == nil {

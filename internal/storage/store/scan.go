@@ -14,8 +14,10 @@ const (
 // segmentReader reads a segment file at ascending offsets through a buffer.
 // Bytes beyond the end of the file read as zeros, which fail authentication.
 type segmentReader struct {
-	file         io.ReaderAt
-	size         int64 // limits the read-ahead
+	file io.ReaderAt
+	size int64 // limits the read-ahead
+	// isSparse disables the read-ahead.
+	isSparse     bool
 	buffer       []byte
 	bufferOffset int64
 	// failedPages lists the unreadable parts of buffer.
@@ -35,6 +37,9 @@ type failedPage struct {
 func (r *segmentReader) readBytes(offset int64, size int) ([]byte, error) {
 	if offset < r.bufferOffset || offset+int64(size) > r.bufferOffset+int64(len(r.buffer)) {
 		bufferSize := max(size, int(min(readAheadSize, r.size-offset)))
+		if r.isSparse {
+			bufferSize = size
+		}
 		r.buffer, r.bufferOffset = slices.Grow(r.buffer[:0], bufferSize)[:bufferSize], offset
 		r.fillBuffer()
 	}

@@ -70,7 +70,7 @@ func (s *Store) getDurableSize(source *segment) int64 {
 
 func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate.Limiter, onCorrupt func(Table, ID)) error {
 	reader := s.createReader(source)
-	records, err := s.listRecords(ctx, source)
+	records, err := s.listRecords(ctx, source, new(summaryMemory))
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (s *Store) deleteCorruptRecord(owner *segment, corrupt *record, onCorrupt f
 
 // listRecords returns, by ascending offset, at least the tombstones and current
 // values of source. If the summary is corrupt, it makes compaction of source due.
-func (s *Store) listRecords(ctx context.Context, source *segment) ([]record, error) {
+func (s *Store) listRecords(ctx context.Context, source *segment, memory *summaryMemory) ([]record, error) {
 	s.mutex.Lock()
 	records, hasSummary := source.records, source.summarySize > 0
 	s.mutex.Unlock()
@@ -130,7 +130,7 @@ func (s *Store) listRecords(ctx context.Context, source *segment) ([]record, err
 		return records, nil
 	}
 	summaryError := s.retryWhileOutOfDescriptors(ctx, func() (err error) {
-		records, err = s.loadSummary(source)
+		records, err = s.loadSummary(source, memory)
 		return err
 	})
 	if summaryError == nil || diskio.IsDescriptorError(summaryError) {

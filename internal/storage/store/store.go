@@ -93,7 +93,8 @@ type Options struct {
 	// whichever is less, which remains for the other tables and for compaction.
 	GrowthTables []Table
 
-	minSegmentSize int64 // 0 selects defaultMinSegmentSize
+	minSegmentSize        int64 // 0 selects defaultMinSegmentSize
+	maxPendingChangeCount int   // 0 selects defaultMaxPendingChangeCount
 }
 
 // Statistics is a snapshot of a store's counters.
@@ -146,6 +147,9 @@ type Store struct {
 	// smallGarbageLimit is 0 if the size of the file system is unknown.
 	smallGarbageLimit int64
 
+	// A change of tables holds indexMutex inside mutex. Scans hold only indexMutex, for reading, so
+	// they run on several processors and delay no lookup.
+	indexMutex sync.RWMutex
 	// mutex guards the fields below and the mutable fields of segments and
 	// batches. It is never held during I/O. Lookups are too short to gain from a
 	// sync.RWMutex, whose readers park without spinning whenever a Put waits.
@@ -223,7 +227,15 @@ func (s *Store) Prefetch(table Table, ids []ID) {
 // ids should have at most [PrefetchCount] elements.
 func (s *Store) HasEach(table Table, ids []ID, results []bool) {
 	clear(results)
-	s.visitLocations(table, ids, func(index int, _ *segment, _ location) { results[index] = true })
+	if table >= TableCount {
+		return
+	}
+	s.indexMutex.RLock()
+	defer s.indexMutex.RUnlock()
+	prefetchEntries(&s.tables, min(len(ids), PrefetchCount), func(index int) (Table, *ID) { return table, &ids[index] })
+	for index, id := range ids {
+		_, results[index] = s.tables[table].findLocation(id)
+	}
 }
 
 // Count returns the number of records in table.
@@ -242,8 +254,8 @@ func (s *Store) ListIDs(table Table, prefix uint16) []ID {
 	if table >= TableCount {
 		return nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.indexMutex.RLock()
+	defer s.indexMutex.RUnlock()
 	return s.tables[table].listIDs(prefix)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
 )
@@ -31,11 +32,18 @@ func encodeSummary(records []record) []byte {
 	return plaintext
 }
 
-func parseSummary(plaintext []byte) ([]record, error) {
+// summaryMemory holds a loaded summary until the next is loaded into it.
+type summaryMemory struct {
+	ciphertext []byte
+	records    []record
+}
+
+// parseSummary returns the records in the memory of buffer, if that is large enough.
+func parseSummary(buffer []record, plaintext []byte) ([]record, error) {
 	if len(plaintext)%summaryEntrySize != 0 {
 		return nil, errInvalidSummary
 	}
-	records := make([]record, len(plaintext)/summaryEntrySize)
+	records := slices.Grow(buffer[:0], len(plaintext)/summaryEntrySize)[:len(plaintext)/summaryEntrySize]
 	var endOffset int64
 	for i := range records {
 		entry := plaintext[i*summaryEntrySize:]
@@ -51,7 +59,7 @@ func parseSummary(plaintext []byte) ([]record, error) {
 }
 
 // loadSummary returns the records in the summary file of source.
-func (s *Store) loadSummary(source *segment) (records []record, err error) {
+func (s *Store) loadSummary(source *segment, memory *summaryMemory) (records []record, err error) {
 	file, err := s.options.FS.OpenFile(source.summaryPath, true)
 	if err != nil {
 		return nil, err
@@ -64,7 +72,8 @@ func (s *Store) loadSummary(source *segment) (records []record, err error) {
 	if size > int64(maxSummarySize) {
 		return nil, errInvalidSummary
 	}
-	ciphertext := make([]byte, size)
+	ciphertext := slices.Grow(memory.ciphertext[:0], int(size))[:size]
+	memory.ciphertext = ciphertext
 	if _, err := s.newCheckedReader(file, source.summaryPath).ReadAt(ciphertext, 0); err != nil {
 		return nil, err
 	}
@@ -72,7 +81,8 @@ func (s *Store) loadSummary(source *segment) (records []record, err error) {
 	if err != nil {
 		return nil, errors.Join(errInvalidSummary, err)
 	}
-	return parseSummary(plaintext)
+	memory.records, err = parseSummary(memory.records, plaintext)
+	return memory.records, err
 }
 
 // isSummaryLost reports whether an error of loadSummary proves that a scan must replace the summary.

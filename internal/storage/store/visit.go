@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,10 @@ type Visitor func(id ID, value []byte, readError error) error
 type VisitOptions struct {
 	// WorkerCount is the number of goroutines that call the visitor; 0 selects 1.
 	WorkerCount int
+	// GetWorkerVisitor, if set, returns the visitor that one of those goroutines calls instead.
+	GetWorkerVisitor func(workerIndex int) Visitor
+	// IsSelected, if set, saves the reads of the records that it rejects, which should be most.
+	IsSelected func(ID) bool
 	// IsBackground runs the visitor as a task of [Options.Gate].
 	IsBackground bool
 	// SkipsUnreadable leaves each unreadable record to [Store.CheckSuspects]. Otherwise, an
@@ -48,24 +53,30 @@ func (s *Store) VisitValues(ctx context.Context, table Table, options VisitOptio
 		s.mutex.Unlock()
 	}()
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(max(options.WorkerCount, 1))
-	var gate *background.Gate
-	if options.IsBackground {
-		gate = s.options.Gate
-	}
-	visitReadable := func(id ID, value []byte, readError error) error {
-		switch {
-		case options.SkipsUnreadable && errors.Is(readError, ErrUnreadable), errors.Is(readError, ErrNotFound):
-			return nil
-		case readError != nil && !errors.Is(readError, ErrCorrupt):
-			return readError
+	var takenCount atomic.Int64
+	for workerIndex := range max(options.WorkerCount, 1) {
+		worker := &visitWorker{store: s, table: table, options: &options, visit: visit}
+		if options.GetWorkerVisitor != nil {
+			worker.visit = options.GetWorkerVisitor(workerIndex)
 		}
-		return visit(id, value, readError)
-	}
-	for _, source := range segments {
-		workers.Go(func() error { return s.visitSegment(ctx, source, table, gate, visitReadable) })
+		workers.Go(func() (err error) {
+			for index := takenCount.Add(1) - 1; index < int64(len(segments)) && err == nil; index = takenCount.Add(1) - 1 {
+				err = worker.visitSegment(ctx, segments[index])
+			}
+			return err
+		})
 	}
 	return workers.Wait()
+}
+
+// visitWorker is one goroutine of a visit.
+type visitWorker struct {
+	store   *Store
+	table   Table
+	options *VisitOptions
+	visit   Visitor
+	// summary is reused for each segment.
+	summary summaryMemory
 }
 
 // visitedSegment is a segment and its size at the start of a visit.
@@ -74,23 +85,30 @@ type visitedSegment struct {
 	initialSize int64
 }
 
-func (s *Store) visitSegment(ctx context.Context, source visitedSegment, table Table, gate *background.Gate, visit Visitor) error {
-	if ctx.Err() != nil || !s.hasLiveRecords(source.segment, table) {
+func (w *visitWorker) visitSegment(ctx context.Context, source visitedSegment) error {
+	s := w.store
+	if ctx.Err() != nil || !s.hasLiveRecords(source.segment, w.table) {
 		return ctx.Err()
 	}
 	reader := s.createReader(source.segment)
-	records, err := s.listRecords(ctx, source.segment)
-	if err != nil && s.hasLiveRecords(source.segment, table) {
+	reader.isSparse = w.options.IsSelected != nil
+	records, err := s.listRecords(ctx, source.segment, &w.summary)
+	if err != nil && s.hasLiveRecords(source.segment, w.table) {
 		return err // Otherwise compaction may have removed the files.
 	}
 	isVisited := func(r *record) bool {
-		return r.table == table && !r.isTombstone && int64(r.offset) < source.initialSize
+		return r.table == w.table && !r.isTombstone && int64(r.offset) < source.initialSize &&
+			(w.options.IsSelected == nil || w.options.IsSelected(r.id))
+	}
+	var gate *background.Gate
+	if w.options.IsBackground {
+		gate = s.options.Gate
 	}
 	for group := range s.selectCurrentRecords(source.segment, records, isVisited) {
 		var err error
 		gate.RunEach(len(group), func(index int) {
 			if err == nil {
-				err = s.visitRecord(source.segment, &reader, &group[index], visit)
+				err = w.visitRecord(source.segment, &reader, &group[index])
 			}
 		})
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -111,10 +129,10 @@ func (s *Store) selectCurrentRecords(owner *segment, records []record, isSelecte
 					group = append(group, records[index])
 				}
 			}
-			s.mutex.Lock()
+			s.indexMutex.RLock()
 			prefetchRecords(&s.tables, group)
 			group = slices.DeleteFunc(group, func(candidate record) bool { return !s.isRecordCurrent(owner, &candidate) })
-			s.mutex.Unlock()
+			s.indexMutex.RUnlock()
 			if !yield(group) {
 				return
 			}
@@ -128,13 +146,19 @@ func (s *Store) hasLiveRecords(source *segment, table Table) bool {
 	return source.liveCounts[table] > 0
 }
 
-func (s *Store) visitRecord(source *segment, reader *segmentReader, visited *record, visit Visitor) error {
+func (w *visitWorker) visitRecord(source *segment, reader *segmentReader, visited *record) error {
 	if visited.getEndOffset() <= reader.size {
 		if value, isAuthentic, _ := reader.readValue(source.cipher, visited); isAuthentic {
-			return visit(visited.id, value, nil)
+			return w.visit(visited.id, value, nil)
 		}
 	}
 	// The record is queued, corrupt, unreadable or superseded, and Get distinguishes these.
-	value, err := s.Get(visited.table, visited.id)
-	return visit(visited.id, value, err)
+	value, err := w.store.Get(visited.table, visited.id)
+	switch {
+	case w.options.SkipsUnreadable && errors.Is(err, ErrUnreadable), errors.Is(err, ErrNotFound):
+		return nil
+	case err != nil && !errors.Is(err, ErrCorrupt):
+		return err
+	}
+	return w.visit(visited.id, value, err)
 }
