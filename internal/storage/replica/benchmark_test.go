@@ -3,7 +3,6 @@ package replica_test
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -36,7 +35,13 @@ var (
 	benchmarkDirectory = flag.String("replica.directory", "", "data directory that the benchmarks load once and keep")
 )
 
-const meanItemSize = 1500
+const (
+	minSecretSize, maxSecretSize = 256, 4096
+	// loadBlockSize is the number of secrets whose records fill several segments.
+	loadBlockSize = 500_000
+	// overwrittenPercent leaves a large store just below its garbage limit.
+	overwrittenPercent = 15
+)
 
 type pieceCipher struct{ cipher.AEAD }
 
@@ -71,8 +76,9 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 	}
 	n.openStore(b)
 	b.Cleanup(func() { require.NoError(b, n.storage.Close()) })
-	for number := n.storage.Count(replica.TableRecords); number < *recordCount; number++ {
-		n.writeSecret(b, number)
+	if n.storage.Count(replica.TableRecords) == 0 {
+		n.loadSecrets(b, 100)
+		n.loadSecrets(b, overwrittenPercent)
 	}
 	if *hasBindings && n.storage.Count(replica.TableBindings) == 0 {
 		n.writeBindings(b)
@@ -82,7 +88,8 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 
 func (n *benchmarkNode) openStore(b *testing.B) {
 	var err error
-	n.storage, err = store.Open(store.Options{Directory: n.directory, BulkTables: []store.Table{replica.TableItems}})
+	items := []store.Table{replica.TableItems}
+	n.storage, err = store.Open(store.Options{Directory: n.directory, BulkTables: items, ErasedTables: items})
 	require.NoError(b, err)
 	n.options.Storage = n.storage
 }
@@ -109,46 +116,111 @@ func (n *benchmarkNode) getKey(number int) placement.KeyID {
 	return key
 }
 
-// writeSecret writes a new version of a secret. The node holds a share of 4 in 10
-// secrets, and a piece of 3 in 10.
-func (n *benchmarkNode) writeSecret(b *testing.B, number int) {
-	path, key := formatPath(number), n.getKey(number)
-	var previous register.Record
-	if data, err := n.storage.Get(replica.TableRecords, store.ID(key)); err == nil {
-		require.NoError(b, codec.Decode(data, &previous))
+// secretVersion is what one put leaves on the node, which has an item of 7 in 10 secrets.
+type secretVersion struct {
+	key      placement.KeyID
+	previous register.Record
+	proposal register.Proposal
+	slot     sharing.Slot
+}
+
+func (n *benchmarkNode) createVersion(b *testing.B, number int) secretVersion {
+	version := secretVersion{key: n.getKey(number), previous: register.Record{Path: formatPath(number)}}
+	if data, err := n.storage.Get(replica.TableRecords, store.ID(version.key)); err == nil {
+		require.NoError(b, codec.Decode(data, &version.previous))
 	}
-	now, nonce := register.Timestamp(time.Now().UnixMicro()), sha256.Sum256(binary.BigEndian.AppendUint64(nil, rand.Uint64()))
-	value := register.Value{Version: previous.Committed.State.Version + 1, WriteID: sharing.WriteID(nonce[:]), CreatedAt: now}
-	proposal := register.Proposal{
-		Ballot: register.Ballot{Time: now, Proposer: rand.Uint64()},
-		State:  register.State{Value: value, Fence: now - 1, Decisions: []register.Decision{{Tag: rand.Uint64(), Birth: now, Version: value.Version}}},
+	now, previous := register.Timestamp(time.Now().UnixMicro()), &version.previous.Committed.State
+	value := register.Value{Version: previous.Version + 1, CreatedAt: now}
+	value.Locations = register.GetHomeLocations(n.options.Map.GetPrimaries(version.key))
+	binary.BigEndian.PutUint64(value.WriteID[:], rand.Uint64())
+	decisions := append(previous.Decisions[max(0, len(previous.Decisions)-3):],
+		register.Decision{Tag: rand.Uint64(), Birth: now, Version: value.Version})
+	version.proposal = register.Proposal{
+		Ballot:    register.Ballot{Time: now, Proposer: rand.Uint64()},
+		State:     register.State{Value: value, Decisions: decisions},
+		Signature: register.Signature{Signer: register.SignerID{1}},
 	}
-	putValue := func(table store.Table, id store.ID, message codec.Message) {
-		require.NoError(b, n.storage.Put(table, id, codec.Encode(message)))
+	version.slot = sharing.Slot(placement.GetPositions(version.key, 0).FindPosition(0))
+	return version
+}
+
+// putValue waits while the write queue is full.
+func (n *benchmarkNode) putValue(b *testing.B, table store.Table, id store.ID, message codec.Message) {
+	codec.UseEncoding(message, func(data []byte) {
+		err := n.storage.Put(table, id, data)
+		if errors.Is(err, store.ErrFull) {
+			err = errors.Join(n.storage.Sync(b.Context()), n.storage.Put(table, id, data))
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	})
+}
+
+func (n *benchmarkNode) replaceItem(b *testing.B, version *secretVersion) {
+	value := &version.proposal.State.Value
+	stripe, _ := n.options.Map.FindStripe(version.key, 0)
+	item := &register.Item{Data: make([]byte, sharing.GetItemSize(minSecretSize+rand.IntN(maxSecretSize-minSecretSize)))}
+	item.ItemHeader = register.ItemHeader{
+		Key: version.key, WriteID: value.WriteID, Birth: value.CreatedAt, Stripe: uint8(stripe), Slot: version.slot,
 	}
-	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: previous.Committed, Promises: []register.Ballot{proposal.Ballot}})
-	if slot := number % placement.GroupSize; slot < placement.SlotsPerStripe {
-		item := n.createItem(b, number, register.ItemHeader{Key: key, WriteID: value.WriteID, Birth: now, Slot: sharing.Slot(slot)})
-		require.NoError(b, n.storage.Put(msglog.ReceiptTable, store.ID(value.WriteID), make([]byte, 80)))
-		putValue(replica.TableItems, store.ID(value.WriteID), item)
-		require.NoError(b, n.storage.Delete(msglog.ReceiptTable, store.ID(value.WriteID)))
-		require.NoError(b, n.storage.Delete(replica.TableItems, store.ID(previous.Committed.State.WriteID)))
+	var err error
+	if !item.IsShare() {
+		item.Data, err = n.options.Pieces.SealPiece(item.WriteID[:], item.Data)
 	}
-	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: previous.Committed, Accepted: &proposal})
-	putValue(replica.TableRecords, store.ID(key), &register.Record{Path: path, Committed: proposal})
-	if rand.IntN(256) == 0 {
-		require.NoError(b, n.storage.Sync(b.Context()))
+	n.putValue(b, replica.TableItems, store.ID(value.WriteID), item)
+	if err == nil {
+		err = n.storage.Delete(replica.TableItems, store.ID(version.previous.Committed.State.WriteID))
+	}
+	if errors.Is(err, store.ErrFull) {
+		err = errors.Join(n.storage.Sync(b.Context()),
+			n.storage.Delete(replica.TableItems, store.ID(version.previous.Committed.State.WriteID)))
+	}
+	if err != nil {
+		b.Fatal(err)
 	}
 }
 
-func (n *benchmarkNode) createItem(b *testing.B, number int, header register.ItemHeader) *register.Item {
-	item := &register.Item{ItemHeader: header, Data: make([]byte, meanItemSize/2+number%meanItemSize)}
-	if !item.IsShare() {
-		var err error
-		item.Data, err = n.options.Pieces.SealPiece(item.WriteID[:], item.Data)
-		require.NoError(b, err)
+func (n *benchmarkNode) commitVersion(b *testing.B, version *secretVersion) {
+	record := &register.Record{Path: version.previous.Path, Committed: version.proposal}
+	n.putValue(b, replica.TableRecords, store.ID(version.key), record)
+}
+
+// loadSecrets writes percent of the secrets, with records and items in separate segments as after compaction.
+func (n *benchmarkNode) loadSecrets(b *testing.B, percent int) {
+	var versions []secretVersion
+	for number := range *recordCount {
+		if number%100 < percent {
+			versions = append(versions, n.createVersion(b, number))
+			n.commitVersion(b, &versions[len(versions)-1])
+		}
+		if len(versions) == loadBlockSize || number == *recordCount-1 {
+			for index := range versions {
+				if versions[index].slot < placement.SlotsPerStripe {
+					n.replaceItem(b, &versions[index])
+				}
+			}
+			versions = versions[:0]
+		}
 	}
-	return item
+}
+
+// writeSecret writes what the rounds of one put write.
+func (n *benchmarkNode) writeSecret(b *testing.B, number int) {
+	version := n.createVersion(b, number)
+	record, receiptID := version.previous, store.ID(version.proposal.State.WriteID)
+	if version.slot < placement.SlotsPerStripe {
+		record.Promises = []register.Ballot{version.proposal.Ballot}
+		require.NoError(b, n.storage.Put(msglog.ReceiptTable, receiptID, make([]byte, 80)))
+		n.putValue(b, replica.TableRecords, store.ID(version.key), &record)
+		n.replaceItem(b, &version)
+		require.NoError(b, n.storage.Delete(msglog.ReceiptTable, receiptID))
+		record.Promises, record.Accepted = nil, &version.proposal
+		n.putValue(b, replica.TableRecords, store.ID(version.key), &record)
+	}
+	if n.commitVersion(b, &version); rand.IntN(256) == 0 {
+		require.NoError(b, n.storage.Sync(b.Context()))
+	}
 }
 
 func evictPageCache(b *testing.B, directory string) {
@@ -209,17 +281,16 @@ func BenchmarkStart(b *testing.B) {
 	measurePhase("item-scan", func() { _, err = opened.ScanItems(b.Context()) })
 	require.NoError(b, err)
 	reportPeakMemory(b)
+	b.ReportMetric(float64(n.storage.GetStatistics().LiveBytes)/1e9, "live-GB")
 	if actual := n.storage.Count(replica.TableRecords); actual != *recordCount {
 		b.Errorf("record count = %d, expected %d", actual, *recordCount)
 	}
 }
 
 // BenchmarkOverwrite overwrites random secrets, and reports the largest disk use
-// relative to the encoded items, and the bytes that compaction copies per write.
+// relative to the live bytes, and the bytes that compaction copies per write.
 func BenchmarkOverwrite(b *testing.B) {
 	n := openBenchmarkNode(b)
-	emptyItemSize := len(codec.Encode(&register.Item{}))
-	itemBytes := float64(n.storage.Count(replica.TableItems) * (meanItemSize + emptyItemSize))
 	// The load has no rate limit, so it leaves compaction behind.
 	for copiedBytes := int64(-1); copiedBytes != n.storage.GetStatistics().CompactedBytes; time.Sleep(time.Second) {
 		copiedBytes = n.storage.GetStatistics().CompactedBytes
@@ -233,8 +304,7 @@ func BenchmarkOverwrite(b *testing.B) {
 			maxDiskBytes = max(maxDiskBytes, n.storage.GetStatistics().DiskBytes)
 		}
 	}
-	b.ReportMetric(float64(maxDiskBytes)/itemBytes, "max-disk/item-bytes")
-	b.ReportMetric(float64(initial.LiveBytes)/itemBytes, "live/item-bytes")
+	b.ReportMetric(float64(maxDiskBytes)/float64(n.storage.GetStatistics().LiveBytes), "max-disk/live-bytes")
 	b.ReportMetric(float64(n.storage.GetStatistics().CompactedBytes-initial.CompactedBytes)/float64(b.N), "compacted-B/op")
 	b.ReportMetric((readProcessCounter(b, "io", "wchar:")-initialWrittenBytes)/float64(b.N), "written-B/op")
 	b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
@@ -254,10 +324,17 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	var request register.ReadRequest
+	checkReply := func(reply *register.ReadReply) {
+		if len(reply.Shares) != 1 {
+			b.Fatalf("read returned %d shares, expected 1", len(reply.Shares))
+		}
+	}
 	initialCPUTime := getCPUTime(b)
 	for index := 0; b.Loop(); index++ {
-		if reply := opened.HandleRead(&register.ReadRequest{Key: keys[index%len(keys)]}); len(reply.Shares) != 1 {
-			b.Fatalf("read returned %d shares, expected 1", len(reply.Shares))
+		request.Key = keys[index%len(keys)]
+		if !opened.ServeCachedRead(&request, checkReply) {
+			checkReply(opened.HandleRead(&request))
 		}
 	}
 	b.ReportMetric(float64((getCPUTime(b)-initialCPUTime).Microseconds())/float64(b.N), "CPU-µs/op")
