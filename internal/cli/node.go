@@ -25,6 +25,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
+			heap.LimitGrowth(heap.NodeGrowthPercent, heap.MaxNodeGrowthBytes)
 			return node.Run(command.Context(), settings, node.Options{ShouldDrain: true}, logger)
 		},
 	}

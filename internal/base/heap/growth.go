@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// MaxNodeGrowthBytes bounds the growth of a node whose index has gigabytes.
-	MaxNodeGrowthBytes = 80 << 20
+	// MaxNodeGrowthBytes bounds the growth of a node with a large index.
+	MaxNodeGrowthBytes = 36 << 20
 	// minGrowthPercent bounds the collection rate if the live heap is large and has many pointers.
-	minGrowthPercent = 3
+	minGrowthPercent = 2
 )
 
 // LimitGrowth lowers the percent of [SetGrowth] after each collection, so that the heap grows by about

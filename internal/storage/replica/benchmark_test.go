@@ -69,6 +69,7 @@ func openBenchmarkNode(b *testing.B) *benchmarkNode {
 	aead, err := cipher.NewGCMWithRandomNonce(block)
 	require.NoError(b, err)
 	heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
+	heap.LimitGrowth(heap.NodeGrowthPercent, heap.MaxNodeGrowthBytes)
 	n := &benchmarkNode{directory: *benchmarkDirectory}
 	n.options = replica.Options{Map: placement.NewLiveMap(clusterMap), Pieces: pieceCipher{aead}, GetTime: func() time.Duration { return 0 }}
 	if n.directory == "" {
@@ -95,15 +96,24 @@ func (n *benchmarkNode) openStore(b *testing.B) {
 }
 
 func (n *benchmarkNode) writeBindings(b *testing.B) {
-	bindings := codec.Encode(&replica.Bindings{{Slots: 1}})
-	for prefix := range 1 << 16 {
-		for _, id := range n.storage.ListIDs(replica.TableItems, uint16(prefix)) {
-			require.NoError(b, n.storage.Put(replica.TableBindings, id, bindings))
+	opened, err := replica.Open(n.options)
+	require.NoError(b, err)
+	var record register.Record
+	visit := func(id store.ID, data []byte, err error) error {
+		if record = (register.Record{}); err != nil || codec.Decode(data, &record) != nil {
+			return errors.Join(err, codec.ErrMalformed)
 		}
-		if prefix%1024 == 0 {
-			require.NoError(b, n.storage.Sync(b.Context()))
+		name := sharing.WriteName{Key: placement.KeyID(id), WriteID: record.Committed.State.WriteID}
+		if opened.HasItem(name.WriteID) {
+			_, err = opened.MergeBindings(name, replica.Bindings{{Incarnation: 1, Slots: 1}}, replica.SpareIncarnations{1})
 		}
+		if err == nil && rand.IntN(20_000) == 0 {
+			err = errors.Join(opened.SaveBindings(), n.storage.Sync(b.Context()))
+		}
+		return err
 	}
+	require.NoError(b, n.storage.VisitValues(b.Context(), replica.TableRecords, store.VisitOptions{}, visit))
+	require.NoError(b, opened.SaveBindings())
 }
 
 func formatPath(number int) string {

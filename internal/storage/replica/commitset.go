@@ -26,6 +26,10 @@ func (s *commitSet) replaceHash(sectionIndex int, previous, current uint64) {
 		}
 	}
 	if current != 0 {
+		if len(*s) == cap(*s) {
+			// Append would leave up to half of the memory unused.
+			*s = append(slices.Grow(commitSet(nil), len(*s)+len(*s)/8+1), *s...)
+		}
 		*s = append(*s, addSection(current))
 	}
 }

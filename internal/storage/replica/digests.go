@@ -169,10 +169,17 @@ func getSectionIndex(key placement.KeyID) int { return int(key[2]) % SectionsPer
 
 // replaceBallot replaces the committed ballot of key in the digests. previous is zero for a new record.
 func (k *keyRange) replaceBallot(key placement.KeyID, previous, current register.Ballot) {
+	previousHash, currentHash := hashBallot(key, roleCommitted, previous, 0), hashBallot(key, roleCommitted, current, 0)
+	k.replaceCommit(key, previousHash, currentHash, previous, current)
+}
+
+// replaceCommit is replaceBallot with the hashes of the ballots.
+func (k *keyRange) replaceCommit(
+	key placement.KeyID, previousHash, currentHash uint64, previous, current register.Ballot,
+) {
 	if k.digests == nil {
 		k.digests = new(rangeDigests)
 	}
-	previousHash, currentHash := hashBallot(key, roleCommitted, previous, 0), hashBallot(key, roleCommitted, current, 0)
 	change := getCommitDigest(currentHash, current)
 	change.subtractDigest(getCommitDigest(previousHash, previous))
 	bucketIndex, sectionIndex := getBucketIndex(key), getSectionIndex(key)

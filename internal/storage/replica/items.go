@@ -2,10 +2,7 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"runtime"
-	"sync/atomic"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -280,44 +277,4 @@ func (r *Replica) isItemOfOtherKey(key placement.KeyID, writeID sharing.WriteID)
 		return false, err
 	}
 	return err == nil && codec.Decode(data, &scratch.item) == nil && scratch.item.Key != key, nil
-}
-
-// RescanItem classifies an item that has become readable, which [Replica.ScanItems] may have skipped.
-func (r *Replica) RescanItem(writeID sharing.WriteID) {
-	if item, err := r.loadItem(writeID, store.ReadOptions{}); err == nil {
-		r.classifyScannedItem(item)
-	}
-}
-
-// ScanItems classifies the stored items. It finds what was undecided or retired
-// before a restart, and removes corrupt items, whose number it returns.
-func (r *Replica) ScanItems(ctx context.Context) (int, error) {
-	var removedCount atomic.Int64
-	// Half of the processors remain for requests.
-	options := store.VisitOptions{WorkerCount: min(runtime.GOMAXPROCS(0)/2, maxOpenWorkerCount), IsBackground: true}
-	options.SkipsUnreadable = true
-	err := r.Storage.VisitValues(ctx, TableItems, options, func(id store.ID, data []byte, err error) error {
-		defer clear(data)
-		var item *register.Item
-		if err == nil {
-			item, err = r.decodeItem(sharing.WriteID(id), data)
-		}
-		if err == nil {
-			r.classifyScannedItem(item)
-		} else if r.Storage.Delete(TableItems, id) == nil {
-			removedCount.Add(1)
-		}
-		return nil
-	})
-	r.hasScannedItems.Store(err == nil)
-	return int(removedCount.Load()), err
-}
-
-func (r *Replica) classifyScannedItem(item *register.Item) {
-	clear(item.Data)
-	// A record that cannot be read has already stopped the replica.
-	_ = r.trackItem(item.Key, func(state *keyState) error {
-		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime(), isFromEarlierLife: true})
-		return nil
-	})
 }

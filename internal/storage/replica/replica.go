@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,8 +101,10 @@ type Replica struct {
 	// needsSweep is true for each range that has an active key or a scheduled expiry.
 	needsSweep [placement.RangeCount]atomic.Bool
 	leases     leaseTable
-	retired    retirementQueue
-	departed   retirementQueue
+	// initialItems is nil from the start of the first [Replica.ScanItems].
+	initialItems *itemSums
+	retired      retirementQueue
+	departed     retirementQueue
 }
 
 // keyRange guards the records of one key range.
@@ -161,66 +162,6 @@ type undecidedItem struct {
 	mapVersion uint64
 	// isFromEarlierLife is true if storedAt is the time at which this life found the item.
 	isFromEarlierLife bool
-}
-
-// Several workers overlap the disk reads of Open. Each needs a few MiB.
-const (
-	minOpenWorkerCount = 4
-	maxOpenWorkerCount = 8
-)
-
-// Open indexes the records in options.Storage. The replica does not vote or
-// answer reads until [Replica.MarkReady].
-func Open(options Options) (*Replica, error) {
-	r := &Replica{Options: options}
-	if err := errors.Join(r.loadMetadata(), r.loadLeases()); err != nil {
-		return nil, err
-	}
-	visitOptions := store.VisitOptions{WorkerCount: min(max(runtime.GOMAXPROCS(0), minOpenWorkerCount), maxOpenWorkerCount)}
-	if err := r.loadBindings(); err != nil {
-		return nil, err
-	}
-	summaries := &summaryBuilder{replica: r}
-	if err := r.Storage.VisitValues(context.Background(), TableRecords, visitOptions, func(id store.ID, data []byte, readError error) error {
-		return r.indexRecord(summaries, id, data, readError)
-	}); err != nil {
-		return nil, err
-	}
-	summaries.flushBatches()
-	return r, nil
-}
-
-// indexRecord adds a record to the digests. It removes a corrupt
-// record, which catch-up then restores.
-func (r *Replica) indexRecord(summaries *summaryBuilder, id store.ID, data []byte, readError error) error {
-	if readError != nil {
-		if err := r.SetComplete(false); err != nil {
-			return err
-		}
-		return r.Storage.Delete(TableRecords, id)
-	}
-	key := placement.KeyID(id)
-	scratch := acquireScratch()
-	defer releaseScratch(scratch)
-	record := &scratch.record
-	if err := codec.Decode(data, record); err != nil {
-		return fmt.Errorf("read register record: %w", err)
-	}
-	summaries.addValue(key, &record.Committed.State.Value)
-	keys := r.lockRange(key)
-	defer keys.mutex.Unlock()
-	keys.replaceBallot(key, register.Ballot{}, record.Committed.Ballot)
-	keys.countHolders(&record.Committed.State.Value, 1)
-	keys.primaryCount += r.countPrimaryStripes(&record.Committed.State.Value)
-	r.scheduleExpiry(keys, key, &record.Committed.State.Value)
-	keys.addExceptions(key, r.countExceptions(&record.Committed.State.Value))
-	// The disk may be a snapshot from before a life that lacked this proposal and
-	// promised a higher ballot. The proposal is a vote only once it is accepted again.
-	record.IsInherited = record.Accepted != nil
-	if !record.IsSettled() {
-		r.activateKey(keys, &keyState{key: key, record: *record, floorChangedAt: r.GetTime()})
-	}
-	return nil
 }
 
 // IsReady reports whether the replica has caught up since it was opened.

@@ -3,13 +3,11 @@ package replica
 import (
 	"encoding/binary"
 	"math/bits"
-	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
-	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
 // SectionsPerRange is the number of sections in one key range.
@@ -131,63 +129,4 @@ func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) 
 			keys.addVacancy(state.key, &stripe)
 		}
 	}
-}
-
-// summaryBuilder computes the summaries during [Open]. It batches the lookups, which
-// would otherwise wait for memory with the store locked. It is safe for concurrent use.
-type summaryBuilder struct {
-	replica *Replica
-	// batches outnumber the workers, so that these rarely wait for each other.
-	batches [4 * maxOpenWorkerCount]stripeBatch
-}
-
-type stripeBatch struct {
-	mutex   sync.Mutex
-	count   int
-	keys    [store.PrefetchCount]placement.KeyID
-	stripes [store.PrefetchCount]Stripe
-	ids     [store.PrefetchCount]store.ID
-	hasItem [store.PrefetchCount]bool
-}
-
-func (b *summaryBuilder) addValue(key placement.KeyID, value *register.Value) {
-	stripe, isHeld := b.replica.findStripe(value)
-	if !isHeld {
-		return
-	}
-	batch := &b.batches[int(key[len(key)-1])%len(b.batches)]
-	batch.mutex.Lock()
-	defer batch.mutex.Unlock()
-	batch.keys[batch.count], batch.stripes[batch.count], batch.ids[batch.count] = key, stripe, store.ID(stripe.WriteID)
-	if batch.count++; batch.count == store.PrefetchCount {
-		b.summarizeBatch(batch)
-	}
-}
-
-// flushBatches must follow the last addValue.
-func (b *summaryBuilder) flushBatches() {
-	for index := range b.batches {
-		b.summarizeBatch(&b.batches[index])
-	}
-}
-
-// summarizeBatch adds the stripes of batch to the summaries, and empties it.
-func (b *summaryBuilder) summarizeBatch(batch *stripeBatch) {
-	r, ids := b.replica, batch.ids[:batch.count]
-	r.Storage.HasEach(TableItems, ids, batch.hasItem[:len(ids)])
-	bindingsHashes := r.bindings.findHashes(ids)
-	for index, key := range batch.keys[:len(ids)] {
-		stripe, bindingsHash := &batch.stripes[index], bindingsHashes[index]
-		if isIrregular := r.isIrregular(key, stripe, batch.hasItem[index]); isIrregular || bindingsHash != 0 || !batch.hasItem[index] {
-			keys := r.lockRange(key)
-			if !batch.hasItem[index] {
-				keys.addVacancy(key, stripe)
-			}
-			if keys.toggleBindings(key, bindingsHash); isIrregular {
-				keys.toggleIrregular(key)
-			}
-			keys.mutex.Unlock()
-		}
-	}
-	batch.count = 0
 }

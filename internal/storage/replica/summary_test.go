@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	mathrand "math/rand/v2"
 	"testing"
@@ -43,9 +44,9 @@ func newSummaryFixture(t *testing.T) *summaryFixture {
 	return f
 }
 
-func getTestWriteID(path string, version uint64) (writeID sharing.WriteID) {
-	copy(writeID[:], fmt.Sprintf("%s %d", path, version))
-	return writeID
+func getTestWriteID(path string, version uint64) sharing.WriteID {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d", path, version))
+	return sharing.WriteID(digest[:])
 }
 
 func (f *summaryFixture) commitVersion(path string, version uint64, spares ...sharing.SlotSet) {

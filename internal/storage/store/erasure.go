@@ -6,8 +6,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-
-	"github.com/wayward-custody/sharevault/internal/base/timing"
 )
 
 // The eraser overwrites each obsolete value of [Options.ErasedTables] in place. Two rules make a
@@ -114,22 +112,35 @@ func (s *Store) eraseValues(target *segment, extents []valueExtent) error {
 		return err
 	}
 	slices.SortFunc(extents, func(a, b valueExtent) int { return cmp.Compare(a.offset, b.offset) })
-	for step := range slices.Chunk(extents, erasuresPerSync) {
+	for len(extents) > 0 {
+		step := extents[:min(len(extents), erasuresPerSync)]
+		extents = extents[len(step):]
 		var stepError error
+		var isWritten bool
 		startedAt, runs := time.Now(), splitIntoRuns(step)
-		s.options.Gate.RunEach(len(runs), func(index int) { stepError = cmp.Or(stepError, s.overwriteRun(target, runs[index])) })
-		// The sync also covers what a previous process overwrote and left in the page cache.
-		if err := target.file.Sync(); err != nil {
-			// The page cache would show the next process an erasure that the disk lacks.
-			return errors.Join(err, target.file.DropCache())
+		s.options.Gate.RunEach(len(runs), func(index int) {
+			isChanged, err := s.overwriteRun(target, runs[index])
+			isWritten, stepError = isWritten || isChanged, cmp.Or(stepError, err)
+		})
+		// The last sync also covers what a previous process overwrote and left in the page cache.
+		if isWritten || len(extents) == 0 {
+			if err := target.file.Sync(); err != nil {
+				// The page cache would show the next process an erasure that the disk lacks.
+				return errors.Join(err, target.file.DropCache())
+			}
 		}
 		if stepError != nil {
 			return stepError
 		}
-		if len(step) == erasuresPerSync {
-			if err := timing.SleepFor(s.lifetime, min(time.Since(startedAt), spaceRetryInterval)); err != nil {
-				return err
-			}
+		if len(extents) > 0 {
+			s.sleepFor(min(time.Since(startedAt), spaceRetryInterval))
+		}
+		// A start reads the records in the foreground, and needs the disk more.
+		for s.foregroundVisitCount.Load() > 0 && s.lifetime.Err() == nil {
+			s.sleepFor(spaceRetryInterval)
+		}
+		if err := s.lifetime.Err(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -148,22 +159,21 @@ func splitIntoRuns(extents []valueExtent) (runs [][]valueExtent) {
 }
 
 // overwriteRun writes nothing if the values are erased already, as most are that Open has queued.
-func (s *Store) overwriteRun(target *segment, run []valueExtent) error {
+func (s *Store) overwriteRun(target *segment, run []valueExtent) (isChanged bool, err error) {
 	start := run[0].offset
 	size := int(run[len(run)-1].getEndOffset() - start)
 	s.erasureBuffer = slices.Grow(s.erasureBuffer[:0], size)[:size]
 	if _, err := s.newCheckedReader(target.file, target.logPath).ReadAt(s.erasureBuffer, int64(start)); err != nil {
 		if s.isDamage(err) {
-			return err
+			return false, err
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, extent := range run {
 			s.queueErasure(target, extent)
 		}
-		return nil
+		return false, nil
 	}
-	isChanged := false
 	for _, extent := range run {
 		value := s.erasureBuffer[extent.offset-start:][:extent.size]
 		isChanged = isChanged || bytes.Count(value, erasureMark[:1]) < len(value)
@@ -171,11 +181,10 @@ func (s *Store) overwriteRun(target *segment, run []valueExtent) error {
 			filled += copy(value[filled:], value[:filled])
 		}
 	}
-	if !isChanged {
-		return nil
+	if isChanged {
+		_, err = target.file.WriteAt(s.erasureBuffer, int64(start))
 	}
-	_, err := target.file.WriteAt(s.erasureBuffer, int64(start))
-	return err
+	return isChanged, err
 }
 
 // syncSummary makes the summary of the sealed segment target durable.

@@ -11,8 +11,10 @@ const (
 	// A chunk of changes has minChunkSize entries in a small store, and doubles up to maxChunkSize.
 	minChunkSize = 2
 	maxChunkSize = 128
-	// defaultMaxPendingChangeCount bounds the memory of the changes to 192 MiB.
-	defaultMaxPendingChangeCount = 8 << 20
+	// The pending changes take 48 MiB, or in a large store 1 for each indexEntriesPerChange entries,
+	// because applying them moves every entry.
+	defaultMaxPendingChangeCount = 2 << 20
+	indexEntriesPerChange        = 4
 	maxReplayWorkerCount         = 8
 	// scratchLoadPercent keeps the probe sequences short while changes are applied.
 	scratchLoadPercent = 60
@@ -62,7 +64,12 @@ func (b *indexBuilder) addRecords(owner *segment, records []record) {
 		}
 		list.chunk = append(list.chunk, change)
 	}
-	if b.pendingCount += len(records); b.pendingCount >= b.store.options.maxPendingChangeCount {
+	entryCount := 0
+	for table := range b.store.tables {
+		entryCount += b.store.tables[table].count
+	}
+	b.pendingCount += len(records)
+	if b.pendingCount >= max(b.store.options.maxPendingChangeCount, entryCount/indexEntriesPerChange) {
 		b.applyChanges()
 	}
 }

@@ -20,6 +20,7 @@ type segmentReader struct {
 	isSparse     bool
 	buffer       []byte
 	bufferOffset int64
+	scratch      headerScratch
 	// failedPages lists the unreadable parts of buffer.
 	failedPages []failedPage
 	// isDamage, if set, selects the errors whose pages read as zeros. damagedPageCount counts those.
@@ -97,7 +98,7 @@ func (r *segmentReader) verifyRecord(c recordCipher, target *record) (bool, erro
 	if err != nil {
 		return false, err
 	}
-	if _, isAuthentic := c.openHeader(new(headerScratch), encoded, target.offset); !isAuthentic {
+	if _, isAuthentic := c.openHeader(&r.scratch, encoded, target.offset); !isAuthentic {
 		return false, nil
 	}
 	_, isAuthentic, err := r.readValue(c, target)
@@ -123,7 +124,6 @@ type scanResult struct {
 func scanSegment(reader *segmentReader, c recordCipher) (scanResult, error) {
 	var (
 		result       scanResult
-		scratch      headerScratch
 		previousEnd  int64
 		batchDamages int64 // since the last batch start
 	)
@@ -137,7 +137,7 @@ func scanSegment(reader *segmentReader, c recordCipher) (scanResult, error) {
 			offset += int64(headerSize) - tagSize
 			continue
 		}
-		header, isAuthentic := c.openHeader(&scratch, encoded, uint32(offset))
+		header, isAuthentic := c.openHeader(&reader.scratch, encoded, uint32(offset))
 		if !isAuthentic {
 			offset++
 			continue

@@ -20,7 +20,7 @@ import (
 // moves meanwhile, to [Store.CheckSuspects]. An unreadable segment does not end it,
 // but makes it return [ErrUnreadable]. bytesPerSecond limits the read rate; 0 means no limit.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64, onCorrupt func(Table, ID)) error {
-	limiter := rate.NewLimiter(rate.Inf, readAheadSize+maxRecordSize)
+	limiter := rate.NewLimiter(rate.Inf, readAheadSize)
 	if bytesPerSecond > 0 {
 		limiter.SetLimit(rate.Limit(bytesPerSecond))
 	}
@@ -74,30 +74,31 @@ func (s *Store) scrubSegment(ctx context.Context, source *segment, limiter *rate
 	if err != nil {
 		return err
 	}
-	for i := range records {
-		current := &records[i]
-		if current.getEndOffset() > reader.size {
-			break
-		}
-		s.mutex.Lock()
-		isLive := !current.isTombstone && s.isRecordCurrent(source, current)
-		s.mutex.Unlock()
-		if !isLive {
+	isDurableValue := func(r *record) bool { return !r.isTombstone && r.getEndOffset() <= reader.size }
+	var scannedSize int64
+	for group := range s.selectCurrentRecords(source, records, isDurableValue) {
+		if len(group) == 0 {
 			continue
 		}
-		if current.getEndOffset() > reader.bufferOffset+int64(len(reader.buffer)) {
-			if err := limiter.WaitN(ctx, max(readAheadSize, int(current.getEncodedSize()))); err != nil {
+		for end := group[len(group)-1].getEndOffset(); scannedSize < end; scannedSize += readAheadSize {
+			if err := limiter.WaitN(ctx, readAheadSize); err != nil {
 				return err
 			}
 		}
-		isAuthentic, err := reader.verifyRecord(source.cipher, current)
-		if err == nil && !isAuthentic {
-			err = s.deleteCorruptRecord(source, current, onCorrupt)
-		}
-		if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrFull) {
-			s.markUnreadable(source, current)
-		} else if err != nil {
-			return err
+		var isAuthentic [PrefetchCount]bool
+		var readErrors [PrefetchCount]error
+		s.options.Gate.RunEach(len(group), func(index int) {
+			isAuthentic[index], readErrors[index] = reader.verifyRecord(source.cipher, &group[index])
+		})
+		for index, err := range readErrors[:len(group)] {
+			if err == nil && !isAuthentic[index] {
+				err = s.deleteCorruptRecord(source, &group[index], onCorrupt)
+			}
+			if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrFull) {
+				s.markUnreadable(source, &group[index])
+			} else if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -141,6 +141,7 @@ type Store struct {
 	erasureBuffer  []byte // belongs to the eraser
 
 	descriptorWaiterCount atomic.Int32
+	foregroundVisitCount  atomic.Int32
 	// space may be nil. isInReserve is true while Options.GrowthTables may not grow.
 	space       spaceReporter
 	isInReserve atomic.Bool

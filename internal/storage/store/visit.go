@@ -40,6 +40,10 @@ func (s *Store) VisitValues(ctx context.Context, table Table, options VisitOptio
 	if err := checkTable(table); err != nil {
 		return err
 	}
+	if !options.IsBackground {
+		s.foregroundVisitCount.Add(1)
+		defer s.foregroundVisitCount.Add(-1)
+	}
 	s.mutex.Lock()
 	s.visitCount++
 	segments := make([]visitedSegment, 0, len(s.segments))

@@ -146,8 +146,11 @@ func (d *disk) ListIDs(table store.Table, prefix uint16) []store.ID {
 	return slices.DeleteFunc(d.tables.listIDs(table), func(id store.ID) bool { return binary.BigEndian.Uint16(id[:]) != prefix })
 }
 
-func (d *disk) VisitValues(_ context.Context, table store.Table, _ store.VisitOptions, visit store.Visitor) error {
+func (d *disk) VisitValues(_ context.Context, table store.Table, options store.VisitOptions, visit store.Visitor) error {
 	for _, id := range d.tables.listIDs(table) {
+		if options.IsSelected != nil && !options.IsSelected(id) {
+			continue
+		}
 		if err := visit(id, bytes.Clone(d.tables[table][id]), nil); err != nil {
 			return err
 		}
