@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/wayward-custody/sharevault/internal/base/disklimit"
+	"github.com/wayward-custody/sharevault/internal/base/filelock"
 )
 
 // Write durably creates or replaces file with mode 0600. It creates missing
@@ -50,7 +51,8 @@ func assignNewName(temporary, file string, link func(oldName, newName string) er
 		return err
 	}
 	defer directory.Close()
-	_ = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX) // Some of these file systems have no locks either.
+	// Some of these file systems have no locks either.
+	_ = filelock.LockDescriptor(int(directory.Fd()), filelock.Mode{})
 	if _, err := os.Lstat(file); err == nil {
 		return &os.PathError{Op: "create", Path: file, Err: syscall.EEXIST}
 	} else if !errors.Is(err, os.ErrNotExist) {
@@ -103,7 +105,7 @@ func SyncDirectory(directory string) error {
 // SyncOpenDirectory is [SyncDirectory] without the need for another descriptor.
 func SyncOpenDirectory(directory *os.File) error {
 	disklimit.Process.WaitForSync(0)
-	return directory.Sync()
+	return syncDirectoryHandle(directory)
 }
 
 // Replace is like [Write] for an existing file, and keeps its owner, group and
@@ -132,10 +134,8 @@ func WriteWithAttributes(file, referenceFile string, data []byte) error {
 		return err
 	}
 	return publishFile(file, newDataWriter(data), func(temporary, file string) error {
-		if owner, hasOwner := info.Sys().(*syscall.Stat_t); hasOwner {
-			if err := os.Chown(temporary, int(owner.Uid), int(owner.Gid)); err != nil {
-				return err
-			}
+		if err := copyOwner(temporary, info); err != nil {
+			return err
 		}
 		if err := os.Chmod(temporary, info.Mode().Perm()); err != nil {
 			return err

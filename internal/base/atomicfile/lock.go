@@ -3,7 +3,8 @@ package atomicfile
 import (
 	"fmt"
 	"os"
-	"syscall"
+
+	"github.com/wayward-custody/sharevault/internal/base/filelock"
 )
 
 // RunLocked calls operation while it holds the lock of directory.
@@ -13,7 +14,7 @@ func RunLocked(directory string, operation func() error) error {
 		return err
 	}
 	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+	if err := filelock.LockDescriptor(int(lock.Fd()), filelock.Mode{}); err != nil {
 		return fmt.Errorf("lock %s: %w", directory, err)
 	}
 	return operation()

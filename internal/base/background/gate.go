@@ -11,9 +11,6 @@ import (
 	"runtime"
 	"syscall"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // A task on the only processor lets requests run after each slice. A slice lasts for a third of the time
@@ -49,11 +46,11 @@ func NewGate(processorCount int) (g *Gate, err error) {
 	if g = (&Gate{slots: make(chan struct{}, max(processorCount-1, 1))}); processorCount > 1 {
 		return g, nil
 	}
-	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	event, err := openEvent()
 	if err != nil {
-		return nil, os.NewSyscallError("eventfd", err)
+		return nil, err
 	}
-	g.yielder = &yielder{event: os.NewFile(uintptr(descriptor), "eventfd")}
+	g.yielder = &yielder{event: event}
 	if g.yielder.poller, err = g.yielder.event.SyscallConn(); err != nil {
 		return nil, errors.Join(err, g.Close())
 	}
@@ -111,12 +108,8 @@ func (y *yielder) yieldProcessor() {
 		if isWritten {
 			return true
 		}
-		// The poller is edge-triggered and each write is an edge, so the counter needs no read.
-		// A raw system call does not wake the runtime's monitor thread.
-		increment := uint64(1)
-		_, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 		isWritten = true
-		return errno != 0
+		return !signalEvent(descriptor)
 	})
 	runtime.Gosched()
 }

@@ -100,7 +100,7 @@ func NewCheckedReader(file *os.File) CheckedReader {
 }
 
 func createProbe(path string) (ProbeFile, error) {
-	file, err := OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW)
+	file, err := OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC|flagNoFollow)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (r CheckedReader) ClassifyResult(offset int64, size int, err error) error {
 
 // isMediaError reports whether a device or a file system uses err for damaged data.
 func isMediaError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errCorruptStructure)
 }
 
 func (r CheckedReader) recordSuccess(succeeded byteRange) {

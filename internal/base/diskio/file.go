@@ -11,15 +11,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
+	"syscall"
 
 	"github.com/wayward-custody/sharevault/internal/base/disklimit"
+	"github.com/wayward-custody/sharevault/internal/base/filelock"
 )
-
-// maxCachedReadSize bounds the time for which a read is not preemptible.
-const maxCachedReadSize = 256 << 10
 
 // ErrNotCached reports bytes that are not in the page cache.
 var ErrNotCached = errors.New("read would wait for the disk")
@@ -39,10 +35,7 @@ type File struct {
 // OpenFile is [os.OpenFile] for a file that only its owner may access. Its reads do not
 // update the access time if the process owns it, because that update can wait for the disk.
 func OpenFile(path string, flags int) (*File, error) {
-	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)
-	if errors.Is(err, unix.EPERM) {
-		file, err = os.OpenFile(path, flags, 0o600)
-	}
+	file, err := openPrivateFile(path, flags)
 	if err != nil {
 		return nil, err
 	}
@@ -84,44 +77,11 @@ func (f *File) readRemainder(buffer []byte, offset int64, count int) (int, error
 	return count + remainingCount, err
 }
 
-// readCached fills a prefix of buffer from the page cache. isMiss is true if the page
-// cache lacks the rest, which may also be beyond the end of the file.
-func (f *File) readCached(buffer []byte, offset int64) (count int, isMiss bool) {
-	if len(buffer) == 0 || len(buffer) > maxCachedReadSize || offset < 0 || f.lacksCachedReads.Load() {
-		return 0, false
-	}
-	vector := unix.Iovec{Base: &buffer[0]}
-	vector.SetLen(len(buffer))
-	f.mutex.RLock()
-	result, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1,
-		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
-	f.mutex.RUnlock()
-	switch errno {
-	case 0:
-		return int(result), int(result) < len(buffer)
-	case unix.EAGAIN:
-		f.limit.queueLoad(int64(len(buffer)))
-		return 0, true
-	default:
-		f.lacksCachedReads.Store(true)
-		return 0, false
-	}
-}
-
 // Sync makes the content and size durable, like fdatasync. It omits timestamps,
 // so an overwrite needs no file system journal commit.
 func (f *File) Sync() error {
 	disklimit.Process.WaitForSync(f.limit.unsyncedBytes.Swap(0))
-	if queue := acquireSyncQueue(); queue != nil {
-		defer releaseSyncQueue(queue)
-		if f.RunSystemCall("io_submit", queue.submitSync) == nil {
-			if err := queue.waitForSync(); err != nil {
-				return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
-			}
-			return nil
-		}
-	}
-	return f.RunSystemCall("fdatasync", unix.Fdatasync)
+	return f.syncData()
 }
 
 // RunSystemCall keeps the descriptor open during call and retries after EINTR.
@@ -130,7 +90,7 @@ func (f *File) RunSystemCall(name string, call func(descriptor int) error) error
 	defer f.mutex.RUnlock()
 	err := fs.ErrClosed
 	if f.descriptor >= 0 {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
 			err = call(f.descriptor)
 		}
 	}
@@ -138,4 +98,9 @@ func (f *File) RunSystemCall(name string, call func(descriptor int) error) error
 		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
 	}
 	return nil
+}
+
+// LockFile takes an advisory lock, which Close releases.
+func (f *File) LockFile(mode filelock.Mode) error {
+	return f.RunSystemCall("flock", func(descriptor int) error { return filelock.LockDescriptor(descriptor, mode) })
 }

@@ -1,7 +1,5 @@
 package diskio
 
-import "golang.org/x/sys/unix"
-
 // MaxReadAheadSize is the most that every kernel configuration loads for one request.
 const MaxReadAheadSize = 128 << 10
 
@@ -13,17 +11,3 @@ func (f *File) IsCached(offset int64) bool {
 	return !isMiss
 }
 
-// DropCache makes later reads of synced bytes return the content of the disk.
-func (f *File) DropCache() error {
-	return f.RunSystemCall("fadvise", func(descriptor int) error {
-		return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
-	})
-}
-
-// ReadAhead starts to load size bytes at offset into the page cache.
-func (f *File) ReadAhead(offset, size int64) error {
-	f.limit.queueLoad(size)
-	return f.RunSystemCall("fadvise", func(descriptor int) error {
-		return unix.Fadvise(descriptor, offset, size, unix.FADV_WILLNEED)
-	})
-}

@@ -7,8 +7,6 @@ import (
 	"net"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -16,10 +14,6 @@ const (
 	// balancers, which are commonly 4 minutes and sometimes 1.
 	keepAliveIdleTime = 45 * time.Second
 	acceptRetryDelay  = 50 * time.Millisecond
-	// The highest descriptors are reserved for files and outbound connections:
-	// RLIMIT_NOFILE / reserveDivisor of them, and at most maxReserveCount.
-	reserveDivisor  = 8
-	maxReserveCount = 512
 )
 
 var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}
@@ -73,16 +67,3 @@ func (l *Listener) Addr() net.Addr { return l.listener.Addr() }
 
 // Close implements [net.Listener].
 func (l *Listener) Close() error { return l.listener.Close() }
-
-// hasReservedDescriptor needs no count of open files, because the kernel assigns the lowest
-// free descriptor. It reads the limit each time, because prlimit can change it.
-func hasReservedDescriptor(conn *net.TCPConn) (isReserved bool) {
-	var limit unix.Rlimit
-	rawConn, err := conn.SyscallConn()
-	if err == nil && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
-		_ = rawConn.Control(func(descriptor uintptr) { // Fails only on a closed connection.
-			isReserved = uint64(descriptor) >= limit.Cur-min(limit.Cur/reserveDivisor, maxReserveCount)
-		})
-	}
-	return isReserved
-}

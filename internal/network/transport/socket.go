@@ -4,12 +4,17 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 )
+
+// hasNonBlockingSockets is false where the runtime uses completion ports. Each batch then needs a
+// goroutine that may block.
+const hasNonBlockingSockets = runtime.GOOS != "windows"
 
 // A socket is the net.Conn below a tls.Conn. After the handshake, it collects
 // TLS records in memory, so that one system call sends a batch of them and
@@ -60,9 +65,14 @@ func (s *socket) Read(data []byte) (int, error) {
 	if s.beforeRead != nil {
 		s.beforeRead()
 	}
-	s.readBuffer = data
-	err := s.rawConn.Read(s.readCallback)
-	s.readBuffer = nil
+	var err error
+	if hasNonBlockingSockets {
+		s.readBuffer = data
+		err = s.rawConn.Read(s.readCallback)
+		s.readBuffer = nil
+	} else {
+		s.readSize, err = s.Conn.Read(data)
+	}
 	if s.gate != nil && err == nil {
 		err = s.gate.waitUntilConnected(s.rawConn)
 	}
@@ -109,7 +119,7 @@ func (s *socket) sendRecords(mayBlock bool) (isComplete bool, err error) {
 		s.recordsMutex.Unlock()
 	}
 	s.mayBlock = mayBlock
-	if err := s.rawConn.Write(s.writeCallback); err != nil {
+	if err := s.writeRecords(); err != nil {
 		return false, err
 	}
 	if s.writeErr != nil || s.writeOffset < len(s.writeBuffer.getBytes()) {
@@ -118,6 +128,17 @@ func (s *socket) sendRecords(mayBlock bool) (isComplete bool, err error) {
 	releaseBuffer(s.writeBuffer)
 	s.writeBuffer = nil
 	return true, nil
+}
+
+// writeRecords advances writeOffset.
+func (s *socket) writeRecords() (err error) {
+	if hasNonBlockingSockets {
+		return s.rawConn.Write(s.writeCallback)
+	}
+	if s.mayBlock {
+		s.writeOffset, err = s.Conn.Write(s.writeBuffer.getBytes())
+	}
+	return err
 }
 
 // tryWrite returns false to wait for space in the kernel's buffer.

@@ -11,11 +11,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
+	"github.com/wayward-custody/sharevault/internal/base/filelock"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
@@ -259,7 +259,7 @@ func createSegmentFile(directory, name string, header []byte) (segmentFile, erro
 		return nil, err
 	}
 	_, err = file.Write(header)
-	if err = errors.Join(err, lockFile(file, syscall.LOCK_EX), file.Sync()); err == nil {
+	if err = errors.Join(err, file.LockFile(filelock.Mode{}), file.Sync()); err == nil {
 		err = os.Rename(temporary, filepath.Join(directory, name))
 	}
 	if err = cmp.Or(err, atomicfile.SyncOpenDirectory(parent)); err != nil {
@@ -269,14 +269,10 @@ func createSegmentFile(directory, name string, header []byte) (segmentFile, erro
 	return file, nil
 }
 
-func lockFile(file *diskio.File, mode int) error {
-	return file.RunSystemCall("flock", func(descriptor int) error { return syscall.Flock(descriptor, mode) })
-}
-
 // IsFinished reports whether no writer has the segment file open. It then never changes again.
 func IsFinished(file *diskio.File) (bool, error) {
-	err := lockFile(file, syscall.LOCK_SH|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
+	err := file.LockFile(filelock.Mode{IsShared: true, IsNonBlocking: true})
+	if errors.Is(err, filelock.ErrLocked) {
 		return false, nil
 	}
 	return err == nil, err

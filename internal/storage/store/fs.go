@@ -7,10 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
+	"github.com/wayward-custody/sharevault/internal/base/filelock"
 )
 
 // FS is the file system under a store. The creation or removal of a file is
@@ -72,14 +71,8 @@ func (osFS) LockDirectory(directory string, isReadOnly bool) (io.Closer, error) 
 	if err != nil {
 		return nil, err
 	}
-	mode := unix.LOCK_EX
-	if isReadOnly {
-		mode = unix.LOCK_SH
-	}
-	err = file.RunSystemCall("flock", func(descriptor int) error {
-		return unix.Flock(descriptor, mode|unix.LOCK_NB)
-	})
-	if errors.Is(err, unix.EWOULDBLOCK) {
+	err = file.LockFile(filelock.Mode{IsShared: isReadOnly, IsNonBlocking: true})
+	if errors.Is(err, filelock.ErrLocked) {
 		err = ErrLocked
 	}
 	if err != nil {
@@ -126,10 +119,6 @@ func openOSFile(path string, flags int) (File, error) {
 		return nil, err
 	}
 	return osFile{file}, nil
-}
-
-func (f osFile) AllocateSpace(offset, size int64) error {
-	return f.RunSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, size) })
 }
 
 func (f osFile) GetSize() (int64, error) {

@@ -1,0 +1,83 @@
+package diskio
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxCachedReadSize bounds the time for which a read is not preemptible.
+const maxCachedReadSize = 256 << 10
+
+const flagNoFollow = unix.O_NOFOLLOW
+
+// errCorruptStructure is the error of a file system whose metadata is damaged.
+const errCorruptStructure = unix.EUCLEAN
+
+func openPrivateFile(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)
+	if errors.Is(err, unix.EPERM) {
+		return os.OpenFile(path, flags, 0o600)
+	}
+	return file, err
+}
+
+// readCached fills a prefix of buffer from the page cache. isMiss is true if the page
+// cache lacks the rest, which may also be beyond the end of the file.
+func (f *File) readCached(buffer []byte, offset int64) (count int, isMiss bool) {
+	if len(buffer) == 0 || len(buffer) > maxCachedReadSize || offset < 0 || f.lacksCachedReads.Load() {
+		return 0, false
+	}
+	vector := unix.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	f.mutex.RLock()
+	result, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	f.mutex.RUnlock()
+	switch errno {
+	case 0:
+		return int(result), int(result) < len(buffer)
+	case unix.EAGAIN:
+		f.limit.queueLoad(int64(len(buffer)))
+		return 0, true
+	default:
+		f.lacksCachedReads.Store(true)
+		return 0, false
+	}
+}
+
+func (f *File) syncData() error {
+	if queue := acquireSyncQueue(); queue != nil {
+		defer releaseSyncQueue(queue)
+		if f.RunSystemCall("io_submit", queue.submitSync) == nil {
+			if err := queue.waitForSync(); err != nil {
+				return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+			}
+			return nil
+		}
+	}
+	return f.RunSystemCall("fdatasync", unix.Fdatasync)
+}
+
+// DropCache makes later reads of synced bytes return the content of the disk.
+func (f *File) DropCache() error {
+	return f.RunSystemCall("fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+	})
+}
+
+// ReadAhead starts to load size bytes at offset into the page cache.
+func (f *File) ReadAhead(offset, size int64) error {
+	f.limit.queueLoad(size)
+	return f.RunSystemCall("fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, offset, size, unix.FADV_WILLNEED)
+	})
+}
+
+// AllocateSpace reserves size bytes at offset, and extends the file to their end.
+func (f *File) AllocateSpace(offset, size int64) error {
+	return f.RunSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, size) })
+}
