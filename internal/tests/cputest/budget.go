@@ -2,6 +2,7 @@
 package cputest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ var getMachineBudget = sync.OnceValues(func() (*budget, error) {
 	}
 	b := &budget{directory: filepath.Join(os.TempDir(), fmt.Sprint("sharevault-test-cpus-", os.Getuid()))}
 	// The default of GOMAXPROCS follows the CPU quota of the control group.
-	for cpu := 0; len(b.cpus) < min(affinity.Count(), runtime.GOMAXPROCS(0)); cpu++ {
+	for cpu := 0; len(b.cpus) < min(affinity.Count(), maxThreadCount); cpu++ {
 		if affinity.IsSet(cpu) {
 			b.cpus = append(b.cpus, cpu)
 		}
@@ -46,7 +47,8 @@ var getMachineBudget = sync.OnceValues(func() (*budget, error) {
 })
 
 // ReserveCPUs waits until cpuCount CPUs, or all of a smaller machine, are free, and holds them until
-// the end of t. A test calls it once, outside any synctest bubble.
+// the end of t. GOMAXPROCS follows the sum of the reservations, because idle threads of the garbage
+// collector would use all other CPUs. A test calls it once, outside any synctest bubble.
 func ReserveCPUs(t testing.TB, cpuCount int) {
 	t.Helper()
 	release, err := AcquireCPUs(t.Context(), cpuCount)
@@ -54,6 +56,22 @@ func ReserveCPUs(t testing.TB, cpuCount int) {
 		t.Fatalf("reserve %d CPUs: %v", cpuCount, err)
 	}
 	t.Cleanup(release)
+	addThreads(cpuCount)
+	t.Cleanup(func() { addThreads(-cpuCount) })
+}
+
+var (
+	maxThreadCount = runtime.GOMAXPROCS(0)
+	// threadMutex guards reservedThreadCount and the changes of GOMAXPROCS.
+	threadMutex         sync.Mutex
+	reservedThreadCount int
+)
+
+func addThreads(delta int) {
+	threadMutex.Lock()
+	defer threadMutex.Unlock()
+	reservedThreadCount += delta
+	runtime.GOMAXPROCS(min(cmp.Or(reservedThreadCount, maxThreadCount), maxThreadCount))
 }
 
 // AcquireCPUs is [ReserveCPUs] for a caller without a [testing.TB].
