@@ -25,6 +25,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/network/tcp/tcptest"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -64,6 +65,8 @@ type clusterOptions struct {
 	hasProxies           bool
 	repairDelay          time.Duration
 	repairBytesPerSecond int64
+	// itemFormat is [sharing.FormatShamir] in tests that need long items to fill a disk or a budget.
+	itemFormat sharing.Format
 	// capture, if set, puts every node behind a proxy and records what it receives.
 	capture *capture
 }
@@ -248,6 +251,7 @@ func getTestPeer(role identity.Role) identity.Peer {
 // createClientConfig returns a configuration that ignores partitions if sourceAddress is empty.
 func (c *cluster) createClientConfig(role identity.Role, sourceAddress string) *config.Client {
 	settings := c.createPeerConfig(getTestPeer(role))
+	settings.ItemFormat = c.options.itemFormat
 	if sourceAddress != "" {
 		settings.SourceAddress, settings.PartitionFile = sourceAddress, c.getFile(partitionFileName)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
 	"github.com/wayward-custody/sharevault/internal/testbed/history"
@@ -94,7 +95,7 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 }
 
 func TestFullDiskCostsTimeOnly(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir}, func(t *testing.T, c *cluster) {
 		secrets := c.createSecrets("accounts", 30, smallSecretSize)
 		c.nodes[failedRack].disk.SetFull(true)
 		// These writes exceed the space that the store has preallocated.
@@ -150,7 +151,7 @@ func TestDiskUseIsBoundedUnderOverwrites(t *testing.T) {
 		// maxDiskBytes is less than half of the 14 MB that the average node receives.
 		maxDiskBytes = 6 << 20
 	)
-	runCluster(t, clusterOptions{}, func(_ *testing.T, c *cluster) {
+	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir}, func(_ *testing.T, c *cluster) {
 		var secrets secretSet
 		for range roundCount {
 			secrets = generateSecrets("accounts", pathCount, client.MaxSecretSize)

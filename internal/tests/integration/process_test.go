@@ -158,7 +158,7 @@ func TestServersSurviveExhaustedDescriptors(t *testing.T) {
 		restoreFunctions = append(restoreFunctions, d.setLimit(name, unix.RLIMIT_NOFILE, 0))
 	}
 	// The node's items exceed one segment.
-	secrets := generateSecrets("large", 70, client.MaxSecretSize)
+	secrets := generateSecrets("large", 560, client.MaxSecretSize)
 	writer.writeSecrets(writer.client, secrets)
 	waitForReport(func(report *status.Report) bool {
 		node := report.Groups[0].Nodes[0]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 	"github.com/wayward-custody/sharevault/internal/tests/seedtest"
 
 	"github.com/stretchr/testify/require"
@@ -129,7 +130,7 @@ func TestRebuildRestoresUndecodableTripleLoss(t *testing.T) {
 		c.replaceNodes(layout.GetNode(stripe, 3), layout.GetNode(stripe, 5), layout.GetNode(stripe, 6))
 		c.waitUntilUndecodable(1)
 		report := c.runRebuild()
-		if expectedBytes := int64(placement.ShareThreshold * sharing.GetItemSize(smallSecretSize)); report.RebuiltItemCount != 1 || report.ContributionBytes%expectedBytes != 0 {
+		if expectedBytes := int64(placement.ShareThreshold * sharing.GetItemSize(writerkey.Overhead+smallSecretSize)); report.RebuiltItemCount != 1 || report.ContributionBytes%expectedBytes != 0 {
 			t.Fatalf("rebuild report = %+v, expected 1 item from sums of %d bytes", report, expectedBytes)
 		}
 		c.waitUntilSettled(secrets)

@@ -286,7 +286,7 @@ func TestRepairBudgetHoldsAtSources(t *testing.T) {
 		// burstTime is the budget that the members may use ahead of time.
 		burstTime = 2 * time.Second
 	)
-	runCluster(t, clusterOptions{hasProxies: true, repairBytesPerSecond: bytesPerSecond}, func(t *testing.T, c *cluster) {
+	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir, hasProxies: true, repairBytesPerSecond: bytesPerSecond}, func(t *testing.T, c *cluster) {
 		secrets := c.createSecrets("accounts", 200, 16<<10)
 		load := c.startLoad(c.client)
 

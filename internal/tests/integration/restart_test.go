@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
@@ -129,7 +130,7 @@ func TestWholeClusterPowerLoss(t *testing.T) {
 
 // ScyllaDB issue 8970: tombstones expired before repair had reached every replica.
 func TestDeletedSecretStaysDeletedWithOldDisks(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir}, func(t *testing.T, c *cluster) {
 		secrets := c.createSecrets("accounts", 20, smallSecretSize)
 		c.waitUntilSettled(secrets)
 		// One whole site and 3 nodes of each other site.
