@@ -40,3 +40,15 @@ Three of the 28 no longer matched the source, and CI ran only two. With the patt
 ## Cost
 
 On 32 cores with a warm build cache: linters, 28 mutations and all models 145 s; unit tests 63 s; simulations 60 s; clusters 280 s; release check 67 s; race detector 256 s before its clusters. The models had taken one core each for their whole list of runs.
+
+## One process for each cluster test
+
+The cluster tests spent 38% of their CPU time in the kernel. `perf` on three of them in one process of 32 threads showed 31% in page table locks and 16% in TLB shootdowns, on a virtual machine whose page faults are slow. Single runs on a busy machine:
+
+|Setting|User, s|System, s|
+|-|-|-|
+|32 threads|49|161|
+|`GODEBUG=madvdontneed=0`|50|32|
+|`GOMAXPROCS=4`|50, 41|9, 6|
+
+So `scripts/isolate-tests` starts one process for each test, and `cputest` sets its threads to its reservation. Fixed shards were not tried, because the lock files already balance the load. A panic now also ends only one test.
