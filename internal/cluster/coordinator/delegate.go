@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxQueuedCommandCount bounds the commands that wait for one path.
-	maxQueuedCommandCount = 512
+	maxQueuedCommandCount = 2048
 	// maxActivePathCount bounds the paths with a ballot in progress.
 	maxActivePathCount = 4096
 )
@@ -70,9 +70,9 @@ func (d *delegate) queueCommand(path string, queued register.QueuedCommand) {
 	}
 	if !isRefused && !isActive {
 		d.tasks.StartTask(func() {
-			environment := &pathDelegate{delegate: d, path: path}
-			for floor := register.Timestamp(0); !d.removeEmptyQueue(path); {
-				floor = register.DecideBatch(environment, floor)
+			decider := register.NewDelegate(&pathDelegate{delegate: d, path: path}, d.coordinator.runtime.Uint64())
+			for !d.removeEmptyQueue(path) {
+				decider.DecideCommands()
 			}
 		})
 	}
@@ -119,12 +119,16 @@ func (d *pathDelegate) GetQueueingDelay() time.Duration {
 	return d.coordinator.writeDelay.GetEstimate()
 }
 
-func (d *pathDelegate) RunBallot(floor register.Timestamp, timeout time.Duration, getCommands func() []register.Command) *register.ProposerResult {
+func (d *pathDelegate) GetUptime() time.Duration { return time.Duration(d.coordinator.getUptime()) }
+
+func (d *pathDelegate) RunBallot(
+	ticket register.Ticket, floor register.Timestamp, timeout time.Duration, source register.CommandSource,
+) *register.ProposerResult {
 	d.coordinator.follower.AwaitFirstPull(d.ctx)
 	ctx, cancel := d.coordinator.runtime.WithTimeout(d.ctx, timeout)
 	defer cancel()
 	execution := d.coordinator.newExecution(false)
-	proposer := register.NewProposer(execution, execution.useMap(d.path), d.path, floor, getCommands)
+	proposer := register.NewDelegateProposer(execution, execution.useMap(d.path), d.path, ticket, floor, source)
 	execution.runOperation(ctx, proposer)
 	return proposer.GetResult()
 }

@@ -18,14 +18,14 @@ type callerEvidence struct {
 // after the caller has left then has a higher ballot, and reaches the limit. Call it before Start.
 func (w *Writer) SetCallerCheck(check CallerCheck) {
 	w.caller.check = check
-	w.proposer.getCommands = func() []Command {
+	w.proposer.getCommands = func() ([]Command, bool) {
 		w.proposer.isHeld = true
 		w.confirmCaller(w.proposer.progress.version.getWitnessed(), func() {
 			if w.proposer.isHeld = false; !w.proposer.isDone {
 				w.proposer.advanceBallot(true)
 			}
 		})
-		return []Command{w.command}
+		return []Command{w.command}, true
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	minDecisionCount            = 4
 	maxDecisionCount            = 2048
 	decisionRetention Timestamp = 3_000_000
+	// maxClockCorrection bounds the effect of wrong clocks of the voters on the retention.
+	maxClockCorrection Timestamp = 60_000_000
 )
 
 // CommandKind selects the effect of a [Command].
@@ -74,8 +76,8 @@ type Command struct {
 	// waited. The command is superseded once [Value.CheckedVersion] reaches it. A successful
 	// check-and-set therefore settles every write that returned before it began, whatever the clocks.
 	VersionLimit uint64
-	// IsResubmitted is true if the command was superseded with a lower VersionLimit.
-	IsResubmitted bool
+	// voterTime, unless 0, is the time of the voters' clocks in the ballot that applies the command.
+	voterTime Timestamp
 	// WaitsForLateHomes makes the [Writer] of a put ignore reply time estimates. It is not sent.
 	WaitsForLateHomes bool
 }
@@ -90,7 +92,6 @@ func (m *Command) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ExpectedVersion)
 	codec.Index(c, &m.RequiredState, requiredStateCount)
 	codec.Uint(c, &m.VersionLimit)
-	c.Bool(&m.IsResubmitted)
 	m.Locations.Code(c)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
 	if m.Kind == CommandRefresh {
@@ -186,8 +187,12 @@ func (s *State) applyOnce(command *Command) Outcome {
 		default:
 			s.applyDelete(command)
 		}
-		decision = Decision{Tag: getTag(command.WriteID), Birth: command.Birth, Version: s.getComparedVersion(command), IsConflict: isConflict}
-		s.recordDecision(decision)
+		now := command.getDecisionTime()
+		decision = Decision{
+			Tag: getTag(command.WriteID), Birth: max(command.Birth, now),
+			Version: s.getComparedVersion(command), IsConflict: isConflict,
+		}
+		s.recordDecision(decision, now)
 	}
 	if decision.IsConflict {
 		return Outcome{Status: StatusConflict, Version: decision.Version}
@@ -195,10 +200,21 @@ func (s *State) applyOnce(command *Command) Outcome {
 	return Outcome{Status: StatusApplied, Version: decision.Version}
 }
 
-// recordDecision appends decision, and moves old decisions behind the fence.
-func (s *State) recordDecision(decision Decision) {
+// getDecisionTime returns the voters' time, within maxClockCorrection of the birth of m. A client's wrong
+// clock then shortens the retention neither of its own decision nor of others.
+func (m *Command) getDecisionTime() Timestamp {
+	if m.voterTime == 0 {
+		return m.Birth
+	}
+	return min(max(m.voterTime, m.Birth-min(m.Birth, maxClockCorrection)), m.Birth+maxClockCorrection)
+}
+
+// recordDecision appends decision, and moves the decisions that are old at now behind the fence. It keeps
+// the last old one, whose version shows a more recent command that the evicted ones precede it.
+func (s *State) recordDecision(decision Decision, now Timestamp) {
 	kept := s.Decisions
-	for len(kept) >= maxDecisionCount || len(kept) >= minDecisionCount && kept[0].Birth+decisionRetention < decision.Birth {
+	for len(kept) >= maxDecisionCount ||
+		len(kept) >= minDecisionCount && max(kept[0].Birth, kept[1].Birth)+decisionRetention < now {
 		s.Fence = max(s.Fence, kept[0].Birth)
 		kept = kept[1:]
 	}

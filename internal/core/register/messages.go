@@ -120,6 +120,8 @@ type PrepareRequest struct {
 	// IsLowPriority makes the acceptor reject the request while another proposer
 	// is at work, so that contending writers do not preempt each other.
 	IsLowPriority bool
+	// Ticket orders the other prepares. See [Reservation].
+	Ticket Ticket
 }
 
 // GetType implements [protocol.Request].
@@ -132,7 +134,9 @@ func (*PrepareRequest) NewReply() codec.Message { return new(Vote) }
 func (m *PrepareRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Ballot.Code(c)
-	c.Bool(&m.IsLowPriority)
+	if c.Bool(&m.IsLowPriority); !m.IsLowPriority {
+		m.Ticket.Code(c)
+	}
 }
 
 // StoreRequest stores an item. Unless its ballot is zero, it is also a prepare.

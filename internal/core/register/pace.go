@@ -63,9 +63,14 @@ func measureLoadDelay(paces *[placement.StripeCount]*groupPace) time.Duration {
 	return loadSpreadFactor * peaks[(len(peaks)-1)/2]
 }
 
-// measureBallotTime returns the least duration of a delegate's ballot: ballotRoundCount round trips
-// to the farthest group of the nearest write quorum.
-func measureBallotTime(environment Environment, layout *placement.Layout) time.Duration {
+// getBallotTime returns the time within which a delegate normally finishes a ballot.
+func getBallotTime(quorumRoundTrip, queueingDelay time.Duration) time.Duration {
+	return ballotRoundCount*quorumRoundTrip + GetVoteTimeout(queueingDelay)
+}
+
+// measureRoundTrips returns the round trips to the farthest group of the nearest write quorum, and to
+// the farthest available group. Both are 0 without enough groups.
+func measureRoundTrips(environment Environment, layout *placement.Layout) (quorum, farthest time.Duration) {
 	roundTrips := make([]time.Duration, 0, placement.StripeCount)
 	for _, group := range layout.Primaries {
 		if pace := measurePace(environment, group); pace.canHoldStripe() {
@@ -73,10 +78,10 @@ func measureBallotTime(environment Environment, layout *placement.Layout) time.D
 		}
 	}
 	if len(roundTrips) < placement.WriteGroupCount {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(roundTrips)
-	return ballotRoundCount * roundTrips[placement.WriteGroupCount-1]
+	return roundTrips[placement.WriteGroupCount-1], roundTrips[len(roundTrips)-1]
 }
 
 // getPromptMembers returns the available members whose late replies still arrive within limit, or

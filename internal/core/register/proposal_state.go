@@ -15,7 +15,11 @@ import (
 // must have promised. getCommands can hold the proposer.
 func (p *Proposer) proposeState() {
 	if p.getCommands != nil {
-		p.commands, p.getCommands = p.getCommands(), nil
+		commands, isReady := p.getCommands()
+		if !isReady {
+			return
+		}
+		p.commands, p.getCommands = commands, nil
 	}
 	for !p.isHeld && !p.fenceWait.awaitsWitnesses(p.promises, p.commands, &p.progress.abandonedBirth) && !p.awaitsItemCheck() {
 		state, outcomes := p.applyCommands()
@@ -63,6 +67,7 @@ func (p *Proposer) applyCommands() (State, []Outcome) {
 	state, outcomes := p.reported.adopted.State, make([]Outcome, len(p.commands))
 	quorumTime := p.voterClocks.getQuorumTime()
 	for index, command := range p.commands {
+		command.voterTime = quorumTime
 		command.startRetention(quorumTime)
 		p.voterClocks.limitExpiry(&command)
 		command.limitFence(p.progress.abandonedBirth.getWitnessed())

@@ -15,8 +15,8 @@ type Proposer struct {
 	clusterMap  *placement.Map
 	layout      *placement.Layout
 	prepare     PrepareRequest
-	// getCommands is called once, when a quorum has promised.
-	getCommands func() []Command
+	// getCommands is nil once it has returned the commands.
+	getCommands CommandSource
 	commands    []Command
 	// isHeld delays the accept until a writer's items are durable.
 	isHeld bool
@@ -46,11 +46,13 @@ type ProposerResult struct {
 	IsChosen bool
 	// IsPreempted is true if another proposer caused the failure.
 	IsPreempted bool
+	// IsBelowFloor is true if that proposer has a higher ballot. Otherwise it holds the [Reservation].
+	IsBelowFloor bool
 	// Floor is the ballot time that the next attempt should exceed.
 	Floor Timestamp
-	// BallotTime, after a failure, is the time that another proposer needs to finish its ballot.
-	BallotTime time.Duration
-	Proposal   Proposal
+	// RoundTrip is that of a delegate to its nearest write quorum.
+	RoundTrip time.Duration
+	Proposal  Proposal
 	// Outcomes holds the outcome of each command in Proposal, once an accept is sent.
 	Outcomes []Outcome
 }
@@ -58,7 +60,10 @@ type ProposerResult struct {
 // GetReply returns the reply for the command at index. r.IsChosen must be true.
 func (r *ProposerResult) GetReply(index int, kind CommandKind) *SubmitReply {
 	state := &r.Proposal.State
-	reply := &SubmitReply{Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value, Fence: state.Fence}
+	reply := &SubmitReply{
+		Outcome: r.Outcomes[index], Ballot: r.Proposal.Ballot, Value: state.Value,
+		Fence: state.Fence, EvictedVersion: state.getEvictedVersion(),
+	}
 	if kind.IsMaintenance() {
 		reply.Proposal = &r.Proposal
 	}
@@ -71,10 +76,25 @@ func (r *ProposerResult) GetReply(index int, kind CommandKind) *SubmitReply {
 func NewProposer(environment Environment, clusterMap *placement.Map, path string, floor Timestamp, getCommands func() []Command) *Proposer {
 	layout := clusterMap.GetLayout(clusterMap.HashPath(path))
 	p := &Proposer{
-		environment: environment, clusterMap: clusterMap, layout: &layout, getCommands: getCommands,
-		prepare: PrepareRequest{Path: path, Ballot: environment.NewBallot(floor)},
+		environment: environment, clusterMap: clusterMap, layout: &layout,
+		getCommands: func() ([]Command, bool) { return getCommands(), true },
+		prepare:     PrepareRequest{Path: path, Ballot: environment.NewBallot(floor)},
 	}
 	p.promises = newRound(environment, p.layout, &p.prepare)
+	return p
+}
+
+// NewDelegateProposer is [NewProposer] for a [Delegate] with ticket. It sets the duration of the ticket.
+func NewDelegateProposer(
+	environment Environment, clusterMap *placement.Map, path string,
+	ticket Ticket, floor Timestamp, source CommandSource,
+) *Proposer {
+	p := NewProposer(environment, clusterMap, path, floor, nil)
+	p.getCommands = source
+	p.result.RoundTrip, _ = measureRoundTrips(environment, p.layout)
+	ballotTime := getBallotTime(p.result.RoundTrip, environment.GetQueueingDelay())
+	ticket.Microseconds = uint32(min(ballotTime, maxReservationTime).Microseconds())
+	p.prepare.Ticket = ticket
 	return p
 }
 
@@ -172,7 +192,7 @@ func (p *Proposer) HandleTimer() {
 // Abort implements [Operation].
 func (p *Proposer) Abort() {
 	p.isDone, p.result.IsPreempted, p.result.Floor = true, p.getRound().isRejected(), p.getFloor()
-	p.result.BallotTime = measureBallotTime(p.environment, p.layout)
+	p.result.IsBelowFloor = p.result.IsPreempted && p.result.Floor > p.prepare.Ballot.Time
 	if p.confirmations == nil {
 		notice := &WithdrawNotice{Path: p.prepare.Path, Ballot: p.prepare.Ballot, IsRetraction: p.accepts != nil}
 		p.notifyVoters(p.getRound().asked, notice)

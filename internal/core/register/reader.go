@@ -372,7 +372,7 @@ func (r *Reader) resolveBallots() {
 		return
 	}
 	if r.resolution == nil {
-		r.resolution = newSubmission(r.environment, &r.layout, r.path, &Command{Kind: CommandFence}, 0)
+		r.resolution = newSubmission(r.environment, r.sources.clusterMap, &r.layout, r.path, &Command{Kind: CommandFence}, 0)
 	}
 	r.resolution.handleTick()
 }

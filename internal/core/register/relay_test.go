@@ -29,7 +29,8 @@ func TestClientsAgreeOnTheRelayUnlessItIsFarTooSlow(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	layout := cluster.clusterMap.GetLayout(cluster.clusterMap.HashPath(scenarioPath))
 	selectRelay := func(environment Environment) placement.NodeID {
-		return newSubmission(environment, &layout, scenarioPath, new(Command), 0).selectRelay(getAvailableVoters(environment, &layout))
+		pending := newSubmission(environment, cluster.clusterMap, &layout, scenarioPath, new(Command), 0)
+		return pending.selectRelay(getAvailableVoters(environment, &layout))
 	}
 	relay := selectRelay(cluster)
 	require.Equal(t, relay, selectRelay(lateGroupView{cluster, relay.Group, 200 * time.Millisecond}))

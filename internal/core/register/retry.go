@@ -23,18 +23,20 @@ func (f *failedBallots) addAttempt(version uint64) {
 	}
 }
 
+// isExcludedBy reports whether reply, which fences the command, shows that no ballot has applied it. The
+// chosen state has no decision of the command, so that holds unless it may have evicted one.
+func (f *failedBallots) isExcludedBy(reply *SubmitReply) bool {
+	return !f.mayHaveApplied || reply.EvictedVersion < f.lowestVersion
+}
+
 // resolveReply returns reply, which a chosen ballot gave the command, or a
 // refusal if reply is nil. It changes a status that denies any effect to
 // StatusIndeterminate if a failed ballot may have had one.
-//
-// A fence is such a status, because the command's decision may have been evicted.
-// That is impossible if the chosen version is still below lowestVersion.
 func (f *failedBallots) resolveReply(reply *SubmitReply) *SubmitReply {
 	if reply == nil {
 		reply = new(SubmitReply)
 	}
-	isDenied := reply.Status == StatusUnavailable || reply.Status == StatusFenced && reply.Value.Version >= f.lowestVersion
-	if isDenied && f.mayHaveApplied {
+	if reply.Status == StatusUnavailable && f.mayHaveApplied || reply.Status == StatusFenced && !f.isExcludedBy(reply) {
 		reply.Status = StatusIndeterminate
 	}
 	return reply

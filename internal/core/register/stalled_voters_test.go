@@ -54,7 +54,8 @@ func TestSubmissionWaitsForADelegateThatNeedsLateMembers(t *testing.T) {
 	measureSubmitTimeout := func(lateCount int) time.Duration {
 		isLate := func(node placement.NodeID) bool { return node.Group == 1 && getPosition(&layout, node) < lateCount }
 		startedAt := cluster.now
-		pending := newSubmission(lateMembersCluster{cluster, isLate}, &layout, scenarioPath, new(Command), 0)
+		environment := lateMembersCluster{cluster, isLate}
+		pending := newSubmission(environment, cluster.clusterMap, &layout, scenarioPath, new(Command), 0)
 		for pending.sendToNextDelegate(); pending.pendingCount == 1; pending.handleTick() {
 			cluster.now += tickInterval
 		}

@@ -106,7 +106,8 @@ func (v *Value) Code(c *codec.Codec) {
 // Decision records the result of one command, so that a retry applies once.
 type Decision struct {
 	// Tag is the first 8 bytes of the command's write ID.
-	Tag        uint64
+	Tag uint64
+	// Birth is at least that of the command.
 	Birth      Timestamp
 	Version    uint64
 	IsConflict bool
@@ -148,6 +149,17 @@ func (s *State) GetHighestBirth() Timestamp {
 		highest = max(highest, s.Decisions[index].Birth)
 	}
 	return highest
+}
+
+// getEvictedVersion returns an upper bound on the versions of the evicted decisions. They precede the
+// kept ones, and a decision names the version of its time, or 0.
+func (s *State) getEvictedVersion() uint64 {
+	for index := range s.Decisions {
+		if version := s.Decisions[index].Version; version != 0 {
+			return version
+		}
+	}
+	return s.Version
 }
 
 func (s *State) findDecision(writeID sharing.WriteID) (Decision, bool) {

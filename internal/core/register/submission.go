@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -13,8 +14,10 @@ const (
 	lateQuorumWait = 2 * time.Second
 	// minSubmitTimeout is the least wait for a delegate before the next is tried.
 	minSubmitTimeout = 1200 * time.Millisecond
+	// submitBallotCount ballots cover the wait for a delegate that has just started another ballot.
+	submitBallotCount = 3
 	// maxRelayDelay is the lateness above which a node is no relay. Clients disagree about a smaller
-	// one, and their delegates then preempt each other, which costs more than the delay.
+	// one, and their delegates then wait for each other, which costs more than the delay.
 	maxRelayDelay = minSubmitTimeout / 4
 	// maxRefusalCount is the number of refusals after which a command that cannot
 	// have taken effect is given up.
@@ -25,12 +28,13 @@ const (
 
 // submission passes one command to delegates, one after another, until one decides it.
 //
-// Clients reach a common delegate through a node of the key, the relay. Those that agree on
+// Clients reach a common delegate through a node, the relay. Those that agree on
 // which nodes are available choose the same relay; safety does not depend on that. If relays
 // fail or lie, the client is its own delegate.
 type submission struct {
 	environment Environment
 	layout      *placement.Layout
+	relayGroups []placement.GroupID
 	request     SubmitRequest
 
 	attemptCount, pendingCount, refusalCount int
@@ -49,9 +53,30 @@ type submission struct {
 	decision *SubmitReply
 }
 
-func newSubmission(environment Environment, layout *placement.Layout, path string, command *Command, floor Timestamp) *submission {
-	request := SubmitRequest{Path: path, Command: *command, Nonce: environment.NewBallot(0), Floor: floor}
-	return &submission{environment: environment, layout: layout, request: request}
+func newSubmission(
+	environment Environment, clusterMap *placement.Map, layout *placement.Layout,
+	path string, command *Command, floor Timestamp,
+) *submission {
+	return &submission{
+		environment: environment, layout: layout, relayGroups: listRelayGroups(clusterMap, layout),
+		request: SubmitRequest{Path: path, Command: *command, Nonce: environment.NewBallot(0), Floor: floor},
+	}
+}
+
+// listRelayGroups returns the group from which ballots are fastest, if the map has round trips, and
+// then the primary groups in an order that depends on the key.
+func listRelayGroups(clusterMap *placement.Map, layout *placement.Layout) []placement.GroupID {
+	groups := make([]placement.GroupID, 0, placement.StripeCount+1)
+	if fastest, isFound := clusterMap.FindDelegateGroup(layout.Key); isFound {
+		groups = append(groups, fastest)
+	}
+	for offset := range placement.StripeCount {
+		primary := layout.Primaries[(int(layout.Key[2])+offset)%placement.StripeCount]
+		if !slices.Contains(groups, primary) {
+			groups = append(groups, primary)
+		}
+	}
+	return groups
 }
 
 func (s *submission) sendToNextDelegate() {
@@ -78,25 +103,28 @@ func (s *submission) mayPropose() bool {
 	return s.environment.GetAuthenticator().GetRights().MayPropose(s.request.Path)
 }
 
-// selectRelay tries the groups in an order that depends on the key. In a group it prefers the
-// spares, which do not serve the key's reads, and each later pass takes another member.
+// selectRelay tries s.relayGroups in turn; available must be a write quorum. In a group it prefers
+// the spares, which do not serve the key's reads, and each later pass takes another member.
 func (s *submission) selectRelay(available placement.VoterSet) placement.NodeID {
+	if !s.environment.GetPeerState(s.relay).IsAvailable && s.attemptCount > 0 {
+		s.attemptCount-- // New commands go to another member of that group, which has the same nearest worker.
+	}
 	for {
-		stripe := (int(s.layout.Key[2]) + s.attemptCount) % placement.StripeCount
-		skippedCount := s.attemptCount / placement.StripeCount % placement.SpareCount
+		passCount, group := s.attemptCount/len(s.relayGroups), s.relayGroups[s.attemptCount%len(s.relayGroups)]
 		s.attemptCount++
-		pace := measurePace(s.environment, s.layout.Primaries[stripe])
+		pace := measurePace(s.environment, group)
 		// Other clients find the same nodes far too slow, so they still agree on the relay.
 		candidates := pace.getPromptMembers(pace.roundTrip + maxRelayDelay)
-		if s.attemptCount > placement.StripeCount {
+		if stripe, isPrimary := s.layout.FindStripe(group); isPrimary && passCount > 0 {
 			candidates = available[stripe]
 		}
 		if candidates.Count() < placement.MinActiveMemberCount {
 			continue
 		}
-		for position := placement.GroupSize - 1 - skippedCount; ; position-- {
-			if relay := s.layout.GetNode(stripe, position); candidates.Contains(relay.Member) {
-				return relay
+		positions := placement.GetPositions(s.layout.Key, group)
+		for position := placement.GroupSize - 1 - passCount%placement.SpareCount; ; position-- {
+			if candidates.Contains(positions[position]) {
+				return placement.NodeID{Group: group, Member: positions[position]}
 			}
 		}
 	}
@@ -155,7 +183,9 @@ func (s *submission) handleTick() {
 	// Each further pending delegate competes with the others, so it doubles the wait.
 	// The first two attempts leave time for a local one, in case both relays lie.
 	doublingCount := min(max(s.pendingCount-maxRelayCount, 0), placement.StripeCount)
-	timeout := (minSubmitTimeout + s.estimateQuorumWait() + 4*s.environment.GetQueueingDelay()) << doublingCount
+	_, roundTrip := measureRoundTrips(s.environment, s.layout)
+	timeout := max(minSubmitTimeout, submitBallotCount*ballotRoundCount*roundTrip)
+	timeout = (timeout + s.estimateQuorumWait() + 4*s.environment.GetQueueingDelay()) << doublingCount
 	isOverdue := s.environment.GetElapsedTime()-s.sentAt > timeout
 	if s.pendingCount == 0 || isOverdue || !s.environment.GetPeerState(s.relay).IsAvailable {
 		s.sendToNextDelegate()

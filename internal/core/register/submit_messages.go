@@ -70,6 +70,8 @@ type SubmitReply struct {
 	Ballot Ballot
 	Value  Value
 	Fence  Timestamp
+	// EvictedVersion is at least the version of each decision that this proposal has evicted.
+	EvictedVersion uint64
 	// Proposal is that proposal, if the command's kind needs it.
 	Proposal *Proposal
 	Attestation
@@ -82,6 +84,7 @@ func (m *SubmitReply) codeUnsigned(c *codec.Codec) {
 	m.Ballot.Code(c)
 	m.Value.Code(c)
 	codec.Uint(c, &m.Fence)
+	codec.Uint(c, &m.EvictedVersion)
 	codec.Optional(c, &m.Proposal, (*Proposal).Code)
 }
 

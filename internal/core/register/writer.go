@@ -212,12 +212,16 @@ func (w *Writer) advanceWrite() {
 	case w.submission.decision != nil && w.submission.decision.Status == StatusSuperseded && w.isNewCommand:
 		// If the caller still waits, the check-and-set was concurrent. No earlier attempt can apply.
 		decision := w.submission.decision
-		w.failedBallots, w.submission, w.command.IsResubmitted = failedBallots{}, nil, true
+		w.failedBallots, w.submission = failedBallots{}, nil
 		w.submitCommand(decision.Value.Version, decision.Fence, decision.Ballot.Time)
 	case w.submission.decision != nil:
+		decision := w.submission.decision
+		if w.submission.mayHaveApplied() {
+			w.failedBallots.addAttempt(w.lowestVersion)
+		}
 		// A pending delegate can still turn a fence into a definite result.
-		if w.submission.decision.Status != StatusFenced || w.submission.pendingCount == 0 {
-			w.finishWrite(w.submission.decision)
+		if decision.Status != StatusFenced || w.failedBallots.isExcludedBy(decision) || w.submission.pendingCount == 0 {
+			w.finishWrite(decision)
 		}
 	case w.submission.isRefused() && !w.mayHaveApplied():
 		w.Abort()
@@ -244,20 +248,19 @@ func (w *Writer) submitCommand(version uint64, fence, floor Timestamp) {
 	}
 	if w.split != nil {
 		w.lowestVersion = version + 1
+	} else if w.isNewCommand {
+		w.lowestVersion = version
 	}
 	w.confirmCaller(version, func() {
 		if w.isNewCommand {
 			w.command.VersionLimit = version + 1
 		}
-		w.submission = newSubmission(w.environment, w.layout, w.path, &w.command, max(w.floor, floor))
+		w.submission = newSubmission(w.environment, w.proposer.clusterMap, w.layout, w.path, &w.command, max(w.floor, floor))
 		w.submission.sendToNextDelegate()
 	})
 }
 
 func (w *Writer) finishWrite(decision *SubmitReply) {
-	if w.submission != nil && w.submission.mayHaveApplied() {
-		w.failedBallots.addAttempt(w.lowestVersion)
-	}
 	w.isDone, w.result.Decision = true, w.failedBallots.resolveReply(decision)
 	w.result.Outcome, w.result.Fence = decision.Outcome, decision.Fence
 }

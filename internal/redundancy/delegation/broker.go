@@ -2,6 +2,8 @@ package delegation
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -24,6 +26,8 @@ const (
 	taskTimeout = 10 * time.Second
 	// roundTripStep is the difference below which two workers are equally near.
 	roundTripStep = 4 * time.Millisecond
+	// assignmentTimeout is the time after its last relayed task for which a path stays with its worker.
+	assignmentTimeout = 2 * time.Second
 
 	maxWorkerCount = 1024
 	maxTaskCount   = 8192
@@ -80,6 +84,8 @@ type pendingTask struct {
 type pathAssignment struct {
 	worker    *worker
 	taskCount int
+	// expiresAt is the time from which the assignment ends with its last task.
+	expiresAt time.Duration
 	// isRestricted is true if worker may only propose for the path, and so runs only the node's fences.
 	isRestricted bool
 }
@@ -109,7 +115,7 @@ func (b *Broker) SubmitTask(request *register.SubmitRequest, floor register.Time
 	b.mutex.Lock()
 	defer b.unlockAndRunCallbacks()
 	assignment := b.paths[request.Path]
-	if !assignment.acceptsAnyTask() {
+	if !assignment.acceptsAnyTask() || assignment.hasEnded(b.getTime()) {
 		assignment = b.assignWorker(request, assignment)
 	}
 	if assignment.worker == nil || len(b.tasks) >= maxTaskCount {
@@ -175,7 +181,16 @@ func (b *Broker) selectWorker(path string, hasRight func(Decider, string) bool) 
 	if len(nearest) == 0 {
 		return nil
 	}
-	return nearest[b.nextTicket%Ticket(len(nearest))]
+	return slices.MaxFunc(nearest, func(first, second *worker) int {
+		return cmp.Compare(getAffinity(first.id, path), getAffinity(second.id, path))
+	})
+}
+
+// getAffinity is a rendezvous hash. Clients that disagree on the relay of path then still reach
+// one delegate, if those relays have the same nearest workers.
+func getAffinity(id WorkerID, path string) uint64 {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(path), uint64(id)))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // answerPoll answers the pending poll of w, if there is one.
@@ -268,9 +283,16 @@ func (b *Broker) endTask(ticket Ticket, reply *register.SubmitReply) {
 
 func (b *Broker) releaseAssignment(task *pendingTask) {
 	task.assignment.taskCount--
-	if task.assignment.taskCount == 0 && b.paths[task.Request.Path] == task.assignment {
+	if !task.isMaintenance() && len(b.paths) < maxTaskCount {
+		task.assignment.expiresAt = b.getTime() + assignmentTimeout
+	}
+	if b.paths[task.Request.Path] == task.assignment && task.assignment.hasEnded(b.getTime()) {
 		delete(b.paths, task.Request.Path)
 	}
+}
+
+func (a *pathAssignment) hasEnded(now time.Duration) bool {
+	return a.taskCount == 0 && (now >= a.expiresAt || a.worker.isGone || a.worker.isSuspected)
 }
 
 // ApplyTimeouts must be called about twice a second.
@@ -286,6 +308,7 @@ func (b *Broker) ApplyTimeouts() {
 			b.answerPoll(w)
 		}
 	}
+	maps.DeleteFunc(b.paths, func(_ string, assignment *pathAssignment) bool { return assignment.hasEnded(now) })
 	// Map order is random; a seeded simulation needs a fixed one.
 	for _, ticket := range slices.Sorted(maps.Keys(b.tasks)) {
 		if task := b.tasks[ticket]; now-task.startedAt > taskTimeout || task.assignment.worker.isGone {

@@ -51,6 +51,7 @@ func TestRelayedTasksOfDeadWorkersMoveToALiveWorker(t *testing.T) {
 		b.HandleResult(prefixDecider(""), &ResultNotice{Ticket: task.Ticket, Reply: applied})
 	}
 	require.Equal(t, []register.SubmitReply{applied, applied, applied, applied}, b.replies)
+	b.advanceTime(assignmentTimeout)
 	require.Empty(t, b.paths)
 }
 

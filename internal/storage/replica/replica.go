@@ -149,8 +149,8 @@ type keyState struct {
 	floorChangedAt time.Duration
 	// acceptedAt is when the write of the latest proposal last changed, or 0 if that was in an earlier life.
 	acceptedAt time.Duration
-	// reservedUntil ends the period in which low-priority prepares are rejected.
-	reservedUntil time.Duration
+	// reservation orders the prepares of competing proposers.
+	reservation register.Reservation
 	// resolveAt is the earliest time of the next attempt to resolve the key.
 	resolveAt time.Duration
 }

@@ -2,14 +2,10 @@ package replica
 
 import (
 	"errors"
-	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 )
-
-// reservationTime is how long a delegate's prepare keeps low-priority prepares out.
-const reservationTime = 400 * time.Millisecond
 
 var errNotReady = errors.New("node is catching up or has no usable epoch")
 
@@ -58,15 +54,10 @@ func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, vo
 }
 
 func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
-	if !isVoter {
+	if !isVoter || !state.reservation.AdmitPrepare(record, request, r.GetTime()) {
 		return false, nil
 	}
-	now, isRepeated := r.GetTime(), record.GetFloor() == request.Ballot
-	if !request.IsLowPriority {
-		state.reservedUntil = now + reservationTime
-	} else if !isRepeated && (record.HasUnresolvedPromise() || now < state.reservedUntil) {
-		return false, nil
-	}
+	isRepeated := record.GetFloor() == request.Ballot
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
 		new(*record).ReportProposals(vote) // The vote is encoded after the sync.
 		if record.Accepted != nil {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,8 +11,9 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/testbed/history"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
+
+var hotPathSeedsFlag = flag.Uint64("hot-path-seeds", 6, "the number of clusters in each test of a contended path")
 
 // startRequestLoops makes each client repeat a request of kind for duration. The result counts the outcomes so far.
 func (w *world) startRequestLoops(clients []*client, kind history.Kind, duration time.Duration) map[history.Outcome]int {
@@ -46,70 +49,69 @@ func startHotPathWorld(t *testing.T, seed uint64, maxLatency time.Duration) (*wo
 	return w, clients
 }
 
-// hasPutTimeout reports whether one of 6 puts times out while 5 clients repeat check-and-sets.
-func hasPutTimeout(t *testing.T, seed uint64) bool {
-	w, clients := startHotPathWorld(t, seed, 100*time.Millisecond)
-	w.startRequestLoops(clients[1:], history.CheckAndSet, time.Hour)
-	for range 6 {
-		startTime := w.now
-		outcomes := w.runConcurrently(clients[:1], history.Put, defaultTimeout)
-		require.NoError(t, w.checker.violation)
-		if outcomes[0] != history.Succeeded && w.now-startTime >= defaultTimeout {
-			return true
+// runSeeds runs test in parallel for the seeds below -hot-path-seeds, and for formerFailures.
+func runSeeds(t *testing.T, formerFailures []uint64, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := range *hotPathSeedsFlag {
+		formerFailures = append(formerFailures, seed)
+	}
+	for _, seed := range slices.Compact(slices.Sorted(slices.Values(formerFailures))) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
+func TestCheckAndSetsTimeOutNoPut(t *testing.T) {
+	runSeeds(t, []uint64{33, 63}, func(t *testing.T, seed uint64) {
+		w, clients := startHotPathWorld(t, seed, 100*time.Millisecond)
+		w.startRequestLoops(clients[1:], history.CheckAndSet, time.Hour)
+		for range 6 {
+			outcomes := w.runConcurrently(clients[:1], history.Put, defaultTimeout)
+			require.NoError(t, w.checker.violation)
+			require.Equal(t, []history.Outcome{history.Succeeded}, outcomes)
 		}
-	}
-	return false
-}
-
-// runCheckAndSets counts the outcomes of 6 clients. If hasSiteFailure, the site of the first relay stops after 1 s.
-func runCheckAndSets(t *testing.T, seed uint64, hasSiteFailure bool) map[history.Outcome]int {
-	w, clients := startHotPathWorld(t, seed, 100*time.Millisecond)
-	outcomeCounts := w.startRequestLoops(clients, history.CheckAndSet, 3*time.Second)
-	w.runFor(time.Second)
-	if layout := w.clusterMap.GetLayout(w.paths[0].key); hasSiteFailure {
-		w.restartMachines(w.listMachines(layout.Primaries[layout.Key[2]%placement.StripeCount], placement.AllMembers), time.Hour)
-	}
-	w.runFor(2 * defaultTimeout)
-	w.checker.checkHistory(w.paths[0])
-	require.NoError(t, w.checker.violation)
-	return outcomeCounts
-}
-
-// findSeed returns the first seed that has a symptom. Any change of the protocol moves that seed,
-// so the limit is far above the hundred seeds that a search for the rarest symptom takes.
-func findSeed(hasSymptom func(seed uint64) bool) (seed uint64, isFound bool) {
-	const seedLimit = 1000
-	for seed < seedLimit && !hasSymptom(seed) {
-		seed++
-	}
-	return seed, seed < seedLimit
-}
-
-func TestCheckAndSetsTimeOutAPut(t *testing.T) {
-	t.Parallel()
-	seed, isFound := findSeed(func(seed uint64) bool { return hasPutTimeout(t, seed) })
-	knownbugtest.ExpectSymptom(t, "check-and-sets-starve-put", isFound, "the search ended at seed %d", seed)
-}
-
-func TestSiteFailureLeavesCheckAndSetsIndeterminate(t *testing.T) {
-	t.Parallel()
-	seed, isFound := findSeed(func(seed uint64) bool {
-		return runCheckAndSets(t, seed, true)[history.Indeterminate] > 0 && runCheckAndSets(t, seed, false)[history.Indeterminate] == 0
 	})
-	knownbugtest.ExpectSymptom(t, "k19-failures-despite-quorums", isFound, "the search ended at seed %d", seed)
 }
 
-func TestClockSkewLeavesCheckAndSetsIndeterminateBeforeTheirTimeout(t *testing.T) {
-	t.Parallel()
-	seed, isFound := findSeed(func(seed uint64) bool {
-		w, _, clients := startFaultlessWorld(t, firstMoveSeed+seed)
-		w.runConcurrently(clients[:1], history.Put, defaultTimeout)
-		w.startRequestLoops(clients, history.CheckAndSet, 3*time.Second)
-		w.runFor(3 * time.Second)
+// The site of the first relay stops after 1 s.
+func TestSiteFailureLeavesNoCheckAndSetIndeterminate(t *testing.T) {
+	runSeeds(t, []uint64{15}, func(t *testing.T, seed uint64) {
+		w, clients := startHotPathWorld(t, seed, 100*time.Millisecond)
+		outcomeCounts := w.startRequestLoops(clients, history.CheckAndSet, 3*time.Second)
+		w.runFor(time.Second)
+		layout := w.clusterMap.GetLayout(w.paths[0].key)
+		group, isFound := w.clusterMap.FindDelegateGroup(layout.Key)
+		if !isFound {
+			group = layout.Primaries[layout.Key[2]%placement.StripeCount]
+		}
+		w.restartMachines(w.listMachines(group, placement.AllMembers), time.Hour)
+		w.runFor(2 * defaultTimeout)
+		w.checker.checkHistory(w.paths[0])
 		require.NoError(t, w.checker.violation)
-		return slices.ContainsFunc(w.paths[0].operations, func(operation *history.Operation) bool {
-			return operation.Outcome == history.Indeterminate && operation.ReturnedAt > operation.CalledAt
-		}) && slices.Max(w.clockOffsets[:]) > 3*time.Second
+		require.Zero(t, outcomeCounts[history.Indeterminate], "outcomes: %v", outcomeCounts)
 	})
-	knownbugtest.ExpectSymptom(t, "k19-failures-despite-quorums", isFound, "the search ended at seed %d", seed)
+}
+
+// The clocks of all hosts are up to 10 s apart, and the load outlasts the retention of decisions.
+func TestClockSkewFailsNoCheckAndSet(t *testing.T) {
+	runSeeds(t, []uint64{2}, func(t *testing.T, seed uint64) {
+		w, _, clients := startFaultlessWorld(t, firstMoveSeed+seed)
+		for host := range w.clockOffsets {
+			w.clockOffsets[host] = w.drawDuration(10 * time.Second)
+		}
+		w.runConcurrently(clients[:1], history.Put, defaultTimeout)
+		outcomeCounts := w.startRequestLoops(clients, history.CheckAndSet, 5*time.Second)
+		w.runFor(2 * defaultTimeout)
+		w.checker.checkHistory(w.paths[0])
+		require.NoError(t, w.checker.violation)
+		require.Zero(t, outcomeCounts[history.Indeterminate]+outcomeCounts[history.Refused], "outcomes: %v", outcomeCounts)
+	})
+}
+
+// A jump of a clock leaves the ballots of a path 100 s ahead, and two workers compete for it.
+func TestPutSucceedsAfterAClockHasMovedTheBallotsAhead(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 1093001, 1)
 }

@@ -205,6 +205,12 @@ func (w *world) checkOperationsReturn() {
 }
 
 func (w *world) startCluster() {
+	if w.startNodes(); !w.isWorkerless() {
+		w.startWorkers()
+	}
+}
+
+func (w *world) startNodes() {
 	for _, m := range w.machines {
 		m.startNode(true)
 	}
@@ -212,9 +218,6 @@ func (w *world) startCluster() {
 	w.runUntil(faultPeriod, func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
 	})
-	if !w.isWorkerless() {
-		w.startWorkers()
-	}
 }
 
 func describePanic(value any) string { return fmt.Sprintf("%v\n%s", value, debug.Stack()) }
@@ -253,6 +256,9 @@ func newWorld(options runOptions) *world {
 	}
 	if w.drawParameters(); options.getScenario() >= firstLossSeed {
 		w.reserveLostGroup()
+	}
+	if options.seed%4 == 2 {
+		w.addRoundTripsToMap()
 	}
 	return w
 }
