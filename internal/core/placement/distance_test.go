@@ -169,8 +169,8 @@ func TestPlacementByDistanceIsDeterministic(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	write := actual.CompareTarget().Present.Write
-	require.LessOrEqual(t, write.P50, 100*time.Millisecond)
-	require.LessOrEqual(t, write.P99, 156*time.Millisecond)
+	require.LessOrEqual(t, write.P50, 145*time.Millisecond)
+	require.LessOrEqual(t, write.P99, 234*time.Millisecond)
 }
 
 func TestChangesKeepThePlacementWithFewMoves(t *testing.T) {
@@ -238,7 +238,7 @@ func TestEvaluateRanges(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, placement.Quality{
 		Read: newQuantiles(9, 90), FallbackRead: newQuantiles(10, 99), OutageRead: newQuantiles(10, 99),
-		Write: newQuantiles(40, 199), RegionFraction: 1, PairFraction: 1,
+		Write: newQuantiles(50, 298), RegionFraction: 1, PairFraction: 1,
 	}, m.EvaluateRanges(m.Ranges, s.roundTrips))
 }
 

@@ -19,7 +19,7 @@ type Quality struct {
 	FallbackRead Quantiles `json:"fallback_read"`
 	// OutageRead is the floor of all reads while one site is down, for the worst site.
 	OutageRead Quantiles `json:"outage_read"`
-	// Write is the round trip to the farthest primary site plus that to the third-nearest.
+	// Write is the round trip to the farthest primary site plus twice that to the third-nearest.
 	Write Quantiles `json:"write"`
 	// RegionFraction is the largest fraction of key ranges of which one region has 8 or more shares.
 	RegionFraction float64 `json:"region_fraction"`
@@ -121,6 +121,11 @@ func (g *geometry) sortRoundTrips(client int, sites [StripeCount]int) [StripeCou
 	return sortFour(row[sites[0]], row[sites[1]], row[sites[2]], row[sites[3]])
 }
 
+// getWriteFloor returns the time of the stores, the accept and the commit. times are ascending round trips.
+func getWriteFloor(times [StripeCount]int32) int32 {
+	return times[StripeCount-1] + 2*times[WriteGroupCount-1]
+}
+
 // latencies holds microseconds in ascending order, one for each client site and key range.
 type latencies []int32
 
@@ -142,16 +147,8 @@ func (g *geometry) collectSamples(ranges [][StripeCount]GroupID, deadSite int) (
 		for _, client := range g.clientSites {
 			switch times := g.sortRoundTrips(client, sites); {
 			case deadSite == noSite:
-				s.reads, s.fallbacks, s.writes = append(
-					s.reads,
-					times[1],
-				), append(
-					s.fallbacks,
-					times[2],
-				), append(
-					s.writes,
-					times[2]+times[3],
-				)
+				s.reads, s.fallbacks = append(s.reads, times[1]), append(s.fallbacks, times[2])
+				s.writes = append(s.writes, getWriteFloor(times))
 			case client == deadSite:
 			case slices.Contains(sites[:], deadSite) && g.roundTrips[client][deadSite] <= times[1]:
 				s.reads = append(s.reads, times[2])

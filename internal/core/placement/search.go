@@ -112,7 +112,7 @@ func (s *search) getScore(sites [StripeCount]int) score {
 	}
 	for _, client := range s.clientSites {
 		times := s.sortRoundTrips(client, sites)
-		read, write := times[1], times[2]+times[3]
+		read, write := times[1], getWriteFloor(times)
 		cached.readCost += int64(read) + tailWeight*int64(max(read-s.limits.latencies[limitReadTail].microseconds, 0))
 		for index, latency := range [latencyLimitCount]int32{read, read, write, write} {
 			if latency > s.limits.latencies[index].microseconds {

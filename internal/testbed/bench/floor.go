@@ -17,7 +17,7 @@ type Floor struct {
 }
 
 // getLatency returns, for a read, the round trip to the second-nearest primary
-// site of path; for a write, that to the farthest plus that to the third-nearest.
+// site of path; for a write, that to the farthest plus twice that to the third-nearest.
 // groups holds the primary groups, from the nearest.
 func (f *Floor) getLatency(path string, isWrite bool) (latency time.Duration, groups [placement.StripeCount]placement.GroupID) {
 	if f == nil {
@@ -27,7 +27,7 @@ func (f *Floor) getLatency(path string, isWrite bool) (latency time.Duration, gr
 	groups = f.clusterMap.GetPrimaries(f.clusterMap.HashPath(path))
 	slices.SortFunc(groups[:], func(first, second placement.GroupID) int { return cmp.Compare(getTime(first), getTime(second)) })
 	if isWrite {
-		return getTime(groups[3]) + getTime(groups[2]), groups
+		return getTime(groups[3]) + 2*getTime(groups[2]), groups
 	}
 	return getTime(groups[1]), groups
 }

@@ -257,8 +257,8 @@ func TestFloorUsesPrimarySites(t *testing.T) {
 	}
 	read, groups := floor.getLatency("a", false)
 	write, _ := floor.getLatency("a", true)
-	if read != 12*time.Millisecond || write != 117*time.Millisecond || groups != [...]placement.GroupID{1, 3, 2, 0} {
-		t.Errorf("read and write floors = %v, %v over groups %v; expected 12ms, 117ms over 1, 3, 2, 0", read, write, groups)
+	if read != 12*time.Millisecond || write != 156*time.Millisecond || groups != [...]placement.GroupID{1, 3, 2, 0} {
+		t.Errorf("read and write floors = %v, %v over groups %v; expected 12ms, 156ms over 1, 3, 2, 0", read, write, groups)
 	}
 	if _, err := newTestFloor(t, "north-1"); err == nil {
 		t.Error("an unknown site has a floor, expected an error")
