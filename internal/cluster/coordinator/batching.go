@@ -42,7 +42,7 @@ func (c *Coordinator) getBatchDelay() time.Duration {
 // third-nearest, and otherwise the farthest. Readers then seldom find a proposal in
 // some groups only.
 func (e *execution) assignSlack(calls []outgoingMessage) {
-	if len(calls) < placement.ShareThreshold {
+	if len(calls) < placement.WriteGroupCount*placement.MinActiveMemberCount {
 		return
 	}
 	// A group takes as long as its fastest member, because a write avoids the slow ones.

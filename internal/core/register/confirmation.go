@@ -8,12 +8,7 @@ import "github.com/wayward-custody/sharevault/internal/core/placement"
 func (p *Proposer) startConfirmation() {
 	request := &AcceptRequest{Path: p.prepare.Path, Proposal: p.result.Proposal, Origin: p.origin, IsChosen: true}
 	p.confirmations = newRound(p.environment, p.layout, request)
-	for stripe, members := range p.confirmations.getReachableVoters() {
-		for member := range members.All() {
-			p.confirmations.markAsked(stripe, member)
-			p.environment.Send(placement.NodeID{Group: p.layout.Primaries[stripe], Member: member}, request)
-		}
-	}
+	p.confirmations.askNearestQuorum(p.needsAllGroups(), true)
 }
 
 // handleConfirmation records the reply of node, which is nil if the call failed. A voter with a later

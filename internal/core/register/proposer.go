@@ -235,6 +235,7 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	case hasQuorum && current.askUnverifiedVoters():
 	case hasQuorum:
 		p.proposeState()
+	case current.awaitsNearestQuorum():
 	default:
 		current.askVoters(current.getQuorumMemberCount())
 		if current.pending == (placement.VoterSet{}) {
@@ -251,8 +252,11 @@ func (p *Proposer) sendAccept(state *State, outcomes []Outcome, epochs ItemEpoch
 	p.origin = p.findOrigin(&state.Value)
 	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.origin, ItemEpochs: epochs}
 	p.accepts = newRound(p.environment, p.layout, request)
-	p.accepts.askWithReserve()
+	p.accepts.askNearestQuorum(p.needsAllGroups(), false)
 }
+
+// needsAllGroups is true for a delegate, whose path is busy: its readers should find all groups alike.
+func (p *Proposer) needsAllGroups() bool { return !p.prepare.IsLowPriority }
 
 // announceCommit informs the voters that get no confirmation, and the other groups that the previous or
 // the new state names.

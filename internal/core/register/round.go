@@ -10,8 +10,6 @@ import (
 const (
 	// tickInterval is the period at which a write re-examines its pending calls.
 	tickInterval = 100 * time.Millisecond
-	// minReserveRoundTrip is the distance from which a further voter is cheaper than the farthest group.
-	minReserveRoundTrip = 5 * time.Millisecond
 	// minVoteTimeout is the least wait for a vote before other members are asked.
 	minVoteTimeout = 300 * time.Millisecond
 	// unwitnessedRejectionTimeout is the further wait for a vote if no two members of a group have rejected.
@@ -42,6 +40,9 @@ type round struct {
 	abstainers placement.VoterSet
 	// distrusted voters were alone in reporting the newest epoch of their group.
 	distrusted placement.VoterSet
+	// isNarrow is true while the round relies on the nearest write quorum alone, at most until hedgeAt.
+	isNarrow bool
+	hedgeAt  time.Duration
 	// askedAllAt is the elapsed time at which every voter was last asked.
 	askedAllAt time.Duration
 	// askedAt holds the elapsed time at which each voter was last sent the call.
@@ -85,34 +86,11 @@ func (r *round) markAsked(stripe int, member placement.MemberIndex) {
 // group has memberCount votes that count or are pending. A voter whose vote is
 // from another epoch than the rest is asked again, and a late one is not relied on.
 func (r *round) askVoters(memberCount int) {
-	r.askVotersByStripe([...]int{memberCount, memberCount, memberCount, memberCount})
-}
-
-// askWithReserve asks a write quorum, and one more voter in the groups whose replies end the round:
-// the second- and third-nearest. One slow reply then delays nothing.
-func (r *round) askWithReserve() {
-	var roundTrips [placement.StripeCount]time.Duration
-	for stripe := range roundTrips {
-		roundTrips[stripe] = r.environment.GetPeerState(r.layout.GetNode(stripe, 0)).RoundTripTime
-	}
-	sorted := roundTrips
-	slices.Sort(sorted[:])
-	var memberCounts [placement.StripeCount]int
-	for stripe, roundTrip := range roundTrips {
-		memberCounts[stripe] = placement.WriteMemberCount
-		if roundTrip >= max(sorted[1], minReserveRoundTrip) && roundTrip <= sorted[placement.WriteGroupCount-1] {
-			memberCounts[stripe]++
-		}
-	}
-	r.askVotersByStripe(memberCounts)
-}
-
-func (r *round) askVotersByStripe(memberCounts [placement.StripeCount]int) {
 	counted := r.tally.getVoters()
 	for stripe := range r.layout.Primaries {
 		expected := counted[stripe] | r.pending[stripe]
 		excluded := expected | r.rejected[stripe] | r.failed[stripe]
-		missingCount := memberCounts[stripe] - expected.Count()
+		missingCount := memberCount - expected.Count()
 		for position := 0; position < placement.GroupSize && missingCount > 0; position++ {
 			node := r.layout.GetNode(stripe, position)
 			if excluded.Contains(node.Member) {
@@ -195,30 +173,30 @@ func (r *round) excludeVoters(voters placement.VoterSet) (isChanged bool) {
 func (r *round) handleTick() {
 	available := getAvailableVoters(r.environment, r.layout)
 	now := r.environment.GetElapsedTime()
+	if r.isNarrow {
+		r.hedgeNearestQuorum(now)
+	}
 	isOverdue := now-r.askedAllAt > GetVoteTimeout(r.environment.GetQueueingDelay())
 	for stripe, pending := range r.pending {
 		isOverdue = isOverdue || pending&^available[stripe] != 0
 	}
 	if isOverdue {
-		r.askedAllAt, r.failed = now, placement.VoterSet{}
+		r.askedAllAt, r.failed, r.isNarrow = now, placement.VoterSet{}, false
 		r.askVoters(placement.GroupSize)
 	}
 }
 
-// getReachableVoters includes the voters outside their epoch.
-func (r *round) getReachableVoters() (voters placement.VoterSet) {
-	for stripe, group := range r.layout.Primaries {
-		for member := range placement.AllMembers.All() {
-			state := r.environment.GetPeerState(placement.NodeID{Group: group, Member: member})
-			if state.IsAvailable || state.IsRefusing {
-				voters[stripe] = voters[stripe].Add(member)
-			}
-		}
-	}
-	return voters
+// hasQuorum first tests the granted votes, a superset of those that count, because that is far cheaper.
+func (r *round) hasQuorum() bool {
+	return r.layout.IsPromiseQuorum(r.tally.granted) && r.isQuorum(r.tally.getVoters())
 }
 
-func (r *round) hasQuorum() bool { return r.isQuorum(r.tally.getVoters()) }
+// awaitsNearestQuorum reports whether the votes that are cast or pending can still end a narrow round.
+func (r *round) awaitsNearestQuorum() bool {
+	r.isNarrow = r.isNarrow && r.pending != placement.VoterSet{} &&
+		r.layout.IsWriteQuorum(r.tally.granted.Union(r.pending))
+	return r.isNarrow
+}
 
 func (r *round) isRejected() bool { return r.rejected != placement.VoterSet{} }
 

@@ -29,9 +29,17 @@ const (
 	toleranceFactor = 3
 	// A node's peak delay covers the present and the previous peakWindow.
 	peakWindow = time.Second
+	// A reply within peakFactor times the common peak delay is no evidence of a slow node.
+	peakFactor = 2
 )
 
 var medianOptions = quantile.Options{Min: 100 * time.Microsecond, Max: time.Second, UpwardDivisor: 200, DownwardDivisor: 201}
+
+// commonPeakOptions track the lower third of the peak delays, weighted by calls. A slow site has at most
+// half of the calls, so only general load raises it.
+var commonPeakOptions = quantile.Options{
+	Min: 100 * time.Microsecond, Max: time.Second, UpwardDivisor: 64, DownwardDivisor: 32,
+}
 
 // Estimate is the time by which a node's replies exceed its round trip. It is zero for a
 // node that answers within the tolerance.
@@ -47,9 +55,9 @@ type Estimate struct {
 // Tracker observes one class of calls. It is safe for concurrent use, but concurrent samples
 // may be lost. Times are monotonic and positive.
 type Tracker struct {
-	margin time.Duration
-	median quantile.Tracker
-	groups [placement.MaxGroupCount]atomic.Pointer[[placement.GroupSize]history]
+	margin             time.Duration
+	median, commonPeak quantile.Tracker
+	groups             [placement.MaxGroupCount]atomic.Pointer[[placement.GroupSize]history]
 }
 
 type history struct {
@@ -67,12 +75,20 @@ type history struct {
 
 // NewTracker returns a tracker whose tolerance is at least margin.
 func NewTracker(margin time.Duration) *Tracker {
-	return &Tracker{margin: margin, median: quantile.Tracker{Options: medianOptions}}
+	return &Tracker{
+		margin: margin,
+		median: quantile.Tracker{Options: medianOptions}, commonPeak: quantile.Tracker{Options: commonPeakOptions},
+	}
 }
 
-// GetTolerance returns the delay beyond its round trip after which a reply is late.
+// GetTolerance returns the delay beyond its round trip after which an operation should stop relying on a reply.
 func (t *Tracker) GetTolerance() time.Duration {
-	return t.margin + toleranceFactor*t.median.GetEstimate()
+	return t.margin + max(toleranceFactor*t.median.GetEstimate(), t.commonPeak.GetEstimate())
+}
+
+// getLateDelay returns the delay beyond its round trip after which a reply counts against its sender.
+func (t *Tracker) getLateDelay() time.Duration {
+	return t.margin + max(toleranceFactor*t.median.GetEstimate(), peakFactor*t.commonPeak.GetEstimate())
 }
 
 func (t *Tracker) ensureHistory(node placement.NodeID) *history {
@@ -86,7 +102,7 @@ func (t *Tracker) ensureHistory(node placement.NodeID) *history {
 // ExpectReply records a call whose reply, without any delay, would arrive at expectedAt.
 func (t *Tracker) ExpectReply(node placement.NodeID, expectedAt time.Duration) {
 	if h := t.ensureHistory(node); h.dueAt.Load() == 0 {
-		h.dueAt.Store(int64(expectedAt + t.GetTolerance()))
+		h.dueAt.Store(int64(expectedAt + t.getLateDelay()))
 	}
 }
 
@@ -96,7 +112,7 @@ func (t *Tracker) CancelReply(node placement.NodeID) { t.ensureHistory(node).due
 // AddReply records a reply that arrived at now, and was expected at expectedAt.
 func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration) {
 	h, delay := t.ensureHistory(node), now-expectedAt
-	isLate := delay > t.GetTolerance()
+	isLate := delay > t.getLateDelay()
 	// A call that shared an earlier packet says nothing about the usual delay. A slow site must
 	// barely move the median, and overload of all nodes must still raise it.
 	if count := h.lateReplyCount.Load(); delay >= 0 && (count < persistentReplyCount || count%slowSampleStride == 0) {
@@ -109,6 +125,7 @@ func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration)
 		slots <<= 1
 	}
 	h.addToPeak(delay, getWindow(now)-getWindow(previousAt))
+	t.commonPeak.AddSample(time.Duration(max(h.windowPeaks[0].Load(), h.windowPeaks[1].Load())))
 	if isLate {
 		h.addLateDelay(delay, slots == 0)
 		slots |= 1
@@ -180,7 +197,7 @@ func (t *Tracker) GetEstimate(node placement.NodeID, now time.Duration) (estimat
 		estimate.Typical = time.Duration(h.meanDelay.Load())
 	}
 	if dueAt := time.Duration(h.dueAt.Load()); dueAt != 0 && dueAt < now {
-		estimate.Typical = max(estimate.Typical, now-dueAt+t.GetTolerance())
+		estimate.Typical = max(estimate.Typical, now-dueAt+t.getLateDelay())
 	}
 	if h.isSlow.Load() {
 		estimate.Tail = time.Duration(h.peakDelay.Load())
