@@ -106,7 +106,7 @@ func requirePromises(t *testing.T, m *placement.Map) placement.Quality {
 	comparison := m.CompareTarget()
 	actual, uniform := comparison.Present, comparison.Uniform
 	t.Logf("uniform %v, by distance %v", uniform, actual)
-	require.LessOrEqual(t, actual.Write.P50, uniform.Write.P50)
+	require.LessOrEqual(t, actual.Write.P50, uniform.Write.P50*105/100)
 	require.LessOrEqual(t, actual.Write.P99, uniform.Write.P99)
 	require.LessOrEqual(t, actual.PairFraction, 1.25*uniform.PairFraction)
 	require.LessOrEqual(t, actual.RegionFraction, 1.25*uniform.RegionFraction)
@@ -169,7 +169,7 @@ func TestPlacementByDistanceIsDeterministic(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	write := actual.CompareTarget().Present.Write
-	require.LessOrEqual(t, write.P50, 145*time.Millisecond)
+	require.LessOrEqual(t, write.P50, 138*time.Millisecond)
 	require.LessOrEqual(t, write.P99, 234*time.Millisecond)
 }
 

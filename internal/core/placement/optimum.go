@@ -18,6 +18,9 @@ const tailPermille, tolerantTailPermille = 5, 8
 // tolerancePercent is the distance from the optimum that is not worth moves.
 const tolerancePercent = 3
 
+// writeMedianPercent bounds the rise of the median write floor that a lower read floor is worth.
+const writeMedianPercent = 5
+
 // Length, initial temperatures and weights of the annealing runs.
 const (
 	stepCount           = 1 << 20
@@ -41,8 +44,8 @@ func getUniformRanges(m *Map) [][StripeCount]GroupID {
 	return planBalance(uniform).ranges
 }
 
-// findOptimum minimizes the tail of the read floor, and then its mean. It raises neither
-// quantile of the write floor above that of the uniform placement.
+// findOptimum minimizes the tail of the read floor, then its mean, and then the median of the write floor.
+// It does not raise the tail of the write floor above that of the uniform placement.
 func findOptimum(m *Map, roundTrips RoundTrips) optimum {
 	best := optimum{geometry: newGeometry(m, roundTrips), ranges: getUniformRanges(m)}
 	uniform, counts := best.collectSamples(best.ranges, noSite), best.countExposure(best.ranges)
@@ -53,25 +56,34 @@ func findOptimum(m *Map, roundTrips RoundTrips) optimum {
 			limitReadTail:    {uniform.reads[sampleCount-tailCount-1], tailCount},
 			limitReadMedian:  {uniform.reads.getPercentile(50), sampleCount / 2},
 			limitWriteTail:   {uniform.writes.getPercentile(99), sampleCount / 100},
-			limitWriteMedian: {uniform.writes.getPercentile(50), sampleCount / 2},
+			limitWriteMedian: {uniform.writes.getPercentile(50) * (100 + writeMedianPercent) / 100, sampleCount / 2},
 		},
 		readCost:    math.MaxInt64,
 		pairCount:   slices.Max(counts.pairCounts[:]) * maxExposurePercent / 100,
 		regionCount: slices.Max(counts.regionCounts[:]) * maxExposurePercent / 100,
 	}
 	best.lowerLimit(limitReadTail, slices.Compact(uniform.reads))
-	// The uniform assignment is a random sample, whose median can be one value above that of all sets.
-	if position, _ := slices.BinarySearch(uniform.writes, uniform.writes.getPercentile(50)); position > len(
-		uniform.writes,
-	)*49/100 {
-		best.lowerLimit(limitWriteMedian, uniform.writes[position-1:position])
-	}
 	s := newSearch(best.geometry, best.limits, best.ranges, nil)
 	if s.runAnnealing(minimizeReadCost, 2*stepCount, latencyTemperature) ||
 		s.runAnnealing(minimizeNothing, stepCount, 0) {
 		best.ranges = s.ranges
 	}
+	best.ranges = best.findFasterWrites(uniform.writes.getPercentile(50))
 	return best
+}
+
+// findFasterWrites returns an assignment with the read floor of o whose median write floor is at most
+// microseconds, or else o.ranges.
+func (o optimum) findFasterWrites(microseconds int32) [][StripeCount]GroupID {
+	bounds := o.getTolerantLimits()
+	bounds.latencies[limitReadTail] = o.limits.latencies[limitReadTail]
+	bounds.latencies[limitReadMedian].microseconds = o.collectSamples(o.ranges, noSite).reads.getPercentile(50)
+	bounds.latencies[limitWriteMedian].microseconds = microseconds
+	bounds.readCost = newSearch(o.geometry, bounds, o.ranges, nil).total.readCost * 101 / 100
+	if s := newSearch(o.geometry, bounds, o.ranges, nil); s.runAnnealing(minimizeNothing, stepCount, 0) {
+		return s.ranges
+	}
+	return o.ranges
 }
 
 // lowerLimit finds by bisection the lowest of candidates that a search meets as the latency limit index.
