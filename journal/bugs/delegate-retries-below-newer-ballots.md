@@ -1,4 +1,4 @@
-# A delegate retries below newer ballots (open)
+# A delegate retries below newer ballots (fixed)
 
 **Found by** simulation seed 1093001 at 65e2c59 and ed827e2: a put that began after the faults had ended was indeterminate at its timeout of 5 s. It had no effect, and no answer was wrong. The checker is right, and the seed still fails:
 
@@ -25,4 +25,4 @@ With the nodes' timers at normal speed from 12.3 s on, the client's own ballot a
 
 **Design, not built.** Add the measured wait to the floor. That changes which delegate wins on a hot path with skewed clocks, and needs measurements there.
 
-**Test**, expected to fail: `register.TestDelegateRetriesBelowBallotsThatAreAheadOfItsClock` runs `DecideBatch` against a model of the voters. With ballots 1 ms ahead the put applies; with 1 minute, all 6 attempts fail.
+**Fix.** [Tickets and reservations](../hot-paths.md). Tests: `register.TestDelegateSucceedsAmongBallotsThatAreAheadOfItsClock`, and the seed in `sim.TestPutSucceedsAfterAClockHasMovedTheBallotsAhead`.

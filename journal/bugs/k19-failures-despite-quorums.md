@@ -1,4 +1,4 @@
-# Requests fail although quorums exist (open)
+# Requests fail although quorums exist (fixed in the simulation)
 
 **Found** in [fault campaigns](../fault-tests.md) and [promise checks](../promise-check.md). In the latest case, a check-and-set on a hot path was sent as another site was killed, and ended indeterminate after 4.1 s.
 
@@ -29,4 +29,4 @@ The cost is a longer wait after a second preemption. The tests are in `register/
 
 **Not attempted.** The failures in the `lose` campaign and after CPU starvation.
 
-**Tests**, expected to fail: `sim.TestSiteFailureLeavesCheckAndSetsIndeterminate` and `TestClockSkewLeavesCheckAndSetsIndeterminateBeforeTheirTimeout`, which needs no failed site.
+**Fix.** [Tickets and reservations](../hot-paths.md). Tests: `sim.TestSiteFailureLeavesNoCheckAndSetIndeterminate` and `TestClockSkewFailsNoCheckAndSet`.

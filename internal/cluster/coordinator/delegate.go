@@ -27,6 +27,8 @@ type delegate struct {
 	tasks  *timing.TaskGroup
 
 	mutex sync.Mutex
+	// id is drawn for the first ticket.
+	id uint64
 	// queues has an entry for each path that has a goroutine.
 	queues map[string][]register.QueuedCommand
 }
@@ -69,8 +71,11 @@ func (d *delegate) queueCommand(path string, queued register.QueuedCommand) {
 		d.queues[path] = append(queue, queued)
 	}
 	if !isRefused && !isActive {
+		if d.id == 0 {
+			d.id = d.coordinator.runtime.Uint64() | 1
+		}
 		d.tasks.StartTask(func() {
-			decider := register.NewDelegate(&pathDelegate{delegate: d, path: path}, d.coordinator.runtime.Uint64())
+			decider := register.NewDelegate(&pathDelegate{delegate: d, path: path}, d.id)
 			for !d.removeEmptyQueue(path) {
 				decider.DecideCommands()
 			}

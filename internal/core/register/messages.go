@@ -215,6 +215,8 @@ type WithdrawNotice struct {
 	Ballot Ballot
 	// IsRetraction is true if the accept was sent, and announces only that no commit is. See [Retraction].
 	IsRetraction bool
+	// IsPreempted is true if the proposer may try a higher ballot, and so keeps its [Reservation].
+	IsPreempted bool
 }
 
 // GetType implements [protocol.Request].
@@ -224,7 +226,7 @@ func (*WithdrawNotice) GetType() protocol.Type { return protocol.TypeWithdraw }
 func (m *WithdrawNotice) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	m.Ballot.Code(c)
-	c.Bool(&m.IsRetraction)
+	c.Flags(&m.IsRetraction, &m.IsPreempted)
 }
 
 // ReadRequest asks for a node's record and shares.

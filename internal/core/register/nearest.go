@@ -14,7 +14,7 @@ const minReserveRoundTrip = 5 * time.Millisecond
 // voterGroup is the plan of an accept or a confirmation for one primary group.
 type voterGroup struct {
 	stripe int
-	// prompt members are available and not late. The others that are reachable are doubtful.
+	// prompt and late members are available. refusing ones are reachable, but have refused a recent vote.
 	prompt, late, refusing placement.MemberSet
 	roundTrip              time.Duration
 }
@@ -63,7 +63,8 @@ func (r *round) askNearestQuorum(needsAllGroups, asksRefusingVoters bool) {
 	var quorumRoundTrip time.Duration
 	for index := range groups {
 		if group := &groups[index]; !r.layout.IsWriteQuorum(selected) {
-			if members := group.selectMembers(r.layout, placement.WriteMemberCount); members.Count() == placement.WriteMemberCount {
+			members := group.selectMembers(r.layout, placement.WriteMemberCount)
+			if members.Count() == placement.WriteMemberCount {
 				selected[group.stripe], quorumRoundTrip = members, group.roundTrip
 			}
 		}

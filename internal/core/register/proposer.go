@@ -194,7 +194,10 @@ func (p *Proposer) Abort() {
 	p.isDone, p.result.IsPreempted, p.result.Floor = true, p.getRound().isRejected(), p.getFloor()
 	p.result.IsBelowFloor = p.result.IsPreempted && p.result.Floor > p.prepare.Ballot.Time
 	if p.confirmations == nil {
-		notice := &WithdrawNotice{Path: p.prepare.Path, Ballot: p.prepare.Ballot, IsRetraction: p.accepts != nil}
+		notice := &WithdrawNotice{
+			Path: p.prepare.Path, Ballot: p.prepare.Ballot,
+			IsRetraction: p.accepts != nil, IsPreempted: p.result.IsPreempted,
+		}
 		p.notifyVoters(p.getRound().asked, notice)
 	}
 }

@@ -9,7 +9,7 @@ import (
 // These bound the time for which a voter reserves a path after one prepare of a delegate.
 const (
 	minReservationTime = 400 * time.Millisecond
-	maxReservationTime = 5 * time.Second
+	maxReservationTime = 2 * time.Second
 )
 
 // Ticket is the position of a delegate in the queue of the delegates that compete for a path.
@@ -17,7 +17,7 @@ const (
 type Ticket struct {
 	// Floor is the time of the path's highest ballot when the delegate's oldest command began to wait.
 	Floor Timestamp
-	// Delegate is random, and constant while the delegate has commands for the path.
+	// Delegate is a random identifier of the delegate's process.
 	Delegate uint64
 	// Microseconds is the time that the delegate needs for a ballot.
 	Microseconds uint32
@@ -64,4 +64,11 @@ func (r *Reservation) AdmitPrepare(record *Record, request *PrepareRequest, now 
 	duration := min(max(time.Duration(request.Ticket.Microseconds)*time.Microsecond, minReservationTime), maxReservationTime)
 	*r = Reservation{ticket: request.Ticket, ballot: request.Ballot, expiresAt: now + duration}
 	return true
+}
+
+// HandleWithdrawal ends the reservation if its holder has given up.
+func (r *Reservation) HandleWithdrawal(notice *WithdrawNotice) {
+	if notice.Ballot == r.ballot && !notice.IsPreempted {
+		r.expiresAt = 0
+	}
 }

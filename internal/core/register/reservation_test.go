@@ -53,3 +53,16 @@ func TestReservationIsBounded(t *testing.T) {
 	require.False(t, reservation.AdmitPrepare(record, request, maxReservationTime-1))
 	require.True(t, reservation.AdmitPrepare(record, request, maxReservationTime))
 }
+
+func TestReservationEndsWhenItsHolderGivesUp(t *testing.T) {
+	held := Ballot{Time: 2}
+	for notice, isEnded := range map[WithdrawNotice]bool{
+		{Ballot: held}: true, {Ballot: held, IsPreempted: true}: false, {Ballot: Ballot{Time: 1}}: false,
+	} {
+		var reservation Reservation
+		require.True(t, reservation.AdmitPrepare(new(Record), &PrepareRequest{Ballot: held}, 0))
+		reservation.HandleWithdrawal(&notice)
+		later := &PrepareRequest{Ballot: Ballot{Time: 3}, Ticket: Ticket{Delegate: 1}}
+		require.Equal(t, isEnded, reservation.AdmitPrepare(new(Record), later, 0), "%+v", notice)
+	}
+}

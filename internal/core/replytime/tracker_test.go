@@ -92,3 +92,27 @@ func TestPeakDelayCoversTwoWindows(t *testing.T) {
 	addReply(5*peakWindow, 2*healthyDelay)
 	require.Equal(t, 2*healthyDelay, tracker.GetPeakDelay(node, 5*peakWindow))
 }
+
+// Under load, every member is 10 times later than usual in one reply of 20.
+func TestQueueingOfAllNodesMakesNoneSlow(t *testing.T) {
+	const usualDelay, queueingDelay = 2 * time.Millisecond, 20 * time.Millisecond
+	for slowDelay, expectedMembers := range map[time.Duration]placement.MemberSet{0: 0, 5 * queueingDelay: 0b11111} {
+		tracker, random := NewTracker(4*time.Millisecond), rand.New(rand.NewPCG(1, 2))
+		var slowMembers placement.MemberSet
+		for now := time.Second; now < time.Minute; now += callInterval {
+			for member := range placement.AllMembers.All() {
+				node, delay := placement.NodeID{Member: member}, usualDelay
+				if random.IntN(20) == 0 {
+					delay = queueingDelay
+				}
+				if member < placement.GroupSize/2 {
+					delay += slowDelay
+				}
+				if tracker.AddReply(node, now-delay, now); now > 10*time.Second && tracker.GetEstimate(node, now).Tail > 0 {
+					slowMembers = slowMembers.Add(member)
+				}
+			}
+		}
+		require.Equal(t, expectedMembers, slowMembers, "half of the members are %v late", slowDelay)
+	}
+}

@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -89,4 +90,37 @@ func TestSuspectedWorkerKeepsTasksThatNoOtherMayDecide(t *testing.T) {
 	require.Len(t, b.tasks[1], 2)
 	require.Empty(t, b.tasks[2])
 	require.Empty(t, b.replies)
+}
+
+func TestPathStaysWithItsWorkerBetweenTasks(t *testing.T) {
+	const farWorker, nearWorker = 1, 2
+	b := newTestBroker(t)
+	b.startLiveWorker(farWorker, "", 10*roundTripStep)
+	finishCommand := func(id WorkerID, expectedCount int) {
+		b.relayCommand("app")
+		require.Len(t, b.tasks[id], expectedCount)
+		b.HandleResult(prefixDecider(""), &ResultNotice{Ticket: b.tasks[id][expectedCount-1].Ticket})
+	}
+	finishCommand(farWorker, 1)
+	b.startLiveWorker(nearWorker, "", 0)
+	b.advanceTime(assignmentTimeout / 2)
+	finishCommand(farWorker, 2)
+	b.advanceTime(assignmentTimeout)
+	finishCommand(nearWorker, 1)
+}
+
+func TestRelaysWithTheSameWorkersSelectTheSameOne(t *testing.T) {
+	first, second := newTestBroker(t), newTestBroker(t)
+	const workerCount = 4
+	for id := range WorkerID(workerCount) {
+		first.startLiveWorker(id, "", 0)
+		second.startLiveWorker(workerCount-1-id, "", 0)
+	}
+	selected := map[WorkerID]bool{}
+	for path := range 32 {
+		id := first.selectWorker(strconv.Itoa(path), Decider.MayDecide).id
+		require.Equal(t, id, second.selectWorker(strconv.Itoa(path), Decider.MayDecide).id)
+		selected[id] = true
+	}
+	require.Len(t, selected, workerCount)
 }

@@ -149,13 +149,15 @@ func (r *Replica) HandleCommit(notice *register.CommitNotice) error {
 
 // HandleWithdraw removes a promise that its proposer will never use, or retracts its accept.
 func (r *Replica) HandleWithdraw(notice *register.WithdrawNotice) error {
-	if notice.IsRetraction {
-		key := r.Map.HashPath(notice.Path)
-		keys := r.lockRange(key)
-		defer keys.mutex.Unlock()
-		if state := keys.active[key]; state != nil {
+	key := r.Map.HashPath(notice.Path)
+	keys := r.lockRange(key)
+	if state := keys.active[key]; state != nil {
+		if state.reservation.HandleWithdrawal(notice); notice.IsRetraction {
 			state.retraction.RetractBallot(notice.Ballot)
 		}
+	}
+	keys.mutex.Unlock()
+	if notice.IsRetraction {
 		return nil
 	}
 	return r.updateRecord(notice.Path, true, func(record *register.Record) bool { return record.Withdraw(notice.Ballot) })

@@ -187,13 +187,14 @@ func (w *world) endExchange(x *exchange, delay time.Duration, body []byte, err e
 var traceTable = crc64.MakeTable(crc64.ISO)
 
 // recordMessage adds a message to the trace digest. A sealed message contributes
-// its length only, because AES-GCM draws its nonce outside the simulation.
+// its length only, because its nonce or key is drawn outside the simulation.
 func (w *world) recordMessage(sender, receiver hostIndex, messageType protocol.Type, body []byte) {
 	const multiplier = 0x9e3779b97f4a7c15
 	for _, field := range [...]uint64{uint64(w.now), uint64(sender), uint64(receiver), uint64(messageType), uint64(len(body))} {
 		w.traceDigest = w.traceDigest*multiplier + field
 	}
-	if w.hashesPayloads && !messageType.IsRepair() && messageType != protocol.TypeReturn {
+	isSealed := messageType.IsRepair() || messageType == protocol.TypeReturn || messageType == protocol.TypeRefreshStripeTerms
+	if w.hashesPayloads && !isSealed {
 		w.traceDigest = crc64.Update(w.traceDigest, traceTable, body)
 	}
 }
