@@ -81,6 +81,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [CPU per operation](cpu-per-operation.md)
 - [Huge pages](huge-pages.md)
 - [Overload that sustains itself](overload.md)
+- [Shedding load before callers time out](load-shedding.md)
+- [The gateway's own cost](gateway-cost.md)
 - [Baseline](baseline.md)
 - [What the correctness fixes cost together](cost-of-fixes.md)
 - [The full-size runs](scale.md)

@@ -20,16 +20,16 @@ The local runs above had a load average of 100 to 140 on 32 cores; several times
 
 ## Measured
 
-An idle 32-core machine ran four clusters of 50 nodes and 5 gateways, each on 4 cores with a generator on 4 others. Ten seconds of overload followed 2 s at half the capacity. The generator used Go's `http.Transport`, without a limit on HTTP/1.1 connections. Cells are the operations served in seconds 5 to 9 of the overload, as a percentage of a closed loop of 256 workers, in three alternating runs. The new version is e6bdd6cc, before the last row above.
+An idle 32-core machine ran four clusters of 50 nodes and 5 gateways, each on 4 cores with a generator on 4 others. Nine seconds of overload followed 2 s at half the capacity. The generator used Go's `http.Transport`, without a limit on HTTP/1.1 connections. Cells are the operations served in seconds 5 to 9 of the overload, as a percentage of a closed loop of 256 workers, in three alternating runs. The new version is e6bdd6cc, before the last row above.
 
 |Load|Before, shared cores|After, shared cores|After, gateways on 2 cores of their own|
 |-|-|-|-|
-|2 ×, HTTP/2, 2 retries|30, 38, 26|155, 129, 88|180, 192, 184|
-|2 ×, HTTP/1.1, 2 retries|6, 26, 10|131, 47, 90|183, 152, 169|
-|8 ×, HTTP/2, 2 retries|43, 1, 5|22, 32, 17|309, 91, 110|
+|2 ×, HTTP/2, 2 retries|30, 39, 24|155, 129, 88|179, 192, 184|
+|2 ×, HTTP/1.1, 2 retries|6, 26, 10|131, 47, 90|183, 152, 171|
+|8 ×, HTTP/2, 2 retries|43, 1, 5|22, 32, 23|324, 91, 110|
 |8 ×, HTTP/1.1|10, 6, 19|5, 1, 0|281, 0, 2|
 
-Figures above 100 have two causes: 256 workers do not saturate the cluster, and reads get more than their usual part. With cores of their own at twice the load, gateways served 55 to 175% of the closed loop's writes, half of the refusals took at most 4 ms, and no request failed from 2 s after the overload.
+Figures above 100 have two causes: 256 workers do not saturate the cluster, and reads get more than their usual part. With cores of their own at twice the load, gateways served 55 to 175% of the closed loop's writes, half of the refusals took at most 4 ms, and one attempt in six runs failed from 2 s after the overload.
 
 ## Still open
 
