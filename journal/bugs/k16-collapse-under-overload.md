@@ -1,7 +1,9 @@
-# Collapse under overload (not reproduced)
+# Collapse under overload (reproduced; open where gateways lack CPU time)
 
 **Found** in the [overload measurements](../overload.md), at 8 times the capacity on 3 cores. It is a bug if it outlasts the load.
 
 **Attempt.** In 10 simulated clusters, 30 closed-loop writers shared one path for 15 s, while syncs took up to 2 s and half of all messages were delayed by up to 4 s. No put succeeded. A put sent when the load and the delays ended succeeded in all 10, in 1.2 to 2.6 s.
 
 **Limits.** The simulation has no CPU limit, TLS handshakes or HTTP gateway, so its delays do not grow with the load. This shows no lasting collapse of the protocol, and does not refute one of the processes. No test shows the bug.
+
+**Later** it was reproduced with real processes, and outlasted the load. See [load shedding](../load-shedding.md#still-open).

@@ -8,7 +8,7 @@
 |e942721, a gap ends 1 s after the epoch|The earlier probe was wrong: the audit dates a record by its block, and the log's `flushInterval` is 1 s. The allowance is no larger|
 |e942721, rebuilt items are counted after the scan|The earlier probe was wrong: it charged a scan's repairs to reads. The count must still not change at all across the reads|
 |a912c69, closed loop in `TestAgeing`|**Weaker, not restored.** A fixed schedule needs free cores that a parallel suite does not have, but the replacement does not show that repair keeps up. `dev age` keeps the fixed schedule, and [its failures](k18-ageing-runs-failed.md) are a known issue|
-|The limiter's warm-up of 40 s|**The earlier test was right; open, and no fix was tried.** After 10 s at twice the capacity, 762 or 763 of 1,000 are served, within 640 ms; at ten times, 1,000.|
+|The limiter's warm-up of 40 s|**The earlier test was right; [fixed](../load-shedding.md).** After 10 s at twice the capacity, 762 or 763 of 1,000 were served. `admission.TestSlowClusterServesItsCapacityEarlyInAnOverload` now requires 900|
 |a5891a1, kept log in the refresh test|Restored earlier|
 |Kept logs in `TestSparesOutlastTheDeathOfEveryMember`|Restored: all 10 logs are destroyed. 3 of 3 runs passed|
 |`verifyNoViolation` omits `log_integrity`|Right where a log is deleted without a declaration, which must violate that claim. **Wider than needed** for callers that delete no log; unchanged|
