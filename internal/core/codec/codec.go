@@ -8,7 +8,6 @@ package codec
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"sync"
 )
@@ -31,9 +30,12 @@ type Codec struct {
 	position   int
 	isDecoding bool
 	hasFailed  bool
+	// isAliased is true once a decoded field refers to buffer.
+	isAliased bool
 }
 
-// Append appends the encoding of message to buffer. It does not modify message.
+// Append appends the encoding of message to buffer. It does not modify message. It may also zero
+// spare capacity after the result.
 func Append(buffer []byte, message Message) []byte {
 	return runCodec(Codec{buffer: buffer}, message).buffer
 }
@@ -72,10 +74,17 @@ func UseEncoding(message Message, use func(encoding []byte)) {
 
 // Decode fills the zero value message from data. Byte strings alias data.
 func Decode(data []byte, message Message) error {
-	if c := runCodec(Codec{buffer: data, isDecoding: true}, message); c.hasFailed || c.position != len(data) {
-		return ErrMalformed
+	_, err := DecodeAndReportAliasing(data, message)
+	return err
+}
+
+// DecodeAndReportAliasing is [Decode]. Unless isAliased is true, the caller may reuse data.
+func DecodeAndReportAliasing(data []byte, message Message) (isAliased bool, err error) {
+	c := runCodec(Codec{buffer: data, isDecoding: true}, message)
+	if c.hasFailed || c.position != len(data) {
+		return c.isAliased, ErrMalformed
 	}
-	return nil
+	return c.isAliased, nil
 }
 
 // Require fails the decoding unless isValid is true.
@@ -87,37 +96,50 @@ func (c *Codec) Require(isValid bool) {
 
 // Uint codes an unsigned integer.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, value *T) {
-	if !c.isDecoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
-		return
-	}
-	if c.position < len(c.buffer) && c.buffer[c.position] < 0x80 {
-		*value = T(c.buffer[c.position])
-		c.position++
-		return
-	}
-	decoded, size := binary.Uvarint(c.buffer[c.position:])
-	c.Require(size > 0 && uint64(T(decoded)) == decoded)
-	if !c.hasFailed {
-		*value, c.position = T(decoded), c.position+size
+	if c.isDecoding {
+		*value = T(c.decodeUint(uint64(*value), uint64(^T(0))))
+	} else {
+		c.buffer = appendVarint(c.buffer, uint64(*value))
 	}
 }
 
 // Index codes an unsigned integer below limit.
 func Index[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, value *T, limit T) {
-	Uint(c, value)
-	c.Require(*value < limit)
+	if c.isDecoding {
+		*value = T(c.decodeUint(uint64(*value), uint64(^T(0))))
+		c.Require(*value < limit)
+	} else {
+		c.buffer = appendVarint(c.buffer, uint64(*value))
+	}
+}
+
+// decodeUint returns fallback after a failure, which a value above maxValue is.
+func (c *Codec) decodeUint(fallback, maxValue uint64) uint64 {
+	input := c.buffer[c.position:]
+	if len(input) > 0 && input[0] < continuationBit {
+		c.position++
+		return uint64(input[0])
+	}
+	value, size := decodeVarint(input)
+	if c.Require(size > 0 && value <= maxValue); c.hasFailed {
+		return fallback
+	}
+	c.position += size
+	return value
 }
 
 // Bool codes a boolean as 0 or 1.
 func (c *Codec) Bool(value *bool) {
-	var number uint8
+	var number byte
 	if *value {
 		number = 1
 	}
-	Index(c, &number, 2)
 	if c.isDecoding {
-		*value = number == 1
+		decoded := c.decodeUint(uint64(number), 1)
+		c.Require(decoded <= 1)
+		*value = decoded == 1
+	} else {
+		c.buffer = append(c.buffer, number)
 	}
 }
 
@@ -152,7 +174,7 @@ func (c *Codec) Bytes(value *[]byte) {
 	if !c.isDecoding {
 		c.buffer = append(c.buffer, *value...)
 	} else if length > 0 {
-		*value = c.consumeBytes(length)
+		*value, c.isAliased = c.consumeBytes(length), true
 	}
 }
 

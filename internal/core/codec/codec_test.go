@@ -130,6 +130,19 @@ func TestDecodedBytesAliasOnlyTheirOwnInput(t *testing.T) {
 	}
 }
 
+func TestAliasingIsReportedOnlyForAByteString(t *testing.T) {
+	for _, data := range [][]byte{nil, {1}} {
+		original, decoded := newRecord(), new(record)
+		original.data = data
+		encoding := Encode(original)
+		isAliased, err := DecodeAndReportAliasing(encoding, decoded)
+		clear(encoding)
+		if err != nil || isAliased != (data != nil) || isAliased == reflect.DeepEqual(original, decoded) {
+			t.Errorf("with byte string %x, isAliased = %t and err = %v for %+v", data, isAliased, err, decoded)
+		}
+	}
+}
+
 func TestUseEncodingZeroesItsBuffer(t *testing.T) {
 	var retained []byte
 	UseEncoding(newRecord(), func(encoding []byte) { retained = encoding })
