@@ -1,58 +1,81 @@
 package msglog
 
-// countKey combines a peer reference, a message type and the flags of a message.
-type countKey uint64
+import (
+	"slices"
 
-type messageCount struct {
-	peer    PeerReference
-	message Message
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/protocol"
+)
+
+// countKey combines the type and the flags of a message.
+type countKey struct {
+	messageType                protocol.Type
+	isSent, isReply, isFailure bool
 }
 
-// messageCounts merges the messages that differ only in size.
+type messageTotal struct {
+	count, size uint64
+	epoch       placement.Epoch
+}
+
+// peerCounts merges the messages of one peer that differ only in size. A peer uses few keys, and a
+// search of them touches fewer cache lines than a map does.
+type peerCounts struct {
+	peer PeerReference
+	// totals[index] belongs to keys[index].
+	keys   []countKey
+	totals []messageTotal
+}
+
+func (c *peerCounts) moveTotal(index int, block *blockEncoder) {
+	key, total := c.keys[index], &c.totals[index]
+	block.appendMessage(c.peer, &Message{
+		IsSent: key.isSent, IsReply: key.isReply, IsFailure: key.isFailure, Type: key.messageType,
+		Count: total.count, Size: total.size, Epoch: total.epoch,
+	})
+	*total = messageTotal{}
+}
+
+// messageCounts holds the counts of all peers.
 type messageCounts struct {
-	indexes map[countKey]int
-	counts  []messageCount
+	peers map[PeerReference]*peerCounts
+	// activePeers are those with keys.
+	activePeers []*peerCounts
 }
 
-// addMessage counts message. It first moves a count with another epoch to block.
-func (c *messageCounts) addMessage(peer PeerReference, message *Message, block *blockEncoder) {
-	flags := getFlag(message.IsSent, messageSent) | getFlag(message.IsReply, messageReply) |
-		getFlag(message.IsFailure, messageFailure)
-	key := countKey(peer)<<16 | countKey(message.Type)<<8 | countKey(flags)
-	index, isKnown := c.indexes[key]
-	if !isKnown {
-		if c.indexes == nil {
-			c.indexes = map[countKey]int{}
+func (c *messageCounts) ensurePeer(peer PeerReference) *peerCounts {
+	if c.peers == nil {
+		c.peers = map[PeerReference]*peerCounts{}
+	}
+	if c.peers[peer] == nil {
+		c.peers[peer] = &peerCounts{peer: peer}
+	}
+	return c.peers[peer]
+}
+
+// addMessage counts a message. It first moves a count with another epoch to block.
+func (c *messageCounts) addMessage(
+	counts *peerCounts, key countKey, size int, epoch placement.Epoch, block *blockEncoder,
+) {
+	index := slices.Index(counts.keys, key)
+	if index < 0 {
+		if index = len(counts.keys); index == 0 {
+			c.activePeers = append(c.activePeers, counts)
 		}
-		index = len(c.counts)
-		c.indexes[key], c.counts = index, append(c.counts, messageCount{peer, *message})
-		c.counts[index].message.Count = 1
-		return
+		counts.keys, counts.totals = append(counts.keys, key), append(counts.totals, messageTotal{})
+	} else if counts.totals[index].epoch != epoch {
+		counts.moveTotal(index, block)
 	}
-	total := &c.counts[index].message
-	if total.Epoch != message.Epoch {
-		block.appendMessage(peer, total)
-		total.Count, total.Size, total.Epoch = 0, 0, message.Epoch
-	}
-	total.Count, total.Size = total.Count+1, total.Size+message.Size
+	total := &counts.totals[index]
+	total.count, total.size, total.epoch = total.count+1, total.size+uint64(size), epoch
 }
 
 func (c *messageCounts) moveCounts(block *blockEncoder) {
-	for index := range c.counts {
-		block.appendMessage(c.counts[index].peer, &c.counts[index].message)
+	for _, counts := range c.activePeers {
+		for index := range counts.keys {
+			counts.moveTotal(index, block)
+		}
+		counts.keys, counts.totals = counts.keys[:0], counts.totals[:0]
 	}
-	clear(c.indexes)
-	c.counts = c.counts[:0]
-}
-
-// countMessage adds message to a record that precedes the next periodic checkpoint.
-func (w *Writer) countMessage(peer PeerReference, message *Message) {
-	if w == nil {
-		return
-	}
-	w.mutex.Lock()
-	if w.admitOptionalRecordLocked() {
-		w.counts.addMessage(peer, message, &w.block)
-	}
-	w.mutex.Unlock()
+	c.activePeers = c.activePeers[:0]
 }

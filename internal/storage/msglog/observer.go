@@ -11,32 +11,50 @@ import (
 // getEpoch finds in it.
 func (w *Writer) ObserveAll(getEpoch func(transport.MessageEvent) placement.Epoch) transport.Observer {
 	return func(peer identity.Peer) func(transport.MessageEvent) {
-		reference := w.ReferencePeer(peer)
-		return func(event transport.MessageEvent) { w.appendEvent(reference, &event, getEpoch(event)) }
+		counts := w.getPeerCounts(peer)
+		return func(event transport.MessageEvent) { w.appendEvent(counts, &event, getEpoch(event)) }
 	}
 }
 
 // ObserveSends returns an observer that logs the sent messages, without epochs.
 func (w *Writer) ObserveSends() transport.Observer {
 	return func(peer identity.Peer) func(transport.MessageEvent) {
-		reference := w.ReferencePeer(peer)
+		counts := w.getPeerCounts(peer)
 		return func(event transport.MessageEvent) {
 			if event.IsSent {
-				w.appendEvent(reference, &event, placement.Epoch{})
+				w.appendEvent(counts, &event, placement.Epoch{})
 			}
 		}
 	}
 }
 
-func (w *Writer) appendEvent(peer PeerReference, event *transport.MessageEvent, epoch placement.Epoch) {
-	message := Message{
-		IsSent: event.IsSent, IsReply: event.IsReply, IsFailure: event.IsFailure,
-		Type: protocol.Type(event.Type), Size: uint64(len(event.Body)), Epoch: epoch,
+func (w *Writer) getPeerCounts(peer identity.Peer) *peerCounts {
+	if w == nil {
+		return nil
 	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.counts.ensurePeer(w.referencePeerLocked(&peer))
+}
+
+// appendEvent adds most messages to a record that precedes the next periodic checkpoint.
+func (w *Writer) appendEvent(counts *peerCounts, event *transport.MessageEvent, epoch placement.Epoch) {
+	if w == nil {
+		return
+	}
+	messageType := protocol.Type(event.Type)
 	// The audit checks the destination of these, so they are as durable as the material after them.
-	if message.Type.IsRepair() || message.Type.IsOperatorRebuild() {
-		w.AppendMessage(peer, &message)
-	} else {
-		w.countMessage(peer, &message)
+	if messageType.IsRepair() || messageType.IsOperatorRebuild() {
+		w.AppendMessage(counts.peer, &Message{
+			IsSent: event.IsSent, IsReply: event.IsReply, IsFailure: event.IsFailure,
+			Type: messageType, Size: uint64(len(event.Body)), Epoch: epoch,
+		})
+		return
 	}
+	w.mutex.Lock()
+	if w.admitOptionalRecordLocked() {
+		key := countKey{messageType, event.IsSent, event.IsReply, event.IsFailure}
+		w.counts.addMessage(counts, key, len(event.Body), epoch, &w.block)
+	}
+	w.mutex.Unlock()
 }
