@@ -142,7 +142,12 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	}
 	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
 		reply := call.NewReply()
-		if err != nil || codec.Decode(body, reply) != nil {
+		isAliased, decodeErr := codec.DecodeAndReportAliasing(body, reply)
+		if !isAliased {
+			transport.ReleaseBody(body)
+			body = nil
+		}
+		if err != nil || decodeErr != nil {
 			reply = nil
 		} else if messageType != protocol.TypeSubmit {
 			e.coordinator.recordRefusal(node, reply)

@@ -9,7 +9,7 @@ import (
 // Bodies from 2^minBodyClass to 2^maxBodyClass bytes are reused. A reused body is
 // still in the processor's cache, and a new allocation is not.
 const (
-	minBodyClass = 8
+	minBodyClass = 5
 	maxBodyClass = 13
 )
 

@@ -42,7 +42,7 @@ func (e *congestionEstimator) getMedian(now time.Duration) time.Duration {
 func (s *outboundSession) probeCongestionLocked(now time.Duration) {
 	node := s.link.peer.node
 	offset := uint32(node.Group)*37 + uint32(node.Member)*13
-	if (s.lastCallID+offset)%callsPerProbe == 0 && s.isEstablished && !s.liveness.isPingOutstanding && !s.link.isBackground {
+	if (s.calls.lastID+offset)%callsPerProbe == 0 && s.isEstablished && !s.liveness.isPingOutstanding && !s.link.isBackground {
 		s.sendPingLocked(now)
 	}
 }

@@ -248,7 +248,7 @@ func TestOutstandingCallCountIsBounded(t *testing.T) {
 func TestTrafficIsCountedByPeerAndType(t *testing.T) {
 	f := newFixture(t)
 	f.startServer(func(request *Request) { request.Reply(make([]byte, 7)) })
-	pool := f.startPool(PoolOptions{})
+	pool := f.startPool(PoolOptions{CountsTraffic: true})
 	pool.Notify(testNode, 1, PriorityBackground, make([]byte, 5))
 	require.NoError(t, receiveValue(t, startCall(pool, 255, PriorityBackground, make([]byte, 100))))
 	nodePeer := identity.Peer{Role: identity.RoleNode, Node: testNode}

@@ -16,15 +16,30 @@ const (
 	maxFailureMessageSize = 1024
 )
 
-// Request is a call or a notification that a [Server] received.
-type Request struct {
-	// Peer and SigningKey come from the sender's verified certificate.
+// Sender is the identity that a verified certificate proves. The requests of a connection share it
+// until a renewal.
+type Sender struct {
 	Peer        identity.Peer
 	SigningKey  ed25519.PublicKey
 	Certificate *x509.Certificate
-	Type        uint8
-	Priority    Priority
-	callID      uint32
+	// HandlerCache is for values that the handler derives from the other fields. Only the
+	// connection's reader goroutine may access it.
+	HandlerCache any
+}
+
+func newSender(conn *secureConn) *Sender {
+	signingKey, _ := conn.certificate.PublicKey.(ed25519.PublicKey) // identity.ParsePeer has checked the type.
+	return &Sender{Peer: conn.peer, SigningKey: signingKey, Certificate: conn.certificate}
+}
+
+// Request is a call or a notification that a [Server] received.
+type Request struct {
+	*Sender
+	Type     uint8
+	Priority Priority
+	// isBodyPooled is true while Body is from allocateBody.
+	isBodyPooled bool
+	callID       uint32
 	// Body belongs to the handler.
 	Body []byte
 	// session is nil for a notification and after the reply.
@@ -36,7 +51,15 @@ type Request struct {
 // NewLocalRequest returns a request that came over no connection. onResult receives its first reply
 // or failure, and must not retain body.
 func NewLocalRequest(onResult func(body []byte, isSuccess bool)) *Request {
-	return &Request{onResult: onResult}
+	return &Request{Sender: new(Sender), onResult: onResult}
+}
+
+// ReleaseBody passes the body of a received request to [ReleaseBody], once.
+func (r *Request) ReleaseBody() {
+	if r.isBodyPooled {
+		ReleaseBody(r.Body)
+		r.Body, r.isBodyPooled = nil, false
+	}
 }
 
 // Reply answers the call. Any goroutine may call it, and it never blocks. It
@@ -89,7 +112,7 @@ func newInboundSession(conn *secureConn, flusher *flusher, observe func(MessageE
 // serveFrames returns when the connection ends or the peer sends an invalid frame.
 func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodySize uint32, handler func(*Request)) {
 	defer s.closeQueues()
-	signingKey, _ := s.conn.certificate.PublicKey.(ed25519.PublicKey) // identity.ParsePeer has checked the type.
+	sender := newSender(s.conn)
 	var header [headerSize]byte
 	for {
 		f, err := readFrame(s.conn.tlsConn, &header, maxBodySize)
@@ -100,7 +123,9 @@ func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodyS
 		s.corkQueues()
 		switch f.kind {
 		case kindRequest, kindNotification:
-			request := &Request{Peer: s.conn.peer, SigningKey: signingKey, Certificate: s.conn.certificate, Type: f.messageType, Priority: f.priority, Body: f.body}
+			request := &Request{
+				Sender: sender, Type: f.messageType, Priority: f.priority, Body: f.body, isBodyPooled: true,
+			}
 			if f.kind == kindRequest {
 				request.session, request.callID = s, f.callID
 			}
@@ -111,7 +136,7 @@ func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodyS
 			if s.acceptCertificate(credentials.GetSnapshot(), f.body) != nil {
 				return
 			}
-			signingKey, _ = s.conn.certificate.PublicKey.(ed25519.PublicKey)
+			sender = newSender(s.conn)
 		default:
 			return
 		}

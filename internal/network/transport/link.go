@@ -24,8 +24,9 @@ type peer struct {
 	node                   placement.NodeID
 	foreground, background link
 	highestIncarnation     atomic.Uint32
-	traffic                trafficCounters
-	observe                func(MessageEvent)
+	// traffic is nil unless [PoolOptions.CountsTraffic] is set.
+	traffic *trafficCounters
+	observe func(MessageEvent)
 }
 
 // checkIncarnation records actual, unless a higher incarnation has been seen.

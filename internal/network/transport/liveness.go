@@ -88,7 +88,7 @@ func (s *outboundSession) recordPongLocked(now time.Duration) {
 }
 
 func (s *outboundSession) isIdleLocked(now time.Duration) bool {
-	return s.link.isBackground && s.isEstablished && len(s.calls) == 0 && !s.isFlushing && !s.liveness.hasUnconfirmedSend &&
+	return s.link.isBackground && s.isEstablished && s.calls.callCount == 0 && !s.isFlushing && !s.liveness.hasUnconfirmedSend &&
 		now-s.liveness.lastUsedAt >= s.link.pool.timeouts.backgroundIdle
 }
 
@@ -96,7 +96,7 @@ func (s *outboundSession) isIdleLocked(now time.Duration) bool {
 // the session needs another check after checkInterval.
 func (s *outboundSession) checkSession(now time.Duration) (isWaiting bool) {
 	s.mutex.Lock()
-	if s.calls == nil {
+	if s.hasEnded {
 		s.mutex.Unlock()
 		return false
 	}
@@ -157,14 +157,14 @@ func (s *outboundSession) advanceWaitTimeLocked(suspicionTimeout time.Duration) 
 
 func (s *outboundSession) removeExpiredCallsLocked(now time.Duration) (expiredCalls []outstandingCall) {
 	timeout := s.link.pool.timeouts.call
-	if now-s.liveness.expiryCheckedAt < timeout/expiryCheckCount {
+	if s.calls.callCount == 0 || now-s.liveness.expiryCheckedAt < timeout/expiryCheckCount {
 		return nil
 	}
 	s.liveness.expiryCheckedAt = now
-	for callID, call := range s.calls {
+	for call := range s.calls.iterateCalls() {
 		if now-call.sentAt >= timeout {
 			expiredCalls = append(expiredCalls, call)
-			s.removeCallLocked(callID)
+			s.calls.removeCall(call.id)
 		}
 	}
 	return expiredCalls

@@ -6,28 +6,14 @@ import (
 	"time"
 )
 
-// maxOutstandingCallCount is the limit for one connection.
-const maxOutstandingCallCount = 1 << 16
-
-type replyCallback = func(body []byte, err error)
-
-type outstandingCall struct {
-	onReply replyCallback
-	sentAt  time.Duration
-	isPoll  bool
-}
-
 // An outboundSession is the dialer's side of one connection, from the start of
 // the dial. The stream's mutex guards all fields.
 type outboundSession struct {
 	stream
 	link *link
-	// calls is nil once the session has ended. The goroutine that removes a
-	// call runs its callback, without the mutex.
-	calls      map[uint32]outstandingCall
-	lastCallID uint32
-	// pollCount counts the calls that the node may hold, so that its silence means nothing.
-	pollCount int
+	// The goroutine that removes a call runs its callback, without the mutex.
+	calls    callTable
+	hasEnded bool
 	// isEstablished is true once a frame shows that the server accepted the certificate.
 	isEstablished bool
 	liveness      liveness
@@ -35,9 +21,9 @@ type outboundSession struct {
 
 func newOutboundSession(link *link) *outboundSession {
 	now := readClock()
-	s := &outboundSession{link: link, calls: map[uint32]outstandingCall{}}
+	s := &outboundSession{link: link}
 	s.liveness.silentSince, s.liveness.lastUsedAt = now, now
-	s.initializeStream(link.pool.flusher, &link.peer.traffic, link.peer.observe)
+	s.initializeStream(link.pool.flusher, link.peer.traffic, link.peer.observe)
 	if first := link.pool.options.FirstMessage; first != nil {
 		// The control queue is empty, and is flushed before the other one.
 		_ = s.enqueueLocked(frame{kind: kindNotification, messageType: first.Type, priority: PriorityControl, body: first.Body}, 0)
@@ -51,43 +37,31 @@ func (s *outboundSession) sendMessage(f frame, maxDelay time.Duration, onReply r
 	now := readClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if onReply != nil && len(s.calls) >= maxOutstandingCallCount {
-		return ErrQueueFull
-	}
 	if onReply != nil {
-		// A call expires long before its identifier repeats.
-		s.lastCallID++
-		f.callID = s.lastCallID
+		if s.calls.callCount >= maxOutstandingCallCount {
+			return ErrQueueFull
+		}
+		f.callID = s.calls.allocateID()
 	}
 	if err := s.enqueueLocked(f, maxDelay); err != nil {
 		return err
 	}
 	s.recordSendLocked(now, onReply != nil && !f.isPoll)
 	if onReply != nil {
-		s.calls[f.callID] = outstandingCall{onReply, now, f.isPoll}
-		if f.isPoll {
-			s.pollCount++
-		}
+		s.calls.addCall(outstandingCall{onReply, now, f.callID, f.isPoll})
 		s.probeCongestionLocked(now)
 	}
 	return nil
 }
 
-func (s *outboundSession) removeCallLocked(callID uint32) {
-	if s.calls[callID].isPoll {
-		s.pollCount--
-	}
-	delete(s.calls, callID)
-}
-
 // awaitsReplyLocked reports whether a call is outstanding that the node should answer at once.
-func (s *outboundSession) awaitsReplyLocked() bool { return len(s.calls) > s.pollCount }
+func (s *outboundSession) awaitsReplyLocked() bool { return s.calls.callCount > s.calls.pollCount }
 
 // attachConnection starts sending on conn. It returns false if the session has ended.
 func (s *outboundSession) attachConnection(conn *secureConn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.calls == nil {
+	if s.hasEnded {
 		return false
 	}
 	s.conn = conn
@@ -130,7 +104,7 @@ func (s *outboundSession) acceptFrame(f frame) replyCallback {
 	now := readClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.calls == nil {
+	if s.hasEnded {
 		return nil
 	}
 	if !s.isEstablished {
@@ -143,11 +117,13 @@ func (s *outboundSession) acceptFrame(f frame) replyCallback {
 	if f.kind == kindPong {
 		s.recordPongLocked(now)
 	}
-	call, isOutstanding := s.calls[f.callID]
-	if !isOutstanding || !f.kind.hasMessage() {
+	if !f.kind.hasMessage() {
 		return nil
 	}
-	s.removeCallLocked(f.callID)
+	call, isOutstanding := s.calls.removeCall(f.callID)
+	if !isOutstanding {
+		return nil
+	}
 	s.link.recordRoundTrip(now - call.sentAt)
 	return call.onReply
 }
@@ -161,7 +137,7 @@ func (s *outboundSession) endSession(cause error) {
 	s.mutex.Lock()
 	calls, conn, wasEstablished := s.calls, s.conn, s.isEstablished
 	isIdleClose := errors.Is(cause, errIdle)
-	if calls == nil || isIdleClose && !s.isIdleLocked(readClock()) {
+	if s.hasEnded || isIdleClose && !s.isIdleLocked(readClock()) {
 		s.mutex.Unlock()
 		return
 	}
@@ -174,7 +150,7 @@ func (s *outboundSession) endSession(cause error) {
 	case conn != nil:
 		callErr = fmt.Errorf("%w: node %s: %w", ErrConnectionLost, node, cause)
 	}
-	s.calls = nil
+	s.calls, s.hasEnded = callTable{}, true
 	s.closeQueuesLocked(sendErr)
 	if isIdleClose {
 		s.link.session.CompareAndSwap(s, nil)
@@ -191,7 +167,7 @@ func (s *outboundSession) endSession(cause error) {
 		}
 		_ = conn.socket.Close()
 	}
-	for _, call := range calls {
+	for call := range calls.iterateCalls() {
 		call.onReply(nil, callErr)
 	}
 	if onDisconnect := s.link.pool.options.OnDisconnect; onDisconnect != nil && wasEstablished && !isPoolClosed && !s.link.isBackground {

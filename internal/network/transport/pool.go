@@ -36,6 +36,8 @@ type PoolOptions struct {
 	PartitionFile string
 	// Observer, if set, sees every message. Its peers have only Role and Node.
 	Observer Observer
+	// CountsTraffic enables [Pool.ListTraffic].
+	CountsTraffic bool
 	// FirstMessage, if set, precedes all other messages on each connection.
 	FirstMessage *Notification
 }
@@ -191,7 +193,9 @@ func (p *Pool) GetPeerState(node placement.NodeID) PeerState {
 func (p *Pool) ListTraffic() []Traffic {
 	var list []Traffic
 	for peer := range p.iteratePeers() {
-		list = peer.traffic.appendTraffic(list, identity.Peer{Role: identity.RoleNode, Node: peer.node})
+		if peer.traffic != nil {
+			list = peer.traffic.appendTraffic(list, identity.Peer{Role: identity.RoleNode, Node: peer.node})
+		}
 	}
 	return list
 }
@@ -267,6 +271,9 @@ func (p *Pool) ensurePeer(node placement.NodeID) *peer {
 		peer := &group[member]
 		peer.node = placement.NodeID{Group: node.Group, Member: member}
 		peer.observe = p.options.Observer.bindPeer(identity.Peer{Role: identity.RoleNode, Node: peer.node})
+		if p.options.CountsTraffic {
+			peer.traffic = new(trafficCounters)
+		}
 		peer.foreground = link{pool: p, peer: peer}
 		peer.background = link{pool: p, peer: peer, isBackground: true}
 	}

@@ -23,7 +23,7 @@ const (
 // that sets isFlushing writes one batch or delegates that.
 type stream struct {
 	flusher *flusher
-	// traffic is nil at a server, and observe without an [Observer].
+	// traffic and observe may be nil.
 	traffic *trafficCounters
 	observe func(MessageEvent)
 

@@ -24,6 +24,12 @@ func (n *node) serveAccept(request *transport.Request, message *register.AcceptR
 	castVote(n, request, message, n.replica.HandleAccept)
 }
 
+// addPeerAsSigner must run on the reader goroutine of request.
 func (n *node) addPeerAsSigner(request *transport.Request) {
-	n.logFailure("store a certificate", n.replica.AddSigner(signing.GetSignerID(request.Certificate), request.Certificate.Raw))
+	signer, isCached := request.HandlerCache.(register.SignerID)
+	if !isCached {
+		signer = signing.GetSignerID(request.Certificate)
+		request.HandlerCache = signer
+	}
+	n.logFailure("store a certificate", n.replica.AddSigner(signer, request.Certificate.Raw))
 }

@@ -203,11 +203,13 @@ type messagePointer[T any] interface {
 	codec.Message
 }
 
-// decodeBody fills message, or fails request and returns false.
+// decodeBody fills message, or fails request and returns false. It releases the body unless message aliases it.
 func decodeBody(request *transport.Request, message codec.Message) bool {
-	err := codec.Decode(request.Body, message)
+	isAliased, err := codec.DecodeAndReportAliasing(request.Body, message)
 	if err != nil {
 		request.Fail(fmt.Sprintf("message type %d: %v", request.Type, err))
+	} else if !isAliased {
+		request.ReleaseBody()
 	}
 	return err == nil
 }
@@ -234,7 +236,7 @@ func serveVote[T any, P messagePointer[T]](n *node, request *transport.Request, 
 
 func castVote[P any](n *node, request *transport.Request, message P, handle func(P, func(*register.Vote))) {
 	n.parked.serveOrPark(n.canAnswerVote, func() {
-		handle(message, func(vote *register.Vote) { request.Reply(codec.Encode(vote)) })
+		handle(message, func(vote *register.Vote) { codec.UseEncoding(vote, request.Reply) })
 	})
 }
 

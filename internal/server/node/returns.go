@@ -16,7 +16,9 @@ func (n *node) serveStore(request *transport.Request, message *register.StoreReq
 	storeItem := func() {
 		castVote(n, request, message, func(message *register.StoreRequest, reply func(*register.Vote)) {
 			n.replica.HandleStore(message, reply)
+			// The replica has copied the item, which is all that aliases the body.
 			clear(message.Item.Data)
+			request.ReleaseBody()
 		})
 	}
 	sender := request.Peer.Node
