@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,10 +17,12 @@ import (
 type Scheduling struct {
 	// TimerSlack is the time by which the kernel may delay a timer.
 	TimerSlack time.Duration
-	// IsPinned restricts the process to the allowed CPU with CPUIndex, modulo their count.
+	// IsPinned restricts the process to the usable CPU with CPUIndex, modulo their count.
 	IsPinned bool
 	CPUIndex int
 }
+
+const minCPUCountToExclude = 8
 
 // timedNiceness is the priority of a process whose timers model hardware.
 const timedNiceness = -15
@@ -36,17 +42,56 @@ func (s Scheduling) ApplyToThread() {
 	runtime.LockOSThread()
 	// The settings only save CPU time, and a sandbox may refuse them.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(s.TimerSlack.Nanoseconds()), 0, 0, 0)
-	var allowed, selected unix.CPUSet
-	if !s.IsPinned || unix.SchedGetaffinity(0, &allowed) != nil {
+	if !s.IsPinned {
 		return
 	}
-	for cpu, skippedCount := 0, 0; selected.Count() == 0; cpu++ {
+	if cpus := listUsableCPUs(); len(cpus) > 0 {
+		var selected unix.CPUSet
+		selected.Set(cpus[s.CPUIndex%len(cpus)])
+		_ = unix.SchedSetaffinity(0, &selected)
+	}
+}
+
+// listUsableCPUs returns the allowed CPUs of the calling thread. Of at least minCPUCountToExclude, it omits one that
+// serves most device interrupts: a disk with one queue leaves that CPU too little time for a pinned process.
+func listUsableCPUs() (cpus []int) {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return nil
+	}
+	table, _ := os.ReadFile("/proc/interrupts") // Without it, no CPU is omitted.
+	if cpu, isFound := findInterruptCPU(string(table)); isFound && allowed.Count() >= minCPUCountToExclude {
+		allowed.Clear(cpu)
+	}
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
 		if allowed.IsSet(cpu) {
-			if skippedCount == s.CPUIndex%allowed.Count() {
-				selected.Set(cpu)
-			}
-			skippedCount++
+			cpus = append(cpus, cpu)
 		}
 	}
-	_ = unix.SchedSetaffinity(0, &selected)
+	return cpus
+}
+
+// findInterruptCPU returns the CPU with more than half of the device interrupts in table, which has the
+// format of /proc/interrupts.
+func findInterruptCPU(table string) (cpu int, isFound bool) {
+	header, rows, _ := strings.Cut(table, "\n")
+	names := strings.Fields(header)
+	counts, totalCount := make([]uint64, len(names)), uint64(0)
+	for row := range strings.Lines(rows) {
+		fields := strings.Fields(row)
+		// The rows of timers and of interrupts between CPUs have names instead of numbers.
+		if len(fields) <= len(names) || !unicode.IsDigit(rune(fields[0][0])) {
+			continue
+		}
+		for column := range names {
+			count, _ := strconv.ParseUint(fields[1+column], 10, 64) // A malformed count is 0.
+			counts[column], totalCount = counts[column]+count, totalCount+count
+		}
+	}
+	column := slices.IndexFunc(counts, func(count uint64) bool { return count > totalCount/2 })
+	if column < 0 {
+		return 0, false
+	}
+	cpu, err := strconv.Atoi(strings.TrimPrefix(names[column], "CPU"))
+	return cpu, err == nil
 }

@@ -18,3 +18,18 @@ func TestChildInheritsScheduling(t *testing.T) {
 		t.Errorf("child reports %s, expected a timer slack of 123000 ns and one allowed CPU", output)
 	}
 }
+
+func TestOnlyACPUWithMostDeviceInterruptsIsFound(t *testing.T) {
+	const table = `           CPU0       CPU2       CPU3
+  4:         10          0          5  IO-APIC   4-edge      ttyS0
+ 36:          0        900          0  PCI-MSIX  1-edge      virtio1-req.0
+LOC:      99999          1          1  Local timer interrupts
+ERR:          0
+`
+	if cpu, isFound := findInterruptCPU(table); cpu != 2 || !isFound {
+		t.Errorf("findInterruptCPU = %d, %t, expected CPU 2", cpu, isFound)
+	}
+	if cpu, isFound := findInterruptCPU(table + " 37: 900 0 900 PCI-MSIX 2-edge virtio1-req.1\n"); isFound {
+		t.Errorf("findInterruptCPU = %d with equal queues, expected none", cpu)
+	}
+}
