@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
-// hashModulus is the largest prime below 2^64.
-const hashModulus = math.MaxUint64 - 58
+const (
+	// hashModulus is the largest prime below 2^64, and modulusOffset is 2^64 modulo that.
+	hashModulus   = math.MaxUint64 - modulusOffset + 1
+	modulusOffset = 59
+)
 
 // commitSet holds the hash of each committed ballot of one bucket, with its section in the lowest bits.
 //
@@ -34,28 +37,44 @@ func (s *commitSet) replaceHash(sectionIndex int, previous, current uint64) {
 	}
 }
 
-// multiplyRoot returns product * (salt - root) modulo hashModulus. product must be below that.
-func multiplyRoot(product uint64, salt Salt, root uint64) uint64 {
-	factor, borrow := bits.Sub64(uint64(salt)%hashModulus, root%hashModulus, 0)
-	high, low := bits.Mul64(product, factor+borrow*hashModulus)
-	_, remainder := bits.Div64(high, low, hashModulus)
-	return remainder
+// multiplyModulo returns a * b modulo hashModulus. It needs no division, which would be several times slower.
+func multiplyModulo(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	overflow, folded := bits.Mul64(high, modulusOffset)
+	sum, carry := bits.Add64(low, folded, 0)
+	sum, carry = bits.Add64(sum, (overflow+carry)*modulusOffset, 0)
+	return reduceModulo(sum + carry*modulusOffset)
+}
+
+func reduceModulo(value uint64) uint64 {
+	if value >= hashModulus {
+		return value - hashModulus
+	}
+	return value
+}
+
+// getRootFactor returns salt - root modulo hashModulus.
+func getRootFactor(salt Salt, root uint64) uint64 {
+	factor, borrow := bits.Sub64(reduceModulo(uint64(salt)), reduceModulo(root), 0)
+	return factor - borrow*modulusOffset
 }
 
 // hashBucket returns 0 for the empty set.
 func (s *commitSet) hashBucket(salt Salt) uint64 {
-	product := uint64(1)
-	for _, root := range *s {
-		product = multiplyRoot(product, salt, root)
+	// The multiplications of separate products overlap.
+	products := [4]uint64{1, 1, 1, 1}
+	for index, root := range *s {
+		product := &products[index%len(products)]
+		*product = multiplyModulo(*product, getRootFactor(salt, root))
 	}
-	return product ^ 1
+	return multiplyModulo(multiplyModulo(products[0], products[1]), multiplyModulo(products[2], products[3])) ^ 1
 }
 
 // hashSections returns 0 for each empty section.
 func (s *commitSet) hashSections(salt Salt) (hashes [SectionsPerBucket]uint64) {
 	for _, root := range *s {
 		hash := &hashes[root%SectionsPerBucket]
-		*hash = multiplyRoot(*hash^1, salt, root) ^ 1
+		*hash = multiplyModulo(*hash^1, getRootFactor(salt, root)) ^ 1
 	}
 	return hashes
 }
