@@ -20,10 +20,8 @@ import (
 const (
 	// erasureByte differs from the zeros of a torn write.
 	erasureByte = 0xe5
-	// erasuresPerSync bounds the pages for which a commit queues behind the eraser: about 1 MiB.
-	erasuresPerSync = 256
-	// erasurePhaseCount is the number of different delays, which spread the syncs of the segments.
-	erasurePhaseCount = 61
+	// erasuresPerSync bounds the random writes behind which a commit queues.
+	erasuresPerSync = 32
 )
 
 // erasureMark is as long as the shortest ciphertext.
@@ -49,8 +47,7 @@ func (s *Store) scheduleErasure(value obsoleteValue) {
 // queueErasure makes extent due within [Options.ErasureDelay]. The caller holds mutex.
 func (s *Store) queueErasure(owner *segment, extent valueExtent) {
 	if len(owner.unerased) == 0 {
-		phase := time.Duration(owner.number % erasurePhaseCount)
-		owner.erasureTime = time.Now().Add(s.options.ErasureDelay - s.options.ErasureDelay/2*phase/erasurePhaseCount)
+		owner.erasureDeadline = time.Now().Add(s.options.ErasureDelay)
 		sendSignal(s.eraserSignal)
 	}
 	owner.unerased = append(owner.unerased, extent)
@@ -59,9 +56,10 @@ func (s *Store) queueErasure(owner *segment, extent valueExtent) {
 // runEraser sleeps until a segment is due for erasure.
 func (s *Store) runEraser() {
 	for s.lifetime.Err() == nil {
-		target, extents, nextErasureTime := s.takeDueErasures(time.Now())
+		target, nextErasureTime := s.findDueErasure(time.Now())
 		if target != nil {
-			s.handleErasureError(target, s.eraseValues(target, extents))
+			extents, deadline := s.takeErasures(target)
+			s.handleErasureError(target, s.eraseValues(target, extents, deadline))
 			continue
 		}
 		var timeout <-chan time.Time
@@ -76,16 +74,16 @@ func (s *Store) runEraser() {
 	}
 }
 
-// takeDueErasures returns the queued extents of the sealed segment that is due first, or else the
-// time at which to call it again, if any. It seals the active segment if that is due.
-func (s *Store) takeDueErasures(now time.Time) (target *segment, extents []valueExtent, nextTime time.Time) {
+// findDueErasure returns the sealed segment with the earliest deadline, once half of its delay has passed,
+// or else the time at which to call it again, if any. It seals the active segment if that is due.
+func (s *Store) findDueErasure(now time.Time) (target *segment, nextTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.segments {
 		if len(candidate.unerased) == 0 || candidate.isObsolete {
 			continue
 		}
-		dueTime := candidate.erasureTime
+		dueTime := candidate.erasureDeadline.Add(-s.options.ErasureDelay / 2)
 		if !candidate.isSealed && !dueTime.After(now) {
 			if candidate == s.activeSegment && !s.statistics.IsDiskFull {
 				s.sealActiveSegment()
@@ -97,14 +95,32 @@ func (s *Store) takeDueErasures(now time.Time) (target *segment, extents []value
 		}
 	}
 	if target == nil || nextTime.After(now) {
-		return nil, nil, nextTime
+		return nil, nextTime
 	}
+	return target, time.Time{}
+}
+
+func (s *Store) takeErasures(target *segment) (extents []valueExtent, deadline time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	extents, target.unerased = target.unerased, nil
-	return target, extents, time.Time{}
+	return extents, target.erasureDeadline
+}
+
+// getErasurePause returns the pause after a step of stepCount erasures, with which the remainingCount others of
+// its segment and all queued ones are spread evenly until deadline. A burst would stall the commits of the disk.
+func (s *Store) getErasurePause(stepCount, remainingCount int, deadline time.Time) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, current := range s.segments {
+		remainingCount += len(current.unerased)
+	}
+	// The further step is a margin for the last.
+	return max(time.Until(deadline), 0) * time.Duration(stepCount) / time.Duration(2*stepCount+remainingCount)
 }
 
 // eraseValues durably overwrites extents of target. It queues those again that it cannot read yet.
-func (s *Store) eraseValues(target *segment, extents []valueExtent) error {
+func (s *Store) eraseValues(target *segment, extents []valueExtent, deadline time.Time) error {
 	if err := s.waitUntilDurable(s.lifetime); err != nil {
 		return err
 	}
@@ -117,7 +133,7 @@ func (s *Store) eraseValues(target *segment, extents []valueExtent) error {
 		extents = extents[len(step):]
 		var stepError error
 		var isWritten bool
-		startedAt, runs := time.Now(), splitIntoRuns(step)
+		runs := splitIntoRuns(step)
 		s.options.Gate.RunEach(len(runs), func(index int) {
 			isChanged, err := s.overwriteRun(target, runs[index])
 			isWritten, stepError = isWritten || isChanged, cmp.Or(stepError, err)
@@ -132,8 +148,8 @@ func (s *Store) eraseValues(target *segment, extents []valueExtent) error {
 		if stepError != nil {
 			return stepError
 		}
-		if len(extents) > 0 {
-			s.sleepFor(min(time.Since(startedAt), spaceRetryInterval))
+		if isWritten {
+			s.sleepFor(s.getErasurePause(len(step), len(extents), deadline))
 		}
 		// A start reads the records in the foreground, and needs the disk more.
 		for s.foregroundVisitCount.Load() > 0 && s.lifetime.Err() == nil {

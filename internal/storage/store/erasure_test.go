@@ -97,6 +97,38 @@ func TestObsoleteValuesAreErased(t *testing.T) {
 	}
 }
 
+func TestErasuresAreSpreadEvenlyUntilTheirDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, valueSize = 4000, 4500 // No two values share a write.
+		disk := storetest.NewFS()
+		s := openStore(t, store.WithMinSegmentSize(makeOptions(disk), 2<<20))
+		for number := range recordCount {
+			require.NoError(t, s.Put(0, makeID(number), makeValue(number, valueSize)))
+		}
+		require.NoError(t, s.Sync(t.Context()))
+		for number := 0; number < recordCount; number += 5 {
+			require.NoError(t, s.Delete(0, makeID(number)))
+		}
+		require.NoError(t, s.Sync(t.Context()))
+		time.Sleep(store.DefaultErasureDelay / 4)
+		var writeCount atomic.Int64
+		disk.SetHook(func(operation storetest.Operation, path string) error {
+			if operation == storetest.OperationWrite && strings.HasSuffix(path, ".log") {
+				writeCount.Add(1)
+			}
+			return nil
+		})
+		totalCount := 0
+		for range store.DefaultErasureDelay * 3 / 4 / time.Second {
+			time.Sleep(time.Second)
+			count := int(writeCount.Swap(0))
+			require.Less(t, count, recordCount/5/6, "writes in one second")
+			totalCount += count
+		}
+		require.Equal(t, recordCount/5, totalCount)
+	})
+}
+
 func TestRestartsDoNotPostponeErasure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newErasureFixture(t)

@@ -129,7 +129,7 @@ func (s *Store) replayLog() error {
 	}
 	builder.applyChanges()
 	for _, current := range segments {
-		current.erasureTime = time.Unix(-int64(current.number), 0) // In the past, and the newest first.
+		current.erasureDeadline = time.Unix(-int64(current.number), 0) // In the past, and the newest first.
 	}
 	return nil
 }

@@ -102,9 +102,9 @@ type segment struct {
 	hasObsoleteValues bool
 	// needsRewrite makes compaction due: the segment is damaged, or has a previous node key.
 	needsRewrite bool
-	// unerased lists the obsolete values that the eraser overwrites at erasureTime.
-	unerased    []valueExtent
-	erasureTime time.Time
+	// unerased lists the obsolete values that the eraser overwrites by erasureDeadline.
+	unerased        []valueExtent
+	erasureDeadline time.Time
 	// isSummaryDurable belongs to the eraser once the segment is sealed.
 	isSummaryDurable bool
 	// retryTime postpones compaction of a segment that has unreadable bytes.

@@ -81,8 +81,8 @@ type Options struct {
 	// ErasedTables have confidential values, which the store overwrites on the disk once they are
 	// deleted or superseded. The obsolete values of other tables stay until compaction needs their space.
 	ErasedTables []Table
-	// ErasureDelay is the longest time for which such a value waits for others in its segment, which
-	// share one sync; 0 selects [DefaultErasureDelay].
+	// ErasureDelay is the time within which it does so. A longer one spreads the writes, and lets
+	// more values share one; 0 selects [DefaultErasureDelay].
 	ErasureDelay time.Duration
 	// Gate, if set, lets requests run between the records that compaction copies.
 	Gate *background.Gate
