@@ -55,6 +55,32 @@ func TestDiskUseIsBounded(t *testing.T) {
 	}
 }
 
+func TestStoreAtItsGarbageLimitCreatesFewFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, writeCount, valueSize = 4000, 8000, 200
+		fs, random := storetest.NewFS(), rand.New(rand.NewPCG(1, 1))
+		s := openStore(t, makeOptions(fs))
+		for number := range recordCount {
+			require.NoError(t, s.Put(2, makeID(number), makeValue(number, valueSize)))
+		}
+		var fileCount atomic.Int64
+		fs.SetHook(func(operation storetest.Operation, _ string) error {
+			if operation == storetest.OperationCreate {
+				fileCount.Add(1)
+			}
+			return nil
+		})
+		for range writeCount {
+			id := makeID(random.IntN(recordCount))
+			for round := range 3 { // As the rounds of a ballot do.
+				require.NoError(t, s.Put(2, id, makeValue(round, valueSize)))
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Less(t, fileCount.Load(), int64(writeCount/10))
+	})
+}
+
 // sizedFS is an empty file system of totalBytes.
 type sizedFS struct {
 	store.FS

@@ -106,7 +106,9 @@ func (s *Store) chooseVictims(now time.Time) (victims []victim, retryTime time.T
 		}
 		candidate.garbageRatio = 1 - float64(candidate.copiedBytes)/float64(current.usedBytes)
 		candidates = append(candidates, candidate)
-		if candidate.garbageRatio > sparsest.garbageRatio {
+		// The active segment is usually the sparsest, but sealing it early frees little for several new files.
+		isPremature := current == s.activeSegment && current.usedBytes-candidate.copiedBytes < s.getGarbageLimit()/2
+		if candidate.garbageRatio > sparsest.garbageRatio && !isPremature {
 			sparsest = candidate
 		}
 		if current.number == horizon {
