@@ -28,6 +28,9 @@ const (
 	// stepBudgetTime is the part of an owner's budget that one step aims to use. A step
 	// costs about 25 exchanges and 18 syncs at any size, and its bytes move in one burst.
 	stepBudgetTime = 100 * time.Millisecond
+	// burstFactor enlarges the steps of a pace that is at least as far below its limit. Their fixed cost would
+	// otherwise be most of the repair of a small node.
+	burstFactor = 4
 )
 
 // The default budget rebuilds a node of any size up to a full one in the same time. The risk of a loss
@@ -85,17 +88,28 @@ type ownerBudget struct {
 	limiter *rate.Limiter
 	// deficit is the bytes that finished steps moved beyond their estimates. It may be negative.
 	deficit atomic.Int64
+	// mayBurst is true if burstFactor applies.
+	mayBurst atomic.Bool
 }
 
-// setGroupPace gives this owner its part of the bytesPerSecond of a group with memberCount members.
-func (b *ownerBudget) setGroupPace(bytesPerSecond float64, memberCount int) {
+// setGroupBudget gives this owner its part of the budget of a group with memberCount members.
+func (b *ownerBudget) setGroupBudget(budget Budget, memberCount int) {
 	ownerCount := float64(min(memberCount, maxOwnerCount))
-	b.limiter.SetLimitAt(b.runtime.GetTime(), rate.Limit(budgetFraction*bytesPerSecond/ownerCount))
+	b.limiter.SetLimitAt(b.runtime.GetTime(), rate.Limit(budgetFraction*budget.Pace/ownerCount))
+	b.mayBurst.Store(budget.Limit >= burstFactor*budget.Pace)
+}
+
+// getBytesWithin returns the bytes that the owner may move in duration.
+func (b *ownerBudget) getBytesWithin(duration time.Duration) int {
+	return int(min(float64(b.limiter.Limit())*duration.Seconds(), math.MaxInt32))
 }
 
 // getStepBytes returns the bytes that one step aims to move.
 func (b *ownerBudget) getStepBytes() int {
-	return int(min(float64(b.limiter.Limit())*stepBudgetTime.Seconds(), math.MaxInt32))
+	if b.mayBurst.Load() {
+		return b.getBytesWithin(burstFactor * stepBudgetTime)
+	}
+	return b.getBytesWithin(stepBudgetTime)
 }
 
 // reserveEstimate waits until the budget covers the deficit and estimate.

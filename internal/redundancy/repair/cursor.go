@@ -25,8 +25,10 @@ const (
 // each helper's disk, and the owners need the same pages at about the same time.
 // It is safe for concurrent use.
 type keyCursor struct {
-	bucketCount   int
-	gate          *background.Gate
+	bucketCount int
+	gate        *background.Gate
+	// hasRecords, if set, spares the buckets of an empty range their listing.
+	hasRecords    func(placement.RangeIndex) bool
 	listKeys      func(replica.Bucket) []placement.KeyID
 	locateRecords func(table store.Table, ids []store.ID, positions []store.Position)
 	// start, if set, is the position at which the cursor begins, and to which it wraps around.
@@ -111,6 +113,10 @@ func (c *keyCursor) listWindow() {
 	var positions []store.Position
 	c.windowBucket = (firstBucket + c.nextOffset) % c.bucketCount
 	for ; c.nextOffset < c.bucketCount && keyCount < maxWindowKeyCount; c.nextOffset += replica.BucketsPerRange {
+		rangeIndex := placement.RangeIndex((firstBucket + c.nextOffset) % c.bucketCount / replica.BucketsPerRange)
+		if c.hasRecords != nil && !c.hasRecords(rangeIndex) {
+			continue
+		}
 		c.gate.RunEach(replica.BucketsPerRange, func(index int) {
 			keys := c.listKeys(replica.Bucket((firstBucket + c.nextOffset + index) % c.bucketCount))
 			if len(keys) == 0 {

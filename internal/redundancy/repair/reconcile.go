@@ -106,7 +106,7 @@ func (s *Scheduler) updateState() *groupState {
 	if view != nil && s.agent.Replica.IsReady() {
 		s.agent.members.recordCount.Store(int64(s.agent.Replica.Storage.Count(replica.TableRecords)))
 		state = s.agent.members.applyView(view, s.getDelay, now)
-		s.budget.setGroupPace(s.getBudget().Pace, view.Members.Count())
+		s.budget.setGroupBudget(s.getBudget(), view.Members.Count())
 	}
 	s.state.Store(state)
 	if state.view != nil && state.getBasis().epoch != previous.getBasis().epoch {

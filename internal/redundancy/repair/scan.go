@@ -184,7 +184,7 @@ func (s *Scheduler) chooseScanScope(previous *scan) (scope scanScope) {
 func (s *Scheduler) newKeyCursor(listKeys func(replica.Bucket) []placement.KeyID) keyCursor {
 	return keyCursor{
 		bucketCount: s.agent.countBuckets(), gate: s.agent.Gate, listKeys: listKeys,
-		locateRecords: s.agent.Replica.Storage.LocateRecords,
+		hasRecords: s.agent.Replica.HasRecords, locateRecords: s.agent.Replica.Storage.LocateRecords,
 	}
 }
 

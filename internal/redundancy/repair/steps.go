@@ -21,7 +21,7 @@ const (
 
 // getWorkerLimit keeps the burst within a small budget, although each step takes a key.
 func (s *Scheduler) getWorkerLimit() int {
-	workerLimit := min(1+3*s.budget.getStepBytes()/maxBytesPerKey, maxWorkerCount)
+	workerLimit := min(1+3*s.budget.getBytesWithin(stepBudgetTime)/maxBytesPerKey, maxWorkerCount)
 	if s.sizer.isCongested.Load() {
 		return min(workerLimit, congestedWorkerCount)
 	}

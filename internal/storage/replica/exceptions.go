@@ -6,19 +6,16 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-// exceptionCounts counts, in each section of a range, the writes that await erasure and
-// the committed values that name this group, other than as the primary group and holder
-// of a stripe for which the writer used no spare.
-type exceptionCounts [SectionsPerRange]int32
-
+// addExceptions adds count, which may be negative, to the exceptions of key. Those are its writes that await
+// erasure, and a committed value that names this group, other than as the primary group and holder of a
+// stripe for which the writer used no spare.
 func (k *keyRange) addExceptions(key placement.KeyID, count int32) {
-	if count == 0 {
-		return
+	for range count {
+		k.exceptions.addElement(computeFingerprint(key))
 	}
-	if k.exceptions == nil {
-		k.exceptions = new(exceptionCounts)
+	for range -count {
+		k.exceptions.removeElement(computeFingerprint(key))
 	}
-	k.exceptions[GetSectionInRange(key)] += count
 }
 
 func (r *Replica) countExceptions(value *register.Value) int32 {
@@ -43,5 +40,5 @@ func (r *Replica) HasOrdinaryItem(key placement.KeyID, writeID sharing.WriteID) 
 
 func (r *Replica) hasOrdinaryItem(keys *keyRange, key placement.KeyID, writeID sharing.WriteID) bool {
 	return r.hasScannedItems.Load() && keys.active[key] == nil &&
-		(keys.exceptions == nil || keys.exceptions[GetSectionInRange(key)] == 0) && r.HasItem(writeID)
+		keys.exceptions.findIndex(computeFingerprint(key)) < 0 && r.HasItem(writeID)
 }

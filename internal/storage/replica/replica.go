@@ -114,12 +114,11 @@ type keyRange struct {
 	digests *rangeDigests
 	// summary is nil until it first differs from zero.
 	summary *RangeSummary
-	// exceptions is nil until the first exception.
-	exceptions *exceptionCounts
-	vacancies  vacancyTable
-	expiries   expirySchedule
-	holders    []holderCount
-	active     map[placement.KeyID]*keyState
+	// exceptions has the fingerprint of a key for each of its exceptions, and vacancies that of each vacant write.
+	exceptions, vacancies fingerprintTable
+	expiries              expirySchedule
+	holders               []holderCount
+	active                map[placement.KeyID]*keyState
 	// primaryCount counts the stripes for which a committed value names this group as the primary group.
 	primaryCount int
 	// peakActiveCount is the largest size that a sweep found in the current active map.

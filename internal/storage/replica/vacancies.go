@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"hash/maphash"
-	"math/bits"
 	"runtime"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -11,104 +9,28 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
-const minVacancyCapacity = 16
-
-// vacancySeed keeps a writer from choosing writes with equal fingerprints.
-var vacancySeed = maphash.MakeSeed()
-
-// vacancy holds the fingerprint of a write's name above the index of its stripe. It is never 0.
-type vacancy uint64
-
-func getFingerprint(name sharing.WriteName) vacancy {
-	return vacancy(maphash.Comparable(vacancySeed, name)|placement.StripeCount) &^ (placement.StripeCount - 1)
-}
-
-func (v vacancy) getFingerprint() vacancy { return v &^ (placement.StripeCount - 1) }
-
-// vacancyTable is a linear-probing table of the vacant writes of one range: the committed ones whose stripe
-// this group holds as the primary group without WriterSpares, and of which this member has no item. It saves
-// a spare the record read for each claim, and a target that for each item. It may lack a write whose item was
-// lost, and it never has a write that is not the committed one.
-type vacancyTable struct {
-	// elements is nil, or has an empty element.
-	elements []vacancy
-	count    int
-}
-
-func (t *vacancyTable) getInitialIndex(fingerprint vacancy) int {
-	index, _ := bits.Mul64(uint64(fingerprint), uint64(len(t.elements)))
-	return int(index)
-}
-
-func (t *vacancyTable) getNextIndex(index int) int {
-	if index+1 == len(t.elements) {
-		return 0
-	}
-	return index + 1
-}
-
-// findIndex returns the index of fingerprint, or that of the empty element where it belongs.
-func (t *vacancyTable) findIndex(fingerprint vacancy) int {
-	index := t.getInitialIndex(fingerprint)
-	for t.elements[index] != 0 && t.elements[index].getFingerprint() != fingerprint {
-		index = t.getNextIndex(index)
-	}
-	return index
-}
-
-func (t *vacancyTable) resizeElements(capacity int) {
-	previous := t.elements
-	t.elements = make([]vacancy, max(capacity, minVacancyCapacity))
-	for _, element := range previous {
-		if element != 0 {
-			t.elements[t.findIndex(element.getFingerprint())] = element
-		}
-	}
-}
+// A write is vacant if it is the committed one, this group holds its stripe as the primary group without
+// WriterSpares, and this member has no item of it. Knowing that saves a spare the record read for each
+// claim, and a target that for each item. keyRange.vacancies may lack a write whose item was lost, and it
+// never has a write that is not the committed one.
 
 // addVacancy records that this member has no item of stripe, the committed one of key.
 func (k *keyRange) addVacancy(key placement.KeyID, stripe *Stripe) {
-	if stripe.IsHandoff || stripe.WriterSpares != (register.SpareSlots{}) {
-		return
+	name := sharing.WriteName{Key: key, WriteID: stripe.WriteID}
+	if !stripe.IsHandoff && stripe.WriterSpares == (register.SpareSlots{}) && !k.isVacant(name) {
+		k.vacancies.addElement(computeFingerprint(name) | fingerprint(stripe.Index))
 	}
-	t, fingerprint := &k.vacancies, getFingerprint(sharing.WriteName{Key: key, WriteID: stripe.WriteID})
-	if 100*t.count >= maxLoadPercent*len(t.elements) {
-		t.resizeElements(len(t.elements) * 3 / 2)
-	}
-	element := &t.elements[t.findIndex(fingerprint)]
-	if *element == 0 {
-		t.count++
-	}
-	*element = fingerprint | vacancy(stripe.Index)
 }
 
 func (k *keyRange) removeVacancy(name sharing.WriteName) {
-	t := &k.vacancies
-	if t.count == 0 {
-		return
-	}
-	index := t.findIndex(getFingerprint(name))
-	if t.elements[index] == 0 {
-		return
-	}
-	t.elements[index], t.count = 0, t.count-1
-	// The later elements of the run may have probed past the removed one.
-	for index = t.getNextIndex(index); t.elements[index] != 0; index = t.getNextIndex(index) {
-		moved := t.elements[index]
-		t.elements[index] = 0
-		t.elements[t.findIndex(moved.getFingerprint())] = moved
-	}
-	if 100*t.count < minLoadPercent*len(t.elements) && len(t.elements) > minVacancyCapacity {
-		t.resizeElements(len(t.elements) / 2)
-	}
+	k.vacancies.removeElement(computeFingerprint(name))
 }
 
 func (k *keyRange) findVacancy(name sharing.WriteName) (stripe uint8, isVacant bool) {
-	if k.vacancies.count == 0 {
-		return 0, false
+	if index := k.vacancies.findIndex(computeFingerprint(name)); index >= 0 {
+		return uint8(k.vacancies.elements[index] & payloadMask), true
 	}
-	element := k.vacancies.elements[k.vacancies.findIndex(getFingerprint(name))]
-	return uint8(element - element.getFingerprint()), element != 0
+	return 0, false
 }
 
 func (k *keyRange) isVacant(name sharing.WriteName) bool {
@@ -152,9 +74,8 @@ func (r *Replica) fillVacancy(item *register.Item) (isHandled bool, err error) {
 
 // writeAddresses points to what a claim or a rebuilt item uses of its key range. Each may be nil.
 type writeAddresses struct {
-	summary        *SectionSummary
-	exceptionCount *int32
-	vacancy        *vacancy
+	summary            *SectionSummary
+	exception, vacancy *fingerprint
 }
 
 // PrefetchWrites loads what memory holds of the first [store.PrefetchCount] of count writes into the CPU
@@ -167,12 +88,8 @@ func (r *Replica) PrefetchWrites(count int, getName func(index int) sharing.Writ
 		if keys.summary != nil {
 			addresses[index].summary = &keys.summary[section]
 		}
-		if keys.exceptions != nil {
-			addresses[index].exceptionCount = &keys.exceptions[section]
-		}
-		if t := &keys.vacancies; t.count > 0 {
-			addresses[index].vacancy = &t.elements[t.getInitialIndex(getFingerprint(name))]
-		}
+		addresses[index].exception = keys.exceptions.getAddress(computeFingerprint(name.Key))
+		addresses[index].vacancy = keys.vacancies.getAddress(computeFingerprint(name))
 		keys.mutex.Unlock()
 	}
 	loadAddresses(addresses[:])
@@ -191,8 +108,8 @@ func loadAddresses(addresses []writeAddresses) {
 		if write.summary != nil {
 			sum += uint64(write.summary.Bindings)
 		}
-		if write.exceptionCount != nil {
-			sum += uint64(*write.exceptionCount)
+		if write.exception != nil {
+			sum += uint64(*write.exception)
 		}
 		if write.vacancy != nil {
 			sum += uint64(*write.vacancy)

@@ -1,6 +1,7 @@
 package repairbench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,15 @@ import (
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
-// inspectionInterval is the period at which the driver looks for exited processes.
-const inspectionInterval = 2 * time.Second
+const (
+	// inspectionInterval is the period at which the driver looks for exited processes.
+	inspectionInterval = 2 * time.Second
+	// The group is idle once it has used less than maxIdleCPUMicroseconds a second for idleWindow. The wait
+	// for that lasts at most maxSettlingFactor times the quiet period.
+	idleWindow             = 2 * time.Second
+	maxIdleCPUMicroseconds = 1e6
+	maxSettlingFactor      = 6
+)
 
 // faults holds the action that begins each scenario.
 var faults = map[Scenario]action{
@@ -150,7 +158,17 @@ func (d *driver) restartFromSeeds(ctx context.Context) error {
 	if _, err := d.applyAction(ctx, placement.AllMembers, actionStart); err != nil {
 		return err
 	}
-	_, err := d.waitUntilHealthy(ctx, placement.AllMembers, func(*snapshot) bool { return true })
+	// The path index and the compaction of the seeded segments outlast the start, and are no part of the quiet load.
+	var first, previous *snapshot
+	_, err := d.waitUntilHealthy(ctx, placement.AllMembers, func(current *snapshot) bool {
+		first, previous = cmp.Or(first, current), cmp.Or(previous, current)
+		if current.getSecondsSince(previous) < min(d.QuietDuration, idleWindow).Seconds() {
+			return false
+		}
+		isIdle := getRate(previous, current, getCPUTime) < maxIdleCPUMicroseconds
+		previous = current
+		return isIdle || current.getSecondsSince(first) > (maxSettlingFactor*d.QuietDuration).Seconds()
+	})
 	return err
 }
 

@@ -131,7 +131,7 @@ func (g *group) seedSecret(disks *[placement.GroupSize]*seededDisk, s *secret) (
 			}
 		}
 		item := s.getItem(state, split, sharing.Slot(position))
-		if err := disks[member].replica.AddRebuiltItem(&item); err != nil {
+		if err := disks[member].replica.AddVerifiedItem(&item, ""); err != nil {
 			return err
 		}
 	}
