@@ -27,6 +27,9 @@ the even ones. Equal binaries gave 1.01.
 Only pages that are 80% resident are collapsed, so the ballast stays unallocated. A node's anonymous memory was 59
 against 57 MB. Its resident set also counts 12 MB more of the executable, which all processes share.
 
+At first every command collapsed its pages. On the busy guest that cost about 20 ms for each page, half of it in
+interrupts to preempted vCPUs, and was 40% of the CPU time of a 12 s load generator. Only servers do it now.
+
 **Wrong guess:** two [earlier](local-scheduling.md) [attempts](not-shipped/message-cost.md) found no gain. They left the
 code on small pages, and their clusters were saturated, where batches keep the TLB warm.
 

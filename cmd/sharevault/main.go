@@ -5,11 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/wayward-custody/sharevault/internal/base/heap"
 	"github.com/wayward-custody/sharevault/internal/cli"
 )
 
-func main() {
-	go heap.CollapseHugePages()
-	os.Exit(cli.Run(os.Args[1:]))
-}
+func main() { os.Exit(cli.Run(os.Args[1:])) }

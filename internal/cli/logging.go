@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/base/daemon"
+	"github.com/wayward-custody/sharevault/internal/base/heap"
 )
 
 const (
@@ -50,6 +51,7 @@ func (f *loggingFlags) prepareServer(command *cobra.Command) (logger *slog.Logge
 	command.SetErr(daemon.NewOutput(command.ErrOrStderr(), reportLoss))
 	logger = f.newLogger(command.ErrOrStderr())
 	slog.SetDefault(logger) // The client library and the log package write there.
+	go heap.CollapseHugePages()
 	return logger
 }
 

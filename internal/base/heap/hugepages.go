@@ -30,14 +30,15 @@ type mapping struct {
 // CollapseHugePages moves the program and the densely used memory of the process to huge pages, until it exits.
 // A server handles each message with a cold TLB, and in a virtual machine the misses take a tenth of its time.
 //
+// A collapse can take milliseconds, so only a long-lived process gains.
 // It does not use MADV_HUGEPAGE, with which a request's page fault could wait for memory compaction. It has no
 // effect before Linux 6.1, or if the system disables huge pages. See journal/huge-pages.md.
 func CollapseHugePages() {
-	time.Sleep(collapseInterval) // Most commands exit earlier.
 	if mode, err := os.ReadFile(hugePageModeFile); err != nil || bytes.Contains(mode, []byte("[never]")) {
 		return
 	}
-	for previousCount := int64(0); ; time.Sleep(collapseInterval) {
+	for previousCount := int64(0); ; {
+		time.Sleep(collapseInterval)
 		var usage unix.Rusage
 		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || int64(usage.Minflt)-previousCount < minFaultCount {
 			continue
