@@ -34,6 +34,8 @@ const (
 	hasTermDigests
 	// hasDroppedTerms is described at [evaluator.dropRedundantTerms].
 	hasDroppedTerms
+	// hasDroppedPredecessor is described at [evaluator.dropFormerHolders].
+	hasDroppedPredecessor
 )
 
 func (f holdingFlags) containsAll(other holdingFlags) bool { return f&other == other }

@@ -35,6 +35,7 @@ func (e *evaluator) settleFacts() {
 	}
 	e.dropRedundantTerms()
 	w.transfers = slices.DeleteFunc(w.transfers, func(t transfer) bool { return t.evidence == 0 })
+	e.dropFormerHolders()
 }
 
 func (e *evaluator) isSettled(t *transfer) bool {

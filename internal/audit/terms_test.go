@@ -10,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
 // measureRecords returns the bytes of the saved state apart from the progress.
@@ -65,6 +66,30 @@ func TestStateDoesNotGrowWithSums(t *testing.T) {
 		}
 		checkReport(t, c.settleAudit(), proved)
 		require.LessOrEqual(t, c.measureRecords(), initialBytes+maxSumBytes)
+	})
+	runWithCollector(t, "one write outlives many replacements of a holder", func(t *testing.T, c *collector) {
+		id := c.storeWrite()
+		var lateTerm payload
+		measureAfterDeaths := func(deathCount int) int {
+			for range deathCount {
+				c.runSteps(stepDuration)
+				dead := c.getNode(1, 0)
+				c.killNode(dead)
+				terms := c.createRepair(id, c.startReplacement(dead))
+				if c.logRepair(terms); lateTerm.Size == 0 {
+					lateTerm = terms[0]
+				}
+			}
+			checkReport(t, c.runSteps(stepDuration), reconstructed)
+			return c.measureRecords()
+		}
+		require.InDelta(t, measureAfterDeaths(8), measureAfterDeaths(3), maxSumBytes/3)
+
+		// The first replacement is sent a second item.
+		lateTerm.Purpose, lateTerm.IsSent, lateTerm.Peer = msglog.PurposeReturn, true, lateTerm.receiver.getPeer()
+		lateTerm.SetPayload(nil)
+		require.NoError(t, c.writers[lateTerm.sender].AppendMaterial(&lateTerm.Material))
+		checkReport(t, c.runSteps(stepDuration), statuses{ClaimOneSlotPerNode: StatusGap})
 	})
 }
 

@@ -94,6 +94,7 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 			e.output.recordCount++
 		}
 		w.trackStorage(w.transfers[savedTransferCount:], w.commits[savedCommitCount:])
+		e.checkFormerHolders(w.transfers[savedTransferCount:])
 		e.updateDropHorizon(isSaved, w.transfers[savedTransferCount:])
 	}
 	// Erasures alone change no span.
