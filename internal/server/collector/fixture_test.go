@@ -89,7 +89,7 @@ func (f *fixture) startCollector(c *testCollector, role identity.Role) {
 		storage: &storage{directory: c.directory, senders: map[string]*senderLog{}}, collectorCount: f.reportedCollectorCount,
 	}
 	s.auditedMap.Store(f.clusterMap)
-	s.storage.space.getSpace = c.getSpace
+	s.storage.space.getSpace, s.processID = c.getSpace, c.address
 	listener, err := net.Listen("tcp", c.address)
 	require.NoError(f.t, err)
 	s.directoryID, err = loadDirectoryID(c.directory, "collector")

@@ -16,13 +16,14 @@ const peerTimeout = 3 * time.Second
 
 // peerReply is the reply to [logship.ReportPath].
 type peerReply struct {
-	DirectoryID string `json:"directory_id"`
+	// ProcessID lets a collector recognize its own address.
+	ProcessID string `json:"process_id"`
 	// Report is nil before the first round.
 	Report *audit.PartitionReport `json:"report"`
 }
 
 func (s *server) getReport(identity.Peer, *http.Request, []byte) (any, error) {
-	return peerReply{s.directoryID, s.ownReport.Load()}, nil
+	return peerReply{s.processID, s.ownReport.Load()}, nil
 }
 
 // fetchPeerReports returns [audit.Options.Peers].
@@ -41,7 +42,7 @@ func (s *server) fetchPeerReports(ctx context.Context) map[string]*audit.Partiti
 	calls.Wait()
 	reports := map[string]*audit.PartitionReport{}
 	for index, reply := range replies {
-		if reply.DirectoryID != s.directoryID {
+		if reply.ProcessID != s.processID {
 			reports[s.peers[index].GetAddress()] = reply.Report
 		}
 	}

@@ -4,6 +4,7 @@ package collector
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -54,6 +55,7 @@ type server struct {
 	// partition is that of the configuration. peers is empty if it has all writes.
 	partition writerange.Partition
 	peers     []logship.Peer
+	processID string
 	// ownReport is that of the last round, or nil.
 	ownReport atomic.Pointer[audit.PartitionReport]
 }
@@ -87,6 +89,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
 	s.auditedMap.Store(clusterMap.Get())
 	s.status.Store(&logship.Status{Partition: settings.Partition})
+	s.processID = cryptorand.Text()
 	if s.partition = settings.Partition; s.partition != (writerange.Partition{}) {
 		s.peers = logship.NewNetwork(&settings.Client, s.credentials, peerRevocations{s.denylist}).OpenPeers()
 	}
