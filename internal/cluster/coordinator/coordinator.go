@@ -29,8 +29,6 @@ import (
 const (
 	// refusalBackoff is how long a node that refused a vote is avoided.
 	refusalBackoff = 250 * time.Millisecond
-	// lackingItemsPeriod is how long reads distrust a node that lacked an item.
-	lackingItemsPeriod = 2 * time.Second
 	// These are the least delays beyond the round trip after which a read, and a call that waits
 	// for a disk, are late.
 	readMargin = 4 * time.Millisecond
@@ -76,7 +74,8 @@ type Coordinator struct {
 
 // nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
 type nodeHint struct {
-	refusesVotesUntil, lacksItemsUntil atomic.Int64
+	refusesVotesUntil atomic.Int64
+	missingItems      missingItemHint
 	// nextProbeAt is nonzero while the node is known to be catching up.
 	nextProbeAt atomic.Int64
 }
@@ -194,7 +193,7 @@ func (c *Coordinator) recordRefusal(node placement.NodeID, reply codec.Message) 
 		if !reply.IsReady {
 			hint.nextProbeAt.Store(c.getUptime() + int64(probeInterval))
 		} else if reply.LacksItem {
-			hint.lacksItemsUntil.Store(c.getUptime() + int64(lackingItemsPeriod))
+			hint.missingItems.recordMissingItem(time.Duration(c.getUptime()))
 		}
 	case *register.Vote:
 		if !reply.IsReady {

@@ -239,7 +239,7 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 		PeakDelay:    peakDelay,
 		IsRefusing:   state.IsReachable && isRefusing,
 		IsUnverified: state.RoundTripTime == 0,
-		MayLackItems: int64(now) < e.coordinator.nodes[node.Group][node.Member].lacksItemsUntil.Load(),
+		MayLackItems: e.coordinator.nodes[node.Group][node.Member].missingItems.mayLackItems(now),
 	}
 }
 
