@@ -141,7 +141,8 @@ func (e *execution) sendMessage(message outgoingMessage) {
 		times.ExpectReply(node, expectedAt)
 	}
 	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
-		reply := call.NewReply()
+		reply := acquireReply(call)
+		defer releaseReply(call, reply)
 		isAliased, decodeErr := codec.DecodeAndReportAliasing(body, reply)
 		if !isAliased {
 			transport.ReleaseBody(body)
@@ -308,8 +309,10 @@ func appendMessage(queue []outgoingMessage, node placement.NodeID, request proto
 	} else {
 		message.body = codec.Encode(request)
 	}
-	if queue == nil {
+	if queue == nil && request.GetType() == protocol.TypeRead {
 		queue = make([]outgoingMessage, 0, placement.ShareThreshold)
+	} else if queue == nil {
+		queue = make([]outgoingMessage, 0, placement.StripeCount*placement.SlotsPerStripe)
 	}
 	return append(queue, message)
 }

@@ -2,7 +2,6 @@ package register
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -69,17 +68,20 @@ const minClockCount = placement.GroupSize + 1
 // clock is behind. It exceeds two groups.
 const overridingClockCount = 2*placement.GroupSize + 1
 
-// voterClocks holds the wall clocks in the promises of one ballot.
-type voterClocks map[placement.NodeID]Timestamp
+// voterClocks holds the wall clocks in the promises of one ballot, in ascending order.
+type voterClocks []Timestamp
 
-func (c *voterClocks) addVote(node placement.NodeID, vote *Vote) {
-	if vote == nil || !vote.IsGranted || vote.WallTime == 0 {
-		return
+func (p *Proposer) listVoterClocks() voterClocks {
+	clocks := make(voterClocks, 0, placement.StripeCount*placement.GroupSize)
+	for stripe := range p.grantedPromises {
+		for _, vote := range p.grantedPromises[stripe] {
+			if vote != nil && vote.WallTime != 0 {
+				clocks = append(clocks, vote.WallTime)
+			}
+		}
 	}
-	if *c == nil {
-		*c = voterClocks{}
-	}
-	(*c)[node] = vote.WallTime
+	slices.Sort(clocks)
+	return clocks
 }
 
 // getQuorumTime returns the latest time that minClockCount clocks have reached, or 0 if there are
@@ -88,7 +90,7 @@ func (c voterClocks) getQuorumTime() Timestamp {
 	if len(c) < minClockCount {
 		return 0
 	}
-	return slices.Sorted(maps.Values(c))[len(c)-minClockCount]
+	return c[len(c)-minClockCount]
 }
 
 // startRetention counts the Retention of a soft delete from quorumTime, because the same clocks end it.

@@ -77,7 +77,8 @@ type ReadEnvironment interface {
 // none follows once IsDone is true.
 type Operation interface {
 	Start()
-	// HandleReply delivers the reply to call, or nil if the call failed.
+	// HandleReply delivers the reply to call, or nil if the call failed. The caller reuses a [ReadReply],
+	// and the [Vote] for an [AcceptRequest], but nothing that they point to.
 	HandleReply(node placement.NodeID, call Call, reply codec.Message)
 	HandleTimer()
 	// Abort ends the operation at its caller's deadline.

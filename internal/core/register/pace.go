@@ -33,17 +33,21 @@ type groupPace struct {
 }
 
 func measurePace(environment Environment, group placement.GroupID) *groupPace {
-	pace := new(groupPace)
+	pace := new(groupPace) // measurePace is inlined, so this stays on the stack of most callers.
+	pace.measureMembers(environment, group)
+	return pace
+}
+
+func (p *groupPace) measureMembers(environment Environment, group placement.GroupID) {
 	for member := range placement.AllMembers.All() {
 		state := environment.GetPeerState(placement.NodeID{Group: group, Member: member})
-		if pace.states[member] = state; state.IsAvailable {
-			pace.available = pace.available.Add(member)
+		if p.states[member] = state; state.IsAvailable {
+			p.available = p.available.Add(member)
 		}
-		if state.RoundTripTime > 0 && (pace.roundTrip == 0 || state.RoundTripTime < pace.roundTrip) {
-			pace.roundTrip = state.RoundTripTime
+		if state.RoundTripTime > 0 && (p.roundTrip == 0 || state.RoundTripTime < p.roundTrip) {
+			p.roundTrip = state.RoundTripTime
 		}
 	}
-	return pace
 }
 
 // measureLoadDelay returns the delay that general load explains. It follows the peak delay of the median

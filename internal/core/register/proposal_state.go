@@ -65,11 +65,12 @@ func (p *Proposer) awaitsItemCheck() bool {
 // applyCommands returns the adopted state after the commands. It fences a command whose write is lost.
 func (p *Proposer) applyCommands() (State, []Outcome) {
 	state, outcomes := p.reported.adopted.State, make([]Outcome, len(p.commands))
-	quorumTime := p.voterClocks.getQuorumTime()
+	clocks := p.listVoterClocks()
+	quorumTime := clocks.getQuorumTime()
 	for index, command := range p.commands {
 		command.voterTime = quorumTime
 		command.startRetention(quorumTime)
-		p.voterClocks.limitExpiry(&command)
+		clocks.limitExpiry(&command)
 		command.limitFence(p.progress.abandonedBirth.getWitnessed())
 		if slices.Contains(p.lostWrites, command.WriteID) {
 			state.Apply(&Command{Kind: CommandFence, Birth: command.Birth})

@@ -32,12 +32,11 @@ type Proposer struct {
 	promises, accepts, confirmations *round
 	fenceWait                        fenceWait
 	// origin is that of the accept, which its confirmation repeats.
-	origin      *Origin
-	reported    reportedProposals
-	progress    witnessedProgress
-	voterClocks voterClocks
-	result      ProposerResult
-	isDone      bool
+	origin   *Origin
+	reported reportedProposals
+	progress witnessedProgress
+	result   ProposerResult
+	isDone   bool
 }
 
 // ProposerResult is the result of a finished [Proposer].
@@ -167,7 +166,6 @@ func (p *Proposer) addPromise(node placement.NodeID, vote *Vote) *Vote {
 	stripe, _ := p.layout.FindStripe(node.Group)
 	p.grantedPromises[stripe][node.Member] = vote
 	p.reported.addPromise(stripe, node, vote)
-	p.voterClocks.addVote(node, vote)
 	return vote
 }
 
