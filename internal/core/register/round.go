@@ -1,6 +1,7 @@
 package register
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -122,24 +123,30 @@ func (r *round) handleVote(node placement.NodeID, vote *Vote) {
 		}
 		r.granted[stripe] = r.granted[stripe].Add(node.Member)
 		r.tally.addVote(stripe, node.Member, &vote.Voter)
-		if r.pending[stripe] == 0 {
-			r.discardOlderVotes(stripe)
-		}
+		r.discardOlderVotes(stripe, false)
 	default:
 		r.rejected[stripe] = r.rejected[stripe].Add(node.Member)
 	}
 }
 
-// discardOlderVotes handles a group whose votes span epochs without a quorum.
-// It discards all but the votes of the newest epoch, so that askVoters repeats
-// the calls that were answered before the epoch changed.
-func (r *round) discardOlderVotes(stripe int) {
-	if r.tally.getVoters()[stripe].Count() >= r.getQuorumMemberCount() {
+// discardOlderVotes handles a group whose votes span epochs. It discards all but the votes of the newest
+// epoch, so that askVoters repeats the calls that were answered before the epoch changed. Until the round is
+// overdue, it waits for a witness of that epoch or the last reply, and keeps enough votes of an older
+// one. Those may lack the share positions of members that have since restarted.
+func (r *round) discardOlderVotes(stripe int, isOverdue bool) {
+	var epochs GroupMaximum[uint64]
+	lowest := uint64(math.MaxUint64)
+	for member := range r.tally.granted[stripe].All() {
+		number := r.tally.votes[stripe][member].epoch.Number
+		epochs.AddReport(member, number)
+		lowest = min(lowest, number)
+	}
+	if lowest >= epochs.Highest || !isOverdue && r.pending[stripe] != 0 && epochs.Highest > epochs.Witnessed {
 		return
 	}
-	var epochs GroupMaximum[uint64]
-	for member := range r.tally.granted[stripe].All() {
-		epochs.AddReport(member, r.tally.votes[stripe][member].epoch.Number)
+	if count := r.getQuorumMemberCount(); r.tally.getVoters()[stripe].Count() >= count &&
+		(!isOverdue || getAvailableMembers(r.environment, r.layout.Primaries[stripe]).Count() < count) {
+		return
 	}
 	// One member may lie about its epoch, so it has the others asked again only once.
 	newest := epochs.Highest
@@ -182,6 +189,9 @@ func (r *round) handleTick() {
 	}
 	if isOverdue {
 		r.askedAllAt, r.failed, r.isNarrow = now, placement.VoterSet{}, false
+		for stripe := range r.layout.Primaries {
+			r.discardOlderVotes(stripe, true)
+		}
 		r.askVoters(placement.GroupSize)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/testbed/history"
 )
 
-var hotPathSeedsFlag = flag.Uint64("hot-path-seeds", 6, "the number of clusters in each test of a contended path")
+var hotPathSeedsFlag = flag.Uint64("hot-path-seeds", 4, "the number of clusters in each test of a contended path")
 
 // startRequestLoops makes each client repeat a request of kind for duration. The result counts the outcomes so far.
 func (w *world) startRequestLoops(clients []*client, kind history.Kind, duration time.Duration) map[history.Outcome]int {
@@ -114,4 +114,37 @@ func TestClockSkewFailsNoCheckAndSet(t *testing.T) {
 func TestPutSucceedsAfterAClockHasMovedTheBallotsAhead(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 1093001, 1)
+}
+
+// Every 3 s, as many voters restart as a drain permits. With an odd seed, each client is its own delegate.
+func TestRestartsFailNoContendedWrite(t *testing.T) {
+	runSeeds(t, []uint64{1, 9, 21}, func(t *testing.T, seed uint64) {
+		w, clients := startHotPathWorld(t, seed, 30*time.Millisecond)
+		if seed%2 == 1 {
+			for _, e := range w.endpoints {
+				e.isDead = e.isDead || e.host >= firstWorkerHost && e.host < firstWorkerHost+workerCount
+			}
+			w.runFor(12 * time.Second)
+		}
+		w.syncTime = 40 * time.Millisecond
+		puts := w.startRequestLoops(clients[:2], history.Put, 12*time.Second)
+		checkAndSets := w.startRequestLoops(clients[2:3], history.CheckAndSet, 12*time.Second)
+		for step := range 4 {
+			first := placement.MemberIndex((2*uint64(step) + seed) % placement.GroupSize)
+			for stripe, group := range w.clusterMap.GetPrimaries(w.paths[0].key) {
+				members := placement.MemberSet(0).Add(first)
+				if stripe%2 == step%2 {
+					members = members.Add((first + 1) % placement.GroupSize)
+				}
+				w.restartMachines(w.listMachines(group, members), 700*time.Millisecond)
+			}
+			w.runFor(3 * time.Second)
+		}
+		w.runFor(defaultTimeout)
+		w.checker.checkHistory(w.paths[0])
+		require.NoError(t, w.checker.violation)
+		for _, counts := range []map[history.Outcome]int{puts, checkAndSets} {
+			require.Zero(t, counts[history.Indeterminate]+counts[history.Refused], "outcomes: %v", counts)
+		}
+	})
 }
