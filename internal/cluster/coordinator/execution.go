@@ -227,6 +227,10 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	e.hasAvoidedNode = e.hasAvoidedNode || isRefusing
 	now := e.getStartUptime() + e.steppedAt
 	estimate, roundTrip := e.getTracker().GetEstimate(node, now), e.coordinator.routes[node.Group].limitRoundTrip(state.RoundTripTime, now)
+	// In a congested cluster, each node has a long queue at times, and avoiding it would only add load.
+	if e.batchDelay > 0 {
+		estimate = replytime.Estimate{Typical: estimate.Typical, Tail: estimate.Typical, IsFrequent: estimate.Typical > 0}
+	}
 	// Every write sends an accept to the late voters, but a read asks no late group.
 	if e.isRead && estimate.Tail > 0 && state.IsReachable && e.coordinator.readTimes.NeedsProbe(node, now) {
 		e.coordinator.probeReadTime(node, roundTrip)
