@@ -120,12 +120,12 @@ func (d *Delegate) takeCommands() {
 	now := d.environment.GetUptime()
 	for _, queued := range d.environment.TakeCommands() {
 		queued.takenAt, d.floor = now, max(d.floor, queued.Floor)
-		index := slices.Index(d.superseded, queued.Command.WriteID)
-		if index >= 0 && queued.Command.VersionLimit > d.checkedVersion {
+		switch index := slices.Index(d.superseded, queued.Command.WriteID); {
+		case index >= 0 && queued.Command.VersionLimit > d.checkedVersion:
 			d.superseded, d.batch = slices.Delete(d.superseded, index, index+1), append(d.batch, queued)
-		} else if queued.Command.isCheckAndSet() && len(d.superseded)+len(d.deferred) > 0 {
+		case queued.Command.isCheckAndSet() && len(d.superseded)+len(d.deferred) > 0:
 			d.deferred = append(d.deferred, queued)
-		} else {
+		default:
 			d.batch = append(d.batch, queued)
 		}
 	}
