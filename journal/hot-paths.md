@@ -27,6 +27,7 @@ With tickets alone, 200 clusters of each test had 1 put timeout, 0 failures afte
 |The writer sent a duplicate after 1.2 s, and the delegate took that for the resubmission|A resubmission must exceed the checked version. The wait for a relay is at least 12 round trips|
 |A burst evicted every old decision, so a fenced command of a slow clock could have been among them|The last old decision stays, and the reply names its version. `decisions.pml` checks the rule|
 |A fast clock evicted decisions that were 50 ms old|A decision's time is the voters', within 60 s of its birth. It is stored as the birth, so the format is unchanged. A client that is over 3 s slow now repeats some writes even as a path's only writer|
+|Without workers, a wait that grew to 2, 4 or 8 round trips failed 1, 12 or 36 of 1,800 writes: the earliest ticket slept, and then preempted a later one|The wait stays at one round trip|
 
 ## Result
 
@@ -35,7 +36,7 @@ With tickets alone, 200 clusters of each test had 1 put timeout, 0 failures afte
 |Write p50/p99, ms|0.1 a second|1|10|300|30, without workers|
 |-|-|-|-|-|-|
 |3cb27eb|161/245|172/530|356/588|368/592|1,203 of 1,809 failed|
-|Now|168/250|212/363|270/404|283/419|12 of 1,802 failed; 1,598/3,466|
+|Now|168/250|212/363|270/404|283/419|none of 1,845 failed; 1,443/2,736|
 
 The gain in latency comes from the delegate's site, ported from 66d0846, and that in failures from the tickets; they were not measured apart. The read p99 of the path fell from 89 to 78 ms. At 150 writes a second, none failed when the delegate's gateway died (p99 502 ms), when its site was isolated (630 ms), or when half of the gateways could not reach the relay (913 ms). If the delegate dies between an accept and its commit, reads wait for its successor: their p99 was 238 and 274 ms.
 
@@ -43,4 +44,4 @@ The gain in latency comes from the delegate's site, ported from 66d0846, and tha
 
 - **Overlapping a ballot's confirmation with the next prepare** would save one of the 7 round trips of the worst case.
 - **The writer's evidence of its items in the command** would save two, and 80 messages a ballot. It changes the rules of `late_write.pml`.
-- Without workers, each client's turn takes 4 round trips, so 12 distant writers of one path come close to the timeout.
+- Without workers, each client's turn takes 4 round trips, so about 20 distant writers of one path would reach the timeout.

@@ -24,6 +24,12 @@ const (
 	maxBatchDelay       = 30 * time.Millisecond
 )
 
+// Congestion adds congestedToleranceFactor batch delays to the tolerance, up to maxToleranceFactor times that.
+const (
+	congestedToleranceFactor = 10
+	maxToleranceFactor       = 3
+)
+
 func getNoticeDelay(notice protocol.Request) time.Duration {
 	if notice.GetType() == protocol.TypeCommit {
 		return commitDelay

@@ -256,7 +256,11 @@ func (e *execution) FillRandom(buffer []byte) {
 	}
 }
 
-func (e *execution) GetTolerance() time.Duration { return e.getTracker().GetTolerance() + e.batchDelay }
+// GetTolerance rises with the congestion, in which a hedge adds load and joins another queue.
+func (e *execution) GetTolerance() time.Duration {
+	tolerance := e.getTracker().GetTolerance()
+	return tolerance + e.batchDelay + min(congestedToleranceFactor*e.batchDelay, (maxToleranceFactor-1)*tolerance)
+}
 
 func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().GetEstimate() }
 

@@ -16,9 +16,8 @@ const (
 	// A command is refused after queueTimeoutFactor ballot timeouts, if other delegates still precede its own.
 	queueTimeoutFactor = 2
 	// minRetryDelay, a round trip and the queueing delay bound the random wait before a rejected
-	// prepare is repeated. The bound grows with each wait up to maxRetryFactor times that.
-	minRetryDelay  = 20 * time.Millisecond
-	maxRetryFactor = 4
+	// prepare is repeated. A longer wait lets later tickets start ballots that this one then preempts.
+	minRetryDelay = 20 * time.Millisecond
 	// maxImmediateRetryCount bounds the consecutive retries without a wait. The first can still be
 	// below a prepare that was in flight.
 	maxImmediateRetryCount = 2
@@ -82,7 +81,7 @@ func NewDelegate(environment DelegateEnvironment, id uint64) *Delegate {
 
 // DecideCommands answers the queued commands. It returns after a batch that leaves none waiting.
 func (d *Delegate) DecideCommands() {
-	waitCount, immediateCount := 0, 0
+	immediateCount := 0
 	for d.takeCommands(); len(d.batch)+len(d.superseded) > 0; d.takeCommands() {
 		queueingDelay := d.environment.GetQueueingDelay()
 		timeout := minBallotTimeout + ballotDelayFactor*queueingDelay
@@ -92,7 +91,7 @@ func (d *Delegate) DecideCommands() {
 			if d.answerBatch(result); len(d.superseded) == 0 {
 				return
 			}
-			waitCount, immediateCount = 0, 0
+			immediateCount = 0
 			continue
 		}
 		for index := range d.batch {
@@ -103,9 +102,8 @@ func (d *Delegate) DecideCommands() {
 		if result.IsBelowFloor && immediateCount < maxImmediateRetryCount {
 			immediateCount++ // The rejected prepare may have taken the reservation.
 		} else if isRetried {
-			waitCount, immediateCount = min(waitCount+1, maxRetryFactor), 0
-			baseDelay := minRetryDelay + result.RoundTrip + queueingDelay
-			isRetried = d.environment.WaitForRetry(time.Duration(waitCount) * baseDelay)
+			immediateCount = 0
+			isRetried = d.environment.WaitForRetry(minRetryDelay + result.RoundTrip + queueingDelay)
 		}
 		if !isRetried {
 			d.refuseCommands()

@@ -108,7 +108,7 @@ func TestDelegateWaitsForAnEarlierTicketUntilItsReservationExpires(t *testing.T)
 			require.Equal(t, 1, w.ballotCount)
 		} else {
 			require.Equal(t, []Status{StatusApplied}, statuses)
-			require.InDelta(t, minReservationTime+testBallotTime, w.now, float64(maxRetryFactor*minRetryDelay))
+			require.InDelta(t, minReservationTime+testBallotTime, w.now, float64(minRetryDelay))
 		}
 	}
 }
@@ -121,7 +121,7 @@ func TestDelegateRefusesACommandThatNeverGetsTheReservation(t *testing.T) {
 	w.queueCommand(0, makePut(1, 10), func(reply *SubmitReply) { status = reply.Status })
 	NewDelegate(w, 2).DecideCommands()
 	require.Equal(t, StatusUnavailable, status)
-	require.InDelta(t, queueTimeoutFactor*minBallotTimeout, w.now, float64(maxRetryFactor*minRetryDelay))
+	require.InDelta(t, queueTimeoutFactor*minBallotTimeout, w.now, float64(minRetryDelay))
 }
 
 func TestCheckAndSetsWaitBrieflyForASupersededPut(t *testing.T) {
