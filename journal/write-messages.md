@@ -19,6 +19,16 @@ The quorums are unchanged, so no model changed: each already lets any message be
 
 A reply counted as late above 3 times the median delay. Reply times under load have a long tail, so many healthy nodes became slow, and reads of their shares degraded. 66d0846 ignored delays below 20 times the ping congestion. Now a reply is late only above twice the peak that two thirds of the nodes reach themselves, which compares a tail with a tail and needs no ping.
 
+That alone made saturation worse for spares. The tail estimate now held only the worst replies, so a node was avoided for 3 s after one long queue. 60 nodes on 4 shared cores, a closed loop of 500 workers, one line for each variant, which were not alternated:
+
+|Rule|Spares in 1,000 puts|Degraded shares in 1,000 puts and their 5,000 reads|
+|-|-|-|
+|Before|127, 88|7,700, 4,800|
+|Late above twice the common peak|277, 589|2,000, 2,900|
+|And in congestion only consecutive or overdue replies count|17, 9, 3|860, 710, 760|
+|The same with a load delay of 1 peak instead of 3|149|1,130|
+|And the tolerance rises with the congestion|SPARES|DEGRADED|
+
 ## Measurement
 
 Commit 72a1685 (not on main) timed the phases of each put, with switches for each rule. 120 nodes in 12 delayed sites on 32 cores, 20,000 secrets, 4,800 operations a second, three alternating runs. The runs were noisy: the read p50 followed the p99 of the gateways' log syncs, which varied from 7 to 60 ms.
@@ -35,7 +45,7 @@ Commit 72a1685 (not on main) timed the phases of each put, with switches for eac
 
 The repair windows show no gain. The two changes were not measured apart.
 
-**The tail of writes is the stores, not the quorum of 8.** The accept and the commit exceeded their round trips by as much as a log sync did, also beside the dead rack. The stores waited 3 to 6 times as long for [late homes](late-homes.md). About 3 of the 120 nodes were persistently late even in the quiet window, so 0.6 spares were used for each put in every variant.
+**The tail of writes is the stores, not the quorum of 8.** The accept and the commit exceeded their round trips by as much as a log sync did, also beside the dead rack. The stores waited 3 to 6 times as long for [late homes](late-homes.md). Three of the 120 nodes were persistently late even in the quiet window, because their CPU took all disk interrupts, so 0.6 spares were used for each put in every variant. That the rise from 542 to 764 ms has this cause is inferred: 4434d3a was not rerun, and it gave such homes' slots to spares at once.
 
 ## Placement
 
@@ -46,3 +56,9 @@ The write floor of the placement and of `bench` counted two round trips. With th
 |At most the uniform one|Read 15/43, write 138|Read 30/**51**|Read 15/**45**|
 |At most 3% above|Write 142|Read 30/48|Read **23**/43|
 |**At most 5% above, and then the uniform one if the reads keep their floor**|Read 15/43, write 138|Read 29/47, write 155 against 148|Read 15/43|
+
+## The client's own cost
+
+The register and the coordinator are 2% of the CPU time of the mix, so little is left there. `BenchmarkRead` and `BenchmarkPut` of the coordinator count their allocations. Reusing the replies that no operation retains, and keeping estimates on the stack, took a read from 13.1 to 9.5 KB and a put from 91 to 68 KB. No gain in time was measured.
+
+A client distrusted a node for 2 s after it had lacked an item. With one read of a replacement every 3 s, each read then cost a second round trip. The period now doubles up to 16 s, which leaves 2 such reads in a refill of 2 minutes instead of 39.

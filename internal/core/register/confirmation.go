@@ -9,6 +9,9 @@ func (p *Proposer) startConfirmation() {
 	request := &AcceptRequest{Path: p.prepare.Path, Proposal: p.result.Proposal, Origin: p.origin, IsChosen: true}
 	p.confirmations = newRound(p.environment, p.layout, request)
 	p.confirmations.askNearestQuorum(p.needsAllGroups(), true)
+	if p.origin != nil {
+		p.confirmations.askVoters(placement.GroupSize) // A notice has no origin, so a voter could deny it.
+	}
 }
 
 // handleConfirmation records the reply of node, which is nil if the call failed. A voter with a later
