@@ -19,7 +19,7 @@ The quorums are unchanged, so no model changed: each already lets any message be
 
 A reply counted as late above 3 times the median delay. Reply times under load have a long tail, so many healthy nodes became slow, and reads of their shares degraded. 66d0846 ignored delays below 20 times the ping congestion. Now a reply is late only above twice the peak that two thirds of the nodes reach themselves, which compares a tail with a tail and needs no ping.
 
-That alone made saturation worse for spares. The tail estimate now held only the worst replies, so a node was avoided for 3 s after one long queue. 60 nodes on 4 shared cores, a closed loop of 500 workers, one line for each variant, which were not alternated:
+That alone made saturation worse for spares. The tail estimate now held only the worst replies, so a node was avoided for 3 s after one long queue. 60 nodes on 4 shared cores, a closed loop of 500 workers, one line for each variant, which were not alternated, beside other jobs at a load average of 150. Some degraded shares replace items that the preload had left on spares:
 
 |Rule|Spares in 1,000 puts|Degraded shares in 1,000 puts and their 5,000 reads|
 |-|-|-|
@@ -27,11 +27,11 @@ That alone made saturation worse for spares. The tail estimate now held only the
 |Late above twice the common peak|277, 589|2,000, 2,900|
 |And in congestion only consecutive or overdue replies count|17, 9, 3|860, 710, 760|
 |The same with a load delay of 1 peak instead of 3|149|1,130|
-|And the tolerance rises with the congestion|SPARES|DEGRADED|
+|And the tolerance rises with the congestion|3, 58, 30|260, 590, 610|
 
 ## Measurement
 
-Commit 72a1685 (not on main) timed the phases of each put, with switches for each rule. 120 nodes in 12 delayed sites on 32 cores, 20,000 secrets, 4,800 operations a second, three alternating runs. The runs were noisy: the read p50 followed the p99 of the gateways' log syncs, which varied from 7 to 60 ms.
+A temporary patch timed the phases of each put, with switches for each rule. 120 nodes in 12 delayed sites on 32 cores, 20,000 secrets, 4,800 operations a second, three alternating runs. The runs were noisy: the read p50 followed the p99 of the gateways' log syncs, which varied from 7 to 60 ms.
 
 |Quiet window|Read p99, ms|Write p99, ms|p99 beyond the round trip: stores; accept; commit|Degraded shares; hedges of reads|
 |-|-|-|-|-|
