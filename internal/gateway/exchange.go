@@ -33,6 +33,8 @@ type exchange struct {
 	record accesslog.Record
 	// hasStartRecord is true once the log holds the intent to change path.
 	hasStartRecord bool
+	// readStart has no receipt except in a read, whose start record is synced while the cluster answers.
+	readStart pendingRecord
 }
 
 func (e *exchange) authorizeRequest(required access.Permission) error {
@@ -54,25 +56,51 @@ func (e *exchange) checkInput(hasBody bool, parameterNames ...string) error {
 // logStart records the intent to change the path, so that no change is missing
 // from the log after a crash.
 func (e *exchange) logStart() error {
-	if e.appendRecord(outcomeStarted, 0) != nil {
+	if e.waitForRecord(e.startRecord(outcomeStarted, 0)) != nil {
 		return errLogFailed
 	}
 	e.hasStartRecord = true
 	return nil
 }
 
-func (e *exchange) appendRecord(outcome string, status int) error {
+// pendingRecord is a record that may not be durable yet.
+type pendingRecord struct {
+	receipt      accesslog.Receipt
+	omittedCount int64
+}
+
+func (e *exchange) completeRecord(outcome string, status int, omittedCount int64) *accesslog.Record {
 	record := &e.record
+	record.Time, record.Outcome, record.Status, record.OmittedCount = time.Now().UTC(), outcome, status, omittedCount
+	record.Accessor, record.TokenName, record.Path = e.token.Accessor, e.token.Name, e.path
+	return record
+}
+
+func (e *exchange) startRecord(outcome string, status int) pendingRecord {
 	if e.token.Name == "" && !e.anonymousLimiter.Allow() {
 		e.omittedCount.Add(1)
-		return nil
+		return pendingRecord{receipt: accesslog.Result{}}
 	}
-	record.Time, record.Outcome, record.Status = time.Now().UTC(), outcome, status
-	record.Accessor, record.TokenName, record.Path = e.token.Accessor, e.token.Name, e.path
-	record.OmittedCount = e.omittedCount.Swap(0)
-	err := e.log.Append(record)
+	record := e.completeRecord(outcome, status, e.omittedCount.Swap(0))
+	return pendingRecord{e.log.StartAppend(record), record.OmittedCount}
+}
+
+func (e *exchange) waitForRecord(pending pendingRecord) error {
+	err := pending.receipt.WaitUntilDurable()
 	if err != nil {
-		e.omittedCount.Add(record.OmittedCount)
+		e.omittedCount.Add(pending.omittedCount)
+	}
+	return err
+}
+
+// logOutcome returns nil once a record of the request is durable. For a read that is its start record.
+func (e *exchange) logOutcome(outcome string, status int) error {
+	if e.readStart.receipt == nil {
+		return e.waitForRecord(e.startRecord(outcome, status))
+	}
+	err := e.waitForRecord(e.readStart)
+	if err == nil {
+		e.log.DeferAppend(e.completeRecord(outcome, status, 0))
 	}
 	return err
 }
@@ -84,7 +112,7 @@ func (e *exchange) writeResponse(status int, class errorClass, body []byte) {
 	if class != "" {
 		outcome = string(class)
 	}
-	if e.appendRecord(outcome, status) != nil && !e.hasStartRecord {
+	if e.logOutcome(outcome, status) != nil && !e.hasStartRecord {
 		status, class, body = errLogFailed.status, errLogFailed.class, errLogFailed.formatBody()
 	}
 	if class != "" {

@@ -72,8 +72,10 @@ func TestAccessLogRecordsEveryOutcome(t *testing.T) {
 	handler.tokens = gatewaytest.Tokens{}
 	sendRequest(handler, "GET", "secret/data/app/a", "")
 	expected := []string{
-		"0123 billing write app/a started 0 0", "0123 billing write app/a success 200 1", "0123 billing read app/a success 200 1",
-		"0123 billing delete app/a denied 403 0", "0123 billing read app/b not-found 404 0", "0123 billing read  invalid 400 0",
+		"0123 billing write app/a started 0 0", "0123 billing write app/a success 200 1",
+		"0123 billing read app/a started 0 0", "0123 billing read app/a success 200 1",
+		"0123 billing delete app/a denied 403 0",
+		"0123 billing read app/b started 0 0", "0123 billing read app/b not-found 404 0", "0123 billing read  invalid 400 0",
 		"0123 billing other  unsupported 405 0", "  read app/a denied 403 0",
 	}
 	var actual []string

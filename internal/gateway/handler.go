@@ -44,7 +44,8 @@ type TokenVerifier interface {
 
 // AccessLog is the part of [accesslog.Log] that the gateway uses.
 type AccessLog interface {
-	Append(record *accesslog.Record) error
+	StartAppend(record *accesslog.Record) accesslog.Receipt
+	DeferAppend(record *accesslog.Record)
 }
 
 // Handler is the [http.Handler] of the API.
@@ -141,7 +142,9 @@ func (e *exchange) runOperation(selected operation) error {
 	if err := e.checkInput(selected.hasBody, selected.parameterNames...); err != nil {
 		return err
 	}
-	if selected.required != access.Read {
+	if selected.required == access.Read {
+		e.readStart = e.startRecord(outcomeStarted, 0)
+	} else {
 		if checker, canCheck := e.store.(capacityChecker); canCheck {
 			if err := checker.CheckWriteCapacity(); err != nil {
 				return err

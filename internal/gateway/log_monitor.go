@@ -17,21 +17,31 @@ const AccessLogTimeout = client.DefaultTimeout
 
 // MonitoredLog is an [AccessLog] that knows whether it is writable.
 type MonitoredLog struct {
-	log AccessLog
+	AccessLog
 	// failedRecord is nil unless the latest append has failed.
 	failedRecord atomic.Pointer[accesslog.Record]
 }
 
 // NewMonitoredLog returns a log that appends to log.
-func NewMonitoredLog(log AccessLog) *MonitoredLog { return &MonitoredLog{log: log} }
+func NewMonitoredLog(log AccessLog) *MonitoredLog { return &MonitoredLog{AccessLog: log} }
 
-// Append implements [AccessLog].
-func (m *MonitoredLog) Append(record *accesslog.Record) error {
-	err := m.log.Append(record)
+// StartAppend implements [AccessLog]. Its receipt reads record after a failure.
+func (m *MonitoredLog) StartAppend(record *accesslog.Record) accesslog.Receipt {
+	return &monitoredReceipt{log: m, receipt: m.AccessLog.StartAppend(record), record: record}
+}
+
+type monitoredReceipt struct {
+	log     *MonitoredLog
+	receipt accesslog.Receipt
+	record  *accesslog.Record
+}
+
+func (r *monitoredReceipt) WaitUntilDurable() error {
+	err := r.receipt.WaitUntilDurable()
 	if err != nil {
-		m.failedRecord.Store(new(*record))
-	} else if m.failedRecord.Load() != nil {
-		m.failedRecord.Store(nil)
+		r.log.failedRecord.Store(new(*r.record))
+	} else if r.log.failedRecord.Load() != nil {
+		r.log.failedRecord.Store(nil)
 	}
 	return err
 }
@@ -45,7 +55,7 @@ func (m *MonitoredLog) IsWritable() bool {
 	}
 	record := *failed
 	record.Time, record.Outcome, record.Status, record.OmittedCount = time.Now().UTC(), outcomeLogFailed, 0, 0
-	if m.log.Append(&record) != nil {
+	if m.AccessLog.StartAppend(&record).WaitUntilDurable() != nil {
 		return false
 	}
 	m.failedRecord.CompareAndSwap(failed, nil)

@@ -18,14 +18,16 @@ type boundedLog struct {
 	outcomes []string
 }
 
-func (l *boundedLog) Append(record *accesslog.Record) error {
+func (l *boundedLog) StartAppend(record *accesslog.Record) accesslog.Receipt {
 	line, err := json.Marshal(record)
 	if err != nil || len(line) > l.freeSize {
-		return syscall.ENOSPC
+		return accesslog.Result{Err: syscall.ENOSPC}
 	}
 	l.freeSize, l.outcomes = l.freeSize-len(line), append(l.outcomes, record.Outcome)
-	return nil
+	return accesslog.Result{}
 }
+
+func (l *boundedLog) DeferAppend(record *accesslog.Record) { l.StartAppend(record) }
 
 func TestMonitoredLogRecoversWithoutARequest(t *testing.T) {
 	record := &accesslog.Record{Time: time.Now().UTC(), Path: "a/42", Outcome: outcomeSuccess, Status: http.StatusOK}
@@ -33,7 +35,7 @@ func TestMonitoredLogRecoversWithoutARequest(t *testing.T) {
 	require.NoError(t, err)
 	disk := &boundedLog{freeSize: len(line) - 1}
 	log := NewMonitoredLog(disk)
-	require.ErrorIs(t, log.Append(record), syscall.ENOSPC)
+	require.ErrorIs(t, log.StartAppend(record).WaitUntilDurable(), syscall.ENOSPC)
 	require.False(t, log.IsWritable())
 
 	disk.freeSize = 10 * len(line)

@@ -22,10 +22,12 @@ import (
 // hookedLog calls itself for each record.
 type hookedLog func()
 
-func (l hookedLog) Append(*accesslog.Record) error {
+func (l hookedLog) StartAppend(*accesslog.Record) accesslog.Receipt {
 	l()
-	return nil
+	return accesslog.Result{}
 }
+
+func (l hookedLog) DeferAppend(*accesslog.Record) { l() }
 
 func sendCancelableRequest(ctx context.Context, handler http.Handler, change step) int {
 	request := httptest.NewRequestWithContext(ctx, change.method, "/v1/"+change.path, strings.NewReader(change.body))
@@ -109,6 +111,37 @@ func TestStalledAccessLogRefusesRequestsAndReadiness(t *testing.T) {
 		require.True(t, log.IsWritable())
 		runSteps(t, handler, []step{{"GET", dataRoute, "", 404, ""}})
 	})
+}
+
+// delayedStore answers each read after delay.
+type delayedStore struct {
+	Store
+	delay time.Duration
+}
+
+func (s delayedStore) Get(context.Context, string) (client.Secret, error) {
+	time.Sleep(s.delay)
+	return client.Secret{Metadata: client.Metadata{Version: 7}, Value: []byte("value")}, nil
+}
+
+func TestReadOverlapsTheSyncOfItsStartRecord(t *testing.T) {
+	const syncTime = 30 * time.Millisecond
+	for _, readTime := range []time.Duration{syncTime / 3, 2 * syncTime} {
+		synctest.Test(t, func(t *testing.T) {
+			durableLines := make(chan string, 2)
+			log := &accesslog.Queue{MaxBatchSize: 1 << 20, WriteLines: func(lines []byte) error {
+				time.Sleep(syncTime)
+				durableLines <- string(lines)
+				return nil
+			}}
+			handler, startedAt := NewHandler(delayedStore{delay: readTime}, testTokens, log, 1), time.Now()
+			runSteps(t, handler, []step{{"GET", dataRoute, "", 200, "value_base64"}})
+			require.Equal(t, max(readTime, syncTime), time.Since(startedAt))
+			require.Len(t, durableLines, 1)
+			require.Contains(t, <-durableLines, `"outcome":"started"`)
+			require.Contains(t, <-durableLines, `"outcome":"success","status":200,"version":7`)
+		})
+	}
 }
 
 func TestStalledPatchDoesNotDelayLaterOnes(t *testing.T) {

@@ -6,9 +6,14 @@ import (
 	"time"
 )
 
+// maxDeferral is the time for which a deferred record waits for another to share its sync.
+const maxDeferral = 10 * time.Millisecond
+
 // lineBatch holds the lines that share one write and one sync.
 type lineBatch struct {
 	lines []byte
+	// deferral is nil once the batch is due.
+	deferral *time.Timer
 	// timer is nil without a timeout.
 	timer *time.Timer
 	// done is closed once err is the result.
@@ -29,42 +34,90 @@ type Queue struct {
 
 	mutex sync.Mutex
 	// pending holds the batches whose writes have not started.
-	pending              []*lineBatch
+	pending []*lineBatch
+	// latest is the last batch that was created.
+	latest               *lineBatch
 	isWriting, isStalled bool
 }
 
-// Append returns once record is durable. Concurrent calls share one call of WriteLines.
-func (q *Queue) Append(record *Record) error {
-	var buffer [usualLineSize]byte
-	batch := q.addLine(record.appendLine(buffer[:0]))
-	if batch == nil {
-		return os.ErrDeadlineExceeded
-	}
-	<-batch.done
-	return batch.err
+// A Receipt is the future result of [Queue.StartAppend].
+type Receipt interface {
+	// WaitUntilDurable returns nil once the record is durable.
+	WaitUntilDurable() error
 }
 
-// addLine returns the batch of line, or nil during a stall.
-func (q *Queue) addLine(line []byte) *lineBatch {
+// Result is a [Receipt] whose outcome is known.
+type Result struct{ Err error }
+
+// WaitUntilDurable returns Err.
+func (r Result) WaitUntilDurable() error { return r.Err }
+
+func (b *lineBatch) WaitUntilDurable() error {
+	<-b.done
+	return b.err
+}
+
+// Append returns once record is durable. Concurrent calls share one call of WriteLines.
+func (q *Queue) Append(record *Record) error { return q.StartAppend(record).WaitUntilDurable() }
+
+// StartAppend is [Queue.Append] without the wait. It retains no reference to record.
+func (q *Queue) StartAppend(record *Record) Receipt { return q.addRecord(record, false) }
+
+// DeferAppend adds record to the next write, which starts within maxDeferral or after the
+// write in progress. If that fails, the record is lost.
+func (q *Queue) DeferAppend(record *Record) { q.addRecord(record, true) }
+
+func (q *Queue) addRecord(record *Record, isDeferred bool) Receipt {
+	var buffer [usualLineSize]byte
+	line := record.appendLine(buffer[:0])
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isStalled {
-		return nil
+		return Result{os.ErrDeadlineExceeded}
 	}
-	if count := len(q.pending); count == 0 || int64(len(q.pending[count-1].lines)+len(line)) > q.MaxBatchSize {
+	if len(q.pending) == 0 || int64(len(q.latest.lines)+len(line)) > q.MaxBatchSize {
+		q.releasePendingLocked()
 		q.pending = append(q.pending, q.createBatch())
+		if isDeferred {
+			q.latest.deferral = time.AfterFunc(maxDeferral, func() { q.releasePending() })
+		}
 	}
-	batch := q.pending[len(q.pending)-1]
-	batch.lines = append(batch.lines, line...)
-	if !q.isWriting {
-		q.isWriting = true
-		go q.writeBatches()
+	batch := q.latest
+	if batch.lines = append(batch.lines, line...); !isDeferred {
+		q.releasePendingLocked()
 	}
 	return batch
 }
 
+// releasePending returns the receipt of all records so far.
+func (q *Queue) releasePending() Receipt {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.releasePendingLocked()
+	if q.latest == nil {
+		return Result{}
+	}
+	return q.latest
+}
+
+// releasePendingLocked makes all pending batches due. Only the last can be deferred.
+func (q *Queue) releasePendingLocked() {
+	if len(q.pending) == 0 {
+		return
+	}
+	if q.latest.deferral != nil {
+		q.latest.deferral.Stop()
+		q.latest.deferral = nil
+	}
+	if !q.isWriting {
+		q.isWriting = true
+		go q.writeBatches()
+	}
+}
+
 func (q *Queue) createBatch() *lineBatch {
 	batch := &lineBatch{done: make(chan struct{})}
+	q.latest = batch
 	if q.Timeout > 0 {
 		batch.timer = time.AfterFunc(q.Timeout, func() {
 			q.mutex.Lock()
@@ -79,7 +132,7 @@ func (q *Queue) createBatch() *lineBatch {
 func (q *Queue) writeBatches() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.pending) > 0 {
+	for len(q.pending) > 0 && q.pending[0].deferral == nil {
 		batch := q.pending[0]
 		q.pending[0], q.pending = nil, q.pending[1:]
 		q.mutex.Unlock()

@@ -228,6 +228,7 @@ func (l *Log) reportFailure(err error) {
 
 // Close closes the log.
 func (l *Log) Close() error {
+	_ = l.releasePending().WaitUntilDurable() // writeBatch reports a failure.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isClosed = true

@@ -12,7 +12,7 @@ const usualLineSize = 512
 // Record is one line of the log.
 type Record struct {
 	Time time.Time `json:"time"`
-	// Request is equal in the two records of a write or delete.
+	// Request is equal in the two records of a read, write or delete.
 	Request       string `json:"request"`
 	RemoteAddress string `json:"remote_address,omitempty"`
 	// Command, User and Certificate identify the source of a record of a [Client].

@@ -25,17 +25,20 @@ func (t Tokens) VerifyToken(_ context.Context, text string) (token.Record, error
 // Log collects records. Access its fields only while no request runs.
 type Log struct {
 	Records []accesslog.Record
-	// Err, if set, fails every Append.
+	// Err, if set, fails every append.
 	Err   error
 	mutex sync.Mutex
 }
 
-// Append adds a copy of record to Records.
-func (l *Log) Append(record *accesslog.Record) error {
+// StartAppend adds a copy of record to Records.
+func (l *Log) StartAppend(record *accesslog.Record) accesslog.Receipt {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.Err == nil {
 		l.Records = append(l.Records, *record)
 	}
-	return l.Err
+	return accesslog.Result{Err: l.Err}
 }
+
+// DeferAppend is [Log.StartAppend].
+func (l *Log) DeferAppend(record *accesslog.Record) { l.StartAppend(record) }
