@@ -11,3 +11,16 @@ A profile of saturated reads (`perf`, 3 cores of a busy machine) put about 15% o
 Not tried: another HTTP server. It could save at most the 6% above, and would lose HTTP/2 and the check for a disconnect.
 
 Between the interfaces, the largest gap is still the CLI's: 39% of a put's samples are its 40 TLS handshakes, and page faults are 14%. [interfaces.md](interfaces.md) explains why they stay.
+
+## The access log's sync after a read
+
+A read awaited the sync of its record after its shares had arrived, and first the sync in progress. On the one disk that 120 nodes share, that wait had a p99 of 7 to 60 ms, and the reads' latency followed it. The record holds the outcome, so it cannot be written earlier. A read now logs a `started` record, as a change does, and awaits only that.
+
+|Read p50/p99 in ms, and stolen CPU seconds|Run 1|Run 2|Run 3|
+|-|-|-|-|
+|77f9c0e7|58/282, 50|36/72, 2|38/80, 16|
+|With the start record|34/69, 27|29/55, 0|46/127, 69|
+
+These are alternating runs of `rack-loss-benchmark` with 10,000 secrets and `none:4800:0`. The host withheld CPU time in four of them, so only the second pair is clean, and the ranges overlap. The costs are twice the log's size, and that a power loss can take a read's outcome and version.
+
+Not built: overlapping syncs, which would save at most half of the wait and make a failed sync hard to attribute; and a zero-filled file, which needs no metadata write but breaks `tail -f`.

@@ -137,8 +137,9 @@ func TestReadOverlapsTheSyncOfItsStartRecord(t *testing.T) {
 			handler, startedAt := NewHandler(delayedStore{delay: readTime}, testTokens, log, 1), time.Now()
 			runSteps(t, handler, []step{{"GET", dataRoute, "", 200, "value_base64"}})
 			require.Equal(t, max(readTime, syncTime), time.Since(startedAt))
+			// A power loss at the response would leave exactly these lines.
 			require.Len(t, durableLines, 1)
-			require.Contains(t, <-durableLines, `"outcome":"started"`)
+			require.Regexp(t, `"token_name":".+","operation":"read","path":".+","outcome":"started"`, <-durableLines)
 			require.Contains(t, <-durableLines, `"outcome":"success","status":200,"version":7`)
 		})
 	}

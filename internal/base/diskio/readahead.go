@@ -10,4 +10,3 @@ func (f *File) IsCached(offset int64) bool {
 	_, isMiss := f.readCached(buffer[:], offset)
 	return !isMiss
 }
-

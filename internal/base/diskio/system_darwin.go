@@ -8,7 +8,9 @@ import (
 
 const flagNoFollow = syscall.O_NOFOLLOW
 
-func openPrivateFile(path string, flags int) (*os.File, error) { return os.OpenFile(path, flags, 0o600) }
+func openPrivateFile(path string, flags int) (*os.File, error) {
+	return os.OpenFile(path, flags, 0o600)
+}
 
 // GetSpace returns the size of the file system of path, and the part that is available without privileges.
 func GetSpace(path string) (availableBytes, totalBytes int64, err error) {

@@ -119,6 +119,7 @@ func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body [
 	if body != nil {
 		request = fmt.Appendf(request, "Content-Length: %d\r\n", len(body))
 	}
+	//nolint:bodyclose // The pool has read the body, and owns the connection.
 	response, content, err := s.connections.sendRequest(ctx, append(append(request, "\r\n"...), body...))
 	if err != nil {
 		return err
