@@ -223,6 +223,9 @@ func (c *Client) readEarlierTable(ctx context.Context) (*earlierTable, error) {
 	if previous := c.keyReference.current.Load(); previous != nil && previous.table != nil && previous.table.isFinal {
 		return previous.table, nil
 	}
+	if c.writerKeys.GetRing().IsFirstOf(c.clusterID) {
+		return &earlierTable{isFinal: true}, nil
+	}
 	result := c.coordinator.Read(ctx, access.TokenTablePath, false)
 	defer clear(result.Secret)
 	switch {

@@ -161,7 +161,7 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	result.HasNewRoundTrips, result.RegionProblems = planned.ProposedRoundTrips != nil, planned.DescribeRegionProblems()
 	if current == nil {
 		result.Placement = planned.CompareTarget()
-		if err := writerkey.CreateClusterRing(g.getPath(WriterKeyFile), writerkey.NewClusterID(planned.Salt)); err != nil {
+		if err := writerkey.CreateFirstRing(g.getPath(WriterKeyFile), writerkey.NewClusterID(planned.Salt)); err != nil {
 			return nil, err
 		}
 	}

@@ -37,6 +37,10 @@ func (r *Ring) ReplacesKeysOf(cluster ClusterID, writtenAt time.Time) bool {
 	return r.cluster == cluster && r.createdAt.After(writtenAt)
 }
 
+// IsFirstOf reports whether r was created together with cluster. No earlier release has then
+// stored a token table in it.
+func (r *Ring) IsFirstOf(cluster ClusterID) bool { return r.isFirst && r.cluster == cluster }
+
 // IsOlderKey reports whether r has both keys, and id before other.
 func (r *Ring) IsOlderKey(id, other KeyID) bool {
 	ids := r.ListIDs()

@@ -20,9 +20,14 @@ func CreateRing(file string) error { return CreateClusterRing(file, "") }
 
 // CreateClusterRing is [CreateRing] for the ring of cluster. It replaces any ring that the cluster
 // had: see [Ring.ReplacesKeysOf].
-func CreateClusterRing(file string, cluster ClusterID) error {
+func CreateClusterRing(file string, cluster ClusterID) error { return createRing(file, cluster, false) }
+
+// CreateFirstRing is [CreateClusterRing] for a cluster that has never run: see [Ring.IsFirstOf].
+func CreateFirstRing(file string, cluster ClusterID) error { return createRing(file, cluster, true) }
+
+func createRing(file string, cluster ClusterID, isFirst bool) error {
 	ring := NewRing()
-	ring.cluster = cluster
+	ring.cluster, ring.isFirst = cluster, isFirst
 	if err := atomicfile.Create(file, ring.encodeKeys()); err != nil {
 		return fmt.Errorf("create writer key ring: %w", err)
 	}

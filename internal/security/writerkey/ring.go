@@ -22,6 +22,8 @@ const (
 	ageHeader     = "Age-Unknown"
 	createdHeader = "Ring-Created"
 	clusterHeader = "Ring-Cluster"
+	// firstHeader is absent from the rings of earlier releases, which ignore it.
+	firstHeader = "Ring-First"
 )
 
 // KeyID is the public name of a key.
@@ -65,6 +67,8 @@ type Ring struct {
 type origin struct {
 	createdAt time.Time
 	cluster   ClusterID
+	// isFirst is true if the ring was created together with cluster.
+	isFirst bool
 }
 
 // NewRing returns a ring with one random key.
@@ -161,6 +165,9 @@ func (r *Ring) encodeKeys() (content []byte) {
 		if r.cluster != "" {
 			headers[clusterHeader] = string(r.cluster)
 		}
+		if r.isFirst {
+			headers[firstHeader] = "true"
+		}
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: blockType, Headers: headers, Bytes: k.secret[:]})...)
 	}
 	return content
@@ -181,7 +188,7 @@ func decodeRing(content []byte) (*Ring, error) {
 		if text, exists := block.Headers[createdHeader]; exists && ring.createdAt.UnmarshalText([]byte(text)) != nil {
 			return nil, fmt.Errorf("PEM block %d is damaged: its %s is not an RFC 3339 time", len(ring.keys)+1, createdHeader)
 		}
-		decoded.isAgeUnknown = block.Headers[ageHeader] == "true"
+		decoded.isAgeUnknown, ring.isFirst = block.Headers[ageHeader] == "true", block.Headers[firstHeader] == "true"
 		ring.keys, ring.cluster = append(ring.keys, decoded), ClusterID(block.Headers[clusterHeader])
 		if block.Headers[activeHeader] == "true" {
 			ring.activeID = decoded.id
