@@ -155,6 +155,8 @@ func (m members) decodeStrings(isRequired bool, names ...string) ([]string, erro
 		if m[name] != nil && json.Unmarshal(m[name], &texts[index]) != nil {
 			return texts, newInvalidError("field %s is not a string", name)
 		}
+		// `vault write NAME=@FILE` sends the line feed at the end of the file.
+		texts[index] = strings.TrimSpace(texts[index])
 		if clear(m[name]); isRequired && texts[index] == "" {
 			return texts, newInvalidError("missing %s", name)
 		}

@@ -50,7 +50,7 @@ func runWithLogins(t *testing.T, limits token.Limits, test func(*testing.T, *log
 		f := &loginFixture{t: t, remoteAddress: "192.0.2.1:1"}
 		f.secretID, _, err = admin.CreateSecretID(t.Context(), role.Name, 0)
 		require.NoError(t, err)
-		f.loginBody = `{"role_id":"` + role.ID.String() + `","secret_id":"` + f.secretID + `"}`
+		f.loginBody = `{"role_id":"` + role.ID.String() + `\n","secret_id":"` + f.secretID + `\n"}`
 		registry := cluster.OpenRegistry(cluster.IssueCredentials(tokentest.Gateway), 0)
 		verifier, logger := token.NewVerifier(registry, token.DefaultMaxAge), slog.New(slog.DiscardHandler)
 		logins := login.NewService(verifier, logger)

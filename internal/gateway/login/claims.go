@@ -20,6 +20,8 @@ const (
 	textPrefix     = "svt2."
 	signatureLabel = "sharevault login token v2\x00"
 	checksumSize   = 2
+	// usualTextSize bounds the tokens that are verified without an allocation.
+	usualTextSize = 3 << 10
 )
 
 var textEncoding = base64.RawURLEncoding.Strict()

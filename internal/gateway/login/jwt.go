@@ -57,7 +57,7 @@ type JWT struct{ RoleName, Text string }
 
 func (j JWT) authenticate(attempt *attempt) (*proof, error) {
 	// The errors of the library can quote the JWT.
-	parsed, err := jwt.ParseSigned(strings.TrimSpace(j.Text), signatureAlgorithms)
+	parsed, err := jwt.ParseSigned(j.Text, signatureAlgorithms)
 	if err != nil {
 		return nil, newDenial("the JWT is malformed, or its algorithm is not one of %v", signatureAlgorithms)
 	}

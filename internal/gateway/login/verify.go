@@ -102,7 +102,8 @@ func (s *Service) verifySession(ctx context.Context, text string) (verdict, erro
 
 // getSession returns nil unless a certificate of a trusted authority has signed text for this cluster.
 func (s *Service) getSession(text string) *session {
-	textDigest := sha256.Sum256([]byte(text))
+	var buffer [usualTextSize]byte
+	textDigest := sha256.Sum256(append(buffer[:0], text...))
 	if cached := s.sessions.GetValue(textDigest); cached != nil {
 		return cached
 	}

@@ -54,7 +54,8 @@ func hashText(text string) (result digest, isToken bool) {
 	if len(text) != textSize || !strings.HasPrefix(text, textPrefix) {
 		return digest{}, false
 	}
-	return sha256.Sum256([]byte(text)), true
+	var buffer [textSize]byte
+	return sha256.Sum256(append(buffer[:0], text...)), true
 }
 
 // Record describes a token. It does not suffice to use the token.
