@@ -32,6 +32,8 @@ const (
 type Continuous struct {
 	// IsUploading, if set, reports the files that a round must not prune yet.
 	IsUploading func(file string) bool
+	// BeforePrune, if set, receives the files that a round is about to delete.
+	BeforePrune func(ctx context.Context, files []string)
 
 	directory string
 	// previewDirectory, if set, holds the database instead of directory, and is temporary.
@@ -136,6 +138,11 @@ func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) e
 	}
 	if c.IsUploading != nil {
 		prunableFiles = slices.DeleteFunc(slices.Clone(prunableFiles), c.IsUploading)
+	}
+	if c.BeforePrune != nil {
+		if c.BeforePrune(ctx, prunableFiles); ctx.Err() != nil {
+			return ctx.Err()
+		}
 	}
 	return publishSnapshot(c.database, c.directory, c.roundCount, prunableFiles)
 }

@@ -77,7 +77,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(), newCollectorCommand(),
 		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRenewSparesCommand(),
 		newRecoverCommand(), newInitCommand(), newBootstrapCommand(), newRebalanceCommand(), newMapCommand(),
-		newCertificateCommand(), newKeysCommand(), newTokenCommand(), newRoleCommand(),
+		newCertificateCommand(), newKeysCommand(), newTokenCommand(), newRoleCommand(), newAccessCommand(),
 		newAuditCommand(), newLogCommand(),
 		newBenchCommand(), newRepairBenchCommand(), newVersionCommand(), newDevCommand(), newDemoCommand(),
 	)

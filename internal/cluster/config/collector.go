@@ -15,6 +15,8 @@ type Collector struct {
 	NodeTemplateFile string `toml:"node_template_file,omitempty"`
 	// JoinLimitPeriodSeconds is the period of the limits on joins. 0 selects a day.
 	JoinLimitPeriodSeconds int64 `toml:"join_limit_period_seconds,omitempty"`
+	// ReadLogMaxBytes bounds the reads that outlast the pruning of the logs. 0 selects 5% of the file system.
+	ReadLogMaxBytes int64 `toml:"read_log_max_bytes,omitempty"`
 	// Partition holds the writes that the collector audits. The default is all of them.
 	Partition writerange.Partition `toml:"partition,omitempty"`
 	// Client has the collector's certificate, with which it also fetches the cluster map from nodes.
@@ -41,6 +43,7 @@ func (c *Collector) resolveFields(directory string) error {
 		resolvePath(directory, "data_directory", &c.DataDirectory),
 		resolveOptionalPath(directory, "node_template_file", &c.NodeTemplateFile),
 		validateOptionalRange("join_limit_period_seconds", c.JoinLimitPeriodSeconds, 1, 30*24*60*60),
+		validateOptionalRange("read_log_max_bytes", c.ReadLogMaxBytes, 1<<20, 1<<50),
 		c.Client.resolveFields(directory, "client."),
 	)
 }

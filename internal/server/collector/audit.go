@@ -24,6 +24,7 @@ func (s *server) runAudits(
 	startedAt := time.Now()
 	for pause := roundInterval; timing.SleepFor(ctx, pause) == nil; {
 		s.auditedMap.Store(clusterMap.Get())
+		s.reads.removeOldestFiles()
 		report, err := s.runRound(ctx, state, authorityFile)
 		if ctx.Err() != nil {
 			return

@@ -45,6 +45,7 @@ type server struct {
 	credentials *identity.Credentials
 	denylist    *revocation.Denylist
 	storage     *storage
+	reads       *readKeeper
 	logger      *slog.Logger
 	directoryID string
 	// collectorCount is [logship.AppendReply.CollectorCount].
@@ -77,6 +78,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	s := &server{
 		credentials: pool.GetCredentials(), logger: logger, collectorCount: len(settings.Client.CollectorAddresses),
 		storage: &storage{directory: logDirectory, senders: map[string]*senderLog{}, pacer: new(backlogPacer)},
+		reads:   newReadKeeper(settings, logger),
 	}
 	if peer := s.credentials.GetPeer(); peer.Role != identity.RoleCollector {
 		return fmt.Errorf("the certificate names %v, expected the role %v", peer, identity.RoleCollector)
@@ -106,7 +108,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	if err != nil {
 		return err
 	}
-	state.IsUploading = s.storage.uploads.isUploading
+	state.IsUploading, state.BeforePrune = s.storage.uploads.isUploading, s.reads.addSegments
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return errors.Join(err, state.Close())

@@ -29,7 +29,9 @@ func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
 		b.expectExitCode(exitSuccess, "bench", "--prefix", prefix, "--secrets", "20",
 			"--duration", "0", "--timeout", "1m")
 	}
+	startedAt := time.Now()
 	writeSecrets("before")
+	b.readThroughEachInterface()
 	b.expectExitCode(exitSuccess, "dev", "replace", "node:0/0/1")
 	b.expectExitCode(exitSuccess, "dev", "kill", "--wipe", "node:1/0/2")
 	require.NoDirExists(t, filepath.Join(b.directory, "data", "node-1-0-2"))
@@ -64,6 +66,7 @@ func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
 	require.NoError(t, json.Unmarshal(b.expectExitCode(exitSuccess, "audit", "--json"), &report))
 	require.GreaterOrEqual(t, report.History.WriteCount, int64(40))
 	require.Equal(t, audit.StatusReconstructed, report.GetClaim(audit.ClaimSecrecy).Status)
+	b.verifyAccessQuery(startedAt, restartedAt)
 }
 
 // removeCollector leaves a stopped local cluster as a release without collectors created it.
