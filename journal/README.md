@@ -60,6 +60,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Rights, renewal and revocation of certificates](certificates.md)
 - [Gateway tokens, access log and erasure](tokens.md)
 - [Tokens and the writer key without a key range](signed-set.md)
+- [Logins, limits and the access query](logins.md)
 - [A revoked map file, and an ended declaration of the writer key](revoked-map-and-ended-declaration.md)
 - [Authenticating the writer of a value](writer-keys.md)
 - [Revoking certificates and rotating keys](key-rotation.md)
