@@ -160,6 +160,9 @@ func (m *MemberState) recordMachine(incarnation placement.Incarnation, diskCreat
 	switch {
 	case isReplaced || isWiped:
 		m.RetiredAt, m.DiskCreatedAt = lastSeenAt, 0
+	case m.RetiredAt == 0 && incarnation > 1:
+		// The predecessor, which this observer never saw, was retired before its present absence too.
+		m.RetiredAt = min(diskCreatedAt, lastSeenAt)
 	case m.RetiredAt == 0:
 		m.RetiredAt = diskCreatedAt
 	}

@@ -179,3 +179,12 @@ func TestObserver(t *testing.T) {
 		})
 	}
 }
+
+func TestUnseenPredecessorIsRetiredAtTheStartOfItsAbsence(t *testing.T) {
+	const absentSince, diskCreatedAt = 10, 50
+	var replaced, first MemberState
+	replaced.recordMachine(2, diskCreatedAt, absentSince)
+	require.EqualValues(t, absentSince, replaced.RetiredAt)
+	first.recordMachine(1, diskCreatedAt, absentSince)
+	require.EqualValues(t, diskCreatedAt, first.RetiredAt)
+}
